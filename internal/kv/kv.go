@@ -1,0 +1,92 @@
+// Package kv defines the vocabulary shared by storage nodes and subscription servers: keys,
+// spans, timestamps and the transactional store that joins the two tiers.
+package kv
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// Timestamp is a value issued by the oracle, close to microseconds since the Unix epoch.
+type Timestamp = uint64
+
+// Stamp is a timestamp together with the catalog version in force at it. Only the oracle creates
+// stamps, so holding one proves that its timestamp has been issued.
+type Stamp struct {
+	Timestamp      Timestamp
+	CatalogVersion uint64 // opaque to storage; 0 until the first deploy
+}
+
+// The first byte of a key selects its owner.
+const (
+	// RequestPrefix starts the default anchors of request records. No row is stored under it.
+	RequestPrefix = 0x01
+	// CatalogPrefix starts schemas, function bundles and other server metadata.
+	CatalogPrefix = 0x02
+	// TablePrefix starts rows and index entries.
+	TablePrefix = 0x03
+)
+
+// Limits that storage nodes enforce on every transaction.
+const (
+	MaxKeyBytes         = 8 << 10
+	MaxValueBytes       = 4 << 20
+	MaxTransactionBytes = 32 << 20
+)
+
+// MaxKey is the exclusive upper bound of the key space.
+var MaxKey = []byte{0xff}
+
+// Span is the key range [Start, End), or the single key Start if End is empty.
+type Span struct {
+	Start, End []byte
+}
+
+// IsPoint reports whether the span is a single key.
+func (s Span) IsPoint() bool { return len(s.End) == 0 }
+
+// Contains reports whether key is in the span.
+func (s Span) Contains(key []byte) bool {
+	if s.IsPoint() {
+		return bytes.Equal(s.Start, key)
+	}
+	return bytes.Compare(s.Start, key) <= 0 && bytes.Compare(key, s.End) < 0
+}
+
+// Covers reports whether every key of other is in the span, which must be a range.
+func (s Span) Covers(other Span) bool {
+	return s.Contains(other.Start) && (other.IsPoint() || bytes.Compare(other.End, s.End) <= 0)
+}
+
+// Overlaps reports whether the two spans share a key. Neither may be an empty range.
+func (s Span) Overlaps(other Span) bool {
+	return s.Contains(other.Start) || other.Contains(s.Start)
+}
+
+func (s Span) String() string {
+	if s.IsPoint() {
+		return fmt.Sprintf("%q", s.Start)
+	}
+	return fmt.Sprintf("[%q, %q)", s.Start, s.End)
+}
+
+// GetSuccessor returns the smallest key greater than key.
+func GetSuccessor(key []byte) []byte {
+	return append(key[:len(key):len(key)], 0)
+}
+
+// GetPrefixEnd returns the smallest key greater than every key that starts with prefix.
+func GetPrefixEnd(prefix []byte) []byte {
+	for index := len(prefix) - 1; index >= 0; index-- {
+		if prefix[index] != 0xff {
+			return append(prefix[:index:index], prefix[index]+1)
+		}
+	}
+	return MaxKey
+}
+
+// Pair is a key and its value. Stored values are never empty: in a write or an event, an empty
+// Value is a delete.
+type Pair struct {
+	Key, Value []byte
+}

@@ -1,0 +1,86 @@
+// Package function is the contract between the code that schedules queries and mutations and the
+// runtimes that execute them.
+package function
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+)
+
+// Snapshot reads the key space at one timestamp and records the read set. Calls may block on
+// storage. After an error the run is void, whatever the function does next. Keys and values that
+// it returns are immutable; it copies the keys and spans that it keeps.
+type Snapshot interface {
+	// Get returns the value of key, or nil if it is absent.
+	Get(key []byte) ([]byte, error)
+	// Scan calls visit for each pair of span until visit returns false, and records only the part
+	// that it visited. expectedCount sizes storage reads; 0 means unknown. visit may call the
+	// Snapshot.
+	Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error
+	// Prefetch loads the uncached keys in one storage round trip, and records nothing.
+	Prefetch(keys [][]byte) error
+}
+
+// Kind distinguishes queries from mutations.
+type Kind uint8
+
+// The kinds of function.
+const (
+	Query Kind = iota + 1
+	Mutation
+)
+
+// Identity is the verified claims of a caller, each as canonical JSON. It is nil for an anonymous
+// caller, and immutable.
+type Identity map[string]string
+
+// AuthenticatedClaim is a claim that every non-nil Identity has, so that a run which only asks
+// whether the caller is signed in reads a claim like any other.
+const AuthenticatedClaim = "readset:authenticated"
+
+// Call is the input of one run.
+type Call struct {
+	Arguments []byte // as returned by Function.CanonicalizeArguments
+	Identity  Identity
+	Snapshot  Snapshot
+	// WallClock and Seed are the clock and the source of random numbers of a mutation.
+	WallClock time.Time
+	Seed      [32]byte
+}
+
+// Outcome is the output of a run that returned or threw. The caller owns it.
+type Outcome struct {
+	Value      []byte    // JSON; nil if the function threw
+	Thrown     *Error    // a thrown error is a result: it has a label and a read set
+	Writes     []kv.Pair // of a mutation that returned
+	ClaimsRead []string  // sorted names of the claims that the run read, absent ones included
+}
+
+// Function is one query or mutation. It is safe for concurrent use.
+type Function interface {
+	Kind() Kind
+	// IsInternal reports whether only the admin and scheduled mutations may call the function.
+	IsInternal() bool
+	// Version changes when the code or schema that determines the function's results changes.
+	Version() uint64
+	// CanonicalizeArguments validates a JSON object and returns it in a form that is equal for
+	// equal values. The error is an *Error that names the field.
+	CanonicalizeArguments(arguments []byte) ([]byte, error)
+	// Run executes the function on the calling task. An error is not a result: it is the
+	// Snapshot's error, or an *Error for a timeout or another nondeterministic failure.
+	Run(call *Call) (Outcome, error)
+}
+
+// Program is the schema and the functions of one catalog version.
+type Program interface {
+	// FindFunction returns the function named "module:export", or an *Error.
+	FindFunction(name string) (Function, error)
+}
+
+// Catalog loads programs. It is safe for concurrent use.
+type Catalog interface {
+	// GetProgram returns the program in force at the stamp. It blocks only for the first use of a
+	// catalog version.
+	GetProgram(at kv.Stamp) (Program, error)
+}

@@ -1,0 +1,69 @@
+// Package engine is the ordered key-value store under a storage node: Pebble in production, and a
+// crashable in-memory tree in the simulation.
+package engine
+
+import "github.com/readset/readset/internal/kv"
+
+// Engine is a durable map ordered by bytes.Compare. It is safe for concurrent use. Any error is a
+// disk failure, after which the node stops.
+//
+// Batches are atomic, and become durable in commit order: a crash keeps a prefix of them that
+// includes every batch committed before the last completed Sync began.
+type Engine interface {
+	Reader
+	NewBatch() Batch
+	// Sync blocks until every batch committed before the call is durable.
+	Sync() error
+	// NewSnapshot returns an immutable view of the committed batches.
+	NewSnapshot() Snapshot
+	// NewIngestion prepares to replace all contents of spans, which are sorted, disjoint ranges.
+	NewIngestion(spans []kv.Span) (Ingestion, error)
+	Close() error
+}
+
+// Reader reads committed batches.
+type Reader interface {
+	// Get returns a copy of the value of key, or nil if it is absent.
+	Get(key []byte) ([]byte, error)
+	// NewIterator returns an unpositioned iterator over [lower, upper) as of this call.
+	NewIterator(lower, upper []byte) (Iterator, error)
+}
+
+// Snapshot is a Reader that does not change.
+type Snapshot interface {
+	Reader
+	Close() error
+}
+
+// Iterator scans a range. Positioning methods report whether it is on a pair. Key and Value are
+// valid until the next positioning call. Close returns any error that ended the scan.
+type Iterator interface {
+	SeekGE(key []byte) bool
+	SeekLT(key []byte) bool
+	First() bool
+	Next() bool
+	Prev() bool
+	Key() []byte
+	Value() []byte
+	Close() error
+}
+
+// Batch buffers writes, and copies their arguments. One task uses it at a time.
+type Batch interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(lower, upper []byte)
+	IsEmpty() bool
+	// Commit makes the writes visible without waiting for the disk, and empties the batch for reuse.
+	Commit() error
+}
+
+// Ingestion stages the new contents of some spans outside the engine, in bounded memory.
+type Ingestion interface {
+	// Set adds a pair inside the spans. Keys must ascend.
+	Set(key, value []byte) error
+	// Commit atomically and durably replaces the spans, after making every committed batch durable.
+	Commit() error
+	// Discard releases the staged pairs. It does nothing after Commit.
+	Discard()
+}
