@@ -1,0 +1,148 @@
+package kvtest
+
+import (
+	"slices"
+
+	"github.com/readset/readset/internal/kv"
+)
+
+// StalledHolder is what a Frontier of this package names as the holder of a stalled span.
+const StalledHolder = "stalled region"
+
+// feed is guarded by Store.mutex.
+type feed struct {
+	commits      []kv.Commit
+	observers    []func(*kv.FeedUpdate)
+	stalls       []*stall // copied on write, since frontiers share it
+	deliveries   []delivery
+	isPaused     bool
+	isDelivering bool
+}
+
+type stall struct {
+	span      kv.Span
+	timestamp kv.Timestamp
+}
+
+type delivery struct {
+	observer func(*kv.FeedUpdate)
+	update   *kv.FeedUpdate
+}
+
+func (f *feed) isStalled(span kv.Span) bool {
+	return slices.ContainsFunc(f.stalls, func(s *stall) bool { return s.span.Overlaps(span) })
+}
+
+// Follow implements kv.Store. The frontier advances only on a commit or a request.
+func (s *Store) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update := &kv.FeedUpdate{Frontier: frontier{s.newest.Timestamp, s.feed.stalls}}
+	for _, commit := range s.feed.commits {
+		if commit.Stamp.Timestamp > from {
+			update.Commits = append(update.Commits, commit)
+		}
+	}
+	s.feed.observers = append(s.feed.observers, observer)
+	s.feed.deliveries = append(s.feed.deliveries, delivery{observer, update})
+	s.startDelivery()
+}
+
+// RequestProgress implements kv.Store.
+func (s *Store) RequestProgress(span kv.Span, _ kv.Stamp) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.feed.isStalled(span) {
+		s.publishUpdate(&kv.FeedUpdate{})
+	}
+}
+
+// StallSpan acts like a region without a majority until resume is called: the frontier of span
+// stops, reads of it block and commits that touch it fail. Do not Write to it meanwhile.
+func (s *Store) StallSpan(span kv.Span) (resume func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	added := &stall{span, s.newest.Timestamp}
+	s.feed.stalls = append(slices.Clip(s.feed.stalls), added)
+	s.issueStamp()
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.feed.stalls = slices.DeleteFunc(slices.Clone(s.feed.stalls), func(other *stall) bool { return other == added })
+		s.publishUpdate(&kv.FeedUpdate{})
+	}
+}
+
+// PauseFeed queues feed updates until ResumeFeed or ResetFeed.
+func (s *Store) PauseFeed() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.feed.isPaused = true
+}
+
+// ResumeFeed delivers the queued updates.
+func (s *Store) ResumeFeed() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.feed.isPaused = false
+	s.startDelivery()
+}
+
+// ResetFeed discards the queued updates, delivers a reset of the whole key space and resumes.
+func (s *Store) ResetFeed() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.feed.deliveries, s.feed.isPaused = nil, false
+	s.publishUpdate(&kv.FeedUpdate{Resets: []kv.Span{{Start: []byte{0}, End: kv.MaxKey}}})
+}
+
+func (s *Store) publishUpdate(update *kv.FeedUpdate) {
+	update.Frontier = frontier{s.newest.Timestamp, s.feed.stalls}
+	for _, observer := range s.feed.observers {
+		s.feed.deliveries = append(s.feed.deliveries, delivery{observer, update})
+	}
+	s.startDelivery()
+}
+
+func (s *Store) startDelivery() {
+	if s.feed.isDelivering || s.feed.isPaused || len(s.feed.deliveries) == 0 {
+		return
+	}
+	s.feed.isDelivering = true
+	s.host.Go(func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for !s.feed.isPaused && len(s.feed.deliveries) > 0 {
+			next := s.feed.deliveries[0]
+			s.feed.deliveries = s.feed.deliveries[1:]
+			s.mutex.Unlock()
+			next.observer(next.update)
+			s.mutex.Lock()
+		}
+		s.feed.isDelivering = false
+	})
+}
+
+type frontier struct {
+	timestamp kv.Timestamp
+	stalls    []*stall
+}
+
+func (f frontier) Get(span kv.Span) kv.Timestamp {
+	lowest := f.timestamp
+	for _, stalled := range f.stalls {
+		if stalled.span.Overlaps(span) {
+			lowest = min(lowest, stalled.timestamp)
+		}
+	}
+	return lowest
+}
+
+func (f frontier) GetMinimum() kv.Timestamp { return f.Get(kv.Span{End: kv.MaxKey}) }
+
+func (f frontier) DescribeHolder(span kv.Span) string {
+	if f.Get(span) < f.timestamp {
+		return StalledHolder
+	}
+	return "region 1"
+}
