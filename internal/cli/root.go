@@ -1,0 +1,106 @@
+// Package cli is the command line of the readset binary, and of users' binaries that compile in Go
+// functions. Each command has its own file.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// Options describes what a binary adds to the standard commands.
+type Options struct {
+	// ExtraCommands are commands whose packages import this one.
+	ExtraCommands []*cobra.Command
+}
+
+// Main runs the command named by the process arguments, and exits with status 1 if it fails. The
+// first SIGINT or SIGTERM cancels the command's context; the second ends the process.
+func Main(options Options) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	err := NewRootCommand(options).ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "readset:", err)
+		os.Exit(1)
+	}
+}
+
+// NewRootCommand returns the command tree.
+func NewRootCommand(options Options) *cobra.Command {
+	root := newGroupCommand("readset", "A reactive database on a sharded, replicated, transactional store")
+	root.Long = root.Short + ".\n\nEvery flag can also be set in the environment: --data-dir is READSET_DATA_DIR."
+	root.SilenceUsage = true
+	root.SilenceErrors = true
+	root.PersistentFlags().String("log-level", "info", "lowest level to log: debug, info, warn or error")
+	root.PersistentFlags().String("log-format", "text", "log format: text or json")
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		if err := applyEnvironment(command.Flags()); err != nil {
+			return err
+		}
+		return attachLogger(command)
+	}
+	root.AddCommand(options.ExtraCommands...)
+	return root
+}
+
+// newGroupCommand returns a command that only holds subcommands, and rejects unknown ones.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// applyEnvironment sets each flag that is absent from the arguments from its READSET_ variable.
+func applyEnvironment(flags *pflag.FlagSet) error {
+	var failures []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		name := "READSET_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(name); value != "" && !flag.Changed {
+			if err := flags.Set(flag.Name, value); err != nil {
+				failures = append(failures, fmt.Errorf("environment variable %s: %w", name, err))
+			}
+		}
+	})
+	return errors.Join(failures...)
+}
+
+type loggerKey struct{}
+
+// GetLogger returns the running command's logger, which writes to standard error.
+func GetLogger(command *cobra.Command) *slog.Logger {
+	return command.Context().Value(loggerKey{}).(*slog.Logger)
+}
+
+func attachLogger(command *cobra.Command) error {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(command.Flag("log-level").Value.String())); err != nil {
+		return fmt.Errorf("--log-level must be debug, info, warn or error: %w", err)
+	}
+	handlerOptions := &slog.HandlerOptions{Level: level}
+	var handler slog.Handler
+	switch format := command.Flag("log-format").Value.String(); format {
+	case "text":
+		handler = slog.NewTextHandler(command.ErrOrStderr(), handlerOptions)
+	case "json":
+		handler = slog.NewJSONHandler(command.ErrOrStderr(), handlerOptions)
+	default:
+		return fmt.Errorf("--log-format must be text or json, got %q", format)
+	}
+	command.SetContext(context.WithValue(command.Context(), loggerKey{}, slog.New(handler)))
+	return nil
+}
