@@ -1,0 +1,136 @@
+// Package client is the Go client of readset. A Client keeps one WebSocket to one of several
+// servers. It reconnects, resumes subscriptions and retries mutations by itself.
+//
+// Callbacks run on the Client's own goroutine, one at a time and in order, and nothing is read from
+// the server meanwhile. A callback may call any method that does not wait for the server.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"sync"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// Error is a failure that a server reported. docs/errors.md lists the values of its Code.
+type Error = protocol.Error
+
+// ErrClosed is returned after the Client or the Subscription has been closed.
+var ErrClosed = errors.New("readset: closed")
+
+// Options configures a Client. Only URLs is required.
+type Options struct {
+	// URLs are the servers' base URLs, such as "http://127.0.0.1:7411". The Client starts with a
+	// random one and moves to the next when a connection fails.
+	URLs []string
+	// GetToken returns the caller's JWT, or "" for an anonymous caller. It is called before each
+	// connection and before the token expires. A call that fails, panics or takes over 10 s is
+	// repeated later; the Client never falls back to an anonymous identity.
+	GetToken func(ctx context.Context) (string, error)
+	// OnConnectionChange reports each established connection, with a nil err, and each failed or lost
+	// one.
+	OnConnectionChange func(serverURL string, err error)
+	// TLSConfig configures https URLs. Nil means the system's roots.
+	TLSConfig *tls.Config
+	// Dial opens TCP connections. Nil means a net.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	options  Options
+	syncURLs []string
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	mutex           sync.Mutex
+	connection      *connection // nil while disconnected
+	connectionError error       // why there is no connection
+	lastID          uint64
+	subscriptions   map[uint64]*Subscription
+	requests        map[uint64]*request
+	homes           map[string]uint64 // by function name
+}
+
+// New returns a Client that connects in the background. Its methods work at once: requests wait
+// for a connection.
+func New(options Options) (*Client, error) {
+	if len(options.URLs) == 0 {
+		return nil, errors.New("readset: Options.URLs is empty")
+	}
+	c := &Client{
+		options:       options,
+		subscriptions: map[uint64]*Subscription{},
+		requests:      map[uint64]*request{},
+		homes:         map[string]uint64{},
+	}
+	for _, serverURL := range options.URLs {
+		syncURL, err := getSyncURL(serverURL)
+		if err != nil {
+			return nil, err
+		}
+		c.syncURLs = append(c.syncURLs, syncURL)
+	}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	go c.maintainConnection()
+	return c, nil
+}
+
+func getSyncURL(serverURL string) (string, error) {
+	parsed, err := url.Parse(serverURL)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return "", fmt.Errorf("readset: server URL %q must have the form http://host:port or https://host:port", serverURL)
+	}
+	parsed.Scheme = strings.Replace(parsed.Scheme, "http", "ws", 1)
+	return parsed.JoinPath(protocol.SyncPath).String(), nil
+}
+
+// Close ends the connection, all subscriptions and all pending requests. It does not wait for a
+// running callback.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cancel()
+	if c.connection != nil {
+		c.connection.close(ErrClosed)
+	}
+}
+
+// send queues a line if there is a connection. Otherwise the next connection rebuilds the line
+// from the subscription or request. The caller holds the mutex.
+func (c *Client) send(line *protocol.Request) {
+	if c.connection != nil {
+		c.connection.send(line)
+	}
+}
+
+// maxCallBytes leaves room in a message for the fields around a call.
+const maxCallBytes = protocol.MaxRequestBytes - 4<<10
+
+func encodeCall(functionName string, arguments any) (protocol.Call, error) {
+	call := protocol.Call{Function: functionName}
+	if arguments == nil {
+		return call, nil
+	}
+	var err error
+	if call.Arguments, err = json.Marshal(arguments); err != nil {
+		return call, fmt.Errorf("readset: encode the arguments of %s: %w", functionName, err)
+	}
+	return call, checkCallSize(len(functionName) + len(call.Arguments))
+}
+
+// checkCallSize refuses a line for which the server would close every connection that carries it.
+func checkCallSize(byteCount int) error {
+	if byteCount > maxCallBytes {
+		return protocol.NewError(function.CodeLimitExceeded, "args has %d bytes; the limit is %d", byteCount, maxCallBytes)
+	}
+	return nil
+}

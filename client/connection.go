@@ -1,0 +1,325 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+const (
+	dialTimeout      = 3 * time.Second
+	tokenTimeout     = 10 * time.Second
+	minBackoff       = 50 * time.Millisecond
+	maxBackoff       = 3 * time.Second
+	readBufferBytes  = 2 << 10
+	maxResponseBytes = 1 << 30
+	// maxBatchBytes bounds a message that holds several lines.
+	maxBatchBytes = 256 << 10
+	// stableConnectionAge is the age from which a lost connection restarts the backoff.
+	stableConnectionAge = 5 * time.Second
+)
+
+var errDraining = errors.New("the server is shutting down")
+
+// getBackoff returns a random delay whose bound doubles with failureCount.
+func getBackoff(failureCount int) time.Duration {
+	return rand.N(min(minBackoff<<min(failureCount, 10), maxBackoff))
+}
+
+// connection is one WebSocket. The Client's goroutine reads it. A second goroutine exists only
+// while there is something to write.
+type connection struct {
+	client *Client
+	socket net.Conn
+
+	// Only the Client's goroutine uses these fields.
+	serverURL      string
+	silenceTimeout time.Duration
+	isDraining     bool
+
+	// Client.mutex guards these fields.
+	frames       []ws.Frame // not yet written
+	isWriting    bool
+	closeCause   error
+	refreshTimer *time.Timer
+}
+
+func (c *Client) maintainConnection() {
+	failureCount := 0
+	for urlIndex := rand.IntN(len(c.syncURLs)); c.lifetime.Err() == nil; urlIndex = (urlIndex + 1) % len(c.syncURLs) {
+		startTime := time.Now()
+		err := c.runConnection(urlIndex)
+		if c.lifetime.Err() != nil {
+			break
+		}
+		c.mutex.Lock()
+		c.connectionError = err
+		c.mutex.Unlock()
+		c.reportConnectionChange(c.options.URLs[urlIndex], err)
+		if time.Since(startTime) >= stableConnectionAge {
+			failureCount = 0
+		}
+		select {
+		case <-time.After(getBackoff(failureCount)):
+		case <-c.lifetime.Done():
+		}
+		failureCount++
+	}
+	c.mutex.Lock()
+	requests, subscriptions := slices.Collect(maps.Values(c.requests)), slices.Collect(maps.Values(c.subscriptions))
+	c.mutex.Unlock()
+	for _, pending := range requests {
+		c.abandonRequest(pending, ErrClosed)
+	}
+	for _, subscription := range subscriptions {
+		subscription.Close()
+	}
+}
+
+func (c *Client) reportConnectionChange(serverURL string, err error) {
+	if c.options.OnConnectionChange != nil {
+		c.options.OnConnectionChange(serverURL, err)
+	}
+}
+
+// runConnection serves one connection and returns the cause of its end.
+func (c *Client) runConnection(urlIndex int) error {
+	token, err := c.fetchToken()
+	if err != nil {
+		return err
+	}
+	dialer := ws.Dialer{Timeout: dialTimeout, TLSConfig: c.options.TLSConfig, NetDial: c.options.Dial}
+	socket, buffered, _, err := dialer.Dial(c.lifetime, c.syncURLs[urlIndex])
+	if err != nil {
+		return err
+	}
+	current := &connection{client: c, socket: socket, serverURL: c.options.URLs[urlIndex], silenceTimeout: dialTimeout}
+	var source io.Reader = current
+	if buffered != nil {
+		source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), current)
+	}
+	c.attachConnection(current, token)
+	err = protocol.ReadLines(bufio.NewReaderSize(source, readBufferBytes), ws.StateClientSide, maxResponseBytes, current)
+	return c.detachConnection(current, err)
+}
+
+// fetchToken isolates the Client from a GetToken that panics or ignores its context.
+func (c *Client) fetchToken() (string, error) {
+	if c.options.GetToken == nil {
+		return "", nil
+	}
+	ctx, cancel := context.WithTimeout(c.lifetime, tokenTimeout)
+	defer cancel()
+	var token string
+	done := make(chan error, 1)
+	go func() {
+		defer func() {
+			if cause := recover(); cause != nil {
+				done <- fmt.Errorf("panic: %v", cause)
+			}
+		}()
+		var err error
+		token, err = c.options.GetToken(ctx)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		if err != nil {
+			return "", fmt.Errorf("GetToken: %w", err)
+		}
+		return token, nil
+	case <-ctx.Done():
+		return "", fmt.Errorf("GetToken: %w", ctx.Err())
+	}
+}
+
+func (c *Client) attachConnection(current *connection, token string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lifetime.Err() != nil {
+		current.close(ErrClosed)
+		return
+	}
+	c.connection, c.connectionError = current, nil
+	if token != "" {
+		current.send(&protocol.Request{Type: protocol.TypeAuthenticate, Token: token})
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
+		c.subscriptions[id].sendSubscribe()
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.requests)) {
+		c.sendRequest(c.requests[id])
+	}
+}
+
+func (c *Client) detachConnection(current *connection, cause error) error {
+	c.mutex.Lock()
+	c.connection = nil
+	current.close(cause)
+	for _, pending := range c.requests {
+		pending.isInDoubt = pending.isInDoubt || pending.isInFlight
+		pending.isInFlight = false
+	}
+	subscriptions := slices.Collect(maps.Values(c.subscriptions))
+	for _, subscription := range subscriptions {
+		subscription.isSent = false
+	}
+	c.mutex.Unlock()
+	if c.lifetime.Err() == nil {
+		for _, subscription := range subscriptions {
+			subscription.markStale()
+		}
+	}
+	return current.closeCause
+}
+
+// close records the first cause. The caller holds Client.mutex.
+func (c *connection) close(cause error) {
+	if c.closeCause != nil {
+		return
+	}
+	c.closeCause = cause
+	if c.refreshTimer != nil {
+		c.refreshTimer.Stop()
+	}
+	// Closing a TLS connection writes to it, which may block.
+	go func() { _ = c.socket.Close() }()
+}
+
+// Read fails when the server has been silent for too long, as on a black-holed socket.
+func (c *connection) Read(buffer []byte) (int, error) {
+	if err := c.socket.SetReadDeadline(time.Now().Add(c.silenceTimeout)); err != nil {
+		return 0, err
+	}
+	return c.socket.Read(buffer)
+}
+
+// send queues a line. The caller holds Client.mutex.
+func (c *connection) send(line *protocol.Request) {
+	encoded, err := json.Marshal(line)
+	if err != nil {
+		panic(fmt.Sprintf("encode %s request: %v", line.Type, err))
+	}
+	if last := len(c.frames) - 1; last >= 0 && c.frames[last].Header.OpCode == ws.OpText && len(c.frames[last].Payload)+len(encoded) < maxBatchBytes {
+		c.frames[last] = ws.NewTextFrame(append(append(c.frames[last].Payload, '\n'), encoded...))
+		return
+	}
+	c.sendFrame(ws.NewTextFrame(encoded))
+}
+
+func (c *connection) sendFrame(frame ws.Frame) {
+	c.frames = append(c.frames, frame)
+	if !c.isWriting {
+		c.isWriting = true
+		go c.writeFrames()
+	}
+}
+
+func (c *connection) writeFrames() {
+	mutex := &c.client.mutex
+	mutex.Lock()
+	defer mutex.Unlock()
+	for len(c.frames) > 0 && c.closeCause == nil {
+		frame := c.frames[0]
+		c.frames = slices.Delete(c.frames, 0, 1)
+		mutex.Unlock()
+		_, err := c.socket.Write(ws.MustCompileFrame(ws.MaskFrameInPlace(frame)))
+		mutex.Lock()
+		if err != nil {
+			// The reader finds the failure too, after any error line that explains it.
+			return
+		}
+	}
+	c.isWriting = false
+}
+
+// HandlePing implements protocol.LineHandler.
+func (c *connection) HandlePing(payload []byte) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	c.sendFrame(ws.NewPongFrame(slices.Clone(payload)))
+}
+
+// HandleLine implements protocol.LineHandler.
+func (c *connection) HandleLine(line []byte) error {
+	response, err := protocol.ParseResponse(line)
+	switch {
+	case err != nil:
+		return err
+	case (response.Type == protocol.TypeError || response.IsEnded) && response.Error == nil:
+		return errors.New("error response has no error field")
+	case response.ID != 0:
+		return c.routeResponse(&response)
+	case response.Type == protocol.TypeError:
+		return response.Error
+	case response.Type == protocol.TypeHello:
+		c.silenceTimeout = time.Duration(response.HeartbeatIntervalMillis) * time.Millisecond * 5 / 2
+		c.client.reportConnectionChange(c.serverURL, nil)
+	case response.Type == protocol.TypeAuthenticated && response.ExpiresInMillis > 0:
+		remaining := time.Duration(response.ExpiresInMillis) * time.Millisecond
+		c.scheduleTokenRefresh(max(remaining-min(remaining/2, time.Minute), minBackoff))
+	case response.Type == protocol.TypeDrain:
+		c.isDraining = true
+		return c.checkDrained()
+	}
+	return nil
+}
+
+func (c *connection) routeResponse(response *protocol.Response) error {
+	c.client.mutex.Lock()
+	subscription, pending := c.client.subscriptions[response.ID], c.client.requests[response.ID]
+	c.client.mutex.Unlock()
+	if subscription != nil {
+		return subscription.handleResponse(response)
+	}
+	if pending != nil {
+		c.client.handleReply(pending, response)
+	}
+	return c.checkDrained()
+}
+
+// checkDrained ends a draining connection once no reply would be lost with it.
+func (c *connection) checkDrained() error {
+	if !c.isDraining {
+		return nil
+	}
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	for _, pending := range c.client.requests {
+		if pending.isInFlight {
+			return nil
+		}
+	}
+	return errDraining
+}
+
+func (c *connection) scheduleTokenRefresh(delay time.Duration) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	if c.closeCause == nil {
+		c.refreshTimer = time.AfterFunc(delay, c.refreshToken)
+	}
+}
+
+func (c *connection) refreshToken() {
+	token, err := c.client.fetchToken()
+	if err != nil {
+		c.scheduleTokenRefresh(time.Second)
+		return
+	}
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	c.send(&protocol.Request{Type: protocol.TypeAuthenticate, Token: token})
+}

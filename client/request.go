@@ -1,0 +1,189 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// maxPendingRequests bounds the queries and mutations that await a reply or a connection.
+const maxPendingRequests = 100_000
+
+// Result is the reply to a query or mutation.
+type Result struct {
+	Value json.RawMessage
+	// Timestamp is a query's label or a mutation's commit timestamp. It is also set beside an error
+	// that the function threw.
+	Timestamp uint64
+}
+
+// request is a pending query or mutation. Client.mutex guards its fields.
+type request struct {
+	line         protocol.Request // every attempt repeats its RequestID and Home
+	onDone       func(Result, error)
+	stopWatching func() bool
+	isInFlight   bool
+	isInDoubt    bool // an earlier attempt may have committed
+	lastError    *Error
+	failureCount int
+}
+
+// Query runs a query once, at a timestamp that includes every acknowledged commit.
+func (c *Client) Query(ctx context.Context, functionName string, arguments any) (Result, error) {
+	return c.waitForReply(ctx, protocol.Request{Type: protocol.TypeQuery}, functionName, arguments)
+}
+
+// Mutate runs a mutation at most once, and retries until it has an answer or ctx ends. If the
+// mutation may have committed, the error is an *Error with the code "outcome_unknown" or
+// "request_expired". After any other error it has written nothing.
+func (c *Client) Mutate(ctx context.Context, functionName string, arguments any) (Result, error) {
+	return c.MutateWithRequestID(ctx, functionName, arguments, "")
+}
+
+// MutateWithRequestID is Mutate with the caller's own UUIDv7, which another process can retry.
+func (c *Client) MutateWithRequestID(ctx context.Context, functionName string, arguments any, requestID string) (Result, error) {
+	return c.waitForReply(ctx, protocol.Request{Type: protocol.TypeMutation, RequestID: requestID}, functionName, arguments)
+}
+
+// MutateAsync is Mutate without blocking. It calls onDone exactly once: on the Client's goroutine
+// for a reply, and on any goroutine for a local failure such as the end of ctx.
+func (c *Client) MutateAsync(ctx context.Context, functionName string, arguments any, onDone func(Result, error)) {
+	if err := c.startRequest(ctx, protocol.Request{Type: protocol.TypeMutation}, functionName, arguments, onDone); err != nil {
+		onDone(Result{}, err)
+	}
+}
+
+func (c *Client) waitForReply(ctx context.Context, line protocol.Request, functionName string, arguments any) (Result, error) {
+	var result Result
+	done := make(chan error, 1)
+	err := c.startRequest(ctx, line, functionName, arguments, func(reply Result, err error) {
+		result = reply
+		done <- err
+	})
+	if err == nil {
+		err = <-done
+	}
+	return result, err
+}
+
+func (c *Client) startRequest(ctx context.Context, line protocol.Request, functionName string, arguments any, onDone func(Result, error)) (err error) {
+	if err = ctx.Err(); err != nil {
+		return err
+	}
+	if line.Call, err = encodeCall(functionName, arguments); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	if len(c.requests) >= maxPendingRequests {
+		return protocol.NewError(function.CodeOverloaded, "the client has %d pending requests, which is the limit", len(c.requests))
+	}
+	// A caller's own request id may be retried by a process that does not know the home.
+	if line.Type == protocol.TypeMutation && line.RequestID == "" {
+		line.RequestID, line.Home = uuid.Must(uuid.NewV7()).String(), c.homes[functionName]
+	}
+	c.lastID++
+	line.ID = c.lastID
+	pending := &request{line: line, onDone: onDone}
+	pending.stopWatching = context.AfterFunc(ctx, func() { c.abandonRequest(pending, ctx.Err()) })
+	c.requests[line.ID] = pending
+	c.sendRequest(pending)
+	return nil
+}
+
+// sendRequest starts an attempt unless one is in flight. The caller holds the mutex.
+func (c *Client) sendRequest(pending *request) {
+	if c.connection != nil && !pending.isInFlight && c.requests[pending.line.ID] == pending {
+		pending.isInFlight = true
+		c.connection.send(&pending.line)
+	}
+}
+
+// removeRequest reports whether the caller, who holds the mutex, is the one to call onDone.
+func (c *Client) removeRequest(pending *request) bool {
+	if c.requests[pending.line.ID] != pending {
+		return false
+	}
+	delete(c.requests, pending.line.ID)
+	pending.stopWatching()
+	return true
+}
+
+func (c *Client) handleReply(pending *request, response *protocol.Response) {
+	c.mutex.Lock()
+	pending.isInFlight = false
+	if response.Error != nil && response.Error.IsRetryable && response.Timestamp == 0 {
+		c.scheduleRetry(pending, response.Error)
+		c.mutex.Unlock()
+		return
+	}
+	if response.Home != 0 {
+		c.homes[pending.line.Function] = response.Home
+	}
+	isRemoved := c.removeRequest(pending)
+	c.mutex.Unlock()
+	switch {
+	case !isRemoved:
+	case response.Error == nil:
+		pending.onDone(Result{Value: slices.Clone(response.Value), Timestamp: response.Timestamp}, nil)
+	case response.Timestamp != 0 || response.Error.Code == function.CodeRequestExpired:
+		pending.onDone(Result{Timestamp: response.Timestamp}, response.Error)
+	default:
+		pending.fail(response.Error)
+	}
+}
+
+func (c *Client) scheduleRetry(pending *request, cause *Error) {
+	pending.isInDoubt = pending.isInDoubt || cause.Code == function.CodeOutcomeUnknown
+	pending.lastError = cause
+	pending.failureCount++
+	time.AfterFunc(getRetryDelay(cause, pending.failureCount), func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.sendRequest(pending)
+	})
+}
+
+func getRetryDelay(cause *Error, failureCount int) time.Duration {
+	return time.Duration(cause.RetryAfterMillis)*time.Millisecond + getBackoff(failureCount-1)
+}
+
+func (c *Client) abandonRequest(pending *request, cause error) {
+	c.mutex.Lock()
+	isRemoved := c.removeRequest(pending)
+	if c.connectionError != nil {
+		cause = fmt.Errorf("%w (not connected: %s)", cause, c.connectionError.Error())
+	} else if pending.lastError != nil {
+		cause = fmt.Errorf("%w (last attempt: %s)", cause, pending.lastError.Error())
+	}
+	if isRemoved {
+		pending.isInDoubt = pending.isInDoubt || pending.isInFlight
+	}
+	c.mutex.Unlock()
+	if isRemoved {
+		pending.fail(cause)
+	}
+}
+
+// fail ends a removed request. The refusal of one attempt says nothing about an earlier one.
+func (r *request) fail(cause error) {
+	if r.isInDoubt && r.line.Type == protocol.TypeMutation {
+		unknown := protocol.NewError(function.CodeOutcomeUnknown, "mutation %s may have committed", r.line.Function)
+		// Repeating the request id without its home would not be a retry of the same request.
+		if unknown.IsRetryable = r.line.Home == 0; unknown.IsRetryable {
+			unknown.RequestID = r.line.RequestID
+		}
+		cause = fmt.Errorf("%w: %w", unknown, cause)
+	}
+	r.onDone(Result{}, cause)
+}
