@@ -26,6 +26,10 @@ type Error = protocol.Error
 // ErrClosed is returned after the Client or the Subscription has been closed.
 var ErrClosed = errors.New("readset: closed")
 
+// ErrProtocolViolation is in the error of a connection that the Client closed because of what the
+// server sent, such as a label that is not above the last.
+var ErrProtocolViolation = errors.New("readset: protocol violation")
+
 // Options configures a Client. Only URLs is required.
 type Options struct {
 	// URLs are the servers' base URLs, such as "http://127.0.0.1:7411". The Client starts with a
@@ -38,6 +42,8 @@ type Options struct {
 	// OnConnectionChange reports each established connection, with a nil err, and each failed or lost
 	// one.
 	OnConnectionChange func(serverURL string, err error)
+	// OnRetry reports each attempt of a query or mutation that failed with a retryable error.
+	OnRetry func(functionName string, cause *Error)
 	// TLSConfig configures https URLs. Nil means the system's roots.
 	TLSConfig *tls.Config
 	// Dial opens TCP connections. Nil means a net.Dialer.

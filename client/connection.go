@@ -257,9 +257,9 @@ func (c *connection) HandleLine(line []byte) error {
 	response, err := protocol.ParseResponse(line)
 	switch {
 	case err != nil:
-		return err
+		return fmt.Errorf("%w: %w", ErrProtocolViolation, err)
 	case (response.Type == protocol.TypeError || response.IsEnded) && response.Error == nil:
-		return errors.New("error response has no error field")
+		return fmt.Errorf("%w: %s response has no error field", ErrProtocolViolation, response.Type)
 	case response.ID != 0:
 		return c.routeResponse(&response)
 	case response.Type == protocol.TypeError:

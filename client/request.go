@@ -125,6 +125,9 @@ func (c *Client) handleReply(pending *request, response *protocol.Response) {
 	if response.Error != nil && response.Error.IsRetryable && response.Timestamp == 0 {
 		c.scheduleRetry(pending, response.Error)
 		c.mutex.Unlock()
+		if c.options.OnRetry != nil {
+			c.options.OnRetry(pending.line.Function, response.Error)
+		}
 		return
 	}
 	if response.Home != 0 {

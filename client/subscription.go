@@ -195,8 +195,11 @@ func (s *Subscription) handleResponse(response *protocol.Response) error {
 	kind, err := s.applyResponse(response)
 	update := Update{Kind: kind, Timestamp: s.timestamp, Value: s.value, Err: response.Error}
 	s.client.mutex.Unlock()
-	if err != nil || kind == 0 {
-		return err
+	if err != nil {
+		return fmt.Errorf("%w: subscription %d: %w", ErrProtocolViolation, s.id, err)
+	}
+	if kind == 0 {
+		return nil
 	}
 	s.onUpdate(update)
 
@@ -241,7 +244,7 @@ func (s *Subscription) applyResponse(response *protocol.Response) (kind UpdateKi
 
 func (s *Subscription) applyLabel(response *protocol.Response) (kind UpdateKind, err error) {
 	if response.Timestamp <= s.timestamp {
-		return 0, fmt.Errorf("subscription %d: label %d is not above the last label %d", s.id, response.Timestamp, s.timestamp)
+		return 0, fmt.Errorf("label %d is not above the last label %d", response.Timestamp, s.timestamp)
 	}
 	value := s.value
 	switch {
@@ -254,10 +257,10 @@ func (s *Subscription) applyLabel(response *protocol.Response) (kind UpdateKind,
 	case response.Type == protocol.TypeDelta && value != nil:
 		kind = Changed
 		if value, err = protocol.ApplyDelta(nil, value, response.Splices); err != nil {
-			return 0, fmt.Errorf("subscription %d: %w", s.id, err)
+			return 0, err
 		}
 	default:
-		return 0, fmt.Errorf("subscription %d: unexpected %s response", s.id, response.Type)
+		return 0, fmt.Errorf("unexpected %s response", response.Type)
 	}
 	s.timestamp, s.value, s.isStale, s.failureCount = response.Timestamp, value, false, 0
 	return kind, nil
