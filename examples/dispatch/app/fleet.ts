@@ -26,3 +26,24 @@ export const setStatus = mutation({
     return statusChangeCount;
   },
 });
+
+/** A truck's bookings, and the times of its checkpoints from `since` on. */
+export const truckHistory = query({
+  args: { truck: v.string(), since: v.number() },
+  handler: async (ctx, { truck: id, since }) => {
+    const truck = requireRow(await ctx.db.get("trucks", id), "trucks", id);
+    const bookings = await ctx.db
+      .query("bookings")
+      .withIndex("primary", (q) => q.eq("truck", id))
+      .collect();
+    const checkpoints = await ctx.db
+      .query("checkpoints")
+      .withIndex("primary", (q) => q.eq("truck", id).gte("recordedAt", since))
+      .collect();
+    return {
+      statusChangeCount: truck.statusChangeCount,
+      bookedLoads: bookings.map((booking) => booking.load),
+      checkpointTimes: checkpoints.map((checkpoint) => checkpoint.recordedAt),
+    };
+  },
+});
