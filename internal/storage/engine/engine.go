@@ -36,8 +36,12 @@ type Snapshot interface {
 }
 
 // Iterator scans a range. Positioning methods report whether it is on a pair. Key and Value are
-// valid until the next positioning call. Close returns any error that ended the scan.
+// valid until the next positioning call. Next and Prev require a position on a pair. Close returns
+// the first error that any positioning call met.
 type Iterator interface {
+	// SetBounds unpositions the iterator and changes its range to [lower, upper), which it copies.
+	// The iterator keeps its view of the data.
+	SetBounds(lower, upper []byte)
 	SeekGE(key []byte) bool
 	SeekLT(key []byte) bool
 	First() bool

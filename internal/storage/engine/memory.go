@@ -1,0 +1,223 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+)
+
+// stallPollInterval is how often a stalled Sync checks whether the stall has ended.
+const stallPollInterval = 10 * time.Millisecond
+
+var errClosed = errors.New("engine is closed")
+
+// Image is the immutable contents of a disk. Any number of engines may start from one.
+type Image struct {
+	mutex sync.Mutex // copying a tree modifies its header
+	tree  *tree
+}
+
+// Memory is a deterministic Engine with injectable faults. It blocks only through its host.
+type Memory struct {
+	host host.Host
+
+	mutex   sync.Mutex
+	current *tree // all committed batches
+	frozen  *tree // a copy of current that readers share; nil if current changed since
+	durable *tree // the first durableCount batches
+	// unsynced holds the batches in current that are not in durable, in commit order.
+	unsynced     [][]operation
+	durableCount int
+	syncDelay    time.Duration
+	isStalled    bool
+	writeError   error
+}
+
+// NewMemory returns an engine that holds the contents of image, or nothing if image is nil.
+func NewMemory(h host.Host, image *Image) *Memory {
+	durable := newTree()
+	if image != nil {
+		image.mutex.Lock()
+		defer image.mutex.Unlock()
+		durable = image.tree.Copy()
+	}
+	return &Memory{host: h, current: durable.Copy(), durable: durable}
+}
+
+// SetSyncDelay makes each later Sync take between half and one and a half times delay.
+func (m *Memory) SetSyncDelay(delay time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.syncDelay = delay
+}
+
+// SetStalled decides whether Sync blocks.
+func (m *Memory) SetStalled(isStalled bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isStalled = isStalled
+}
+
+// FailWrites makes every later commit and sync return err, as a full or broken disk does.
+func (m *Memory) FailWrites(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.writeError = err
+}
+
+// GetImage returns the disk as it would be after a clean shutdown now.
+func (m *Memory) GetImage() *Image {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return &Image{tree: m.current.Copy()}
+}
+
+// Crash closes the engine and returns what a power loss leaves: the synced batches and a random
+// prefix of the others, which is empty half of the time.
+func (m *Memory) Crash() *Image {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.writeError = errClosed
+	contents := m.durable.Copy()
+	if random := m.host.Uint64(); random&1 == 1 {
+		for _, batch := range m.unsynced[:(random>>1)%uint64(len(m.unsynced)+1)] {
+			applyOperations(contents, batch)
+		}
+	}
+	return &Image{tree: contents}
+}
+
+// Close implements Engine. Reads and GetImage still work afterwards.
+func (m *Memory) Close() error {
+	m.FailWrites(errClosed)
+	return nil
+}
+
+// Sync implements Engine.
+func (m *Memory) Sync() error {
+	m.mutex.Lock()
+	batchCount, delay := m.durableCount+len(m.unsynced), m.syncDelay
+	m.mutex.Unlock()
+	if delay > 0 {
+		host.Sleep(m.host, delay/2+time.Duration(m.host.Uint64()%uint64(delay)))
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for m.isStalled && m.writeError == nil {
+		m.mutex.Unlock()
+		host.Sleep(m.host, stallPollInterval)
+		m.mutex.Lock()
+	}
+	if m.writeError == nil {
+		m.makeDurable(batchCount)
+	}
+	return m.writeError
+}
+
+func (m *Memory) makeDurable(batchCount int) {
+	for ; m.durableCount < batchCount; m.durableCount++ {
+		applyOperations(m.durable, m.unsynced[0])
+		m.unsynced[0] = nil
+		m.unsynced = m.unsynced[1:]
+	}
+}
+
+func (m *Memory) commit(batch []operation, isDurable bool) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.writeError != nil || len(batch) == 0 {
+		return m.writeError
+	}
+	applyOperations(m.current, batch)
+	m.frozen = nil
+	m.unsynced = append(m.unsynced, batch)
+	if isDurable {
+		m.makeDurable(m.durableCount + len(m.unsynced))
+	}
+	return nil
+}
+
+// Get implements Reader.
+func (m *Memory) Get(key []byte) ([]byte, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return treeSnapshot{m.current}.Get(key)
+}
+
+// NewIterator implements Reader.
+func (m *Memory) NewIterator(lower, upper []byte) (Iterator, error) {
+	return m.NewSnapshot().NewIterator(lower, upper)
+}
+
+// NewSnapshot implements Engine.
+func (m *Memory) NewSnapshot() Snapshot {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.frozen == nil {
+		m.frozen = m.current.Copy()
+	}
+	return treeSnapshot{m.frozen}
+}
+
+// NewBatch implements Engine.
+func (m *Memory) NewBatch() Batch { return &memoryBatch{engine: m} }
+
+type memoryBatch struct {
+	engine     *Memory
+	operations []operation
+}
+
+func (b *memoryBatch) add(kind operationKind, key, value []byte) {
+	b.operations = append(b.operations, operation{kind, kv.Pair{Key: bytes.Clone(key), Value: bytes.Clone(value)}})
+}
+
+func (b *memoryBatch) Set(key, value []byte)           { b.add(operationSet, key, value) }
+func (b *memoryBatch) Delete(key []byte)               { b.add(operationDelete, key, nil) }
+func (b *memoryBatch) DeleteRange(lower, upper []byte) { b.add(operationDeleteRange, lower, upper) }
+func (b *memoryBatch) IsEmpty() bool                   { return len(b.operations) == 0 }
+
+func (b *memoryBatch) Commit() error {
+	operations := b.operations
+	b.operations = nil
+	return b.engine.commit(operations, false)
+}
+
+// NewIngestion implements Engine.
+func (m *Memory) NewIngestion(spans []kv.Span) (Ingestion, error) {
+	cursor, err := newSpanCursor(spans)
+	if err != nil {
+		return nil, err
+	}
+	ingestion := &memoryIngestion{batch: memoryBatch{engine: m}, cursor: cursor}
+	for _, span := range spans {
+		ingestion.batch.DeleteRange(span.Start, span.End)
+	}
+	return ingestion, nil
+}
+
+type memoryIngestion struct {
+	batch  memoryBatch
+	cursor spanCursor
+}
+
+func (i *memoryIngestion) Set(key, value []byte) error {
+	if err := i.cursor.advanceTo(key); err != nil {
+		return err
+	}
+	i.batch.Set(key, value)
+	return nil
+}
+
+func (i *memoryIngestion) Commit() error {
+	defer i.Discard()
+	if err := i.batch.engine.Sync(); err != nil {
+		return err
+	}
+	return i.batch.engine.commit(i.batch.operations, true)
+}
+
+func (i *memoryIngestion) Discard() { i.batch.operations = nil }

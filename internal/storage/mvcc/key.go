@@ -1,0 +1,101 @@
+// Package mvcc stores the versions of user keys in an engine and reads them at a timestamp.
+//
+// An engine key is 'd', the user key with each 0x00 written as 0x00 0xff, the terminator 0x00 0x01
+// and the complement of the timestamp in big-endian order. Engine keys therefore sort by user key,
+// then from the newest version to the oldest. An empty value is a tombstone.
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/engine"
+)
+
+const (
+	dataPrefix     = 'd'
+	escapedZero    = 0xff // follows 0x00 inside a user key
+	terminator     = 0x01 // follows 0x00 at the end of a user key
+	timestampBytes = 8
+	suffixBytes    = 2 + timestampBytes
+)
+
+// appendBound appends an engine key above every version of smaller user keys, and below every
+// version of key.
+func appendBound(output, key []byte) []byte {
+	output = append(output, dataPrefix)
+	for _, character := range key {
+		output = append(output, character)
+		if character == 0 {
+			output = append(output, escapedZero)
+		}
+	}
+	return output
+}
+
+// appendSuffix turns the bound of a user key into the engine key of one of its versions.
+func appendSuffix(bound []byte, timestamp kv.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64(append(bound, 0, terminator), ^timestamp)
+}
+
+// appendLimit turns the bound of a user key into an engine key above all of its versions, and
+// below every version of greater user keys.
+func appendLimit(bound []byte) []byte {
+	return append(bound, 0, terminator+1)
+}
+
+// splitEngineKey returns the bound of the user key and the timestamp.
+func splitEngineKey(engineKey []byte) (bound []byte, timestamp kv.Timestamp, err error) {
+	length := len(engineKey) - suffixBytes
+	if length < 1 || engineKey[0] != dataPrefix || engineKey[length] != 0 || engineKey[length+1] != terminator {
+		return nil, 0, fmt.Errorf("corrupt engine key %q: no data prefix or terminator", engineKey)
+	}
+	return engineKey[:length], ^binary.BigEndian.Uint64(engineKey[length+2:]), nil
+}
+
+// appendUserKey reverses appendBound.
+func appendUserKey(output, bound []byte) ([]byte, error) {
+	for rest := bound[1:]; ; {
+		index := bytes.IndexByte(rest, 0)
+		if index < 0 {
+			return append(output, rest...), nil
+		}
+		if index+1 == len(rest) || rest[index+1] != escapedZero {
+			return output, fmt.Errorf("corrupt engine key %q: unescaped zero byte", bound)
+		}
+		output, rest = append(output, rest[:index+1]...), rest[index+2:]
+	}
+}
+
+// getUserKeyLength returns the length of the user key that bound encodes.
+func getUserKeyLength(bound []byte) int {
+	return len(bound) - 1 - bytes.Count(bound, []byte{0})
+}
+
+// GetEngineSpan returns the range of engine keys that holds every version of the keys in span.
+func GetEngineSpan(span kv.Span) kv.Span {
+	return appendEngineSpan(kv.Span{}, span)
+}
+
+func appendEngineSpan(output, span kv.Span) kv.Span {
+	output.Start = appendBound(output.Start, span.Start)
+	if span.IsPoint() {
+		output.End = appendLimit(append(output.End, output.Start...))
+	} else {
+		output.End = appendBound(output.End, span.End)
+	}
+	return output
+}
+
+var keyBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// Put adds the version of pair.Key at timestamp to batch. An empty pair.Value is a tombstone.
+func Put(batch engine.Batch, pair kv.Pair, timestamp kv.Timestamp) {
+	buffer := keyBufferPool.Get().(*[]byte)
+	*buffer = appendSuffix(appendBound((*buffer)[:0], pair.Key), timestamp)
+	batch.Set(*buffer, pair.Value)
+	keyBufferPool.Put(buffer)
+}
