@@ -21,10 +21,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Envelope_Kind int32
+
+const (
+	Envelope_DATA Envelope_Kind = 0
+	Envelope_PING Envelope_Kind = 1 // asks for a PONG along the same path
+	Envelope_PONG Envelope_Kind = 2
+)
+
+// Enum value maps for Envelope_Kind.
+var (
+	Envelope_Kind_name = map[int32]string{
+		0: "DATA",
+		1: "PING",
+		2: "PONG",
+	}
+	Envelope_Kind_value = map[string]int32{
+		"DATA": 0,
+		"PING": 1,
+		"PONG": 2,
+	}
+)
+
+func (x Envelope_Kind) Enum() *Envelope_Kind {
+	p := new(Envelope_Kind)
+	*p = x
+	return p
+}
+
+func (x Envelope_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Envelope_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_envelope_proto_enumTypes[0].Descriptor()
+}
+
+func (Envelope_Kind) Type() protoreflect.EnumType {
+	return &file_envelope_proto_enumTypes[0]
+}
+
+func (x Envelope_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Envelope_Kind.Descriptor instead.
+func (Envelope_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_envelope_proto_rawDescGZIP(), []int{0, 0}
+}
+
 // Envelope is one frame between two processes.
 type Envelope struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Messages      []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Messages []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	Kind     Envelope_Kind          `protobuf:"varint,2,opt,name=kind,proto3,enum=readset.Envelope_Kind" json:"kind,omitempty"`
+	// These three describe one hop. A process that sees its own sequence come back as an echo knows
+	// that the link works in both directions.
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"` // rises with every envelope, from a random value
+	Echo          uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`         // the sequence that the sender last received from the recipient
+	CanRelay      bool   `protobuf:"varint,5,opt,name=can_relay,json=canRelay,proto3" json:"can_relay,omitempty"`
+	Destination   string `protobuf:"bytes,6,opt,name=destination,proto3" json:"destination,omitempty"` // on the hop to a relay: the final recipient
+	Source        string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`           // on the hop from a relay: the original sender
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,13 +123,65 @@ func (x *Envelope) GetMessages() []*Message {
 	return nil
 }
 
+func (x *Envelope) GetKind() Envelope_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Envelope_DATA
+}
+
+func (x *Envelope) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Envelope) GetEcho() uint64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
+func (x *Envelope) GetCanRelay() bool {
+	if x != nil {
+		return x.CanRelay
+	}
+	return false
+}
+
+func (x *Envelope) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *Envelope) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 var File_envelope_proto protoreflect.FileDescriptor
 
 const file_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x0eenvelope.proto\x12\areadset\x1a\rmessage.proto\"8\n" +
+	"\x0eenvelope.proto\x12\areadset\x1a\rmessage.proto\"\x91\x02\n" +
 	"\bEnvelope\x12,\n" +
-	"\bmessages\x18\x01 \x03(\v2\x10.readset.MessageR\bmessagesB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"\bmessages\x18\x01 \x03(\v2\x10.readset.MessageR\bmessages\x12*\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x16.readset.Envelope.KindR\x04kind\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x1b\n" +
+	"\tcan_relay\x18\x05 \x01(\bR\bcanRelay\x12 \n" +
+	"\vdestination\x18\x06 \x01(\tR\vdestination\x12\x16\n" +
+	"\x06source\x18\a \x01(\tR\x06source\"$\n" +
+	"\x04Kind\x12\b\n" +
+	"\x04DATA\x10\x00\x12\b\n" +
+	"\x04PING\x10\x01\x12\b\n" +
+	"\x04PONG\x10\x02B*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_envelope_proto_rawDescOnce sync.Once
@@ -86,18 +195,21 @@ func file_envelope_proto_rawDescGZIP() []byte {
 	return file_envelope_proto_rawDescData
 }
 
+var file_envelope_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_envelope_proto_goTypes = []any{
-	(*Envelope)(nil), // 0: readset.Envelope
-	(*Message)(nil),  // 1: readset.Message
+	(Envelope_Kind)(0), // 0: readset.Envelope.Kind
+	(*Envelope)(nil),   // 1: readset.Envelope
+	(*Message)(nil),    // 2: readset.Message
 }
 var file_envelope_proto_depIdxs = []int32{
-	1, // 0: readset.Envelope.messages:type_name -> readset.Message
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: readset.Envelope.messages:type_name -> readset.Message
+	0, // 1: readset.Envelope.kind:type_name -> readset.Envelope.Kind
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_envelope_proto_init() }
@@ -111,13 +223,14 @@ func file_envelope_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_envelope_proto_rawDesc), len(file_envelope_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_envelope_proto_goTypes,
 		DependencyIndexes: file_envelope_proto_depIdxs,
+		EnumInfos:         file_envelope_proto_enumTypes,
 		MessageInfos:      file_envelope_proto_msgTypes,
 	}.Build()
 	File_envelope_proto = out.File

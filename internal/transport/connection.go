@@ -1,0 +1,175 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// maxQueueBytes is the backlog of one connection above which frames are dropped.
+	maxQueueBytes = 64 << 20
+	// maxRetainedBytes is the largest write buffer that a connection keeps for reuse.
+	maxRetainedBytes = 1 << 20
+	// writeChunkBytes is how much a blocking write must transfer to count as progress. Smaller
+	// writes also succeed on a dead connection, until the socket buffer is full.
+	writeChunkBytes = 256 << 10
+)
+
+// connection is one socket and its queue of frames.
+//
+// A sender that finds the connection idle writes to the socket itself, without blocking, which
+// saves waking a goroutine. Frames that arrive meanwhile, or that the socket does not take, go to a
+// goroutine that writes them together.
+type connection struct {
+	progressTime atomic.Pointer[time.Time] // of the latest read or large write; coarse
+
+	mutex     sync.Mutex
+	socket    net.Conn        // nil while dialing
+	rawSocket syscall.RawConn // nil with TLS, whose writes cannot be left incomplete
+	queue     []byte
+	spare     []byte
+	isWriting bool // one goroutine at a time writes; true until the hellos are exchanged
+	isClosed  bool
+}
+
+// newConnection returns a connection that queues frames until drainQueue first runs.
+func newConnection() *connection {
+	return &connection{isWriting: true}
+}
+
+// attachSocket reports false if the connection was closed before.
+func (c *connection) attachSocket(socket net.Conn) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return false
+	}
+	c.socket = socket
+	if plainSocket, ok := socket.(*net.TCPConn); ok {
+		c.rawSocket, _ = plainSocket.SyscallConn() // fails only for a zero TCPConn
+	}
+	return true
+}
+
+// send reports false if it dropped the envelope, whose marshaled size is size.
+func (c *connection) send(envelope *wire.Envelope, size int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed || len(c.queue) > maxQueueBytes {
+		return false
+	}
+	c.queue = appendFrame(c.queue, envelope, size)
+	if c.isWriting {
+		return true
+	}
+	c.isWriting = true
+	if c.rawSocket == nil {
+		go c.drainQueue(nil)
+		return true
+	}
+	buffer := c.takeQueue()
+	c.mutex.Unlock()
+	unwritten := buffer[c.writeWithoutBlocking(buffer):]
+	c.mutex.Lock()
+	if len(unwritten) == 0 {
+		c.recycleBuffer(buffer)
+	}
+	if c.isWriting = len(unwritten) > 0 || len(c.queue) > 0; c.isWriting {
+		go c.drainQueue(unwritten)
+	}
+	return true
+}
+
+// writeWithoutBlocking returns how many bytes the socket took. It leaves errors to drainQueue,
+// which meets them again.
+func (c *connection) writeWithoutBlocking(buffer []byte) int {
+	count := 0
+	_ = c.rawSocket.Write(func(descriptor uintptr) bool {
+		count, _ = syscall.Write(int(descriptor), buffer)
+		return true
+	})
+	return max(count, 0)
+}
+
+// drainQueue writes buffer, then the queue until it is empty. Its caller has set isWriting.
+func (c *connection) drainQueue(buffer []byte) {
+	for {
+		if err := c.writeAll(buffer); err != nil {
+			c.close()
+			return
+		}
+		c.mutex.Lock()
+		c.recycleBuffer(buffer)
+		if len(c.queue) == 0 {
+			c.isWriting = false
+			c.mutex.Unlock()
+			return
+		}
+		buffer = c.takeQueue()
+		c.mutex.Unlock()
+	}
+}
+
+func (c *connection) writeAll(buffer []byte) error {
+	for len(buffer) > 0 {
+		count, err := c.socket.Write(buffer[:min(len(buffer), writeChunkBytes)])
+		if err != nil {
+			return err
+		}
+		if count == writeChunkBytes {
+			c.recordProgress()
+		}
+		buffer = buffer[count:]
+	}
+	return nil
+}
+
+func (c *connection) takeQueue() []byte {
+	buffer := c.queue
+	c.queue, c.spare = c.spare, nil
+	return buffer
+}
+
+func (c *connection) recycleBuffer(buffer []byte) {
+	if len(buffer) > 0 && cap(buffer) <= maxRetainedBytes {
+		c.spare = buffer[:0]
+	}
+}
+
+// Read reads from the attached socket.
+func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.socket.Read(buffer)
+	c.recordProgress()
+	return count, err
+}
+
+func (c *connection) recordProgress() {
+	if last := c.progressTime.Load(); last == nil || time.Since(*last) > stallTimeout/10 {
+		c.progressTime.Store(new(time.Now()))
+	}
+}
+
+// isStalled reports whether an established connection has made no progress for stallTimeout.
+func (c *connection) isStalled() bool {
+	last := c.progressTime.Load()
+	return last != nil && time.Since(*last) > stallTimeout
+}
+
+// close discards the queue and ends reads and writes. It does not block.
+func (c *connection) close() {
+	c.mutex.Lock()
+	socket := c.socket
+	c.isClosed, c.queue = true, nil
+	c.mutex.Unlock()
+	if secureSocket, ok := socket.(interface{ NetConn() net.Conn }); ok {
+		socket = secureSocket.NetConn() // closing the TLS layer would wait to write an alert
+	}
+	if socket != nil {
+		_ = socket.Close()
+	}
+}
