@@ -1,0 +1,182 @@
+// Package auth decides who a caller is, and which web pages may call a server.
+package auth
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	// MaxTokenBytes bounds a bearer token.
+	MaxTokenBytes = 16 << 10
+	// minJWTSecretBytes is the output size of HS256, which RFC 7518 requires of its key.
+	minJWTSecretBytes  = 32
+	minAdminTokenBytes = 16
+)
+
+// Config selects the credentials that a server accepts. The zero value accepts only anonymous
+// callers.
+type Config struct {
+	// AdminToken is the admin credential. Empty disables the admin endpoints.
+	AdminToken string
+	// JWTSecret verifies HS256, HS384 and HS512 tokens.
+	JWTSecret string
+	// JWKSURL names the public keys of an identity provider. If it and JWTSecret are empty, it is
+	// found from Issuer by OpenID Connect discovery.
+	JWKSURL string
+	// Issuer and Audience are the required iss and aud claims. A provider needs both, because it
+	// signs tokens for other applications too.
+	Issuer, Audience string
+	// IsIdentityRequired refuses anonymous callers.
+	IsIdentityRequired bool
+}
+
+// HasIdentityProvider reports whether any JWT can be verified.
+func (c Config) HasIdentityProvider() bool {
+	return c.JWTSecret != "" || c.JWKSURL != "" || c.Issuer != ""
+}
+
+// Principal is a verified caller. The zero value is an anonymous one.
+type Principal struct {
+	Identity  function.Identity
+	IsAdmin   bool
+	ExpiresAt time.Time // zero if the credential does not expire
+}
+
+// Authenticator verifies bearer tokens. It is safe for concurrent use.
+type Authenticator struct {
+	config         Config
+	adminTokenHash [sha256.Size]byte
+	parser         *jwt.Parser // nil without an identity provider
+	findKey        jwt.Keyfunc
+}
+
+// New returns an Authenticator, which refreshes a provider's keys until ctx ends.
+func New(ctx context.Context, config Config, logger *slog.Logger) (*Authenticator, error) {
+	if config.AdminToken != "" && len(config.AdminToken) < minAdminTokenBytes {
+		return nil, fmt.Errorf("the admin token has %d bytes; the minimum is %d", len(config.AdminToken), minAdminTokenBytes)
+	}
+	a := &Authenticator{config: config, adminTokenHash: sha256.Sum256([]byte(config.AdminToken))}
+	var algorithms []string
+	switch {
+	case !config.HasIdentityProvider():
+		return a, nil
+	case config.JWTSecret == "":
+		var err error
+		if a.findKey, err = newProviderKeyfunc(ctx, config, logger); err != nil {
+			return nil, err
+		}
+		algorithms = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA"}
+	case config.JWKSURL != "":
+		return nil, errors.New("set either a JWT secret or a JWKS URL, not both")
+	case len(config.JWTSecret) < minJWTSecretBytes:
+		return nil, fmt.Errorf("the JWT secret has %d bytes; the minimum is %d", len(config.JWTSecret), minJWTSecretBytes)
+	default:
+		a.findKey = func(*jwt.Token) (any, error) { return []byte(config.JWTSecret), nil }
+		algorithms = []string{"HS256", "HS384", "HS512"}
+	}
+	options := []jwt.ParserOption{
+		jwt.WithValidMethods(algorithms), jwt.WithExpirationRequired(), jwt.WithJSONNumber(), jwt.WithIssuer(config.Issuer),
+	}
+	if config.Audience != "" {
+		options = append(options, jwt.WithAudience(config.Audience))
+	}
+	a.parser = jwt.NewParser(options...)
+	return a, nil
+}
+
+// Authenticate verifies the admin token or a JWT. An empty token is an anonymous caller. The error
+// is a *function.Error that never quotes the token.
+func (a *Authenticator) Authenticate(token string) (Principal, error) {
+	if token == "" {
+		return Principal{}, nil
+	}
+	if len(token) > MaxTokenBytes {
+		return Principal{}, newRefusal("token has %d bytes; the limit is %d", len(token), MaxTokenBytes)
+	}
+	if hash := sha256.Sum256([]byte(token)); subtle.ConstantTimeCompare(hash[:], a.adminTokenHash[:]) == 1 {
+		return Principal{IsAdmin: true}, nil
+	}
+	if a.parser == nil {
+		return Principal{}, newRefusal("token is not the admin token, and this server has no JWT secret or identity provider")
+	}
+	claims := jwt.MapClaims{}
+	if _, err := a.parser.ParseWithClaims(token, claims, a.findKey); err != nil {
+		return Principal{}, newRefusal("%s", strings.ReplaceAll(err.Error(), "\n", ": "))
+	}
+	return newPrincipal(claims)
+}
+
+func newPrincipal(claims jwt.MapClaims) (Principal, error) {
+	// Request records and limits are keyed by the subject.
+	if subject, err := claims.GetSubject(); err != nil || subject == "" {
+		return Principal{}, newRefusal("token claim sub must be a non-empty string")
+	}
+	expiration, err := claims.GetExpirationTime()
+	if err != nil {
+		return Principal{}, newRefusal("token claim exp: %v", err)
+	}
+	identity := make(function.Identity, len(claims)+1)
+	for name, claim := range claims {
+		encoded, err := json.Marshal(claim) // canonical, because it sorts object keys
+		if err != nil {
+			return Principal{}, newRefusal("token claim %q: %v", name, err)
+		}
+		identity[name] = string(encoded)
+	}
+	identity[function.AuthenticatedClaim] = "true"
+	return Principal{Identity: identity, ExpiresAt: expiration.Time}, nil
+}
+
+// AuthenticateRequest verifies the Authorization header of request.
+func (a *Authenticator) AuthenticateRequest(request *http.Request) (Principal, error) {
+	header := request.Header.Get("Authorization")
+	scheme, token, _ := strings.Cut(header, " ")
+	if token = strings.TrimSpace(token); header != "" && (!strings.EqualFold(scheme, "Bearer") || token == "") {
+		return Principal{}, newRefusal(`the Authorization header must have the form "Bearer TOKEN"`)
+	}
+	return a.Authenticate(token)
+}
+
+// CheckCaller returns an error if principal may not call functions.
+func (a *Authenticator) CheckCaller(principal Principal) error {
+	if a.config.IsIdentityRequired && principal.Identity == nil && !principal.IsAdmin {
+		return newRefusal("this server requires a bearer token")
+	}
+	return nil
+}
+
+// CheckAdmin returns an error unless request has the admin credential and comes from no web page
+// but the server's own.
+func (a *Authenticator) CheckAdmin(request *http.Request) error {
+	if origin := request.Header.Get("Origin"); origin != "" && !isSameOrigin(origin, request) {
+		return function.NewError(function.CodeForbidden, "admin endpoints refuse cross-origin requests")
+	}
+	principal, err := a.AuthenticateRequest(request)
+	switch {
+	case principal.IsAdmin:
+		return nil
+	case err == nil && principal.Identity != nil:
+		return function.NewError(function.CodeForbidden, "this endpoint requires the admin token, not a JWT")
+	case a.config.AdminToken == "":
+		return newRefusal("admin endpoints are disabled: the server was started without --admin-token-file")
+	default:
+		return newRefusal("this endpoint requires the admin token as a bearer token")
+	}
+}
+
+func newRefusal(format string, arguments ...any) error {
+	return function.NewError(function.CodeUnauthenticated, format, arguments...)
+}
