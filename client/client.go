@@ -42,8 +42,11 @@ type Options struct {
 	// OnConnectionChange reports each established connection, with a nil err, and each failed or lost
 	// one.
 	OnConnectionChange func(serverURL string, err error)
-	// OnRetry reports each attempt of a query or mutation that failed with a retryable error.
+	// OnRetry reports each attempt of a query or mutation that is retried after an error.
 	OnRetry func(functionName string, cause *Error)
+	// ShouldRetry decides whether a refused query or mutation is retried, so that an application can
+	// shed load. Nil means always. A mutation that may have committed is retried without asking.
+	ShouldRetry func(functionName string, cause *Error) bool
 	// TLSConfig configures https URLs. Nil means the system's roots.
 	TLSConfig *tls.Config
 	// Dial opens TCP connections. Nil means a net.Dialer.

@@ -120,16 +120,12 @@ func (c *Client) removeRequest(pending *request) bool {
 }
 
 func (c *Client) handleReply(pending *request, response *protocol.Response) {
-	c.mutex.Lock()
-	pending.isInFlight = false
-	if response.Error != nil && response.Error.IsRetryable && response.Timestamp == 0 {
-		c.scheduleRetry(pending, response.Error)
-		c.mutex.Unlock()
-		if c.options.OnRetry != nil {
-			c.options.OnRetry(pending.line.Function, response.Error)
-		}
+	isRetryable := response.Error != nil && response.Error.IsRetryable && response.Timestamp == 0
+	if isRetryable && c.retryRequest(pending, response.Error) {
 		return
 	}
+	c.mutex.Lock()
+	pending.isInFlight = false
 	if response.Home != 0 {
 		c.homes[pending.line.Function] = response.Home
 	}
@@ -146,15 +142,30 @@ func (c *Client) handleReply(pending *request, response *protocol.Response) {
 	}
 }
 
-func (c *Client) scheduleRetry(pending *request, cause *Error) {
-	pending.isInDoubt = pending.isInDoubt || cause.Code == function.CodeOutcomeUnknown
-	pending.lastError = cause
+// retryRequest schedules another attempt, or returns false if Options.ShouldRetry declines.
+func (c *Client) retryRequest(pending *request, cause *Error) bool {
+	c.mutex.Lock()
+	isInDoubt := pending.isInDoubt || cause.Code == function.CodeOutcomeUnknown
+	c.mutex.Unlock()
+	if !isInDoubt && c.options.ShouldRetry != nil && !c.options.ShouldRetry(pending.line.Function, cause) {
+		return false
+	}
+	if c.options.OnRetry != nil {
+		c.options.OnRetry(pending.line.Function, cause)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.requests[pending.line.ID] != pending {
+		return true // abandoned meanwhile
+	}
+	pending.isInFlight, pending.isInDoubt, pending.lastError = false, isInDoubt, cause
 	pending.failureCount++
 	time.AfterFunc(getRetryDelay(cause, pending.failureCount), func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.sendRequest(pending)
 	})
+	return true
 }
 
 func getRetryDelay(cause *Error, failureCount int) time.Duration {

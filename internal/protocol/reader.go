@@ -11,8 +11,11 @@ import (
 	"github.com/gobwas/ws/wsutil"
 )
 
-// ErrMessageTooLarge is returned by ReadLines for a message above its maxMessageBytes.
-var ErrMessageTooLarge = errors.New("WebSocket message is too large")
+// Errors of ReadLines.
+var (
+	ErrMessageTooLarge = wsutil.ErrMessageTooLarge
+	ErrClosedByPeer    = errors.New("the peer closed the WebSocket")
+)
 
 // maxPooledBytes keeps the buffer of an unusually large message out of the pool.
 const maxPooledBytes = 1 << 20
@@ -27,32 +30,28 @@ type LineHandler interface {
 	HandlePing(payload []byte)
 }
 
-// ReadLines reads WebSocket messages until an error, which is io.EOF after a close frame. side is
-// the caller's own side. While it waits, it holds no buffer but that of source.
+// ReadLines reads WebSocket messages until an error. side is the
+// caller's own side. While it waits, it holds no buffer but that of source.
 func ReadLines(source *bufio.Reader, side ws.State, maxMessageBytes int64, handler LineHandler) error {
 	handleControlFrame := func(header ws.Header, frame io.Reader) error {
 		payload, err := io.ReadAll(frame)
 		if header.OpCode == ws.OpClose {
-			return io.EOF
+			return ErrClosedByPeer
 		}
 		if err == nil && header.OpCode == ws.OpPing {
 			handler.HandlePing(payload)
 		}
 		return err
 	}
-	reader := &wsutil.Reader{Source: source, State: side, OnIntermediate: handleControlFrame}
-	limited := &io.LimitedReader{R: reader}
+	reader := &wsutil.Reader{Source: source, State: side, MaxMessageSize: maxMessageBytes, OnIntermediate: handleControlFrame}
 	for {
 		header, err := reader.NextFrame()
 		switch {
 		case err != nil:
 		case header.OpCode.IsControl():
 			err = handleControlFrame(header, reader)
-		case header.Length > maxMessageBytes:
-			err = ErrMessageTooLarge
 		default:
-			limited.N = maxMessageBytes + 1
-			err = readMessage(limited, handler)
+			err = readMessage(reader, handler)
 		}
 		if err != nil {
 			return err
@@ -60,7 +59,7 @@ func ReadLines(source *bufio.Reader, side ws.State, maxMessageBytes int64, handl
 	}
 }
 
-func readMessage(message *io.LimitedReader, handler LineHandler) error {
+func readMessage(message io.Reader, handler LineHandler) error {
 	buffer := messageBuffers.Get().(*bytes.Buffer)
 	defer func() {
 		if buffer.Cap() <= maxPooledBytes {
@@ -70,9 +69,6 @@ func readMessage(message *io.LimitedReader, handler LineHandler) error {
 	}()
 	if _, err := buffer.ReadFrom(message); err != nil {
 		return err
-	}
-	if message.N == 0 {
-		return ErrMessageTooLarge
 	}
 	for line := range bytes.Lines(buffer.Bytes()) {
 		if line = bytes.TrimSpace(line); len(line) > 0 {
