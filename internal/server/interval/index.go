@@ -1,40 +1,27 @@
 // Package interval maps keys to the queries that read them.
+//
+// Each distinct interval is stored once, as a record that holds its span and its set of readers.
+// A hash table finds the records of points, an augmented B+tree finds those of ranges, and each
+// query has the list of its records. All of them live in pointer-free arenas and refer to each other
+// by 32-bit addresses, so the size of the index does not affect garbage collection. The arenas
+// hold up to 16 GiB of records (about 500 million), 16 GiB of lists and 8 GiB of reader sets.
+// journal/interval-index.md has the alternatives and measurements.
 package interval
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
-	"maps"
-	"slices"
 
 	"github.com/readset/readset/internal/kv"
 )
 
-// ReadSet collects the spans that one run of a query reads. The zero value is empty and ready
-// for use. Building one needs no access to an Index.
-type ReadSet struct {
-	spans []kv.Span
-}
-
-// Reset empties the read set and keeps its memory.
-func (r *ReadSet) Reset() { r.spans = r.spans[:0] }
-
-// Add copies span into the read set. Duplicates are allowed; an empty range is ignored.
-func (r *ReadSet) Add(span kv.Span) {
-	if span.IsPoint() || bytes.Compare(span.Start, span.End) < 0 {
-		r.spans = append(r.spans, kv.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
-	}
-}
-
-// Len returns the number of spans added since the last Reset.
-func (r *ReadSet) Len() int { return len(r.spans) }
-
-// Spans iterates over the added spans, which are valid until the next Add or Reset.
-func (r *ReadSet) Spans() iter.Seq[kv.Span] { return slices.Values(r.spans) }
+// MaxQueryID is the largest query id that an Index accepts.
+const MaxQueryID = listFlag - 1
 
 // Statistics describes the size of an Index.
 type Statistics struct {
-	QueryCount            int
+	QueryCount            int // queries with a non-empty read set
 	IntervalCount         int // before sharing
 	DistinctIntervalCount int
 	MemoryBytes           int
@@ -44,95 +31,169 @@ type Statistics struct {
 // keeps them dense by reusing those of removed queries. It is not safe for concurrent use, and no
 // callback or iterator body may call its methods.
 type Index struct {
-	readSets [][]kv.Span
-	points   map[string]map[uint32]struct{}
-	ranges   map[[2]string]map[uint32]struct{}
+	records    recordStore
+	readers    readerStore
+	blocks     *arena // record lists, hash buckets and tree nodes
+	queries    segmentedArray[recordList]
+	points     pointTable
+	ranges     rangeTree
+	statistics Statistics
+
+	keyBuffer    []byte
+	recordBuffer []address
+}
+
+// recordList holds the records of one query, in the order of its ReadSet.
+type recordList struct {
+	block  address
+	length uint32
 }
 
 // New returns an empty index.
 func New() *Index {
-	return &Index{points: map[string]map[uint32]struct{}{}, ranges: map[[2]string]map[uint32]struct{}{}}
+	records, blocks := recordStore{newArena(32)}, newArena(32)
+	index := &Index{
+		records: records,
+		readers: readerStore{newArena(31)},
+		blocks:  blocks,
+		points:  pointTable{records: records, blocks: blocks, bucketCount: 1},
+		ranges:  rangeTree{records: records, blocks: blocks},
+	}
+	index.ranges.root = index.ranges.newNode(0)
+	return index
 }
 
-// Replace makes readSet the registered read set of queryID. It does not retain readSet.
-func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
-	x.Remove(queryID)
-	for int(queryID) >= len(x.readSets) {
-		x.readSets = append(x.readSets, nil)
+func (x *Index) getRecords(queryID uint32) []address {
+	if queryID >= x.queries.getLength() {
+		return nil
 	}
-	x.readSets[queryID] = slices.Clone(readSet.spans)
-	for _, span := range readSet.spans {
-		if span.IsPoint() {
-			addReader(x.points, string(span.Start), queryID)
-		} else {
-			addReader(x.ranges, [2]string{string(span.Start), string(span.End)}, queryID)
+	list := x.queries.at(queryID)
+	return x.blocks.getWords(list.block)[:list.length]
+}
+
+// Replace makes readSet the registered read set of queryID. Only intervals that were added or
+// dropped touch the shared structures. It neither modifies nor retains readSet.
+func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
+	if queryID > MaxQueryID {
+		panic(fmt.Sprintf("interval index: queryID %d exceeds MaxQueryID %d", queryID, MaxQueryID))
+	}
+	oldRecords := x.getRecords(queryID)
+	newRecords := append(x.recordBuffer[:0], make([]address, readSet.Len())...)
+	x.recordBuffer = newRecords
+
+	// A re-run mostly reads the same spans in the same order, so try the position after the last
+	// retained span before hashing.
+	position := 0
+	for _, record := range oldRecords {
+		if position == len(newRecords) || !x.records.hasSpan(record, readSet.getSpan(position)) {
+			found := readSet.findIndex(x.records.getSpan(record).trim())
+			if found < 0 {
+				x.releaseRecord(record, queryID)
+				continue
+			}
+			position = found
+		}
+		newRecords[position] = record
+		position++
+	}
+	for position, record := range newRecords {
+		if record == 0 {
+			newRecords[position] = x.acquireRecord(readSet.getSpan(position), readSet.entries[position].hash, queryID)
 		}
 	}
-}
 
-func addReader[K comparable](readers map[K]map[uint32]struct{}, key K, queryID uint32) {
-	if readers[key] == nil {
-		readers[key] = map[uint32]struct{}{}
-	}
-	readers[key][queryID] = struct{}{}
-}
-
-func removeReader[K comparable](readers map[K]map[uint32]struct{}, key K, queryID uint32) {
-	delete(readers[key], queryID)
-	if len(readers[key]) == 0 {
-		delete(readers, key)
-	}
+	x.statistics.QueryCount += min(len(newRecords), 1) - min(len(oldRecords), 1)
+	x.statistics.IntervalCount += len(newRecords) - len(oldRecords)
+	list := x.queries.at(queryID)
+	*list = recordList{x.blocks.resize(list.block, len(oldRecords), len(newRecords)), uint32(len(newRecords))}
+	copy(x.getRecords(queryID), newRecords)
 }
 
 // Remove drops the read set of queryID, if it has one.
-func (x *Index) Remove(queryID uint32) {
-	if int(queryID) >= len(x.readSets) {
+func (x *Index) Remove(queryID uint32) { x.Replace(queryID, &ReadSet{}) }
+
+// acquireRecord adds queryID to the readers of span and returns its record.
+func (x *Index) acquireRecord(span encodedSpan, hash uint64, queryID uint32) address {
+	var record address
+	if span.isRange() {
+		record = x.ranges.find(span)
+	} else {
+		record = x.points.find(span, hash)
+	}
+	if record != 0 {
+		readers := x.records.getReaders(record)
+		*readers = x.readers.addReader(*readers, queryID)
+		return record
+	}
+	record = x.records.addRecord(span, queryID)
+	if span.isRange() {
+		x.ranges.insert(record, span)
+	} else {
+		x.points.insert(record, hash)
+	}
+	x.statistics.DistinctIntervalCount++
+	return record
+}
+
+// releaseRecord removes queryID from the readers of record, and frees a record that has no other.
+func (x *Index) releaseRecord(record address, queryID uint32) {
+	if readers := x.records.getReaders(record); *readers != queryID {
+		*readers = x.readers.removeReader(*readers, queryID)
 		return
 	}
-	for _, span := range x.readSets[queryID] {
-		if span.IsPoint() {
-			removeReader(x.points, string(span.Start), queryID)
-		} else {
-			removeReader(x.ranges, [2]string{string(span.Start), string(span.End)}, queryID)
-		}
+	if span := x.records.getSpan(record).trim(); span.isRange() {
+		x.ranges.remove(record, span)
+	} else {
+		x.points.remove(record, span.hash())
 	}
-	x.readSets[queryID] = nil
+	x.records.removeRecord(record)
+	x.statistics.DistinctIntervalCount--
 }
 
 // Match calls visit for every query that read key, once for each of its distinct intervals that
 // contains key. The order depends only on the sequence of calls made to the index.
 func (x *Index) Match(key []byte, visit func(queryID uint32)) {
-	queryIDs := slices.Collect(maps.Keys(x.points[string(key)]))
-	for bounds, readers := range x.ranges {
-		if bounds[0] <= string(key) && string(key) < bounds[1] {
-			queryIDs = slices.AppendSeq(queryIDs, maps.Keys(readers))
-		}
+	visitRecord := func(record address) { x.readers.visitReaders(*x.records.getReaders(record), visit) }
+	x.keyBuffer = appendSpan(x.keyBuffer[:0], kv.Span{Start: key})
+	if record := x.points.find(x.keyBuffer, encodedSpan(x.keyBuffer).hash()); record != 0 {
+		visitRecord(record)
 	}
-	slices.Sort(queryIDs)
-	for _, queryID := range queryIDs {
-		visit(queryID)
-	}
+	x.ranges.visitContaining(x.ranges.root, x.ranges.height, key, visitRecord)
 }
 
-// MatchSpan calls visit at least once for every query that read a key of span. For a range, its
-// cost is proportional to the size of the index.
+// MatchSpan calls visit at least once for every query that read a key of span. Points are not
+// ordered, so for a range it scans every read set.
 func (x *Index) MatchSpan(span kv.Span, visit func(queryID uint32)) {
-	for queryID, spans := range x.readSets {
-		if slices.ContainsFunc(spans, span.Overlaps) {
-			visit(uint32(queryID))
+	if span.IsPoint() {
+		x.Match(span.Start, visit)
+		return
+	}
+	if bytes.Compare(span.Start, span.End) >= 0 {
+		return
+	}
+	for queryID := range x.queries.getLength() {
+		for _, record := range x.getRecords(queryID) {
+			if span.Overlaps(x.records.getSpan(record).decode(&x.keyBuffer)) {
+				visit(queryID)
+				break
+			}
 		}
 	}
 }
 
-// Spans iterates over the registered read set of queryID. Each span is valid only until the next.
+// Spans iterates over the registered read set of queryID. Each span is valid only until the next,
+// and must not be modified.
 func (x *Index) Spans(queryID uint32) iter.Seq[kv.Span] {
-	if int(queryID) >= len(x.readSets) {
-		return slices.Values([]kv.Span(nil))
+	return func(yield func(kv.Span) bool) {
+		for _, record := range x.getRecords(queryID) {
+			if !yield(x.records.getSpan(record).decode(&x.keyBuffer)) {
+				return
+			}
+		}
 	}
-	return slices.Values(x.readSets[queryID])
 }
 
-// FindSpan returns a copy of a span in the read set of queryID that contains key.
+// FindSpan returns a copy of the first span in the read set of queryID that contains key.
 func (x *Index) FindSpan(queryID uint32, key []byte) (kv.Span, bool) {
 	for span := range x.Spans(queryID) {
 		if span.Contains(key) {
@@ -142,12 +203,10 @@ func (x *Index) FindSpan(queryID uint32, key []byte) (kv.Span, bool) {
 	return kv.Span{}, false
 }
 
-// GetStatistics returns the current size of the index.
+// GetStatistics returns the current size of the index, in constant time.
 func (x *Index) GetStatistics() Statistics {
-	statistics := Statistics{DistinctIntervalCount: len(x.points) + len(x.ranges)}
-	for _, spans := range x.readSets {
-		statistics.QueryCount += min(len(spans), 1)
-		statistics.IntervalCount += len(spans)
-	}
+	statistics := x.statistics
+	statistics.MemoryBytes = x.records.byteCount + x.readers.byteCount + x.blocks.byteCount +
+		x.queries.getByteCount() + x.points.buckets.getByteCount()
 	return statistics
 }

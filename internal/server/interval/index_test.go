@@ -1,0 +1,236 @@
+package interval
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/readset/readset/internal/kv"
+)
+
+// checkedIndex applies every operation to an Index and to a linear-scan reference.
+type checkedIndex struct {
+	t        require.TestingT
+	index    *Index
+	readSet  ReadSet
+	expected [][]kv.Span
+}
+
+func newCheckedIndex(t require.TestingT, queryCount int) *checkedIndex {
+	return &checkedIndex{t: t, index: New(), expected: make([][]kv.Span, queryCount)}
+}
+
+func (c *checkedIndex) replace(queryID int, spans []kv.Span) {
+	c.readSet.Reset()
+	var distinct []kv.Span
+	isSeen := map[string]bool{}
+	for _, span := range spans {
+		c.readSet.Add(span)
+		if !isSeen[span.String()] && span.Contains(span.Start) {
+			isSeen[span.String()] = true
+			distinct = append(distinct, span)
+		}
+	}
+	c.expected[queryID] = distinct
+	if len(spans) == 0 {
+		c.index.Remove(uint32(queryID))
+	} else {
+		c.index.Replace(uint32(queryID), &c.readSet)
+	}
+}
+
+func (c *checkedIndex) checkKey(key []byte) {
+	var expected, actual []uint32
+	for queryID, spans := range c.expected {
+		for _, span := range spans {
+			if span.Contains(key) {
+				expected = append(expected, uint32(queryID))
+			}
+		}
+	}
+	c.index.Match(key, func(queryID uint32) { actual = append(actual, queryID) })
+	slices.Sort(actual)
+	require.Equal(c.t, expected, actual, "readers of %q", key)
+	for _, queryID := range expected[:min(len(expected), 3)] {
+		span, isFound := c.index.FindSpan(queryID, key)
+		require.True(c.t, isFound && span.Contains(key))
+	}
+}
+
+func (c *checkedIndex) checkSpan(span kv.Span) {
+	var expected, actual []uint32
+	for queryID, spans := range c.expected {
+		if span.Contains(span.Start) && slices.ContainsFunc(spans, span.Overlaps) {
+			expected = append(expected, uint32(queryID))
+		}
+	}
+	c.index.MatchSpan(span, func(queryID uint32) { actual = append(actual, queryID) })
+	slices.Sort(actual)
+	require.Equal(c.t, expected, slices.Compact(actual), "readers of %v", span)
+}
+
+func (c *checkedIndex) checkContents() {
+	var expected Statistics
+	distinct := map[string]bool{}
+	for queryID, spans := range c.expected {
+		var expectedSpans, actualSpans []string
+		for _, span := range spans {
+			expectedSpans = append(expectedSpans, span.String())
+			distinct[span.String()] = true
+		}
+		for span := range c.index.Spans(uint32(queryID)) {
+			actualSpans = append(actualSpans, span.String())
+		}
+		require.Equal(c.t, expectedSpans, actualSpans)
+		expected.QueryCount += min(len(spans), 1)
+		expected.IntervalCount += len(spans)
+	}
+	actual := c.index.GetStatistics()
+	expected.DistinctIntervalCount, expected.MemoryBytes = len(distinct), actual.MemoryBytes
+	require.Equal(c.t, expected, actual)
+}
+
+// checkNoLeak removes every query, after which only the root of the range tree may stay allocated.
+func (c *checkedIndex) checkNoLeak() {
+	for queryID := range c.expected {
+		c.replace(queryID, nil)
+	}
+	c.checkContents()
+	var liveCount uint32
+	for _, a := range []*arena{c.index.records.arena, c.index.readers.arena, c.index.blocks} {
+		for page, words := range a.pages {
+			require.LessOrEqual(c.t, len(words), pageWords)
+			liveCount += a.states[page].liveCount
+		}
+	}
+	require.EqualValues(c.t, 1, liveCount)
+}
+
+func TestIndexMatchesLinearScan(t *testing.T) {
+	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 0xff}), 0, 4)
+	spans := rapid.Custom(func(t *rapid.T) kv.Span {
+		return kv.Span{Start: keys.Draw(t, "start"), End: rapid.OneOf(rapid.Just([]byte(nil)), keys).Draw(t, "end")}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		checked := newCheckedIndex(t, 8)
+		t.Repeat(map[string]func(*rapid.T){
+			"replace": func(t *rapid.T) {
+				checked.replace(rapid.IntRange(0, 7).Draw(t, "queryID"), rapid.SliceOf(spans).Draw(t, "spans"))
+			},
+			"match":     func(t *rapid.T) { checked.checkKey(keys.Draw(t, "key")) },
+			"matchSpan": func(t *rapid.T) { checked.checkSpan(spans.Draw(t, "span")) },
+			"":          func(*rapid.T) { checked.checkContents() },
+		})
+		checked.checkNoLeak()
+	})
+}
+
+// TestLargeIndexMatchesLinearScan grows and shrinks an index far enough to split and merge hash
+// buckets, reader lists and three levels of tree nodes.
+func TestLargeIndexMatchesLinearScan(t *testing.T) {
+	for name, test := range map[string]struct{ queryCount, spanCount, keyCount, maxWidth, prefixLength int }{
+		"unshared":        {400, 50, 1 << 20, 300, 0},
+		"overlapping":     {400, 50, 1 << 16, 1 << 16, 3},
+		"shared":          {4000, 4, 4, 2, 0},
+		"long keys":       {10, 10, 300, 20, kv.MaxKeyBytes - 4},
+		"large read sets": {2, 20000, 1 << 20, 100, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(1, 2))
+			makeKey := func(number int) []byte {
+				return binary.BigEndian.AppendUint32(bytes.Repeat([]byte{7}, test.prefixLength), uint32(number))
+			}
+			makeSpan := func() kv.Span {
+				start := random.IntN(test.keyCount)
+				if random.IntN(2) == 0 {
+					return kv.Span{Start: makeKey(start)}
+				}
+				return kv.Span{Start: makeKey(start), End: makeKey(start + 1 + random.IntN(test.maxWidth))}
+			}
+			checked := newCheckedIndex(t, test.queryCount)
+			for _, removedPercent := range []int{0, 10, 95, 0, 60} {
+				for _, queryID := range random.Perm(test.queryCount) {
+					spans := slices.DeleteFunc(checked.expected[queryID], func(kv.Span) bool { return random.IntN(3) == 0 })
+					for len(spans) < test.spanCount {
+						spans = append(spans, makeSpan())
+						other := random.IntN(len(spans))
+						spans[other], spans[len(spans)-1] = spans[len(spans)-1], spans[other]
+					}
+					if random.IntN(100) < removedPercent {
+						spans = nil
+					}
+					checked.replace(queryID, spans)
+					for _, span := range spans[:min(len(spans), 40/test.queryCount+queryID%50/49)] {
+						checked.checkKey(span.Start)
+						checked.checkKey(span.End)
+					}
+				}
+				for range 50 {
+					checked.checkKey(makeKey(random.IntN(test.keyCount)))
+				}
+				checked.checkSpan(makeSpan())
+				checked.checkContents()
+			}
+			checked.checkNoLeak()
+		})
+	}
+}
+
+func TestRerunDoesNotAllocate(t *testing.T) {
+	index, key := New(), make([]byte, 20)
+	var readSet ReadSet
+	var runCount, matchCount int
+	rerun := func() {
+		readSet.Reset()
+		for row := range 50 {
+			key[19] = byte(runCount + row)
+			readSet.Add(kv.Span{Start: key})
+		}
+		readSet.Add(kv.Span{Start: key, End: kv.MaxKey})
+		index.Replace(3, &readSet)
+		index.Match(key, func(uint32) { matchCount++ })
+		runCount++
+	}
+	require.Zero(t, testing.AllocsPerRun(100, rerun))
+	require.Equal(t, 2*runCount, matchCount)
+}
+
+// FuzzSpanEncoding checks the round trip, and that encoded end keys compare like plain ones.
+func FuzzSpanEncoding(f *testing.F) {
+	f.Add([]byte("ab"), []byte("ac"), []byte("a"), []byte("abc"))
+	f.Add(bytes.Repeat([]byte{1}, 200), []byte{}, []byte{}, []byte{2})
+	f.Fuzz(func(t *testing.T, start, end, otherStart, otherEnd []byte) {
+		span := kv.Span{Start: start, End: end}
+		encoded := encodedSpan(appendSpan(nil, span))
+		require.Equal(t, encoded, append(slices.Clone(encoded), otherStart...).trim())
+		require.Equal(t, span.String(), encoded.decode(new([]byte)).String())
+		if len(end) > 0 && len(otherEnd) > 0 {
+			first, _ := encoded.getEnd()
+			second, _ := encodedSpan(appendSpan(nil, kv.Span{Start: otherStart, End: otherEnd})).getEnd()
+			require.Equal(t, bytes.Compare(end, otherEnd), compareSplitKeys(first, second))
+		}
+	})
+}
+
+func BenchmarkRerun(b *testing.B) {
+	for name, shift := range map[string]int{"unchanged": 0, "one row changed": 1} {
+		b.Run(name, func(b *testing.B) {
+			index, key := New(), make([]byte, 24)
+			var readSet ReadSet
+			for first := 0; b.Loop(); first += shift {
+				readSet.Reset()
+				for row := range 50 {
+					binary.BigEndian.PutUint64(key[16:], uint64(first+row))
+					readSet.Add(kv.Span{Start: key})
+				}
+				index.Replace(0, &readSet)
+			}
+		})
+	}
+}
