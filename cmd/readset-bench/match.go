@@ -1,0 +1,51 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/internal/bench/match"
+)
+
+func newMatchCommand() *cobra.Command {
+	var options match.Options
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "match",
+		Short: "Match commits against the interval index while read sets change",
+		Long: "Match commits against the interval index on one thread. Each commit causes one re-run, and each read set is\n" +
+			"replaced every 300 s on average. Every answer is checked. 100 million intervals need up to 12 GB of memory.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if options.Seed == 0 {
+				options.Seed = uint64(rand.Uint32())
+			}
+			report, err := match.Run(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+			} else {
+				_, err = fmt.Fprint(command.OutOrStdout(), report)
+			}
+			if report.ViolationCount > 0 {
+				return fmt.Errorf("%d of %d keys matched the wrong queries (seed %d)", report.ViolationCount, report.CheckedKeyCount, report.Seed)
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.IntervalCount, "intervals", 10_000_000, "read intervals, counted before sharing")
+	flags.StringVar(&options.Shape, "shape", "mixed", "one of "+strings.Join(match.ShapeNames, ", "))
+	flags.IntVar(&options.CommitsPerSecond, "rate", 50_000, "commits per second")
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "time over which the commits are scheduled")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the read sets and commits (default: random)")
+	flags.BoolVar(&isJSON, "json", false, "print the report as one JSON object")
+	return command
+}
