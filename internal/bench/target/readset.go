@@ -1,0 +1,143 @@
+package target
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/bench/history"
+	"github.com/readset/readset/internal/bench/workload"
+)
+
+const tokenLifetime = 24 * time.Hour
+
+// Credentials are the secrets of a readset cluster.
+type Credentials struct {
+	AdminToken string
+	JWTSecret  string // signs the users' tokens with HS256
+}
+
+// readsetSystem reaches readset through its public Go client.
+type readsetSystem struct {
+	urls        []string
+	credentials Credentials
+	counters    *Counters
+	admins      []*client.Client // one for each server
+	insertCount atomic.Uint64
+}
+
+// Open is the Opener of readset.
+func (c Credentials) Open(urls []string, counters *Counters) (System, error) {
+	system := &readsetSystem{urls: urls, credentials: c, counters: counters}
+	for _, url := range urls {
+		admin, err := client.New(client.Options{
+			URLs:     []string{url},
+			GetToken: func(context.Context) (string, error) { return c.AdminToken, nil },
+		})
+		if err != nil {
+			system.Close()
+			return nil, err
+		}
+		system.admins = append(system.admins, admin)
+	}
+	return system, nil
+}
+
+func (s *readsetSystem) Insert(ctx context.Context, batch workload.Batch) error {
+	admin := s.admins[s.insertCount.Add(1)%uint64(len(s.admins))]
+	if _, err := admin.Mutate(ctx, workload.SeedFunction, batch.GetArguments()); err != nil {
+		return fmt.Errorf("insert %d rows into %s: %w", len(batch.Rows), batch.Table, err)
+	}
+	return nil
+}
+
+func (s *readsetSystem) Close() {
+	for _, admin := range s.admins {
+		admin.Close()
+	}
+}
+
+func (s *readsetSystem) Connect(identity workload.Identity, listener Listener) (Connection, error) {
+	isConnected := false // only the client's goroutine uses it
+	connected, err := client.New(client.Options{
+		URLs: s.urls,
+		Dial: s.counters.Dial,
+		GetToken: func(context.Context) (string, error) {
+			claims := jwt.MapClaims{"sub": identity.Subject, "role": identity.Role, "exp": time.Now().Add(tokenLifetime).Unix()}
+			return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(s.credentials.JWTSecret))
+		},
+		OnConnectionChange: func(_ string, err error) {
+			if errors.Is(err, client.ErrProtocolViolation) {
+				listener.HandleProtocolViolation(err)
+			}
+			if isConnected && err != nil {
+				listener.HandleSocketLoss()
+			}
+			isConnected = err == nil
+		},
+		OnRetry: func(string, *client.Error) { s.counters.Retries.Add(1) },
+		ShouldRetry: func(_ string, cause *client.Error) bool {
+			return cause.Code != "overloaded" || !listener.ShouldGiveUp()
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &readsetConnection{client: connected, counters: s.counters}, nil
+}
+
+type readsetConnection struct {
+	client   *client.Client
+	counters *Counters
+}
+
+func (c *readsetConnection) Subscribe(function string, arguments any, onUpdate func(Update)) (func(), error) {
+	subscription, err := c.client.Subscribe(function, arguments, func(update client.Update) {
+		switch update.Kind {
+		case client.Changed:
+			c.counters.ChangedResults.Add(1)
+			fallthrough
+		case client.Unchanged, client.Thrown:
+			onUpdate(Update{Kind: Labeled, Label: update.Timestamp, Value: update.Value})
+		case client.Stale, client.Failed:
+			onUpdate(Update{Kind: Stale})
+		case client.Ended:
+			onUpdate(Update{Kind: Ended, Err: update.Err})
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return subscription.Close, nil
+}
+
+func (c *readsetConnection) Mutate(function string, arguments any, onAnswer func(Answer)) {
+	c.client.MutateAsync(context.Background(), function, arguments, func(result client.Result, err error) {
+		if err == nil {
+			onAnswer(Answer{Outcome: history.Returned, Timestamp: result.Timestamp, Reply: string(result.Value)})
+			return
+		}
+		onAnswer(Answer{Outcome: classifyFailure(result, err), Timestamp: result.Timestamp, Reply: err.Error()})
+	})
+}
+
+func classifyFailure(result client.Result, err error) history.Outcome {
+	cause, isFromServer := errors.AsType[*client.Error](err)
+	switch {
+	case result.Timestamp != 0:
+		return history.Thrown
+	case isFromServer && (cause.Code == "outcome_unknown" || cause.Code == "request_expired"):
+		return history.Unknown
+	case isFromServer && cause.Code == "overloaded":
+		return history.Refused
+	default:
+		return history.Rejected
+	}
+}
+
+func (c *readsetConnection) Close() { c.client.Close() }

@@ -1,0 +1,67 @@
+// Package target is the load generator's view of the system under test. Another system runs the
+// same workload by implementing System.
+package target
+
+import (
+	"context"
+
+	"github.com/readset/readset/internal/bench/history"
+	"github.com/readset/readset/internal/bench/workload"
+)
+
+// Opener returns the System that is served at urls. It counts its traffic in counters.
+type Opener func(urls []string, counters *Counters) (System, error)
+
+// System is a cluster that serves the dispatch app. It is safe for concurrent use.
+type System interface {
+	// Insert stores initial rows.
+	Insert(ctx context.Context, batch workload.Batch) error
+	// Connect opens a socket to a random server in the background, and keeps one open from then on.
+	Connect(identity workload.Identity, listener Listener) (Connection, error)
+	// Close releases what Insert used.
+	Close()
+}
+
+// Listener observes and steers a Connection.
+type Listener interface {
+	// HandleSocketLoss reports the end of an established socket.
+	HandleSocketLoss()
+	// HandleProtocolViolation reports that a server sent what the client could not accept.
+	HandleProtocolViolation(err error)
+	// ShouldGiveUp decides whether a mutation that was refused for overload ends as history.Refused.
+	ShouldGiveUp() bool
+}
+
+// Connection is one user's client. No method blocks, and the callbacks of one subscription never
+// run concurrently.
+type Connection interface {
+	Subscribe(function string, arguments any, onUpdate func(Update)) (unsubscribe func(), err error)
+	// Mutate retries until it has a definite answer, and calls onAnswer once.
+	Mutate(function string, arguments any, onAnswer func(Answer))
+	Close()
+}
+
+// UpdateKind says what an Update reports.
+type UpdateKind uint8
+
+// The kinds of Update.
+const (
+	Labeled UpdateKind = iota // Value is the result at Label, or nil if the query threw
+	Stale                     // the subscription cannot advance for now
+	Ended                     // the subscription was refused for good, with Err
+)
+
+// Update is an event of a subscription. Value may be retained.
+type Update struct {
+	Kind  UpdateKind
+	Label uint64
+	Value []byte
+	Err   error
+}
+
+// Answer is the end of a mutation. Its fields are those of history.Mutation.
+type Answer struct {
+	Outcome   history.Outcome
+	Timestamp uint64
+	Reply     string
+}
