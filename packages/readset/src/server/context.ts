@@ -1,0 +1,62 @@
+import type { DatabaseReader, DatabaseWriter } from "./database.js";
+import type { FunctionReference } from "./reference.js";
+import type { JsonValue } from "./validators.js";
+
+/**
+ * The verified claims of the caller. Subscribers share a query's run as long as they agree on the
+ * claims that it read, so read only what you need. Any other claim is read by its name; spreading
+ * or returning the identity gives only the fields listed here.
+ */
+export interface UserIdentity {
+  /** The `sub` claim. */
+  readonly subject: string;
+  /** The `iss` claim. */
+  readonly issuer?: string;
+  /** `issuer|subject`, which is unique across identity providers. */
+  readonly tokenIdentifier: string;
+  readonly name?: string;
+  readonly givenName?: string;
+  readonly familyName?: string;
+  readonly preferredUsername?: string;
+  readonly pictureUrl?: string;
+  readonly email?: string;
+  readonly emailVerified?: boolean;
+  readonly phoneNumber?: string;
+  readonly [claim: string]: JsonValue | undefined;
+}
+
+export interface Auth {
+  /** Returns null for an anonymous caller. */
+  getUserIdentity(): Promise<UserIdentity | null>;
+}
+
+/** A mutation, as a reference or as "module:export". */
+export type ScheduledFunction<Args> = FunctionReference<"mutation", Args> | string;
+
+/** Scheduling is part of the transaction: it takes effect only if the mutation commits. */
+export interface Scheduler {
+  /** Runs a mutation once, `delayMilliseconds` from now. Returns an id for `cancel`. */
+  runAfter<Args extends object>(
+    delayMilliseconds: number,
+    mutation: ScheduledFunction<Args>,
+    args?: NoInfer<Args>,
+  ): Promise<string>;
+  /** Runs a mutation once at `time`, a Date or milliseconds since the Unix epoch. */
+  runAt<Args extends object>(
+    time: number | Date,
+    mutation: ScheduledFunction<Args>,
+    args?: NoInfer<Args>,
+  ): Promise<string>;
+  /** Returns whether the mutation was still waiting to run. */
+  cancel(id: string): Promise<boolean>;
+}
+
+export interface QueryCtx {
+  readonly db: DatabaseReader;
+  readonly auth: Auth;
+}
+
+export interface MutationCtx extends QueryCtx {
+  readonly db: DatabaseWriter;
+  readonly scheduler: Scheduler;
+}

@@ -1,0 +1,89 @@
+import type { DataModel, Key, NewRow, Row, TableName } from "./model.js";
+import type { PaginationOptions, PaginationResult } from "./pagination.js";
+
+export interface DatabaseReader {
+  /** Returns the row, or null. Calls that are awaited together share one storage round trip. */
+  get<Table extends TableName>(table: Table, key: Key<Table>): Promise<Row<Table> | null>;
+  /** Starts a query over `table`, in primary key order unless an index is chosen. */
+  query<Table extends TableName>(table: Table): TableQuery<Row<Table>, DataModel[Table]["indexes"]>;
+}
+
+/** Operations take effect in the order of the calls, and later reads see them. */
+export interface DatabaseWriter extends DatabaseReader {
+  /** Adds a row and returns its primary key. Fails if the key exists. */
+  insert<Table extends TableName>(table: Table, row: NewRow<Table>): Promise<Key<Table>>;
+  /** Sets the given fields of an existing row. `undefined` removes an optional field. */
+  patch<Table extends TableName>(table: Table, key: Key<Table>, fields: Partial<Row<Table>>): Promise<void>;
+  /** Sets all fields of an existing row. */
+  replace<Table extends TableName>(table: Table, key: Key<Table>, row: NewRow<Table>): Promise<void>;
+  /** Removes a row. */
+  delete<Table extends TableName>(table: Table, key: Key<Table>): Promise<void>;
+}
+
+export interface TableQuery<R, Indexes> extends Query<R> {
+  /** Reads the rows in the order of an index, and only those in `range`. */
+  withIndex<Name extends keyof Indexes & string>(
+    index: Name,
+    range?: (q: RangeBuilder<R, Indexes[Name]>) => Range,
+  ): Query<R>;
+}
+
+export interface Query<R> extends AsyncIterable<R> {
+  order(direction: "asc" | "desc"): Query<R>;
+  /**
+   * Keeps the rows that match: `(row) => row.rate > 100`, or `(q) => q.gt(q.field("rate"), 100)`.
+   * The other rows are still read, so prefer an index range.
+   */
+  filter(predicate: (subject: R & FilterBuilder<R>) => unknown): Query<R>;
+  take(rowCount: number): Promise<R[]>;
+  collect(): Promise<R[]>;
+  first(): Promise<R | null>;
+  /** Like `first`, but fails if there is a second row. */
+  unique(): Promise<R | null>;
+  paginate(options: PaginationOptions): Promise<PaginationResult<R>>;
+}
+
+/** A complete index range. */
+export interface Range {
+  readonly conditions: readonly unknown[];
+}
+
+/** Equalities on the leading fields of an index, in order, then bounds on the next field. */
+export type RangeBuilder<R, Names> = Names extends readonly [infer First extends keyof R, ...infer Rest]
+  ? LowerBoundBuilder<R, First> & { eq(field: First, value: R[First]): RangeBuilder<R, Rest> }
+  : Names extends readonly []
+    ? Range
+    : LowerBoundBuilder<R, keyof R> & { eq(field: keyof R, value: unknown): RangeBuilder<R, Names> };
+
+interface LowerBoundBuilder<R, Field extends keyof R> extends UpperBoundBuilder<R, Field> {
+  gt(field: Field, value: R[Field]): UpperBoundBuilder<R, Field>;
+  gte(field: Field, value: R[Field]): UpperBoundBuilder<R, Field>;
+}
+
+interface UpperBoundBuilder<R, Field extends keyof R> extends Range {
+  lt(field: Field, value: R[Field]): Range;
+  lte(field: Field, value: R[Field]): Range;
+}
+
+/** A value computed from a row. */
+export interface Expression<T> {
+  readonly evaluate: (row: any) => T;
+}
+
+export type Operand<T> = Expression<T> | T;
+
+type Comparison = <T>(left: Operand<T>, right: Operand<NoInfer<T>>) => Expression<boolean>;
+
+/** Builds filters in the style of Convex. Comparisons order values as indexes do. */
+export interface FilterBuilder<R> {
+  field<Name extends keyof R & string>(name: Name): Expression<R[Name]>;
+  eq: Comparison;
+  neq: Comparison;
+  lt: Comparison;
+  lte: Comparison;
+  gt: Comparison;
+  gte: Comparison;
+  and(...operands: Operand<boolean>[]): Expression<boolean>;
+  or(...operands: Operand<boolean>[]): Expression<boolean>;
+  not(operand: Operand<boolean>): Expression<boolean>;
+}

@@ -1,0 +1,67 @@
+import type { MutationCtx, QueryCtx } from "./context.js";
+import type { FunctionKind, RegisteredFunction, Visibility } from "./reference.js";
+import {
+  describeFields,
+  type FieldDescription,
+  type Fields,
+  type InferFields,
+  type ObjectValidator,
+} from "./validators.js";
+
+/** A function as the runtime finds it among the exports of a module. */
+export interface FunctionDefinition<
+  Kind extends FunctionKind = FunctionKind,
+  V extends Visibility = Visibility,
+> extends RegisteredFunction<Kind, V> {
+  readonly isReadsetFunction: true;
+  readonly argumentFields: FieldDescription[];
+  readonly handler: (ctx: never, args: never) => unknown;
+}
+
+/** What a caller receives when a handler returns `T`: JSON has no `undefined`. */
+type Returned<T> = T extends void ? null : T;
+
+export type FunctionBuilder<Kind extends FunctionKind, V extends Visibility, Ctx> = <Result, Args extends Fields = {}>(
+  definition:
+    | {
+        /** The server refuses a call whose arguments do not match. If omitted, there are none. */
+        args?: Args | ObjectValidator<Args>;
+        handler: (ctx: Ctx, args: InferFields<Args>) => Result;
+      }
+    | ((ctx: Ctx) => Result),
+) => RegisteredFunction<Kind, V, InferFields<Args>, Returned<Awaited<Result>>>;
+
+function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
+  kind: Kind,
+  visibility: V,
+): FunctionBuilder<Kind, V, Ctx> {
+  return (definition) => {
+    const {
+      args = {},
+      handler,
+      ...unknownOptions
+    } = typeof definition === "function" ? { handler: definition } : definition;
+    if (typeof handler !== "function") throw new TypeError(`a ${kind} needs a handler function`);
+    const [unknownOption] = Object.keys(unknownOptions);
+    if (unknownOption !== undefined) {
+      throw new TypeError(`unknown ${kind} option "${unknownOption}": expected "args" or "handler"`);
+    }
+    const argumentFields = describeFields(args);
+    return { isReadsetFunction: true, kind, visibility, argumentFields, handler } satisfies FunctionDefinition<Kind, V>;
+  };
+}
+
+/** Defines a pure function of the database, its arguments and the caller's identity. Clients can subscribe to it. */
+export const query = /* @__PURE__ */ createBuilder<"query", "public", QueryCtx>("query", "public");
+
+/** Defines a serializable transaction. It may run several times, and commits at most once. */
+export const mutation = /* @__PURE__ */ createBuilder<"mutation", "public", MutationCtx>("mutation", "public");
+
+/** Defines a query that only the admin can call. */
+export const internalQuery = /* @__PURE__ */ createBuilder<"query", "internal", QueryCtx>("query", "internal");
+
+/** Defines a mutation that only the admin and the scheduler can call. */
+export const internalMutation = /* @__PURE__ */ createBuilder<"mutation", "internal", MutationCtx>(
+  "mutation",
+  "internal",
+);

@@ -1,0 +1,59 @@
+import type { Register } from "./index.js";
+import type { Schema } from "./schema.js";
+import type { Flatten } from "./validators.js";
+
+/** A value that a key can hold. `undefined` stands for an absent field. */
+export type KeyValue = string | number | boolean | null | undefined;
+
+/** The types of one table, as functions see it. */
+export interface TableModel {
+  /** What a read returns. */
+  row: Record<string, any>;
+  /** What `insert` and `replace` accept. */
+  newRow: Record<string, any>;
+  key: any;
+  /** The fields that order each index, primary key included. */
+  indexes: Record<string, readonly string[]>;
+}
+
+type Values<Row, Names> = { -readonly [Index in keyof Names]: Row[Names[Index] & keyof Row] };
+
+/** `Names` without the elements of `Excluded`. */
+type Without<Names, Excluded> = Names extends readonly [infer First, ...infer Rest]
+  ? First extends Excluded
+    ? Without<Rest, Excluded>
+    : [First, ...Without<Rest, Excluded>]
+  : [];
+
+interface ModelWithKey<Row, NewRow, Key extends readonly string[], Indexes> {
+  row: Row;
+  newRow: NewRow;
+  key: Key extends readonly [infer Only] ? Row[Only & keyof Row] : Readonly<Values<Row, Key>>;
+  indexes: { primary: Key } & {
+    [Name in keyof Indexes]: Indexes[Name] extends readonly string[]
+      ? [...Indexes[Name], ...Without<Key, Indexes[Name][number]>]
+      : never;
+  };
+}
+
+type ModelOfTable<Types> = Types extends { row: infer Row; key: infer Key; indexes: infer Indexes }
+  ? Key extends readonly string[]
+    ? ModelWithKey<Row, Row, Key, Indexes>
+    : ModelWithKey<Flatten<{ _id: string } & Row>, Row, ["_id"], Indexes>
+  : never;
+
+/** The tables of the registered schema. Until one is registered, any table and field is allowed. */
+export type DataModel = Register extends { schema: Schema<infer Tables> }
+  ? { [Name in keyof Tables]: ModelOfTable<NonNullable<Tables[Name]["types"]>> }
+  : Record<string, TableModel>;
+
+export type TableName = keyof DataModel & string;
+
+/** A row of `Table`. */
+export type Row<Table extends TableName> = DataModel[Table]["row"];
+
+/** A row of `Table` without a generated `_id`. */
+export type NewRow<Table extends TableName> = DataModel[Table]["newRow"];
+
+/** The primary key of `Table`: one value, or an array if the key is composite. */
+export type Key<Table extends TableName> = DataModel[Table]["key"];

@@ -1,0 +1,44 @@
+import type { Host } from "./host.js";
+
+/** Replaces every source of nondeterminism, and adds `console` and `crypto.randomUUID`. */
+export function installGlobals(host: Host): void {
+  const globals = globalThis as Record<string, unknown>;
+  for (const name of ["Atomics", "SharedArrayBuffer", "WeakRef", "FinalizationRegistry"]) delete globals[name];
+  globals["Date"] = createDate(host);
+  Math.random = host.getRandom;
+  globals["crypto"] = { randomUUID: () => generateUuid(host) };
+  globals["console"] = Object.fromEntries(
+    ["debug", "log", "info", "warn", "error"].map((level) => [
+      level,
+      (...values: unknown[]) => host.log(level, values.map(formatValue).join(" ")),
+    ]),
+  );
+}
+
+function createDate(host: Host): unknown {
+  const NativeDate = globalThis.Date;
+  function GuardedDate(...parts: unknown[]) {
+    if (new.target === undefined) return new NativeDate(host.getTime()).toString();
+    return Reflect.construct(NativeDate, parts.length === 0 ? [host.getTime()] : parts, new.target);
+  }
+  GuardedDate.prototype = NativeDate.prototype;
+  NativeDate.prototype.constructor = Object.defineProperty(GuardedDate, "name", { value: "Date" });
+  return Object.assign(GuardedDate, { now: host.getTime, parse: NativeDate.parse, UTC: NativeDate.UTC });
+}
+
+function generateUuid(host: Host): string {
+  return "xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx".replace(/[xy]/g, (placeholder) => {
+    const digit = Math.floor(host.getRandom() * 16);
+    return (placeholder === "x" ? digit : 8 + (digit % 4)).toString(16);
+  });
+}
+
+/** Returns text for the log. */
+export function formatValue(value: unknown): string {
+  if (typeof value !== "object" || value === null || value instanceof Error) return String(value);
+  try {
+    return JSON.stringify(value);
+  } catch {
+    return Object.prototype.toString.call(value);
+  }
+}

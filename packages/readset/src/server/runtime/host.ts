@@ -1,0 +1,36 @@
+import type { DatabaseWriter } from "../database.js";
+import type { PaginationResult } from "../pagination.js";
+import type { JsonValue } from "../validators.js";
+
+export type RowFilter = (row: any) => boolean;
+
+/** The rows of a query. `conditions` is a flat list of (operator, field, value). */
+export type Selection = [
+  table: string,
+  index: string,
+  conditions: readonly unknown[],
+  isDescending: boolean,
+  filter: RowFilter | undefined,
+];
+
+/** The functions that the server implements in Go. */
+export interface Host extends Omit<DatabaseWriter, "query"> {
+  take(selection: Selection, rowCount: number): Promise<any[]>;
+  first(selection: Selection): Promise<any>;
+  unique(selection: Selection): Promise<any>;
+  paginate(
+    selection: Selection,
+    rowCount: number,
+    cursor: string | null | undefined,
+    endCursor: string | null | undefined,
+  ): Promise<PaginationResult<any>>;
+  schedule(time: number, functionName: string, args: object): string;
+  cancel(id: string): boolean;
+  isAuthenticated(): boolean;
+  /** Adds the claim to those that the result depends on. */
+  getClaim(name: string): JsonValue | undefined;
+  /** Milliseconds since the Unix epoch. This and `getRandom` throw outside a mutation. */
+  getTime(): number;
+  getRandom(): number;
+  log(level: string, text: string): void;
+}

@@ -1,0 +1,44 @@
+import type { Auth, UserIdentity } from "../context.js";
+import type { Host } from "./host.js";
+
+/** The claim behind each listed field of UserIdentity. */
+const CLAIM_NAMES: Record<string, string> = {
+  subject: "sub",
+  issuer: "iss",
+  name: "name",
+  givenName: "given_name",
+  familyName: "family_name",
+  preferredUsername: "preferred_username",
+  pictureUrl: "picture",
+  email: "email",
+  emailVerified: "email_verified",
+  phoneNumber: "phone_number",
+};
+
+/**
+ * The identity reads each claim on access, so that the server learns which ones a result depends
+ * on. Enumeration is limited to a fixed list: a result that depended on the set of claim names
+ * could not be shared safely.
+ */
+export function createAuth(host: Host): Auth {
+  function getField(target: object, name: string | symbol): unknown {
+    // `await` and JSON.stringify probe for these two.
+    if (typeof name !== "string" || name in target || name === "then" || name === "toJSON")
+      return Reflect.get(target, name);
+    if (name === "tokenIdentifier") return `${host.getClaim("iss") ?? ""}|${host.getClaim("sub")}`;
+    return host.getClaim(CLAIM_NAMES[name] ?? name);
+  }
+
+  const identity = new Proxy<UserIdentity>({} as UserIdentity, {
+    get: getField,
+    has: (target, name) => getField(target, name) !== undefined,
+    ownKeys: () => ["tokenIdentifier", ...Object.keys(CLAIM_NAMES)],
+    getOwnPropertyDescriptor(target, name) {
+      const value = name in target ? undefined : getField(target, name);
+      return value === undefined ? undefined : { value, enumerable: true, configurable: true };
+    },
+    defineProperty: () => false,
+  });
+
+  return { getUserIdentity: async () => (host.isAuthenticated() ? identity : null) };
+}

@@ -1,0 +1,95 @@
+// The server evaluates this module in every VM, before the app's own code, and calls its exports.
+
+import type { MutationCtx, QueryCtx, ScheduledFunction, Scheduler } from "../context.js";
+import { APPLICATION_ERROR_MARKER } from "../errors.js";
+import type { FunctionDefinition } from "../functions.js";
+import type { Schema } from "../schema.js";
+import { formatValue, installGlobals } from "./globals.js";
+import type { Host } from "./host.js";
+import { createAuth } from "./identity.js";
+import { createQueryFactory } from "./query.js";
+
+/** Returns the contexts that handlers receive. */
+export function install(host: Host): [QueryCtx, MutationCtx] {
+  installGlobals(host);
+  const auth = createAuth(host);
+  const query = createQueryFactory(host);
+  const { get, insert, patch, replace } = host;
+  // A query gets the write methods too, so that it fails with the server's explanation.
+  const db = { get, query, insert, patch, replace, delete: host.delete };
+  return [
+    { db, auth },
+    { db, auth, scheduler: createScheduler(host) },
+  ];
+}
+
+function createScheduler(host: Host): Scheduler {
+  async function runAt(time: number | Date, mutation: ScheduledFunction<never>, args: object = {}) {
+    return host.schedule(Number(time), typeof mutation === "string" ? mutation : mutation.functionName, args);
+  }
+  return {
+    runAt,
+    runAfter: (delayMilliseconds, mutation, args) =>
+      runAt(host.getTime() + Number(delayMilliseconds), mutation as ScheduledFunction<never>, args),
+    cancel: async (id) => host.cancel(id),
+  } as Scheduler;
+}
+
+/** Lists the functions among a module's exports. */
+export function describeFunctions(module: Record<string, FunctionDefinition | undefined>) {
+  return Object.entries(module).flatMap(([name, definition]) => {
+    if (definition?.isReadsetFunction !== true) return [];
+    const { kind, visibility, argumentFields } = definition;
+    return [{ name, kind, visibility, arguments: { type: "object", fields: argumentFields } }];
+  });
+}
+
+/** Returns the schema in the server's format. */
+export function describeSchema(module: { default?: Schema }) {
+  const tables = module.default?.tables;
+  if (tables === undefined) throw new TypeError("the default export must be the result of defineSchema()");
+  return { tables: Object.entries(tables).map(([name, table]) => ({ name, ...table.description })) };
+}
+
+/** Separates what the caller may see of a thrown value from what only the log gets. */
+export function describeError(thrown: any) {
+  let detail = "";
+  let cause = thrown;
+  for (let depth = 0; depth < 8; depth++) {
+    detail += `${formatValue(cause)}\n${cause?.stack ?? ""}`;
+    if ((cause = cause?.cause) === undefined) break;
+    detail += "caused by ";
+  }
+  return thrown?.[APPLICATION_ERROR_MARKER] === true
+    ? { detail, message: String(thrown.message), data: thrown.data }
+    : { detail };
+}
+
+export function createError(message: string, stack?: string): Error {
+  const error = new Error(message);
+  if (stack !== undefined) error.stack = stack;
+  return error;
+}
+
+/** Returns the own enumerable properties of an object as data properties, for the server to read. */
+export function copyFields(fields: object): object {
+  if (Array.isArray(fields)) throw new TypeError("expected an object of fields, got an array");
+  return { ...checkSerializable("", fields, true) };
+}
+
+/** JSON.stringify, except that it refuses the values that would silently lose their content. */
+export function stringify(root: unknown, isStored: boolean): string {
+  return JSON.stringify(root, (field, value) => checkSerializable(field, value, isStored)) ?? "null";
+}
+
+function checkSerializable<T>(field: string, value: T, isStored: boolean): T {
+  let problem: string | undefined;
+  if (value instanceof Promise) problem = "a Promise; is an await missing?";
+  else if (value instanceof Map || value instanceof Set) problem = "a Map or a Set, which JSON cannot represent";
+  else if (typeof value === "function") problem = "a function, which JSON cannot represent";
+  else if (isStored && typeof value === "number" && !Number.isFinite(value))
+    problem = `${value}, which cannot be stored`;
+  if (problem !== undefined)
+    throw new TypeError(`${field === "" ? "the value" : `the field "${field}"`} is ${problem}`);
+  return value;
+}

@@ -1,0 +1,103 @@
+import type { Query, Range, TableQuery } from "../database.js";
+import type { PaginationOptions } from "../pagination.js";
+import { compileFilter } from "./filter.js";
+import type { Host, Selection } from "./host.js";
+
+/** How many rows `for await` reads at a time. */
+const ITERATION_PAGE_SIZE = 64;
+
+/** The server checks the conditions against the index. */
+class RangeConditions implements Range {
+  declare readonly conditions: readonly unknown[];
+
+  constructor(conditions: readonly unknown[]) {
+    this.conditions = conditions;
+  }
+
+  eq(field: string, value: unknown) {
+    return new RangeConditions(this.conditions.concat("eq", field, [value]));
+  }
+  gt(field: string, value: unknown) {
+    return new RangeConditions(this.conditions.concat("gt", field, [value]));
+  }
+  gte(field: string, value: unknown) {
+    return new RangeConditions(this.conditions.concat("gte", field, [value]));
+  }
+  lt(field: string, value: unknown) {
+    return new RangeConditions(this.conditions.concat("lt", field, [value]));
+  }
+  lte(field: string, value: unknown) {
+    return new RangeConditions(this.conditions.concat("lte", field, [value]));
+  }
+}
+
+const WHOLE_INDEX = new RangeConditions([]);
+
+/** Returns the implementation of `ctx.db.query`. Queries are immutable, so one can be refined twice. */
+export function createQueryFactory(host: Host): (table: string) => TableQuery<any, any> {
+  class QueryBuilder implements Query<any> {
+    declare private readonly selection: Selection;
+
+    constructor(selection: Selection) {
+      this.selection = selection;
+    }
+
+    withIndex(index: string, range?: (q: any) => Range) {
+      const selection = this.selection;
+      if (selection[2] !== WHOLE_INDEX.conditions) throw new TypeError("withIndex() can be called only once per query");
+      const conditions = range === undefined ? [] : range(WHOLE_INDEX)?.conditions;
+      if (conditions === undefined) throw new TypeError("the range function of withIndex() must return its range");
+      return new QueryBuilder([selection[0], index, conditions, selection[3], selection[4]]);
+    }
+
+    order(direction: "asc" | "desc") {
+      if (direction !== "asc" && direction !== "desc") throw new TypeError('order() takes "asc" or "desc"');
+      const selection = this.selection;
+      return new QueryBuilder([selection[0], selection[1], selection[2], direction === "desc", selection[4]]);
+    }
+
+    filter(predicate: (subject: any) => unknown) {
+      const [table, index, conditions, isDescending, previous] = this.selection;
+      const next = compileFilter(predicate);
+      return new QueryBuilder([
+        table,
+        index,
+        conditions,
+        isDescending,
+        previous ? (row) => previous(row) && next(row) : next,
+      ]);
+    }
+
+    take(rowCount: number) {
+      return host.take(this.selection, rowCount);
+    }
+
+    collect() {
+      return host.take(this.selection, Infinity);
+    }
+
+    first() {
+      return host.first(this.selection);
+    }
+
+    unique() {
+      return host.unique(this.selection);
+    }
+
+    paginate({ numItems, cursor, endCursor }: PaginationOptions) {
+      return host.paginate(this.selection, numItems, cursor, endCursor);
+    }
+
+    async *[Symbol.asyncIterator]() {
+      let cursor: string | null = null;
+      for (;;) {
+        const result = await this.paginate({ numItems: ITERATION_PAGE_SIZE, cursor });
+        yield* result.page;
+        if (result.isDone) return;
+        cursor = result.continueCursor;
+      }
+    }
+  }
+
+  return (table) => new QueryBuilder([table, "primary", WHOLE_INDEX.conditions, false, undefined]);
+}
