@@ -1,0 +1,25 @@
+// Package catalog stores the schema and the code of each catalog version, and changes them on a
+// live cluster.
+package catalog
+
+import (
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+// Code is the functions of a Go app or of a TypeScript bundle. It is safe for concurrent use.
+type Code interface {
+	// GetDefinition returns the tables that the code declares.
+	GetDefinition() schema.Definition
+	// ListFunctions returns the names of the functions.
+	ListFunctions() []string
+	// Bind returns the functions, running on a schema that has the declared tables.
+	Bind(tables *schema.Schema) (function.Program, error)
+}
+
+// GoApp is the Go code that is compiled into this server.
+type GoApp struct {
+	Code
+	// Version is equal on two servers only if their functions give equal results.
+	Version string
+}

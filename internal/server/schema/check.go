@@ -1,0 +1,216 @@
+package schema
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// MaxArgumentBytes limits the JSON arguments of one call.
+const MaxArgumentBytes = 16 << 20
+
+// Violation is a value that a validator refuses. It names the field and never quotes the value,
+// so it is safe to show to a caller who may not read the row.
+type Violation struct {
+	Path    string // such as stops[2].city; empty for the value itself
+	Problem string
+}
+
+func (v *Violation) Error() string {
+	if v.Path == "" {
+		return v.Problem
+	}
+	return fmt.Sprintf("field %.200q: %s", v.Path, v.Problem)
+}
+
+// prependPath makes the path relative to the parent of the field or element named step.
+func (v *Violation) prependPath(step string) *Violation {
+	if v.Path != "" && !strings.HasPrefix(v.Path, "[") {
+		step += "."
+	}
+	v.Path = step + v.Path
+	return v
+}
+
+func (v *Validator) newMismatch(actual string) *Violation {
+	return &Violation{Problem: fmt.Sprintf("expected %v, got %s", v, actual)}
+}
+
+func newUndeclaredViolation(name string) *Violation {
+	return &Violation{Path: name, Problem: "no such field is declared"}
+}
+
+// CanonicalizeArguments checks a JSON object, and returns it in a form that is equal for equal
+// values. Empty arguments are the empty object. The error is a *function.Error.
+func (v *Validator) CanonicalizeArguments(arguments []byte) ([]byte, error) {
+	if len(arguments) > MaxArgumentBytes {
+		return nil, function.NewError(function.CodeLimitExceeded,
+			"args: %d bytes exceed the limit of %d", len(arguments), MaxArgumentBytes)
+	}
+	if len(arguments) == 0 {
+		arguments = []byte("{}")
+	}
+	object, err := parseObject(arguments)
+	if err != nil {
+		return nil, function.NewError(function.CodeInvalidArguments, "args: %v", err)
+	}
+	if violation := v.checkTree(object); violation != nil {
+		return nil, function.NewError(function.CodeInvalidArguments, "args: %v", violation)
+	}
+	return value.AppendTree(make([]byte, 0, len(arguments)), object), nil
+}
+
+func parseObject(text []byte) (map[string]value.Tree, error) {
+	tree, err := value.ParseTree(text)
+	if err != nil {
+		return nil, err
+	}
+	object, isObject := tree.(map[string]value.Tree)
+	if !isObject {
+		return nil, &Violation{Problem: "expected an object, got " + describeTree(tree)}
+	}
+	return object, nil
+}
+
+func describeTree(tree value.Tree) string {
+	switch tree.(type) {
+	case []value.Tree:
+		return "an array"
+	case map[string]value.Tree:
+		return "an object"
+	}
+	return value.ConvertTree(tree).Kind.String()
+}
+
+// check tests one field of a row, and makes the text of a Composite canonical.
+func (f *Field) check(field *value.Value) *Violation {
+	switch {
+	case field.Kind == value.Absent:
+		if f.IsOptional {
+			return nil
+		}
+		return f.Validator.newMismatch(field.Kind.String())
+	case field.Kind == value.Composite:
+		tree, err := value.ParseTree([]byte(field.Text))
+		if err != nil {
+			return &Violation{Problem: err.Error()}
+		}
+		*field = value.ConvertTree(tree)
+		return f.Validator.checkTree(tree)
+	case field.Kind == value.Number && !value.IsFinite(field.Number):
+		return &Violation{Problem: "expected a finite number, got NaN or an infinity"}
+	case field.Kind == value.String && !utf8.ValidString(field.Text):
+		return &Violation{Problem: "the string is not valid Unicode"}
+	}
+	return f.Validator.checkScalar(*field)
+}
+
+func (v *Validator) checkScalar(scalar value.Value) *Violation {
+	switch {
+	case v.acceptsScalar(scalar):
+		return nil
+	case v.GetKinds().Has(scalar.Kind):
+		return v.newMismatch("another " + strings.TrimPrefix(scalar.Kind.String(), "a "))
+	}
+	return v.newMismatch(scalar.Kind.String())
+}
+
+func (v *Validator) acceptsScalar(scalar value.Value) bool {
+	switch v.Type {
+	case TypeInteger:
+		_, isInteger := value.ConvertToSafeInteger(scalar.Number)
+		return scalar.Kind == value.Number && isInteger
+	case TypeLiteral:
+		return scalar == value.ConvertTree(v.Value)
+	case TypeUnion:
+		return slices.ContainsFunc(v.Members, func(member *Validator) bool { return member.acceptsScalar(scalar) })
+	default:
+		return v.GetKinds().Has(scalar.Kind)
+	}
+}
+
+func (v *Validator) checkTree(tree value.Tree) *Violation {
+	array, isArray := tree.([]value.Tree)
+	object, isObject := tree.(map[string]value.Tree)
+	switch {
+	case v.Type == TypeAny:
+		return nil
+	case !isArray && !isObject:
+		return v.checkScalar(value.ConvertTree(tree))
+	case v.Type == TypeUnion:
+		return v.checkUnion(tree)
+	case v.Type == TypeObject && isObject:
+		return v.checkObject(object)
+	case v.Type == TypeArray && isArray:
+		for index, element := range array {
+			if violation := v.Element.checkTree(element); violation != nil {
+				return violation.prependPath("[" + strconv.Itoa(index) + "]")
+			}
+		}
+		return nil
+	case v.Type == TypeRecord && isObject:
+		for _, name := range slices.Sorted(maps.Keys(object)) {
+			if violation := v.Element.checkTree(object[name]); violation != nil {
+				return violation.prependPath(name)
+			}
+		}
+		return nil
+	}
+	return v.newMismatch(describeTree(tree))
+}
+
+// checkUnion reports the violation inside the only member that has the shape of the array or
+// object, if there is exactly one.
+func (v *Validator) checkUnion(tree value.Tree) *Violation {
+	var nested []*Violation
+	for _, member := range v.Members {
+		violation := member.checkTree(tree)
+		if violation == nil {
+			return nil
+		}
+		if violation.Path != "" {
+			nested = append(nested, violation)
+		}
+	}
+	switch len(nested) {
+	case 0:
+		return v.newMismatch(describeTree(tree))
+	case 1:
+		return nested[0]
+	}
+	return &Violation{Problem: fmt.Sprintf("matches no member of the union (first member: %v)", nested[0])}
+}
+
+func (v *Validator) checkObject(object map[string]value.Tree) *Violation {
+	if name, exists := findUndeclared(object, func(name string) bool { return findField(v.Fields, name) != nil }); exists {
+		return newUndeclaredViolation(name)
+	}
+	for _, field := range v.Fields {
+		var violation *Violation
+		if member, isPresent := object[field.Name]; isPresent {
+			violation = field.Validator.checkTree(member)
+		} else {
+			violation = field.check(&value.Value{})
+		}
+		if violation != nil {
+			return violation.prependPath(field.Name)
+		}
+	}
+	return nil
+}
+
+// findUndeclared returns the lowest undeclared name, so that the error is deterministic.
+func findUndeclared(object map[string]value.Tree, isDeclared func(string) bool) (lowest string, exists bool) {
+	for name := range object {
+		if !isDeclared(name) && (!exists || name < lowest) {
+			lowest, exists = name, true
+		}
+	}
+	return lowest, exists
+}

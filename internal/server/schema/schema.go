@@ -1,0 +1,248 @@
+package schema
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// Schema is a Layout prepared for lookups. It and its parts are immutable.
+type Schema struct {
+	Tables []*Table
+	// Hash changes when the tables and indexes that functions can read change.
+	Hash uint64
+
+	tablesByName map[string]*Table
+}
+
+// Table is one table of a Schema.
+type Table struct {
+	Name            string
+	Columns         []Column // by column id
+	Primary         *Index
+	Indexes         []*Index // the secondary indexes that functions can read
+	HasGeneratedKey bool
+	// Change is what a schema change in progress requires of the rows, or nil.
+	Change *Change
+
+	columnsByName map[string]*Column
+	labels        []string
+}
+
+// Column is a field of a table. An unused column id has an empty name and no validator.
+type Column struct {
+	Field
+	ID    int
+	Kinds KindSet // includes value.Absent if the field is optional
+}
+
+// Index is the primary index, whose values are the rows, or a secondary index.
+type Index struct {
+	Name  string
+	Table *Table
+	// Columns is the sort order. In a secondary index it ends with the whole primary key.
+	Columns []*Column
+	Prefix  []byte // of every key
+}
+
+// Change is the difference between a table and its successor. While it is pending, every write
+// satisfies both definitions and maintains the indexes of both. So one pass over the existing rows
+// establishes the successor for all rows.
+type Change struct {
+	// IsDropped means that the successor does not keep the rows, so there must be none.
+	IsDropped bool
+	// Successor is set if some rows of the table may violate it.
+	Successor *Table
+	// NewIndexes are maintained by writes, but not readable until they are backfilled.
+	NewIndexes []*Index
+}
+
+// Compile prepares active. target is the layout of a schema change in progress, or nil.
+func Compile(active Layout, target *Layout) *Schema {
+	encoded, err := json.Marshal(active.Tables)
+	if err != nil {
+		panic(fmt.Sprintf("encode verified layout: %v", err))
+	}
+	compiled := &Schema{Hash: xxhash.Sum64(encoded), tablesByName: map[string]*Table{}}
+	successors := map[uint64]*TableLayout{}
+	if target != nil {
+		for position, layout := range target.Tables {
+			successors[layout.PrimaryID] = &target.Tables[position]
+		}
+	}
+	for _, layout := range active.Tables {
+		table := compileTable(&layout)
+		if target != nil {
+			table.Change = computeChange(&layout, successors[layout.PrimaryID])
+		}
+		compiled.Tables = append(compiled.Tables, table)
+		compiled.tablesByName[table.Name] = table
+	}
+	return compiled
+}
+
+func compileTable(layout *TableLayout) *Table {
+	definition := &layout.Definition
+	table := &Table{
+		Name:            definition.Name,
+		Columns:         make([]Column, len(layout.Columns)),
+		HasGeneratedKey: definition.hasGeneratedKey(),
+		columnsByName:   map[string]*Column{},
+		labels:          make([]string, len(layout.Columns)),
+	}
+	for _, field := range definition.getAllFields() {
+		id := slices.Index(layout.Columns, field.Name)
+		table.Columns[id] = Column{Field: field, ID: id, Kinds: field.Validator.GetKinds()}
+		if field.IsOptional {
+			table.Columns[id].Kinds |= 1 << value.Absent
+		}
+		table.columnsByName[field.Name] = &table.Columns[id]
+		table.labels[id] = string(value.AppendString(nil, field.Name)) + ":"
+	}
+	compileIndex := func(name string, id uint64, fields []string) *Index {
+		index := &Index{Name: name, Table: table, Prefix: GetIndexPrefix(id)}
+		for _, field := range slices.Concat(fields, definition.getPrimaryKey()) {
+			index.Columns = append(index.Columns, table.columnsByName[field])
+		}
+		return index
+	}
+	table.Primary = compileIndex(PrimaryIndexName, layout.PrimaryID, nil)
+	for position, index := range definition.Indexes {
+		table.Indexes = append(table.Indexes, compileIndex(index.Name, layout.IndexIDs[position], index.Fields))
+	}
+	return table
+}
+
+func computeChange(current, next *TableLayout) *Change {
+	if next == nil {
+		return &Change{IsDropped: true}
+	}
+	change, successor := &Change{}, compileTable(next)
+	if !includesFields(next.Definition.Fields, current.Definition.Fields) {
+		change.Successor = successor
+	}
+	for position, id := range next.IndexIDs {
+		if !slices.Contains(current.IndexIDs, id) {
+			change.NewIndexes = append(change.NewIndexes, successor.Indexes[position])
+		}
+	}
+	if change.Successor == nil && change.NewIndexes == nil {
+		return nil
+	}
+	return change
+}
+
+// GetIndexPrefix returns the prefix of the keys of an index. None is a prefix of another.
+func GetIndexPrefix(id uint64) []byte {
+	return slices.Clip(binary.AppendUvarint([]byte{kv.TablePrefix}, id))
+}
+
+// FindTable returns the table called name, or a *function.Error.
+func (s *Schema) FindTable(name string) (*Table, error) {
+	if table := s.tablesByName[name]; table != nil {
+		return table, nil
+	}
+	return nil, function.NewError(function.CodeFunctionError, "the schema has no table %.200q", name)
+}
+
+// FindIndex returns the index called name, which may be "primary", or a *function.Error.
+func (t *Table) FindIndex(name string) (*Index, error) {
+	if name == PrimaryIndexName {
+		return t.Primary, nil
+	}
+	for _, index := range t.Indexes {
+		if index.Name == name {
+			return index, nil
+		}
+	}
+	return nil, function.NewError(function.CodeFunctionError, "table %q has no index %.200q", t.Name, name)
+}
+
+// FindColumn returns the column of the field called name, or nil.
+func (t *Table) FindColumn(name string) *Column { return t.columnsByName[name] }
+
+// AppendRowJSON appends a row of the table as a JSON object.
+func (t *Table) AppendRowJSON(dst []byte, row value.Row) ([]byte, error) {
+	return row.AppendJSON(dst, t.labels)
+}
+
+// ParseFields converts a JSON object to fields by column id. It refuses undeclared names, and
+// leaves the other checks to CheckFields.
+func (t *Table) ParseFields(text []byte) ([]value.Value, error) {
+	object, err := parseObject(text)
+	if err != nil {
+		return nil, err
+	}
+	if name, exists := findUndeclared(object, func(name string) bool { return t.FindColumn(name) != nil }); exists {
+		return nil, newUndeclaredViolation(name)
+	}
+	fields := make([]value.Value, len(t.Columns))
+	for name, member := range object {
+		fields[t.FindColumn(name).ID] = value.ConvertTree(member)
+	}
+	return fields, nil
+}
+
+// CheckFields checks fields, which are indexed by column id, and makes the text of each Composite
+// canonical. It returns nil or a *Violation.
+func (t *Table) CheckFields(fields []value.Value) error {
+	for id := range t.Columns {
+		column := &t.Columns[id]
+		if column.Validator == nil {
+			continue
+		}
+		if violation := column.check(getField(fields, id)); violation != nil {
+			return violation.prependPath(column.Name)
+		}
+	}
+	return nil
+}
+
+// CheckChange checks fields against the pending change, if there is one. It returns nil or a
+// *Violation.
+func (t *Table) CheckChange(fields []value.Value) error {
+	switch {
+	case t.Change == nil:
+		return nil
+	case t.Change.IsDropped:
+		return &Violation{Problem: "the table is removed or gets another primary key, so it must have no rows"}
+	case t.Change.Successor == nil:
+		return nil
+	}
+	for id, field := range fields {
+		if field.Kind != value.Absent && t.Change.Successor.Columns[id].Validator == nil {
+			return newUndeclaredViolation(t.Columns[id].Name)
+		}
+	}
+	return t.Change.Successor.CheckFields(fields)
+}
+
+// getField allows for the columns that only a successor has.
+func getField(fields []value.Value, id int) *value.Value {
+	if id < len(fields) {
+		return &fields[id]
+	}
+	return &value.Value{}
+}
+
+// AppendKey appends the key in the index of the row that has fields.
+func (i *Index) AppendKey(dst []byte, fields []value.Value) []byte {
+	dst = append(dst, i.Prefix...)
+	for _, column := range i.Columns {
+		dst = getField(fields, column.ID).AppendKey(dst)
+	}
+	return dst
+}
+
+// GetSpan returns the keys of the index.
+func (i *Index) GetSpan() kv.Span { return kv.Span{Start: i.Prefix, End: kv.GetPrefixEnd(i.Prefix)} }
+
+// IsPrimary reports whether the values of the index are rows.
+func (i *Index) IsPrimary() bool { return i == i.Table.Primary }

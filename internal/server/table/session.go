@@ -1,0 +1,220 @@
+// Package table is the one table API that Go and TypeScript functions call. It maps rows and
+// indexes to the keys of a function.Snapshot, and buffers the writes of a mutation.
+//
+// A row is stored at (table prefix, primary key). An entry of a secondary index is stored at
+// (index prefix, indexed fields, primary key); its value is the length of the primary key.
+package table
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// Limits of a row and of one run of a function.
+const (
+	MaxRowBytes   = 2 << 20
+	MaxKeyBytes   = kv.MaxKeyBytes / 2 // of a row or an index entry, encoded
+	MaxReadCount  = 1_000_000          // rows read, absent and filtered ones included
+	MaxReadBytes  = 256 << 20
+	MaxWriteCount = 200_000 // rows written
+	// MaxWriteBytes leaves room in a transaction for its read set and its reply.
+	MaxWriteBytes          = kv.MaxTransactionBytes / 4 * 3
+	MaxQueryResultBytes    = 64 << 20
+	MaxMutationResultBytes = 3 << 20 // the reply is stored with the commit
+)
+
+// Session is the database as one run of a function sees it. It is not safe for concurrent use.
+//
+// A method returns either a *function.Error, which is deterministic, changes nothing and may be
+// caught by the function, or the error that Err returns, which voids the run.
+type Session struct {
+	call *function.Call
+	kind function.Kind
+	err  error
+
+	writes     *btree.BTreeG[kv.Pair] // nil until the first write
+	claimsRead []string
+	lastID     generatedID
+	usage      usage
+
+	scratch
+}
+
+type usage struct {
+	readCount, readBytes, writeCount, writeBytes int
+}
+
+// scratch is memory that later sessions reuse.
+type scratch struct {
+	key           []byte
+	batch         keyBatch
+	idleIterators []*Iterator
+}
+
+var sessionPool = sync.Pool{New: func() any { return new(Session) }}
+
+// Open starts the session of a run. Finish ends it.
+func Open(call *function.Call, kind function.Kind) *Session {
+	session, _ := sessionPool.Get().(*Session)
+	session.call, session.kind = call, kind
+	return session
+}
+
+// Err returns the error that voided the run: a failure of the snapshot, or corrupt data.
+func (s *Session) Err() error { return s.err }
+
+// Abort voids the run with err, unless it is void already, and returns Err.
+func (s *Session) Abort(err error) error {
+	if s.err == nil {
+		s.err = err
+	}
+	return s.err
+}
+
+// AbortCorrupt voids the run because stored data could not be decoded, and returns Err.
+func (s *Session) AbortCorrupt(cause error) error {
+	return s.Abort(&function.Error{
+		Code:    function.CodeInternal,
+		Message: "stored data could not be decoded",
+		Detail:  cause.Error(),
+	})
+}
+
+// Finish returns what function.Function.Run returns for a function that returned the JSON result
+// or threw. The session and its iterators must not be used afterwards.
+func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcome, error) {
+	defer func() {
+		*s = Session{scratch: s.scratch}
+		sessionPool.Put(s)
+	}()
+	if s.err != nil {
+		return function.Outcome{}, s.err
+	}
+	maxResultBytes := MaxQueryResultBytes
+	if s.kind == function.Mutation {
+		maxResultBytes = MaxMutationResultBytes
+	}
+	if thrown == nil && len(result) > maxResultBytes {
+		thrown = newLimitError("the result of %d bytes exceeds the limit of %d", len(result), maxResultBytes)
+	}
+	if thrown != nil {
+		return function.Outcome{Thrown: thrown, ClaimsRead: s.claimsRead}, nil
+	}
+	outcome := function.Outcome{Value: result, ClaimsRead: s.claimsRead}
+	if s.writes != nil {
+		outcome.Writes = s.writes.Items()
+	}
+	return outcome, nil
+}
+
+// GetClaim returns a claim of the caller as JSON, and records that the result depends on it.
+func (s *Session) GetClaim(name string) (claim string, exists bool) {
+	if position, isRecorded := slices.BinarySearch(s.claimsRead, name); !isRecorded {
+		s.claimsRead = slices.Insert(s.claimsRead, position, name)
+	}
+	claim, exists = s.call.Identity[name]
+	return claim, exists
+}
+
+// read returns the value of key as of the session's own writes, or nil.
+func (s *Session) read(key []byte) ([]byte, error) {
+	if s.err != nil {
+		return nil, s.err
+	}
+	if s.writes != nil {
+		if write, isWritten := s.writes.Get(kv.Pair{Key: key}); isWritten {
+			return write.Value, s.chargeRead(len(write.Value))
+		}
+	}
+	stored, err := s.call.Snapshot.Get(key)
+	if err != nil {
+		return nil, s.Abort(err)
+	}
+	return stored, s.chargeRead(len(stored))
+}
+
+func (s *Session) chargeRead(byteCount int) error {
+	s.usage.readCount++
+	s.usage.readBytes += byteCount
+	if s.usage.readCount > MaxReadCount || s.usage.readBytes > MaxReadBytes {
+		return s.newReadLimitError()
+	}
+	return nil
+}
+
+func (s *Session) newReadLimitError() error {
+	return newLimitError("the function read %d rows and %d bytes; the limits are %d rows and %d bytes",
+		s.usage.readCount, s.usage.readBytes, MaxReadCount, MaxReadBytes)
+}
+
+func (s *Session) checkWritable() error {
+	if s.err == nil && s.kind != function.Mutation {
+		return newUsageError("a query cannot write; use a mutation")
+	}
+	return s.err
+}
+
+// write buffers all the pairs of one row, or none. It retains them.
+func (s *Session) write(pairs ...kv.Pair) error {
+	if s.writes == nil {
+		s.writes = btree.NewBTreeGOptions(
+			func(a, b kv.Pair) bool { return bytes.Compare(a.Key, b.Key) < 0 }, btree.Options{NoLocks: true})
+	}
+	writeCount, writeBytes := s.usage.writeCount+1, s.usage.writeBytes
+	for _, pair := range pairs {
+		replaced, _ := s.writes.Get(pair)
+		writeBytes += len(pair.Key) + len(pair.Value) - len(replaced.Key) - len(replaced.Value)
+	}
+	if writeCount > MaxWriteCount || writeBytes > MaxWriteBytes {
+		return newLimitError("the mutation wrote %d rows and %d bytes; the limits are %d rows and %d bytes",
+			writeCount, writeBytes, MaxWriteCount, MaxWriteBytes)
+	}
+	s.usage.writeCount, s.usage.writeBytes = writeCount, writeBytes
+	for _, pair := range pairs {
+		s.writes.Set(pair)
+	}
+	return nil
+}
+
+// prefetchBatch loads the keys of s.batch, if one round trip can save several.
+func (s *Session) prefetchBatch() error {
+	if s.err == nil && len(s.batch.keys) > 1 {
+		if err := s.call.Snapshot.Prefetch(s.batch.keys); err != nil {
+			return s.Abort(err)
+		}
+	}
+	return s.err
+}
+
+// keyBatch packs keys into one reusable buffer.
+type keyBatch struct {
+	buffer []byte
+	keys   [][]byte
+}
+
+func (b *keyBatch) reset() { b.buffer, b.keys = b.buffer[:0], b.keys[:0] }
+
+// add takes the result of appending one key to b.buffer.
+func (b *keyBatch) add(extended []byte) {
+	b.keys = append(b.keys, slices.Clip(extended[len(b.buffer):]))
+	b.buffer = extended
+}
+
+func newUsageError(format string, arguments ...any) *function.Error {
+	return function.NewError(function.CodeFunctionError, format, arguments...)
+}
+
+func newLimitError(format string, arguments ...any) *function.Error {
+	return function.NewError(function.CodeLimitExceeded, format, arguments...)
+}
+
+func newCorruptEntryError(indexName string, key []byte) error {
+	return fmt.Errorf("entry %q of index %q refers to no row", key, indexName)
+}

@@ -1,0 +1,229 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// Assignment sets one field in a patch. An Absent value removes the field.
+type Assignment struct {
+	ColumnID int
+	Value    value.Value
+}
+
+// Insert adds a row, or fails if its primary key exists. fields has one element per column. If the
+// table has a generated key and fields lacks it, Insert sets it in fields.
+func (s *Session) Insert(table *schema.Table, fields []value.Value) error {
+	isNewKey, err := s.prepareFields(table, fields)
+	if err != nil {
+		return err
+	}
+	rowKey := table.Primary.AppendKey(nil, fields)
+	if !isNewKey {
+		existing, err := s.read(rowKey)
+		if err != nil {
+			return err
+		}
+		if existing != nil {
+			return newUsageError("table %q already has a row with this primary key", table.Name)
+		}
+	}
+	return s.writeRow(table, rowKey, nil, fields)
+}
+
+// Put is Insert that replaces an existing row. In a table without secondary indexes it reads
+// nothing, so it needs no storage round trip and conflicts with no committed write.
+func (s *Session) Put(table *schema.Table, fields []value.Value) error {
+	isNewKey, err := s.prepareFields(table, fields)
+	if err != nil {
+		return err
+	}
+	rowKey := table.Primary.AppendKey(nil, fields)
+	var oldFields []value.Value
+	if !isNewKey && len(listWrittenIndexes(table)) > 0 {
+		if oldFields, err = s.readFields(table, rowKey); err != nil {
+			return err
+		}
+	}
+	return s.writeRow(table, rowKey, oldFields, fields)
+}
+
+// Replace overwrites the row with the primary key, or fails if there is none. fields has one
+// element per column, and may lack the primary key.
+func (s *Session) Replace(table *schema.Table, key, fields []value.Value) error {
+	return s.update(table, key, func(oldFields []value.Value) []value.Value {
+		for _, column := range table.Primary.Columns {
+			if fields[column.ID].Kind == value.Absent {
+				fields[column.ID] = oldFields[column.ID]
+			}
+		}
+		return fields
+	})
+}
+
+// Patch changes some fields of the row with the primary key, or fails if there is none.
+func (s *Session) Patch(table *schema.Table, key []value.Value, assignments []Assignment) error {
+	return s.update(table, key, func(oldFields []value.Value) []value.Value {
+		fields := slices.Clone(oldFields)
+		for _, assignment := range assignments {
+			fields[assignment.ColumnID] = assignment.Value
+		}
+		return fields
+	})
+}
+
+// Delete removes the row with the primary key, and reports whether it existed.
+func (s *Session) Delete(table *schema.Table, key []value.Value) (bool, error) {
+	rowKey, oldFields, err := s.readForUpdate(table, key)
+	if err != nil || oldFields == nil {
+		return false, err
+	}
+	return true, s.writeRow(table, rowKey, oldFields, nil)
+}
+
+func (s *Session) update(table *schema.Table, key []value.Value, derive func(oldFields []value.Value) []value.Value) error {
+	rowKey, oldFields, err := s.readForUpdate(table, key)
+	if err != nil {
+		return err
+	}
+	if oldFields == nil {
+		return newUsageError("table %q has no row with this primary key", table.Name)
+	}
+	fields := derive(oldFields)
+	for _, column := range table.Primary.Columns {
+		if fields[column.ID] != oldFields[column.ID] {
+			return newUsageError("table %q: field %q is part of the primary key and cannot change", table.Name, column.Name)
+		}
+	}
+	if err := checkFields(table, fields); err != nil {
+		return err
+	}
+	return s.writeRow(table, rowKey, oldFields, fields)
+}
+
+func (s *Session) readForUpdate(table *schema.Table, key []value.Value) (rowKey []byte, fields []value.Value, err error) {
+	if err := s.checkWritable(); err != nil {
+		return nil, nil, err
+	}
+	if rowKey, err = appendRowKey(nil, table, key); err != nil {
+		return nil, nil, err
+	}
+	fields, err = s.readFields(table, rowKey)
+	return rowKey, fields, err
+}
+
+// readFields returns nil fields if the row is absent.
+func (s *Session) readFields(table *schema.Table, rowKey []byte) ([]value.Value, error) {
+	row, err := s.read(rowKey)
+	if err != nil || row == nil {
+		return nil, err
+	}
+	fields := make([]value.Value, len(table.Columns))
+	if err := value.Row(row).Decode(fields); err != nil {
+		return nil, s.AbortCorrupt(err)
+	}
+	return fields, nil
+}
+
+// prepareFields checks a whole row, and reports whether it generated its key.
+func (s *Session) prepareFields(table *schema.Table, fields []value.Value) (isNewKey bool, err error) {
+	if err := s.checkWritable(); err != nil {
+		return false, err
+	}
+	keyField := &fields[table.Primary.Columns[0].ID]
+	if isNewKey = table.HasGeneratedKey && keyField.Kind == value.Absent; isNewKey {
+		*keyField = value.NewString(s.generateID().String())
+	}
+	if err := checkFields(table, fields); err != nil {
+		return false, err
+	}
+	s.key = table.Primary.AppendKey(s.key[:0], fields)
+	return isNewKey, checkKeySize(table.Primary, s.key)
+}
+
+func checkFields(table *schema.Table, fields []value.Value) error {
+	if err := table.CheckFields(fields); err != nil {
+		return newUsageError("table %q: %v", table.Name, err)
+	}
+	if err := table.CheckChange(fields); err != nil {
+		return newUsageError("table %q, under the schema that is being deployed: %v", table.Name, err)
+	}
+	return nil
+}
+
+func listWrittenIndexes(table *schema.Table) []*schema.Index {
+	if table.Change == nil {
+		return table.Indexes
+	}
+	return slices.Concat(table.Indexes, table.Change.NewIndexes)
+}
+
+// writeRow moves a row from oldFields to fields; nil means absent. An index entry whose key stays
+// the same is not written, so the queries that only scanned it are not invalidated.
+func (s *Session) writeRow(table *schema.Table, rowKey []byte, oldFields, fields []value.Value) error {
+	pairs := append(make([]kv.Pair, 0, 8), kv.Pair{Key: rowKey})
+	if fields != nil {
+		s.key = value.AppendRow(s.key[:0], fields)
+		if len(s.key) > MaxRowBytes {
+			return newRowSizeError(table, fields, len(s.key))
+		}
+		pairs[0].Value = bytes.Clone(s.key)
+	}
+	for _, index := range listWrittenIndexes(table) {
+		if oldFields != nil && fields != nil && hasSameKey(index, oldFields, fields) {
+			continue
+		}
+		if oldFields != nil {
+			// An index that is being backfilled has no entry for an older row with an oversized key.
+			if oldKey := index.AppendKey(nil, oldFields); len(oldKey) <= MaxKeyBytes {
+				pairs = append(pairs, kv.Pair{Key: oldKey})
+			}
+		}
+		if fields != nil {
+			entry, err := NewIndexEntry(index, rowKey, fields)
+			if err != nil {
+				return err
+			}
+			pairs = append(pairs, entry)
+		}
+	}
+	return s.write(pairs...)
+}
+
+func hasSameKey(index *schema.Index, oldFields, fields []value.Value) bool {
+	return !slices.ContainsFunc(index.Columns, func(column *schema.Column) bool {
+		return column.ID < len(fields) && oldFields[column.ID] != fields[column.ID]
+	})
+}
+
+// NewIndexEntry returns the entry of a secondary index for the row at rowKey that has fields.
+func NewIndexEntry(index *schema.Index, rowKey []byte, fields []value.Value) (kv.Pair, error) {
+	key := index.AppendKey(make([]byte, 0, 64), fields)
+	primaryKeyBytes := len(rowKey) - len(index.Table.Primary.Prefix)
+	return kv.Pair{Key: key, Value: binary.AppendUvarint(nil, uint64(primaryKeyBytes))}, checkKeySize(index, key)
+}
+
+// appendReferencedKey appends the key of the row that a secondary index entry refers to.
+func appendReferencedKey(dst []byte, index *schema.Index, entry kv.Pair) ([]byte, error) {
+	primaryKeyBytes, _ := binary.Uvarint(entry.Value)
+	if primaryKeyBytes == 0 || primaryKeyBytes > uint64(len(entry.Key)) {
+		return nil, newCorruptEntryError(index.Name, entry.Key)
+	}
+	return append(append(dst, index.Table.Primary.Prefix...), entry.Key[len(entry.Key)-int(primaryKeyBytes):]...), nil
+}
+
+func newRowSizeError(table *schema.Table, fields []value.Value, rowBytes int) error {
+	largestID := 0
+	for id, field := range fields {
+		if len(field.Text) > len(fields[largestID].Text) {
+			largestID = id
+		}
+	}
+	return newLimitError("table %q: the row of %d bytes exceeds the limit of %d; its largest field is %q",
+		table.Name, rowBytes, MaxRowBytes, table.Columns[largestID].Name)
+}

@@ -1,0 +1,165 @@
+package value
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// MaxDepth limits the nesting of arrays and objects.
+const MaxDepth = 64
+
+// A Tree is a parsed JSON value: nil, bool, float64, string, []Tree or map[string]Tree.
+type Tree = any
+
+// ParseTree parses JSON. It refuses duplicate names, invalid Unicode and nesting beyond MaxDepth.
+func ParseTree(text []byte) (Tree, error) {
+	var tree Tree
+	if err := json.Unmarshal(text, &tree); err != nil {
+		return nil, describeParseError(err)
+	}
+	if exceedsDepth(tree, MaxDepth) {
+		return nil, fmt.Errorf("arrays and objects are nested deeper than the limit of %d levels", MaxDepth)
+	}
+	return tree, nil
+}
+
+func describeParseError(err error) error {
+	const maxPointerBytes = 200
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Errorf("invalid JSON at byte %d, in %.*q: %w",
+			syntax.ByteOffset, maxPointerBytes, string(syntax.JSONPointer), syntax.Err)
+	}
+	if semantic, ok := errors.AsType[*json.SemanticError](err); ok {
+		return fmt.Errorf("the number in %.*q is outside the range of a 64-bit float",
+			maxPointerBytes, string(semantic.JSONPointer))
+	}
+	return err
+}
+
+func exceedsDepth(tree Tree, depth int) bool {
+	isTooDeep := func(child Tree) bool { return exceedsDepth(child, depth-1) }
+	switch node := tree.(type) {
+	case []Tree:
+		return depth == 0 || slices.ContainsFunc(node, isTooDeep)
+	case map[string]Tree:
+		for _, child := range node {
+			if isTooDeep(child) {
+				return true
+			}
+		}
+		return depth == 0
+	}
+	return false
+}
+
+// ConvertTree returns tree as a Value. The text of a Composite is canonical.
+func ConvertTree(tree Tree) Value {
+	switch node := tree.(type) {
+	case nil:
+		return Value{Kind: Null}
+	case bool:
+		return NewBoolean(node)
+	case float64:
+		return NewNumber(node)
+	case string:
+		return NewString(node)
+	}
+	return Value{Kind: Composite, Text: viewAsString(AppendTree(nil, tree))}
+}
+
+// AppendTree appends canonical JSON: equal trees give equal bytes. Names are sorted.
+func AppendTree(dst []byte, tree Tree) []byte {
+	switch node := tree.(type) {
+	case []Tree:
+		dst = append(dst, '[')
+		for _, element := range node {
+			dst = append(AppendTree(dst, element), ',')
+		}
+		return CloseList(dst, ']')
+	case map[string]Tree:
+		dst = append(dst, '{')
+		for _, name := range slices.Sorted(maps.Keys(node)) {
+			dst = append(AppendString(dst, name), ':')
+			dst = append(AppendTree(dst, node[name]), ',')
+		}
+		return CloseList(dst, '}')
+	}
+	return ConvertTree(tree).AppendJSON(dst)
+}
+
+// CloseList ends an array or object each of whose members was followed by a comma.
+func CloseList(dst []byte, delimiter byte) []byte {
+	if last := len(dst) - 1; dst[last] == ',' {
+		dst[last] = delimiter
+		return dst
+	}
+	return append(dst, delimiter)
+}
+
+// AppendJSON appends the value, or null if it is Absent.
+func (v Value) AppendJSON(dst []byte) []byte {
+	switch v.Kind {
+	case Boolean:
+		return strconv.AppendBool(dst, v.Number != 0)
+	case Number:
+		return AppendNumber(dst, v.Number)
+	case String:
+		return AppendString(dst, v.Text)
+	case Composite:
+		return append(dst, v.Text...)
+	default:
+		return append(dst, "null"...)
+	}
+}
+
+// AppendNumber appends a finite number as JSON.stringify writes it.
+func AppendNumber(dst []byte, number float64) []byte {
+	if integer, ok := ConvertToSafeInteger(number); ok {
+		return strconv.AppendInt(dst, integer, 10)
+	}
+	return jsontext.AppendFloat(dst, number, 64)
+}
+
+// AppendString appends text as JSON.stringify writes it. Invalid UTF-8 becomes U+FFFD.
+func AppendString(dst []byte, text string) []byte {
+	if isPlain(text) {
+		return appendPlainString(dst, text)
+	}
+	dst, _ = jsontext.AppendQuote(dst, text) // the error only reports the replacement
+	return dst
+}
+
+func appendPlainString(dst []byte, text string) []byte {
+	return append(append(append(dst, '"'), text...), '"')
+}
+
+// isPlain reports whether text is ASCII that JSON writes without an escape sequence.
+func isPlain(text string) bool {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	if len(text) < 8 {
+		return !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > 0x7f || r == '"' || r == '\\' })
+	}
+	// A byte's high bit is set if it is not ASCII, or by the borrow if it is below the space, a
+	// quote or a backslash. The last word overlaps the one before it.
+	flag := func(word uint64) uint64 {
+		return word | (word - ones*' ') | (word ^ ones*'"' - ones) | (word ^ ones*'\\' - ones)
+	}
+	flags := flag(loadWord(text[len(text)-8:]))
+	for ; len(text) > 8; text = text[8:] {
+		flags |= flag(loadWord(text))
+	}
+	return flags&highBits == 0
+}
+
+func loadWord(text string) uint64 {
+	_ = text[7]
+	return uint64(text[0]) | uint64(text[1])<<8 | uint64(text[2])<<16 | uint64(text[3])<<24 |
+		uint64(text[4])<<32 | uint64(text[5])<<40 | uint64(text[6])<<48 | uint64(text[7])<<56
+}
