@@ -1,0 +1,248 @@
+package kvclient
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	adminRetryInterval = 100 * time.Millisecond
+	// adminRepeatInterval is how long a leader gets to carry out a split or move before it is asked again.
+	adminRepeatInterval = time.Second
+	maxKeysPerSplit     = 1000
+)
+
+// ErrAlreadyInitialized is returned by Bootstrap if a seed belongs to a cluster.
+var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
+
+// callNodes sends message to the addresses that listAddresses returns, again and again, until it gets
+// an answer other than a transient failure.
+func (o *operation) callNodes(message *wire.Message, listAddresses func(isFirst bool) []string) (*wire.Message, error) {
+	call := o.newRequest(message)
+	defer o.forgetRequests()
+	sendTime, isFirst := o.now, true
+	for call.answer == nil || isInconclusive(call.answer) {
+		addresses := listAddresses(isFirst)
+		if o.now >= sendTime && len(addresses) > 0 {
+			for _, address := range addresses {
+				o.client.queueMessage(address, message)
+			}
+			sendTime, isFirst = o.now+adminRetryInterval, false
+		}
+		if !o.waitUntil(max(sendTime, o.now+minRetryDelay)) {
+			return nil, o.newTimeoutError(fmt.Sprintf("no leader answered at %q", addresses))
+		}
+	}
+	if failure := call.answer.GetFailure(); failure != nil {
+		return nil, convertFailure(failure)
+	}
+	return call.answer, nil
+}
+
+// callSystemRegion tries the known leader of the system region, then all its replicas.
+func (o *operation) callSystemRegion(message *wire.Message) (*wire.Message, error) {
+	return o.callNodes(message, func(isFirst bool) []string {
+		info := o.client.info
+		if isFirst && info.GetSystemLeaderAddress() != "" {
+			return []string{info.SystemLeaderAddress}
+		}
+		var addresses []string
+		for _, replica := range info.GetSystemRegion().GetReplicas() {
+			if store := info.FindStore(replica.StoreId); store != nil {
+				addresses = append(addresses, store.Address)
+			}
+		}
+		return addresses
+	})
+}
+
+func (o *operation) callNode(address string, message *wire.Message) (*wire.Message, error) {
+	return o.callNodes(message, func(bool) []string { return []string{address} })
+}
+
+func (c *Client) changeSystemState(change *wire.SystemRequest, timeout time.Duration) error {
+	operation := c.beginOperation(timeout)
+	defer operation.end()
+	_, err := operation.callSystemRegion(&wire.Message{Body: &wire.Message_SystemRequest{SystemRequest: change}})
+	return err
+}
+
+// ActivateCatalog implements kv.Store. After kv.ErrUnavailable, the version may still be activated.
+func (c *Client) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
+	activation := &wire.ActivateCatalog{ExpectedVersion: expectedVersion, Version: version}
+	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_ActivateCatalog{ActivateCatalog: activation}}, timeout)
+}
+
+// SetStoreState drains, undrains or decommissions a store. Replicas and leaders move afterwards.
+func (c *Client) SetStoreState(storeID uint64, state wire.StoreRecord_State, timeout time.Duration) error {
+	record := &wire.StoreRecord{Id: storeID, State: state}
+	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SetStoreState{SetStoreState: record}}, timeout)
+}
+
+// HoldGarbage creates a hold, or replaces the one with the same id.
+func (c *Client) HoldGarbage(hold *wire.GarbageHold, timeout time.Duration) error {
+	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_HoldGarbage{HoldGarbage: hold}}, timeout)
+}
+
+// SkipToTimestamp makes all later timestamps exceed timestamp.
+func (c *Client) SkipToTimestamp(timestamp kv.Timestamp, timeout time.Duration) error {
+	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SkipToTimestamp{SkipToTimestamp: timestamp}}, timeout)
+}
+
+// Bootstrap creates a cluster on the first seed, which the other nodes then join. Every seed must
+// answer first: one that is down might belong to a cluster already. The new cluster serves requests
+// once it has replicationFactor nodes.
+func (c *Client) Bootstrap(replicationFactor uint32, timeout time.Duration) error {
+	operation := c.beginOperation(timeout)
+	defer operation.end()
+	for _, seed := range c.seeds {
+		if _, err := operation.callNode(seed, newClusterInfoQuery()); c.info != nil {
+			return ErrAlreadyInitialized
+		} else if err != nil {
+			return fmt.Errorf("storage node %s did not answer: %w", seed, err)
+		}
+	}
+	bootstrap := &wire.Message_Bootstrap{Bootstrap: &wire.Bootstrap{ReplicationFactor: replicationFactor}}
+	_, err := operation.callNode(c.seeds[0], &wire.Message{Body: bootstrap})
+	if errors.Is(err, kv.ErrInvalid) {
+		// The node also refuses a repeated copy of the request that it has carried out.
+		if _, queryErr := operation.callNode(c.seeds[0], newClusterInfoQuery()); queryErr == nil && c.info != nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// GetStatus returns the system leader's view of the cluster, which is up to a second old.
+func (c *Client) GetStatus(timeout time.Duration) (*wire.Status, error) {
+	operation := c.beginOperation(timeout)
+	defer operation.end()
+	return operation.getStatus()
+}
+
+func (o *operation) getStatus() (*wire.Status, error) {
+	answer, err := o.callSystemRegion(&wire.Message{Body: &wire.Message_StatusRequest{StatusRequest: &wire.StatusRequest{}}})
+	return answer.GetStatus(), err
+}
+
+// regionCommand is a message for the leader of a region.
+type regionCommand struct {
+	report  *wire.RegionReport
+	message *wire.Message
+}
+
+// convergeStatus polls the status and sends the commands that compare returns for it, until compare
+// reports no remaining work. The status, not an answer, shows whether a command took effect.
+func (c *Client) convergeStatus(
+	timeout time.Duration, compare func(*wire.Status) (remaining string, commands []regionCommand, err error),
+) error {
+	operation := c.beginOperation(timeout)
+	defer operation.end()
+	type regionVersion struct{ id, generation, term uint64 }
+	repeatTimes := map[regionVersion]time.Duration{}
+	remaining := ""
+	for {
+		status, err := operation.getStatus()
+		if err != nil && remaining != "" {
+			return operation.newTimeoutError(remaining)
+		} else if err != nil {
+			return err
+		}
+		var commands []regionCommand
+		if remaining, commands, err = compare(status); remaining == "" || err != nil {
+			return err
+		}
+		for _, command := range commands {
+			report := command.report
+			version := regionVersion{report.Region.Id, report.Region.Generation, report.Term}
+			if leader := status.Info.FindStore(report.LeaderStoreId); leader != nil && operation.now >= repeatTimes[version] {
+				repeatTimes[version] = operation.now + adminRepeatInterval
+				operation.newRequest(command.message)
+				c.queueMessage(leader.Address, command.message)
+			}
+		}
+		for pollTime := operation.getRetryTime(); operation.now < pollTime; {
+			if !operation.waitUntil(pollTime) {
+				return operation.newTimeoutError(remaining)
+			}
+		}
+		for _, sent := range operation.requests {
+			if failure := sent.answer.GetFailure(); failure.GetCode() == wire.Failure_INVALID {
+				return convertFailure(failure)
+			}
+		}
+	}
+}
+
+// SplitRegions makes each of keys the start of a region.
+func (c *Client) SplitRegions(keys [][]byte, timeout time.Duration) error {
+	for _, key := range keys {
+		if !keySpace.Contains(key) || len(key) > kv.MaxKeyBytes {
+			return fmt.Errorf("%w: split key %q must be in %v and have at most %d bytes", kv.ErrInvalid, key, keySpace, kv.MaxKeyBytes)
+		}
+	}
+	keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
+	return c.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {
+		var commands []regionCommand
+		remainingCount := len(keys)
+		for _, report := range status.Regions {
+			region := report.Region
+			first, isStart := slices.BinarySearchFunc(keys, region.Start, bytes.Compare)
+			if isStart {
+				first++
+				if report.LeaderStoreId != 0 {
+					remainingCount--
+				}
+			}
+			count := sort.Search(len(keys)-first, func(index int) bool { return bytes.Compare(keys[first+index], region.End) >= 0 })
+			if count > 0 {
+				split := &wire.Split{RegionId: region.Id, Keys: keys[first:][:min(count, maxKeysPerSplit)]}
+				commands = append(commands, regionCommand{report, &wire.Message{Body: &wire.Message_Split{Split: split}}})
+			}
+		}
+		if remainingCount <= 0 {
+			return "", nil, nil
+		}
+		return fmt.Sprintf("%d of %d keys do not start a region yet", remainingCount, len(keys)), commands, nil
+	})
+}
+
+// MoveRegion moves a region's replicas to voterStoreIDs, and its leadership to leaderStoreID unless
+// that is 0. Automatic balancing then leaves the region alone for ten minutes.
+func (c *Client) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStoreID uint64, timeout time.Duration) error {
+	return c.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {
+		report := FindRegion(status, regionID)
+		if report == nil {
+			return "", nil, fmt.Errorf("%w: there is no region %d", kv.ErrInvalid, regionID)
+		}
+		isMisplaced := func(replica *wire.Replica) bool {
+			return replica.IsLearner || !slices.Contains(voterStoreIDs, replica.StoreId)
+		}
+		if replicas := report.Region.Replicas; len(replicas) == len(voterStoreIDs) && !slices.ContainsFunc(replicas, isMisplaced) &&
+			report.LeaderStoreId != 0 && (leaderStoreID == 0 || report.LeaderStoreId == leaderStoreID) {
+			return "", nil, nil
+		}
+		message := &wire.Message{Body: &wire.Message_Operation{Operation: &wire.Operation{
+			RegionId: regionID, Generation: report.Region.Generation,
+			VoterStoreIds: voterStoreIDs, LeaderStoreId: leaderStoreID, IsManual: true,
+		}}}
+		return fmt.Sprintf("region %d is still moving", regionID), []regionCommand{{report, message}}, nil
+	})
+}
+
+// FindRegion returns the report of a region, or nil.
+func FindRegion(status *wire.Status, regionID uint64) *wire.RegionReport {
+	for _, report := range status.Regions {
+		if report.Region.GetId() == regionID {
+			return report
+		}
+	}
+	return nil
+}

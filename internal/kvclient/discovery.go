@@ -1,0 +1,87 @@
+package kvclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	seedQueryInterval = 100 * time.Millisecond
+	// infoQueryInterval is how often one node is asked for changes. Nodes also send them unasked to
+	// their followers, but may lose them.
+	infoQueryInterval = 500 * time.Millisecond
+)
+
+func newClusterInfoQuery() *wire.Message {
+	return &wire.Message{Body: &wire.Message_ClusterInfoRequest{ClusterInfoRequest: &wire.ClusterInfoRequest{}}}
+}
+
+// discoverCluster asks all seeds until the cluster is formed, and then each known node in turn.
+func (c *Client) discoverCluster(now time.Duration) {
+	if now < c.nextDiscoveryTime {
+		return
+	}
+	addresses := c.seeds
+	c.nextDiscoveryTime = now + seedQueryInterval
+	if c.info.GetIsFormed() {
+		// The seeds stay in the rotation, since every other node that the client knows may be gone.
+		addresses = slices.Concat(c.listStoreAddresses(), c.seeds)
+		addresses = addresses[c.discoveryCount%len(addresses):][:1]
+		c.discoveryCount++
+		c.nextDiscoveryTime = now + infoQueryInterval
+	}
+	for _, address := range addresses {
+		query := newClusterInfoQuery()
+		query.RequestId = c.newRequestID()
+		c.queueMessage(address, query)
+	}
+}
+
+// adoptClusterInfo keeps the newest description of the first cluster that answered.
+func (c *Client) adoptClusterInfo(from string, info *wire.ClusterInfo) {
+	switch {
+	case info.ClusterId == 0:
+	case c.info != nil && info.ClusterId != c.info.ClusterId:
+		c.logger.Warn("ignored a storage node of another cluster",
+			"address", from, "cluster_id", info.ClusterId, "expected_cluster_id", c.info.ClusterId)
+	case c.info == nil || info.IsNewer(c.info):
+		c.info = info
+		c.oracle.SetClusterInfo(info)
+		if c.needsRoutes {
+			c.follower.setAddresses(c.listStoreAddresses(), c.host.Now())
+		}
+		c.follower.haveRoutesChanged = true
+	}
+}
+
+// requireRoutes opens the feed streams, whose announcements are the routing table.
+func (c *Client) requireRoutes() {
+	if !c.needsRoutes {
+		c.needsRoutes = true
+		c.follower.setAddresses(c.listStoreAddresses(), c.host.Now())
+	}
+}
+
+func (c *Client) listStoreAddresses() []string {
+	var addresses []string
+	for _, store := range c.info.GetStores() {
+		if store.State != wire.StoreRecord_REPLACED {
+			addresses = append(addresses, store.Address)
+		}
+	}
+	return addresses
+}
+
+// findLeader returns the route of the region that contains key, or nil while it has no reachable leader.
+func (c *Client) findLeader(key []byte) *route {
+	return getIfUsable(c.follower.table.findRoute(key))
+}
+
+func getIfUsable(found *route) *route {
+	if found == nil || found.isWithdrawn || !found.stream.isReachable {
+		return nil
+	}
+	return found
+}

@@ -1,0 +1,35 @@
+package kvclient
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	singleRegionCommits prometheus.Counter
+	multiRegionCommits  prometheus.Counter
+	unknownOutcomes     prometheus.Counter
+	readRanges          prometheus.Counter
+	feedRestarts        prometheus.Counter
+	feedResets          prometheus.Counter
+	unreachableNodes    prometheus.Gauge
+}
+
+// newMetrics accepts a nil registerer.
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "readset_kv_" + name, Help: help})
+	}
+	return &metrics{
+		singleRegionCommits: newCounter("single_region_commits_total", "Transactions committed with one participant."),
+		multiRegionCommits:  newCounter("multi_region_commits_total", "Transactions committed with several participants."),
+		unknownOutcomes:     newCounter("unknown_outcomes_total", "Commit attempts whose outcome was not learned."),
+		readRanges:          newCounter("read_ranges_total", "Ranges read from storage nodes."),
+		feedRestarts:        newCounter("feed_restarts_total", "Feed streams restarted after a gap or a node restart."),
+		feedResets:          newCounter("feed_resets_total", "Spans on which commits may have been missed."),
+		unreachableNodes: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "readset_kv_unreachable_nodes", Help: "Storage nodes that are reachable neither directly nor through a relay.",
+		}),
+	}
+}

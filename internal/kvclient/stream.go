@@ -1,0 +1,189 @@
+package kvclient
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	keepaliveInterval = time.Second
+	// silenceTimeout is a few of a node's idle frame intervals.
+	silenceTimeout  = 400 * time.Millisecond
+	restartInterval = 100 * time.Millisecond
+	// maxEarlyFrameCount bounds the frames that wait for a delayed predecessor.
+	maxEarlyFrameCount = 64
+)
+
+// stream is the feed of one storage node.
+type stream struct {
+	address string // immutable
+	index   int    // immutable; of its source in the frontier
+
+	isMember    bool // the newest ClusterInfo has a store at address
+	isReachable bool
+	pathVersion uint64
+	// lossCount rises whenever requests in flight to the node were probably lost.
+	lossCount uint64
+
+	hasInitialFrame bool
+	bootID          uint64
+	sequence        uint64
+	earlyFrames     []*wire.FeedFrame
+	routes          map[uint64]*route // by region id
+	holds           []*wire.Hold
+
+	needsRestart    bool
+	frameTime       time.Duration
+	nextRestartTime time.Duration
+	nextFollowTime  time.Duration
+	// One request for progress is in flight at a time. It ends when a frame reaches requestedTimestamp.
+	requestedTimestamp kv.Timestamp
+	neededTimestamp    kv.Timestamp
+}
+
+// receiveFrame applies frames in sequence, and asks for a restart at a gap. Until the gap is closed,
+// the stream's routes stay usable and its frontier stays where it is.
+func (f *follower) receiveFrame(from string, frame *wire.FeedFrame, now time.Duration) {
+	stream := f.streamsByAddress[from]
+	if stream == nil || !stream.isMember {
+		return
+	}
+	isSameBoot := stream.hasInitialFrame && frame.BootId == stream.bootID
+	switch {
+	case isSameBoot && frame.Sequence <= stream.sequence:
+		return
+	case !frame.IsInitial && (!isSameBoot || frame.Sequence != stream.sequence+1):
+		if len(stream.earlyFrames) == maxEarlyFrameCount {
+			stream.earlyFrames = slices.Delete(stream.earlyFrames, 0, 1)
+		}
+		stream.earlyFrames = append(stream.earlyFrames, frame)
+		stream.needsRestart = true
+	default:
+		for ; frame != nil; frame = stream.takeNextFrame() {
+			f.applyFrame(stream, frame, now)
+		}
+		stream.frameTime, stream.needsRestart = now, len(stream.earlyFrames) > 0
+	}
+	f.sendFollow(stream, now)
+}
+
+// takeNextFrame returns the early frame that follows the last applied one, or nil.
+func (s *stream) takeNextFrame() *wire.FeedFrame {
+	var next *wire.FeedFrame
+	s.earlyFrames = slices.DeleteFunc(s.earlyFrames, func(early *wire.FeedFrame) bool {
+		if early.BootId == s.bootID && early.Sequence == s.sequence+1 {
+			next = early
+		}
+		return early.BootId != s.bootID || early.Sequence <= s.sequence+1
+	})
+	return next
+}
+
+func (f *follower) applyFrame(stream *stream, frame *wire.FeedFrame, now time.Duration) {
+	if frame.IsInitial {
+		if stream.hasInitialFrame {
+			f.metrics.feedRestarts.Inc()
+			if frame.BootId != stream.bootID {
+				stream.lossCount++
+			}
+		}
+		f.resetStream(stream)
+	}
+	stream.hasInitialFrame, stream.bootID, stream.sequence = true, frame.BootId, frame.Sequence
+	for _, regionID := range frame.WithdrawnRegionIds {
+		f.withdrawRegion(stream, regionID)
+	}
+	for _, announcement := range frame.Announcements {
+		f.announceRegion(stream, announcement, now)
+	}
+	f.queueCommits(frame.Commits)
+
+	previous := f.table.sources[stream.index]
+	next := &source{timestamp: frame.Stamp.GetTimestamp(), holds: previous.holds}
+	if len(frame.ReleasedHoldIds) > 0 || len(frame.Holds) > 0 {
+		f.updateHolds(stream, frame, previous.timestamp)
+		next.holds = newHoldIndex(stream.holds)
+	}
+	f.table.sources[stream.index] = next
+	f.observeStamp(frame.Stamp.ToKV())
+	f.hasUpdate = true
+}
+
+// resetStream withdraws everything that the stream has announced.
+func (f *follower) resetStream(stream *stream) {
+	for _, regionID := range slices.Sorted(maps.Keys(stream.routes)) {
+		f.withdrawRegion(stream, regionID)
+	}
+	stream.hasInitialFrame, stream.holds, stream.requestedTimestamp = false, nil, 0
+	f.table.sources[stream.index] = &source{}
+}
+
+func (f *follower) withdrawRegion(stream *stream, regionID uint64) {
+	if withdrawn := stream.routes[regionID]; withdrawn != nil {
+		delete(stream.routes, regionID)
+		f.table.withdrawRoute(withdrawn)
+		f.haveRoutesChanged = true
+	}
+}
+
+func (f *follower) announceRegion(stream *stream, announcement *wire.Announcement, now time.Duration) {
+	region := announcement.Region
+	f.withdrawRegion(stream, region.GetId())
+	added := &route{region: region, term: announcement.Term, stream: stream, announcementID: announcement.Id}
+	if !isValidRange(region.GetSpan()) || !f.table.addRoute(added) {
+		return
+	}
+	stream.routes[region.Id] = added
+	f.regionStarts[region.Id] = region.Start
+	f.haveRoutesChanged = true
+	if f.isFollowing {
+		f.startCatchUp(added, now)
+	}
+}
+
+func isValidRange(span kv.Span) bool {
+	return keySpace.Covers(span) && bytes.Compare(span.Start, span.End) < 0
+}
+
+// updateHolds runs while the previous frame's source, at previousTimestamp, is still in the table.
+func (f *follower) updateHolds(stream *stream, frame *wire.FeedFrame, previousTimestamp kv.Timestamp) {
+	removedIDs := slices.Clone(frame.ReleasedHoldIds)
+	for _, hold := range frame.Holds {
+		removedIDs = append(removedIDs, hold.Id)
+		if held := stream.routes[hold.RegionId]; held != nil && hold.Bound < previousTimestamp {
+			f.table.raiseFloors(held.region.GetSpan())
+		}
+	}
+	slices.Sort(removedIDs)
+	stream.holds = slices.DeleteFunc(stream.holds, func(hold *wire.Hold) bool {
+		_, isRemoved := slices.BinarySearch(removedIDs, hold.Id)
+		return isRemoved
+	})
+	stream.holds = append(stream.holds, frame.Holds...)
+}
+
+// sendFollow sends a FollowFeed if the stream needs a restart, progress or a keepalive.
+func (f *follower) sendFollow(stream *stream, now time.Duration) {
+	resolved := f.table.sources[stream.index].timestamp
+	needsRestart := stream.needsRestart && now >= stream.nextRestartTime
+	needsProgress := stream.neededTimestamp > resolved && stream.requestedTimestamp <= resolved
+	if !stream.isMember || !needsRestart && !needsProgress && now < stream.nextFollowTime {
+		return
+	}
+	request := &wire.FollowFeed{Restart: needsRestart}
+	if needsRestart {
+		stream.nextRestartTime = now + restartInterval
+	}
+	if needsProgress {
+		// The newest stamp costs the node no more, and also serves the requests that are about to come.
+		newest := *f.newestStamp.Load()
+		request.Progress, stream.requestedTimestamp = wire.NewStamp(newest), newest.Timestamp
+	}
+	stream.nextFollowTime = now + keepaliveInterval
+	f.send(stream.address, &wire.Message{Body: &wire.Message_FollowFeed{FollowFeed: request}})
+}
