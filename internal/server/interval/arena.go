@@ -10,9 +10,10 @@ import (
 type address = uint32
 
 const (
-	wordBytes  = 4
-	offsetBits = 14
-	pageWords  = 1 << offsetBits
+	wordBytes      = 4
+	cacheLineWords = 16
+	offsetBits     = 14
+	pageWords      = 1 << offsetBits
 	// maxSmallWords is the size of the largest block that shares a page with others.
 	maxSmallWords = pageWords / 2
 	// sizeClassCount covers 16 exact sizes, then 8 sizes per doubling up to maxSmallWords.
@@ -30,6 +31,7 @@ type arena struct {
 	partialPages [sizeClassCount][]uint32 // the pages of each class that have a free block
 	maxPageCount int
 	byteCount    int
+	prefetched   uint32 // keeps the compiler from dropping the loads of prefetch
 }
 
 type pageState struct {
@@ -54,6 +56,26 @@ func getSizeClass(wordCount int) (class, classWords int) {
 // getWords returns the words from block to the end of its page.
 func (a *arena) getWords(block address) []uint32 {
 	return a.pages[block>>offsetBits][block%pageWords:]
+}
+
+// prefetch loads the first word of each block. The loads are independent, so their cache misses
+// overlap; in a large index those misses are most of the cost of every operation.
+func (a *arena) prefetch(blocks []address) {
+	var sum uint32
+	for _, block := range blocks {
+		sum += a.pages[block>>offsetBits][block%pageWords]
+	}
+	a.prefetched = sum
+}
+
+// prefetchBlock loads each cache line of one block.
+func (a *arena) prefetchBlock(block address, wordCount int) {
+	words := a.getWords(block)[:wordCount]
+	sum := words[wordCount-1]
+	for offset := 0; offset < wordCount; offset += cacheLineWords {
+		sum += words[offset]
+	}
+	a.prefetched = sum
 }
 
 func asBytes(words []uint32) []byte {

@@ -39,8 +39,9 @@ type Index struct {
 	ranges     rangeTree
 	statistics Statistics
 
-	keyBuffer    []byte
-	recordBuffer []address
+	keyBuffer                               []byte
+	hashBuffer                              []uint64
+	recordBuffer, droppedBuffer, listBuffer []address
 }
 
 // recordList holds the records of one query, in the order of its ReadSet.
@@ -81,20 +82,27 @@ func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
 	newRecords := append(x.recordBuffer[:0], make([]address, readSet.Len())...)
 	x.recordBuffer = newRecords
 
+	x.records.prefetch(oldRecords)
+
 	// A re-run mostly reads the same spans in the same order, so try the position after the last
 	// retained span before hashing.
-	position := 0
+	position, dropped := 0, x.droppedBuffer[:0]
 	for _, record := range oldRecords {
 		if position == len(newRecords) || !x.records.hasSpan(record, readSet.getSpan(position)) {
 			found := readSet.findIndex(x.records.getSpan(record).trim())
 			if found < 0 {
-				x.releaseRecord(record, queryID)
+				dropped = append(dropped, record)
 				continue
 			}
 			position = found
 		}
 		newRecords[position] = record
 		position++
+	}
+	x.droppedBuffer = dropped
+	x.prefetchChanges(dropped, newRecords, readSet)
+	for _, record := range dropped {
+		x.releaseRecord(record, queryID)
 	}
 	for position, record := range newRecords {
 		if record == 0 {
@@ -107,6 +115,26 @@ func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
 	list := x.queries.at(queryID)
 	*list = recordList{x.blocks.resize(list.block, len(oldRecords), len(newRecords)), uint32(len(newRecords))}
 	copy(x.getRecords(queryID), newRecords)
+}
+
+// prefetchChanges prefetches what releasing dropped and filling the gaps of newRecords will touch.
+func (x *Index) prefetchChanges(dropped, newRecords []address, readSet *ReadSet) {
+	hashes, lists := x.hashBuffer[:0], x.listBuffer[:0]
+	for _, record := range dropped {
+		if readers := *x.records.getReaders(record); readers&listFlag != 0 {
+			lists = append(lists, readers&^listFlag)
+		} else if span := x.records.getSpan(record); !span.isRange() {
+			hashes = append(hashes, span.trim().hash())
+		}
+	}
+	for position, record := range newRecords {
+		if record == 0 && !readSet.getSpan(position).isRange() {
+			hashes = append(hashes, readSet.entries[position].hash)
+		}
+	}
+	x.readers.prefetch(lists)
+	x.points.prefetch(hashes)
+	x.hashBuffer, x.listBuffer = hashes, lists
 }
 
 // Remove drops the read set of queryID, if it has one.

@@ -9,6 +9,8 @@ import (
 // meanBucketLength trades directory size against false tag matches, each of which costs a cache miss.
 const meanBucketLength = 16
 
+const prefetchBatchLength = 32
+
 // pointTable finds the record of a single key. It uses linear hashing: the table grows by splitting
 // one bucket at a time, so no insertion pays for more than a few dozen records. A bucket is an
 // arena block of exactly its length: one tag byte per record (the top of its hash), then the
@@ -46,6 +48,33 @@ func (t *pointTable) getContents(b bucket) (tags []byte, records []address) {
 	}
 	words := t.blocks.getWords(b.block)
 	return asBytes(words)[:b.length], words[countWords(int(b.length)):][:b.length]
+}
+
+// prefetch overlaps the cache misses of finding each of hashes: first on the directory, then on the
+// buckets, then on the records that match by tag.
+func (t *pointTable) prefetch(hashes []uint64) {
+	for batch := range slices.Chunk(hashes, prefetchBatchLength) {
+		var buckets [prefetchBatchLength]bucket
+		for index, hash := range batch {
+			buckets[index] = *t.getBucket(hash)
+		}
+		var buffer [2 * prefetchBatchLength]address
+		blocks := buffer[:0]
+		for _, b := range buckets[:len(batch)] {
+			if b.length > 0 {
+				blocks = append(blocks, b.block, b.block+b.length)
+			}
+		}
+		t.blocks.prefetch(blocks)
+		blocks = buffer[:0]
+		for index, hash := range batch {
+			tags, records := t.getContents(buckets[index])
+			if position := bytes.IndexByte(tags, getTag(hash)); position >= 0 {
+				blocks = append(blocks, records[position])
+			}
+		}
+		t.records.prefetch(blocks)
+	}
 }
 
 // find returns the record of point, or 0.
@@ -103,6 +132,7 @@ func (t *pointTable) splitBucket() {
 	t.splitBuffer = append(t.splitBuffer[:0], records...)
 	*source = bucket{block: t.blocks.resize(source.block, countBucketWords(source.length), 0)}
 	t.bucketCount++
+	t.records.prefetch(t.splitBuffer)
 	for _, record := range t.splitBuffer {
 		t.appendRecord(record, t.records.getSpan(record).trim().hash())
 	}

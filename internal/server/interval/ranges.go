@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	nodeCapacity = 64
+	nodeCapacity      = 64
+	searchGroupLength = 8
 	// maxMergedLength leaves a merged node room to grow before it splits again.
 	maxMergedLength = nodeCapacity * 3 / 4
 )
@@ -51,6 +52,7 @@ func (t *rangeTree) newNode(height int) address {
 }
 
 func (t *rangeTree) getNode(block address, height int) node {
+	t.blocks.prefetchBlock(block, countNodeWords(height))
 	words := t.blocks.getWords(block)
 	arrays := words[nodeHeaderWords:]
 	n := node{length: &words[0], endOrder: asBytes(words[1:nodeHeaderWords]), firsts: arrays, farthest: arrays}
@@ -79,16 +81,32 @@ func (t *rangeTree) getEnd(record address) splitKey {
 	return end
 }
 
+// searchRecords is sort.Search over the records of a node. It prefetches every eighth record, then
+// the group that holds the answer, so it waits for two cache misses instead of six.
+func (t *rangeTree) searchRecords(records []address, isAfter func(record address) bool) int {
+	var pivots [nodeCapacity / searchGroupLength]address
+	pivotCount := len(records) / searchGroupLength
+	for index := range pivotCount {
+		pivots[index] = records[(index+1)*searchGroupLength-1]
+	}
+	search := func(records []address) int {
+		t.records.prefetch(records)
+		return sort.Search(len(records), func(index int) bool { return isAfter(records[index]) })
+	}
+	first := search(pivots[:pivotCount]) * searchGroupLength
+	return first + search(records[first:min(first+searchGroupLength-1, len(records))])
+}
+
 func (t *rangeTree) insertEntry(n *node, position int, entry nodeEntry) {
 	end, endOrder := t.getEnd(entry.farthest), n.endOrder[:*n.length]
-	rank := sort.Search(len(endOrder), func(rank int) bool {
-		return compareSplitKeys(t.getEnd(n.farthest[endOrder[rank]]), end) <= 0
-	})
+	var byEnd [nodeCapacity]address
 	for index, other := range endOrder {
-		if int(other) >= position {
-			endOrder[index]++
-		}
+		byEnd[index] = n.farthest[other]
+		endOrder[index] += byte(uint(position-1-int(other)) >> 63) // 1 if other >= position
 	}
+	rank := t.searchRecords(byEnd[:len(endOrder)], func(record address) bool {
+		return compareSplitKeys(t.getEnd(record), end) <= 0
+	})
 	*n.length++
 	insertAt(n.endOrder[:*n.length], rank, byte(position))
 	insertAt(n.firsts[:*n.length], position, entry.first)
@@ -102,9 +120,7 @@ func (n *node) removeEntry(position int) {
 	endOrder := n.endOrder[:*n.length]
 	removeAt(endOrder, bytes.IndexByte(endOrder, byte(position)))
 	for index, other := range endOrder {
-		if int(other) > position {
-			endOrder[index]--
-		}
+		endOrder[index] -= byte(uint(position-int(other)) >> 63) // 1 if other > position
 	}
 	removeAt(n.firsts[:*n.length], position)
 	if n.children != nil {
@@ -129,8 +145,8 @@ func (t *rangeTree) refreshEntry(n *node, position, height int) {
 // with equal start keys are ordered by their encoding.
 func (t *rangeTree) findPosition(n *node, span encodedSpan) int {
 	start, _ := span.getStart()
-	return sort.Search(int(*n.length), func(position int) bool {
-		other := t.records.getSpan(n.firsts[position])
+	return t.searchRecords(n.firsts[:*n.length], func(record address) bool {
+		other := t.records.getSpan(record)
 		otherStart, _ := other.getStart()
 		if order := bytes.Compare(otherStart, start); order != 0 {
 			return order > 0
@@ -248,8 +264,8 @@ func (t *rangeTree) removeChild(n *node, position, height int) {
 // visitContaining calls visit for the record of every range below block that contains key.
 func (t *rangeTree) visitContaining(block address, height int, key []byte, visit func(record address)) {
 	n := t.getNode(block, height)
-	startedCount := sort.Search(int(*n.length), func(position int) bool {
-		start, _ := t.records.getSpan(n.firsts[position]).getStart()
+	startedCount := t.searchRecords(n.firsts[:*n.length], func(record address) bool {
+		start, _ := t.records.getSpan(record).getStart()
 		return bytes.Compare(start, key) > 0
 	})
 	for _, position := range n.endOrder[:*n.length] {
