@@ -1,0 +1,115 @@
+package placement
+
+import "math"
+
+const (
+	// A move must close a load difference of more than this part of the mean load, beyond the
+	// weight that it moves.
+	balanceTolerance = 0.04
+	// newCopysetFactor, divided by the replication factor, multiplies that margin for a move that
+	// adds a copyset beyond the target count. Larger copysets leave fewer other ways to balance.
+	newCopysetFactor = 12
+	// maxTransferCount bounds the leaderships that leave one store at a time for balance.
+	maxTransferCount = 128
+)
+
+// getMargin returns the gain that a move must exceed, for stores that carry totalLoad together.
+func (c *cluster) getMargin(totalLoad float64) float64 {
+	storeCount := 0
+	for _, s := range c.stores {
+		if !s.mustVacate {
+			storeCount++
+		}
+	}
+	return max(0.5, balanceTolerance*totalLoad/float64(max(1, storeCount)))
+}
+
+// getGain returns the mean load difference between the stores that a region would leave and those
+// that it would enter. Moving a weight below it lowers the sum of squared loads.
+func getGain(source, target *copyset) float64 {
+	difference, copyCount := 0.0, 0
+	for _, s := range source.stores {
+		difference += s.replicaLoad
+	}
+	for _, s := range target.stores {
+		difference -= s.replicaLoad
+		if !source.contains(s) {
+			copyCount++
+		}
+	}
+	if copyCount == 0 {
+		return math.Inf(-1)
+	}
+	return difference / float64(copyCount)
+}
+
+// balanceReplicas moves regions between copysets of stable stores, to spread zones, to even out
+// load and to empty redundant copysets.
+func (c *cluster) balanceReplicas() {
+	margin := c.getMargin(c.totalWeight * float64(c.replicationFactor))
+	newCopysetMargin := margin * newCopysetFactor / float64(c.replicationFactor)
+	for index := range c.regions {
+		r := &c.regions[index]
+		source := r.copyset
+		if !r.isIdle || r.report.IsPinned || source.needsRepair || !source.isStable || source.isSettled || r.leader.sendCost >= maxCopyCost {
+			continue
+		}
+		requiredGain := margin
+		switch {
+		case !source.isWellFormed:
+			requiredGain = -math.MaxFloat64
+		case !r.isBalanceable():
+			continue
+		case c.isRedundant(source):
+			requiredGain = -margin
+		}
+		target, gain := c.findBestCopyset(r)
+		if gain-r.weight > requiredGain {
+			c.moveReplicas(r, target)
+			continue
+		}
+		voters := c.extendVoters(nil, func(s *store) bool { return s.isStable }, compareReplicaLoads)
+		target = c.describeCopyset(voters)
+		if target.isWellFormed && r.canCopy(target) && (!source.isWellFormed || getGain(source, target)-r.weight > newCopysetMargin) {
+			c.moveReplicas(r, c.getCopyset(voters))
+			continue
+		}
+		// Every region weighs at least 1, so only a lighter one could still gain.
+		source.isSettled = gain-1 <= requiredGain
+	}
+}
+
+// findBestCopyset returns the existing copyset with the highest gain that r may move to now.
+func (c *cluster) findBestCopyset(r *region) (best *copyset, bestGain float64) {
+	bestGain = math.Inf(-1)
+	for _, set := range c.copysets {
+		if !set.isWellFormed || !set.isStable {
+			continue
+		}
+		if gain := getGain(r.copyset, set); gain > bestGain && !c.isRedundant(set) && r.canCopy(set) {
+			best, bestGain = set, gain
+		}
+	}
+	return best, bestGain
+}
+
+// balanceLeaders takes every leadership from stores that are not usable, and evens out the rest.
+func (c *cluster) balanceLeaders() {
+	margin := c.getMargin(c.totalWeight)
+	for index := range c.regions {
+		r := &c.regions[index]
+		if !r.isIdle {
+			continue
+		}
+		var target *store
+		if !r.leader.isUsable {
+			target = findLeastLeaderLoad(r.copyset, func(s *store) bool { return s.isUsable })
+		} else if r.isBalanceable() && r.leader.transferCount < maxTransferCount {
+			maxLoad := r.leader.leaderLoad - r.weight - margin
+			target = findLeastLeaderLoad(r.copyset, func(s *store) bool { return s.isStable && s.leaderLoad < maxLoad })
+		}
+		if target != nil {
+			c.issueOperation(r, r.copyset, target)
+		}
+	}
+}

@@ -1,0 +1,156 @@
+// Package placement decides which stores hold each region and which of them leads it. It performs
+// no I/O and uses no clock or randomness: equal sequences of views give equal operations.
+//
+// Balance minimizes the sum of squared store loads, where a region weighs one plus its relative
+// write rate. A move must lower that sum by a margin, so a steady workload reaches a fixed point.
+//
+// Regions are placed on few distinct voter sets, called copysets, which keeps the number of peers
+// of a store constant as the cluster grows. Copysets are derived from the reported regions, so a
+// new Planner continues where another stopped.
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// DefaultRepairDelay is long enough for a restart.
+	DefaultRepairDelay = 45 * time.Second
+	// DefaultRecoveryDelay keeps a flapping store from receiving leaders.
+	DefaultRecoveryDelay = 10 * time.Second
+
+	// suspectSilence is the silence after which a store receives no replicas or leaders.
+	suspectSilence = 2 * time.Second
+	// retryDelay is how long an operation may show no progress before it counts as lost.
+	retryDelay = 2 * time.Second
+	// writeRateWindow is the time constant of the moving average of write rates.
+	writeRateWindow = 30 * time.Second
+)
+
+// Options configures a Planner. A zero field selects its default.
+type Options struct {
+	// RepairDelay is the silence after which a store's replicas are rebuilt elsewhere.
+	RepairDelay time.Duration
+	// RecoveryDelay is how long a store must be healthy again before balancing uses it.
+	RecoveryDelay time.Duration
+}
+
+// View is what the leader of the system region knows about the cluster.
+type View struct {
+	Now               time.Duration
+	ReplicationFactor int
+	Stores            []Store
+	Regions           []*wire.RegionReport // at most one per region, in a reproducible order
+}
+
+// Store is the state of one store.
+type Store struct {
+	Record     *wire.StoreRecord
+	Silence    time.Duration // since it was last heard
+	IsDiskSlow bool
+}
+
+// Planner turns views into operations. It is not safe for concurrent use.
+type Planner struct {
+	options      Options
+	lastPlanTime time.Duration
+	histories    map[uint64]*regionHistory // by region id; regions never disappear
+	// recoveryTimes holds, by store id, when a store that was unhealthy may be used for balance.
+	recoveryTimes map[uint64]time.Duration
+}
+
+type regionHistory struct {
+	writeRate    float64
+	pending      *wire.Operation // issued, and neither finished nor lost
+	progressTime time.Duration   // when pending was issued or last reported in progress
+}
+
+// New returns a Planner without history.
+func New(options Options) *Planner {
+	options.RepairDelay = cmp.Or(options.RepairDelay, DefaultRepairDelay)
+	options.RecoveryDelay = cmp.Or(options.RecoveryDelay, DefaultRecoveryDelay)
+	return &Planner{options: options, histories: map[uint64]*regionHistory{}, recoveryTimes: map[uint64]time.Duration{}}
+}
+
+// Plan returns at most one new operation per region, each for the leader named in the region's
+// report. It plans again for a region whose operation was lost.
+func (p *Planner) Plan(view View) []*wire.Operation {
+	c := &cluster{now: view.Now, replicationFactor: view.ReplicationFactor, copysetsByKey: map[string]*copyset{}}
+	p.loadStores(c, view.Stores)
+	p.loadRegions(c, view.Regions)
+	p.lastPlanTime = view.Now
+
+	c.addMissingCopysets()
+	c.repairRegions()
+	c.balanceReplicas()
+	c.balanceLeaders()
+	return c.operations
+}
+
+func (p *Planner) loadStores(c *cluster, stores []Store) {
+	c.storesByID = make(map[uint64]*store, len(stores))
+	for _, input := range stores {
+		id, state := input.Record.Id, input.Record.State
+		isHealthy := input.Silence < min(suspectSilence, p.options.RepairDelay) && !input.IsDiskSlow
+		if !isHealthy {
+			p.recoveryTimes[id] = c.now + p.options.RecoveryDelay
+		}
+		s := &store{id: id, zone: input.Record.Zone, isUsable: isHealthy && state == wire.StoreRecord_ACTIVE}
+		s.isStable = s.isUsable && c.now >= p.recoveryTimes[id]
+		s.mustVacate = input.Silence >= p.options.RepairDelay ||
+			state == wire.StoreRecord_DECOMMISSIONING || state == wire.StoreRecord_REPLACED
+		c.stores = append(c.stores, s)
+		c.storesByID[id] = s
+	}
+	slices.SortFunc(c.stores, compareStoreIDs)
+	c.bestZoneCost = getZoneCost(c.extendVoters(nil, func(s *store) bool { return !s.mustVacate }, compareStoreIDs))
+}
+
+func (p *Planner) loadRegions(c *cluster, reports []*wire.RegionReport) {
+	smoothing := min(1, float64(c.now-p.lastPlanTime)/float64(writeRateWindow))
+	totalWriteRate := 0.0
+	c.regions = make([]region, len(reports))
+	for index, report := range reports {
+		history := p.histories[report.Region.Id]
+		if history == nil {
+			history = &regionHistory{writeRate: float64(report.WritesPerSecond)}
+			p.histories[report.Region.Id] = history
+		}
+		history.writeRate += smoothing * (float64(report.WritesPerSecond) - history.writeRate)
+		history.updatePending(report, c.now)
+		totalWriteRate += history.writeRate
+		c.regions[index] = region{report: report, history: history}
+	}
+	// Rates below minWriteRate say little about cost, however uneven they are.
+	const minWriteRate = 5
+	unitWriteRate := max(minWriteRate, totalWriteRate/float64(max(1, len(reports))))
+	for index := range c.regions {
+		r := &c.regions[index]
+		r.weight = 1 + r.history.writeRate/unitWriteRate
+		c.addRegion(r)
+	}
+}
+
+// updatePending forgets the pending operation if it has finished or is lost.
+func (h *regionHistory) updatePending(report *wire.RegionReport, now time.Duration) {
+	switch {
+	case h.pending == nil:
+	case report.IsChanging:
+		h.progressTime = now
+	case now-h.progressTime >= retryDelay || isAtTarget(report, h.pending):
+		h.pending = nil
+	}
+}
+
+func isAtTarget(report *wire.RegionReport, operation *wire.Operation) bool {
+	isMisplaced := func(replica *wire.Replica) bool {
+		return replica.IsLearner || !slices.Contains(operation.VoterStoreIds, replica.StoreId)
+	}
+	replicas := report.Region.Replicas
+	return len(replicas) == len(operation.VoterStoreIds) && !slices.ContainsFunc(replicas, isMisplaced) &&
+		(operation.LeaderStoreId == 0 || operation.LeaderStoreId == report.LeaderStoreId)
+}

@@ -1,0 +1,203 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/wire"
+)
+
+var (
+	oneZone    = []string{""}
+	threeZones = []string{"a", "b", "c"}
+)
+
+func newSettledModel(t testing.TB, zones []string, storeCount, regionCount int) *model {
+	m := newModel(t, zones, storeCount, regionCount)
+	m.settle()
+	m.copyCount = 0
+	return m
+}
+
+func TestSpreadsNewRegions(t *testing.T) {
+	for _, zones := range [][]string{oneZone, threeZones} {
+		for _, size := range [][3]int{{3, 100, 3}, {6, 800, 3}, {9, 800, 5}, {60, 8000, 3}} {
+			t.Run(fmt.Sprint(len(zones), size), func(t *testing.T) {
+				m := newModel(t, zones, size[0], size[1])
+				m.view.ReplicationFactor = size[2]
+				duration := m.settle()
+				m.requirePlaced(len(zones))
+				m.requireEven(m.countReplicas(), size[0], 0.15)
+				m.requireEven(m.countLeaders(), size[0], 0.15)
+				peerCounts := m.countPeers()
+				t.Log(duration, m.copyCount, getMean(peerCounts), slices.Sorted(maps.Values(peerCounts)))
+				require.LessOrEqual(t, getMean(peerCounts), 8.01)
+				if size[0] == 6 {
+					require.Less(t, duration, 10*time.Second)
+				}
+			})
+		}
+	}
+}
+
+func TestSurvivesLostOperationsAndNewPlanners(t *testing.T) {
+	m := newModel(t, threeZones, 9, 300)
+	m.lossProbability = 0.4
+	for range 5 {
+		m.step()
+		m.planner = New(Options{})
+	}
+	m.settle()
+	m.requirePlaced(3)
+	m.requireEven(m.countReplicas(), 9, 0.15)
+	m.planner = New(Options{})
+	require.Empty(t, m.step())
+}
+
+func TestRepairsAfterRepairDelay(t *testing.T) {
+	m := newSettledModel(t, threeZones, 9, 300)
+	failed := &m.view.Stores[4]
+	failed.Silence = DefaultRepairDelay - 1
+	m.settle()
+	require.Zero(t, m.copyCount)
+	failed.Silence = DefaultRepairDelay
+	m.settle()
+	require.NotContains(t, m.countReplicas(), failed.Record.Id)
+	m.requirePlaced(3)
+}
+
+func TestKeepsVoterWithoutReplacement(t *testing.T) {
+	m := newSettledModel(t, oneZone, 3, 30)
+	m.view.Stores[1].Record.State = wire.StoreRecord_DECOMMISSIONING
+	m.settle()
+	m.requirePlaced(1)
+	require.Zero(t, m.countLeaders()[m.view.Stores[1].Record.Id])
+	m.addStore("")
+	m.settle()
+	require.NotContains(t, m.countReplicas(), m.view.Stores[1].Record.Id)
+	require.Equal(t, 30, m.copyCount)
+}
+
+func TestPeerCountStaysSmallUnderReplacement(t *testing.T) {
+	m := newSettledModel(t, threeZones, 30, 1500)
+	for index := range 30 {
+		m.view.Stores[index].Record.State = wire.StoreRecord_REPLACED
+		m.addStore(m.view.Stores[index].Record.Zone)
+		m.settle()
+	}
+	m.requirePlaced(3)
+	m.requireEven(m.countReplicas(), 30, 0.2)
+	t.Log(m.copyCount, slices.Sorted(maps.Values(m.countPeers())))
+	require.LessOrEqual(t, getMean(m.countPeers()), 9.0)
+	require.Less(t, m.copyCount, 3*4500)
+}
+
+func TestSpreadsOverNewZones(t *testing.T) {
+	m := newSettledModel(t, []string{"a"}, 4, 100)
+	m.addStore("b")
+	m.addStore("c")
+	m.settle()
+	m.requirePlaced(3)
+}
+
+func TestDrainsLeadersAndReturnsThem(t *testing.T) {
+	for name, setFault := range map[string]func(*Store, bool){
+		"slow disk": func(s *Store, isFaulty bool) { s.IsDiskSlow = isFaulty },
+		"draining": func(s *Store, isFaulty bool) {
+			s.Record.State = map[bool]wire.StoreRecord_State{true: wire.StoreRecord_DRAINING}[isFaulty]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newSettledModel(t, oneZone, 6, 600)
+			setFault(&m.view.Stores[0], true)
+			m.step()
+			m.step()
+			require.Zero(t, m.countLeaders()[m.view.Stores[0].Record.Id])
+			m.settle()
+			setFault(&m.view.Stores[0], false)
+			m.settle()
+			m.requireEven(m.countLeaders(), 6, 0.1)
+			require.Zero(t, m.copyCount)
+		})
+	}
+}
+
+func TestPinnedRegionsMoveOnlyForRepair(t *testing.T) {
+	m := newSettledModel(t, oneZone, 3, 30)
+	for _, report := range m.view.Regions {
+		report.IsPinned, report.LeaderStoreId = true, m.view.Stores[0].Record.Id
+	}
+	m.addStore("")
+	require.Zero(t, m.settle())
+	m.view.Stores[2].Record.State = wire.StoreRecord_REPLACED
+	m.settle()
+	require.Equal(t, 30, m.copyCount)
+}
+
+func TestRemovesLeftoverReplicas(t *testing.T) {
+	for _, isLearner := range []bool{false, true} {
+		m := newSettledModel(t, oneZone, 3, 1)
+		region := m.view.Regions[0].Region
+		region.Replicas = append(region.Replicas, &wire.Replica{StoreId: m.addStore(""), IsLearner: isLearner})
+		m.settle()
+		m.requirePlaced(1)
+	}
+}
+
+func TestLimitsCopiesOfLargeRegions(t *testing.T) {
+	m := newSettledModel(t, oneZone, 3, 100)
+	for _, report := range m.view.Regions {
+		report.ByteCount = 512 << 20
+	}
+	m.addStore("")
+	m.step()
+	m.step()
+	require.Equal(t, 2, m.copyCount)
+	m.settle()
+	m.requireEven(m.countReplicas(), 4, 0.1)
+}
+
+func TestBalancesNoisyWriteLoadWithoutOscillation(t *testing.T) {
+	m := newSettledModel(t, oneZone, 6, 600)
+	for _, report := range m.view.Regions {
+		if report.LeaderStoreId == m.view.Stores[1].Record.Id {
+			m.writeRates[report.Region.Id] = 500
+		}
+	}
+	m.writeRateNoise = 0.5
+	for range 3 * time.Minute / planInterval {
+		m.step()
+	}
+	operationCount := 0
+	for range 5 * time.Minute / planInterval {
+		operationCount += len(m.step())
+	}
+	require.LessOrEqual(t, operationCount, 5)
+	ledWriteRates := m.sumByStore(func(report *wire.RegionReport, storeID uint64) float64 {
+		if report.LeaderStoreId == storeID {
+			return float64(m.writeRates[report.Region.Id])
+		}
+		return 0
+	})
+	// One store led all of it, which is six times the mean.
+	require.Less(t, slices.Max(slices.Collect(maps.Values(ledWriteRates))), 2*getMean(ledWriteRates))
+}
+
+func TestIsDeterministic(t *testing.T) {
+	first, second := newModel(t, threeZones, 12, 200), newModel(t, threeZones, 12, 200)
+	for range 30 {
+		require.Equal(t, first.step(), second.step())
+	}
+}
+
+func BenchmarkPlanFleet(b *testing.B) {
+	m := newSettledModel(b, threeZones, 60, 8000)
+	for b.Loop() {
+		m.planner.Plan(m.view)
+	}
+}

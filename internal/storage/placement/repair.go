@@ -1,0 +1,80 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/readset/readset/internal/wire"
+)
+
+// repairRegions restores the replication factor, replaces the voters on stores that must vacate,
+// and removes learners that an interrupted operation left behind. It ignores pins.
+func (c *cluster) repairRegions() {
+	for index := range c.regions {
+		r := &c.regions[index]
+		if !r.isIdle {
+			continue
+		}
+		target := r.copyset
+		if target.needsRepair {
+			if r.leader.sendCost >= maxCopyCost {
+				continue
+			}
+			target = c.chooseRepairTarget(r)
+		}
+		hasLearner := slices.ContainsFunc(r.report.Region.Replicas, func(replica *wire.Replica) bool { return replica.IsLearner })
+		if (target != r.copyset || hasLearner) && r.canCopy(target) {
+			c.moveReplicas(r, target)
+		}
+	}
+}
+
+// chooseRepairTarget keeps as many voters as it can. A voter that must vacate stays until a store
+// can replace it, since it may still return.
+func (c *cluster) chooseRepairTarget(r *region) *copyset {
+	voters := slices.DeleteFunc(slices.Clone(r.copyset.stores), func(s *store) bool { return s.mustVacate })
+	for len(voters) > c.replicationFactor {
+		worst := slices.MaxFunc(voters, func(a, b *store) int {
+			return cmp.Or(compareBools(b.isUsable, a.isUsable), countInZone(voters, a.zone)-countInZone(voters, b.zone), compareReplicaLoads(a, b))
+		})
+		voters = slices.DeleteFunc(voters, func(s *store) bool { return s == worst })
+	}
+	if set := c.findExtension(voters); set != nil {
+		return set
+	}
+	voters = c.extendVoters(voters, func(s *store) bool { return s.isUsable }, func(a, b *store) int {
+		return cmp.Or(a.copysetCount-b.copysetCount, compareReplicaLoads(a, b))
+	})
+	return c.getCopyset(c.extendVoters(voters, r.copyset.contains, compareStoreIDs))
+}
+
+// findExtension returns the least loaded well-formed copyset that adds only usable stores to voters.
+func (c *cluster) findExtension(voters []*store) (best *copyset) {
+	var bestLoad float64
+	for _, set := range c.copysets {
+		keptCount, isUsable, load := 0, set.isWellFormed, 0.0
+		for _, s := range set.stores {
+			if slices.Contains(voters, s) {
+				keptCount++
+			} else {
+				isUsable, load = isUsable && s.isUsable, load+s.replicaLoad
+			}
+		}
+		if isUsable && keptCount == len(voters) && (best == nil || load < bestLoad) {
+			best, bestLoad = set, load
+		}
+	}
+	return best
+}
+
+// compareBools orders false before true.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	default:
+		return -1
+	}
+}
