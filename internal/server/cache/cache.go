@@ -1,0 +1,164 @@
+// Package cache keeps the keys and ranges that functions read, absent keys included, current from
+// the change feed. Re-runs read it instead of storage, so storage load follows the number of
+// distinct uncached ranges and not the number of subscribers.
+//
+// An entry answers a snapshot at timestamp T if its base is at most T and the frontier of the keys
+// read is at least T. Three orderings make that exact:
+//
+//  1. A feed update is applied to the entries before its frontier is published.
+//  2. A reader loads the frontier before the entry.
+//  3. A fill read at T is installed together with the logged writes above T, atomically with
+//     respect to feed updates, and is not installed if the log no longer reaches back to T.
+package cache
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// DefaultMaxBytes is the memory limit when Config.MaxBytes is 0.
+const DefaultMaxBytes = 1 << 30
+
+// Config holds the dependencies of a Cache. Registerer and Logger may be nil.
+type Config struct {
+	Host       host.Host
+	Store      kv.Store
+	MaxBytes   int
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	host        host.Host
+	store       kv.Store
+	logger      *slog.Logger
+	metrics     metrics
+	maxBytes    int
+	hashSeed    uint64
+	closeSignal host.Signal
+	isClosed    atomic.Bool
+	frontier    atomic.Pointer[kv.Frontier]
+	listener    atomic.Pointer[Listener]
+	points      pointTable
+	segments    segmentTree
+
+	// mutex serializes all changes of points and segments, and guards the fields below.
+	mutex        sync.Mutex
+	log          commitLog
+	flights      map[string]*flight
+	evictionHand clockHand
+	draft        draft
+	spans        []kv.Span // scratch space
+	backlog      backlog
+}
+
+// New returns an empty cache, which starts to follow the feed of the store in the background.
+func New(config Config) *Cache {
+	c := &Cache{
+		host:        config.Host,
+		store:       config.Store,
+		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		maxBytes:    cmp.Or(config.MaxBytes, DefaultMaxBytes),
+		hashSeed:    config.Host.Uint64(),
+		closeSignal: config.Host.NewSignal(),
+		flights:     map[string]*flight{},
+	}
+	c.log.floor = beforeFollowing
+	c.metrics = newMetrics(config.Registerer, c)
+	c.host.Go(c.startFollowing)
+	c.host.Go(c.sweepIdleEntries)
+	return c
+}
+
+// Close ends the background tasks.
+func (c *Cache) Close() {
+	c.isClosed.Store(true)
+	c.closeSignal.Notify()
+}
+
+// IsReady reports whether the feed has delivered its first update.
+func (c *Cache) IsReady() bool { return c.frontier.Load() != nil }
+
+// GetFrontier returns the frontier of the last feed update that was applied, and reported to
+// Listener.ObserveChanges.
+func (c *Cache) GetFrontier() kv.Frontier {
+	if frontier := c.frontier.Load(); frontier != nil {
+		return *frontier
+	}
+	return emptyFrontier{}
+}
+
+// View calls read with a snapshot at the stamp. timeout bounds its waits for storage.
+func (c *Cache) View(at kv.Stamp, timeout time.Duration, read func(function.Snapshot) error) error {
+	snapshot := c.NewSnapshot()
+	snapshot.Begin(Options{At: at, Timeout: timeout})
+	err := read(snapshot)
+	return cmp.Or(snapshot.Err(), err)
+}
+
+// FindChange returns the newest delivered change of readSet above since, which the caller must
+// already be following. Its Timestamp is 0 if there is none. If the log does not reach back to
+// since, it reports a change without a key.
+func (c *Cache) FindChange(readSet ReadSet, since kv.Timestamp) (stamp kv.Stamp, key []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.log.floor == beforeFollowing {
+		// A query reads only resolved spans, so readSet is empty.
+		return kv.Stamp{}, nil
+	}
+	if c.log.floor.Timestamp > since {
+		stamp = c.log.floor
+	}
+	spans := c.spans[:0]
+	for span := range readSet.Spans() {
+		if !span.IsPoint() || c.log.mayHaveWrite(c.hashKey(span.Start), since) {
+			spans = append(spans, span)
+		}
+	}
+	c.log.visitWrites(spans, since, func(written kv.Stamp, write kv.Pair) {
+		if written.Timestamp > stamp.Timestamp {
+			stamp, key = written, write.Key
+		}
+	})
+	clear(spans)
+	c.spans = spans
+	return stamp, key
+}
+
+func (c *Cache) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, c.hashSeed) }
+
+// findValue returns the cached value of key. The caller has seen its frontier at or above at.
+func (c *Cache) findValue(key []byte, at kv.Timestamp, level usageLevel) (value []byte, isCached bool) {
+	if found, e := c.points.findSlot(key, c.hashKey(key)); found != nil && e.getBase() <= at {
+		found.usage.raise(level)
+		index := 0
+		for e.getTimestamp(index) > at {
+			index++
+		}
+		return e.getValue(index), true
+	}
+	if found := c.segments.findSegment(key); found != nil {
+		if e := found.entry.load(); e.getBase() <= at {
+			found.usage.raise(level)
+			return e.findValue(key, at), true
+		}
+	}
+	return nil, false
+}
+
+type emptyFrontier struct{}
+
+func (emptyFrontier) Get(kv.Span) kv.Timestamp      { return 0 }
+func (emptyFrontier) GetMinimum() kv.Timestamp      { return 0 }
+func (emptyFrontier) DescribeHolder(kv.Span) string { return "the change feed has not started" }

@@ -1,0 +1,78 @@
+package cache
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// sweepPeriod is the duration of one pass of the idle sweep over the whole cache.
+const sweepPeriod = time.Minute
+
+// usageLevel is the counter of a CLOCK policy. A read raises it to the reader's level. A sweep
+// lowers it, and evicts the entries that it finds at zero.
+type usageLevel = uint32
+
+const (
+	// usedByTransaction entries are also lowered by the idle sweep, so they last only while in use.
+	usedByTransaction usageLevel = 1
+	// usedByQuery entries stay until memory runs out: a subscription may re-run after hours.
+	usedByQuery usageLevel = 2
+)
+
+type usage struct {
+	level atomic.Uint32
+}
+
+// raise writes only on a change, so that readers of a hot entry share its cache line.
+func (u *usage) raise(level usageLevel) {
+	if u.level.Load() < level {
+		u.level.Store(level)
+	}
+}
+
+// lower decrements a level of at most maxLevel, and reports whether the entry is to be evicted.
+func (u *usage) lower(maxLevel usageLevel) bool {
+	level := u.level.Load()
+	if level > 0 && level <= maxLevel {
+		u.level.Store(level - 1)
+	}
+	return level == 0
+}
+
+// clockHand is the position of a sweep.
+type clockHand struct {
+	shard      uint64
+	segmentKey string
+}
+
+func (c *Cache) getMemoryBytes() int { return c.points.getMemoryBytes() + c.segments.byteCount }
+
+// enforceMemoryLimit requires c.mutex.
+func (c *Cache) enforceMemoryLimit() {
+	before := c.points.count + c.segments.byStart.Len()
+	for c.getMemoryBytes() > c.maxBytes {
+		c.advanceHand(&c.evictionHand, usedByQuery)
+	}
+	if evictedCount := before - c.points.count - c.segments.byStart.Len(); evictedCount > 0 {
+		c.metrics.evictions.Add(float64(evictedCount))
+	}
+}
+
+// advanceHand sweeps one shard of the points and an equal share of the segments.
+func (c *Cache) advanceHand(hand *clockHand, maxLevel usageLevel) {
+	c.points.removeMatching(hand.shard, func(s *slot) bool { return s.usage.lower(maxLevel) })
+	// The shares of one pass sum to the segment count, also when that is below shardCount.
+	share := (c.segments.byStart.Len() + int(hand.shard)) / shardCount
+	hand.segmentKey = c.segments.removeMatching(hand.segmentKey, share, func(s *segment) bool { return s.usage.lower(maxLevel) })
+	hand.shard = (hand.shard + 1) % shardCount
+}
+
+func (c *Cache) sweepIdleEntries() {
+	var hand clockHand
+	for !c.closeSignal.Wait(sweepPeriod / shardCount) {
+		c.mutex.Lock()
+		c.advanceHand(&hand, usedByTransaction)
+		c.log.discardOldCommits(c.host.Now())
+		c.mutex.Unlock()
+	}
+}

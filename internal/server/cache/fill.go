@@ -1,0 +1,244 @@
+package cache
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+)
+
+const (
+	maxBatchKeyCount = 1024
+	// flightTimeout bounds the wait for another run's read, whose batch may include a failed node.
+	flightTimeout = 250 * time.Millisecond
+)
+
+// The first byte of a key of Cache.flights. The key that the read starts from follows.
+const (
+	pointFlight   = "p"
+	forwardFlight = "f"
+	reverseFlight = "r"
+)
+
+// flight is a storage read in progress. Runs that miss the same keys wait for it to fill the cache.
+type flight struct {
+	timestamp kv.Timestamp
+	names     []string
+	waiters   []host.Signal
+	isDone    atomic.Bool
+}
+
+// joinFlight returns a flight that will cache name for this snapshot. If there is none, it adds
+// name to own and returns nil. It requires Cache.mutex.
+func (s *Snapshot) joinFlight(name string, own *flight) *flight {
+	other := s.cache.flights[name]
+	if other == nil || other == own || other.timestamp > own.timestamp {
+		s.cache.flights[name] = own
+		own.names = append(own.names, name)
+		return nil
+	}
+	if count := len(other.waiters); count == 0 || other.waiters[count-1] != s.signal {
+		other.waiters = append(other.waiters, s.signal)
+	}
+	return other
+}
+
+// finishFlight requires c.mutex.
+func (c *Cache) finishFlight(own *flight) {
+	for _, name := range own.names {
+		if c.flights[name] == own {
+			delete(c.flights, name)
+		}
+	}
+	own.isDone.Store(true)
+	for _, waiter := range own.waiters {
+		waiter.Notify()
+	}
+}
+
+func (s *Snapshot) awaitFlights(flights ...*flight) {
+	s.reportBlocking()
+	deadline := min(s.deadline, s.cache.host.Now()+flightTimeout)
+	for _, other := range flights {
+		for !other.isDone.Load() {
+			if remaining := deadline - s.cache.host.Now(); remaining <= 0 || !s.signal.Wait(remaining) {
+				return
+			}
+		}
+	}
+}
+
+// fetchKeys puts the values of keys in s.fetched, or fails the snapshot.
+func (s *Snapshot) fetchKeys(keys [][]byte) {
+	if s.fetched == nil {
+		s.fetched = map[string][]byte{}
+	}
+	for batch := range slices.Chunk(keys, maxBatchKeyCount) {
+		if deferred, flights := s.fetchBatch(batch, true); len(deferred) > 0 && s.err == nil {
+			s.awaitFlights(flights...)
+			s.fetchBatch(deferred, false)
+		}
+		if s.err != nil {
+			return
+		}
+	}
+}
+
+// fetchBatch reads the uncached keys in one request. If canWait, it returns instead the keys that
+// other runs are reading, with their flights. Keys whose frontier is behind the snapshot are read
+// but neither shared nor cached: such a read may wait for a lock or a stalled region.
+func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, flights []*flight) {
+	c, own := s.cache, &flight{timestamp: s.options.At.Timestamp}
+	var ranges []kv.ReadRange
+	c.mutex.Lock()
+	frontier := c.GetFrontier()
+	for _, key := range keys {
+		span := kv.Span{Start: key}
+		if s.isResolved(frontier, span) {
+			if value, isCached := c.findValue(key, own.timestamp, s.level); isCached {
+				s.fetched[string(key)] = value
+				continue
+			}
+			if other := s.joinFlight(pointFlight+string(key), own); other != nil && canWait {
+				deferred, flights = append(deferred, key), append(flights, other)
+				continue
+			}
+		}
+		ranges = append(ranges, kv.ReadRange{Span: span})
+	}
+	c.mutex.Unlock()
+	if len(ranges) == 0 {
+		return deferred, flights
+	}
+
+	var entries []entry
+	for index, result := range s.readStorage(ranges) {
+		fetched := version{key: ranges[index].Span.Start}
+		if len(result.Pairs) > 0 {
+			fetched.value = result.Pairs[0].Value
+		}
+		s.fetched[string(fetched.key)] = fetched.value
+		s.fetchedBytes += len(fetched.key) + len(fetched.value)
+		if s.isResolved(frontier, ranges[index].Span) {
+			entries = append(entries, newEntry(own.timestamp, []version{fetched}))
+		}
+	}
+	s.checkLimits()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.installPoints(entries, own.timestamp, s.level)
+	c.finishFlight(own)
+	return deferred, flights
+}
+
+// installPoints caches entries that were read at timestamp. It requires c.mutex.
+func (c *Cache) installPoints(entries []entry, timestamp kv.Timestamp, level usageLevel) {
+	if c.log.floor.Timestamp > timestamp {
+		return
+	}
+	for _, e := range entries {
+		key := e.getKey(0)
+		hash := c.hashKey(key)
+		if existing, old := c.points.findSlot(key, hash); existing != nil && old.getBase() <= timestamp {
+			continue
+		}
+		if !c.log.mayHaveWrite(hash, timestamp) {
+			c.points.putEntry(e, hash, level)
+			continue
+		}
+		// Readers must never see the entry without its logged writes.
+		if c.draftFill(e, kv.Span{Start: key}) {
+			c.points.putEntry(newEntry(c.draft.base, c.draft.versions), hash, level)
+		}
+	}
+	c.enforceMemoryLimit()
+}
+
+// draftFill sets c.draft to e with the logged writes to span above its base, and reports whether
+// the result is small enough to cache.
+func (c *Cache) draftFill(e entry, span kv.Span) bool {
+	c.draft.loadEntry(e)
+	writeCount, byteCount := 0, 0
+	c.log.visitWrites([]kv.Span{span}, e.getBase(), func(stamp kv.Stamp, write kv.Pair) {
+		byteCount += len(write.Value)
+		if writeCount++; writeCount < maxEntryVersionCount {
+			c.draft.addVersion(version{write.Key, write.Value, stamp.Timestamp})
+		}
+	})
+	return writeCount < maxEntryVersionCount && byteCount < maxEntryBytes
+}
+
+// fetchRange reads the leading part of a range from storage, and caches it if isShared. It returns
+// a nil entry if it failed the snapshot, or waited for another run's read instead.
+func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.Span, entry) {
+	c, own := s.cache, &flight{timestamp: s.options.At.Timestamp}
+	if isShared {
+		name := forwardFlight + string(request.Span.Start)
+		if request.Reverse {
+			name = reverseFlight + string(request.Span.End)
+		}
+		c.mutex.Lock()
+		if _, e := s.findSegment(request.Span, request.Reverse); e != nil && canWait {
+			c.mutex.Unlock()
+			return kv.Span{}, nil
+		}
+		other := s.joinFlight(name, own)
+		c.mutex.Unlock()
+		if other != nil && canWait {
+			s.awaitFlights(other)
+			return kv.Span{}, nil
+		}
+	}
+
+	covered := request.Span
+	var e entry
+	if results := s.readStorage([]kv.ReadRange{request}); results != nil {
+		covered, e = packRange(request, results[0], own.timestamp)
+	}
+	if isShared {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if e != nil && c.log.floor.Timestamp <= own.timestamp && c.draftFill(e, covered) {
+			c.segments.replaceRange(covered, &c.draft, s.level)
+			c.enforceMemoryLimit()
+		}
+		c.finishFlight(own)
+	}
+	return covered, e
+}
+
+// packRange returns the part of the request that result covers, and its content.
+func packRange(request kv.ReadRange, result kv.ReadResult, timestamp kv.Timestamp) (kv.Span, entry) {
+	versions := make([]version, len(result.Pairs))
+	for index, pair := range result.Pairs {
+		versions[index] = version{key: pair.Key, value: pair.Value}
+	}
+	if request.Reverse {
+		slices.Reverse(versions)
+	}
+	covered := request.Span
+	if result.ResumeKey != nil {
+		covered = getLeadingPart(covered, result.ResumeKey, request.Reverse)
+	}
+	return covered, newEntry(timestamp, versions)
+}
+
+// readStorage returns nil if it failed the snapshot.
+func (s *Snapshot) readStorage(ranges []kv.ReadRange) []kv.ReadResult {
+	s.reportBlocking()
+	timeout := s.deadline - s.cache.host.Now()
+	if timeout <= 0 {
+		s.err = kv.ErrUnavailable
+		return nil
+	}
+	s.cache.metrics.storageRequests.Inc()
+	s.cache.metrics.storageReads.Add(float64(len(ranges)))
+	results, err := s.cache.store.Read(s.options.At, ranges, timeout)
+	if err != nil {
+		s.err = err
+		return nil
+	}
+	return results
+}

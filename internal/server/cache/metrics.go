@@ -1,0 +1,28 @@
+package cache
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	storageReads, storageRequests, evictions, resets prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, c *Cache) metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "readset_cache_bytes", Help: "Memory of cached keys and ranges."}, func() float64 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return float64(c.getMemoryBytes())
+	})
+	return metrics{
+		storageReads:    newCounter("readset_cache_storage_reads_total", "Keys and ranges read from storage."),
+		storageRequests: newCounter("readset_cache_storage_requests_total", "Batches of reads sent to storage."),
+		evictions:       newCounter("readset_cache_evictions_total", "Keys and ranges evicted at the memory limit."),
+		resets:          newCounter("readset_cache_resets_total", "Feed resets, which uncache spans whose commits were missed."),
+	}
+}

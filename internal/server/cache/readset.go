@@ -1,0 +1,58 @@
+package cache
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/readset/readset/internal/kv"
+)
+
+const spanHeaderBytes = 4 // the lengths of Start and End
+
+// ReadSet is the spans that a run read, in order and with repetitions. It has no pointers, and two
+// runs that read the same spans have equal bytes.
+type ReadSet []byte
+
+// NewReadSet returns a read set of one span.
+func NewReadSet(span kv.Span) ReadSet { return ReadSet(nil).appendSpan(span) }
+
+func (r ReadSet) appendSpan(span kv.Span) ReadSet {
+	r = binary.LittleEndian.AppendUint32(r, uint32(len(span.Start))|uint32(len(span.End))<<16)
+	return append(append(r, span.Start...), span.End...)
+}
+
+// SplitFirst returns the first span of a non-empty read set, and the remaining ones.
+func (r ReadSet) SplitFirst() (kv.Span, ReadSet) {
+	lengths := binary.LittleEndian.Uint32(r)
+	middle := spanHeaderBytes + int(lengths&0xffff)
+	end := middle + int(lengths>>16)
+	return kv.Span{Start: r[spanHeaderBytes:middle:middle], End: r[middle:end:end]}, r[end:]
+}
+
+// Spans iterates over the spans, which share the memory of the read set.
+func (r ReadSet) Spans() iter.Seq[kv.Span] {
+	return func(yield func(kv.Span) bool) {
+		for rest := r; len(rest) > 0; {
+			var span kv.Span
+			if span, rest = rest.SplitFirst(); !yield(span) {
+				return
+			}
+		}
+	}
+}
+
+// SkipResolved returns the read set from its first span whose frontier is below timestamp. The
+// result is empty if there is none.
+func (r ReadSet) SkipResolved(frontier kv.Frontier, timestamp kv.Timestamp) ReadSet {
+	if frontier.GetMinimum() >= timestamp {
+		return nil
+	}
+	for len(r) > 0 {
+		span, rest := r.SplitFirst()
+		if frontier.Get(span) < timestamp {
+			break
+		}
+		r = rest
+	}
+	return r
+}

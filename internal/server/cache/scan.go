@@ -1,0 +1,182 @@
+package cache
+
+import (
+	"bytes"
+
+	"github.com/readset/readset/internal/kv"
+)
+
+const (
+	readAheadPairCount = 32
+	maxFillPairCount   = 8192
+)
+
+// scan is the progress of one Snapshot.Scan.
+type scan struct {
+	remaining     kv.Span
+	reverse       bool
+	expectedCount int
+	visitedCount  int
+}
+
+// Scan implements function.Snapshot.
+func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error {
+	span = toRange(span)
+	if !s.checkBounds(span) || bytes.Compare(span.Start, span.End) >= 0 {
+		return s.err
+	}
+	// visit may reuse the memory of span, so the scan works on a copy.
+	outerLength := len(s.openScans)
+	s.openScans = s.openScans.appendSpan(span)
+	span, _ = s.openScans[outerLength:].SplitFirst()
+	progress := scan{remaining: span, reverse: reverse, expectedCount: expectedCount}
+	var lastKey []byte
+	isComplete := false
+	// The span is recorded also if visit panics, since a recovered panic can be a thrown result.
+	defer func() {
+		if !isComplete && lastKey != nil {
+			span = s.trimToVisited(span, lastKey, reverse)
+		}
+		s.readSet = s.readSet.appendSpan(span)
+		s.openScans = s.openScans[:outerLength]
+	}()
+	visitPair := func(key, value []byte) bool {
+		lastKey = key
+		progress.visitedCount++
+		return s.countPair(key, value) && visit(key, value)
+	}
+	s.countPair(span.Start, span.End)
+	for bytes.Compare(progress.remaining.Start, progress.remaining.End) < 0 {
+		part, e := s.loadLeadingPart(&progress)
+		if e == nil || !e.visitPairs(part, reverse, s.options.At.Timestamp, visitPair) {
+			return s.err
+		}
+		if reverse {
+			progress.remaining.End = part.Start
+		} else {
+			progress.remaining.Start = part.End
+		}
+	}
+	isComplete = true
+	return s.err
+}
+
+// trimToVisited returns the part of span up to and including lastKey, valid until the next call.
+func (s *Snapshot) trimToVisited(span kv.Span, lastKey []byte, reverse bool) kv.Span {
+	if !reverse {
+		s.successor = append(append(s.successor[:0], lastKey...), 0)
+		lastKey = s.successor
+	}
+	return getLeadingPart(span, lastKey, reverse)
+}
+
+// loadLeadingPart returns a non-empty leading part of the remaining span with its content, or a nil
+// entry if it failed the snapshot.
+func (s *Snapshot) loadLeadingPart(progress *scan) (kv.Span, entry) {
+	for canWait := true; s.err == nil; canWait = false {
+		frontier := s.cache.GetFrontier()
+		part, e := s.findSegment(progress.remaining, progress.reverse)
+		isResolved := false
+		if e != nil {
+			if part, isResolved = s.trimToResolved(frontier, part, e, progress.reverse); isResolved {
+				return part, e
+			}
+		} else {
+			part = getLeadingKey(progress.remaining, progress.reverse)
+			isResolved = s.isResolved(frontier, part)
+		}
+		if !isResolved && s.options.IsQuery {
+			s.err = &UnresolvedError{cloneSpan(part)}
+			break
+		}
+		request := kv.ReadRange{
+			Span:    cloneSpan(progress.remaining),
+			Reverse: progress.reverse,
+			Limit:   progress.chooseLimit(!s.options.IsQuery || s.isResolved(frontier, progress.remaining)),
+		}
+		if part, e = s.fetchRange(request, isResolved, canWait); e != nil {
+			return part, e
+		}
+	}
+	return kv.Span{}, nil
+}
+
+// findSegment returns the cached leading part of span, or a nil entry.
+func (s *Snapshot) findSegment(span kv.Span, reverse bool) (kv.Span, entry) {
+	var found *segment
+	if reverse {
+		found = s.cache.segments.findSegmentBefore(span.End)
+	} else {
+		found = s.cache.segments.findSegment(span.Start)
+	}
+	if found == nil {
+		return kv.Span{}, nil
+	}
+	e := found.entry.load()
+	if e.getBase() > s.options.At.Timestamp {
+		return kv.Span{}, nil
+	}
+	found.usage.raise(s.level)
+	if bytes.Compare(found.span.Start, span.Start) > 0 {
+		span.Start = found.span.Start
+	}
+	if bytes.Compare(found.span.End, span.End) < 0 {
+		span.End = found.span.End
+	}
+	return span, e
+}
+
+// trimToResolved returns part, or else its leading part up to the first pair, and whether that is
+// resolved. A scan that stops early thus never waits for a lock beyond its last pair.
+func (s *Snapshot) trimToResolved(frontier kv.Frontier, part kv.Span, e entry, reverse bool) (kv.Span, bool) {
+	if s.isResolved(frontier, part) {
+		return part, true
+	}
+	e.visitPairs(part, reverse, s.options.At.Timestamp, func(key, _ []byte) bool {
+		if !reverse {
+			key = kv.GetSuccessor(key)
+		}
+		part = getLeadingPart(part, key, reverse)
+		return false
+	})
+	return part, s.isResolved(frontier, part)
+}
+
+// chooseLimit sizes a storage read. Reading ahead lets a limited range lose rows without another
+// read, but may wait for locks on keys that the run never reaches.
+func (p *scan) chooseLimit(canReadAhead bool) int {
+	limit := p.expectedCount - p.visitedCount
+	if limit <= 0 {
+		limit = max(p.visitedCount, 1)
+	}
+	if canReadAhead && p.expectedCount != 1 {
+		limit += readAheadPairCount
+	}
+	return min(limit, maxFillPairCount)
+}
+
+// getLeadingPart returns the part of span that a scan passes before it reaches boundary.
+func getLeadingPart(span kv.Span, boundary []byte, reverse bool) kv.Span {
+	if reverse {
+		return kv.Span{Start: boundary, End: span.End}
+	}
+	return kv.Span{Start: span.Start, End: boundary}
+}
+
+// getLeadingKey returns a key of span at or, in reverse, close to where a scan begins. Its frontier
+// predicts whether a storage read would wait. Correctness does not depend on the choice.
+func getLeadingKey(span kv.Span, reverse bool) kv.Span {
+	if reverse {
+		key, last := bytes.Clone(span.End), len(span.End)-1
+		if key[last] == 0 {
+			key = key[:last]
+		} else {
+			key[last]--
+			key = append(key, 0xff)
+		}
+		if bytes.Compare(key, span.Start) > 0 {
+			return kv.Span{Start: key}
+		}
+	}
+	return kv.Span{Start: span.Start}
+}

@@ -1,0 +1,200 @@
+package cache
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// Limits of one run. A row that is read through an index counts as two keys.
+const (
+	MaxReadKeyCount = 1_000_000
+	MaxReadBytes    = 256 << 20
+
+	// maxBoundBytes leaves room for the successor of the longest key.
+	maxBoundBytes = kv.MaxKeyBytes + 1
+	// maxRetainedBytes bounds the read set buffer that a Snapshot keeps between runs.
+	maxRetainedBytes = 1 << 20
+)
+
+// Options describes one run.
+type Options struct {
+	At      kv.Stamp
+	Timeout time.Duration // of all waits for storage, from Begin
+	// IsQuery selects what a read does while its span's frontier is below At. A query fails with
+	// *UnresolvedError, so that it holds nothing while it waits. Any other run reads storage.
+	IsQuery bool
+	// Previous is the read set of the last run. The first miss also loads its uncached keys.
+	Previous ReadSet
+	// OnBlock, if set, is called before the run first waits for storage.
+	OnBlock func()
+}
+
+// UnresolvedError means that the run can be repeated once the frontier of Span reaches its stamp.
+type UnresolvedError struct {
+	Span kv.Span
+}
+
+func (e *UnresolvedError) Error() string {
+	return "the frontier of " + e.Span.String() + " is below the snapshot timestamp"
+}
+
+// Snapshot implements function.Snapshot for one run at a time.
+type Snapshot struct {
+	cache    *Cache
+	signal   host.Signal
+	options  Options
+	level    usageLevel
+	deadline time.Duration
+	// isFullyResolved caches that the whole key space has reached the snapshot.
+	isFullyResolved bool
+
+	err       error
+	readSet   ReadSet
+	openScans ReadSet // the spans of the calls of Scan in progress
+	successor []byte  // scratch space
+	// fetched holds what this run read from storage, which the cache may refuse or evict.
+	fetched                           map[string][]byte
+	keyCount, byteCount, fetchedBytes int
+}
+
+// NewSnapshot returns a snapshot on which Begin has yet to be called.
+func (c *Cache) NewSnapshot() *Snapshot {
+	return &Snapshot{cache: c, signal: c.host.NewSignal()}
+}
+
+// Begin starts a run, and invalidates the read set of the last one.
+func (s *Snapshot) Begin(options Options) {
+	if cap(s.readSet) > maxRetainedBytes {
+		s.readSet = nil
+	}
+	*s = Snapshot{
+		cache:           s.cache,
+		signal:          s.signal,
+		options:         options,
+		level:           usedByTransaction,
+		deadline:        host.Forever,
+		isFullyResolved: s.cache.GetFrontier().GetMinimum() >= options.At.Timestamp,
+		readSet:         s.readSet[:0],
+		openScans:       s.openScans[:0],
+		successor:       s.successor,
+	}
+	if options.Timeout != host.Forever {
+		s.deadline = s.cache.host.Now() + options.Timeout
+	}
+	if options.IsQuery {
+		s.level = usedByQuery
+	}
+}
+
+// Err returns the error that voided the run, or nil.
+func (s *Snapshot) Err() error { return s.err }
+
+// GetReadSet returns the spans read so far. It is valid until the next Begin.
+func (s *Snapshot) GetReadSet() ReadSet { return s.readSet }
+
+// Get implements function.Snapshot.
+func (s *Snapshot) Get(key []byte) ([]byte, error) {
+	span := kv.Span{Start: key}
+	if !s.checkBounds(span) {
+		return nil, s.err
+	}
+	value, isFound := s.fetched[string(key)]
+	if !isFound {
+		if s.isFullyResolved || s.isResolved(s.cache.GetFrontier(), span) {
+			value, isFound = s.cache.findValue(key, s.options.At.Timestamp, s.level)
+		} else if s.options.IsQuery {
+			s.err = &UnresolvedError{cloneSpan(span)}
+			return nil, s.err
+		}
+	}
+	if !isFound {
+		s.loadKeys([][]byte{key})
+		value = s.fetched[string(key)]
+	}
+	s.readSet = s.readSet.appendSpan(span)
+	if !s.countPair(key, value) {
+		return nil, s.err
+	}
+	return value, nil
+}
+
+// Prefetch implements function.Snapshot.
+func (s *Snapshot) Prefetch(keys [][]byte) error {
+	var missing [][]byte
+	for _, key := range keys {
+		if s.checkBounds(kv.Span{Start: key}) && s.needsFetch(key) {
+			missing = append(missing, key)
+		}
+	}
+	if len(missing) > 0 && s.err == nil {
+		s.loadKeys(missing)
+	}
+	return s.err
+}
+
+// needsFetch reports whether Get would read key from storage.
+func (s *Snapshot) needsFetch(key []byte) bool {
+	if _, isFetched := s.fetched[string(key)]; isFetched {
+		return false
+	}
+	span := kv.Span{Start: key}
+	_, isCached := s.cache.findValue(key, s.options.At.Timestamp, s.level)
+	if s.options.IsQuery {
+		return !isCached && s.isResolved(s.cache.GetFrontier(), span)
+	}
+	return !isCached || !s.isResolved(s.cache.GetFrontier(), span)
+}
+
+// loadKeys fetches keys, and with the first of them the uncached keys of the previous run.
+func (s *Snapshot) loadKeys(keys [][]byte) {
+	for span := range s.options.Previous.Spans() {
+		if span.IsPoint() && s.needsFetch(span.Start) {
+			keys = append(keys, span.Start)
+		}
+	}
+	s.options.Previous = nil
+	slices.SortFunc(keys, bytes.Compare)
+	s.fetchKeys(slices.CompactFunc(keys, bytes.Equal))
+}
+
+func (s *Snapshot) isResolved(frontier kv.Frontier, span kv.Span) bool {
+	return s.isFullyResolved || frontier.Get(span) >= s.options.At.Timestamp
+}
+
+func (s *Snapshot) reportBlocking() {
+	if onBlock := s.options.OnBlock; onBlock != nil {
+		s.options.OnBlock = nil
+		onBlock()
+	}
+}
+
+// checkBounds reports whether the run may read span.
+func (s *Snapshot) checkBounds(span kv.Span) bool {
+	if size := max(len(span.Start), len(span.End)); size > maxBoundBytes && s.err == nil {
+		s.err = function.NewError(function.CodeLimitExceeded, "key of %d bytes exceeds the limit of %d bytes", size, kv.MaxKeyBytes)
+	}
+	return s.err == nil
+}
+
+// countPair reports whether the run may continue after reading the pair.
+func (s *Snapshot) countPair(key, value []byte) bool {
+	s.keyCount++
+	s.byteCount += len(key) + len(value)
+	return s.checkLimits()
+}
+
+func (s *Snapshot) checkLimits() bool {
+	switch {
+	case s.err != nil:
+	case s.keyCount > MaxReadKeyCount:
+		s.err = function.NewError(function.CodeLimitExceeded, "function read more than the limit of %d rows and index entries", MaxReadKeyCount)
+	case s.byteCount > MaxReadBytes || s.fetchedBytes > MaxReadBytes:
+		s.err = function.NewError(function.CodeLimitExceeded, "function read more than the limit of %d bytes", MaxReadBytes)
+	}
+	return s.err == nil
+}

@@ -1,0 +1,224 @@
+package mutation
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// Limits of mutations.
+const (
+	MaxConcurrentCount = 8192
+	// MaxReplyBytes bounds the result of a mutation, which is stored with its request record.
+	MaxReplyBytes = 2 << 20
+	// MaxClockSkew is how far the time in a request id may be in the future.
+	MaxClockSkew = 24 * time.Hour
+)
+
+// Request is one call of a mutation. Every retry must repeat all its fields but Identity, in which
+// only the claims "iss" and "sub" must stay the same.
+type Request struct {
+	Function  string
+	Arguments []byte
+	Identity  function.Identity
+	IsAdmin   bool      // permits internal functions
+	ID        uuid.UUID // version 7
+	Home      uint64    // see kv.Request
+}
+
+// Reply is the committed outcome of a request. If the function threw, it wrote nothing.
+type Reply struct {
+	Value         []byte
+	Thrown        *function.Error
+	Timestamp     kv.Timestamp
+	SuggestedHome uint64
+}
+
+// Executor runs the mutations of clients. It is safe for concurrent use.
+type Executor struct {
+	transactor   *Transactor
+	catalog      function.Catalog
+	admit        func() error
+	runningCount atomic.Int64
+}
+
+// NewExecutor returns an Executor that refuses a mutation if admit returns an error.
+func NewExecutor(transactor *Transactor, catalog function.Catalog, admit func() error) *Executor {
+	return &Executor{transactor: transactor, catalog: catalog, admit: admit}
+}
+
+// Execute runs the mutation at most once across all calls with the same request, on any server, and
+// returns the reply of that run. An error is a *function.Error.
+func (e *Executor) Execute(request Request, timeout time.Duration) (Reply, error) {
+	t := e.transactor
+	startTime := t.host.Now()
+	reply, err := e.executeRequest(&request, startTime+timeout)
+	if err != nil {
+		failure := toFailure(err)
+		t.metrics.failures.WithLabelValues(string(failure.Code)).Inc()
+		return Reply{}, failure
+	}
+	t.metrics.latency.Observe((t.host.Now() - startTime).Seconds())
+	return reply, nil
+}
+
+func (e *Executor) executeRequest(request *Request, deadline time.Duration) (Reply, error) {
+	t := e.transactor
+	defer e.runningCount.Add(-1)
+	if e.runningCount.Add(1) > MaxConcurrentCount {
+		return Reply{}, function.NewError(function.CodeOverloaded, "server is running its limit of %d mutations", MaxConcurrentCount)
+	}
+	if err := e.admit(); err != nil {
+		return Reply{}, err
+	}
+	identified, err := identifyRequest(request, t.host.WallClock())
+	if err != nil {
+		return Reply{}, err
+	}
+
+	// The newest stamp may precede a deploy that the caller has seen, so only a fresh one can refuse.
+	stamp := t.chooseRecentStamp()
+	call := invocation{executor: e, request: request}
+	if !t.cache.IsReady() || call.resolveFunction(t.store.GetNewestStamp()) != nil {
+		if stamp, err = t.store.GetFreshStamp(deadline - t.host.Now()); err != nil {
+			return Reply{}, err
+		}
+	}
+	result, err := t.commitWithRetries(identified, stamp, deadline, call.runFunction)
+	if err != nil {
+		return Reply{}, err
+	}
+	if result.IsDuplicate {
+		t.metrics.duplicates.Inc()
+		stored, err := decodeRecord(result.Reply)
+		if err != nil {
+			return Reply{}, err
+		}
+		if stored.fingerprint != call.record.fingerprint {
+			return Reply{}, function.NewError(function.CodeInvalidRequest, "requestId %s was already used with another function or other arguments", request.ID)
+		}
+		call.record = stored
+	}
+	return Reply{call.record.value, call.record.thrown, result.Timestamp, result.SuggestedHome}, nil
+}
+
+// identifyRequest scopes the request id to its caller, so that nobody can read another's reply.
+func identifyRequest(request *Request, now time.Time) (kv.Request, error) {
+	if version := request.ID.Version(); version != 7 {
+		return kv.Request{}, function.NewError(function.CodeInvalidRequest, "requestId must be a UUID of version 7, not %d", version)
+	}
+	timeMillis := binary.BigEndian.Uint64(request.ID[:]) >> 16
+	if ahead := time.UnixMilli(int64(timeMillis)).Sub(now); ahead > MaxClockSkew {
+		return kv.Request{}, function.NewError(function.CodeInvalidRequest, "the time in requestId is %v ahead of the server; the limit is %v", ahead.Round(time.Second), MaxClockSkew)
+	}
+	hash := hashFields(request.ID[:], []byte(request.Identity["iss"]), []byte(request.Identity["sub"]))
+	return kv.Request{Hash: hash, TimeMillis: timeMillis, Home: request.Home}, nil
+}
+
+func hashFields(fields ...[]byte) [16]byte {
+	input := make([]byte, 0, 256)
+	for _, field := range fields {
+		input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
+	}
+	digest := sha256.Sum256(input)
+	return [16]byte(digest[:16])
+}
+
+// invocation is a request bound to the function of one catalog version.
+type invocation struct {
+	executor       *Executor
+	request        *Request
+	catalogVersion uint64
+	callee         function.Function // nil until resolved
+	arguments      []byte
+	record         record // of the last run
+}
+
+func (i *invocation) resolveFunction(at kv.Stamp) error {
+	if i.callee != nil && i.catalogVersion == at.CatalogVersion {
+		return nil
+	}
+	i.callee = nil
+	program, err := i.executor.catalog.GetProgram(at)
+	if err != nil {
+		return err
+	}
+	callee, err := function.FindCallable(program, i.request.Function, function.Mutation, i.request.IsAdmin)
+	if err != nil {
+		return err
+	}
+	if i.arguments, err = callee.CanonicalizeArguments(i.request.Arguments); err != nil {
+		return err
+	}
+	i.callee, i.catalogVersion = callee, at.CatalogVersion
+	i.record.fingerprint = hashFields([]byte(i.request.Function), i.arguments)
+	return nil
+}
+
+func (i *invocation) runFunction(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
+	t := i.executor.transactor
+	if i.callee == nil || i.catalogVersion != at.CatalogVersion {
+		// at may be a stale snapshot, at which the program of its catalog version was not stored yet.
+		if err := i.resolveFunction(kv.Stamp{Timestamp: max(at.Timestamp, t.store.GetNewestStamp().Timestamp), CatalogVersion: at.CatalogVersion}); err != nil {
+			return nil, nil, err
+		}
+	}
+	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock()}
+	for offset := 0; offset < len(call.Seed); offset += 8 {
+		binary.LittleEndian.PutUint64(call.Seed[offset:], t.host.Uint64())
+	}
+	outcome, err := i.callee.Run(&call)
+	if err != nil {
+		return nil, nil, err
+	}
+	i.record.value, i.record.thrown = outcome.Value, outcome.Thrown
+	reply := i.record.encode()
+	if len(reply) > MaxReplyBytes {
+		return nil, nil, function.NewError(function.CodeLimitExceeded, "mutation result of %d bytes exceeds the limit of %d bytes", len(reply), MaxReplyBytes)
+	}
+	return outcome.Writes, reply, nil
+}
+
+func checkLimits(transaction *kv.Transaction) error {
+	size := len(transaction.Request.Reply)
+	for _, write := range transaction.Writes {
+		size += len(write.Key) + len(write.Value)
+	}
+	for _, span := range transaction.Reads {
+		size += len(span.Start) + len(span.End)
+	}
+	if size > kv.MaxTransactionBytes {
+		return function.NewError(function.CodeLimitExceeded, "the writes and the keys read total %d bytes; the limit of a transaction is %d bytes", size, kv.MaxTransactionBytes)
+	}
+	return nil
+}
+
+// toFailure returns the form of err that a client may see.
+func toFailure(err error) *function.Error {
+	if failure, ok := errors.AsType[*function.Error](err); ok {
+		return failure
+	}
+	failure := &function.Error{Code: function.CodeInternal, Message: "internal error", Detail: err.Error()}
+	switch {
+	case errors.Is(err, kv.ErrOutcomeUnknown):
+		failure.Code, failure.Message = function.CodeOutcomeUnknown, "the mutation may have committed; retry with the same requestId"
+	case errors.Is(err, kv.ErrRequestExpired):
+		failure.Code, failure.Message = function.CodeRequestExpired, "requestId is older than the retained request records; whether it committed earlier is unknown"
+	case errors.Is(err, kv.ErrConflict):
+		failure.Code, failure.Message = function.CodeConflict, "the mutation kept conflicting with others until its timeout, and did not commit"
+	case errors.Is(err, kv.ErrOverloaded):
+		failure.Code, failure.Message = function.CodeOverloaded, "storage is overloaded; the mutation did not commit"
+	case errors.Is(err, kv.ErrInvalid):
+		failure.Code, failure.Message = function.CodeInvalidRequest, err.Error()
+	case classifyRetry(err) != "":
+		failure.Code, failure.Message = function.CodeUnavailable, "storage is unavailable; the mutation did not commit"
+	}
+	return failure
+}

@@ -1,0 +1,32 @@
+package mutation
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	latency           prometheus.Histogram
+	duplicates        prometheus.Counter
+	retries, failures *prometheus.CounterVec
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	factory := promauto.With(registerer)
+	return metrics{
+		latency: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "readset_mutation_seconds",
+			Help:    "Duration of committed mutations, retries included.",
+			Buckets: []float64{.001, .002, .005, .01, .02, .05, .1, .25, .5, 1, 2, 5, 10},
+		}),
+		duplicates: factory.NewCounter(prometheus.CounterOpts{
+			Name: "readset_mutation_duplicates_total", Help: "Mutations answered from the record of an earlier attempt.",
+		}),
+		retries: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "readset_mutation_retries_total", Help: "Attempts that the server repeated.",
+		}, []string{"reason"}),
+		failures: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "readset_mutation_failures_total", Help: "Mutations that ended in an error other than a thrown one.",
+		}, []string{"code"}),
+	}
+}

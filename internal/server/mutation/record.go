@@ -1,0 +1,65 @@
+package mutation
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	recordFormatVersion = 1
+	recordHeaderBytes   = 18 // format version (1), fingerprint (16), kind (1); then JSON
+
+	returnedKind = 0
+	thrownKind   = 1
+)
+
+// record is the reply that is stored with a commit, for retries of its request.
+type record struct {
+	fingerprint [16]byte // of the function name and the canonical arguments
+	value       []byte
+	thrown      *function.Error
+}
+
+// storedError omits function.Error.Detail, which may be large and is only for the log.
+type storedError struct {
+	Code    function.Code `json:"code"`
+	Message string        `json:"message"`
+	Data    []byte        `json:"data,omitempty"`
+}
+
+func (r *record) encode() []byte {
+	kind, payload := byte(returnedKind), r.value
+	if r.thrown != nil {
+		kind = thrownKind
+		payload, _ = json.Marshal(storedError{r.thrown.Code, r.thrown.Message, r.thrown.Data}) // cannot fail
+	}
+	encoded := append(make([]byte, 0, recordHeaderBytes+len(payload)), recordFormatVersion)
+	return append(append(append(encoded, r.fingerprint[:]...), kind), payload...)
+}
+
+// decodeRecord fails with CodeOutcomeUnknown: the request committed, but its reply is unreadable.
+func decodeRecord(encoded []byte) (record, error) {
+	newFailure := func(cause string) error {
+		return function.NewError(function.CodeOutcomeUnknown, "the stored reply of this requestId is unreadable: %s", cause)
+	}
+	if len(encoded) > 0 && encoded[0] != recordFormatVersion {
+		return record{}, newFailure(fmt.Sprintf("it has format version %d, and this server reads version %d", encoded[0], recordFormatVersion))
+	}
+	if len(encoded) < recordHeaderBytes {
+		return record{}, newFailure("it is truncated")
+	}
+	decoded := record{fingerprint: [16]byte(encoded[1:17])}
+	payload := encoded[recordHeaderBytes:]
+	if encoded[recordHeaderBytes-1] == returnedKind {
+		decoded.value = payload
+		return decoded, nil
+	}
+	var stored storedError
+	if err := json.Unmarshal(payload, &stored); err != nil {
+		return record{}, newFailure(err.Error())
+	}
+	decoded.thrown = &function.Error{Code: stored.Code, Message: stored.Message, Data: stored.Data}
+	return decoded, nil
+}

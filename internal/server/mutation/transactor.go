@@ -1,0 +1,264 @@
+// Package mutation runs functions that write, as optimistic transactions on the cache.
+//
+// An attempt may read any consistent snapshot: storage commits it only if nothing that it read has
+// changed since, and serializes it at the commit timestamp. Every attempt carries the record of its
+// request, so at most one commits, and a later one learns the stored reply.
+package mutation
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	// maxStalenessMicroseconds bounds how far a first attempt follows a stalled frontier back.
+	maxStalenessMicroseconds = 500_000
+	// reserveConflictCount is the number of conflicts after which a transaction reserves its spans.
+	reserveConflictCount = 2
+	reserveMargin        = 50 * time.Millisecond
+	minRetryDelay        = time.Millisecond
+	maxRetryDelay        = 100 * time.Millisecond
+)
+
+// Config holds the dependencies of a Transactor. Registerer may be nil.
+type Config struct {
+	Host       host.Host
+	Store      kv.Store
+	Cache      *cache.Cache
+	Registerer prometheus.Registerer
+}
+
+// Transactor commits transactions, and retries them across conflicts and failures. It is safe for
+// concurrent use.
+type Transactor struct {
+	host    host.Host
+	store   kv.Store
+	cache   *cache.Cache
+	metrics metrics
+	queues  keyQueues
+
+	mutex     sync.Mutex
+	snapshots []*cache.Snapshot // unused ones
+}
+
+// NewTransactor returns a Transactor.
+func NewTransactor(config Config) *Transactor {
+	return &Transactor{
+		host:    config.Host,
+		store:   config.Store,
+		cache:   config.Cache,
+		metrics: newMetrics(config.Registerer),
+		queues:  keyQueues{host: config.Host, byKey: map[string]*keyQueue{}},
+	}
+}
+
+// Transact commits the writes that body returns, and returns the commit timestamp. body may run
+// several times, each time at a stamp issued after the call began. Its error aborts the transaction
+// and is returned as it is; other errors wrap those of package kv.
+func (t *Transactor) Transact(timeout time.Duration, body func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error)) (kv.Timestamp, error) {
+	deadline := t.host.Now() + timeout
+	stamp, err := t.store.GetFreshStamp(timeout)
+	if err != nil {
+		return 0, err
+	}
+	request := kv.Request{TimeMillis: stamp.Timestamp / 1000}
+	binary.LittleEndian.PutUint64(request.Hash[:], t.host.Uint64())
+	binary.LittleEndian.PutUint64(request.Hash[8:], t.host.Uint64())
+	result, err := t.commitWithRetries(request, stamp, deadline, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
+		writes, err := body(snapshot, at)
+		return writes, nil, err
+	})
+	return result.Timestamp, err
+}
+
+// chooseRecentStamp returns a snapshot that the cache can serve without a round trip. Its catalog
+// version is the newest known, which storage checks against the commit timestamp.
+func (t *Transactor) chooseRecentStamp() kv.Stamp {
+	minimum := t.cache.GetFrontier().GetMinimum()
+	stamp := t.store.GetNewestStamp()
+	stamp.Timestamp = max(min(minimum, stamp.Timestamp), stamp.Timestamp-min(stamp.Timestamp, maxStalenessMicroseconds))
+	return stamp
+}
+
+// transactionBody returns the writes of one attempt, and the reply to store with them.
+type transactionBody func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, reply []byte, err error)
+
+// transaction is the state that the attempts of one request share.
+type transaction struct {
+	*Transactor
+	kv.Transaction
+	body             transactionBody
+	snapshot         *cache.Snapshot
+	deadline         time.Duration
+	attemptCount     int
+	ticket           ticket
+	conflictCount    int
+	isOutcomeUnknown bool // some attempt may have committed
+}
+
+// errSuperseded means that an attempt was certain to conflict, and was not sent to storage.
+var errSuperseded = errors.New("a key that the transaction read has changed")
+
+// commitWithRetries runs body at stamp first. Once the outcome of an attempt is unknown, it fails
+// only with kv.ErrOutcomeUnknown or kv.ErrRequestExpired.
+func (t *Transactor) commitWithRetries(request kv.Request, stamp kv.Stamp, deadline time.Duration, body transactionBody) (kv.CommitResult, error) {
+	x := transaction{Transactor: t, body: body, snapshot: t.takeSnapshot(), deadline: deadline}
+	x.Snapshot, x.Request = stamp, request
+	x.Priority = kv.Priority{Timestamp: t.store.GetNewestStamp().Timestamp, Nonce: t.host.Uint64()}
+	defer t.returnSnapshot(x.snapshot)
+	defer t.queues.release(&x.ticket)
+	for failureCount := 0; ; {
+		startTime := t.host.Now()
+		result, err := x.runAttempt()
+		if err == nil {
+			return result, nil
+		}
+		x.isOutcomeUnknown = x.isOutcomeUnknown || errors.Is(err, kv.ErrOutcomeUnknown)
+		if reason := classifyRetry(err); reason != "" {
+			t.metrics.retries.WithLabelValues(reason).Inc()
+			if reason != retrySuperseded {
+				failureCount++
+			}
+			if x.prepareRetry(reason, failureCount, t.host.Now()-startTime) {
+				continue
+			}
+		}
+		switch {
+		case x.isOutcomeUnknown && !errors.Is(err, kv.ErrRequestExpired):
+			return kv.CommitResult{}, kv.ErrOutcomeUnknown
+		case errors.Is(err, errSuperseded):
+			return kv.CommitResult{}, kv.ErrConflict
+		}
+		return kv.CommitResult{}, err
+	}
+}
+
+func (x *transaction) getTimeout() time.Duration { return x.deadline - x.host.Now() }
+
+func (x *transaction) runAttempt() (kv.CommitResult, error) {
+	x.snapshot.Begin(cache.Options{At: x.Snapshot, Timeout: x.getTimeout()})
+	writes, reply, err := x.body(x.snapshot, x.Snapshot)
+	if err = cmp.Or(x.snapshot.Err(), err); err != nil {
+		return kv.CommitResult{}, err
+	}
+	// Storage may still hold an earlier attempt's slices, so nothing is reused.
+	readSet := slices.Clone(x.snapshot.GetReadSet())
+	x.Reads, x.Writes, x.Request.Reply = cache.MergeSpans(slices.Collect(readSet.Spans())), writes, reply
+	if err := checkLimits(&x.Transaction); err != nil {
+		return kv.CommitResult{}, err
+	}
+	x.ticket.stamp = x.Snapshot
+	if x.queues.acquire(&x.ticket, findUpdatedKeys(x.Reads, writes), x.getTimeout()); x.ticket.stamp.Timestamp > x.Snapshot.Timestamp {
+		return kv.CommitResult{}, errSuperseded
+	}
+	// Later attempts go to storage in any case, so that their conflicts lead to a reservation.
+	if x.attemptCount++; x.attemptCount == 1 {
+		if stamp, key := x.cache.FindChange(readSet, x.Snapshot.Timestamp); key != nil {
+			x.ticket.stamp = stamp
+			return kv.CommitResult{}, errSuperseded
+		}
+	}
+	timeout := x.getTimeout()
+	if timeout <= 0 {
+		return kv.CommitResult{}, kv.ErrUnavailable
+	}
+	attempt := x.Transaction
+	result, err := x.store.Commit(&attempt, timeout)
+	if err == nil && !result.IsDuplicate {
+		x.ticket.stamp = kv.Stamp{Timestamp: result.Timestamp, CatalogVersion: x.Snapshot.CatalogVersion}
+	}
+	return result, err
+}
+
+// prepareRetry chooses the next snapshot, and reports whether there is time for another attempt.
+func (x *transaction) prepareRetry(reason string, failureCount int, attemptTime time.Duration) bool {
+	if reason == retrySuperseded {
+		x.Snapshot = x.ticket.stamp
+		x.store.RequestProgress(cache.KeySpace, x.Snapshot) // lets the transactions behind this one use the cache
+		return x.getTimeout() > 0
+	}
+	if reason == retryConflict {
+		x.conflictCount++
+	} else {
+		x.queues.release(&x.ticket) // this transaction may be stuck on a region that the others do not use
+	}
+	if reason == retryConflict && x.conflictCount >= reserveConflictCount {
+		spans := slices.Clone(x.Reads)
+		for _, write := range x.Writes {
+			spans = append(spans, kv.Span{Start: write.Key})
+		}
+		// A failed reservation only leaves the next attempt unprotected.
+		_ = x.store.Reserve(x.Priority, cache.MergeSpans(spans), 2*attemptTime+reserveMargin, max(0, x.getTimeout()))
+	}
+	if failureCount > 1 {
+		limit := maxRetryDelay
+		if reason == retryConflict {
+			limit = 8 * minRetryDelay // the lock that caused it ends within one commit
+		}
+		limit = min(limit, minRetryDelay<<min(failureCount-2, 16))
+		host.Sleep(x.host, min(time.Duration(x.host.Uint64()%uint64(limit)), max(0, x.getTimeout())))
+	}
+	if x.getTimeout() <= 0 {
+		return false
+	}
+	stamp, err := x.store.GetFreshStamp(x.getTimeout())
+	x.Snapshot = stamp
+	return err == nil
+}
+
+// The reasons for a retry, which label its counter.
+const (
+	retrySuperseded  = "superseded"
+	retryConflict    = "conflict"
+	retryStale       = "stale_snapshot"
+	retryUnavailable = "unavailable"
+	retryUnknown     = "outcome_unknown"
+)
+
+// classifyRetry returns "" for an error that another attempt would not avoid. Overload is one: it
+// is left to the client, which backs off.
+func classifyRetry(err error) string {
+	switch {
+	case errors.Is(err, errSuperseded):
+		return retrySuperseded
+	case errors.Is(err, kv.ErrConflict):
+		return retryConflict
+	case errors.Is(err, kv.ErrCatalogChanged), errors.Is(err, kv.ErrSnapshotTooOld):
+		return retryStale
+	case errors.Is(err, kv.ErrUnavailable):
+		return retryUnavailable
+	case errors.Is(err, kv.ErrOutcomeUnknown):
+		return retryUnknown
+	}
+	return ""
+}
+
+func (t *Transactor) takeSnapshot() *cache.Snapshot {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	last := len(t.snapshots) - 1
+	if last < 0 {
+		return t.cache.NewSnapshot()
+	}
+	snapshot := t.snapshots[last]
+	t.snapshots = t.snapshots[:last]
+	return snapshot
+}
+
+func (t *Transactor) returnSnapshot(snapshot *cache.Snapshot) {
+	snapshot.Begin(cache.Options{}) // drops the rows that the run fetched
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.snapshots = append(t.snapshots, snapshot)
+}

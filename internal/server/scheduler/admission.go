@@ -1,0 +1,164 @@
+package scheduler
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	// MaxSubscriptionCount limits the subscriptions and one-shot queries of one server.
+	MaxSubscriptionCount = 2_000_000
+	maxAdmissionCount    = 1 << 17
+	admissionRetryDelay  = 50 * time.Millisecond
+)
+
+// stampQueue holds the subscriptions that need a fresh stamp. One oracle request serves them all.
+type stampQueue struct {
+	signal     host.Signal
+	admissions []*Subscription
+	advances   []*Subscription // at most one entry per subscription
+}
+
+func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
+	if err := s.admitSubscription(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch queue := &s.stampRequests; {
+	case s.subscriptionCount+len(subscriptions) > MaxSubscriptionCount:
+		return s.refuse(refusedSubscription, "server holds its limit of %d subscriptions", MaxSubscriptionCount)
+	case len(queue.admissions) >= maxAdmissionCount:
+		return s.refuse(refusedSubscription, "server has its limit of %d subscriptions waiting for a timestamp", maxAdmissionCount)
+	default:
+		s.subscriptionCount += len(subscriptions)
+		queue.admissions = append(queue.admissions, subscriptions...)
+		queue.signal.Notify()
+		return nil
+	}
+}
+
+func (s *Scheduler) enqueueAdvance(u *Subscription) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !u.isAdvancing {
+		u.isAdvancing = true
+		s.stampRequests.advances = append(s.stampRequests.advances, u)
+		s.stampRequests.signal.Notify()
+	}
+}
+
+func (s *Scheduler) serveStampRequests() {
+	queue := &s.stampRequests
+	for queue.signal.Wait(host.Forever) && !s.isClosed.Load() {
+		s.mutex.Lock()
+		admissions, advances := queue.admissions, queue.advances
+		queue.admissions, queue.advances = nil, nil
+		for _, u := range advances {
+			u.isAdvancing = false
+		}
+		s.mutex.Unlock()
+		if len(admissions)+len(advances) == 0 {
+			continue
+		}
+		if err := s.serveBatch(admissions, advances); err != nil {
+			s.retryBatch(admissions, advances, err)
+		}
+	}
+}
+
+// serveBatch fails only before it has served any subscription.
+func (s *Scheduler) serveBatch(admissions, advances []*Subscription) error {
+	stamp, err := s.store.GetFreshStamp(staleDelay)
+	if err != nil {
+		return err
+	}
+	s.requestProgress(stamp)
+	program, err := s.catalog.GetProgram(stamp)
+	var failure *function.Error
+	if err != nil && (!errors.As(err, &failure) || failure.Code.IsRetryable()) {
+		return err
+	}
+	for _, u := range admissions {
+		if failure != nil {
+			u.deliverError(failure, true)
+		} else if err := s.joinQuery(u, program, stamp); err != nil {
+			u.deliverError(toFailure(err), true)
+		}
+	}
+	for _, u := range advances {
+		if u.member != nil {
+			u.member.group.requireLabel(stamp)
+		} else {
+			s.requireLabel(u, stamp, &s.admissionCause)
+		}
+	}
+	return nil
+}
+
+func (s *Scheduler) retryBatch(admissions, advances []*Subscription, err error) {
+	admissions = slices.DeleteFunc(admissions, func(u *Subscription) bool { return u.isClosed.Load() })
+	for _, u := range admissions {
+		u.deliverStale(0, "timestamp or catalog: "+err.Error())
+	}
+	for _, u := range advances {
+		if !u.isClosed.Load() {
+			s.enqueueAdvance(u)
+		}
+	}
+	s.mutex.Lock()
+	s.stampRequests.admissions = append(admissions, s.stampRequests.admissions...)
+	s.mutex.Unlock()
+	host.Sleep(s.host, admissionRetryDelay)
+	s.stampRequests.signal.Notify()
+}
+
+// joinQuery validates a new subscription and adds it to a query, with stamp as its lowest label.
+func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp kv.Stamp) error {
+	callee, err := function.FindCallable(program, u.request.Function, function.Query, u.request.IsAdmin)
+	if err != nil {
+		return err
+	}
+	arguments, err := callee.CanonicalizeArguments(u.request.Arguments)
+	if err != nil {
+		return err
+	}
+	u.request.Arguments = nil
+	u.mutex.Lock()
+	u.lastLabel = stamp.Timestamp - 1
+	u.mutex.Unlock()
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observeStamp(stamp)
+	if !u.isClosed.Load() {
+		called := invocation{s.getProfile(u.request.Function), arguments, callee.Version(), u.request.IsAdmin}
+		if u.member != nil {
+			u.member.invocation = called
+		}
+		s.addMember(s.findQuery(called, u.request.Identity), u, stamp, &s.admissionCause)
+	}
+	return nil
+}
+
+// requireLabel makes the subscription receive a label at or above stamp.
+func (s *Scheduler) requireLabel(u *Subscription, stamp kv.Stamp, reason *cause) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if u.query != nil {
+		s.addWaiter(u, stamp, reason)
+	}
+}
+
+// toFailure returns the form of err that a client may see.
+func toFailure(err error) *function.Error {
+	if failure, ok := errors.AsType[*function.Error](err); ok {
+		return failure
+	}
+	return &function.Error{Code: function.CodeInternal, Message: "internal error", Detail: err.Error()}
+}

@@ -1,0 +1,193 @@
+package scheduler
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// MaxGroupSize limits the members of one group.
+const MaxGroupSize = 64
+
+// GroupSink receives the output of a group, under the same rules as a Sink. The staleness or error
+// of any member is that of the group.
+type GroupSink interface {
+	// DeliverResults reports the exact result of every request at label, in the order of the requests.
+	DeliverResults(results []*Result, label kv.Timestamp)
+	StatusSink
+}
+
+// Group is a set of subscriptions that move to each label together.
+//
+// Its members share queries like any subscription. When one of them re-runs, the group starts a
+// round at the highest label among them, and asks the others for a label at least as high. A member
+// normally answers with a result that was already exact at the round's stamp. One that has changed
+// since then is run again at that stamp, so a round ends even under constant writes.
+type Group struct {
+	scheduler *Scheduler
+	sink      GroupSink
+	members   []*groupMember
+	isClosed  atomic.Bool
+
+	// mutex serializes the calls to sink, and guards the fields below and those of the members.
+	mutex         sync.Mutex
+	required      kv.Stamp // the next round starts if this is above lastLabel
+	round         kv.Stamp // of the round in progress, if above lastLabel
+	lastLabel     kv.Timestamp
+	isRunning     bool // members are being run at round
+	isInterrupted bool // the sink was told of staleness or an error since lastLabel
+}
+
+type groupMember struct {
+	group        *Group
+	subscription *Subscription
+	invocation   invocation // set before the first result
+	latest       labeledResult
+	chosen       labeledResult // the first result with a label at or above the round
+	needsRound   bool          // to end a staleness or error that this member reported
+}
+
+// SubscribeGroup is Subscribe for a group of 1 to MaxGroupSize requests.
+func (s *Scheduler) SubscribeGroup(requests []Request, sink GroupSink) (*Group, error) {
+	if len(requests) == 0 || len(requests) > MaxGroupSize {
+		return nil, function.NewError(function.CodeLimitExceeded, "a group has 1 to %d queries, not %d", MaxGroupSize, len(requests))
+	}
+	g := &Group{scheduler: s, sink: sink}
+	subscriptions := make([]*Subscription, len(requests))
+	for index, request := range requests {
+		member := &groupMember{group: g}
+		member.subscription = &Subscription{scheduler: s, request: request, member: member, status: member}
+		subscriptions[index] = member.subscription
+		g.members = append(g.members, member)
+	}
+	if err := s.enqueueSubscriptions(subscriptions...); err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+// Close ends the group. It may be called more than once.
+func (g *Group) Close() {
+	g.isClosed.Store(true)
+	for _, member := range g.members {
+		member.subscription.Close()
+	}
+}
+
+// Advance requests a label above every commit acknowledged before the call.
+func (g *Group) Advance() { g.members[0].subscription.Advance() }
+
+func (g *Group) requireLabel(stamp kv.Stamp) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.required = chooseNewer(g.required, stamp)
+	g.advanceRounds()
+}
+
+func (m *groupMember) receiveResult(labeled labeledResult) {
+	g := m.group
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// A relabeling starts no round, or the answers to one round would start the next.
+	if m.needsRound || labeled.since > g.round.Timestamp {
+		g.required = chooseNewer(g.required, labeled.label)
+	}
+	m.latest, m.needsRound = labeled, false
+	if m.chosen.label.Timestamp < g.round.Timestamp {
+		m.chosen = labeled
+	}
+	g.advanceRounds()
+}
+
+func (m *groupMember) DeliverStale(holder string) {
+	g := m.group
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	m.needsRound = true
+	if !g.isInterrupted && !g.isClosed.Load() {
+		g.isInterrupted = true
+		g.sink.DeliverStale(holder)
+	}
+}
+
+func (m *groupMember) DeliverError(failure *function.Error, isFinal bool) {
+	g := m.group
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isClosed.Load() {
+		return
+	}
+	if isFinal {
+		g.Close()
+	}
+	m.needsRound, g.isInterrupted = true, true
+	g.sink.DeliverError(failure, isFinal)
+}
+
+// advanceRounds starts and completes rounds as far as it can. It requires g.mutex.
+func (g *Group) advanceRounds() {
+	for !g.isRunning && !g.isClosed.Load() {
+		if g.round.Timestamp <= g.lastLabel && !g.startRound() {
+			return
+		}
+		round := g.round.Timestamp
+		if slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.chosen.label.Timestamp < round }) {
+			return
+		}
+		if index := slices.IndexFunc(g.members, func(m *groupMember) bool { return m.chosen.since > round }); index >= 0 {
+			g.isRunning = true
+			g.scheduler.pool.submit(&cause{}, g.members[index])
+			return
+		}
+		results := make([]*Result, len(g.members))
+		for index, member := range g.members {
+			results[index] = member.chosen.result
+		}
+		g.lastLabel, g.isInterrupted = round, false
+		g.sink.DeliverResults(results, round)
+	}
+}
+
+func (g *Group) startRound() bool {
+	if g.required.Timestamp <= g.lastLabel || slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.latest.result == nil }) {
+		return false
+	}
+	g.round = g.required
+	for _, member := range g.members {
+		g.round = chooseNewer(g.round, member.latest.label)
+	}
+	reason := &cause{}
+	for _, member := range g.members {
+		if member.chosen = member.latest; member.chosen.label.Timestamp < g.round.Timestamp {
+			g.scheduler.requireLabel(member.subscription, g.round, reason)
+		}
+	}
+	return true
+}
+
+// runJob runs the member's query at the stamp of the round, for this group alone.
+func (m *groupMember) runJob(w *worker) {
+	g, u := m.group, m.subscription
+	s, round := g.scheduler, g.round // round is fixed while isRunning
+	callee, arguments, err := s.resolveFunction(m.invocation, round)
+	var outcome function.Outcome
+	if err == nil {
+		startTime := s.host.Now()
+		outcome, err = w.runFunction(callee, arguments, u.request.Identity, cache.Options{At: round})
+		s.metrics.recordRun(s.host.Now()-startTime, false)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isRunning = false
+	if err != nil {
+		// The member has a result at a higher label, where the next round starts.
+		g.lastLabel = round.Timestamp
+	} else {
+		m.chosen = labeledResult{&Result{Value: outcome.Value, Thrown: outcome.Thrown}, round.Timestamp, round}
+	}
+	g.advanceRounds()
+}

@@ -1,0 +1,95 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/readset/readset/internal/kv"
+)
+
+// The values of the label "kind" of the refusal counter.
+const (
+	refusedSubscription = "subscription"
+	refusedMutation     = "mutation"
+)
+
+type metrics struct {
+	firstRuns, reruns, abortedRuns, failedRuns, relabels, staleNotices, runSeconds prometheus.Counter
+	refusals                                                                       *prometheus.CounterVec
+	pushLatency                                                                    prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer, s *Scheduler) metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	m := metrics{
+		firstRuns:    newCounter("readset_query_first_runs_total", "Runs that gave a query its first result."),
+		reruns:       newCounter("readset_query_reruns_total", "Runs of queries that already had a result."),
+		abortedRuns:  newCounter("readset_query_aborted_runs_total", "Runs abandoned to wait for a frontier."),
+		failedRuns:   newCounter("readset_query_failed_runs_total", "Runs that ended in a timeout, a limit or another unlabeled error."),
+		relabels:     newCounter("readset_query_relabels_total", "Results that got a higher label without a run."),
+		staleNotices: newCounter("readset_stale_notices_total", "Subscriptions told that their label cannot advance."),
+		runSeconds:   newCounter("readset_query_run_seconds_total", "Duration of completed runs, storage waits included."),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "readset_overload_refusals_total", Help: "Requests refused to protect existing subscriptions.",
+		}, []string{"kind"}),
+		pushLatency: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "readset_commit_to_push_seconds",
+			Help:    "Time from a commit timestamp to the delivery of a query's result to its last subscriber.",
+			Buckets: []float64{.001, .002, .005, .01, .02, .05, .1, .25, .5, 1, 2, 5, 10},
+		}),
+	}
+	if registerer != nil {
+		registerer.MustRegister(gaugeCollector{s})
+	}
+	return m
+}
+
+func (m *metrics) recordRun(runTime time.Duration, isFirst bool) {
+	m.runSeconds.Add(runTime.Seconds())
+	if isFirst {
+		m.firstRuns.Inc()
+	} else {
+		m.reruns.Inc()
+	}
+}
+
+func (m *metrics) recordPush(now time.Time, commitTimestamp kv.Timestamp) {
+	m.pushLatency.Observe(max(0, now.Sub(time.UnixMicro(int64(commitTimestamp))).Seconds()))
+}
+
+// gaugeCollector exports a Summary.
+type gaugeCollector struct {
+	scheduler *Scheduler
+}
+
+func (c gaugeCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(c, descriptions)
+}
+
+func (c gaugeCollector) Collect(output chan<- prometheus.Metric) {
+	summary := c.scheduler.GetSummary()
+	emit := func(name, help string, value float64) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, value)
+	}
+	emit("readset_subscriptions", "Open subscriptions.", float64(summary.SubscriptionCount))
+	emit("readset_queries", "Distinct queries, which subscriptions share.", float64(summary.QueryCount))
+	emit("readset_subscription_intervals", "Spans read, summed over subscriptions: the count before any sharing.", float64(summary.SubscriptionIntervalCount))
+	emit("readset_query_intervals", "Intervals in the index, summed over queries.", float64(summary.QueryIntervalCount))
+	emit("readset_distinct_intervals", "Distinct intervals in the index.", float64(summary.DistinctIntervalCount))
+	emit("readset_interval_index_bytes", "Memory of the interval index.", float64(summary.IndexBytes))
+	emit("readset_push_queue_delay_seconds", "Age of the oldest re-run that waits for a worker.", summary.PushDelaySeconds)
+	emit("readset_frontier_lag_seconds", "Distance from the lowest frontier to the newest timestamp.", summary.FrontierLagSeconds)
+	holder := "none"
+	if summary.FrontierLagSeconds >= 1 {
+		holder = summary.FrontierHolder
+	}
+	output <- prometheus.MustNewConstMetric(holderDescription, prometheus.GaugeValue, 1, holder)
+}
+
+var holderDescription = prometheus.NewDesc("readset_frontier_holder_info",
+	"The region or transaction that holds the lowest frontier, if that is a second or more behind.", []string{"holder"}, nil)

@@ -1,0 +1,272 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/interval"
+)
+
+const (
+	// jobsPerWorker is the backlog at which another worker starts. Waking one costs about as much as
+	// a short run.
+	jobsPerWorker = 4
+	// overrunTime is how long a job may keep its slot.
+	overrunTime = 10 * time.Millisecond
+	// maxBlockedCount bounds the runs that wait for storage without a slot.
+	maxBlockedCount = 256
+)
+
+type job interface {
+	runJob(w *worker)
+}
+
+type jobFunc func(w *worker)
+
+func (f jobFunc) runJob(w *worker) { f(w) }
+
+// cause is the queue of the jobs that one event created, such as a commit or a deploy. It is used
+// with one pool, whose mutex guards jobs.
+type cause struct {
+	// isBackground marks work that the push deadline does not depend on.
+	isBackground bool
+	jobs         fifo[queuedJob]
+}
+
+type queuedJob struct {
+	job
+	submitTime time.Duration
+}
+
+// pool runs jobs on a fixed number of slots, taking one job from each cause in turn. A commit that
+// invalidates 200,000 queries thus delays the next commit's query by one job. A job that blocks or
+// overruns gives its slot to another worker.
+type pool struct {
+	host            host.Host
+	cache           *cache.Cache
+	slotCount       int
+	maxOverrunCount int
+
+	mutex                      sync.Mutex
+	rotation                   fifo[*cause] // those with jobs
+	jobCount                   int
+	active                     []*worker // hold a slot
+	idle                       []*worker
+	blockedCount, overrunCount int
+	isWatching, isClosed       bool
+}
+
+// worker is a task of a pool, with the memory that its runs reuse.
+type worker struct {
+	pool       *pool
+	signal     host.Signal
+	snapshot   *cache.Snapshot
+	intervals  interval.ReadSet
+	call       function.Call
+	onBlock    func()
+	hasBlocked bool                    // during the current run
+	profile    atomic.Pointer[profile] // of the function that is running, if any
+
+	// Guarded by pool.mutex.
+	jobStartTime time.Duration
+	// releasedTo is the counter that the worker is charged to while its job has no slot.
+	releasedTo *int
+}
+
+func newPool(h host.Host, c *cache.Cache, slotCount, maxOverrunCount int) *pool {
+	return &pool{host: h, cache: c, slotCount: slotCount, maxOverrunCount: maxOverrunCount}
+}
+
+func (p *pool) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	for _, w := range p.idle {
+		w.signal.Notify()
+	}
+	p.idle = nil
+}
+
+func (p *pool) submit(reason *cause, added job) {
+	now := p.host.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if reason.jobs.getLength() == 0 {
+		p.rotation.push(reason)
+	}
+	reason.jobs.push(queuedJob{added, now})
+	p.jobCount++
+	p.startWorker(now)
+}
+
+// startWorker gives a free slot to a worker if the backlog justifies it.
+func (p *pool) startWorker(now time.Duration) {
+	backlogLimit := jobsPerWorker * len(p.active)
+	if p.maxOverrunCount == 0 {
+		backlogLimit = 0 // nothing would take the slot of a long job
+	}
+	if p.jobCount <= backlogLimit || len(p.active) >= p.slotCount || p.isClosed {
+		return
+	}
+	var w *worker
+	if last := len(p.idle) - 1; last >= 0 {
+		w, p.idle = p.idle[last], p.idle[:last]
+		w.signal.Notify()
+	} else {
+		w = &worker{pool: p, signal: p.host.NewSignal(), snapshot: p.cache.NewSnapshot()}
+		w.onBlock = w.releaseBlocked
+		p.host.Go(w.runJobs)
+	}
+	w.jobStartTime = now
+	p.active = append(p.active, w)
+}
+
+func (w *worker) runJobs() {
+	for {
+		next, isClosed := w.pool.takeJob(w)
+		switch {
+		case isClosed:
+			return
+		case next == nil:
+			w.signal.Wait(host.Forever)
+		default:
+			next.runJob(w)
+		}
+	}
+}
+
+// takeJob returns nil if it made w idle.
+func (p *pool) takeJob(w *worker) (next job, isClosed bool) {
+	now := p.host.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	hasSlot := w.releasedTo == nil
+	if !hasSlot {
+		*w.releasedTo--
+		w.releasedTo = nil
+		if hasSlot = len(p.active) < p.slotCount; hasSlot {
+			p.active = append(p.active, w)
+		}
+	}
+	if p.isClosed {
+		return nil, true
+	}
+	if !hasSlot || p.jobCount == 0 {
+		p.removeActive(w)
+		p.idle = append(p.idle, w)
+		return nil, false
+	}
+	reason := p.rotation.pop()
+	next = reason.jobs.pop().job
+	if reason.jobs.getLength() > 0 {
+		p.rotation.push(reason)
+	}
+	p.jobCount--
+	w.jobStartTime = now
+	p.watchOverruns()
+	return next, false
+}
+
+func (p *pool) watchOverruns() {
+	if !p.isWatching && p.maxOverrunCount > 0 {
+		p.isWatching = true
+		p.host.AfterFunc(overrunTime, p.releaseOverruns)
+	}
+}
+
+func (p *pool) removeActive(w *worker) {
+	if index := slices.Index(p.active, w); index >= 0 {
+		p.active = slices.Delete(p.active, index, index+1)
+	}
+}
+
+func (p *pool) releaseSlot(w *worker, counter *int) {
+	*counter++
+	w.releasedTo = counter
+	p.removeActive(w)
+	p.startWorker(p.host.Now())
+}
+
+func (w *worker) releaseBlocked() {
+	w.hasBlocked = true
+	w.profile.Store(nil)
+	p := w.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if w.releasedTo == nil && p.blockedCount < maxBlockedCount {
+		p.releaseSlot(w, &p.blockedCount)
+	}
+}
+
+func (p *pool) releaseOverruns() {
+	now := p.host.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, w := range slices.Clone(p.active) {
+		if now-w.jobStartTime < overrunTime {
+			continue
+		}
+		if running := w.profile.Load(); running != nil {
+			running.isExpensive.Store(true)
+		}
+		if p.overrunCount < p.maxOverrunCount {
+			p.releaseSlot(w, &p.overrunCount)
+		} else {
+			p.startWorker(now)
+		}
+	}
+	if p.isWatching = false; len(p.active) > 0 && !p.isClosed {
+		p.watchOverruns()
+	}
+}
+
+// measureDelays returns the age of the oldest queued job of foreground causes, and of one cause.
+func (p *pool) measureDelays(reason *cause) (foreground, ofCause time.Duration) {
+	now := p.host.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, waiting := range p.rotation.getElements() {
+		age := now - waiting.jobs.getElements()[0].submitTime
+		if waiting == reason {
+			ofCause = age
+		} else if !waiting.isBackground {
+			foreground = max(foreground, age)
+		}
+	}
+	return foreground, ofCause
+}
+
+// runFunction leaves the read set in w.snapshot.
+func (w *worker) runFunction(callee function.Function, arguments []byte, identity function.Identity, options cache.Options) (function.Outcome, error) {
+	options.Timeout, options.OnBlock = readTimeout, w.onBlock
+	w.hasBlocked = false
+	w.snapshot.Begin(options)
+	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot}
+	outcome, err := callee.Run(&w.call)
+	return outcome, cmp.Or(w.snapshot.Err(), err)
+}
+
+// fifo is a queue that reuses its memory.
+type fifo[T any] struct {
+	elements []T
+	head     int
+}
+
+func (f *fifo[T]) getElements() []T { return f.elements[f.head:] }
+func (f *fifo[T]) getLength() int   { return len(f.elements) - f.head }
+func (f *fifo[T]) push(element T)   { f.elements = append(f.elements, element) }
+
+func (f *fifo[T]) pop() T {
+	element := f.elements[f.head]
+	clear(f.elements[f.head : f.head+1])
+	if f.head++; f.head >= f.getLength() {
+		f.elements, f.head = slices.Delete(f.elements, 0, f.head), 0
+	}
+	return element
+}

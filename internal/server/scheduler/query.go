@@ -1,0 +1,254 @@
+package scheduler
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
+)
+
+const maxClaimSetCount = 4
+
+// profile is what the scheduler has learned about one function.
+type profile struct {
+	name string
+	// isExpensive predicts the cost of a query that has not run yet, from the function's last run.
+	isExpensive atomic.Bool
+	// expensiveCause gives each function one share of the expensive pool.
+	expensiveCause cause
+
+	// Guarded by Scheduler.mutex.
+	claimSets [][]string // the distinct Outcome.ClaimsRead of recent runs, newest first
+	runCount  uint64
+	runTime   time.Duration
+}
+
+func (s *Scheduler) getProfile(name string) *profile {
+	if s.profiles[name] == nil {
+		s.profiles[name] = &profile{name: name, claimSets: [][]string{nil}, expensiveCause: cause{isBackground: true}}
+	}
+	return s.profiles[name]
+}
+
+func (p *profile) recordClaimSet(names []string) {
+	others := slices.DeleteFunc(p.claimSets, func(other []string) bool { return slices.Equal(other, names) })
+	p.claimSets = slices.Insert(others[:min(len(others), maxClaimSetCount-1)], 0, names)
+}
+
+// invocation is the part of a query's key that does not depend on the caller's identity.
+type invocation struct {
+	profile   *profile
+	arguments []byte
+	// argumentsVersion is the version of the function that validated arguments.
+	argumentsVersion uint64
+	isAdmin          bool
+}
+
+// formatKey returns a key that is equal for the callers who agree on the named claims.
+func (i invocation) formatKey(claimNames []string, identity function.Identity) string {
+	appendField := func(key []byte, field string) []byte {
+		return append(binary.AppendUvarint(key, uint64(len(field))), field...)
+	}
+	key := make([]byte, 1, 256)
+	if i.isAdmin {
+		key[0] = 1
+	}
+	key = appendField(appendField(key, i.profile.name), string(i.arguments))
+	for _, name := range claimNames {
+		key = appendField(appendField(key, name), identity[name]) // JSON is never empty
+	}
+	return string(key)
+}
+
+type queryState uint8
+
+const (
+	idle       queryState = iota // the result is current, as far as the feed has reported
+	parked                       // waiting for a frontier
+	queued                       // waiting for a worker
+	running                      // with a worker, until its result is delivered
+	backingOff                   // waiting for retryTimer
+)
+
+// query is the shared state of subscriptions that have the same result. It is guarded by
+// Scheduler.mutex, but for the fields that are fixed and those that say otherwise.
+type query struct {
+	scheduler *Scheduler
+	id        uint32
+	invocation
+	isRemoved atomic.Bool
+
+	// All members agree on the claims in claimNames. These are the claims that the last run read,
+	// or a guess before the first.
+	claimNames []string
+	key        string
+	// members and waiting may include closed subscriptions. Their elements are never overwritten,
+	// so a copy of the slice may be read without the mutex.
+	members     []*Subscription
+	memberCount int
+	waiting     []*Subscription // members that need a label even if the result does not change
+
+	// current.result is nil before the first run.
+	current         labeledResult
+	functionVersion uint64
+	readSet         cache.ReadSet // immutable, and registered in the index
+	intervalCount   int
+
+	// changedAt is the newest commit that hit the read set. Above the label, it requires a run.
+	changedAt  kv.Timestamp
+	changedKey []byte
+	// firstChangedAt is the oldest commit that awaits a push, or 0. It serves the metrics.
+	firstChangedAt kv.Timestamp
+	// target is the stamp that the label has to reach.
+	target kv.Stamp
+
+	state        queryState
+	cause        *cause
+	pendingSince time.Duration // when the query last left the state idle, or got a label
+	// pinned is the lowest stamp of the next label. Unlike target it stays fixed while the query
+	// waits, so that a frontier can reach it under constant writes. It and the next four fields
+	// belong to the holder of the list that a parked query is in.
+	pinned     kv.Stamp
+	unresolved cache.ReadSet // the spans not yet seen at pinned
+	parkTime   time.Duration
+	isResolved bool // unresolved began as readSet, so that has reached pinned once the query is queued
+	isProbing  bool // the next run does not wait for the frontiers of readSet
+
+	// needsBroadcast means that members were told of staleness or an error, which a label ends.
+	needsBroadcast bool
+	failureCount   int
+	retryTimer     host.Timer
+	isExpensive    bool
+	runCount       uint64
+	runTime        time.Duration
+}
+
+func (q *query) needsRun() bool {
+	return q.current.result == nil || q.changedAt > q.current.label.Timestamp
+}
+
+// findQuery returns a query that a caller with identity can join, and creates one if necessary. A
+// wrong guess of the claims costs a run but is safe: regroupMembers corrects it before delivery.
+func (s *Scheduler) findQuery(called invocation, identity function.Identity) *query {
+	for _, names := range called.profile.claimSets[1:] {
+		if q := s.queriesByKey[called.formatKey(names, identity)]; q != nil {
+			return q
+		}
+	}
+	return s.findQueryByClaims(called, called.profile.claimSets[0], identity)
+}
+
+func (s *Scheduler) findQueryByClaims(called invocation, claimNames []string, identity function.Identity) *query {
+	key := called.formatKey(claimNames, identity)
+	if q := s.queriesByKey[key]; q != nil {
+		return q
+	}
+	q := &query{scheduler: s, id: uint32(len(s.queries)), invocation: called, claimNames: claimNames, key: key}
+	if last := len(s.freeIDs) - 1; last >= 0 {
+		q.id, s.freeIDs = s.freeIDs[last], s.freeIDs[:last]
+		s.queries[q.id] = q
+	} else {
+		s.queries = append(s.queries, q)
+	}
+	s.queriesByKey[key] = q
+	return q
+}
+
+func (s *Scheduler) removeQuery(q *query) {
+	q.isRemoved.Store(true)
+	if q.state == backingOff {
+		q.retryTimer.Stop()
+	}
+	s.index.Remove(q.id)
+	s.queries[q.id] = nil
+	s.freeIDs = append(s.freeIDs, q.id)
+	if s.queriesByKey[q.key] == q {
+		delete(s.queriesByKey, q.key)
+	}
+}
+
+func (s *Scheduler) resizeQuery(q *query, memberCount, intervalCount int) {
+	s.subscriptionIntervalCount += memberCount*intervalCount - q.memberCount*q.intervalCount
+	q.memberCount, q.intervalCount = memberCount, intervalCount
+}
+
+func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, reason *cause) {
+	u.query, u.isWaiting = q, false
+	q.members = append(q.members, u)
+	s.resizeQuery(q, q.memberCount+1, q.intervalCount)
+	s.addWaiter(u, stamp, reason)
+	s.skipBackoff(q)
+}
+
+func (s *Scheduler) addWaiter(u *Subscription, stamp kv.Stamp, reason *cause) {
+	u.requiredLabel = max(u.requiredLabel, stamp.Timestamp)
+	if !u.isWaiting {
+		u.isWaiting = true
+		u.query.waiting = append(u.query.waiting, u)
+	}
+	s.raiseTarget(u.query, stamp, reason)
+}
+
+func (s *Scheduler) removeMember(u *Subscription) {
+	q := u.query
+	u.query = nil
+	if s.resizeQuery(q, q.memberCount-1, q.intervalCount); q.memberCount == 0 {
+		s.removeQuery(q)
+	} else if len(q.members) > 2*q.memberCount {
+		q.members, q.waiting = q.filterMembers(q.members), q.filterMembers(q.waiting)
+	}
+}
+
+// filterMembers returns a new slice without the subscriptions that left q.
+func (q *query) filterMembers(subscriptions []*Subscription) []*Subscription {
+	var kept []*Subscription
+	for _, u := range subscriptions {
+		if u.query == q {
+			kept = append(kept, u)
+		}
+	}
+	return kept
+}
+
+// chooseIdentity returns the identity of a member. It is another one after each failure, in case
+// only some identities make the function fail.
+func (q *query) chooseIdentity() function.Identity {
+	for index := q.failureCount; ; index++ {
+		if u := q.members[index%len(q.members)]; u.query == q {
+			return u.request.Identity
+		}
+	}
+}
+
+// regroupMembers handles a run for identity that read other claims than q.claimNames. It returns
+// the members whose claims are the same, to whom alone the result applies, and moves the others to
+// their own queries. If a query for the same claims exists, all members move and q is removed.
+func (s *Scheduler) regroupMembers(q *query, claimNames []string, identity function.Identity, label kv.Stamp) []*Subscription {
+	q.profile.recordClaimSet(claimNames)
+	delete(s.queriesByKey, q.key)
+	q.claimNames, q.key = claimNames, q.formatKey(claimNames, identity)
+	if s.queriesByKey[q.key] == nil {
+		s.queriesByKey[q.key] = q
+	}
+	var matching []*Subscription
+	for _, u := range q.filterMembers(q.members) {
+		destination := s.findQueryByClaims(q.invocation, claimNames, u.request.Identity)
+		if destination.key == q.key {
+			matching = append(matching, u)
+		}
+		if destination != q {
+			s.resizeQuery(q, q.memberCount-1, q.intervalCount)
+			s.addMember(destination, u, chooseNewer(label, q.target), q.cause)
+		}
+	}
+	q.members, q.waiting = q.filterMembers(q.members), q.filterMembers(q.waiting)
+	if q.memberCount == 0 {
+		s.removeQuery(q)
+	}
+	return matching
+}

@@ -1,0 +1,171 @@
+// Package scheduler keeps the results of subscribed queries current.
+//
+// Subscriptions with the same function, arguments and claims read share one query. A commit that
+// hits a query's read set marks it dirty, and a worker re-runs it at a stamp at or above the commit.
+// The stamp becomes the label of the result. These rules make labels exact:
+//
+//   - A run reads one snapshot, and only spans whose frontier has reached it.
+//   - A run registers its read set first, and then checks the log for commits above its label. Each
+//     commit is therefore either found in the log or matched in the index.
+//   - A result gets a higher label without a run only if the frontiers of its read set have reached
+//     that label and the query is not dirty. Commits are matched before their frontier is published.
+//   - The first label of a subscription is at least a stamp requested after Subscribe was called,
+//     which exceeds every label that any server sent before.
+package scheduler
+
+import (
+	"cmp"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/interval"
+)
+
+// Config holds the dependencies of a Scheduler. Registerer and Logger may be nil.
+type Config struct {
+	Host    host.Host
+	Store   kv.Store
+	Cache   *cache.Cache
+	Catalog function.Catalog
+	// WorkerCount is the number of concurrent runs; 0 means GOMAXPROCS.
+	WorkerCount int
+	Registerer  prometheus.Registerer
+	Logger      *slog.Logger
+}
+
+// Scheduler is safe for concurrent use.
+type Scheduler struct {
+	host    host.Host
+	store   kv.Store
+	cache   *cache.Cache
+	catalog function.Catalog
+	logger  *slog.Logger
+	metrics metrics
+	// Queries that are known to be expensive run in expensivePool, and cannot delay the others.
+	pool, expensivePool *pool
+	// admissionCause queues the work for all new subscriptions, so that they get one share together.
+	admissionCause cause
+
+	isClosed          atomic.Bool
+	requestedProgress atomic.Uint64 // the highest timestamp passed to Store.RequestProgress
+	load              load
+
+	// mutex guards the fields below, and the fields of queries and subscriptions that say so. It is
+	// never held while a function runs or a sink is called.
+	mutex                     sync.Mutex
+	index                     *interval.Index
+	queries                   []*query // by id; nil for a free id
+	freeIDs                   []uint32
+	queriesByKey              map[string]*query
+	profiles                  map[string]*profile // by function name
+	subscriptionCount         int
+	subscriptionIntervalCount int      // the sum of memberCount times intervalCount over the queries
+	parked                    []*query // waiting for a frontier, and checked on every feed update
+	stampRequests             stampQueue
+	recentWrites              writeSamples
+	// newest is the highest stamp seen. recent trails it by enough that frontiers have normally
+	// reached it; no run uses an older stamp, which the cache might no longer answer.
+	newest, recent kv.Stamp
+}
+
+// New starts a scheduler, which becomes the listener of config.Cache.
+func New(config Config) *Scheduler {
+	s := &Scheduler{
+		host:           config.Host,
+		store:          config.Store,
+		cache:          config.Cache,
+		catalog:        config.Catalog,
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		admissionCause: cause{isBackground: true},
+		index:          interval.New(),
+		queriesByKey:   map[string]*query{},
+		profiles:       map[string]*profile{},
+	}
+	workerCount := cmp.Or(config.WorkerCount, runtime.GOMAXPROCS(0))
+	s.pool = newPool(s.host, s.cache, workerCount, workerCount)
+	s.expensivePool = newPool(s.host, s.cache, max(2, workerCount/2), 0)
+	s.stampRequests.signal = s.host.NewSignal()
+	s.metrics = newMetrics(config.Registerer, s)
+	s.cache.SetListener((*feedListener)(s))
+	s.host.Go(s.serveStampRequests)
+	s.host.Go(s.monitorQueues)
+	s.host.Go(s.probeOracle)
+	s.host.Go(s.monitorStaleness)
+	return s
+}
+
+// Close ends the background tasks. Sinks are not notified, and runs in progress may still deliver.
+func (s *Scheduler) Close() {
+	s.isClosed.Store(true)
+	s.stampRequests.signal.Notify()
+	s.pool.close()
+	s.expensivePool.close()
+}
+
+// Query returns the result of request at a label above every commit acknowledged before the call.
+// It shares the run, the fairness and the limits of subscriptions. An error is a *function.Error.
+func (s *Scheduler) Query(request Request, timeout time.Duration) (*Result, kv.Timestamp, error) {
+	sink := &firstResultSink{signal: s.host.NewSignal()}
+	subscription, err := s.Subscribe(request, sink)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer subscription.Close()
+	if !sink.signal.Wait(timeout) {
+		return nil, 0, function.NewError(function.CodeUnavailable, "query %s got no result within %v", request.Function, timeout)
+	}
+	if sink.failure != nil {
+		return nil, 0, sink.failure
+	}
+	return sink.result, sink.label, nil
+}
+
+// firstResultSink keeps the first result or error, and never changes after it has notified signal.
+type firstResultSink struct {
+	signal  host.Signal
+	result  *Result
+	label   kv.Timestamp
+	failure *function.Error
+}
+
+func (f *firstResultSink) DeliverResult(result *Result, label kv.Timestamp) {
+	if f.result == nil && f.failure == nil {
+		f.result, f.label = result, label
+		f.signal.Notify()
+	}
+}
+
+func (f *firstResultSink) DeliverError(failure *function.Error, _ bool) {
+	if f.result == nil && f.failure == nil {
+		f.failure = failure
+		f.signal.Notify()
+	}
+}
+
+func (*firstResultSink) DeliverStale(string) {}
+
+// requestProgress asks every node for its frontier: a typical read set spans most of them, and a
+// re-run may read spans that the last run did not.
+func (s *Scheduler) requestProgress(to kv.Stamp) {
+	for requested := s.requestedProgress.Load(); requested < to.Timestamp; requested = s.requestedProgress.Load() {
+		if s.requestedProgress.CompareAndSwap(requested, to.Timestamp) {
+			s.store.RequestProgress(cache.KeySpace, to)
+		}
+	}
+}
+
+func chooseNewer(a, b kv.Stamp) kv.Stamp {
+	if b.Timestamp > a.Timestamp {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,173 @@
+package scheduler
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/cache"
+)
+
+const (
+	writeSampleCount = 4096
+	rankingLength    = 20
+)
+
+// Summary is the size and the lag of a scheduler.
+type Summary struct {
+	SubscriptionCount         int     `json:"subscriptionCount"`
+	QueryCount                int     `json:"queryCount"`
+	SubscriptionIntervalCount int     `json:"subscriptionIntervalCount"` // before any sharing
+	QueryIntervalCount        int     `json:"queryIntervalCount"`
+	DistinctIntervalCount     int     `json:"distinctIntervalCount"`
+	IndexBytes                int     `json:"indexBytes"`
+	PushDelaySeconds          float64 `json:"pushDelaySeconds"`
+	FrontierLagSeconds        float64 `json:"frontierLagSeconds"`
+	FrontierHolder            string  `json:"frontierHolder"`
+}
+
+// Statistics shows where a scheduler spends its time. It contains arguments and keys, so it is for
+// the admin only.
+type Statistics struct {
+	Summary
+	Functions        []FunctionStatistics `json:"functions"`
+	CostliestQueries []QueryStatistics    `json:"costliestQueries"`
+	HottestKeys      []KeyStatistics      `json:"hottestKeys"`
+}
+
+// FunctionStatistics sums the runs of one function since the server started.
+type FunctionStatistics struct {
+	Function   string  `json:"function"`
+	RunCount   uint64  `json:"runCount"`
+	RunSeconds float64 `json:"runSeconds"`
+}
+
+// QueryStatistics describes one shared query.
+type QueryStatistics struct {
+	FunctionStatistics
+	Arguments       string       `json:"arguments"`
+	ClaimsRead      []string     `json:"claimsRead"`
+	SubscriberCount int          `json:"subscriberCount"`
+	IntervalCount   int          `json:"intervalCount"`
+	ResultBytes     int          `json:"resultBytes"`
+	Label           kv.Timestamp `json:"label"`
+	LastChange      *Change      `json:"lastChange"` // nil if no commit has hit the query
+}
+
+// Change is the reason for a re-run: the commit at Timestamp wrote Key, which is in Interval. Key
+// is empty after a feed reset, and Interval if the query has stopped reading Key.
+type Change struct {
+	Timestamp kv.Timestamp `json:"timestamp"`
+	Key       []byte       `json:"key"`
+	Interval  kv.Span      `json:"interval"`
+}
+
+// KeyStatistics counts the recent writes of one key, and the queries that they invalidated.
+type KeyStatistics struct {
+	Key           []byte       `json:"key"`
+	WriteCount    int          `json:"writeCount"`
+	MatchCount    int          `json:"matchCount"`
+	LastTimestamp kv.Timestamp `json:"lastTimestamp"`
+}
+
+// writeSamples is a ring of the last writes that matched a query.
+type writeSamples struct {
+	samples [writeSampleCount]KeyStatistics
+	next    int
+}
+
+func (w *writeSamples) add(key []byte, timestamp kv.Timestamp, matchCount int) {
+	sample := &w.samples[w.next]
+	*sample = KeyStatistics{append(sample.Key[:0], key...), 1, matchCount, timestamp}
+	w.next = (w.next + 1) % writeSampleCount
+}
+
+func (w *writeSamples) rankKeys() []KeyStatistics {
+	byKey := map[string]KeyStatistics{}
+	for _, sample := range w.samples {
+		if sample.WriteCount > 0 {
+			sum := byKey[string(sample.Key)]
+			byKey[string(sample.Key)] = KeyStatistics{
+				slices.Clone(sample.Key), sum.WriteCount + 1, sum.MatchCount + sample.MatchCount, max(sum.LastTimestamp, sample.LastTimestamp),
+			}
+		}
+	}
+	ranked := slices.SortedFunc(maps.Values(byKey), func(a, b KeyStatistics) int {
+		return cmp.Or(cmp.Compare(b.MatchCount, a.MatchCount), slices.Compare(a.Key, b.Key))
+	})
+	return ranked[:min(len(ranked), rankingLength)]
+}
+
+// GetSummary takes constant time.
+func (s *Scheduler) GetSummary() Summary {
+	frontier, newest := s.cache.GetFrontier(), s.store.GetNewestStamp().Timestamp
+	summary := Summary{
+		PushDelaySeconds: time.Duration(s.load.pushDelay.Load()).Seconds(),
+		FrontierHolder:   frontier.DescribeHolder(cache.KeySpace),
+	}
+	if minimum := frontier.GetMinimum(); minimum != 0 && minimum < newest {
+		summary.FrontierLagSeconds = float64(newest-minimum) / 1e6
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := s.index.GetStatistics()
+	summary.SubscriptionCount, summary.QueryCount = s.subscriptionCount, len(s.queries)-len(s.freeIDs)
+	summary.SubscriptionIntervalCount, summary.QueryIntervalCount = s.subscriptionIntervalCount, index.IntervalCount
+	summary.DistinctIntervalCount, summary.IndexBytes = index.DistinctIntervalCount, index.MemoryBytes
+	return summary
+}
+
+// GetStatistics visits every query.
+func (s *Scheduler) GetStatistics() Statistics {
+	statistics := Statistics{Summary: s.GetSummary()}
+	var costliest []*query
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id := 0; id < len(s.queries); id++ {
+		if q := s.queries[id]; q != nil && (len(costliest) < rankingLength || q.runTime > costliest[rankingLength-1].runTime) {
+			costliest = append(costliest[:min(len(costliest), rankingLength-1)], q)
+			slices.SortStableFunc(costliest, func(a, b *query) int { return cmp.Compare(b.runTime, a.runTime) })
+		}
+		if id%sweepChunkSize == 0 {
+			// Let the feed and the workers proceed.
+			s.mutex.Unlock()
+			s.mutex.Lock()
+		}
+	}
+	for _, q := range costliest {
+		statistics.CostliestQueries = append(statistics.CostliestQueries, q.describe())
+	}
+	for _, p := range s.profiles {
+		statistics.Functions = append(statistics.Functions, FunctionStatistics{p.name, p.runCount, p.runTime.Seconds()})
+	}
+	slices.SortFunc(statistics.Functions, func(a, b FunctionStatistics) int {
+		return cmp.Or(cmp.Compare(b.RunSeconds, a.RunSeconds), cmp.Compare(a.Function, b.Function))
+	})
+	statistics.HottestKeys = s.recentWrites.rankKeys()
+	return statistics
+}
+
+func (q *query) describe() QueryStatistics {
+	described := QueryStatistics{
+		FunctionStatistics: FunctionStatistics{q.profile.name, q.runCount, q.runTime.Seconds()},
+		Arguments:          string(q.arguments),
+		ClaimsRead:         q.claimNames,
+		SubscriberCount:    q.memberCount,
+		IntervalCount:      q.intervalCount,
+		Label:              q.current.label.Timestamp,
+	}
+	if q.current.result != nil {
+		described.ResultBytes = len(q.current.result.Value)
+	}
+	if q.changedAt != 0 {
+		described.LastChange = &Change{Timestamp: q.changedAt, Key: slices.Clone(q.changedKey)}
+		for span := range q.readSet.Spans() {
+			if span.Contains(q.changedKey) {
+				described.LastChange.Interval = span
+			}
+		}
+	}
+	return described
+}

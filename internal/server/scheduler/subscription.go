@@ -1,0 +1,150 @@
+package scheduler
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// Request names a query and its caller.
+type Request struct {
+	Function  string
+	Arguments []byte // a JSON object, which the caller must not modify afterwards
+	Identity  function.Identity
+	IsAdmin   bool // permits internal functions
+}
+
+// Result is the outcome of a run, shared by all subscribers. A re-run with an equal outcome keeps
+// the same *Result.
+type Result struct {
+	Value  []byte // JSON; nil if the function threw
+	Thrown *function.Error
+	// Encoding belongs to the sinks, which cache their wire form in it.
+	Encoding atomic.Value
+}
+
+func (r *Result) isEqual(outcome *function.Outcome) bool {
+	if r.Thrown == nil || outcome.Thrown == nil {
+		return r.Thrown == outcome.Thrown && bytes.Equal(r.Value, outcome.Value)
+	}
+	return r.Thrown.Code == outcome.Thrown.Code && r.Thrown.Message == outcome.Thrown.Message &&
+		bytes.Equal(r.Thrown.Data, outcome.Thrown.Data)
+}
+
+// StatusSink receives what a subscription reports besides results. The next result ends both states.
+type StatusSink interface {
+	// DeliverStale reports that the label cannot advance. holder names the cause, for operators.
+	DeliverStale(holder string)
+	// DeliverError reports a failure that is not a result. If isFinal, the subscription is closed.
+	// Otherwise the query is retried.
+	DeliverError(failure *function.Error, isFinal bool)
+}
+
+// Sink receives the output of one subscription. Its methods must not block, and may call Close and
+// Advance. Calls are serialized and never made from inside a call to this package. One call may
+// race with Close.
+type Sink interface {
+	// DeliverResult reports the exact result at label. Labels strictly increase.
+	DeliverResult(result *Result, label kv.Timestamp)
+	StatusSink
+}
+
+// labeledResult is a result that is exact at every timestamp from since to label.
+type labeledResult struct {
+	result *Result
+	since  kv.Timestamp
+	label  kv.Stamp
+}
+
+// Subscription is one subscriber's membership in a query.
+type Subscription struct {
+	scheduler *Scheduler
+	request   Request
+	sink      Sink         // nil for a member of a group
+	member    *groupMember // nil otherwise
+	status    StatusSink
+	isClosed  atomic.Bool
+
+	// Guarded by Scheduler.mutex.
+	query         *query // nil before admission and after Close
+	requiredLabel kv.Timestamp
+	isWaiting     bool // for requiredLabel, in query.waiting
+	isAdvancing   bool // a stamp request of Advance is queued
+
+	// mutex serializes the calls to the sink and guards the fields below.
+	mutex     sync.Mutex
+	lastLabel kv.Timestamp // before the first result, one below the lowest permitted label
+	hasResult bool
+	isStale   bool
+	failure   *function.Error // reported since the last result
+}
+
+// Subscribe starts a subscription without blocking. To resume one, subscribe again. An error is a
+// retryable *function.Error; an invalid request is reported to the sink.
+func (s *Scheduler) Subscribe(request Request, sink Sink) (*Subscription, error) {
+	subscription := &Subscription{scheduler: s, request: request, sink: sink, status: sink}
+	if err := s.enqueueSubscriptions(subscription); err != nil {
+		return nil, err
+	}
+	return subscription, nil
+}
+
+// Close ends the subscription. It may be called more than once.
+func (u *Subscription) Close() {
+	if u.isClosed.Swap(true) {
+		return
+	}
+	s := u.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.subscriptionCount--
+	if u.query != nil {
+		s.removeMember(u)
+	}
+}
+
+// Advance requests a label above every commit acknowledged before the call.
+func (u *Subscription) Advance() { u.scheduler.enqueueAdvance(u) }
+
+func (u *Subscription) deliverResult(labeled labeledResult) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	// A subscription that joined or changed queries is offered labels that it has passed.
+	if labeled.label.Timestamp <= u.lastLabel || u.isClosed.Load() {
+		return
+	}
+	u.lastLabel, u.hasResult, u.isStale, u.failure = labeled.label.Timestamp, true, false, nil
+	if u.member != nil {
+		u.member.receiveResult(labeled)
+	} else {
+		u.sink.DeliverResult(labeled.result, labeled.label.Timestamp)
+	}
+}
+
+// deliverStale reports that the subscription has not advanced beyond label, unless it now has.
+func (u *Subscription) deliverStale(label kv.Timestamp, holder string) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.isStale || u.failure != nil || u.hasResult && u.lastLabel > label || u.isClosed.Load() {
+		return
+	}
+	u.isStale = true
+	u.scheduler.metrics.staleNotices.Inc()
+	u.status.DeliverStale(holder)
+}
+
+func (u *Subscription) deliverError(failure *function.Error, isFinal bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.isClosed.Load() || !isFinal && u.failure != nil && u.failure.Message == failure.Message {
+		return
+	}
+	if isFinal {
+		u.Close()
+	}
+	u.failure = failure
+	u.status.DeliverError(failure, isFinal)
+}
