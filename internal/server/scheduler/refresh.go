@@ -20,7 +20,7 @@ const (
 	expensiveRunTime  = 50 * time.Millisecond
 	storageRetryDelay = 50 * time.Millisecond
 	minFailureDelay   = 250 * time.Millisecond
-	maxFailureDelay   = 30 * time.Second
+	maxFailureDelay   = 10 * time.Second
 	// fanOutChunkSize is the number of sinks that one job calls.
 	fanOutChunkSize = 64
 )
