@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/internal/certs"
+	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/transport"
+)
+
+const defaultStorageAddress = "127.0.0.1:7400"
+
+// storageFlags say how to reach the storage nodes.
+type storageFlags struct {
+	joinAddresses  []string
+	certsDirectory string
+	sourceIP       net.IP
+}
+
+func (f *storageFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringSliceVar(&f.joinAddresses, "join", nil, "host:port of some storage nodes, separated by commas")
+	flags.StringVar(&f.certsDirectory, "certs-dir", "", "directory of \"readset certs create\"; turns on mutual TLS with storage nodes")
+	flags.IPVar(&f.sourceIP, "source-ip", nil, "local address of connections to storage nodes (default: chosen by the system)")
+}
+
+// getTransportOptions also validates --join.
+func (f *storageFlags) getTransportOptions() (options transport.Options, err error) {
+	for _, address := range f.joinAddresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return options, fmt.Errorf("--join takes host:port addresses: %w", err)
+		}
+	}
+	options.SourceIP = f.sourceIP
+	if f.certsDirectory != "" {
+		options.TLS, err = certs.LoadNodeConfig(f.certsDirectory)
+	}
+	return options, err
+}
+
+// connect returns a client, which the caller closes. It does not wait for a node to answer.
+// registerer may be nil.
+func (f *storageFlags) connect(command *cobra.Command, registerer prometheus.Registerer) (*kvclient.Client, error) {
+	network, err := f.getTransportOptions()
+	if err != nil {
+		return nil, err
+	}
+	seeds := f.joinAddresses
+	if len(seeds) == 0 {
+		seeds = []string{defaultStorageAddress}
+	}
+	return kvclient.Dial(kvclient.Options{Seeds: seeds, Logger: GetLogger(command), Registerer: registerer}, network)
+}
+
+// adminSession is what a command that administers storage works with.
+type adminSession struct {
+	*kvclient.Client
+	command *cobra.Command
+	timeout time.Duration
+}
+
+// makeAdminCommand gives command the flags that reach storage nodes, and makes it call run.
+func makeAdminCommand(command *cobra.Command, defaultTimeout time.Duration, run func(*adminSession, []string) error) *cobra.Command {
+	var flags storageFlags
+	session := adminSession{command: command}
+	flags.register(command)
+	command.Flags().DurationVar(&session.timeout, "timeout", defaultTimeout, "how long to wait for the cluster")
+	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+		if session.Client, err = flags.connect(command, nil); err != nil {
+			return err
+		}
+		defer session.Close()
+		defer context.AfterFunc(command.Context(), session.Close)()
+		if err = run(&session, arguments); err != nil && command.Context().Err() != nil {
+			return context.Cause(command.Context())
+		}
+		return err
+	}
+	return command
+}
+
+// printLine writes to standard output.
+func (s *adminSession) printLine(format string, arguments ...any) {
+	fmt.Fprintf(s.command.OutOrStdout(), format+"\n", arguments...)
+}
