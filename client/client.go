@@ -32,8 +32,8 @@ var ErrProtocolViolation = errors.New("readset: protocol violation")
 
 // Options configures a Client. Only URLs is required.
 type Options struct {
-	// URLs are the servers' base URLs, such as "http://127.0.0.1:7411". The Client starts with a
-	// random one and moves to the next when a connection fails.
+	// URLs are the servers' base URLs, such as "http://127.0.0.1:7411". The Client orders them at
+	// random, and moves to the next when a connection fails.
 	URLs []string
 	// GetToken returns the caller's JWT, or "" for an anonymous caller. It is called before each
 	// connection and before the token expires. A call that fails, panics or takes over 10 s is

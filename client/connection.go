@@ -58,7 +58,10 @@ type connection struct {
 
 func (c *Client) maintainConnection() {
 	failureCount := 0
-	for urlIndex := rand.IntN(len(c.syncURLs)); c.lifetime.Err() == nil; urlIndex = (urlIndex + 1) % len(c.syncURLs) {
+	// Each client has its own order, so the clients of a failed server spread over all the others.
+	order := rand.Perm(len(c.syncURLs))
+	for attempt := 0; c.lifetime.Err() == nil; attempt++ {
+		urlIndex := order[attempt%len(order)]
 		startTime := time.Now()
 		err := c.runConnection(urlIndex)
 		if c.lifetime.Err() != nil {

@@ -49,12 +49,10 @@ func (s *Store) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
 }
 
 // RequestProgress implements kv.Store.
-func (s *Store) RequestProgress(span kv.Span, _ kv.Stamp) {
+func (s *Store) RequestProgress(_ kv.Span, _ kv.Stamp) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.feed.isStalled(span) {
-		s.publishUpdate(&kv.FeedUpdate{})
-	}
+	s.publishUpdate(&kv.FeedUpdate{})
 }
 
 // StallSpan acts like a region without a majority until resume is called: the frontier of span

@@ -1,0 +1,266 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// faultyNetwork dials connections whose incoming bytes a test can discard.
+type faultyNetwork struct {
+	current atomic.Pointer[faultyConn]
+}
+
+type faultyConn struct {
+	net.Conn
+	isBlackHoled atomic.Bool
+}
+
+func (n *faultyNetwork) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	faulty := &faultyConn{Conn: conn}
+	n.current.Store(faulty)
+	return faulty, nil
+}
+
+func (c *faultyConn) Read(buffer []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(buffer); err != nil || !c.isBlackHoled.Load() {
+			return count, err
+		}
+	}
+}
+
+func shortenHeartbeat(g *Gateway) { g.timeouts.Heartbeat = 200 * time.Millisecond }
+
+func TestClientResumesOnAnotherServer(t *testing.T) {
+	store := newStore()
+	first, second := startServer(t, store), startServer(t, store)
+	connected := make(chan string, 10)
+	connection := newClient(t, client.Options{URLs: []string{first.url, second.url}, OnConnectionChange: func(serverURL string, err error) {
+		if err == nil {
+			connected <- serverURL
+		}
+	}})
+	first.write("a", formatLongValue("1"))
+	log := subscribe(t, connection, "keys:get", "a")
+	log.expect(client.Changed, formatLongValue("1"))
+	if receiveFrom(t, connected) == second.url {
+		first, second = second, first
+	}
+	first.kill()
+	log.expect(client.Stale, formatLongValue("1"))
+	log.expect(client.Unchanged, formatLongValue("1"))
+	second.write("a", formatLongValue("2"))
+	log.expect(client.Changed, formatLongValue("2"))
+}
+
+func TestClientRetriesOnceAfterItsReplyIsBlackHoled(t *testing.T) {
+	s := startServer(t, newStore(), shortenHeartbeat)
+	var network faultyNetwork
+	connection := newClient(t, client.Options{URLs: []string{s.url}, Dial: network.dial})
+	for expected := 1; expected <= 3; expected++ {
+		result, err := connection.Mutate(t.Context(), "keys:increment", keyArguments{"a"})
+		require.NoError(t, err)
+		require.Equal(t, strconv.Itoa(expected), string(result.Value))
+		network.current.Load().isBlackHoled.Store(true)
+	}
+}
+
+func TestClientReportsAnUnknownOutcome(t *testing.T) {
+	s := startServer(t, newStore(), shortenHeartbeat)
+	var network faultyNetwork
+	connection := newClient(t, client.Options{URLs: []string{s.url}, Dial: network.dial})
+	_, err := connection.Query(t.Context(), "keys:get", nil)
+	require.NoError(t, err)
+	network.current.Load().isBlackHoled.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err = connection.Mutate(ctx, "keys:increment", keyArguments{"a"})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	failure, _ := errors.AsType[*client.Error](err)
+	require.Equal(t, function.CodeOutcomeUnknown, failure.Code)
+
+	result, err := connection.MutateWithRequestID(t.Context(), "keys:increment", keyArguments{"a"}, failure.RequestID)
+	require.NoError(t, err)
+	require.Equal(t, "1", string(result.Value))
+}
+
+func TestClientRetriesRefusalsUnlessToldNotTo(t *testing.T) {
+	s := startServer(t, newStore())
+	s.isOverloaded.Store(true)
+	shedding := newClient(t, client.Options{URLs: []string{s.url}, ShouldRetry: func(string, *client.Error) bool { return false }})
+	_, err := shedding.Mutate(t.Context(), "keys:increment", nil)
+	require.ErrorContains(t, err, "overloaded")
+
+	retrying := newClient(t, client.Options{URLs: []string{s.url}, OnRetry: func(string, *client.Error) { s.isOverloaded.Store(false) }})
+	result, err := retrying.Mutate(t.Context(), "keys:increment", nil)
+	require.NoError(t, err)
+	require.Equal(t, "1", string(result.Value))
+}
+
+func TestClientResubscribesAfterARetryableRefusal(t *testing.T) {
+	s := startServer(t, newStore(), func(g *Gateway) { g.limits.quotas.server[resourceSubscriptions] = 1 })
+	connection := newClient(t, client.Options{URLs: []string{s.url}})
+	first, second := subscribe(t, connection, "keys:get", "a"), subscribe(t, connection, "keys:get", "b")
+	first.expect(client.Changed, "null")
+	require.Equal(t, function.CodeOverloaded, second.expect(client.Stale, "").Err.Code)
+	first.Close()
+	second.waitForValue("null")
+	second.Close()
+	require.Equal(t, function.CodeNotFound, subscribe(t, connection, "keys:missing", "").expect(client.Ended, "").Err.Code)
+}
+
+func TestClientSurvivesAFailingTokenCallback(t *testing.T) {
+	s := startServer(t, newStore())
+	var callCount atomic.Int32
+	connection := newClient(t, client.Options{URLs: []string{s.url}, GetToken: func(context.Context) (string, error) {
+		switch callCount.Add(1) {
+		case 1:
+			panic("no session")
+		case 2:
+			return "", errors.New("offline")
+		case 3:
+			return signToken(t, "alice", -time.Minute), nil // as after a suspend
+		}
+		return signToken(t, "alice", time.Hour), nil
+	}})
+	result, err := connection.Query(t.Context(), "users:getSubject", nil)
+	require.NoError(t, err)
+	require.Equal(t, `["alice","null"]`, string(result.Value))
+}
+
+func TestClientRefreshesItsTokenWithoutReconnecting(t *testing.T) {
+	s := startServer(t, newStore())
+	var callCount atomic.Int32
+	connection := newClient(t, client.Options{URLs: []string{s.url}, GetToken: func(context.Context) (string, error) {
+		return signToken(t, "alice", time.Duration(callCount.Add(1))*2*time.Second), nil
+	}})
+	log := subscribe(t, connection, "users:getSubject", "a")
+	log.expect(client.Changed, `["alice","null"]`)
+	log.expect(client.Unchanged, `["alice","null"]`)
+	require.EqualValues(t, 2, callCount.Load())
+}
+
+func TestClientReconnectsWhileATokenRefreshHangs(t *testing.T) {
+	s := startServer(t, newStore())
+	var callCount atomic.Int32
+	connection := newClient(t, client.Options{URLs: []string{s.url}, GetToken: func(context.Context) (string, error) {
+		if callCount.Add(1) == 2 {
+			<-t.Context().Done()
+		}
+		return signToken(t, "alice", 2*time.Second), nil
+	}})
+	log := subscribe(t, connection, "keys:get", "a")
+	log.expect(client.Changed, "null")
+	log.expect(client.Stale, "null")
+	log.expect(client.Unchanged, "null")
+}
+
+func TestGroupMovesToOneLabelTogether(t *testing.T) {
+	const commitCount = 300
+	s := startServer(t, newStore())
+	s.write("thrower", `"throw"`)
+	connection := newClient(t, client.Options{URLs: []string{s.url}})
+	values := make(chan json.RawMessage, 10*commitCount)
+	_, err := connection.SubscribeGroup([]client.Query{
+		{Function: "keys:get", Arguments: keyArguments{"a"}},
+		{Function: "keys:get", Arguments: keyArguments{"b"}},
+		{Function: "keys:get", Arguments: keyArguments{"thrower"}},
+	}, func(update client.Update) { values <- update.Value })
+	require.NoError(t, err)
+	go func() {
+		for count := 1; count <= commitCount; count++ {
+			value := []byte(strconv.Itoa(count))
+			s.store.Write(kv.Pair{Key: getStorageKey("a"), Value: value}, kv.Pair{Key: getStorageKey("b"), Value: value})
+			time.Sleep(100 * time.Microsecond)
+		}
+	}()
+	for isDone := false; !isDone; {
+		var members []client.MemberResult
+		require.NoError(t, json.Unmarshal(receiveFrom(t, values), &members))
+		require.Equal(t, members[0], members[1])
+		require.Equal(t, "thrown", members[2].Err.Message)
+		isDone = string(members[0].Value) == strconv.Itoa(commitCount)
+	}
+}
+
+// Every client increments its own key while its connection is cut repeatedly, and all follow one
+// shared value.
+func TestManyClientsStayExactAcrossReconnects(t *testing.T) {
+	const clientCount, mutationCount = 40, 25
+	store := newStore()
+	first, second := startServer(t, store), startServer(t, store)
+	var clients sync.WaitGroup
+	logs := make([]*updateLog, clientCount)
+	for index := range logs {
+		var network faultyNetwork
+		connection := newClient(t, client.Options{URLs: []string{first.url, second.url}, Dial: network.dial})
+		logs[index] = subscribe(t, connection, "keys:get", "shared")
+		clients.Go(func() {
+			for count := 1; count <= mutationCount; count++ {
+				if count%10 == 0 {
+					time.AfterFunc(time.Duration(index)*10*time.Microsecond, func() { _ = network.current.Load().Close() })
+				}
+				result, err := connection.Mutate(t.Context(), "keys:increment", keyArguments{strconv.Itoa(index)})
+				assert.NoError(t, err)
+				assert.Equal(t, strconv.Itoa(count), string(result.Value))
+			}
+		})
+	}
+	var commits []kv.Timestamp
+	for round := range 200 {
+		commits = append(commits, first.write("shared", formatLongValue(fmt.Sprint(round))))
+		time.Sleep(time.Millisecond)
+	}
+	clients.Wait()
+	for _, log := range logs {
+		for round := -1; round < len(commits)-1; {
+			update := receiveFrom(t, log.updates)
+			for round+1 < len(commits) && commits[round+1] <= update.Timestamp {
+				round++
+			}
+			if round >= 0 {
+				require.Equal(t, formatLongValue(fmt.Sprint(round)), string(update.Value))
+			}
+		}
+	}
+}
+
+func TestShutdownMovesClientsToAnotherServer(t *testing.T) {
+	const clientCount = 30
+	store := newStore()
+	first, second := startServer(t, store, func(g *Gateway) { g.timeouts.DrainGrace = testTimeout }), startServer(t, store)
+	for range clientCount {
+		subscribe(t, newClient(t, client.Options{URLs: []string{first.url, second.url}}), "keys:get", "a").expect(client.Changed, "null")
+	}
+	lingering := first.dial()
+	var shutdown sync.WaitGroup
+	shutdown.Go(func() { first.Shutdown(t.Context(), time.Second) })
+	lingering.expect("drain")
+	require.Equal(t, http.StatusServiceUnavailable, first.sendHTTP(http.MethodGet, "/readyz", "").status)
+	require.Equal(t, http.StatusOK, first.sendHTTP(http.MethodGet, "/healthz", "").status)
+	lingering.send(formatMutation(1, "a"))
+	lingering.expect("reply")
+	waitUntil(t, func() bool { return second.limits.getServerUsage()[resourceSubscriptions] == clientCount })
+	require.NoError(t, lingering.Close())
+	shutdown.Wait()
+}

@@ -1,0 +1,304 @@
+package gateway
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// readBufferBytes holds a typical mutation. Longer messages are read into pooled buffers.
+const readBufferBytes = 512
+
+// connection is one WebSocket. One goroutine reads it. It has no goroutine for writing: see
+// flushAndUnlock.
+type connection struct {
+	gateway      *Gateway
+	stream       net.Conn // socket, or TLS above it
+	socket       *socket
+	account      account
+	lastReadTime atomic.Int64 // a time.Duration of Gateway.getTime
+
+	mutex sync.Mutex
+	// Only the reading goroutine changes principal, so it reads it without the mutex.
+	principal     auth.Principal
+	subscriptions map[uint64]*subscription
+	output
+}
+
+func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
+	principal, err := g.config.Authenticator.AuthenticateRequest(request)
+	if err == nil && !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
+		err = newInvalidRequest("%s requires a WebSocket upgrade", protocol.SyncPath)
+	}
+	if err != nil {
+		WriteError(writer, err, false)
+		return
+	}
+	c := &connection{gateway: g, principal: principal, account: account{key: getIdentityKey(principal)}, subscriptions: map[uint64]*subscription{}}
+	if failure := g.admit(&c.account, usage{resourceConnections: 1}); failure != nil {
+		WriteError(writer, failure, false)
+		return
+	}
+	stream, buffered, _, err := ws.HTTPUpgrader{Timeout: g.timeouts.Write}.Upgrade(request, writer)
+	// A client may send nothing before the handshake's response, so the buffer can be dropped.
+	if err != nil || buffered.Reader.Buffered() > 0 {
+		g.limits.release(&c.account, usage{resourceConnections: 1})
+		if stream != nil {
+			_ = stream.Close()
+		}
+		return
+	}
+	c.stream = stream
+	if secure, ok := stream.(*tls.Conn); ok {
+		stream = secure.NetConn()
+	}
+	c.socket = stream.(*socket)
+	c.socket.setNonBlocking()
+	// A new goroutine lets net/http free the request's buffers and its grown stack.
+	go c.serve()
+}
+
+func (c *connection) serve() {
+	g := c.gateway
+	c.lastReadTime.Store(int64(g.getTime()))
+	c.sendResponse(&protocol.Response{Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.timeouts.Heartbeat.Milliseconds()})
+	shard := g.registerConnection(c)
+	err := protocol.ReadLines(bufio.NewReaderSize(c, readBufferBytes), ws.StateServerSide, protocol.MaxRequestBytes, c)
+
+	failure, isFailure := errors.AsType[*function.Error](err)
+	if errors.Is(err, protocol.ErrMessageTooLarge) {
+		failure, isFailure = function.NewError(function.CodeLimitExceeded, "the message exceeds the limit of %d bytes", protocol.MaxRequestBytes), true
+	}
+	c.mutex.Lock()
+	if isFailure {
+		c.failAndUnlock(failure)
+	} else {
+		c.finishAndUnlock("closed", ws.StatusNormalClosure)
+	}
+	c.closeSubscriptions()
+	if isFailure {
+		// Closing with unread input resets the connection, which may destroy the error line.
+		_ = c.stream.SetReadDeadline(time.Now().Add(closeTimeout))
+		_, _ = io.Copy(io.Discard, c.stream)
+	}
+	_ = c.stream.Close()
+	shard.remove(c)
+	g.limits.release(&c.account, usage{resourceConnections: 1})
+}
+
+// Read records that the client is alive.
+func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.stream.Read(buffer)
+	c.lastReadTime.Store(int64(c.gateway.getTime()))
+	return count, err
+}
+
+// HandlePing implements protocol.LineHandler.
+func (c *connection) HandlePing(payload []byte) {
+	c.mutex.Lock()
+	c.queueControlFrame(ws.NewPongFrame(payload))
+	c.flushAndUnlock()
+}
+
+// HandleLine implements protocol.LineHandler. An error closes the connection.
+func (c *connection) HandleLine(line []byte) error {
+	request := new(protocol.Request)
+	failure := decodeObject(line, request)
+	isCall := request.Type == protocol.TypeSubscribe || request.Type == protocol.TypeQuery || request.Type == protocol.TypeMutation
+	hasID := request.ID != 0 && request.ID <= protocol.MaxInteger
+	switch {
+	case failure != nil && (!isCall || !hasID):
+		return failure
+	case request.Type == protocol.TypeAuthenticate:
+		return c.authenticate(request.Token)
+	case request.Type == protocol.TypePing:
+		c.sendResponse(&protocol.Response{Type: protocol.TypeHeartbeat})
+	case !isCall && request.Type != protocol.TypeUnsubscribe && request.Type != protocol.TypeAdvance:
+		return newInvalidRequest("type must be authenticate, subscribe, unsubscribe, advance, query, mutation or ping, got %.40q", request.Type)
+	case !hasID:
+		return newInvalidRequest("id must be an integer from 1 to %d", protocol.MaxInteger)
+	case request.Type == protocol.TypeUnsubscribe:
+		c.unsubscribe(request.ID)
+	case request.Type == protocol.TypeAdvance:
+		c.advance(request.ID, request.Timestamp)
+	default:
+		return c.handleCall(request, failure)
+	}
+	return nil
+}
+
+// handleCall starts a subscription, query or mutation, or refuses it alone.
+func (c *connection) handleCall(request *protocol.Request, failure *function.Error) error {
+	c.mutex.Lock()
+	isClosing, isDuplicate := c.isClosing, c.subscriptions[request.ID] != nil
+	c.mutex.Unlock()
+	switch {
+	case isClosing:
+		return net.ErrClosed
+	case isDuplicate:
+		return newInvalidRequest("id %d is that of an open subscription", request.ID)
+	case hasExpired(c.principal):
+		return errTokenExpired
+	}
+	if err := c.gateway.config.Authenticator.CheckCaller(c.principal); err != nil {
+		failure = toFunctionError(err)
+	}
+	isSubscription := request.Type == protocol.TypeSubscribe
+	if failure == nil && isSubscription {
+		failure = c.subscribe(request)
+	} else if failure == nil {
+		failure = c.startRequest(request)
+	}
+	if failure != nil {
+		response := protocol.Response{Type: protocol.TypeError, ID: request.ID, IsEnded: isSubscription, Error: toClientError(failure, c.principal.IsAdmin)}
+		c.gateway.metrics.countRequest(request.Type, response.Error)
+		c.sendResponse(&response)
+	}
+	return nil
+}
+
+func (c *connection) startRequest(request *protocol.Request) *function.Error {
+	amount := usage{resourceRequests: 1, resourceArgumentBytes: len(request.Arguments)}
+	if failure := c.gateway.limits.acquire(&c.account, amount); failure != nil {
+		return failure
+	}
+	go func(principal auth.Principal) {
+		response := c.gateway.executeRequest(request, principal)
+		response.ID = request.ID
+		c.gateway.limits.release(&c.account, amount)
+		c.sendResponse(&response)
+	}(c.principal)
+	return nil
+}
+
+func (c *connection) subscribe(request *protocol.Request) *function.Error {
+	s, failure := newSubscription(request)
+	if failure == nil {
+		failure = c.gateway.limits.acquire(&c.account, s.getUsage())
+	}
+	if failure != nil {
+		return failure
+	}
+	c.mutex.Lock()
+	c.subscriptions[s.id] = s
+	s.rebind(c, c.principal)
+	current := s.binding
+	c.mutex.Unlock()
+	current.start(c.gateway.config.Scheduler, c.principal)
+	return nil
+}
+
+func (c *connection) unsubscribe(id uint64) {
+	c.mutex.Lock()
+	handle := c.removeSubscription(c.subscriptions[id])
+	c.mutex.Unlock()
+	closeHandles(handle)
+}
+
+// removeSubscription returns the handle to close. The caller holds the mutex.
+func (c *connection) removeSubscription(s *subscription) schedulerHandle {
+	if s == nil {
+		return nil
+	}
+	delete(c.subscriptions, s.id)
+	c.gateway.limits.release(&c.account, s.getUsage())
+	return s.unbind()
+}
+
+func (c *connection) closeSubscriptions() {
+	var handles []schedulerHandle
+	c.mutex.Lock()
+	for _, s := range c.subscriptions {
+		handles = append(handles, c.removeSubscription(s))
+	}
+	c.mutex.Unlock()
+	closeHandles(handles...)
+}
+
+func (c *connection) advance(id, label uint64) {
+	c.mutex.Lock()
+	s := c.subscriptions[id]
+	if s == nil {
+		c.mutex.Unlock()
+		return
+	}
+	s.awaitLabel(label)
+	handle, isBehind := s.binding.handle, s.latestLabel < label
+	c.notify(s, true)
+	if isBehind {
+		handle.Advance()
+	}
+}
+
+var errTokenExpired = function.NewError(function.CodeUnauthenticated, "token has expired")
+
+func hasExpired(principal auth.Principal) bool {
+	return !principal.ExpiresAt.IsZero() && !time.Now().Before(principal.ExpiresAt)
+}
+
+// authenticate moves every subscription to the token's identity. A failure closes the connection,
+// so that requests sent behind a bad token never run under another identity.
+func (c *connection) authenticate(token string) error {
+	principal, err := c.gateway.config.Authenticator.Authenticate(token)
+	if err != nil {
+		return err
+	}
+	if failure := c.gateway.limits.transfer(&c.account, getIdentityKey(principal)); failure != nil {
+		return failure
+	}
+	var bindings []*binding
+	var previousHandles []schedulerHandle
+	c.mutex.Lock()
+	if len(c.subscriptions) > 0 {
+		err = c.gateway.config.Authenticator.CheckCaller(principal)
+	}
+	if err != nil {
+		c.mutex.Unlock()
+		return err
+	}
+	if principal.IsAdmin != c.principal.IsAdmin || !maps.Equal(principal.Identity, c.principal.Identity) {
+		for _, s := range c.subscriptions {
+			previousHandles = append(previousHandles, s.rebind(c, principal))
+			bindings = append(bindings, s.binding)
+		}
+	}
+	c.principal = principal
+	response := protocol.Response{Type: protocol.TypeAuthenticated}
+	if !principal.ExpiresAt.IsZero() {
+		response.ExpiresInMillis = max(time.Until(principal.ExpiresAt).Milliseconds(), 1)
+	}
+	c.queueResponse(&response)
+	c.flushAndUnlock()
+	for _, current := range bindings {
+		current.start(c.gateway.config.Scheduler, principal)
+	}
+	// Closing last keeps the shared results alive for the new bindings.
+	closeHandles(previousHandles...)
+	return nil
+}
+
+func (c *connection) lock()   { c.mutex.Lock() }
+func (c *connection) unlock() { c.mutex.Unlock() }
+
+func (c *connection) end(s *subscription, failure *function.Error) {
+	handle := c.removeSubscription(s)
+	response := protocol.Response{Type: protocol.TypeError, ID: s.id, IsEnded: true, Error: toClientError(failure, c.principal.IsAdmin)}
+	c.gateway.metrics.countRequest(protocol.TypeSubscribe, response.Error)
+	c.queueResponse(&response)
+	c.flushAndUnlock()
+	closeHandles(handle)
+}

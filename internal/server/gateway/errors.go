@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// minRetryAfterMillis is the least retry delay of a refusal. Delays are spread up to four times
+// that, so that refused clients do not return together.
+const minRetryAfterMillis = 250
+
+var statusByCode = map[function.Code]int{
+	function.CodeInvalidRequest:   http.StatusBadRequest,
+	function.CodeInvalidArguments: http.StatusBadRequest,
+	function.CodeNotFound:         http.StatusNotFound,
+	function.CodeUnauthenticated:  http.StatusUnauthorized,
+	function.CodeForbidden:        http.StatusForbidden,
+	function.CodeLimitExceeded:    http.StatusRequestEntityTooLarge,
+	function.CodeFunctionError:    http.StatusUnprocessableEntity,
+	function.CodeFunctionTimeout:  http.StatusUnprocessableEntity,
+	function.CodeConflict:         http.StatusConflict,
+	function.CodeOverloaded:       http.StatusTooManyRequests,
+	function.CodeUnavailable:      http.StatusServiceUnavailable,
+	function.CodeOutcomeUnknown:   http.StatusGatewayTimeout,
+	function.CodeRequestExpired:   http.StatusGone,
+	function.CodeInternal:         http.StatusInternalServerError,
+}
+
+func newInvalidRequest(format string, arguments ...any) *function.Error {
+	return function.NewError(function.CodeInvalidRequest, format, arguments...)
+}
+
+// toFunctionError hides the text of an error that was not written for clients.
+func toFunctionError(err error) *function.Error {
+	if failure, ok := errors.AsType[*function.Error](err); ok {
+		return failure
+	}
+	return &function.Error{Code: function.CodeInternal, Message: "internal error", Detail: err.Error()}
+}
+
+func toClientError(failure *function.Error, isAdmin bool) *protocol.Error {
+	visible := &protocol.Error{Code: failure.Code, Message: failure.Message, IsRetryable: failure.Code.IsRetryable(), Data: normalizeValue(failure.Data)}
+	if failure.Code == function.CodeOverloaded {
+		visible.RetryAfterMillis = minRetryAfterMillis + rand.Int64N(3*minRetryAfterMillis)
+	}
+	if isAdmin {
+		visible.Detail = failure.Detail
+	}
+	return visible
+}
+
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return encoded
+}
+
+// appendBody appends the HTTP form of response, which has no type, id or home.
+func appendBody(buffer []byte, response *protocol.Response) []byte {
+	if response.Value == nil {
+		return append(buffer, encodeJSON(protocol.Response{Timestamp: response.Timestamp, IsEnded: response.IsEnded, Error: response.Error})...)
+	}
+	buffer = append(append(buffer, `{"value":`...), response.Value...)
+	return append(strconv.AppendUint(append(buffer, `,"timestamp":`...), response.Timestamp, 10), '}')
+}
+
+// WriteError answers an HTTP request with err, in the form of the client protocol.
+func WriteError(writer http.ResponseWriter, err error, isAdmin bool) {
+	writeResponse(writer, &protocol.Response{Error: toClientError(toFunctionError(err), isAdmin)})
+}
+
+func writeResponse(writer http.ResponseWriter, response *protocol.Response) {
+	status := http.StatusOK
+	if failure := response.Error; failure != nil {
+		status = statusByCode[failure.Code]
+		if failure.RetryAfterMillis > 0 {
+			writer.Header().Set("Retry-After", strconv.FormatInt((failure.RetryAfterMillis+999)/1000, 10))
+		}
+		if status == http.StatusUnauthorized {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+		}
+	}
+	writeBody(writer, status, response)
+}
+
+func writeBody(writer http.ResponseWriter, status int, response *protocol.Response) {
+	body := getBuffer()
+	defer putBuffer(body)
+	*body = append(appendBody(*body, response), '\n')
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(*body)))
+	writer.WriteHeader(status)
+	_ = writeWithTimeout(writer, *body, defaultTimeouts.Write) // the client has gone
+}

@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// eventStream is one subscription served as server-sent events, by the request's own goroutine.
+type eventStream struct {
+	gateway   *Gateway
+	principal auth.Principal
+	changed   chan struct{}
+
+	mutex        sync.Mutex
+	subscription *subscription
+	finalFailure *function.Error
+}
+
+func (e *eventStream) lock()   { e.mutex.Lock() }
+func (e *eventStream) unlock() { e.mutex.Unlock() }
+
+func (e *eventStream) notify(*subscription, bool) {
+	e.mutex.Unlock()
+	select {
+	case e.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (e *eventStream) end(s *subscription, failure *function.Error) {
+	e.finalFailure = failure
+	handle := s.unbind()
+	e.notify(s, true)
+	closeHandles(handle)
+}
+
+func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
+	s, failure := parseEventsRequest(request)
+	if failure != nil {
+		WriteError(writer, failure, principal.IsAdmin)
+		return
+	}
+	holder, amount := account{key: getIdentityKey(principal)}, s.getUsage()
+	amount[resourceConnections] = 1
+	if failure := g.admit(&holder, amount); failure != nil {
+		WriteError(writer, failure, principal.IsAdmin)
+		return
+	}
+	defer g.limits.release(&holder, amount)
+	stream := &eventStream{gateway: g, principal: principal, changed: make(chan struct{}, 1), subscription: s}
+	s.rebind(stream, principal)
+	s.binding.start(g.config.Scheduler, principal)
+	defer func() {
+		stream.lock()
+		stream.end(s, nil)
+	}()
+	stream.writeEvents(writer, request)
+}
+
+func parseEventsRequest(request *http.Request) (*subscription, *function.Error) {
+	parameters, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, newInvalidRequest("the query string is malformed: %.100v", err)
+	}
+	for name := range parameters {
+		if name != "function" && name != "args" {
+			return nil, newInvalidRequest("the request has an unknown parameter %.40q", name)
+		}
+	}
+	call := protocol.Call{Function: parameters.Get("function")}
+	if arguments := parameters.Get("args"); arguments != "" {
+		var compact bytes.Buffer
+		if err := json.Compact(&compact, []byte(arguments)); err != nil {
+			return nil, newInvalidRequest("args is not valid JSON: %v", err)
+		}
+		call.Arguments = compact.Bytes()
+	}
+	if failure := normalizeCall(&call); failure != nil {
+		return nil, failure
+	}
+	return newSubscription(&protocol.Request{Call: call, Resume: parseResumeToken(request.Header.Get("Last-Event-ID"), call)})
+}
+
+// formatResumeToken returns "timestamp.hash.checksum". The checksum also covers call, so it detects
+// both a damaged token and that of another query. A forged token misleads only its forger.
+func formatResumeToken(resume protocol.Resume, call protocol.Call) string {
+	fields := fmt.Sprintf("%d.%s", resume.Timestamp, resume.Hash)
+	return fmt.Sprintf("%s.%08x", fields, crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %s %s", fields, call.Function, []byte(call.Arguments))))
+}
+
+// parseResumeToken returns nil unless token was made for call.
+func parseResumeToken(token string, call protocol.Call) *protocol.Resume {
+	timestampText, rest, _ := strings.Cut(token, ".")
+	hash, _, _ := strings.Cut(rest, ".")
+	timestamp, err := strconv.ParseUint(timestampText, 10, 64)
+	resume := protocol.Resume{Timestamp: timestamp, Hash: hash}
+	if err != nil || formatResumeToken(resume, call) != token {
+		return nil
+	}
+	return &resume
+}
+
+// writeEvents delays the response's header until the first event or heartbeat, so that a refused
+// subscription gets an error status.
+func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Request) {
+	timeouts := &e.gateway.timeouts
+	heartbeat := time.NewTimer(timeouts.Heartbeat)
+	defer heartbeat.Stop()
+	var expired, drained <-chan time.Time
+	if !e.principal.ExpiresAt.IsZero() {
+		expired = time.After(time.Until(e.principal.ExpiresAt))
+	}
+	draining, hasStarted := e.gateway.draining, false
+	for {
+		var events []byte
+		select {
+		case <-e.changed:
+		case <-expired:
+		case <-heartbeat.C:
+			events = []byte(": heartbeat\n\n")
+		case <-draining:
+			draining, drained = nil, time.After(rand.N(timeouts.DrainGrace/2))
+		case <-drained:
+			if !hasStarted {
+				WriteError(writer, errDraining, false)
+			}
+			return
+		case <-request.Context().Done():
+			return
+		}
+		events, failure := e.appendUpdates(events)
+		if failure != nil && !hasStarted {
+			WriteError(writer, failure, e.principal.IsAdmin)
+			return
+		}
+		if failure != nil {
+			events = appendEvent(events, &protocol.Response{Type: protocol.TypeError, IsEnded: true, Error: toClientError(failure, e.principal.IsAdmin)})
+		}
+		if len(events) == 0 {
+			continue
+		}
+		if !hasStarted {
+			hasStarted = true
+			writer.Header().Set("Content-Type", "text/event-stream")
+			writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
+		}
+		if writeWithTimeout(writer, events, timeouts.Write) != nil || failure != nil {
+			return
+		}
+		heartbeat.Reset(timeouts.Heartbeat)
+	}
+}
+
+// appendUpdates also returns the error that ends the stream, if there is one.
+func (e *eventStream) appendUpdates(events []byte) ([]byte, *function.Error) {
+	if hasExpired(e.principal) {
+		return events, errTokenExpired
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	s := e.subscription
+	var response protocol.Response
+	for e.finalFailure == nil && s.takeUpdate(&response, false, e.principal.IsAdmin) {
+		if response.Type != protocol.TypeStale && s.sentLabel != 0 {
+			resume := protocol.Resume{Timestamp: s.sentLabel}
+			if s.sent != nil {
+				resume.Hash = s.sent.getHash()
+			}
+			events = fmt.Appendf(events, "id: %s\n", formatResumeToken(resume, s.calls[0]))
+		}
+		events = appendEvent(events, &response)
+		e.gateway.metrics.countUpdate(response.Type)
+	}
+	return events, e.finalFailure
+}
+
+func appendEvent(events []byte, response *protocol.Response) []byte {
+	return append(appendBody(fmt.Appendf(events, "event: %s\ndata: ", response.Type), response), "\n\n"...)
+}

@@ -1,0 +1,151 @@
+// Package gateway serves the client protocol of docs/protocol.md: it turns WebSocket lines and HTTP
+// requests into calls of the scheduler and the mutation executor, and pushes results back.
+//
+// A push runs on the scheduler's goroutine: it overwrites the subscription's slot, encodes the
+// connection's dirty slots into a pooled buffer and makes one non-blocking write. Only a connection
+// whose socket is full gets a goroutine to write for it.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/scheduler"
+)
+
+// Config holds a Gateway's dependencies. Only Registerer and TLSConfig may be nil.
+type Config struct {
+	Scheduler     *scheduler.Scheduler
+	Executor      *mutation.Executor
+	Authenticator *auth.Authenticator
+	OriginPolicy  *auth.OriginPolicy
+	// CheckReadiness returns why the server cannot answer queries, or nil.
+	CheckReadiness func() error
+	TLSConfig      *tls.Config
+	Registerer     prometheus.Registerer
+	Logger         *slog.Logger
+}
+
+// timeouts are fixed in production. Tests shorten them.
+type timeouts struct {
+	Request    time.Duration // of one query, or one attempt of a mutation
+	Tick       time.Duration // the longest delay of a label-only update
+	Heartbeat  time.Duration // the longest silence toward a client
+	Silence    time.Duration // after which a client that answers no ping is dropped
+	Write      time.Duration // after which a client that accepts no byte is dropped
+	DrainGrace time.Duration // for the last drained client to leave
+}
+
+var defaultTimeouts = timeouts{
+	Request:    10 * time.Second,
+	Tick:       200 * time.Millisecond,
+	Heartbeat:  5 * time.Second,
+	Silence:    40 * time.Second,
+	Write:      20 * time.Second,
+	DrainGrace: 2 * time.Second,
+}
+
+var errDraining = function.NewError(function.CodeUnavailable, "the server is shutting down")
+
+// Gateway is the HTTP server of a subscription server.
+type Gateway struct {
+	config     Config
+	timeouts   timeouts
+	startTime  time.Time
+	limits     *limiter
+	metrics    *metrics
+	routes     *http.ServeMux
+	httpServer *http.Server
+	draining   chan struct{} // closed when Shutdown starts
+	closed     chan struct{} // closed when Shutdown ends
+
+	connectionSerial atomic.Uint64
+	shards           [shardCount]shard
+	deferredMutex    sync.Mutex
+	deferred         []*connection // those with a label-only update for the next tick
+}
+
+// New returns a Gateway that is not yet serving.
+func New(config Config) *Gateway {
+	g := &Gateway{
+		config:    config,
+		timeouts:  defaultTimeouts,
+		startTime: time.Now(),
+		limits:    &limiter{quotas: defaultQuotas, identities: map[identityKey]usage{}},
+		routes:    http.NewServeMux(),
+		draining:  make(chan struct{}),
+		closed:    make(chan struct{}),
+	}
+	g.metrics = newMetrics(config.Registerer, g.limits)
+	for index := range g.shards {
+		g.shards[index].connections = map[*connection]struct{}{}
+	}
+	g.httpServer = &http.Server{
+		Handler:           g.newHandler(),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	return g
+}
+
+// Serve accepts TCP connections from listener until Shutdown.
+func (g *Gateway) Serve(listener net.Listener) error {
+	go g.maintainConnections()
+	listener = socketListener{listener}
+	if g.config.TLSConfig != nil {
+		listener = tls.NewListener(listener, g.config.TLSConfig)
+	}
+	if err := g.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown refuses new subscribers, asks the connected ones to move to other servers over at most
+// drainDuration, and then closes everything. Call it once.
+func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
+	close(g.draining)
+	g.httpServer.SetKeepAlivesEnabled(false)
+	g.drainConnections(ctx, drainDuration)
+	_ = g.httpServer.Close() // fails only if the listener is already closed
+	for _, c := range g.listConnections() {
+		c.mutex.Lock()
+		c.finishAndUnlock("shutdown", ws.StatusGoingAway)
+		c.closeSubscriptions()
+	}
+	close(g.closed)
+}
+
+func (g *Gateway) isDraining() bool {
+	select {
+	case <-g.draining:
+		return true
+	default:
+		return false
+	}
+}
+
+// admit acquires the resources of a new long-lived connection.
+func (g *Gateway) admit(holder *account, amount usage) *function.Error {
+	if g.isDraining() {
+		return errDraining
+	}
+	return g.limits.acquire(holder, amount)
+}
+
+// getTime returns the monotonic time since New.
+func (g *Gateway) getTime() time.Duration { return time.Since(g.startTime) }

@@ -1,0 +1,191 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/rs/cors"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	requestIDHeader = "Readset-Request-Id"
+	// bodyTimeout bounds the upload of a request body.
+	bodyTimeout = time.Minute
+)
+
+// newHandler returns the routes behind the origin policy.
+func (g *Gateway) newHandler() http.Handler {
+	// The origin policy runs first, so CORS sees only allowed origins.
+	crossOrigin := cors.New(cors.Options{
+		AllowOriginFunc: func(string) bool { return true },
+		AllowedHeaders:  []string{"Authorization", "Content-Type", "Last-Event-ID", "Cache-Control"},
+		ExposedHeaders:  []string{requestIDHeader, "Retry-After"},
+		MaxAge:          3600,
+	})
+	addClientRoute := func(method, path string, handler http.HandlerFunc) {
+		g.routes.Handle(path, crossOrigin.Handler(requireMethod(method, handler)))
+	}
+	addClientRoute(http.MethodGet, protocol.SyncPath, g.serveSync)
+	addClientRoute(http.MethodGet, "/v1/subscribe", g.requireCaller(g.serveEvents))
+	addClientRoute(http.MethodPost, "/v1/query", g.requireCaller(g.serveQuery))
+	addClientRoute(http.MethodPost, "/v1/mutation", g.requireCaller(g.serveMutation))
+	addClientRoute(http.MethodGet, "/healthz", writeOK)
+	addClientRoute(http.MethodGet, "/readyz", g.serveReadiness)
+	g.routes.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		WriteError(writer, function.NewError(function.CodeNotFound, "no endpoint at %s %.100q", request.Method, request.URL.Path), false)
+	})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Cache-Control", "no-store")
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		if err := g.config.OriginPolicy.Check(request); err != nil {
+			WriteError(writer, err, false)
+			return
+		}
+		g.routes.ServeHTTP(writer, request)
+	})
+}
+
+// HandlePublic adds a route that needs no credential. pattern is one of http.ServeMux.
+func (g *Gateway) HandlePublic(pattern string, handler http.Handler) {
+	g.routes.Handle(pattern, handler)
+}
+
+// HandleAdmin adds a route that needs the admin credential. pattern is one of http.ServeMux.
+func (g *Gateway) HandleAdmin(pattern string, handler http.Handler) {
+	g.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		if err := g.config.Authenticator.CheckAdmin(request); err != nil {
+			WriteError(writer, err, false)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+func requireMethod(method string, handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == method || request.Method == http.MethodHead && method == http.MethodGet {
+			handler.ServeHTTP(writer, request)
+			return
+		}
+		writer.Header().Set("Allow", method)
+		writeBody(writer, http.StatusMethodNotAllowed, &protocol.Response{
+			Error: protocol.NewError(function.CodeInvalidRequest, "%s requires the method %s", request.URL.Path, method),
+		})
+	}
+}
+
+func (g *Gateway) requireCaller(handler func(http.ResponseWriter, *http.Request, auth.Principal)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		principal, err := g.config.Authenticator.AuthenticateRequest(request)
+		if err == nil {
+			err = g.config.Authenticator.CheckCaller(principal)
+		}
+		if err != nil {
+			WriteError(writer, err, false)
+			return
+		}
+		handler(writer, request, principal)
+	}
+}
+
+func writeOK(writer http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(writer, "ok\n") // the client has gone
+}
+
+func (g *Gateway) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if g.isDraining() {
+		WriteError(writer, errDraining, false)
+	} else if err := g.config.CheckReadiness(); err != nil {
+		WriteError(writer, function.NewError(function.CodeUnavailable, "not ready: %v", err), false)
+	} else {
+		writeOK(writer, request)
+	}
+}
+
+func (g *Gateway) serveQuery(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
+	var call protocol.Call
+	if err := ReadJSONBody(writer, request, &call); err != nil {
+		WriteError(writer, err, false)
+		return
+	}
+	g.serveCall(writer, &protocol.Request{Type: protocol.TypeQuery, Call: call}, principal)
+}
+
+func (g *Gateway) serveMutation(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
+	var body struct {
+		protocol.Call
+		RequestID *string `json:"requestId"`
+	}
+	if err := ReadJSONBody(writer, request, &body); err != nil {
+		WriteError(writer, err, false)
+		return
+	}
+	if body.RequestID == nil {
+		body.RequestID = new(uuid.Must(uuid.NewV7()).String())
+		writer.Header().Set(requestIDHeader, *body.RequestID)
+	}
+	g.serveCall(writer, &protocol.Request{Type: protocol.TypeMutation, Call: body.Call, RequestID: *body.RequestID}, principal)
+}
+
+func (g *Gateway) serveCall(writer http.ResponseWriter, request *protocol.Request, principal auth.Principal) {
+	holder, amount := account{key: getIdentityKey(principal)}, usage{resourceRequests: 1, resourceArgumentBytes: len(request.Arguments)}
+	var response protocol.Response
+	if failure := g.limits.acquire(&holder, amount); failure != nil {
+		response.Error = toClientError(failure, false)
+		g.metrics.countRequest(request.Type, response.Error)
+	} else {
+		defer g.limits.release(&holder, amount)
+		response = g.executeRequest(request, principal)
+	}
+	if response.Error != nil && response.Error.IsRetryable {
+		response.Error.RequestID = request.RequestID
+	}
+	writeResponse(writer, &response)
+}
+
+// ReadBody returns a request's body of at most maxBytes. The error is a *function.Error.
+func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // the read reports a closed socket
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, function.NewError(function.CodeLimitExceeded, "the request body exceeds the limit of %d bytes", maxBytes)
+	}
+	if err != nil {
+		return nil, newInvalidRequest("cannot read the request body: %v", err)
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	return body, nil
+}
+
+// ReadJSONBody decodes a request's body into target. The error is a *function.Error.
+func ReadJSONBody(writer http.ResponseWriter, request *http.Request, target any) error {
+	body, err := ReadBody(writer, request, protocol.MaxRequestBytes)
+	if err != nil {
+		return err
+	}
+	if failure := decodeObject(body, target); failure != nil {
+		return failure
+	}
+	return nil
+}
+
+// writeWithTimeout writes and flushes data, and fails if the client stops accepting it.
+func writeWithTimeout(writer http.ResponseWriter, data []byte, timeout time.Duration) error {
+	controller := http.NewResponseController(writer)
+	for chunk := range slices.Chunk(data, 4*maxBatchBytes) {
+		_ = controller.SetWriteDeadline(time.Now().Add(timeout)) // the write reports a closed socket
+		if _, err := writer.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return errors.Join(controller.Flush(), controller.SetWriteDeadline(time.Time{}))
+}

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"sync"
+
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// resource is something of which a caller can hold only a limited amount.
+type resource int
+
+const (
+	resourceConnections resource = iota
+	resourceSubscriptions
+	resourceRequests
+	resourceArgumentBytes // of subscriptions and of requests in flight
+	resourceCount
+)
+
+var resourceNames = [resourceCount]string{"connections", "subscriptions", "requests in flight", "bytes of arguments"}
+
+// usage is an amount of each resource.
+type usage [resourceCount]int
+
+// quotas are the limits of each scope. An anonymous caller and the admin have no identity scope.
+type quotas struct {
+	connection, identity, server usage
+}
+
+var defaultQuotas = quotas{
+	connection: usage{1, 20_000, 2_048, 64 << 20},
+	identity:   usage{1_000, 100_000, 8_192, 256 << 20},
+	server:     usage{1_000_000, 10_000_000, 65_536, 2 << 30},
+}
+
+func (u *usage) add(amount usage, sign int) {
+	for index := range u {
+		u[index] += sign * amount[index]
+	}
+}
+
+// checkLimit returns an error if adding amount to u would exceed limit. The error is retryable,
+// except where only the caller's own unsubscribe can end it.
+func (u *usage) checkLimit(amount, limit usage, scope string) *function.Error {
+	for index := range u {
+		if amount[index] > 0 && u[index]+amount[index] > limit[index] {
+			code := function.CodeOverloaded
+			if scope == connectionScope && amount[resourceSubscriptions] > 0 {
+				code = function.CodeLimitExceeded
+			}
+			return function.NewError(code, "this %s has reached its limit of %d %s", scope, limit[index], resourceNames[index])
+		}
+	}
+	return nil
+}
+
+const connectionScope = "connection"
+
+// identityKey names an identity's scope. The zero value names none.
+type identityKey struct{ issuer, subject string }
+
+func getIdentityKey(principal auth.Principal) identityKey {
+	return identityKey{principal.Identity["iss"], principal.Identity["sub"]}
+}
+
+// account is the usage of one WebSocket or HTTP request. The limiter's mutex guards it.
+type account struct {
+	key  identityKey
+	held usage
+}
+
+// limiter enforces quotas.
+type limiter struct {
+	quotas     quotas
+	mutex      sync.Mutex
+	server     usage
+	identities map[identityKey]usage
+}
+
+func (l *limiter) acquire(holder *account, amount usage) *function.Error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if failure := holder.held.checkLimit(amount, l.quotas.connection, connectionScope); failure != nil {
+		return failure
+	}
+	if failure := l.checkIdentity(holder.key, amount); failure != nil {
+		return failure
+	}
+	if failure := l.server.checkLimit(amount, l.quotas.server, "server"); failure != nil {
+		return failure
+	}
+	l.addUsage(holder, amount, 1)
+	return nil
+}
+
+func (l *limiter) release(holder *account, amount usage) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.addUsage(holder, amount, -1)
+}
+
+// transfer moves what holder holds to the scope of another identity.
+func (l *limiter) transfer(holder *account, key identityKey) *function.Error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if holder.key == key {
+		return nil
+	}
+	if failure := l.checkIdentity(key, holder.held); failure != nil {
+		return failure
+	}
+	l.addIdentityUsage(holder.key, holder.held, -1)
+	l.addIdentityUsage(key, holder.held, 1)
+	holder.key = key
+	return nil
+}
+
+func (l *limiter) getServerUsage() usage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.server
+}
+
+func (l *limiter) checkIdentity(key identityKey, amount usage) *function.Error {
+	if key == (identityKey{}) {
+		return nil
+	}
+	held := l.identities[key]
+	return held.checkLimit(amount, l.quotas.identity, "identity")
+}
+
+func (l *limiter) addUsage(holder *account, amount usage, sign int) {
+	holder.held.add(amount, sign)
+	l.server.add(amount, sign)
+	l.addIdentityUsage(holder.key, amount, sign)
+}
+
+func (l *limiter) addIdentityUsage(key identityKey, amount usage, sign int) {
+	held := l.identities[key]
+	if held.add(amount, sign); held == (usage{}) || key == (identityKey{}) {
+		delete(l.identities, key)
+	} else {
+		l.identities[key] = held
+	}
+}
+
+func (s *subscription) getUsage() usage {
+	amount := usage{resourceSubscriptions: len(s.calls)}
+	for _, call := range s.calls {
+		amount[resourceArgumentBytes] += len(call.Arguments)
+	}
+	return amount
+}

@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+const (
+	// shardCount spreads heartbeats over time: each tick checks the connections of one shard.
+	shardCount = 5
+	// flushChunkSize is the number of connections that one goroutine flushes in a tick.
+	flushChunkSize = 1024
+)
+
+// shard is a set of open connections.
+type shard struct {
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+}
+
+func (g *Gateway) registerConnection(c *connection) *shard {
+	s := &g.shards[g.connectionSerial.Add(1)%shardCount]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections[c] = struct{}{}
+	return s
+}
+
+func (s *shard) remove(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
+}
+
+func (s *shard) appendConnections(connections []*connection) []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(connections, maps.Keys(s.connections))
+}
+
+func (g *Gateway) listConnections() (connections []*connection) {
+	for index := range g.shards {
+		connections = g.shards[index].appendConnections(connections)
+	}
+	return connections
+}
+
+func (g *Gateway) deferFlush(c *connection) {
+	g.deferredMutex.Lock()
+	defer g.deferredMutex.Unlock()
+	g.deferred = append(g.deferred, c)
+}
+
+// maintainConnections does all periodic work with one timer, instead of several per connection.
+func (g *Gateway) maintainConnections() {
+	ticker := time.NewTicker(g.timeouts.Tick)
+	defer ticker.Stop()
+	var connections []*connection
+	for tickCount := 0; ; tickCount++ {
+		select {
+		case <-ticker.C:
+		case <-g.closed:
+			return
+		}
+		g.deferredMutex.Lock()
+		deferred := g.deferred
+		g.deferred = nil
+		g.deferredMutex.Unlock()
+		for chunk := range slices.Chunk(deferred, flushChunkSize) {
+			go flushDeferred(chunk)
+		}
+		connections = g.shards[tickCount%shardCount].appendConnections(connections[:0])
+		now := g.getTime()
+		for _, c := range connections {
+			c.checkLiveness(now)
+		}
+		clear(connections)
+	}
+}
+
+func flushDeferred(connections []*connection) {
+	for _, c := range connections {
+		c.mutex.Lock()
+		c.isDeferred = false
+		c.flushAndUnlock()
+	}
+}
+
+func (c *connection) checkLiveness(now time.Duration) {
+	timeouts := &c.gateway.timeouts
+	readSilence := now - time.Duration(c.lastReadTime.Load())
+	c.mutex.Lock()
+	isHeartbeatDue := now-c.lastWriteTime >= timeouts.Heartbeat-shardCount*timeouts.Tick && !c.isWriting
+	isPingDue := min(readSilence, now-c.lastPingTime) >= timeouts.Silence/2
+	if readSilence >= timeouts.Silence {
+		c.abort("silent")
+	}
+	if isHeartbeatDue {
+		c.queueResponse(&protocol.Response{Type: protocol.TypeHeartbeat})
+	}
+	if isPingDue {
+		c.lastPingTime = now
+		c.queueControlFrame(ws.NewPingFrame(nil))
+	}
+	if isHeartbeatDue || isPingDue || hasExpired(c.principal) {
+		c.flushAndUnlock()
+	} else {
+		c.mutex.Unlock()
+	}
+}
+
+// drainConnections tells the clients to reconnect elsewhere, evenly over duration, so that the
+// other servers do not get them all at once. It returns when all have left or ctx ends.
+func (g *Gateway) drainConnections(ctx context.Context, duration time.Duration) {
+	connections := g.listConnections()
+	// A few clients are no herd, and need not delay the shutdown.
+	interval := min(duration/time.Duration(len(connections)+1), time.Millisecond)
+	ticker := time.NewTicker(10 * time.Millisecond)
+	defer ticker.Stop()
+	startTime, drainedCount := time.Now(), 0
+	for g.limits.getServerUsage() != (usage{}) && ctx.Err() == nil {
+		for ; drainedCount < len(connections) && time.Duration(drainedCount)*interval <= time.Since(startTime); drainedCount++ {
+			connections[drainedCount].sendResponse(&protocol.Response{Type: protocol.TypeDrain})
+		}
+		if time.Since(startTime) > time.Duration(len(connections))*interval+g.timeouts.DrainGrace {
+			return
+		}
+		<-ticker.C
+	}
+}

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"reflect"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/google/uuid"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/mutation"
+)
+
+const (
+	maxFunctionNameBytes = 256
+	maxGroupMembers      = 256
+	// maxSubscriptionBytes bounds the arguments of a subscription, which stay in memory with it.
+	maxSubscriptionBytes = 64 << 10
+)
+
+var emptyArguments = json.RawMessage("{}")
+
+// decodeObject decodes one JSON object into target, with errors that name the field. After an error
+// in one field, the others are still decoded.
+func decodeObject(text []byte, target any) *function.Error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(target)
+	if mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		field := strings.TrimPrefix(mistyped.Field, "Call.")
+		if field == "" {
+			field = "the request"
+		}
+		return newInvalidRequest("%s must be %s, got %.40s", field, describeType(mistyped.Type), mistyped.Value)
+	}
+	if malformed, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return newInvalidRequest("the request is not valid JSON: %v at byte %d", malformed, malformed.Offset)
+	}
+	switch {
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return newInvalidRequest("the request is not valid JSON: it ends at byte %d, before its object does", len(text))
+	case err != nil:
+		return newInvalidRequest("the request has an %.100s", strings.TrimPrefix(err.Error(), "json: ")) // unknown field
+	case len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0:
+		return newInvalidRequest("the request has text after its JSON object, at byte %d", decoder.InputOffset())
+	case !utf8.Valid(text):
+		return newInvalidRequest("the request is not valid UTF-8")
+	}
+	return nil
+}
+
+func describeType(target reflect.Type) string {
+	switch target.Kind() {
+	case reflect.String:
+		return "a string"
+	case reflect.Uint64:
+		return "a non-negative integer"
+	case reflect.Slice:
+		return "an array"
+	default:
+		return "an object"
+	}
+}
+
+// normalizeCall checks call and gives absent arguments their default.
+func normalizeCall(call *protocol.Call) *function.Error {
+	switch {
+	case call.Function == "":
+		return newInvalidRequest(`function is required, in the form "module:export"`)
+	case len(call.Function) > maxFunctionNameBytes:
+		return function.NewError(function.CodeLimitExceeded, "function has %d bytes; the limit is %d", len(call.Function), maxFunctionNameBytes)
+	case len(call.Arguments) == 0 || string(call.Arguments) == "null":
+		call.Arguments = emptyArguments
+	case call.Arguments[0] != '{':
+		return newInvalidRequest("args must be a JSON object")
+	}
+	return nil
+}
+
+// newSubscription checks a subscribe request.
+func newSubscription(request *protocol.Request) (*subscription, *function.Error) {
+	s := &subscription{slot: newSlot(request.Resume), id: request.ID, calls: request.Group, isGroup: request.Group != nil}
+	switch {
+	case !s.isGroup:
+		s.calls = []protocol.Call{request.Call}
+	case request.Function != "" || request.Arguments != nil:
+		return nil, newInvalidRequest("group excludes function and args")
+	case len(s.calls) == 0:
+		return nil, newInvalidRequest("group is empty")
+	case len(s.calls) > maxGroupMembers:
+		return nil, function.NewError(function.CodeLimitExceeded, "group has %d members; the limit is %d", len(s.calls), maxGroupMembers)
+	}
+	for index := range s.calls {
+		if failure := normalizeCall(&s.calls[index]); failure != nil {
+			return nil, failure
+		}
+		if byteCount := len(s.calls[index].Arguments); byteCount > maxSubscriptionBytes {
+			return nil, function.NewError(function.CodeLimitExceeded, "args has %d bytes; the limit for a subscription is %d", byteCount, maxSubscriptionBytes)
+		}
+	}
+	return s, nil
+}
+
+// executeRequest runs a query or mutation, and returns a reply or an error without an id.
+func (g *Gateway) executeRequest(request *protocol.Request, principal auth.Principal) protocol.Response {
+	reply, err := g.callFunction(request, principal)
+	response := protocol.Response{Type: protocol.TypeError, Timestamp: reply.Timestamp}
+	switch {
+	case err != nil:
+		failure := toFunctionError(err)
+		if failure.Code == function.CodeInternal {
+			g.config.Logger.Error("request failed", "function", request.Function, "error", failure.Message, "detail", failure.Detail)
+		}
+		response.Timestamp, response.Error = 0, toClientError(failure, principal.IsAdmin)
+	case reply.Thrown != nil:
+		response.Error = toClientError(reply.Thrown, principal.IsAdmin)
+	default:
+		response.Type, response.Value, response.Home = protocol.TypeReply, normalizeValue(reply.Value), reply.SuggestedHome
+	}
+	g.metrics.countRequest(request.Type, response.Error)
+	return response
+}
+
+func (g *Gateway) callFunction(request *protocol.Request, principal auth.Principal) (mutation.Reply, error) {
+	if failure := normalizeCall(&request.Call); failure != nil {
+		return mutation.Reply{}, failure
+	}
+	if request.Type == protocol.TypeQuery {
+		result, label, err := g.config.Scheduler.Query(newQueryRequest(request.Call, principal), g.timeouts.Request)
+		if err != nil {
+			return mutation.Reply{}, err
+		}
+		return mutation.Reply{Value: result.Value, Thrown: result.Thrown, Timestamp: label}, nil
+	}
+	requestID, err := uuid.Parse(request.RequestID)
+	if err != nil || requestID.Version() != 7 {
+		return mutation.Reply{}, newInvalidRequest("requestId must be a UUIDv7, got %.64q", request.RequestID)
+	}
+	return g.config.Executor.Execute(mutation.Request{
+		Function:  request.Function,
+		Arguments: request.Arguments,
+		Identity:  principal.Identity,
+		IsAdmin:   principal.IsAdmin,
+		ID:        requestID,
+		Home:      request.Home,
+	}, g.timeouts.Request)
+}

@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/scheduler"
+)
+
+// subscriber is the transport of subscriptions: a WebSocket or an event stream. Its lock guards
+// them.
+type subscriber interface {
+	lock()
+	unlock()
+	// notify says that the slot of s has an update. It releases the lock, and may write.
+	notify(s *subscription, isUrgent bool)
+	// end closes s with an error. It releases the lock.
+	end(s *subscription, failure *function.Error)
+}
+
+// subscription is a query, or a group of them, as one client sees it.
+type subscription struct {
+	slot
+	id      uint64
+	calls   []protocol.Call
+	isGroup bool
+	isDirty bool     // it is in its connection's queue
+	binding *binding // nil once closed
+}
+
+// schedulerHandle is a *scheduler.Subscription or a *scheduler.Group.
+type schedulerHandle interface {
+	Advance()
+	Close()
+}
+
+// binding attaches a subscription to the scheduler under one identity. A delivery counts only
+// while the binding is the subscription's current one, so none crosses a change of identity.
+type binding struct {
+	subscriber   subscriber
+	subscription *subscription
+	isAdmin      bool
+	handle       schedulerHandle // guarded by the subscriber's lock
+
+	// Only DeliverResults uses these fields.
+	memberResults []*scheduler.Result
+	groupValue    *encodedValue
+}
+
+// rebind gives s a new binding, which the caller must start, and returns the previous handle,
+// which it must close. The caller holds the subscriber's lock.
+func (s *subscription) rebind(owner subscriber, principal auth.Principal) schedulerHandle {
+	handle := s.unbind()
+	s.binding = &binding{subscriber: owner, subscription: s, isAdmin: principal.IsAdmin}
+	return handle
+}
+
+// unbind stops deliveries and returns the handle to close. The caller holds the subscriber's lock.
+func (s *subscription) unbind() (handle schedulerHandle) {
+	if s.binding != nil {
+		handle = s.binding.handle
+	}
+	s.binding = nil
+	s.discardUnsent()
+	return handle
+}
+
+// closeHandles skips nil handles. The caller does not hold a subscriber's lock.
+func closeHandles(handles ...schedulerHandle) {
+	for _, handle := range handles {
+		if handle != nil {
+			handle.Close()
+		}
+	}
+}
+
+// start subscribes to the scheduler. The caller does not hold the subscriber's lock.
+func (b *binding) start(queries *scheduler.Scheduler, principal auth.Principal) {
+	handle, err := b.subscribe(queries, principal)
+	if err != nil {
+		handle = nil // it holds a nil pointer
+	}
+	switch {
+	case !b.lockIfCurrent():
+		closeHandles(handle)
+	case err != nil:
+		b.subscriber.end(b.subscription, toFunctionError(err))
+	default:
+		b.handle = handle
+		b.subscriber.unlock()
+	}
+}
+
+func (b *binding) subscribe(queries *scheduler.Scheduler, principal auth.Principal) (schedulerHandle, error) {
+	calls := b.subscription.calls
+	if !b.subscription.isGroup {
+		return queries.Subscribe(newQueryRequest(calls[0], principal), b)
+	}
+	requests := make([]scheduler.Request, len(calls))
+	for index, call := range calls {
+		requests[index] = newQueryRequest(call, principal)
+	}
+	return queries.SubscribeGroup(requests, b)
+}
+
+func newQueryRequest(call protocol.Call, principal auth.Principal) scheduler.Request {
+	return scheduler.Request{Function: call.Function, Arguments: call.Arguments, Identity: principal.Identity, IsAdmin: principal.IsAdmin}
+}
+
+// lockIfCurrent returns true with the subscriber's lock held, or false without.
+func (b *binding) lockIfCurrent() bool {
+	b.subscriber.lock()
+	if b.subscription.binding != b {
+		b.subscriber.unlock()
+		return false
+	}
+	return true
+}
+
+// DeliverResult implements scheduler.Sink.
+func (b *binding) DeliverResult(result *scheduler.Result, label kv.Timestamp) {
+	b.deliverValue(getEncodedValue(result), label)
+}
+
+// DeliverResults implements scheduler.GroupSink.
+func (b *binding) DeliverResults(results []*scheduler.Result, label kv.Timestamp) {
+	if !slices.Equal(results, b.memberResults) {
+		b.memberResults, b.groupValue = slices.Clone(results), encodeGroup(results, b.isAdmin)
+	}
+	b.deliverValue(b.groupValue, label)
+}
+
+func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
+	if !b.lockIfCurrent() {
+		return
+	}
+	if isUrgent, failure := b.subscription.setResult(value, label); failure != nil {
+		b.subscriber.end(b.subscription, failure)
+	} else {
+		b.subscriber.notify(b.subscription, isUrgent)
+	}
+}
+
+// DeliverStale implements scheduler.Sink.
+func (b *binding) DeliverStale(string) {
+	if b.lockIfCurrent() {
+		b.subscription.isStale = true
+		b.subscriber.notify(b.subscription, true)
+	}
+}
+
+// DeliverError implements scheduler.Sink.
+func (b *binding) DeliverError(failure *function.Error, isFinal bool) {
+	switch {
+	case !b.lockIfCurrent():
+	case isFinal:
+		b.subscriber.end(b.subscription, failure)
+	default:
+		b.subscription.failure = failure
+		b.subscriber.notify(b.subscription, true)
+	}
+}
