@@ -1,0 +1,95 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/simulation/application"
+)
+
+// checkPushes checks that labels rise, and that each result is exact at its label.
+func (h *History) checkPushes(m *model) error {
+	for _, subscription := range h.Subscriptions {
+		var previousLabel kv.Timestamp
+		for _, push := range subscription.Pushes {
+			if push.Label <= previousLabel {
+				return newViolation("P3 (labels rise)", push.Time, "%s pushed label %d after %d for %+v", subscription.Server, push.Label, previousLabel, subscription.Calls)
+			}
+			previousLabel = push.Label
+			for index, call := range subscription.Calls {
+				result := push.Results[index]
+				if expected, _ := m.execute(call, result.CatalogVersion, push.Label); expected.Result != result {
+					return newViolation("P2 (exact results)", push.Time, "%s pushed %+v for %+v at %d, expected %+v", subscription.Server, result, call, push.Label, expected.Result)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkPushDelays checks that a push follows the start of a subscription, each commit that touches
+// its read set and each catalog change, and returns the longest delay.
+func (h *History) checkPushDelays(m *model) (maxDelay time.Duration, err error) {
+	outages := slices.SortedFunc(slices.Values(h.Outages), func(a, b Outage) int { return cmp.Compare(a.StartTime, b.StartTime) })
+	for _, subscription := range h.Subscriptions {
+		for pushCount := range len(subscription.Pushes) + 1 {
+			dueTime, cause, isDue := h.findNextPushCause(m, subscription, pushCount)
+			if !isDue {
+				continue
+			}
+			pushTime := subscription.EndTime
+			if pushCount < len(subscription.Pushes) {
+				pushTime = subscription.Pushes[pushCount].Time
+			}
+			delay := getUnexcusedDelay(outages, subscription, dueTime, pushTime)
+			if maxDelay = max(maxDelay, delay); delay > MaxPushDelay {
+				return maxDelay, newViolation("P4, P7 (push delay)", pushTime, "%s pushed nothing for %+v for %v without an outage, after %s at %v",
+					subscription.Server, subscription.Calls, delay, cause, dueTime)
+			}
+		}
+	}
+	return maxDelay, nil
+}
+
+// findNextPushCause returns when the subscriber became entitled to more than pushCount pushes.
+func (h *History) findNextPushCause(m *model, subscription *Subscription, pushCount int) (dueTime time.Duration, cause string, isDue bool) {
+	if pushCount == 0 {
+		return subscription.StartTime, "the subscription began", true
+	}
+	push := subscription.Pushes[pushCount-1]
+	var readSet []kv.Span
+	for _, call := range subscription.Calls {
+		_, spans := m.execute(call, 0, push.Label)
+		readSet = append(readSet, spans...)
+	}
+	if acknowledgement, isFound := m.findFirstWrite(readSet, push.Label); isFound {
+		dueTime, cause, isDue = acknowledgement.Time, fmt.Sprintf("commit %d was acknowledged", acknowledgement.Timestamp), true
+	}
+	for _, activation := range h.Activations {
+		if activation.CatalogVersion > push.Results[0].CatalogVersion && (!isDue || activation.Time < dueTime) {
+			return activation.Time, "the catalog changed", true
+		}
+	}
+	return dueTime, cause, isDue
+}
+
+// getUnexcusedDelay returns the longest part of [dueTime, pushTime] without an outage that affects
+// the subscription. outages is sorted by StartTime.
+func getUnexcusedDelay(outages []Outage, subscription *Subscription, dueTime, pushTime time.Duration) (delay time.Duration) {
+	for _, outage := range outages {
+		if outage.StartTime < pushTime && outage.affects(subscription) {
+			delay, dueTime = max(delay, outage.StartTime-dueTime), max(dueTime, outage.EndTime)
+		}
+	}
+	return max(delay, pushTime-dueTime)
+}
+
+func (o Outage) affects(subscription *Subscription) bool {
+	isAffected := func(call application.Call) bool {
+		return o.Span == nil || o.Span.Overlaps(application.GetTableSpan(call.Table))
+	}
+	return (o.Server == "" || o.Server == subscription.Server) && slices.ContainsFunc(subscription.Calls, isAffected)
+}
