@@ -14,12 +14,16 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/readset/readset/internal/server/catalog"
 )
 
 // Options describes what a binary adds to the standard commands.
 type Options struct {
 	// ExtraCommands are commands whose packages import this one.
 	ExtraCommands []*cobra.Command
+	// GoApp is the Go functions that this binary's servers run, or nil.
+	GoApp *catalog.GoApp
 }
 
 // Main runs the command named by the process arguments, and exits with status 1 if it fails. The

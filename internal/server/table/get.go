@@ -20,40 +20,21 @@ func (s *Session) Get(table *schema.Table, key []value.Value) (value.Row, error)
 	return s.read(rowKey)
 }
 
-// GetMany calls visit with each of count rows, or with nil for an absent one. It reads the
-// uncached rows in batches. getKey returns the primary key at a position, which is used only until
-// its next call. Neither callback may use the session.
-func (s *Session) GetMany(table *schema.Table, count int,
-	getKey func(position int) ([]value.Value, error), visit func(position int, row value.Row) error,
-) error {
-	for start := 0; start < count; start += maxBatchSize {
-		s.batch.reset()
-		for position := start; position < min(count, start+maxBatchSize); position++ {
-			key, err := getKey(position)
-			if err != nil {
-				return err
-			}
-			extended, err := appendRowKey(s.batch.buffer, table, key)
-			if err != nil {
-				return err
-			}
-			s.batch.add(extended)
-		}
-		if err := s.prefetchBatch(); err != nil {
-			return err
-		}
-		for offset, rowKey := range s.batch.keys {
-			row, err := s.read(rowKey)
-			if err == nil {
-				err = visit(start+offset, row)
-			}
-			if err != nil {
-				return err
-			}
-		}
+// AddPrefetch checks a primary key as Get does, and queues its row for Prefetch.
+func (s *Session) AddPrefetch(table *schema.Table, key []value.Value) error {
+	extended, err := appendRowKey(s.queued.buffer, table, key)
+	if err != nil {
+		return err
+	}
+	s.queued.add(extended)
+	if len(s.queued.keys) == maxBatchSize {
+		return s.Prefetch()
 	}
 	return nil
 }
+
+// Prefetch loads the queued rows in one storage round trip, so that Get finds them cached.
+func (s *Session) Prefetch() error { return s.prefetchBatch(&s.queued) }
 
 func appendRowKey(dst []byte, table *schema.Table, key []value.Value) ([]byte, error) {
 	if len(key) != len(table.Primary.Columns) {

@@ -237,15 +237,14 @@ func (it *Iterator) fetchBatch() error {
 	if it.index.IsPrimary() {
 		return nil
 	}
-	session.batch.reset()
 	for _, entry := range it.entries {
-		extended, err := appendReferencedKey(session.batch.buffer, it.index, entry)
+		extended, err := appendReferencedKey(session.referenced.buffer, it.index, entry)
 		if err != nil {
 			return session.AbortCorrupt(err)
 		}
-		session.batch.add(extended)
+		session.referenced.add(extended)
 	}
-	return session.prefetchBatch()
+	return session.prefetchBatch(&session.referenced)
 }
 
 func (it *Iterator) appendEntry(key, stored []byte) bool {

@@ -54,7 +54,8 @@ type usage struct {
 // scratch is memory that later sessions reuse.
 type scratch struct {
 	key           []byte
-	batch         keyBatch
+	queued        keyBatch // by AddPrefetch
+	referenced    keyBatch // by a batch of index entries
 	idleIterators []*Iterator
 }
 
@@ -91,6 +92,8 @@ func (s *Session) AbortCorrupt(cause error) error {
 // or threw. The session and its iterators must not be used afterwards.
 func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcome, error) {
 	defer func() {
+		s.queued.reset()
+		s.referenced.reset()
 		*s = Session{scratch: s.scratch}
 		sessionPool.Put(s)
 	}()
@@ -183,10 +186,11 @@ func (s *Session) write(pairs ...kv.Pair) error {
 	return nil
 }
 
-// prefetchBatch loads the keys of s.batch, if one round trip can save several.
-func (s *Session) prefetchBatch() error {
-	if s.err == nil && len(s.batch.keys) > 1 {
-		if err := s.call.Snapshot.Prefetch(s.batch.keys); err != nil {
+// prefetchBatch empties batch, and loads its keys if one round trip can replace several.
+func (s *Session) prefetchBatch(batch *keyBatch) error {
+	defer batch.reset()
+	if s.err == nil && len(batch.keys) > 1 {
+		if err := s.call.Snapshot.Prefetch(batch.keys); err != nil {
 			return s.Abort(err)
 		}
 	}

@@ -1,0 +1,94 @@
+package readset
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/readset/readset/internal/server/codec"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// Context is a *QueryContext or a *MutationContext. It is valid until its function returns, and
+// must be used by one goroutine at a time.
+type Context interface {
+	// IsAuthenticated reports whether the caller sent a valid token.
+	IsAuthenticated() bool
+	// GetSubject returns the "sub" claim, or false for an anonymous caller.
+	GetSubject() (subject string, isAuthenticated bool)
+	// GetClaim decodes a claim of the caller's token into target, and reports whether it exists.
+	// Subscribers share a run of a query as long as they agree on the claims that it read.
+	GetClaim(name string, target any) (exists bool, err error)
+
+	getRun() *run
+}
+
+// QueryContext is the snapshot and the caller of one run of a query.
+type QueryContext struct {
+	run *run
+}
+
+// IsAuthenticated implements Context.
+func (c *QueryContext) IsAuthenticated() bool {
+	_, exists := c.getRun().session.GetClaim(function.AuthenticatedClaim)
+	return exists
+}
+
+// GetSubject implements Context.
+func (c *QueryContext) GetSubject() (subject string, isAuthenticated bool) {
+	exists, err := c.GetClaim("sub", &subject)
+	return subject, exists && err == nil
+}
+
+// GetClaim implements Context.
+func (c *QueryContext) GetClaim(name string, target any) (exists bool, err error) {
+	claim, exists := c.getRun().session.GetClaim(name)
+	if !exists {
+		return false, nil
+	}
+	if err := codec.Unmarshal([]byte(claim), target); err != nil {
+		return true, fmt.Errorf("claim %q: %w", name, err)
+	}
+	return true, nil
+}
+
+// getRun panics if the run is void. The function has then ignored the error that said so, and
+// unwinding it is the only way to end a loop that ignores errors.
+func (c *QueryContext) getRun() *run {
+	if c.run == nil {
+		panic("readset: the context is used after its function returned")
+	}
+	if err := c.run.session.Err(); err != nil {
+		panic(err)
+	}
+	return c.run
+}
+
+// MutationContext is the transaction and the caller of one run of a mutation. Reads see the
+// transaction's own writes.
+type MutationContext struct {
+	QueryContext
+}
+
+// Now returns the server's time at the start of the run.
+func (c *MutationContext) Now() time.Time { return c.getRun().call.WallClock }
+
+// RunAt schedules the mutation called name, if this transaction commits. It runs once, at dueTime
+// or later, with no identity. RunAt returns an id for Cancel.
+func (c *MutationContext) RunAt(dueTime time.Time, name string, arguments any) (id string, err error) {
+	var encoded []byte
+	if arguments != nil {
+		if encoded, err = codec.Marshal(arguments); err != nil {
+			return "", fmt.Errorf("encode the arguments of %q: %w", name, err)
+		}
+	}
+	current := c.getRun()
+	return current.session.Schedule(current.program, name, encoded, dueTime)
+}
+
+// RunAfter is RunAt at Now plus delay.
+func (c *MutationContext) RunAfter(delay time.Duration, name string, arguments any) (id string, err error) {
+	return c.RunAt(c.Now().Add(delay), name, arguments)
+}
+
+// Cancel removes a scheduled mutation, and reports whether it was still waiting to run.
+func (c *MutationContext) Cancel(id string) (bool, error) { return c.getRun().session.Cancel(id) }

@@ -1,0 +1,156 @@
+package readset
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"runtime/debug"
+
+	"github.com/readset/readset/internal/server/codec"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+// Query declares a function that clients can call and subscribe to. name has the form
+// "module:export". Arguments is a struct, or a map.
+func Query[Arguments, Result any](app *App, name string, handler func(*QueryContext, Arguments) (Result, error)) {
+	declareFunction(app, name, function.Query, false, adaptQuery(handler))
+}
+
+// InternalQuery declares a query that only the admin can call.
+func InternalQuery[Arguments, Result any](app *App, name string, handler func(*QueryContext, Arguments) (Result, error)) {
+	declareFunction(app, name, function.Query, true, adaptQuery(handler))
+}
+
+// Mutation declares a transaction that clients can call. If handler returns an error, none of its
+// writes take effect. It runs again after a conflict, so it must have no other side effects.
+func Mutation[Arguments, Result any](app *App, name string, handler func(*MutationContext, Arguments) (Result, error)) {
+	declareFunction(app, name, function.Mutation, false, handler)
+}
+
+// InternalMutation declares a mutation that only the admin and the scheduler can call.
+func InternalMutation[Arguments, Result any](app *App, name string, handler func(*MutationContext, Arguments) (Result, error)) {
+	declareFunction(app, name, function.Mutation, true, handler)
+}
+
+// Error is an error for the caller, who receives its Message and Data. Of any other error that a
+// function returns, the caller learns only that the function failed.
+type Error struct {
+	Message string
+	Data    any // encoded as JSON; may be nil
+}
+
+// NewError returns an *Error.
+func NewError(message string, data any) error { return &Error{Message: message, Data: data} }
+
+func (e *Error) Error() string { return e.Message }
+
+var functionNamePattern = regexp.MustCompile(`^[\pL\pN_./-]+:[\pL\pN_$]+$`)
+
+type functionDeclaration struct {
+	kind       function.Kind
+	isInternal bool
+	arguments  *schema.Validator
+	// invoke appends the JSON result to dst.
+	invoke func(current *run, arguments, dst []byte) ([]byte, error)
+}
+
+func adaptQuery[Arguments, Result any](
+	handler func(*QueryContext, Arguments) (Result, error),
+) func(*MutationContext, Arguments) (Result, error) {
+	return func(ctx *MutationContext, arguments Arguments) (Result, error) {
+		return handler(&ctx.QueryContext, arguments)
+	}
+}
+
+func declareFunction[Arguments, Result any](
+	app *App, name string, kind function.Kind, isInternal bool, handler func(*MutationContext, Arguments) (Result, error),
+) {
+	if !functionNamePattern.MatchString(name) {
+		app.recordFailure("function", name, errors.New(`the name must have the form "module:export"`))
+	}
+	if app.functions[name] != nil {
+		app.recordFailure("function", name, errors.New("it is declared twice"))
+	}
+	validator, err := codec.For[Arguments]().BuildArgumentValidator()
+	app.recordFailure("function", name, err)
+	resultCodec := codec.For[Result]()
+	invoke := func(current *run, arguments, dst []byte) (_ []byte, err error) {
+		frame := &struct { // one allocation for all three
+			ctx       MutationContext
+			arguments Arguments
+			result    Result
+		}{}
+		if err := codec.Unmarshal(arguments, &frame.arguments); err != nil {
+			return nil, function.NewError(function.CodeInvalidArguments, "args: %v", err)
+		}
+		frame.ctx.run = current
+		defer func() { frame.ctx.run = nil }() // a later run reuses current
+		if frame.result, err = handler(&frame.ctx, frame.arguments); err != nil {
+			return nil, err
+		}
+		if dst, err = resultCodec.AppendJSON(dst, &frame.result); err != nil {
+			return nil, fmt.Errorf("encode the result: %w", err)
+		}
+		return dst, nil
+	}
+	app.functions[name] = &functionDeclaration{kind: kind, isInternal: isInternal, arguments: validator, invoke: invoke}
+}
+
+// boundFunction implements function.Function.
+type boundFunction struct {
+	*functionDeclaration
+	program *program
+	version uint64
+}
+
+func (f *boundFunction) Kind() function.Kind { return f.kind }
+func (f *boundFunction) IsInternal() bool    { return f.isInternal }
+func (f *boundFunction) Version() uint64     { return f.version }
+
+func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) {
+	return f.arguments.CanonicalizeArguments(arguments)
+}
+
+func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
+	current := startRun(f.program, call, f.kind)
+	defer current.release()
+	result, thrown := f.invokeAndRecover(current, call.Arguments)
+	return current.session.Finish(result, thrown)
+}
+
+func (f *boundFunction) invokeAndRecover(current *run, arguments []byte) (result []byte, thrown *function.Error) {
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			thrown = newOpaqueError(fmt.Sprintf("panic: %v\n%s", recovered, debug.Stack()))
+		}
+	}()
+	encoded, err := f.invoke(current, arguments, current.resultBuffer[:0])
+	if err != nil {
+		return nil, convertError(err)
+	}
+	current.resultBuffer = encoded
+	return bytes.Clone(encoded), nil
+}
+
+func convertError(err error) *function.Error {
+	if application, ok := errors.AsType[*Error](err); ok {
+		thrown := &function.Error{Code: function.CodeFunctionError, Message: application.Message}
+		if application.Data != nil {
+			if thrown.Data, err = codec.Marshal(application.Data); err != nil {
+				return newOpaqueError(fmt.Sprintf("encode the data of error %q: %v", application.Message, err))
+			}
+		}
+		return thrown
+	}
+	if refusal, ok := errors.AsType[*function.Error](err); ok {
+		return refusal
+	}
+	return newOpaqueError(err.Error())
+}
+
+// newOpaqueError keeps detail, which may quote any row, from the caller.
+func newOpaqueError(detail string) *function.Error {
+	return &function.Error{Code: function.CodeFunctionError, Message: "the function failed", Detail: detail}
+}

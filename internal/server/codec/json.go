@@ -1,0 +1,147 @@
+package codec
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"strconv"
+	"unsafe"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
+	"github.com/readset/readset/internal/server/value"
+)
+
+// maxEncodeDepth stops a pointer cycle before it overflows the stack, which would end the process.
+const maxEncodeDepth = 1000
+
+// libraryOptions is encoding/json, except that names are case-sensitive, nil slices and maps are
+// empty, and HTML is not escaped.
+var libraryOptions = json.JoinOptions(
+	jsonv1.DefaultOptionsV1(),
+	jsonv1.ReportErrorsWithLegacySemantics(false),
+	json.MatchCaseInsensitiveNames(false),
+	json.FormatNilSliceAsNull(false),
+	json.FormatNilMapAsNull(false),
+	jsontext.EscapeForHTML(false),
+	jsontext.EscapeForJS(false),
+)
+
+// sliceHeader is the memory layout of every slice.
+type sliceHeader struct {
+	data             unsafe.Pointer
+	length, capacity int
+}
+
+// Typed is the Codec of T. Its methods are the type-safe entry points of the package.
+type Typed[T any] struct{ *Codec }
+
+// For returns the codec of T.
+func For[T any]() Typed[T] { return Typed[T]{Compile(reflect.TypeFor[T]())} }
+
+// AppendJSON appends *source.
+func (t Typed[T]) AppendJSON(dst []byte, source *T) ([]byte, error) {
+	return t.appendJSON(dst, unsafe.Pointer(source), 0)
+}
+
+// Marshal encodes a value whose type is not known in advance.
+func Marshal(source any) ([]byte, error) { return json.Marshal(source, libraryOptions) }
+
+// Unmarshal decodes JSON into the variable that target points to. The error names the field.
+func Unmarshal(text []byte, target any) error {
+	err := json.Unmarshal(text, target, libraryOptions)
+	if semantic, ok := errors.AsType[*json.SemanticError](err); ok && semantic.JSONPointer != "" {
+		return fmt.Errorf("field %.200q: the value does not fit the Go type %v", semantic.JSONPointer[1:], semantic.GoType)
+	}
+	return err
+}
+
+func (c *Codec) appendJSON(dst []byte, source unsafe.Pointer, depth int) ([]byte, error) {
+	if depth > maxEncodeDepth {
+		return nil, fmt.Errorf("a value of type %v is cyclic or nested deeper than %d levels", c.goType, maxEncodeDepth)
+	}
+	switch c.kind {
+	case reflect.String:
+		return value.AppendString(dst, *(*string)(source)), nil
+	case reflect.Bool:
+		return strconv.AppendBool(dst, *(*bool)(source)), nil
+	case reflect.Int:
+		return strconv.AppendInt(dst, int64(*(*int)(source)), 10), nil
+	case reflect.Int64:
+		return strconv.AppendInt(dst, *(*int64)(source), 10), nil
+	case reflect.Float64:
+		if !value.IsFinite(*(*float64)(source)) {
+			return nil, errors.New("JSON cannot represent NaN or an infinity")
+		}
+		return value.AppendNumber(dst, *(*float64)(source)), nil
+	case reflect.Pointer:
+		if target := *(*unsafe.Pointer)(source); target != nil {
+			return c.element.appendJSON(dst, target, depth+1)
+		}
+		return append(dst, "null"...), nil
+	case reflect.Slice:
+		return c.appendSlice(dst, (*sliceHeader)(source), depth)
+	case reflect.Struct:
+		return c.appendStruct(dst, source, depth)
+	}
+	variable := reflect.NewAt(c.goType, source)
+	switch {
+	case isInteger(c.kind) && variable.Elem().CanInt():
+		return strconv.AppendInt(dst, variable.Elem().Int(), 10), nil
+	case isInteger(c.kind):
+		return strconv.AppendUint(dst, variable.Elem().Uint(), 10), nil
+	}
+	encoded, err := Marshal(variable.Interface())
+	return append(dst, encoded...), err
+}
+
+func (c *Codec) appendSlice(dst []byte, slice *sliceHeader, depth int) (_ []byte, err error) {
+	dst = append(dst, '[')
+	for index := range slice.length {
+		if dst, err = c.element.appendJSON(dst, unsafe.Add(slice.data, uintptr(index)*c.element.size), depth+1); err != nil {
+			return nil, err
+		}
+		dst = append(dst, ',')
+	}
+	return value.CloseList(dst, ']'), nil
+}
+
+func (c *Codec) appendStruct(dst []byte, source unsafe.Pointer, depth int) (_ []byte, err error) {
+	dst = append(dst, '{')
+	for index := range c.fields {
+		member := &c.fields[index]
+		address := unsafe.Add(source, member.offset)
+		if (member.isOmitEmpty || member.isOmitZero) && member.isOmitted(address) {
+			continue
+		}
+		dst = append(dst, member.label...)
+		if member.codec.kind == reflect.String {
+			dst = value.AppendString(dst, *(*string)(address))
+		} else if dst, err = member.codec.appendJSON(dst, address, depth+1); err != nil {
+			return nil, err
+		}
+		dst = append(dst, ',')
+	}
+	return value.CloseList(dst, '}'), nil
+}
+
+// isOmitted applies the field's omitempty or omitzero option, one of which must be set.
+func (f *field) isOmitted(address unsafe.Pointer) bool {
+	switch f.codec.kind {
+	case reflect.String:
+		return *(*string)(address) == ""
+	case reflect.Pointer:
+		return *(*unsafe.Pointer)(address) == nil
+	}
+	variable := reflect.NewAt(f.codec.goType, address).Elem()
+	switch variable.Kind() {
+	case reflect.Slice, reflect.Map, reflect.Array:
+		return f.isOmitEmpty && variable.Len() == 0 || f.isOmitZero && variable.IsZero()
+	case reflect.Struct:
+		return f.isOmitZero && variable.IsZero()
+	default:
+		return variable.IsZero()
+	}
+}

@@ -1,0 +1,230 @@
+package readset
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/readset/readset/internal/server/codec"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/table"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// Index orders the rows of a table by some fields, then by the primary key.
+type Index[Row any] struct {
+	table    *Table[Row]
+	position int // in tableBinding.indexes
+}
+
+// NewIndex declares an index on JSON field names.
+func (t *Table[Row]) NewIndex(name string, fields ...string) *Index[Row] {
+	t.checkKeyFields(fields)
+	definition := &t.declaration.definition
+	definition.Indexes = append(definition.Indexes, schema.IndexDefinition{Name: name, Fields: fields})
+	return &Index[Row]{table: t, position: len(definition.Indexes)}
+}
+
+// Query selects all rows, in index order.
+func (i *Index[Row]) Query(ctx Context) Selection[Row] {
+	return Selection[Row]{ctx: ctx, index: *i}
+}
+
+// Query selects all rows, in primary key order.
+func (t *Table[Row]) Query(ctx Context) Selection[Row] {
+	return Selection[Row]{ctx: ctx, index: Index[Row]{table: t}}
+}
+
+// Selection is a range of an index. Its methods return a narrower copy, or read the rows.
+type Selection[Row any] struct {
+	ctx    Context
+	index  Index[Row]
+	query  table.Query // without its Index
+	filter func(*Row) bool
+	err    error
+}
+
+// Eq selects the rows whose next index fields equal values. nil matches an absent field.
+func (s Selection[Row]) Eq(values ...any) Selection[Row] {
+	if s.query.Lower.Kind != table.Unbounded || s.query.Upper.Kind != table.Unbounded {
+		return s.fail(errors.New("call Eq before Gt, Gte, Lt and Lte"))
+	}
+	equal, err := appendKey(slices.Grow(slices.Clip(s.query.Equal), len(values)), values)
+	s.query.Equal = equal
+	return s.fail(err)
+}
+
+// Gt selects the rows whose next index field is greater than bound.
+func (s Selection[Row]) Gt(bound any) Selection[Row] {
+	err := setBound(&s.query.Lower, table.Exclusive, bound)
+	return s.fail(err)
+}
+
+// Gte selects the rows whose next index field is at least bound.
+func (s Selection[Row]) Gte(bound any) Selection[Row] {
+	err := setBound(&s.query.Lower, table.Inclusive, bound)
+	return s.fail(err)
+}
+
+// Lt selects the rows whose next index field is less than bound.
+func (s Selection[Row]) Lt(bound any) Selection[Row] {
+	err := setBound(&s.query.Upper, table.Exclusive, bound)
+	return s.fail(err)
+}
+
+// Lte selects the rows whose next index field is at most bound.
+func (s Selection[Row]) Lte(bound any) Selection[Row] {
+	err := setBound(&s.query.Upper, table.Inclusive, bound)
+	return s.fail(err)
+}
+
+func setBound(target *table.Bound, kind table.BoundKind, bound any) (err error) {
+	if target.Kind != table.Unbounded {
+		return errors.New("a range has at most one lower and one upper bound")
+	}
+	target.Kind = kind
+	target.Value, err = codec.ConvertKey(bound)
+	return err
+}
+
+func (s Selection[Row]) fail(err error) Selection[Row] {
+	if s.err == nil {
+		s.err = err
+	}
+	return s
+}
+
+// Desc reverses the order.
+func (s Selection[Row]) Desc() Selection[Row] {
+	s.query.Descending = true
+	return s
+}
+
+// Filter keeps the rows for which accept is true. The other rows are still read, so a change to
+// one re-runs the query: prefer an index. accept must not retain its argument.
+func (s Selection[Row]) Filter(accept func(*Row) bool) Selection[Row] {
+	if previous := s.filter; previous != nil {
+		s.filter = func(row *Row) bool { return previous(row) && accept(row) }
+	} else {
+		s.filter = accept
+	}
+	return s
+}
+
+// Collect returns all rows.
+func (s Selection[Row]) Collect() ([]Row, error) { return s.take(math.MaxInt, 0) }
+
+// Take returns the first count rows, or all if there are fewer.
+func (s Selection[Row]) Take(count int) ([]Row, error) {
+	if count < 0 {
+		s = s.fail(fmt.Errorf("the count of Take must not be negative, got %d", count))
+	}
+	return s.take(count, count)
+}
+
+// First returns the first row, or nil if there is none.
+func (s Selection[Row]) First() (*Row, error) { return s.takeSingle(1) }
+
+// Unique returns the only row, or nil if there is none. It fails if there are several.
+func (s Selection[Row]) Unique() (*Row, error) { return s.takeSingle(2) }
+
+func (s Selection[Row]) takeSingle(count int) (row *Row, err error) {
+	rows, err := s.take(count, count)
+	switch len(rows) {
+	case 1:
+		row = &rows[0]
+	case 2:
+		err = s.index.table.open(s.ctx).describeError(errors.New("more than one row matches Unique"))
+	}
+	return row, err
+}
+
+func (s *Selection[Row]) open() (tableAccess[Row], error) {
+	access := s.index.table.open(s.ctx)
+	s.query.Index = access.indexes[s.index.position]
+	return access, access.describeError(s.err)
+}
+
+func (s *Selection[Row]) take(count, expectedCount int) ([]Row, error) {
+	const maxPreallocatedCount = 128
+	access, err := s.open()
+	if err != nil {
+		return nil, err
+	}
+	iterator, err := access.session.Scan(&s.query, expectedCount)
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	rows := make([]Row, 0, min(expectedCount, maxPreallocatedCount))
+	for len(rows) < count {
+		stored, err := iterator.Next()
+		if err != nil {
+			return nil, err
+		}
+		if stored == nil {
+			break
+		}
+		if rows, err = s.appendAccepted(access, rows, stored); err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
+func (s *Selection[Row]) appendAccepted(access tableAccess[Row], rows []Row, stored value.Row) ([]Row, error) {
+	var zero Row
+	extended := append(rows, zero)
+	row := &extended[len(rows)]
+	if err := access.decode(stored, row); err != nil {
+		return nil, err
+	}
+	if s.filter != nil && !s.filter(row) {
+		return extended[:len(rows)], nil
+	}
+	return extended, nil
+}
+
+// PaginationOptions selects a page. Clients send it as an argument.
+type PaginationOptions struct {
+	// NumItems is the size of the page. It is ignored when EndCursor is set.
+	NumItems int `json:"numItems"`
+	// Cursor is the ContinueCursor of the previous page, or nil for the first page.
+	Cursor *string `json:"cursor"`
+	// EndCursor is this page's own earlier ContinueCursor. It pins the end of the page, so that
+	// live pages join with no gap or duplicate while rows come and go.
+	EndCursor *string `json:"endCursor,omitempty"`
+}
+
+// Page is the result of Paginate.
+type Page[Row any] struct {
+	Rows           []Row  `json:"page"`
+	IsDone         bool   `json:"isDone"`
+	ContinueCursor string `json:"continueCursor"`
+}
+
+// Paginate returns one page of the rows.
+func (s Selection[Row]) Paginate(options PaginationOptions) (Page[Row], error) {
+	access, err := s.open()
+	if err != nil {
+		return Page[Row]{}, err
+	}
+	request := table.PageRequest{ItemCount: options.NumItems}
+	if options.Cursor != nil {
+		request.Cursor = *options.Cursor
+	}
+	if options.EndCursor != nil {
+		request.EndCursor = *options.EndCursor
+	}
+	var rows []Row
+	end, err := access.session.Paginate(&s.query, request, func(stored value.Row) (isAccepted bool, err error) {
+		rowCount := len(rows)
+		rows, err = s.appendAccepted(access, rows, stored)
+		return len(rows) > rowCount, err
+	})
+	if err != nil {
+		return Page[Row]{}, err
+	}
+	return Page[Row]{Rows: rows, IsDone: end.IsDone, ContinueCursor: end.ContinueCursor}, nil
+}

@@ -1,0 +1,228 @@
+package readset
+
+import (
+	"slices"
+
+	"github.com/readset/readset/internal/server/codec"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// Table is a table whose rows are the struct Row. A field is optional if it is a pointer or has the
+// tag option omitempty or omitzero.
+type Table[Row any] struct {
+	app         *App
+	position    int // in app.tables
+	declaration *tableDeclaration
+}
+
+// Key is the components of a composite primary key.
+type Key []any
+
+type tableDeclaration struct {
+	definition schema.TableDefinition
+	bindCodec  func(*schema.Table) (rowCodec any, err error)
+}
+
+// tableBinding is a table in the schema of one catalog version.
+type tableBinding struct {
+	table    *schema.Table
+	indexes  []*schema.Index // the primary index, then the others in declaration order
+	rowCodec any             // *codec.RowCodec[Row]
+}
+
+// NewTable declares a table. primaryKey lists JSON field names; without any, the table has a
+// generated key, which is stored in the string field "_id" if Row has one.
+func NewTable[Row any](app *App, name string, primaryKey ...string) *Table[Row] {
+	rowCodec := codec.For[Row]()
+	fields, err := rowCodec.BuildRowFields()
+	app.recordFailure("table", name, err)
+	if len(primaryKey) == 0 {
+		fields = slices.DeleteFunc(fields, func(field schema.Field) bool {
+			return field.Name == schema.GeneratedKeyField && field.Validator.Type == schema.TypeString
+		})
+	}
+	declared := &Table[Row]{app: app, position: len(app.tables), declaration: &tableDeclaration{
+		definition: schema.TableDefinition{Name: name, Fields: fields, PrimaryKey: primaryKey},
+		bindCodec:  func(table *schema.Table) (any, error) { return rowCodec.BindTable(table) },
+	}}
+	declared.checkKeyFields(primaryKey)
+	app.tables = append(app.tables, declared.declaration)
+	return declared
+}
+
+func (t *Table[Row]) checkKeyFields(names []string) {
+	for _, name := range names {
+		t.app.recordFailure("table", t.declaration.definition.Name, codec.For[Row]().CheckKeyField(name))
+	}
+}
+
+func (d *tableDeclaration) bind(tables *schema.Schema) (*tableBinding, error) {
+	table, err := tables.FindTable(d.definition.Name)
+	if err != nil {
+		return nil, err
+	}
+	binding := &tableBinding{table: table, indexes: []*schema.Index{table.Primary}}
+	for _, declared := range d.definition.Indexes {
+		index, err := table.FindIndex(declared.Name)
+		if err != nil {
+			return nil, err
+		}
+		binding.indexes = append(binding.indexes, index)
+	}
+	binding.rowCodec, err = d.bindCodec(table)
+	return binding, err
+}
+
+// tableAccess is a Table within one run.
+type tableAccess[Row any] struct {
+	*run
+	*tableBinding
+	position int
+	codec    *codec.RowCodec[Row]
+}
+
+func (t *Table[Row]) open(ctx Context) tableAccess[Row] {
+	current := ctx.getRun()
+	if current.program.app != t.app {
+		panic("readset: table " + t.declaration.definition.Name + " belongs to another App")
+	}
+	binding := current.program.tables[t.position]
+	return tableAccess[Row]{current, binding, t.position, binding.rowCodec.(*codec.RowCodec[Row])}
+}
+
+// Get returns the row with the primary key, or nil if there is none.
+func (t *Table[Row]) Get(ctx Context, key ...any) (*Row, error) {
+	access := t.open(ctx)
+	converted, err := access.convertKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return access.get(converted)
+}
+
+// Join returns for each source the row of table whose primary key is getKey(source), or nil if
+// there is none. The key is a single value, a Key, or a nil pointer for no row. Unlike a loop over
+// Get, Join reads all uncached rows in one storage round trip.
+func Join[Row, Source, K any](ctx Context, table *Table[Row], sources []Source, getKey func(*Source) K) ([]*Row, error) {
+	access := table.open(ctx)
+	keys := access.borrowJoinKeys() // getKey may call Join
+	defer access.returnJoinKeys(keys)
+	for index := range sources {
+		if err := keys.add(getKey(&sources[index])); err != nil {
+			return nil, err
+		}
+	}
+	for _, key := range keys.all {
+		if err := access.session.AddPrefetch(access.table, key); err != nil {
+			return nil, err
+		}
+	}
+	err := access.session.Prefetch()
+	if err != nil {
+		return nil, err
+	}
+	rows := make([]*Row, len(sources))
+	for index, key := range keys.all {
+		if rows[index], err = access.get(key); err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
+// joinKeys packs the keys of one Join.
+type joinKeys struct {
+	components []value.Value
+	ends       []int // of each key in components
+}
+
+func (k *joinKeys) add(key any) (err error) {
+	components, isComposite := key.(Key)
+	if !isComposite {
+		components = Key{key}
+	}
+	k.components, err = appendKey(k.components, components)
+	k.ends = append(k.ends, len(k.components))
+	return err
+}
+
+// all yields the keys by position, except those that are a nil pointer.
+func (k *joinKeys) all(yield func(int, []value.Value) bool) {
+	start := 0
+	for position, end := range k.ends {
+		key := k.components[start:end]
+		if isNil := len(key) == 1 && key[0].Kind == value.Absent; !isNil && !yield(position, key) {
+			return
+		}
+		start = end
+	}
+}
+
+func (r *run) borrowJoinKeys() *joinKeys {
+	keys := r.idleJoinKeys
+	if r.idleJoinKeys = nil; keys == nil {
+		return new(joinKeys)
+	}
+	return keys
+}
+
+func (r *run) returnJoinKeys(keys *joinKeys) {
+	clear(keys.components)
+	keys.components, keys.ends, r.idleJoinKeys = keys.components[:0], keys.ends[:0], keys
+}
+
+func (a tableAccess[Row]) get(key []value.Value) (row *Row, err error) {
+	stored, err := a.session.Get(a.table, key)
+	if stored != nil && err == nil {
+		row = a.allocateRow()
+		if err := a.decode(stored, row); err != nil {
+			return nil, err
+		}
+	}
+	return row, err
+}
+
+// allocateRow takes a zero Row from a block, which is one allocation for many rows. No row is
+// handed out twice.
+func (a tableAccess[Row]) allocateRow() *Row {
+	const blockSize = 16
+	for len(a.rowBlocks) <= a.position {
+		a.rowBlocks = append(a.rowBlocks, nil)
+	}
+	block, exists := a.rowBlocks[a.position].(*[]Row)
+	if !exists {
+		block = new([]Row)
+		a.rowBlocks[a.position] = block
+	}
+	if len(*block) == 0 {
+		*block = make([]Row, blockSize)
+	}
+	row := &(*block)[0]
+	*block = (*block)[1:]
+	return row
+}
+
+// getFields returns a buffer with one field per column, which is valid until the next call.
+func (a tableAccess[Row]) getFields() []value.Value {
+	if len(a.fields) < len(a.table.Columns) {
+		a.fields = make([]value.Value, len(a.table.Columns))
+	}
+	return a.fields[:len(a.table.Columns)]
+}
+
+func (a tableAccess[Row]) decode(stored value.Row, target *Row) error {
+	fields := a.getFields()
+	if err := stored.Decode(fields); err != nil {
+		return a.session.AbortCorrupt(err)
+	}
+	return a.describeError(a.codec.Decode(fields, target))
+}
+
+func (a tableAccess[Row]) describeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return function.NewError(function.CodeFunctionError, "table %q: %v", a.table.Name, err)
+}
