@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// maxLiveSilenceMillis is three report intervals.
+	maxLiveSilenceMillis = 1500
+	// maxHealthyLagMillis is the lag above which a hold is a problem, and not a commit in progress.
+	maxHealthyLagMillis = 1000
+)
+
+// clusterHealth is the output of "status --json".
+type clusterHealth struct {
+	ClusterID         string   `json:"clusterId"`
+	IsHealthy         bool     `json:"healthy"`
+	Problems          []string `json:"problems"`
+	Timestamp         uint64   `json:"timestamp"`
+	OracleLeader      string   `json:"oracleLeader"`
+	ReplicationFactor int      `json:"replicationFactor"`
+
+	RegionCount                int `json:"regionCount"`
+	UnavailableRegionCount     int `json:"unavailableRegionCount"`
+	UnderReplicatedRegionCount int `json:"underReplicatedRegionCount"`
+
+	FrontierHolders []frontierHolder `json:"frontierHolders"` // the longest lag first
+	Nodes           []nodeHealth     `json:"nodes"`
+
+	regions []regionHealth
+}
+
+// frontierHolder is a region or transaction that keeps the resolved timestamp of some keys back.
+type frontierHolder struct {
+	RegionID    uint64 `json:"regionId"`
+	Description string `json:"description"`
+	LagMillis   uint64 `json:"lagMs,omitempty"` // unknown for a region without a leader
+}
+
+type nodeHealth struct {
+	StoreID       string `json:"storeId"`
+	Address       string `json:"address"`
+	Zone          string `json:"zone"`
+	State         string `json:"state"`
+	IsLive        bool   `json:"live"`
+	IsDiskSlow    bool   `json:"diskSlow"`
+	SilenceMillis uint64 `json:"silenceMs"`
+	ReplicaCount  int    `json:"replicaCount"`
+	LeaderCount   int    `json:"leaderCount"`
+}
+
+type regionHealth struct {
+	ID              uint64   `json:"id"`
+	StartKey        string   `json:"startKey"` // hexadecimal; empty for the system region
+	EndKey          string   `json:"endKey"`
+	Leader          string   `json:"leader"` // empty if there is none
+	Voters          []string `json:"voters"`
+	Learners        []string `json:"learners"`
+	ByteCount       uint64   `json:"bytes"`
+	WritesPerSecond float32  `json:"writesPerSecond"`
+	IsChanging      bool     `json:"changing"`
+}
+
+func formatStoreID(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+func assessHealth(status *wire.Status) *clusterHealth {
+	info := status.Info
+	health := &clusterHealth{
+		ClusterID: formatStoreID(info.GetClusterId()), Timestamp: status.Timestamp, OracleLeader: info.GetSystemLeaderAddress(),
+		ReplicationFactor: int(info.GetReplicationFactor()), RegionCount: len(status.Regions),
+		Problems: []string{}, FrontierHolders: []frontierHolder{}, Nodes: make([]nodeHealth, len(status.Stores)),
+	}
+	nodesByID := map[uint64]*nodeHealth{}
+	for index, store := range status.Stores {
+		record := store.Record
+		health.Nodes[index] = nodeHealth{
+			StoreID: formatStoreID(record.Id), Address: record.Address, Zone: record.Zone, State: strings.ToLower(record.State.String()),
+			IsLive:     store.SilenceMillis <= maxLiveSilenceMillis && record.State != wire.StoreRecord_REPLACED,
+			IsDiskSlow: store.Report.GetIsDiskSlow(), SilenceMillis: store.SilenceMillis,
+		}
+		nodesByID[record.Id] = &health.Nodes[index]
+	}
+	for _, report := range status.Regions {
+		health.addRegion(report, nodesByID)
+	}
+	for index, store := range status.Stores {
+		health.assessNode(&health.Nodes[index], store)
+	}
+	health.Nodes = slices.DeleteFunc(health.Nodes, func(node nodeHealth) bool { return node.State == "replaced" && node.ReplicaCount == 0 })
+	slices.SortStableFunc(health.FrontierHolders, func(a, b frontierHolder) int {
+		return cmp.Compare(b.LagMillis-1, a.LagMillis-1) // an unknown lag wraps around, and comes first
+	})
+	if !info.GetIsFormed() {
+		health.addProblem("the cluster is forming: it needs %d storage nodes", health.ReplicationFactor)
+	}
+	if count := health.UnavailableRegionCount; count > 0 {
+		health.addProblem("%d of %d regions have no leader", count, health.RegionCount)
+	}
+	if count := health.UnderReplicatedRegionCount; count > 0 {
+		health.addProblem("%d of %d regions have fewer than %d live replicas", count, health.RegionCount, health.ReplicationFactor)
+	}
+	health.IsHealthy = len(health.Problems) == 0
+	return health
+}
+
+func (h *clusterHealth) addProblem(format string, arguments ...any) {
+	h.Problems = append(h.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (h *clusterHealth) addRegion(report *wire.RegionReport, nodesByID map[uint64]*nodeHealth) {
+	region := regionHealth{
+		ID: report.Region.Id, StartKey: hex.EncodeToString(report.Region.Start), EndKey: hex.EncodeToString(report.Region.End),
+		ByteCount: report.ByteCount, WritesPerSecond: report.WritesPerSecond, IsChanging: report.IsChanging,
+		Voters: []string{}, Learners: []string{},
+	}
+	liveVoterCount := 0
+	for _, replica := range report.Region.Replicas {
+		node := cmp.Or(nodesByID[replica.StoreId], &nodeHealth{Address: formatStoreID(replica.StoreId)})
+		node.ReplicaCount++
+		if replica.IsLearner {
+			region.Learners = append(region.Learners, node.Address)
+			continue
+		}
+		region.Voters = append(region.Voters, node.Address)
+		if node.IsLive {
+			liveVoterCount++
+		}
+	}
+	if leader := nodesByID[report.LeaderStoreId]; leader != nil && leader.IsLive {
+		leader.LeaderCount++
+		region.Leader = leader.Address
+	} else {
+		h.UnavailableRegionCount++
+		h.FrontierHolders = append(h.FrontierHolders, frontierHolder{RegionID: region.ID, Description: fmt.Sprintf(
+			"region %d, which has no leader; %d of its %d voters are live", region.ID, liveVoterCount, len(region.Voters))})
+	}
+	if liveVoterCount < h.ReplicationFactor {
+		h.UnderReplicatedRegionCount++
+	}
+	h.regions = append(h.regions, region)
+}
+
+// assessNode runs after the node's replicas have been counted.
+func (h *clusterHealth) assessNode(node *nodeHealth, store *wire.StoreStatus) {
+	switch state := store.Record.State; {
+	case state == wire.StoreRecord_DECOMMISSIONING && node.ReplicaCount == 0:
+		node.State = "decommissioned"
+		return
+	case state == wire.StoreRecord_REPLACED:
+		return
+	case !node.IsLive:
+		h.addProblem("node %s has been silent for %.1f s", node.Address, float64(node.SilenceMillis)/1000)
+		return
+	case node.IsDiskSlow:
+		h.addProblem("node %s has a slow disk", node.Address)
+	}
+	// A hold is compared with its own report, which is older than the status.
+	resolved := store.Report.GetResolvedTimestamp()
+	for _, hold := range store.Report.GetHolds() {
+		if hold.Bound >= resolved {
+			continue
+		}
+		holder := frontierHolder{
+			RegionID: hold.RegionId, Description: kvclient.DescribeHold(hold), LagMillis: (resolved - hold.Bound + 999) / 1000,
+		}
+		h.FrontierHolders = append(h.FrontierHolders, holder)
+		if holder.LagMillis > maxHealthyLagMillis {
+			h.addProblem("a frontier is held %d ms back by %s", holder.LagMillis, holder.Description)
+		}
+	}
+}
+
+func (s *adminSession) getHealth() (*clusterHealth, error) {
+	status, err := s.GetStatus(s.timeout)
+	if err != nil {
+		return nil, err
+	}
+	return assessHealth(status), nil
+}

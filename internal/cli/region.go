@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/wire"
+)
+
+func newRegionCommand() *cobra.Command {
+	return newGroupCommand("region", "List, split and move regions",
+		newReportCommand("list", "List the regions in key order", func(health *clusterHealth) any { return health.regions }, printRegions),
+		newRegionSplitCommand(),
+		newRegionMoveCommand(),
+	)
+}
+
+func printRegions(session *adminSession, health *clusterHealth) error {
+	lines := []string{"ID\tSIZE\tWRITES/S\tLEADER\tVOTERS\tSTART KEY"}
+	for _, region := range health.regions {
+		lines = append(lines, fmt.Sprintf("%d\t%s\t%.0f\t%s\t%s\t%s", region.ID, humanize.IBytes(region.ByteCount),
+			region.WritesPerSecond, cmp.Or(region.Leader, "none"), strings.Join(region.Voters, ","), cmp.Or(region.StartKey, "(system)")))
+	}
+	return session.printTable(lines)
+}
+
+// getRegion looks up the region whose id is in text.
+func (s *adminSession) getRegion(text string) (*wire.Status, *wire.Region, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return nil, nil, fmt.Errorf("REGION must be an id from \"readset region list\", got %q", text)
+	}
+	status, err := s.GetStatus(min(s.timeout, statusTimeout))
+	if err != nil {
+		return nil, nil, err
+	}
+	report := kvclient.FindRegion(status, id)
+	if report == nil {
+		return nil, nil, fmt.Errorf("there is no region %d; see \"readset region list\"", id)
+	}
+	return status, report.Region, nil
+}
+
+func newRegionSplitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "split {REGION | --key HEX}",
+		Short: "Split a region in the middle of its data, or at given keys",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	hexKeys := command.Flags().StringSlice("key", nil, "hexadecimal keys at which to start new regions")
+	return makeAdminCommand(command, 5*time.Minute, func(session *adminSession, arguments []string) error {
+		if (len(arguments) == 0) == (len(*hexKeys) == 0) {
+			return errors.New("give either a region id or --key")
+		}
+		var keys [][]byte
+		for _, text := range *hexKeys {
+			key, err := hex.DecodeString(text)
+			if err != nil {
+				return fmt.Errorf("--key %q: %w", text, err)
+			}
+			keys = append(keys, key)
+		}
+		if len(arguments) == 1 {
+			_, region, err := session.getRegion(arguments[0])
+			if err != nil {
+				return err
+			}
+			key, err := session.findMiddleKey(region)
+			if err != nil {
+				return err
+			}
+			keys = append(keys, key)
+		}
+		if err := session.SplitRegions(keys, session.timeout); err != nil {
+			return err
+		}
+		for _, key := range keys {
+			session.printLine("A region starts at key %x.", key)
+		}
+		return nil
+	})
+}
+
+// findMiddleKey scans a region from both ends, always on the side that has seen fewer bytes, until
+// the scans meet. Its memory does not grow with the region.
+func (s *adminSession) findMiddleKey(region *wire.Region) ([]byte, error) {
+	if region.Id == wire.SystemRegionID {
+		return nil, errors.New("the system region holds no keys, and cannot be split")
+	}
+	stamp, err := s.GetFreshStamp(s.timeout)
+	if err != nil {
+		return nil, err
+	}
+	var middleKey []byte
+	span, leftBytes, rightBytes, pairCount := region.GetSpan(), 0, 0, 0
+	for {
+		// Batches grow with what has been seen, which keeps the halves within a few percent.
+		readRange := kv.ReadRange{Span: span, Reverse: rightBytes < leftBytes, Limit: 1 + pairCount/32}
+		results, err := s.Read(stamp, []kv.ReadRange{readRange}, s.timeout)
+		if err != nil {
+			return nil, err
+		}
+		result := results[0]
+		for _, pair := range result.Pairs {
+			if pairCount++; readRange.Reverse {
+				rightBytes, middleKey = rightBytes+len(pair.Key)+len(pair.Value), pair.Key
+			} else {
+				leftBytes += len(pair.Key) + len(pair.Value)
+			}
+		}
+		switch {
+		case result.ResumeKey == nil && middleKey == nil:
+			return nil, fmt.Errorf("region %d holds fewer than two keys: choose one with --key", region.Id)
+		case result.ResumeKey == nil:
+			return middleKey, nil
+		case readRange.Reverse:
+			span.End = result.ResumeKey
+		default:
+			span.Start = result.ResumeKey
+		}
+	}
+}
+
+func newRegionMoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "move REGION [--from NODE --to NODE] [--leader NODE]",
+		Short: "Move a replica or the leadership of a region; balancing leaves it alone for ten minutes",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	flags.String("from", "", "address or store id of the node that gives up its replica")
+	flags.String("to", "", "address or store id of the node that gets a replica")
+	flags.String("leader", "", "address or store id of the node that leads afterwards")
+	command.MarkFlagsRequiredTogether("from", "to")
+	command.MarkFlagsOneRequired("to", "leader")
+	return makeAdminCommand(command, 30*time.Minute, func(session *adminSession, arguments []string) error {
+		status, region, err := session.getRegion(arguments[0])
+		if err != nil {
+			return err
+		}
+		storeIDs := map[string]uint64{}
+		for _, name := range []string{"from", "to", "leader"} {
+			if text := command.Flag(name).Value.String(); text != "" {
+				store, err := findStore(status.Info, text)
+				if err != nil {
+					return fmt.Errorf("--%s: %w", name, err)
+				}
+				if name != "from" && store.State != wire.StoreRecord_ACTIVE {
+					return fmt.Errorf("--%s: node %s is %s", name, store.Address, strings.ToLower(store.State.String()))
+				}
+				storeIDs[name] = store.Id
+			}
+		}
+		voters, err := computeVoters(region, storeIDs["from"], storeIDs["to"], storeIDs["leader"])
+		if err != nil {
+			return err
+		}
+		if err := session.MoveRegion(region.Id, voters, storeIDs["leader"], session.timeout); err != nil {
+			return err
+		}
+		session.printLine("Region %d has moved.", region.Id)
+		return nil
+	})
+}
+
+// computeVoters takes store ids, which are 0 for absent flags.
+func computeVoters(region *wire.Region, from, to, leader uint64) ([]uint64, error) {
+	var voters []uint64
+	for _, replica := range region.Replicas {
+		if !replica.IsLearner {
+			voters = append(voters, replica.StoreId)
+		}
+	}
+	switch index := slices.Index(voters, from); {
+	case to == 0:
+	case index < 0:
+		return nil, fmt.Errorf("--from: the node has no voting replica of region %d", region.Id)
+	case slices.Contains(voters, to):
+		return nil, fmt.Errorf("--to: the node already has a replica of region %d", region.Id)
+	default:
+		voters[index] = to
+	}
+	if leader != 0 && !slices.Contains(voters, leader) {
+		return nil, fmt.Errorf("--leader: the node would have no replica of region %d; add --from and --to", region.Id)
+	}
+	return voters, nil
+}
