@@ -20,8 +20,8 @@ func newMetrics(registerer prometheus.Registerer, c *Cache) metrics {
 		return float64(c.getMemoryBytes())
 	})
 	return metrics{
-		storageReads:    newCounter("readset_cache_storage_reads_total", "Keys and ranges read from storage."),
-		storageRequests: newCounter("readset_cache_storage_requests_total", "Batches of reads sent to storage."),
+		storageReads:    newCounter("readset_storage_reads_total", "Keys and ranges read from storage."),
+		storageRequests: newCounter("readset_storage_read_batches_total", "Batches of reads sent to storage."),
 		evictions:       newCounter("readset_cache_evictions_total", "Keys and ranges evicted at the memory limit."),
 		resets:          newCounter("readset_cache_resets_total", "Feed resets, which uncache spans whose commits were missed."),
 	}

@@ -76,7 +76,7 @@ func (s *Snapshot) loadLeadingPart(progress *scan) (kv.Span, entry) {
 	for canWait := true; s.err == nil; canWait = false {
 		frontier := s.cache.GetFrontier()
 		part, e := s.findSegment(progress.remaining, progress.reverse)
-		isResolved := false
+		var isResolved bool
 		if e != nil {
 			if part, isResolved = s.trimToResolved(frontier, part, e, progress.reverse); isResolved {
 				return part, e

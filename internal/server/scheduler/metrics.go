@@ -16,9 +16,9 @@ const (
 )
 
 type metrics struct {
-	firstRuns, reruns, abortedRuns, failedRuns, relabels, staleNotices, runSeconds prometheus.Counter
-	refusals                                                                       *prometheus.CounterVec
-	pushLatency                                                                    prometheus.Histogram
+	runs, firstRuns, abortedRuns, failedRuns, relabels, staleNotices, runSeconds prometheus.Counter
+	refusals                                                                     *prometheus.CounterVec
+	pushLatency                                                                  prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, s *Scheduler) metrics {
@@ -28,7 +28,7 @@ func newMetrics(registerer prometheus.Registerer, s *Scheduler) metrics {
 	}
 	m := metrics{
 		firstRuns:    newCounter("readset_query_first_runs_total", "Runs that gave a query its first result."),
-		reruns:       newCounter("readset_query_reruns_total", "Runs of queries that already had a result."),
+		runs:         newCounter("readset_query_runs_total", "Completed runs of queries: first runs and re-runs."),
 		abortedRuns:  newCounter("readset_query_aborted_runs_total", "Runs abandoned to wait for a frontier."),
 		failedRuns:   newCounter("readset_query_failed_runs_total", "Runs that ended in a timeout, a limit or another unlabeled error."),
 		relabels:     newCounter("readset_query_relabels_total", "Results that got a higher label without a run."),
@@ -51,10 +51,9 @@ func newMetrics(registerer prometheus.Registerer, s *Scheduler) metrics {
 
 func (m *metrics) recordRun(runTime time.Duration, isFirst bool) {
 	m.runSeconds.Add(runTime.Seconds())
+	m.runs.Inc()
 	if isFirst {
 		m.firstRuns.Inc()
-	} else {
-		m.reruns.Inc()
 	}
 }
 

@@ -1,0 +1,202 @@
+package cache
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// slowStore makes reads overlap.
+type slowStore struct{ *kvtest.Store }
+
+func (s slowStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	time.Sleep(time.Millisecond)
+	return s.Store.Read(at, ranges, timeout)
+}
+
+func runWithCache(t *testing.T, test func(t *testing.T, store *kvtest.Store, c *Cache)) {
+	synctest.Test(t, func(t *testing.T) {
+		h := host.NewSystem()
+		store := kvtest.NewStore(h)
+		c := New(Config{Host: h, Store: slowStore{store}})
+		defer c.Close()
+		synctest.Wait()
+		test(t, store, c)
+	})
+}
+
+// writeRows returns the stamp of the commit, once the feed has delivered it.
+func writeRows(store *kvtest.Store, start, end int, value string) kv.Stamp {
+	var writes []kv.Pair
+	for index := start; index < end; index++ {
+		writes = append(writes, kv.Pair{Key: formatKey(index), Value: []byte(value)})
+	}
+	defer synctest.Wait()
+	return kv.Stamp{Timestamp: store.Write(writes...)}
+}
+
+// countRows reads the keys below 100 as a range, and an absent key and key 100 as points.
+func countRows(t *testing.T, c *Cache, at kv.Stamp) int {
+	snapshot, rowCount := c.NewSnapshot(), 0
+	snapshot.Begin(Options{At: at, Timeout: time.Second, IsQuery: true})
+	assert.NoError(t, snapshot.Scan(kv.Span{Start: formatKey(0), End: formatKey(100)}, false, 200, func(_, _ []byte) bool {
+		rowCount++
+		return true
+	}))
+	for _, key := range [][]byte{[]byte("absent"), formatKey(100)} {
+		value, err := snapshot.Get(key)
+		if assert.NoError(t, err); value != nil {
+			rowCount++
+		}
+	}
+	return rowCount
+}
+
+func TestConcurrentMissesShareOneReadAndRerunsNeedNone(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		at := writeRows(store, 50, 101, "a")
+		var group sync.WaitGroup
+		for range 100 {
+			group.Go(func() { assert.Equal(t, 51, countRows(t, c, at)) })
+		}
+		group.Wait()
+		require.Equal(t, 3, store.GetReadCount())
+
+		require.Equal(t, 61, countRows(t, c, writeRows(store, 0, 10, "b")))
+		require.Equal(t, 51, countRows(t, c, at), "an older snapshot")
+		time.Sleep(time.Hour)
+		require.Equal(t, 10, countRows(t, c, writeRows(store, 50, 101, "")))
+		require.Equal(t, 3, store.GetReadCount())
+	})
+}
+
+func TestResetUncachesMissedCommits(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		before := writeRows(store, 0, 101, "a")
+		require.Equal(t, 101, countRows(t, c, before))
+		store.PauseFeed()
+		writeRows(store, 90, 101, "")
+		store.ResetFeed()
+		synctest.Wait()
+		require.Equal(t, 101, countRows(t, c, before), "this fill precedes the missed commit, so it must not be cached")
+		require.Equal(t, 90, countRows(t, c, writeRows(store, 200, 201, "a")))
+		changed, _ := c.FindChange(NewReadSet(kv.Span{Start: formatKey(100)}), before.Timestamp)
+		require.Greater(t, changed.Timestamp, before.Timestamp)
+	})
+}
+
+func TestLimitedScanIgnoresStallBeyondItsLastRow(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		countRows(t, c, writeRows(store, 0, 20, "a"))
+		store.StallSpan(kv.Span{Start: formatKey(10)})
+		at := writeRows(store, 0, 1, "b")
+		takeRows := func(limit int) error {
+			snapshot := c.NewSnapshot()
+			snapshot.Begin(Options{At: at, Timeout: time.Second, IsQuery: true})
+			return snapshot.Scan(kv.Span{Start: formatKey(0), End: formatKey(100)}, false, limit, func(_, _ []byte) bool {
+				limit--
+				return limit > 0
+			})
+		}
+		require.NoError(t, takeRows(10))
+		var unresolved *UnresolvedError
+		require.ErrorAs(t, takeRows(11), &unresolved)
+		require.True(t, unresolved.Span.Contains(formatKey(10)))
+	})
+}
+
+func TestEntriesOfTransactionsExpire(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		require.NoError(t, c.View(writeRows(store, 0, 20, "a"), time.Second, func(snapshot function.Snapshot) error {
+			_, err := snapshot.Get([]byte("absent"))
+			return errors.Join(err, snapshot.Scan(KeySpace, true, 0, func(_, _ []byte) bool { return true }))
+		}))
+		measureBytes := func() int {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return c.getMemoryBytes()
+		}
+		require.Positive(t, measureBytes())
+		time.Sleep(3 * sweepPeriod)
+		require.Zero(t, measureBytes())
+	})
+}
+
+func TestReadLimitVoidsTheRun(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		at := writeRows(store, 0, 1, string(bytes.Repeat([]byte("x"), 1<<20)))
+		err := c.View(at, time.Second, func(snapshot function.Snapshot) error {
+			for {
+				if _, err := snapshot.Get(formatKey(0)); err != nil {
+					return nil // a function that ignores the error
+				}
+			}
+		})
+		require.ErrorContains(t, err, "limit of 268435456 bytes")
+	})
+}
+
+// Transfers keep the sum of the rows constant, which any inexact snapshot would reveal.
+func TestReadersSeeConsistentSnapshotsDuringWritesAndEviction(t *testing.T) {
+	const rowCount = 60
+	for _, maxBytes := range []int{0, 6000} {
+		h := host.NewSystem()
+		store := kvtest.NewStore(h)
+		c := New(Config{Host: h, Store: store, MaxBytes: maxBytes})
+		balances := make([]int, rowCount)
+		formatRow := func(index int) kv.Pair {
+			return kv.Pair{Key: formatKey(index), Value: append(bytes.Repeat([]byte(" "), 100), strconv.Itoa(balances[index])...)}
+		}
+		var group sync.WaitGroup
+		for range 4 {
+			group.Go(func() {
+				for iteration := range 400 {
+					sum := 0
+					addRow := func(_, value []byte) bool {
+						balance, _ := strconv.Atoi(string(bytes.TrimSpace(value)))
+						sum += balance
+						return true
+					}
+					at := kv.Stamp{Timestamp: max(1, c.GetFrontier().GetMinimum())}
+					assert.NoError(t, c.View(at, time.Second, func(snapshot function.Snapshot) error {
+						for index := range rowCount / 2 {
+							value, _ := snapshot.Get(formatKey(index))
+							addRow(nil, value)
+						}
+						return snapshot.Scan(kv.Span{Start: formatKey(rowCount / 2), End: formatKey(rowCount)}, iteration%2 == 0, 0, addRow)
+					}))
+					assert.Zero(t, sum)
+				}
+			})
+		}
+		isDone := make(chan struct{})
+		go func() { group.Wait(); close(isDone) }()
+		random := rand.New(rand.NewPCG(1, 2))
+		for isRunning := true; isRunning; {
+			from := random.IntN(rowCount)
+			to := (from + 1 + random.IntN(rowCount-1)) % rowCount
+			balances[from]--
+			balances[to]++
+			store.Write(formatRow(from), formatRow(to))
+			select {
+			case <-isDone:
+				isRunning = false
+			case <-time.After(20 * time.Microsecond):
+			}
+		}
+		c.Close()
+	}
+}

@@ -1,0 +1,299 @@
+package mutation
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+const testTimeout = 10 * time.Second
+
+// faultyStore takes 1 ms per commit, and lets a test replace the answer.
+type faultyStore struct {
+	*kvtest.Store
+	commitCount, stampCount, reserveCount atomic.Int64
+	// interceptCommit is given the number of the attempt, from 1.
+	interceptCommit func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error)
+}
+
+func (s *faultyStore) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
+	time.Sleep(time.Millisecond)
+	return s.interceptCommit(s.commitCount.Add(1), func() (kv.CommitResult, error) { return s.Store.Commit(transaction, timeout) })
+}
+
+func (s *faultyStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
+	s.stampCount.Add(1)
+	return s.Store.GetFreshStamp(timeout)
+}
+
+func (s *faultyStore) Reserve(kv.Priority, []kv.Span, time.Duration, time.Duration) error {
+	s.reserveCount.Add(1)
+	return nil
+}
+
+type fixture struct {
+	store   *faultyStore
+	catalog functiontest.Catalog
+	*Executor
+}
+
+// newMutation makes a mutation of the key that is its argument. update returns the new value, if
+// any, and the result; the result "throw" is thrown.
+func newMutation(update func(value string) (newValue, result string)) *functiontest.Function {
+	return &functiontest.Function{IsMutation: true, Body: func(call *function.Call) (function.Outcome, error) {
+		var key string
+		_ = json.Unmarshal(call.Arguments, &key)
+		value, err := call.Snapshot.Get([]byte(key))
+		newValue, result := update(string(value))
+		if result == "throw" {
+			return function.Outcome{Thrown: &function.Error{Code: function.CodeFunctionError, Message: "taken", Data: []byte(`{"a":1}`)}}, err
+		}
+		outcome := function.Outcome{Value: []byte(result)}
+		if newValue != "" {
+			outcome.Writes = []kv.Pair{{Key: []byte(key), Value: []byte(newValue)}}
+		}
+		return outcome, err
+	}}
+}
+
+func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		h := host.NewSystem()
+		f := &fixture{store: &faultyStore{Store: kvtest.NewStore(h)}}
+		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) { return commit() }
+		f.catalog.SetProgram(0, functiontest.Program{
+			"increment": newMutation(func(value string) (string, string) {
+				number, _ := strconv.Atoi(value)
+				return strconv.Itoa(number + 1), strconv.Itoa(number + 1)
+			}),
+			"claim": newMutation(func(value string) (string, string) {
+				if value != "" {
+					return "", "throw"
+				}
+				return "claimed", "true"
+			}),
+		})
+		c := cache.New(cache.Config{Host: h, Store: f.store})
+		defer c.Close()
+		synctest.Wait()
+		f.Executor = NewExecutor(NewTransactor(Config{Host: h, Store: f.store, Cache: c}), &f.catalog, func() error { return nil })
+		test(t, f)
+		require.Empty(t, f.transactor.queues.byKey)
+	})
+}
+
+func newRequest(name, key string) Request {
+	id := uuid.New()
+	id[0], id[1], id[6] = 0, 0, 0x70 // a time in the past, and version 7
+	return Request{Function: name, Arguments: fmt.Appendf(nil, "%q", key), ID: id}
+}
+
+func (f *fixture) requireValue(t *testing.T, request Request, expected string) Reply {
+	t.Helper()
+	reply, err := f.Execute(request, testTimeout)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(reply.Value))
+	return reply
+}
+
+func (f *fixture) requireFailure(t *testing.T, request Request, expected function.Code) {
+	t.Helper()
+	_, err := f.Execute(request, testTimeout)
+	var failure *function.Error
+	require.ErrorAs(t, err, &failure)
+	require.Equal(t, expected, failure.Code)
+}
+
+func (f *fixture) executeConcurrently(t *testing.T, name string, count int) map[string]int {
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	countsByValue := map[string]int{}
+	for range count {
+		group.Go(func() {
+			reply, err := f.Execute(newRequest(name, "a"), testTimeout)
+			assert.NoError(t, err)
+			mutex.Lock()
+			defer mutex.Unlock()
+			countsByValue[string(reply.Value)]++
+		})
+	}
+	group.Wait()
+	return countsByValue
+}
+
+func TestRetryReturnsTheStoredReply(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		request := newRequest("increment", "a")
+		request.Identity = function.Identity{"sub": `"ann"`, "exp": "1"}
+		first := f.requireValue(t, request, "1")
+		request.Identity = function.Identity{"sub": `"ann"`, "exp": "2"}
+		require.Equal(t, first, f.requireValue(t, request, "1"))
+
+		reused := request
+		reused.Arguments = []byte(`"b"`)
+		f.requireFailure(t, reused, function.CodeInvalidRequest)
+		request.Identity = function.Identity{"sub": `"bob"`}
+		f.requireValue(t, request, "2")
+	})
+}
+
+func TestThrownErrorIsRecorded(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.store.Write(kv.Pair{Key: []byte("a"), Value: []byte("claimed")})
+		request := newRequest("claim", "a")
+		first := f.requireValue(t, request, "")
+		require.Equal(t, "taken", first.Thrown.Message)
+		f.store.Write(kv.Pair{Key: []byte("a")})
+		require.Equal(t, first, f.requireValue(t, request, ""), "the retry would have succeeded")
+	})
+}
+
+func TestUncontendedMutationNeedsNoFreshStampEvenDuringAStall(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.store.StallSpan(kv.Span{Start: []byte("x"), End: []byte("y")})
+		stampCount := f.store.stampCount.Load()
+		for index := range 5 {
+			f.requireValue(t, newRequest("increment", "a"), strconv.Itoa(index+1))
+			time.Sleep(300 * time.Millisecond)
+		}
+		require.Equal(t, stampCount, f.store.stampCount.Load())
+		require.EqualValues(t, 5, f.store.commitCount.Load())
+		f.requireFailure(t, newRequest("increment", "x1"), function.CodeUnavailable)
+	})
+}
+
+func TestStaleCacheIsCaughtByValidation(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.requireValue(t, newRequest("increment", "a"), "1")
+		synctest.Wait()
+		f.store.PauseFeed()
+		f.store.Write(kv.Pair{Key: []byte("a"), Value: []byte("41")})
+		f.requireValue(t, newRequest("increment", "a"), "42")
+	})
+}
+
+func TestConcurrentClaimsHaveOneWinner(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		require.Equal(t, map[string]int{"true": 1, "": 499}, f.executeConcurrently(t, "claim", 500))
+		require.EqualValues(t, 500, f.store.commitCount.Load())
+	})
+}
+
+func TestHotCounterTakesOneAttemptPerIncrement(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		require.Len(t, f.executeConcurrently(t, "increment", 500), 500)
+		require.EqualValues(t, 500, f.store.commitCount.Load())
+		f.requireValue(t, newRequest("increment", "a"), "501")
+	})
+}
+
+func TestRepeatedConflictsLeadToAReservation(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+			if f.store.reserveCount.Load() == 0 {
+				return kv.CommitResult{}, kv.ErrConflict
+			}
+			return commit()
+		}
+		f.requireValue(t, newRequest("increment", "a"), "1")
+	})
+}
+
+func TestUnknownOutcomeIsDecidedByTheRecord(t *testing.T) {
+	for _, hasCommitted := range []bool{false, true} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.store.interceptCommit = func(number int64, commit func() (kv.CommitResult, error)) (result kv.CommitResult, err error) {
+				if number > 1 || hasCommitted {
+					result, err = commit()
+				}
+				if number == 1 {
+					return kv.CommitResult{}, kv.ErrOutcomeUnknown
+				}
+				return result, err
+			}
+			f.requireValue(t, newRequest("increment", "a"), "1")
+			f.requireValue(t, newRequest("increment", "a"), "2")
+		})
+	}
+}
+
+func TestUnknownOutcomeIsNeverReportedAsNotCommitted(t *testing.T) {
+	for _, laterError := range []error{kv.ErrConflict, kv.ErrUnavailable, kv.ErrOverloaded, kv.ErrInvalid} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.store.interceptCommit = func(number int64, _ func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+				if number == 1 {
+					return kv.CommitResult{}, kv.ErrOutcomeUnknown
+				}
+				return kv.CommitResult{}, laterError
+			}
+			f.requireFailure(t, newRequest("increment", "a"), function.CodeOutcomeUnknown)
+		})
+	}
+}
+
+func TestDeployDuringAMutationRunsTheNewCode(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.catalog.SetProgram(1, functiontest.Program{"increment": newMutation(func(string) (string, string) { return "", "new" })})
+		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+			assert.NoError(t, f.store.ActivateCatalog(0, 1, testTimeout))
+			return commit()
+		}
+		f.requireValue(t, newRequest("increment", "a"), "new")
+	})
+}
+
+func TestInvalidRequestsCommitNothing(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.requireFailure(t, newRequest("missing", "a"), function.CodeNotFound)
+		f.requireFailure(t, Request{Function: "increment", ID: uuid.New()}, function.CodeInvalidRequest)
+		request := newRequest("increment", "a")
+		request.ID[0] = 0xff
+		f.requireFailure(t, request, function.CodeInvalidRequest)
+		f.admit = func() error { return function.NewError(function.CodeOverloaded, "busy") }
+		f.requireFailure(t, newRequest("increment", "a"), function.CodeOverloaded)
+		require.Zero(t, f.store.commitCount.Load())
+	})
+}
+
+func TestTransactRetriesConflictsAndReturnsTheErrorOfItsBody(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, err := f.transactor.Transact(testTimeout, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+			if value, _ := snapshot.Get([]byte("a")); value != nil {
+				return nil, assert.AnError
+			}
+			f.store.Write(kv.Pair{Key: []byte("a"), Value: []byte("1")})
+			return []kv.Pair{{Key: []byte("b"), Value: []byte("1")}}, nil
+		})
+		require.Same(t, assert.AnError, err)
+	})
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	f.Add((&record{value: []byte("1")}).encode())
+	f.Add((&record{thrown: function.NewError(function.CodeFunctionError, "thrown")}).encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		decoded, err := decodeRecord(encoded)
+		if err != nil {
+			return
+		}
+		again, err := decodeRecord(decoded.encode())
+		require.NoError(t, err)
+		require.Equal(t, decoded.encode(), again.encode())
+	})
+}

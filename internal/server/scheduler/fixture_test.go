@@ -1,0 +1,223 @@
+package scheduler
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+// laggingStore delivers commits at once, and frontiers after a delay.
+type laggingStore struct {
+	*kvtest.Store
+	frontierDelay atomic.Int64 // a time.Duration
+}
+
+func (s *laggingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
+	var mutex sync.Mutex
+	var published kv.Frontier
+	var sequenceNumber, publishedNumber int
+	s.Store.Follow(from, func(update *kv.FeedUpdate) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		sequenceNumber++
+		number, delay := sequenceNumber, time.Duration(s.frontierDelay.Load())
+		if delay == 0 {
+			published, publishedNumber = update.Frontier, number
+		} else {
+			time.AfterFunc(delay, func() {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if number > publishedNumber {
+					published, publishedNumber = update.Frontier, number
+					observer(&kv.FeedUpdate{Frontier: published})
+				}
+			})
+		}
+		observer(&kv.FeedUpdate{Resets: update.Resets, Commits: update.Commits, Frontier: published})
+	})
+}
+
+// fixture is a scheduler on an in-memory store and a virtual clock. Its program has the queries
+// "get" and "list", whose argument is a JSON string.
+type fixture struct {
+	t        *testing.T
+	store    *laggingStore
+	catalog  functiontest.Catalog
+	program  functiontest.Program
+	registry *prometheus.Registry
+	*Scheduler
+}
+
+func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		h := host.NewSystem()
+		f := &fixture{t: t, store: &laggingStore{Store: kvtest.NewStore(h)}, registry: prometheus.NewRegistry()}
+		f.program = functiontest.Program{"get": {Body: getValue}, "list": {Body: listValues}}
+		f.catalog.SetProgram(0, f.program)
+		c := cache.New(cache.Config{Host: h, Store: f.store, Registerer: f.registry})
+		f.Scheduler = New(Config{Host: h, Store: f.store, Cache: c, Catalog: &f.catalog, WorkerCount: 2, Registerer: f.registry})
+		defer time.Sleep(time.Minute) // lets every task end
+		defer c.Close()
+		defer f.Close()
+		synctest.Wait()
+		test(t, f)
+	})
+}
+
+func parseKey(call *function.Call) []byte {
+	var key string
+	_ = json.Unmarshal(call.Arguments, &key)
+	return []byte(key)
+}
+
+// getValue follows values of the form "->key", and throws on the value "throw".
+func getValue(call *function.Call) (function.Outcome, error) {
+	value, err := call.Snapshot.Get(parseKey(call))
+	if next, isLink := strings.CutPrefix(string(value), "->"); isLink {
+		value, err = call.Snapshot.Get([]byte(next))
+	}
+	if string(value) == "throw" {
+		return function.Outcome{Thrown: function.NewError(function.CodeFunctionError, "thrown")}, err
+	}
+	return function.Outcome{Value: value}, err
+}
+
+// listValues returns the first three values under a prefix.
+func listValues(call *function.Call) (function.Outcome, error) {
+	var values []string
+	prefix := parseKey(call)
+	err := call.Snapshot.Scan(kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}, false, 3, func(_, value []byte) bool {
+		values = append(values, string(value))
+		return len(values) < 3
+	})
+	return function.Outcome{Value: []byte(strings.Join(values, ","))}, err
+}
+
+func newRequest(name, key string) Request {
+	return Request{Function: name, Arguments: fmt.Appendf(nil, "%q", key)}
+}
+
+// commit writes alternating keys and values.
+func (f *fixture) commit(keysAndValues ...string) kv.Timestamp {
+	var writes []kv.Pair
+	for pair := range slices.Chunk(keysAndValues, 2) {
+		writes = append(writes, kv.Pair{Key: []byte(pair[0]), Value: []byte(pair[1])})
+	}
+	return f.store.Write(writes...)
+}
+
+// write commits, and returns when nothing can proceed without the passage of time.
+func (f *fixture) write(keysAndValues ...string) kv.Timestamp {
+	defer synctest.Wait()
+	return f.commit(keysAndValues...)
+}
+
+func (f *fixture) subscribe(request Request) *recorder {
+	defer synctest.Wait()
+	r := &recorder{t: f.t}
+	var err error
+	r.Subscription, err = f.Subscribe(request, r)
+	require.NoError(f.t, err)
+	return r
+}
+
+func (f *fixture) deploy(version uint64, program functiontest.Program) {
+	f.catalog.SetProgram(version, program)
+	require.NoError(f.t, f.store.ActivateCatalog(version-1, version, time.Second))
+	sleepFor(time.Second)
+}
+
+func sleepFor(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+// recorder is a Sink and a GroupSink. It records a value, "thrown", "stale" or an error code for
+// each call, and checks that labels increase.
+type recorder struct {
+	*Subscription
+	t       *testing.T
+	mutex   sync.Mutex
+	events  []string
+	labels  []kv.Timestamp // of the events; 0 if unlabeled
+	results []*Result
+	label   kv.Timestamp
+	holder  string
+}
+
+func (r *recorder) recordEvent(event string, label kv.Timestamp) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if label != 0 {
+		assert.Greater(r.t, label, r.label)
+		r.label = label
+	}
+	r.events, r.labels = append(r.events, event), append(r.labels, label)
+}
+
+func formatResult(result *Result) string {
+	if result.Thrown != nil {
+		return result.Thrown.Message
+	}
+	return string(result.Value)
+}
+
+func (r *recorder) DeliverResult(result *Result, label kv.Timestamp) {
+	r.DeliverResults([]*Result{result}, label)
+}
+
+func (r *recorder) DeliverResults(results []*Result, label kv.Timestamp) {
+	var values []string
+	for _, result := range results {
+		values = append(values, formatResult(result))
+	}
+	r.results = append(r.results, results...)
+	r.recordEvent(strings.Join(values, "|"), label)
+}
+
+func (r *recorder) DeliverStale(holder string) {
+	r.holder = holder
+	r.recordEvent("stale", 0)
+}
+
+func (r *recorder) DeliverError(failure *function.Error, isFinal bool) {
+	event := string(failure.Code)
+	if isFinal {
+		event = "final " + event
+	}
+	r.recordEvent(event, 0)
+}
+
+func (r *recorder) requireEvents(expected ...string) {
+	r.t.Helper()
+	require.Equal(r.t, expected, r.getEvents())
+}
+
+func (r *recorder) getEvents() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.events
+}
+
+func (r *recorder) getLabel() kv.Timestamp {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.label
+}

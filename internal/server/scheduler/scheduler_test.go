@@ -1,0 +1,280 @@
+package scheduler
+
+import (
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+func TestOnlyCommitsInTheReadSetCauseARun(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.write("p2", "b", "p4", "d", "p6", "f", "p8", "h")
+		r := f.subscribe(newRequest("list", "p"))
+		f.write("p7", "g", "q", "x")
+		sleepFor(time.Minute)
+		r.requireEvents("b,d,f")
+		require.EqualValues(t, 1, f.program["list"].RunCount.Load())
+
+		readCount := f.store.GetReadCount()
+		f.write("p3", "c")
+		timestamp := f.write("p2", "")
+		r.requireEvents("b,d,f", "b,c,d", "c,d,f")
+		require.GreaterOrEqual(t, r.getLabel(), timestamp)
+		require.Equal(t, readCount, f.store.GetReadCount())
+	})
+}
+
+func TestUnchangedValueGetsANewLabelAndKeepsItsResult(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.write("a", "1")
+		r := f.subscribe(newRequest("get", "a"))
+		timestamp := f.write("a", "1")
+		require.GreaterOrEqual(t, r.getLabel(), timestamp)
+		require.Same(t, r.results[0], r.results[1])
+	})
+}
+
+func TestNewSubscriberGetsTheSharedResultAtAFreshLabel(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.write("a", "1")
+		first := f.subscribe(newRequest("get", "a"))
+		timestamp := f.write("other", "x")
+		second := f.subscribe(Request{Function: "get", Arguments: []byte(` "a" `)})
+		require.Greater(t, second.getLabel(), timestamp)
+		require.Same(t, first.results[0], second.results[0])
+		first.requireEvents("1")
+		require.EqualValues(t, 1, f.program["get"].RunCount.Load())
+
+		first.Close()
+		f.write("a", "2")
+		first.requireEvents("1")
+		second.requireEvents("1", "2")
+	})
+}
+
+func TestLaggingFeedDelaysTheFirstResult(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.write("a", "1")
+		f.subscribe(newRequest("get", "a"))
+		f.store.PauseFeed()
+		timestamp := f.write("a", "2") // a client may have seen this on another server
+		resumed := f.subscribe(newRequest("get", "a"))
+		sleepFor(time.Second)
+		resumed.requireEvents()
+		f.store.ResumeFeed()
+		sleepFor(time.Second)
+		resumed.requireEvents("2")
+		require.Greater(t, resumed.getLabel(), timestamp)
+	})
+}
+
+func TestCommitBetweenSnapshotAndRegistration(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 5 * time.Second} { // the second outlasts the log
+		runFixture(t, func(t *testing.T, f *fixture) {
+			var once sync.Once
+			f.program["racing"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+				outcome, err := getValue(call)
+				if err == nil {
+					once.Do(func() {
+						f.commit("a", "2")
+						time.Sleep(delay)
+					})
+				}
+				return outcome, err
+			}}
+			f.write("a", "1")
+			r := f.subscribe(newRequest("racing", "a"))
+			sleepFor(delay + time.Millisecond)
+			require.Equal(t, []string{"1", "2"}, r.getEvents()[len(r.getEvents())-2:])
+		})
+	}
+}
+
+func TestConstantWritesAreCoalescedAndStarveNobody(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.program["slow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			time.Sleep(20 * time.Millisecond)
+			return getValue(call)
+		}}
+		r := f.subscribe(newRequest("slow", "a"))
+		f.store.frontierDelay.Store(int64(5 * time.Millisecond)) // it never reaches the newest commit
+		for index := range 1000 {
+			f.commit("a", strconv.Itoa(index))
+			sleepFor(time.Millisecond)
+		}
+		require.Greater(t, len(r.getEvents()), 20)
+		late := f.subscribe(newRequest("get", "a"))
+		for len(late.getEvents()) == 0 {
+			f.commit("a", "999")
+			sleepFor(time.Millisecond)
+		}
+		sleepFor(time.Second)
+		require.Less(t, len(r.getEvents()), 60)
+		require.Equal(t, "999", r.getEvents()[len(r.getEvents())-1])
+	})
+}
+
+func TestThrownErrorIsALabeledResult(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		r := f.subscribe(newRequest("get", "a"))
+		timestamp := f.write("a", "throw")
+		require.GreaterOrEqual(t, r.getLabel(), timestamp)
+		f.write("a", "1")
+		r.requireEvents("", "thrown", "1")
+	})
+}
+
+func TestInvalidRequestsEndTheSubscription(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.program["internal"] = &functiontest.Function{Internal: true, Body: getValue}
+		f.program["mutation"] = &functiontest.Function{IsMutation: true}
+		f.subscribe(newRequest("missing", "a")).requireEvents("final not_found")
+		f.subscribe(newRequest("internal", "a")).requireEvents("final not_found")
+		f.subscribe(newRequest("mutation", "a")).requireEvents("final invalid_request")
+		f.subscribe(Request{Function: "get", Arguments: []byte("{")}).requireEvents("final invalid_arguments")
+		require.Zero(t, f.GetSummary().SubscriptionCount)
+		f.subscribe(Request{Function: "internal", Arguments: []byte(`"a"`), IsAdmin: true}).requireEvents("")
+	})
+}
+
+func TestClosedSubscriptionsLeaveNothingBehind(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		var recorders []*recorder
+		for index := range 300 {
+			recorders = append(recorders, f.subscribe(newRequest("get", strconv.Itoa(index%3))))
+		}
+		summary := f.GetSummary()
+		require.Equal(t, []int{300, 3, 300, 3}, []int{summary.SubscriptionCount, summary.QueryCount, summary.SubscriptionIntervalCount, summary.DistinctIntervalCount})
+		f.write("0", "x")
+		for index := 0; index < len(recorders); index += 3 {
+			recorders[index].requireEvents("", "x")
+		}
+		for _, r := range recorders {
+			r.Close()
+		}
+		f.write("0", "y")
+		summary = f.GetSummary()
+		require.Zero(t, summary.SubscriptionCount+summary.QueryCount+summary.SubscriptionIntervalCount+summary.DistinctIntervalCount)
+		require.Empty(t, f.queriesByKey)
+		require.EqualValues(t, 4, f.program["get"].RunCount.Load())
+	})
+}
+
+func TestSharingFollowsTheClaimsRead(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.program["personal"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			outcome, err := getValue(call)
+			if claim, isClaim := map[string]string{"byUser": "sub", "byRole": "role"}[string(outcome.Value)]; isClaim {
+				return function.Outcome{Value: []byte("for " + call.Identity[claim]), ClaimsRead: []string{claim}}, err
+			}
+			return outcome, err
+		}}
+		subscribeAs := func(identity function.Identity) *recorder {
+			request := newRequest("personal", "mode")
+			request.Identity = identity
+			return f.subscribe(request)
+		}
+		f.write("mode", "public")
+		ann := subscribeAs(function.Identity{"sub": "ann", "role": "driver"})
+		bob := subscribeAs(function.Identity{"sub": "bob", "role": "driver"})
+		anonymous := subscribeAs(nil)
+		var queryCounts []int
+		for _, mode := range []string{"byUser", "byRole", "public"} {
+			queryCounts = append(queryCounts, f.GetSummary().QueryCount)
+			f.write("mode", mode)
+		}
+		require.Equal(t, []int{1, 3, 2, 1}, append(queryCounts, f.GetSummary().QueryCount))
+		ann.requireEvents("public", "for ann", "for driver", "public")
+		bob.requireEvents("public", "for bob", "for driver", "public")
+		anonymous.requireEvents("public", "for ", "for ", "public")
+	})
+}
+
+func TestStalledSpanDelaysOnlyItsReaders(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.write("a", "1", "stalled", "s", "link", "->stalled")
+		healthy, direct, linked := f.subscribe(newRequest("get", "a")), f.subscribe(newRequest("get", "stalled")), f.subscribe(newRequest("get", "link"))
+		resume := f.store.StallSpan(kv.Span{Start: []byte("stalled")})
+		late := f.subscribe(newRequest("list", "st"))
+		f.write("a", "2")
+		healthy.requireEvents("1", "2")
+		sleepFor(2 * time.Second)
+		direct.requireEvents("s", "stale")
+		late.requireEvents("stale")
+		require.Equal(t, kvtest.StalledHolder, direct.holder)
+
+		f.write("link", "->a")
+		sleepFor(time.Second)
+		linked.requireEvents("s", "stale", "2")
+		resume()
+		sleepFor(time.Second)
+		direct.requireEvents("s", "stale", "s")
+		late.requireEvents("stale", "s")
+		healthy.requireEvents("1", "2")
+	})
+}
+
+func TestFeedResetRerunsQueries(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		r := f.subscribe(newRequest("get", "a"))
+		f.store.PauseFeed()
+		f.write("a", "1")
+		f.store.ResetFeed()
+		synctest.Wait()
+		r.requireEvents("", "1")
+	})
+}
+
+func TestDeployRerunsOnlyChangedFunctions(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.write("a", "1", "a2", "2")
+		changed, unchanged := f.subscribe(newRequest("get", "a")), f.subscribe(newRequest("list", "a"))
+		f.deploy(1, functiontest.Program{"get": {CodeVersion: 1, Body: listValues}, "list": f.program["list"]})
+		f.deploy(2, functiontest.Program{"get": {CodeVersion: 2, Internal: true, Body: getValue}, "list": f.program["list"]})
+		f.deploy(3, f.program)
+		changed.requireEvents("1", "1,2", "not_found", "1")
+		unchanged.requireEvents("1,2")
+		require.EqualValues(t, 1, f.program["list"].RunCount.Load())
+	})
+}
+
+func TestQueryAndAdvanceIncludeEarlierCommits(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		r := f.subscribe(newRequest("get", "b"))
+		timestamp := f.commit("a", "1")
+		result, label, err := f.Query(newRequest("get", "a"), time.Second)
+		require.NoError(t, err)
+		require.Equal(t, "1", string(result.Value))
+		require.Greater(t, label, timestamp)
+		r.Advance()
+		synctest.Wait()
+		require.Greater(t, r.getLabel(), timestamp)
+
+		f.store.StallSpan(kv.Span{Start: []byte("a")})
+		_, _, err = f.Query(newRequest("get", "a"), time.Second)
+		require.ErrorContains(t, err, "unavailable")
+		require.Equal(t, 1, f.GetSummary().QueryCount)
+	})
+}
+
+func TestStatisticsExplainARerun(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.subscribe(newRequest("list", "p"))
+		timestamp := f.write("p1", "x")
+		statistics := f.GetStatistics()
+		require.Equal(t, &Change{timestamp, []byte("p1"), kv.Span{Start: []byte("p"), End: []byte("q")}}, statistics.CostliestQueries[0].LastChange)
+		require.Equal(t, []KeyStatistics{{[]byte("p1"), 1, 1, timestamp}}, statistics.HottestKeys)
+		require.EqualValues(t, 2, statistics.Functions[0].RunCount)
+		_, err := f.registry.Gather()
+		require.NoError(t, err)
+	})
+}
