@@ -780,7 +780,7 @@ func (x *Split) GetKeys() [][]byte {
 type Operation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"` // ignored with WRONG_REGION if the region's differs
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"` // fails with WRONG_REGION if the region's differs; 0 matches any
 	VoterStoreIds []uint64               `protobuf:"fixed64,3,rep,packed,name=voter_store_ids,json=voterStoreIds,proto3" json:"voter_store_ids,omitempty"`
 	LeaderStoreId uint64                 `protobuf:"fixed64,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"` // 0: any voter
 	IsManual      bool                   `protobuf:"varint,5,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`                   // the region reports is_pinned for ten minutes
@@ -865,6 +865,7 @@ type StoreReport struct {
 	Holds             []*Hold                `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`                                                   // the oldest few, without spans
 	ResolvedTimestamp uint64                 `protobuf:"varint,7,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"` // of its latest frame
 	ReplicaCount      uint32                 `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	AuditedReplicas   []*ReplicaName         `protobuf:"bytes,9,rep,name=audited_replicas,json=auditedReplicas,proto3" json:"audited_replicas,omitempty"` // a rotating sample of its followers
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -955,6 +956,110 @@ func (x *StoreReport) GetReplicaCount() uint32 {
 	return 0
 }
 
+func (x *StoreReport) GetAuditedReplicas() []*ReplicaName {
+	if x != nil {
+		return x.AuditedReplicas
+	}
+	return nil
+}
+
+type ReplicaName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaName) Reset() {
+	*x = ReplicaName{}
+	mi := &file_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaName) ProtoMessage() {}
+
+func (x *ReplicaName) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaName.ProtoReflect.Descriptor instead.
+func (*ReplicaName) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReplicaName) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *ReplicaName) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+// RemovalNotice lists the audited replicas that a committed membership change has removed.
+type RemovalNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      []*ReplicaName         `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovalNotice) Reset() {
+	*x = RemovalNotice{}
+	mi := &file_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovalNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovalNotice) ProtoMessage() {}
+
+func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovalNotice.ProtoReflect.Descriptor instead.
+func (*RemovalNotice) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RemovalNotice) GetReplicas() []*ReplicaName {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 type RegionReport struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Region          *Region                `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -970,7 +1075,7 @@ type RegionReport struct {
 
 func (x *RegionReport) Reset() {
 	*x = RegionReport{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1087,7 @@ func (x *RegionReport) String() string {
 func (*RegionReport) ProtoMessage() {}
 
 func (x *RegionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1100,7 @@ func (x *RegionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionReport.ProtoReflect.Descriptor instead.
 func (*RegionReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegionReport) GetRegion() *Region {
@@ -1056,7 +1161,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1173,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1186,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type Status struct {
@@ -1096,7 +1201,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1213,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1226,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Status) GetInfo() *ClusterInfo {
@@ -1163,7 +1268,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1280,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1293,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreStatus) GetRecord() *StoreRecord {
@@ -1278,7 +1383,7 @@ const file_cluster_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x0fvoter_store_ids\x18\x03 \x03(\x06R\rvoterStoreIds\x12&\n" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12\x1b\n" +
-	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\xb4\x02\n" +
+	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\xf5\x02\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +
@@ -1288,7 +1393,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\aregions\x18\x05 \x03(\v2\x15.readset.RegionReportR\aregions\x12#\n" +
 	"\x05holds\x18\x06 \x03(\v2\r.readset.HoldR\x05holds\x12-\n" +
 	"\x12resolved_timestamp\x18\a \x01(\x04R\x11resolvedTimestamp\x12#\n" +
-	"\rreplica_count\x18\b \x01(\rR\freplicaCount\"\xfc\x01\n" +
+	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12?\n" +
+	"\x10audited_replicas\x18\t \x03(\v2\x14.readset.ReplicaNameR\x0fauditedReplicas\"I\n" +
+	"\vReplicaName\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"A\n" +
+	"\rRemovalNotice\x120\n" +
+	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\"\xfc\x01\n" +
 	"\fRegionReport\x12'\n" +
 	"\x06region\x18\x01 \x01(\v2\x0f.readset.RegionR\x06region\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x06R\rleaderStoreId\x12\x12\n" +
@@ -1323,7 +1435,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cluster_proto_goTypes = []any{
 	(StoreRecord_State)(0),     // 0: readset.StoreRecord.State
 	(*TimestampsRequest)(nil),  // 1: readset.TimestampsRequest
@@ -1338,17 +1450,19 @@ var file_cluster_proto_goTypes = []any{
 	(*Split)(nil),              // 10: readset.Split
 	(*Operation)(nil),          // 11: readset.Operation
 	(*StoreReport)(nil),        // 12: readset.StoreReport
-	(*RegionReport)(nil),       // 13: readset.RegionReport
-	(*StatusRequest)(nil),      // 14: readset.StatusRequest
-	(*Status)(nil),             // 15: readset.Status
-	(*StoreStatus)(nil),        // 16: readset.StoreStatus
-	(*Stamp)(nil),              // 17: readset.Stamp
-	(*Region)(nil),             // 18: readset.Region
-	(*Hold)(nil),               // 19: readset.Hold
+	(*ReplicaName)(nil),        // 13: readset.ReplicaName
+	(*RemovalNotice)(nil),      // 14: readset.RemovalNotice
+	(*RegionReport)(nil),       // 15: readset.RegionReport
+	(*StatusRequest)(nil),      // 16: readset.StatusRequest
+	(*Status)(nil),             // 17: readset.Status
+	(*StoreStatus)(nil),        // 18: readset.StoreStatus
+	(*Stamp)(nil),              // 19: readset.Stamp
+	(*Region)(nil),             // 20: readset.Region
+	(*Hold)(nil),               // 21: readset.Hold
 }
 var file_cluster_proto_depIdxs = []int32{
-	17, // 0: readset.Timestamps.first:type_name -> readset.Stamp
-	18, // 1: readset.ClusterInfo.system_region:type_name -> readset.Region
+	19, // 0: readset.Timestamps.first:type_name -> readset.Stamp
+	20, // 1: readset.ClusterInfo.system_region:type_name -> readset.Region
 	6,  // 2: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
 	7,  // 3: readset.ClusterInfo.garbage_holds:type_name -> readset.GarbageHold
 	0,  // 4: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
@@ -1356,19 +1470,21 @@ var file_cluster_proto_depIdxs = []int32{
 	6,  // 6: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
 	9,  // 7: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
 	7,  // 8: readset.SystemRequest.hold_garbage:type_name -> readset.GarbageHold
-	13, // 9: readset.StoreReport.regions:type_name -> readset.RegionReport
-	19, // 10: readset.StoreReport.holds:type_name -> readset.Hold
-	18, // 11: readset.RegionReport.region:type_name -> readset.Region
-	5,  // 12: readset.Status.info:type_name -> readset.ClusterInfo
-	16, // 13: readset.Status.stores:type_name -> readset.StoreStatus
-	13, // 14: readset.Status.regions:type_name -> readset.RegionReport
-	6,  // 15: readset.StoreStatus.record:type_name -> readset.StoreRecord
-	12, // 16: readset.StoreStatus.report:type_name -> readset.StoreReport
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 9: readset.StoreReport.regions:type_name -> readset.RegionReport
+	21, // 10: readset.StoreReport.holds:type_name -> readset.Hold
+	13, // 11: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
+	13, // 12: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
+	20, // 13: readset.RegionReport.region:type_name -> readset.Region
+	5,  // 14: readset.Status.info:type_name -> readset.ClusterInfo
+	18, // 15: readset.Status.stores:type_name -> readset.StoreStatus
+	15, // 16: readset.Status.regions:type_name -> readset.RegionReport
+	6,  // 17: readset.StoreStatus.record:type_name -> readset.StoreRecord
+	12, // 18: readset.StoreStatus.report:type_name -> readset.StoreReport
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1394,7 +1510,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -127,6 +127,7 @@ type Message struct {
 	//	*Message_StoreReport
 	//	*Message_StatusRequest
 	//	*Message_Status
+	//	*Message_RemovalNotice
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -408,6 +409,15 @@ func (x *Message) GetStatus() *Status {
 	return nil
 }
 
+func (x *Message) GetRemovalNotice() *RemovalNotice {
+	if x != nil {
+		if x, ok := x.Body.(*Message_RemovalNotice); ok {
+			return x.RemovalNotice
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -512,6 +522,10 @@ type Message_Status struct {
 	Status *Status `protobuf:"bytes,28,opt,name=status,proto3,oneof"`
 }
 
+type Message_RemovalNotice struct {
+	RemovalNotice *RemovalNotice `protobuf:"bytes,29,opt,name=removal_notice,json=removalNotice,proto3,oneof"`
+}
+
 func (*Message_Done) isMessage_Body() {}
 
 func (*Message_Failure) isMessage_Body() {}
@@ -561,6 +575,8 @@ func (*Message_StoreReport) isMessage_Body() {}
 func (*Message_StatusRequest) isMessage_Body() {}
 
 func (*Message_Status) isMessage_Body() {}
+
+func (*Message_RemovalNotice) isMessage_Body() {}
 
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -681,7 +697,7 @@ const file_message_proto_rawDesc = "" +
 	"\rmessage.proto\x12\areadset\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\n" +
 	"feed.proto\x1a\n" +
-	"peer.proto\x1a\x11transaction.proto\"\xb2\v\n" +
+	"peer.proto\x1a\x11transaction.proto\"\xf3\v\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
@@ -718,7 +734,8 @@ const file_message_proto_rawDesc = "" +
 	"\toperation\x18\x19 \x01(\v2\x12.readset.OperationH\x00R\toperation\x129\n" +
 	"\fstore_report\x18\x1a \x01(\v2\x14.readset.StoreReportH\x00R\vstoreReport\x12?\n" +
 	"\x0estatus_request\x18\x1b \x01(\v2\x16.readset.StatusRequestH\x00R\rstatusRequest\x12)\n" +
-	"\x06status\x18\x1c \x01(\v2\x0f.readset.StatusH\x00R\x06statusB\x06\n" +
+	"\x06status\x18\x1c \x01(\v2\x0f.readset.StatusH\x00R\x06status\x12?\n" +
+	"\x0eremoval_notice\x18\x1d \x01(\v2\x16.readset.RemovalNoticeH\x00R\rremovalNoticeB\x06\n" +
 	"\x04body\"\x1c\n" +
 	"\x04Done\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"\xcd\x02\n" +
@@ -783,6 +800,7 @@ var file_message_proto_goTypes = []any{
 	(*StoreReport)(nil),        // 24: readset.StoreReport
 	(*StatusRequest)(nil),      // 25: readset.StatusRequest
 	(*Status)(nil),             // 26: readset.Status
+	(*RemovalNotice)(nil),      // 27: readset.RemovalNotice
 }
 var file_message_proto_depIdxs = []int32{
 	2,  // 0: readset.Message.done:type_name -> readset.Done
@@ -810,12 +828,13 @@ var file_message_proto_depIdxs = []int32{
 	24, // 22: readset.Message.store_report:type_name -> readset.StoreReport
 	25, // 23: readset.Message.status_request:type_name -> readset.StatusRequest
 	26, // 24: readset.Message.status:type_name -> readset.Status
-	0,  // 25: readset.Failure.code:type_name -> readset.Failure.Code
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	27, // 25: readset.Message.removal_notice:type_name -> readset.RemovalNotice
+	0,  // 26: readset.Failure.code:type_name -> readset.Failure.Code
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -854,6 +873,7 @@ func file_message_proto_init() {
 		(*Message_StoreReport)(nil),
 		(*Message_StatusRequest)(nil),
 		(*Message_Status)(nil),
+		(*Message_RemovalNotice)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -38,7 +38,6 @@ type PeerBatch struct {
 	ProbeReplies    []*ProbeReply          `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
 	SnapshotChunks  []*SnapshotChunk       `protobuf:"bytes,11,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
 	SnapshotAcks    []*SnapshotAck         `protobuf:"bytes,12,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
-	RemovalNotices  []*RemovalNotice       `protobuf:"bytes,13,rep,name=removal_notices,json=removalNotices,proto3" json:"removal_notices,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -153,13 +152,6 @@ func (x *PeerBatch) GetSnapshotChunks() []*SnapshotChunk {
 func (x *PeerBatch) GetSnapshotAcks() []*SnapshotAck {
 	if x != nil {
 		return x.SnapshotAcks
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetRemovalNotices() []*RemovalNotice {
-	if x != nil {
-		return x.RemovalNotices
 	}
 	return nil
 }
@@ -423,6 +415,7 @@ type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Claims        []*Leadership          `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"` // those that the recipient has not accepted in its current epoch
+	Stamp         *Stamp                 `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`   // the sender's newest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +460,13 @@ func (x *Probe) GetSequence() uint64 {
 func (x *Probe) GetClaims() []*Leadership {
 	if x != nil {
 		return x.Claims
+	}
+	return nil
+}
+
+func (x *Probe) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
 	}
 	return nil
 }
@@ -537,7 +537,8 @@ type ProbeReply struct {
 	Sequence        uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // rises when such a replica leaves its term
 	Accepted        []*Leadership          `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
-	WallClockMicros int64                  `protobuf:"varint,4,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
+	WallClockMicros uint64                 `protobuf:"varint,4,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
+	Timestamp       uint64                 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"` // of the probe's stamp
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -593,9 +594,16 @@ func (x *ProbeReply) GetAccepted() []*Leadership {
 	return nil
 }
 
-func (x *ProbeReply) GetWallClockMicros() int64 {
+func (x *ProbeReply) GetWallClockMicros() uint64 {
 	if x != nil {
 		return x.WallClockMicros
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
 	}
 	return 0
 }
@@ -609,6 +617,7 @@ type SnapshotChunk struct {
 	Region        *Region                `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`      // first chunk only
 	Pairs         []*Pair                `protobuf:"bytes,5,rep,name=pairs,proto3" json:"pairs,omitempty"`
 	IsLast        bool                   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	FirstLogIndex uint64                 `protobuf:"varint,7,opt,name=first_log_index,json=firstLogIndex,proto3" json:"first_log_index,omitempty"` // first chunk only; of the sender's log
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +694,13 @@ func (x *SnapshotChunk) GetIsLast() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetFirstLogIndex() uint64 {
+	if x != nil {
+		return x.FirstLogIndex
+	}
+	return 0
+}
+
 type SnapshotAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransferId    uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
@@ -745,66 +761,13 @@ func (x *SnapshotAck) GetIsRefused() bool {
 	return false
 }
 
-// RemovalNotice tells a store that a committed membership change removed its replica.
-type RemovalNotice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RemovalNotice) Reset() {
-	*x = RemovalNotice{}
-	mi := &file_peer_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RemovalNotice) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RemovalNotice) ProtoMessage() {}
-
-func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RemovalNotice.ProtoReflect.Descriptor instead.
-func (*RemovalNotice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *RemovalNotice) GetRegionId() uint64 {
-	if x != nil {
-		return x.RegionId
-	}
-	return 0
-}
-
-func (x *RemovalNotice) GetReplicaId() uint64 {
-	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
-}
-
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\xdc\x04\n" +
+	"data.proto\"\x9b\x04\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -820,8 +783,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rprobe_replies\x18\n" +
 	" \x03(\v2\x13.readset.ProbeReplyR\fprobeReplies\x12?\n" +
 	"\x0fsnapshot_chunks\x18\v \x03(\v2\x16.readset.SnapshotChunkR\x0esnapshotChunks\x129\n" +
-	"\rsnapshot_acks\x18\f \x03(\v2\x14.readset.SnapshotAckR\fsnapshotAcks\x12?\n" +
-	"\x0fremoval_notices\x18\r \x03(\v2\x16.readset.RemovalNoticeR\x0eremovalNotices\"M\n" +
+	"\rsnapshot_acks\x18\f \x03(\v2\x14.readset.SnapshotAckR\fsnapshotAcks\"M\n" +
 	"\x04Boot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1d\n" +
@@ -845,22 +807,24 @@ const file_peer_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"P\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"v\n" +
 	"\x05Probe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
-	"\x06claims\x18\x02 \x03(\v2\x13.readset.LeadershipR\x06claims\"\\\n" +
+	"\x06claims\x18\x02 \x03(\v2\x13.readset.LeadershipR\x06claims\x12$\n" +
+	"\x05stamp\x18\x03 \x01(\v2\x0e.readset.StampR\x05stamp\"\\\n" +
 	"\n" +
 	"Leadership\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\x9b\x01\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xb9\x01\n" +
 	"\n" +
 	"ProbeReply\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
 	"\baccepted\x18\x03 \x03(\v2\x13.readset.LeadershipR\baccepted\x12*\n" +
-	"\x11wall_clock_micros\x18\x04 \x01(\x03R\x0fwallClockMicros\"\xe3\x01\n" +
+	"\x11wall_clock_micros\x18\x04 \x01(\x04R\x0fwallClockMicros\x12\x1c\n" +
+	"\ttimestamp\x18\x05 \x01(\x04R\ttimestamp\"\x8b\x02\n" +
 	"\rSnapshotChunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
@@ -868,17 +832,14 @@ const file_peer_proto_rawDesc = "" +
 	"\amessage\x18\x03 \x01(\v2\x14.readset.RaftMessageR\amessage\x12'\n" +
 	"\x06region\x18\x04 \x01(\v2\x0f.readset.RegionR\x06region\x12#\n" +
 	"\x05pairs\x18\x05 \x03(\v2\r.readset.PairR\x05pairs\x12\x17\n" +
-	"\ais_last\x18\x06 \x01(\bR\x06isLast\"i\n" +
+	"\ais_last\x18\x06 \x01(\bR\x06isLast\x12&\n" +
+	"\x0ffirst_log_index\x18\a \x01(\x04R\rfirstLogIndex\"i\n" +
 	"\vSnapshotAck\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x03 \x01(\bR\tisRefused\"K\n" +
-	"\rRemovalNotice\x12\x1b\n" +
-	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1d\n" +
-	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaIdB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"is_refused\x18\x03 \x01(\bR\tisRefusedB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -892,7 +853,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_peer_proto_goTypes = []any{
 	(*PeerBatch)(nil),     // 0: readset.PeerBatch
 	(*Boot)(nil),          // 1: readset.Boot
@@ -903,7 +864,7 @@ var file_peer_proto_goTypes = []any{
 	(*ProbeReply)(nil),    // 6: readset.ProbeReply
 	(*SnapshotChunk)(nil), // 7: readset.SnapshotChunk
 	(*SnapshotAck)(nil),   // 8: readset.SnapshotAck
-	(*RemovalNotice)(nil), // 9: readset.RemovalNotice
+	(*Stamp)(nil),         // 9: readset.Stamp
 	(*Region)(nil),        // 10: readset.Region
 	(*Pair)(nil),          // 11: readset.Pair
 }
@@ -915,9 +876,9 @@ var file_peer_proto_depIdxs = []int32{
 	6,  // 4: readset.PeerBatch.probe_replies:type_name -> readset.ProbeReply
 	7,  // 5: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
 	8,  // 6: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
-	9,  // 7: readset.PeerBatch.removal_notices:type_name -> readset.RemovalNotice
-	3,  // 8: readset.RaftMessage.entries:type_name -> readset.LogEntry
-	5,  // 9: readset.Probe.claims:type_name -> readset.Leadership
+	3,  // 7: readset.RaftMessage.entries:type_name -> readset.LogEntry
+	5,  // 8: readset.Probe.claims:type_name -> readset.Leadership
+	9,  // 9: readset.Probe.stamp:type_name -> readset.Stamp
 	5,  // 10: readset.ProbeReply.accepted:type_name -> readset.Leadership
 	2,  // 11: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
 	10, // 12: readset.SnapshotChunk.region:type_name -> readset.Region
@@ -941,7 +902,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,13 +61,6 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 		}
 		r.SnapshotAcks = tmpContainer
 	}
-	if rhs := m.RemovalNotices; rhs != nil {
-		tmpContainer := make([]*RemovalNotice, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.RemovalNotices = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -165,6 +158,7 @@ func (m *Probe) CloneVT() *Probe {
 	}
 	r := new(Probe)
 	r.Sequence = m.Sequence
+	r.Stamp = m.Stamp.CloneVT()
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*Leadership, len(rhs))
 		for k, v := range rhs {
@@ -210,6 +204,7 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 	r.Sequence = m.Sequence
 	r.Epoch = m.Epoch
 	r.WallClockMicros = m.WallClockMicros
+	r.Timestamp = m.Timestamp
 	if rhs := m.Accepted; rhs != nil {
 		tmpContainer := make([]*Leadership, len(rhs))
 		for k, v := range rhs {
@@ -238,6 +233,7 @@ func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
 	r.Message = m.Message.CloneVT()
 	r.Region = m.Region.CloneVT()
 	r.IsLast = m.IsLast
+	r.FirstLogIndex = m.FirstLogIndex
 	if rhs := m.Pairs; rhs != nil {
 		tmpContainer := make([]*Pair, len(rhs))
 		for k, v := range rhs {
@@ -275,24 +271,6 @@ func (m *SnapshotAck) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RemovalNotice) CloneVT() *RemovalNotice {
-	if m == nil {
-		return (*RemovalNotice)(nil)
-	}
-	r := new(RemovalNotice)
-	r.RegionId = m.RegionId
-	r.ReplicaId = m.ReplicaId
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *RemovalNotice) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *PeerBatch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -322,18 +300,6 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.RemovalNotices) > 0 {
-		for iNdEx := len(m.RemovalNotices) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.RemovalNotices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x6a
-		}
 	}
 	if len(m.SnapshotAcks) > 0 {
 		for iNdEx := len(m.SnapshotAcks) - 1; iNdEx >= 0; iNdEx-- {
@@ -690,6 +656,16 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stamp != nil {
+		size, err := m.Stamp.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.Claims) > 0 {
 		for iNdEx := len(m.Claims) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Claims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -788,6 +764,11 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Timestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.WallClockMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallClockMicros))
 		i--
@@ -847,6 +828,11 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstLogIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLogIndex))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsLast {
 		i--
@@ -958,49 +944,6 @@ func (m *SnapshotAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RemovalNotice) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *RemovalNotice) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *RemovalNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ReplicaId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaId))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.RegionId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegionId))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *PeerBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1054,12 +997,6 @@ func (m *PeerBatch) SizeVT() (n int) {
 	}
 	if len(m.SnapshotAcks) > 0 {
 		for _, e := range m.SnapshotAcks {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.RemovalNotices) > 0 {
-		for _, e := range m.RemovalNotices {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1172,6 +1109,10 @@ func (m *Probe) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Stamp != nil {
+		l = m.Stamp.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1216,6 +1157,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	if m.WallClockMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallClockMicros))
 	}
+	if m.Timestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1249,6 +1193,9 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	if m.IsLast {
 		n += 2
 	}
+	if m.FirstLogIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLogIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1267,22 +1214,6 @@ func (m *SnapshotAck) SizeVT() (n int) {
 	}
 	if m.IsRefused {
 		n += 2
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *RemovalNotice) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.RegionId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegionId))
-	}
-	if m.ReplicaId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1628,40 +1559,6 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SnapshotAcks = append(m.SnapshotAcks, &SnapshotAck{})
 			if err := m.SnapshotAcks[len(m.SnapshotAcks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 13:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RemovalNotices", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RemovalNotices = append(m.RemovalNotices, &RemovalNotice{})
-			if err := m.RemovalNotices[len(m.RemovalNotices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2301,6 +2198,42 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Stamp == nil {
+				m.Stamp = &Stamp{}
+			}
+			if err := m.Stamp.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2546,7 +2479,26 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WallClockMicros |= int64(b&0x7F) << shift
+				m.WallClockMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
+			}
+			m.Timestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Timestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2757,6 +2709,25 @@ func (m *SnapshotChunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLast = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLogIndex", wireType)
+			}
+			m.FirstLogIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2857,95 +2828,6 @@ func (m *SnapshotAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRefused = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *RemovalNotice) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: RemovalNotice: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RemovalNotice: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RegionId", wireType)
-			}
-			m.RegionId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RegionId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaId", wireType)
-			}
-			m.ReplicaId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

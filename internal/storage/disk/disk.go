@@ -1,0 +1,102 @@
+// Package disk gives a node's event loop its view of the engine: one batch that collects all
+// writes, and reads that see them.
+//
+// A node cannot continue after an engine error or an undecodable record, and every one has the same
+// remedy, so they are not returned. They unwind the loop as a panic that Recover turns into an error.
+package disk
+
+import (
+	"fmt"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/engine"
+)
+
+// Record is a stored protocol buffer.
+type Record interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(data []byte) error
+}
+
+// Disk is used by one task. Writes between two reads or commits are atomic.
+type Disk struct {
+	engine.Batch
+	engine engine.Engine
+	buffer []byte
+}
+
+// New returns a Disk on store.
+func New(store engine.Engine) *Disk {
+	return &Disk{Batch: store.NewBatch(), engine: store}
+}
+
+// Put writes a record and returns its size.
+func (d *Disk) Put(key []byte, record Record) int {
+	size := record.SizeVT()
+	if size > cap(d.buffer) {
+		d.buffer = make([]byte, size)
+	}
+	_, err := record.MarshalToSizedBufferVT(d.buffer[:size])
+	Check(err)
+	d.Set(key, d.buffer[:size])
+	return size
+}
+
+// Flush commits the pending writes, without syncing them, and returns the engine that shows them.
+func (d *Disk) Flush() engine.Engine {
+	if !d.IsEmpty() {
+		Check(d.Commit())
+	}
+	return d.engine
+}
+
+// Load reads the record at key and reports whether there is one. Records are never empty.
+func (d *Disk) Load(key []byte, record Record) bool {
+	value, err := d.Flush().Get(key)
+	Check(err)
+	Decode(key, value, record)
+	return len(value) > 0
+}
+
+// Scan calls visit for the pairs of span until it returns false. They are valid during the call.
+func (d *Disk) Scan(span kv.Span, visit func(key, value []byte) bool) {
+	ScanReader(d.Flush(), span, visit)
+}
+
+// ScanReader is Disk.Scan on any reader.
+func ScanReader(reader engine.Reader, span kv.Span, visit func(key, value []byte) bool) {
+	iterator, err := reader.NewIterator(span.Start, span.End)
+	Check(err)
+	for isValid := iterator.First(); isValid && visit(iterator.Key(), iterator.Value()); {
+		isValid = iterator.Next()
+	}
+	Check(iterator.Close())
+}
+
+// Decode parses the value of key.
+func Decode(key, value []byte, record Record) {
+	if err := record.UnmarshalVT(value); err != nil {
+		Check(fmt.Errorf("corrupt record at engine key %q: %w", key, err))
+	}
+}
+
+type failure struct{ err error }
+
+// Check stops the node if err is not nil.
+func Check(err error) {
+	if err != nil {
+		panic(failure{err})
+	}
+}
+
+// Recover, when deferred, stores the error that Check raised. Other panics continue.
+func Recover(err *error) {
+	switch recovered := recover().(type) {
+	case nil:
+	case failure:
+		*err = recovered.err
+	default:
+		panic(recovered)
+	}
+}

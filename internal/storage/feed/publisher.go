@@ -1,0 +1,138 @@
+package feed
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/wire"
+)
+
+// followerTimeout is how long a stream lasts without a wire.FollowFeed.
+const followerTimeout = 5 * time.Second
+
+// Publisher collects changes into the next frame, and sends each frame to every follower. Commits
+// and the stamp that covers them travel in one ordered stream, so progress cannot overtake events.
+type Publisher struct {
+	bootID    uint64
+	send      func(address string, frame *wire.FeedFrame)
+	followers []follower
+
+	// The state as of the last frame plus next.
+	announcements map[uint64]*wire.Announcement // by region id
+	holds         map[uint64]*wire.Hold
+	lastID        uint64
+
+	next     *wire.FeedFrame
+	sequence uint64
+	stamp    kv.Stamp
+}
+
+type follower struct {
+	address      string
+	expiry       time.Duration
+	needsInitial bool
+}
+
+// NewPublisher returns a Publisher without followers.
+func NewPublisher(bootID uint64, send func(address string, frame *wire.FeedFrame)) *Publisher {
+	return &Publisher{
+		bootID: bootID, send: send, next: &wire.FeedFrame{},
+		announcements: map[uint64]*wire.Announcement{}, holds: map[uint64]*wire.Hold{},
+	}
+}
+
+// Follow starts or extends a stream, and reports whether the follower awaits an initial frame.
+func (p *Publisher) Follow(address string, restart bool, now time.Duration) bool {
+	index := slices.IndexFunc(p.followers, func(f follower) bool { return f.address == address })
+	if index < 0 {
+		index, p.followers = len(p.followers), append(p.followers, follower{address: address, needsInitial: true})
+	}
+	f := &p.followers[index]
+	f.expiry, f.needsInitial = now+followerTimeout, f.needsInitial || restart
+	return f.needsInitial
+}
+
+// GetFollowerAddresses returns the processes that follow the feed.
+func (p *Publisher) GetFollowerAddresses() []string {
+	addresses := make([]string, len(p.followers))
+	for index, f := range p.followers {
+		addresses[index] = f.address
+	}
+	return addresses
+}
+
+// HasFollowers reports whether any process follows the feed.
+func (p *Publisher) HasFollowers() bool { return len(p.followers) > 0 }
+
+// GetStamp returns the stamp of the last frame.
+func (p *Publisher) GetStamp() kv.Stamp { return p.stamp }
+
+// Announce adds a region to the feed and returns the announcement's id. Like Hold, it is called only
+// just before Publish, so that one frame never both starts and ends something.
+func (p *Publisher) Announce(region *wire.Region, term uint64) uint64 {
+	p.lastID++
+	announcement := &wire.Announcement{Id: p.lastID, Region: region, Term: term}
+	p.announcements[region.Id] = announcement
+	p.next.Announcements = append(p.next.Announcements, announcement)
+	return p.lastID
+}
+
+// Withdraw removes an announced region from the feed.
+func (p *Publisher) Withdraw(regionID uint64) {
+	delete(p.announcements, regionID)
+	p.next.WithdrawnRegionIds = append(p.next.WithdrawnRegionIds, regionID)
+}
+
+// AddCommit queues a commit of an announced region.
+func (p *Publisher) AddCommit(commit *wire.Commit) {
+	p.next.Commits = append(p.next.Commits, commit)
+}
+
+// Hold publishes a hold and returns its id.
+func (p *Publisher) Hold(hold *wire.Hold) uint64 {
+	p.lastID++
+	hold.Id = p.lastID
+	p.holds[hold.Id] = hold
+	p.next.Holds = append(p.next.Holds, hold)
+	return hold.Id
+}
+
+// Release ends the hold *id and zeroes *id. It reports false if *id was already 0.
+func (p *Publisher) Release(id *uint64) bool {
+	if *id == 0 {
+		return false
+	}
+	delete(p.holds, *id)
+	p.next.ReleasedHoldIds = append(p.next.ReleasedHoldIds, *id)
+	*id = 0
+	return true
+}
+
+// GetHolds returns the current holds, oldest first.
+func (p *Publisher) GetHolds() []*wire.Hold {
+	return slices.SortedFunc(maps.Values(p.holds), func(a, b *wire.Hold) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+// Publish sends the next frame. Every announced key must be resolved at stamp, or held.
+func (p *Publisher) Publish(stamp kv.Stamp, now time.Duration) {
+	p.sequence++
+	p.stamp = stamp
+	frame := p.next
+	frame.BootId, frame.Sequence, frame.Stamp = p.bootID, p.sequence, wire.NewStamp(stamp)
+	p.next = &wire.FeedFrame{}
+	p.followers = slices.DeleteFunc(p.followers, func(f follower) bool { return f.expiry < now })
+	for index, f := range p.followers {
+		if !f.needsInitial {
+			p.send(f.address, frame)
+			continue
+		}
+		p.followers[index].needsInitial = false
+		p.send(f.address, &wire.FeedFrame{
+			BootId: p.bootID, Sequence: p.sequence, IsInitial: true, Stamp: frame.Stamp, Holds: p.GetHolds(),
+			Announcements: slices.SortedFunc(maps.Values(p.announcements), func(a, b *wire.Announcement) int { return cmp.Compare(a.Id, b.Id) }),
+		})
+	}
+}

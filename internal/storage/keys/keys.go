@@ -1,0 +1,121 @@
+// Package keys lays out a store's engine. The first byte of a key selects its kind:
+//
+//	d  versions of user keys (package mvcc)
+//	l  region id, index: Raft log entries
+//	m  region id, kind: the replicated state of a region, other than its rows and requests
+//	q  anchor, time, hash: request records
+//	r  region id: the Raft state of a replica
+//	s  the state of the store itself
+//
+// A snapshot of a region consists of its d, m and q keys.
+package keys
+
+import (
+	"encoding/binary"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/mvcc"
+	"github.com/readset/readset/internal/wire"
+)
+
+// The keys of the store itself.
+var (
+	StoreIdentity  = []byte("s/identity")
+	StorePositions = []byte("s/positions")
+	ClusterInfo    = []byte("s/cluster")
+)
+
+// LogStates contains the GetLogState key of every replica and tombstone.
+var LogStates = getPrefixSpan([]byte{'r'})
+
+// StateKind is the byte after the region id in an m key.
+type StateKind byte
+
+// The kinds of replicated state.
+const (
+	AppliedState StateKind = 'a'
+	Outcome      StateKind = 'o'
+	Prepare      StateKind = 'p'
+	RegionState  StateKind = 'r'
+	SystemState  StateKind = 's'
+)
+
+const (
+	regionPrefixLength = 1 + 8
+	// RequestHashLength is the length of wire.RequestRecord.Hash.
+	RequestHashLength   = 16
+	requestSuffixLength = 8 + RequestHashLength
+)
+
+func getRegionPrefix(kind byte, regionID uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), kind), regionID)
+}
+
+func getPrefixSpan(prefix []byte) kv.Span {
+	return kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}
+}
+
+// GetRegionID returns the region of an l, m or r key.
+func GetRegionID(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+// GetLogState returns the key of a replica's wire.LogState.
+func GetLogState(regionID uint64) []byte { return getRegionPrefix('r', regionID) }
+
+// GetLogStateSpan returns a range that contains only GetLogState(regionID).
+func GetLogStateSpan(regionID uint64) kv.Span { return getPrefixSpan(GetLogState(regionID)) }
+
+// GetLogEntry returns the key of a wire.LogEntry.
+func GetLogEntry(regionID, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(getRegionPrefix('l', regionID), index)
+}
+
+// GetLogSpan returns the keys of a replica's log entries.
+func GetLogSpan(regionID uint64) kv.Span { return getPrefixSpan(getRegionPrefix('l', regionID)) }
+
+// GetState returns the key of a kind of state that a region has once.
+func GetState(regionID uint64, kind StateKind) []byte {
+	return append(getRegionPrefix('m', regionID), byte(kind))
+}
+
+// GetTransactionState returns the key of a transaction's Prepare or Outcome.
+func GetTransactionState(regionID uint64, kind StateKind, id *wire.TransactionID) []byte {
+	key := binary.BigEndian.AppendUint64(GetState(regionID, kind), id.GetSnapshotTimestamp())
+	return binary.BigEndian.AppendUint64(key, id.GetNonce())
+}
+
+// GetStateKind returns the kind of an m key.
+func GetStateKind(key []byte) StateKind { return StateKind(key[regionPrefixLength]) }
+
+// GetStateSpan returns the m keys of a region.
+func GetStateSpan(regionID uint64) kv.Span { return getPrefixSpan(getRegionPrefix('m', regionID)) }
+
+// GetRequestSpan returns the records whose anchors lie in span. Anchors are encoded like user keys.
+func GetRequestSpan(span kv.Span) kv.Span {
+	encoded := mvcc.GetEngineSpan(span)
+	return kv.Span{Start: append([]byte{'q'}, encoded.Start[1:]...), End: append([]byte{'q'}, encoded.End[1:]...)}
+}
+
+// GetRequest returns the key of a wire.StoredRequest.
+func GetRequest(record *wire.RequestRecord) []byte {
+	prefix := GetRequestSpan(kv.Span{Start: record.Anchor}).Start
+	return append(AppendRequestTime(prefix, record.TimeMillis), record.Hash...)
+}
+
+// GetRequestPrefix returns the part of a request key that all records of its anchor share.
+func GetRequestPrefix(key []byte) []byte {
+	length := len(key) - requestSuffixLength
+	return key[:length:length]
+}
+
+// AppendRequestTime returns the lowest key of an anchor's records at or after timeMillis.
+func AppendRequestTime(prefix []byte, timeMillis uint64) []byte {
+	return binary.BigEndian.AppendUint64(prefix, timeMillis)
+}
+
+// GetReplicatedSpans returns, in key order, the spans that a snapshot of the region consists of.
+func GetReplicatedSpans(region *wire.Region) []kv.Span {
+	if region.Id == wire.SystemRegionID {
+		return []kv.Span{GetStateSpan(region.Id)}
+	}
+	return []kv.Span{mvcc.GetEngineSpan(region.GetSpan()), GetStateSpan(region.Id), GetRequestSpan(region.GetSpan())}
+}
