@@ -1,0 +1,108 @@
+package storage
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/wire"
+)
+
+// maxLogBytes bounds a region's log, however far a replica lags.
+const maxLogBytes = 256 << 20
+
+// apply executes a committed entry. Nothing may read the disk before SaveApplied, since a read
+// commits the batch, and a crash could then keep an entry's writes without its index.
+func (r *replica) apply(entry *raftpb.Entry) {
+	switch {
+	case entry.GetType() == raftpb.EntryConfChange:
+		r.applyMembership(entry)
+	case len(entry.Data) > 0:
+		r.applyProposal(entry)
+	default:
+		r.state.SaveApplied(entry.GetIndex())
+	}
+	if r.role == raft.StateLeader && r.leader == nil && entry.GetTerm() == r.term {
+		r.startLeader()
+	}
+}
+
+func (r *replica) applyProposal(entry *raftpb.Entry) {
+	var own proposal
+	if l := r.leader; l != nil {
+		own, l.proposals[0], l.proposals = l.proposals[0], proposal{}, l.proposals[1:]
+	} else {
+		own.command = &wire.Command{}
+		disk.Decode(keys.GetLogEntry(r.regionID, entry.GetIndex()), entry.Data, own.command)
+	}
+	if own.command.Term != entry.GetTerm() {
+		panic(fmt.Sprintf("region %d: entry %d has term %d, but was evaluated in term %d", r.regionID, entry.GetIndex(), entry.GetTerm(), own.command.Term))
+	}
+	value, failure := r.applyCommand(own.command)
+	r.state.SaveApplied(entry.GetIndex())
+	if own.command.GetCollect().GetSweep() {
+		r.node.queueSweep(r)
+	}
+	if own.onApplied != nil {
+		own.onApplied(value, failure)
+	}
+}
+
+func (r *replica) applyCommand(command *wire.Command) (uint64, *wire.Failure) {
+	switch body := command.Body.(type) {
+	case *wire.Command_Prepare:
+		commit, failure := r.state.ApplyPrepare(body.Prepare)
+		r.publishCommit(commit)
+		return 0, failure
+	case *wire.Command_Resolve:
+		r.publishCommit(r.state.ApplyResolve(body.Resolve))
+	case *wire.Command_Refuse:
+		r.state.ApplyRefuse(body.Refuse.Id)
+	case *wire.Command_Split:
+		return 0, r.applySplit(body.Split)
+	case *wire.Command_Collect:
+		r.state.ApplyCollect(body.Collect)
+	case *wire.Command_System:
+		return r.state.ApplySystem(body.System)
+	default:
+		disk.Check(fmt.Errorf("region %d: the log holds a command that this release does not know", r.regionID))
+	}
+	return 0, nil
+}
+
+// applyMembership executes a configuration change, whose context is the next descriptor.
+func (r *replica) applyMembership(entry *raftpb.Entry) {
+	change, next := &raftpb.ConfChange{}, &wire.Region{}
+	disk.Check(proto.Unmarshal(entry.Data, change))
+	disk.Decode(keys.GetLogEntry(r.regionID, entry.GetIndex()), change.Context, next)
+	if r.state.ApplyMembership(next) {
+		r.updateMembers()
+		r.raft.ApplyConfChange(change)
+		r.observeRaft()
+	}
+	r.state.SaveApplied(entry.GetIndex())
+}
+
+// truncateLog halves a log that has outgrown its region. Each replica decides for itself. A leader
+// keeps what its live followers still need.
+func (r *replica) truncateLog() {
+	byteCount := r.log.GetByteCount()
+	if byteCount < min(maxLogBytes, max(2*r.node.tuning.MinLogBytes, int(r.state.GetByteCount()/8))) {
+		return
+	}
+	halfIndex := (r.log.State.TruncatedIndex + r.log.GetLastIndex() + 1) / 2
+	isNeeded := halfIndex > r.getAppliedIndex()
+	if r.role == raft.StateLeader && byteCount < maxLogBytes {
+		r.visitFollowers(func(m *member, progress *tracker.Progress) {
+			isNeeded = isNeeded || m.isLive() && max(progress.Match, progress.PendingSnapshot) < halfIndex
+		})
+	}
+	if !isNeeded {
+		r.log.Truncate(halfIndex)
+	}
+}

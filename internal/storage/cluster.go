@@ -1,0 +1,170 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// reportInterval is the period of store reports. After a change, one is sent within changeReportInterval.
+	reportInterval       = 500 * time.Millisecond
+	changeReportInterval = 100 * time.Millisecond
+	// auditSampleSize is how many followers each report asks the system leader to check.
+	auditSampleSize   = 64
+	reportedHoldCount = 8
+)
+
+// reporter paces what the node tells the system leader.
+type reporter struct {
+	isChanged   bool
+	auditCursor int
+}
+
+func (n *Node) loadClusterInfo() {
+	n.info = &wire.ClusterInfo{}
+	if !n.disk.Load(keys.ClusterInfo, n.info) {
+		return
+	}
+	n.oracle.SetClusterInfo(n.info)
+	// An old disk does not know which stores it has shared regions with since, so it asks them all.
+	for _, store := range n.info.Stores {
+		if store.Id != n.getStoreID() && store.State != wire.StoreRecord_REPLACED {
+			n.keepPeer(n.getPeer(store.Id))
+		}
+	}
+}
+
+func (n *Node) getOwnRecord() *wire.StoreRecord {
+	return &wire.StoreRecord{Id: n.getStoreID(), Address: n.config.Address, Zone: n.config.Zone}
+}
+
+// bootstrap creates the system region and one region for all keys, each with this store as its only
+// replica. Placement adds the others before the oracle issues its first timestamp.
+func (n *Node) bootstrap(request *wire.Bootstrap) *wire.Failure {
+	if n.info.ClusterId != 0 {
+		return wire.NewFailure(wire.Failure_INVALID, "store at %s already belongs to cluster %016x", n.config.Address, n.info.ClusterId)
+	}
+	if factor := request.GetReplicationFactor(); factor != 1 && factor != 3 && factor != 5 {
+		return wire.NewFailure(wire.Failure_INVALID, "replication factor is %d; it must be 1, 3 or 5", factor)
+	}
+	newRegion := func(id uint64, span kv.Span) *wire.RegionState {
+		return &wire.RegionState{Region: &wire.Region{
+			Id: id, Start: span.Start, End: span.End, Generation: 1,
+			Replicas: []*wire.Replica{{Id: 1, StoreId: n.getStoreID()}}, NextReplicaId: 2,
+		}}
+	}
+	system := n.createRegion(newRegion(wire.SystemRegionID, kv.Span{}), 0, &wire.SystemState{
+		ClusterId: n.newRandomID(), ReplicationFactor: request.ReplicationFactor, Version: 1,
+		NextRegionId: wire.SystemRegionID + 2, Stores: []*wire.StoreRecord{n.getOwnRecord()},
+	})
+	n.createRegion(newRegion(wire.SystemRegionID+1, kv.Span{Start: []byte{0}, End: kv.MaxKey}), 0, nil)
+	n.receiveClusterInfo(system.newClusterInfo())
+	n.logger.Info("cluster created", "cluster", formatStoreID(n.info.ClusterId), "replicationFactor", request.ReplicationFactor)
+	return nil
+}
+
+func (r *replica) newClusterInfo() *wire.ClusterInfo {
+	system := r.state.System
+	return &wire.ClusterInfo{
+		ClusterId: system.ClusterId, SystemTerm: r.term, Version: system.Version + r.state.Region.Generation,
+		SystemLeaderAddress: r.node.config.Address, SystemRegion: r.state.Region, Stores: system.Stores,
+		ReplicationFactor: system.ReplicationFactor, IsFormed: system.IsFormed, GarbageHolds: system.GarbageHolds,
+	}
+}
+
+func (n *Node) receiveClusterInfo(info *wire.ClusterInfo) {
+	if info.GetClusterId() == 0 || n.info.ClusterId != 0 && info.ClusterId != n.info.ClusterId || !info.IsNewer(n.info) {
+		return
+	}
+	n.info, n.reporter.isChanged = info, true
+	n.disk.Put(keys.ClusterInfo, info)
+	n.oracle.SetClusterInfo(info)
+	for _, p := range n.peers.all {
+		if store := info.FindStore(p.StoreID); store != nil && !p.IsLive() {
+			p.Address = store.Address
+		}
+	}
+	for _, address := range n.publisher.GetFollowerAddresses() {
+		n.sendClusterInfo(address)
+	}
+}
+
+func (n *Node) sendClusterInfo(address string) {
+	n.send(address, &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: n.info}})
+}
+
+// callSystem sends a request to the system leader once. onDone may be nil.
+func (n *Node) callSystem(request *wire.SystemRequest, onDone func(value uint64)) {
+	n.call([]string{n.info.SystemLeaderAddress}, &wire.Message{Body: &wire.Message_SystemRequest{SystemRequest: request}}, func(answer *wire.Message) {
+		if onDone != nil {
+			onDone(answer.GetDone().GetValue())
+		}
+	})
+}
+
+func (n *Node) tickReporter() {
+	if !n.isDue(changeReportInterval) {
+		return
+	}
+	own, record := n.getOwnRecord(), n.info.FindStore(n.getStoreID())
+	isJoined := record != nil && record.Address == own.Address && record.Zone == own.Zone && record.State != wire.StoreRecord_REPLACED
+	// The oracle answers ten times a second, unless the node has lost track of the system leader.
+	if !isJoined || n.rounds.isAwaitingOracle && n.rounds.oracleRequestTime+reportInterval < n.now && n.isDue(reportInterval) {
+		n.requestClusterInfo()
+	}
+	if !isJoined && n.info.ClusterId != 0 && n.checkVouched() {
+		n.callSystem(&wire.SystemRequest{Change: &wire.SystemRequest_Join{Join: own}}, nil)
+	}
+	if isJoined && (n.reporter.isChanged || n.isDue(reportInterval)) {
+		n.reporter.isChanged = false
+		n.send(n.info.SystemLeaderAddress, &wire.Message{Body: &wire.Message_StoreReport{StoreReport: n.newStoreReport()}})
+	}
+}
+
+func (n *Node) requestClusterInfo() {
+	addresses := append([]string(nil), n.config.JoinAddresses...)
+	for _, replica := range n.info.SystemRegion.GetReplicas() {
+		addresses = append(addresses, n.info.FindStore(replica.StoreId).GetAddress())
+	}
+	if stores := n.info.Stores; len(stores) > 0 {
+		addresses = append(addresses, stores[n.host.Uint64()%uint64(len(stores))].Address)
+	}
+	for _, address := range addresses {
+		n.send(address, &wire.Message{RequestId: n.newRequestID(), Body: &wire.Message_ClusterInfoRequest{ClusterInfoRequest: &wire.ClusterInfoRequest{}}})
+	}
+}
+
+func (n *Node) newStoreReport() *wire.StoreReport {
+	report := &wire.StoreReport{
+		StoreId: n.getStoreID(), InfoTerm: n.info.SystemTerm, InfoVersion: n.info.Version, IsDiskSlow: n.isSheddingLeaders(),
+		ResolvedTimestamp: n.publisher.GetStamp().Timestamp, ReplicaCount: uint32(len(n.replicas.all)),
+	}
+	holds := n.publisher.GetHolds()
+	for _, hold := range holds[:min(len(holds), reportedHoldCount)] {
+		report.Holds = append(report.Holds, &wire.Hold{Bound: hold.Bound, Reason: hold.Reason, RegionId: hold.RegionId, TransactionId: hold.TransactionId})
+	}
+	count := len(n.replicas.all)
+	n.reporter.auditCursor = (n.reporter.auditCursor + auditSampleSize) % max(count, 1)
+	for index, r := range n.replicas.all {
+		isLeading := r.leader != nil && r.hasLiveQuorum()
+		isRemoved := r.state != nil && r.findMemberByID(r.id) == nil
+		isLeaderless := !isLeading && r.leaderPeer == nil
+		if !isLeading && (isRemoved || isLeaderless || r.needsAudit || (index+count-n.reporter.auditCursor)%count < auditSampleSize) {
+			r.needsAudit = false
+			report.AuditedReplicas = append(report.AuditedReplicas, &wire.ReplicaName{RegionId: r.regionID, ReplicaId: r.id})
+		}
+		if r.state == nil || isRemoved || !isLeading && !isLeaderless {
+			continue
+		}
+		entry := &wire.RegionReport{Region: r.state.Region, Term: r.term, ByteCount: r.state.GetByteCount(), IsPinned: n.now < r.pinnedUntil}
+		if isLeading {
+			entry.LeaderStoreId, entry.WritesPerSecond = n.getStoreID(), float32(r.leader.load.writesPerSecond)
+			entry.IsChanging = r.operation != nil || r.leader.split != nil
+		}
+		report.Regions = append(report.Regions, entry)
+	}
+	return report
+}

@@ -1,0 +1,191 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/mvcc"
+	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/storage/txn"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// maintenanceInterval is how often each replica is looked at. A tick takes its share of them.
+	maintenanceInterval = time.Second
+	// A region is scanned again once this fraction of its size has been written, which keeps the cost
+	// of scans proportional to that of writes.
+	rescanDivisor = 8
+	// maxRegionHistoryBytes bounds one catch-up reply.
+	maxRegionHistoryBytes = 8 << 20
+	// maxOutcomeChecks bounds the outcomes of one region that are checked at a time.
+	maxOutcomeChecks = 1 << 14
+)
+
+// maintenance is a leader's progress in collecting and measuring its region.
+type maintenance struct {
+	collectTime         time.Duration
+	collectAttemptCount int
+	// resolvedIDs are the commits that every participant has confirmed since the last collection.
+	resolvedIDs []*wire.TransactionID
+
+	sweepTime time.Duration
+	// The region's written byte count one VersionRetention before the next sweep and before the last.
+	agedByteCount, sweptByteCount uint64
+	nextMeasureTime               time.Duration
+}
+
+func newMaintenance(n *Node) maintenance { return maintenance{collectTime: n.now, sweepTime: n.now} }
+
+func (n *Node) tickMaintenance() {
+	const stride = int(maintenanceInterval / peer.TickInterval)
+	if n.isDue(maintenanceInterval) || n.scanner.historyLimit == 0 {
+		n.scanner.updateHistoryLimit(n)
+	}
+	for index := n.tickCount % stride; index < len(n.replicas.all); index += stride {
+		r := n.replicas.all[index]
+		for _, m := range r.members {
+			if m.peer != nil {
+				n.keepPeer(m.peer)
+			}
+		}
+		if r.leaderPeer != nil {
+			n.keepPeer(r.leaderPeer)
+		}
+		if r.state == nil || r.regionID == wire.SystemRegionID {
+			continue
+		}
+		r.history.Trim(n.getTimestampBefore(n.tuning.HistoryRetention), n.scanner.historyLimit)
+		if l := r.leader; l != nil {
+			l.collectOutcomes()
+			l.collectVersions()
+			l.checkSize()
+			l.checkLoad()
+		}
+	}
+	n.advanceSweep()
+}
+
+// collectOutcomes drops the records of old transactions. A commit's outcome may go only when no
+// participant can still ask for it, so the leader first has each confirm that it has resolved.
+func (l *leader) collectOutcomes() {
+	n, m := l.node, &l.maintenance
+	if n.now-m.collectTime < n.tuning.TransactionRetention/2 {
+		return
+	}
+	m.collectTime = n.now
+	m.collectAttemptCount++
+	floor := n.getTimestampBefore(n.tuning.TransactionRetention)
+	maps.DeleteFunc(l.refusals, func(id txn.ID, _ *wire.Failure) bool { return id.SnapshotTimestamp < floor })
+	isResolved := map[txn.ID]bool{}
+	for _, id := range m.resolvedIDs {
+		isResolved[txn.NewID(id)] = true
+	}
+	var unchecked []*wire.TransactionOutcome
+	isCollectable := len(m.resolvedIDs) > 0
+	for id, outcome := range l.state.Outcomes {
+		if id.SnapshotTimestamp < floor && outcome.CommitTimestamp == 0 {
+			isCollectable = true
+		} else if id.SnapshotTimestamp < floor && !isResolved[id] {
+			unchecked = append(unchecked, outcome)
+		}
+	}
+	if isCollectable {
+		l.proposeCollect(&wire.Collect{Floors: &wire.Floors{Transaction: floor}, ResolvedIds: m.resolvedIDs})
+		m.resolvedIDs = nil
+	}
+	slices.SortFunc(unchecked, func(a, b *wire.TransactionOutcome) int { return cmp.Compare(a.CommitTimestamp, b.CommitTimestamp) })
+	for _, outcome := range unchecked[:min(len(unchecked), maxOutcomeChecks)] {
+		// Only an outcome that earlier rounds failed to check is worth asking every store about.
+		attemptCount := 1
+		if outcome.Id.SnapshotTimestamp < n.getTimestampBefore(2*n.tuning.TransactionRetention) {
+			attemptCount = m.collectAttemptCount
+		}
+		l.checkResolved(outcome, attemptCount)
+	}
+}
+
+func (l *leader) checkResolved(outcome *wire.TransactionOutcome, attemptCount int) {
+	remainingCount := len(outcome.Participants)
+	for _, participant := range outcome.Participants {
+		resolve := &wire.Resolve{RegionId: participant.RegionId, Id: outcome.Id, CommitTimestamp: outcome.CommitTimestamp}
+		addresses := []string{l.node.config.Address}
+		if participant.RegionId != l.regionID {
+			addresses = l.node.getParticipantAddresses(participant, attemptCount)
+		}
+		l.node.call(addresses, &wire.Message{Body: &wire.Message_Resolve{Resolve: resolve}}, func(*wire.Message) {
+			if remainingCount--; remainingCount == 0 {
+				l.maintenance.resolvedIDs = append(l.maintenance.resolvedIDs, outcome.Id)
+			}
+		})
+	}
+}
+
+func (l *leader) proposeCollect(collect *wire.Collect) {
+	l.propose(&wire.Command{Body: &wire.Command_Collect{Collect: collect}}, nil)
+}
+
+// collectVersions raises the floors of versions and requests, if enough writes have aged since the
+// last time, and has every replica sweep below them.
+func (l *leader) collectVersions() {
+	n, m := l.node, &l.maintenance
+	if n.now-m.sweepTime < n.tuning.VersionRetention {
+		return
+	}
+	agedByteCount := m.agedByteCount
+	m.sweepTime, m.agedByteCount = n.now, l.state.Applied.WrittenByteCount
+	if agedByteCount == m.sweptByteCount || agedByteCount-m.sweptByteCount < l.state.MeasuredByteCount/rescanDivisor {
+		return
+	}
+	m.sweptByteCount = agedByteCount
+	floors := &wire.Floors{Version: n.getTimestampBefore(n.tuning.VersionRetention), RequestMillis: n.getTimestampBefore(n.tuning.RequestRetention) / 1000}
+	for _, hold := range n.info.GarbageHolds {
+		if hold.Expiry >= n.newest.Timestamp {
+			floors.Version = min(floors.Version, hold.Timestamp)
+		}
+	}
+	l.proposeCollect(&wire.Collect{Floors: floors, Sweep: true})
+}
+
+// checkSize measures a region whose estimated size exceeds the limit.
+func (l *leader) checkSize() {
+	limit := l.node.tuning.MaxRegionBytes
+	writtenByteCount := l.state.Applied.WrittenByteCount - l.state.MeasuredAtWrittenByteCount
+	if l.state.GetByteCount() > limit && (writtenByteCount > limit/rescanDivisor || l.node.now > l.maintenance.nextMeasureTime) {
+		l.measure()
+	}
+}
+
+// measure scans the region, records its size, and splits it in the middle if it is too large.
+func (l *leader) measure() {
+	n := l.node
+	if n.scanner.isMeasuring || l.split != nil {
+		return
+	}
+	n.scanner.isMeasuring = true
+	snapshot, span := n.disk.Flush().NewSnapshot(), l.state.Region.GetSpan()
+	measurement := &wire.Measurement{Generation: l.state.Region.Generation, AtWrittenByteCount: l.state.Applied.WrittenByteCount}
+	n.startTask(func() func() {
+		size, err := mvcc.Measure(snapshot, span)
+		err = errors.Join(err, snapshot.Close())
+		return func() {
+			disk.Check(err)
+			n.scanner.isMeasuring = false
+			if !l.isCurrent() || !bytes.Equal(span.End, l.state.Region.End) {
+				return
+			}
+			measurement.ByteCount = uint64(size.ByteCount)
+			l.proposeCollect(&wire.Collect{Measurement: measurement})
+			l.maintenance.nextMeasureTime = n.now + n.tuning.VersionRetention
+			if measurement.ByteCount > n.tuning.MaxRegionBytes && size.MiddleKey != nil {
+				l.maintenance.nextMeasureTime = n.now + splitRetryInterval
+				l.startSplit(requester{}, [][]byte{size.MiddleKey})
+			}
+		}
+	})
+}

@@ -1,0 +1,190 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// roundTimeout is how long a frame waits for a region's quorum before it holds the region back.
+	roundTimeout = 25 * time.Millisecond
+	// idleRoundInterval is the period of frames while nobody asks for progress.
+	idleRoundInterval = 100 * time.Millisecond
+)
+
+// rounds resolves timestamps. A round takes the node's newest stamp, probes the peers, and ends with
+// a frame once every leader is closed at that stamp. Rounds start on demand: after a commit, for a
+// read, or at a follower's request.
+type rounds struct {
+	isWanted           bool
+	isRunning          bool
+	hasNewConfirmation bool
+	isAwaitingOracle   bool
+	oracleRequestTime  time.Duration
+	startTime          time.Duration
+	stamp              kv.Stamp
+}
+
+// requestRound ensures that a round at or above stamp runs.
+func (n *Node) requestRound(stamp kv.Stamp) {
+	n.observeStamp(stamp)
+	n.rounds.isWanted = n.rounds.isWanted || stamp.Timestamp > n.rounds.stamp.Timestamp
+}
+
+func (n *Node) getRoundDeadline() time.Duration {
+	switch {
+	case n.rounds.isRunning:
+		return n.rounds.startTime + roundTimeout
+	case n.rounds.isWanted:
+		return n.rounds.startTime + n.tuning.ResolveInterval
+	}
+	return host.Forever
+}
+
+func (n *Node) tickRounds() {
+	if !n.isDue(idleRoundInterval) {
+		return
+	}
+	if n.rounds.isAwaitingOracle {
+		n.rounds.isWanted = true // followers take a silent stream for a broken one
+		return
+	}
+	n.rounds.isAwaitingOracle, n.rounds.oracleRequestTime = true, n.now
+	n.oracle.Request(func(stamp kv.Stamp) {
+		n.rounds.isAwaitingOracle = false
+		n.requestRound(stamp)
+	})
+}
+
+func (n *Node) flushRound() {
+	r := &n.rounds
+	if !r.isRunning && n.now >= n.getRoundDeadline() {
+		r.isWanted, r.isRunning, r.hasNewConfirmation, r.startTime = false, true, true, n.now
+		r.stamp = n.newest
+		n.peers.probeSequence++
+		for _, p := range n.peers.all {
+			if p.leadCount > 0 && p.IsLive() && (p.Confirmed.Timestamp < r.stamp.Timestamp || p.HasUnacceptedClaims) {
+				n.sendProbe(p)
+			}
+		}
+	}
+	if r.hasNewConfirmation {
+		n.retryReads()
+	}
+	if r.isRunning && (n.now >= n.getRoundDeadline() || r.hasNewConfirmation && n.isRoundConfirmed()) {
+		r.isRunning = false
+		for _, l := range n.replicas.leaders {
+			if l.regionID != wire.SystemRegionID {
+				l.prepareFrame(r.stamp.Timestamp)
+			}
+		}
+		n.publisher.Publish(r.stamp, n.now)
+		n.metrics.frameCount.Inc()
+	}
+	r.hasNewConfirmation = false
+}
+
+// isRoundConfirmed ignores the regions that are already held back, so that they delay no others.
+func (n *Node) isRoundConfirmed() bool {
+	for _, l := range n.replicas.leaders {
+		if l.announcementID != 0 && l.quorumHoldID == 0 && !l.isClosed(n.rounds.stamp.Timestamp) {
+			return false
+		}
+	}
+	return true
+}
+
+// prepareFrame announces the region, and holds back each of its keys that is not resolved at timestamp.
+func (l *leader) prepareFrame(timestamp kv.Timestamp) {
+	publisher := l.node.publisher
+	isClosed := l.isClosed(timestamp)
+	if l.announcementID == 0 {
+		if !isClosed {
+			return
+		}
+		l.announcementID = publisher.Announce(l.state.Region, l.term)
+	}
+	if isClosed {
+		publisher.Release(&l.quorumHoldID)
+	} else if l.quorumHoldID == 0 {
+		l.quorumHoldID = l.hold(wire.Hold_NO_QUORUM, l.closedTimestamp, nil, l.state.Region.GetSpan())
+		l.node.metrics.quorumHoldCount.Inc()
+	}
+	for _, t := range l.transactions {
+		if t.holdID == 0 && t.Blocks(timestamp) {
+			t.holdID = l.hold(wire.Hold_LOCK, t.LowerBound, t.prepare.Id, t.Writes...)
+		}
+	}
+	if s := l.split; s != nil && s.holdID == 0 && s.blocks(timestamp) {
+		s.holdID = l.hold(wire.Hold_SPLIT, s.lowerBound, nil, s.leavingSpan)
+	}
+}
+
+func (l *leader) hold(reason wire.Hold_Reason, bound kv.Timestamp, id *wire.TransactionID, spans ...kv.Span) uint64 {
+	hold := &wire.Hold{Reason: reason, Bound: bound, RegionId: l.regionID, TransactionId: id, Spans: make([]*wire.Span, len(spans))}
+	for index, span := range spans {
+		hold.Spans[index] = wire.NewSpan(span)
+	}
+	return l.node.publisher.Hold(hold)
+}
+
+func (n *Node) releaseHold(holdID *uint64) {
+	if n.publisher.Release(holdID) {
+		n.rounds.isWanted = true
+	}
+}
+
+// withdraw removes the region from the feed. While it has a leader, the next round announces it again.
+func (l *leader) withdraw() {
+	n := l.node
+	n.rounds.isWanted = true
+	if l.announcementID == 0 {
+		return
+	}
+	n.publisher.Withdraw(l.regionID)
+	l.announcementID = 0
+	n.releaseHold(&l.quorumHoldID)
+	for _, t := range l.transactions {
+		n.releaseHold(&t.holdID)
+	}
+	if l.split != nil {
+		n.releaseHold(&l.split.holdID)
+	}
+}
+
+// publishCommit records an applied commit, which may be nil.
+func (r *replica) publishCommit(commit *wire.Commit) {
+	if commit == nil {
+		return
+	}
+	r.history.Append(commit)
+	r.node.observeStamp(commit.Stamp.ToKV())
+	if l := r.leader; l != nil {
+		l.load.record(commit, r.node.host)
+		r.node.metrics.commitCount.Inc()
+		if l.announcementID != 0 {
+			r.node.publisher.AddCommit(commit)
+			r.node.rounds.isWanted = true
+		}
+	}
+}
+
+func (n *Node) receiveFollowFeed(from string, follow *wire.FollowFeed) {
+	if n.publisher.Follow(from, follow.GetRestart(), n.now) {
+		n.rounds.isWanted = true
+		n.sendClusterInfo(from)
+	}
+	n.requestRound(follow.GetProgress().ToKV())
+}
+
+func (n *Node) receiveCatchUp(to requester, request *wire.CatchUp) {
+	r := n.replicas.byRegionID[request.GetRegionId()]
+	if r == nil || r.leader == nil || request.BootId != n.identity.GetBootID() || request.AnnouncementId != r.leader.announcementID {
+		n.replyFailure(to, wire.NewFailure(wire.Failure_NOT_LEADER, "announcement %d of region %d is withdrawn", request.GetAnnouncementId(), request.GetRegionId()))
+		return
+	}
+	n.reply(to, &wire.Message{Body: &wire.Message_CatchUpReply{CatchUpReply: r.history.CatchUp(request.From)}})
+}

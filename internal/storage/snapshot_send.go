@@ -1,0 +1,173 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// maxSnapshotCount bounds the snapshots that a node sends, and those that it receives, at once.
+	maxSnapshotCount = 8
+	// chunkResendInterval is how long a chunk may go unacknowledged before it is sent again.
+	chunkResendInterval = 500 * time.Millisecond
+	// snapshotTimeout abandons a transfer that has made no progress.
+	snapshotTimeout = 10 * time.Second
+)
+
+// snapshotTransfers holds the snapshots in progress, in both directions.
+type snapshotTransfers struct {
+	outgoing []*outgoingSnapshot // the first maxSnapshotCount run
+	incoming []*incomingSnapshot
+	// byteBudget may be negative; no chunk is read until ticks have refilled it.
+	byteBudget int
+	// installing is the complete snapshot that is being stepped into Raft.
+	installing *incomingSnapshot
+}
+
+type outgoingSnapshot struct {
+	replica   *replica
+	term      uint64
+	replicaID uint64 // the recipient's
+	peer      *peerLink
+
+	source       engine.Snapshot // nil until the transfer starts
+	spans        []kv.Span       // not yet read
+	chunk        *wire.SnapshotChunk
+	isAcked      bool
+	progressTime time.Duration
+	sendTime     time.Duration
+}
+
+func (n *Node) queueSnapshot(r *replica, replicaID uint64) {
+	n.transfer.outgoing = append(n.transfer.outgoing, &outgoingSnapshot{replica: r, term: r.term, replicaID: replicaID, peer: r.findPeer(replicaID), isAcked: true})
+	n.advanceSnapshots()
+}
+
+func (n *Node) tickSnapshots() {
+	refill := int(float64(n.tuning.SnapshotBytesPerSecond) * peer.TickInterval.Seconds())
+	n.transfer.byteBudget = min(n.transfer.byteBudget+refill, refill)
+	for _, s := range slices.Clone(n.transfer.outgoing) {
+		r := s.replica
+		switch {
+		case !s.isWanted() || !s.isAcked && n.now-s.progressTime > snapshotTimeout:
+			n.endOutgoingSnapshot(s, raft.SnapshotFailure)
+		case !s.isAcked && n.now-s.sendTime > chunkResendInterval:
+			n.sendChunk(s)
+		case r.operation != nil:
+			r.operation.deadline = n.now + operationTimeout
+		}
+	}
+	n.advanceSnapshots()
+	for _, s := range slices.Clone(n.transfer.incoming) {
+		if n.now-s.progressTime > snapshotTimeout {
+			n.endIncomingSnapshot(s)
+		}
+	}
+}
+
+func (s *outgoingSnapshot) isWanted() bool {
+	r := s.replica
+	return !r.isDestroyed && r.role == raft.StateLeader && r.term == s.term && r.findMemberByID(s.replicaID) != nil && s.peer.IsLive()
+}
+
+// advanceSnapshots sends the next chunk of each running transfer whose last one is acknowledged.
+func (n *Node) advanceSnapshots() {
+	running := n.transfer.outgoing[:min(len(n.transfer.outgoing), maxSnapshotCount)]
+	for range running {
+		// The transfer that has waited longest goes first, so that a large one starves no other.
+		var next *outgoingSnapshot
+		for _, s := range running {
+			if s.isAcked && s.isWanted() && (next == nil || s.sendTime < next.sendTime) {
+				next = s
+			}
+		}
+		if next == nil || n.transfer.byteBudget < 0 {
+			return
+		}
+		n.readChunk(next)
+		n.sendChunk(next)
+	}
+}
+
+func (n *Node) readChunk(s *outgoingSnapshot) {
+	r, chunk := s.replica, &wire.SnapshotChunk{TransferId: s.chunk.GetTransferId(), Sequence: s.chunk.GetSequence() + 1}
+	if s.source == nil {
+		s.source, s.spans = n.disk.Flush().NewSnapshot(), keys.GetReplicatedSpans(r.state.Region)
+		chunk.TransferId, chunk.Region, chunk.FirstLogIndex = n.newRandomID(), r.state.Region, r.log.State.TruncatedIndex+1
+		chunk.Message = &wire.RaftMessage{RegionId: r.regionID, From: r.id, To: s.replicaID, Term: s.term, Index: r.getAppliedIndex(), LogTerm: r.getAppliedTerm()}
+	}
+	byteCount := 0
+	for len(s.spans) > 0 && byteCount < n.tuning.SnapshotChunkBytes {
+		disk.ScanReader(s.source, s.spans[0], func(key, value []byte) bool {
+			chunk.Pairs = append(chunk.Pairs, &wire.Pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+			byteCount += len(key) + len(value)
+			return byteCount < n.tuning.SnapshotChunkBytes
+		})
+		if byteCount < n.tuning.SnapshotChunkBytes {
+			s.spans = s.spans[1:]
+		} else {
+			s.spans[0].Start = kv.GetSuccessor(chunk.Pairs[len(chunk.Pairs)-1].Key)
+		}
+	}
+	chunk.IsLast = len(s.spans) == 0
+	s.chunk, s.isAcked, s.progressTime = chunk, false, n.now
+	n.transfer.byteBudget -= byteCount
+	n.metrics.snapshotBytes.Add(float64(byteCount))
+}
+
+func (n *Node) sendChunk(s *outgoingSnapshot) {
+	s.sendTime = n.now
+	outbox := n.getUrgentOutbox(s.peer)
+	outbox.SnapshotChunks = append(outbox.SnapshotChunks, s.chunk)
+}
+
+func (n *Node) receiveSnapshotAck(ack *wire.SnapshotAck) {
+	index := slices.IndexFunc(n.transfer.outgoing, func(s *outgoingSnapshot) bool {
+		return s.chunk != nil && s.chunk.TransferId == ack.TransferId && s.chunk.Sequence == ack.Sequence
+	})
+	if index < 0 {
+		return
+	}
+	switch s := n.transfer.outgoing[index]; {
+	case ack.IsRefused:
+		n.endOutgoingSnapshot(s, raft.SnapshotFailure)
+	case s.chunk.IsLast:
+		n.endOutgoingSnapshot(s, raft.SnapshotFinish)
+	default:
+		s.isAcked = true
+	}
+	n.advanceSnapshots()
+}
+
+func (n *Node) endOutgoingSnapshot(s *outgoingSnapshot, status raft.SnapshotStatus) {
+	n.transfer.outgoing = removeElement(n.transfer.outgoing, s)
+	if s.source != nil {
+		disk.Check(s.source.Close())
+	}
+	if r := s.replica; !r.isDestroyed && r.term == s.term {
+		r.raft.ReportSnapshot(s.replicaID, status)
+		r.keepTicking()
+	}
+}
+
+// abortSnapshots releases the engine resources of all transfers when the node stops.
+func (n *Node) abortSnapshots() {
+	for _, s := range n.transfer.outgoing {
+		if s.source != nil {
+			_ = s.source.Close() // nothing was written through it
+		}
+	}
+	for _, s := range n.transfer.incoming {
+		s.ingestion.Discard()
+	}
+}

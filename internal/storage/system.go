@@ -1,0 +1,147 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/oracle"
+	"github.com/readset/readset/internal/wire"
+)
+
+// maxTimestampRequestCount bounds the requests that wait at the oracle. Each process has one in flight.
+const maxTimestampRequestCount = 1 << 14
+
+// systemService is what the leader of the system region does: it is the oracle, and it keeps the
+// directory from which placement plans.
+type systemService struct {
+	*leader
+	directory *directory
+
+	sequence *oracle.Sequence
+	requests []timestampRequest // in order of arrival
+	// probeSequence is that of the last probes sent for requests. The next wait until a quorum has
+	// answered these, which batches requests under load.
+	probeSequence    uint64
+	isRaisingCeiling bool
+	announcedVersion uint64
+}
+
+type timestampRequest struct {
+	to    requester
+	count uint32
+	// probeSequence is that of the first probes sent after the request arrived.
+	probeSequence uint64
+}
+
+func newSystemService(l *leader) *systemService {
+	return &systemService{leader: l, directory: newDirectory(l), sequence: oracle.NewSequence(l.state.System.Ceiling)}
+}
+
+func (s *systemService) stop(failure *wire.Failure) {
+	s.node.system = nil
+	for _, request := range s.requests {
+		s.node.replyFailure(request.to, failure)
+	}
+}
+
+func (s *systemService) receive(to requester, message *wire.Message) {
+	n := s.node
+	switch body := message.Body.(type) {
+	case *wire.Message_TimestampsRequest:
+		switch count := body.TimestampsRequest.GetCount(); {
+		case count == 0 || count > oracle.MaxBatchCount:
+			n.replyFailure(to, wire.NewFailure(wire.Failure_INVALID, "timestamp count is %d; it must be 1 to %d", count, oracle.MaxBatchCount))
+		case !s.state.System.IsFormed:
+			n.replyFailure(to, wire.NewFailure(wire.Failure_UNAVAILABLE, "the cluster is waiting for %d storage nodes", s.state.System.ReplicationFactor))
+		case len(s.requests) >= maxTimestampRequestCount:
+			n.replyFailure(to, wire.NewFailure(wire.Failure_OVERLOADED, "the limit of %d waiting timestamp requests is reached", maxTimestampRequestCount))
+		default:
+			s.requests = append(s.requests, timestampRequest{to, count, n.peers.probeSequence + 1})
+		}
+	case *wire.Message_SystemRequest:
+		s.proposeRequest(body.SystemRequest, func(value uint64, failure *wire.Failure) { n.replyDone(to, value, failure) })
+	case *wire.Message_StoreReport:
+		s.directory.receiveReport(to.address, body.StoreReport)
+	case *wire.Message_StatusRequest:
+		n.reply(to, &wire.Message{Body: &wire.Message_Status{Status: s.directory.getStatus(s.sequence.GetLast())}})
+	}
+}
+
+func (l *leader) proposeRequest(request *wire.SystemRequest, onApplied func(uint64, *wire.Failure)) {
+	l.propose(&wire.Command{Body: &wire.Command_System{System: request}}, onApplied)
+}
+
+func (s *systemService) flush() {
+	s.announceClusterInfo()
+	if len(s.requests) == 0 {
+		return
+	}
+	n, system, confirmed, clock := s.node, s.state.System, s.getConfirmation().Sequence, s.getQuorumClock()
+	s.sequence.SkipTo(system.SkippedTo)
+	for len(s.requests) > 0 && s.requests[0].probeSequence <= confirmed {
+		first, isIssued := s.sequence.Issue(s.requests[0].count, clock, system.Ceiling)
+		if !isIssued {
+			break
+		}
+		stamp := &wire.Stamp{Timestamp: first, CatalogVersion: system.CatalogVersion}
+		n.reply(s.requests[0].to, &wire.Message{Body: &wire.Message_Timestamps{Timestamps: &wire.Timestamps{First: stamp}}})
+		s.requests = s.requests[1:]
+	}
+	s.raiseCeiling(clock)
+	if len(s.requests) > 0 && confirmed >= s.probeSequence && s.requests[len(s.requests)-1].probeSequence > s.probeSequence {
+		s.sendProbes()
+	}
+}
+
+func (s *systemService) sendProbes() {
+	n := s.node
+	n.peers.probeSequence++
+	s.probeSequence = n.peers.probeSequence
+	for _, m := range s.members {
+		if m.peer != nil && !m.IsLearner && m.isLive() {
+			n.sendProbe(m.peer)
+		}
+	}
+}
+
+// getQuorumClock returns the latest time of day that a quorum of the voters has reached, so that a
+// minority's clocks cannot move timestamps.
+func (s *systemService) getQuorumClock() kv.Timestamp {
+	clocks := make([]kv.Timestamp, 0, maxVoterCount+1)
+	for _, m := range s.members {
+		if m.peer == nil {
+			clocks = append(clocks, s.node.getWallClock())
+		} else if !m.IsLearner {
+			clocks = append(clocks, m.peer.WallClock)
+		}
+	}
+	slices.Sort(clocks)
+	return clocks[len(clocks)-s.quorumSize]
+}
+
+func (s *systemService) raiseCeiling(clock kv.Timestamp) {
+	if ceiling, isNeeded := s.sequence.GetNextCeiling(clock, s.state.System.Ceiling); isNeeded && clock != 0 && !s.isRaisingCeiling {
+		s.isRaisingCeiling = true
+		s.proposeRequest(&wire.SystemRequest{Change: &wire.SystemRequest_RaiseCeiling{RaiseCeiling: ceiling}},
+			func(uint64, *wire.Failure) { s.isRaisingCeiling = false })
+	}
+}
+
+// announceClusterInfo tells every store of a new leader or a change. A store that misses it gets it
+// in answer to its next report.
+func (s *systemService) announceClusterInfo() {
+	if version := s.state.System.Version + s.state.Region.Generation; version != s.announcedVersion {
+		s.announcedVersion = version
+		s.node.receiveClusterInfo(s.newClusterInfo())
+		for _, store := range s.state.System.Stores {
+			if store.Id != s.node.getStoreID() && store.State != wire.StoreRecord_REPLACED {
+				s.node.sendClusterInfo(store.Address)
+			}
+		}
+	}
+}
+
+func (s *systemService) tick() {
+	s.raiseCeiling(s.getQuorumClock())
+	s.directory.tick()
+}
