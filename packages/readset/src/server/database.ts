@@ -16,8 +16,8 @@ export interface DatabaseWriter extends DatabaseReader {
   patch<Table extends TableName>(table: Table, key: Key<Table>, fields: Partial<Row<Table>>): Promise<void>;
   /** Sets all fields of an existing row. */
   replace<Table extends TableName>(table: Table, key: Key<Table>, row: NewRow<Table>): Promise<void>;
-  /** Removes a row. */
-  delete<Table extends TableName>(table: Table, key: Key<Table>): Promise<void>;
+  /** Removes a row, and returns whether it existed. */
+  delete<Table extends TableName>(table: Table, key: Key<Table>): Promise<boolean>;
 }
 
 export interface TableQuery<R, Indexes> extends Query<R> {

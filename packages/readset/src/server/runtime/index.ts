@@ -52,7 +52,7 @@ export function describeSchema(module: { default?: Schema }) {
 }
 
 /** Separates what the caller may see of a thrown value from what only the log gets. */
-export function describeError(thrown: any) {
+export function describeError(thrown: any): [detail: string, message: string | undefined, data: unknown] {
   let detail = "";
   let cause = thrown;
   for (let depth = 0; depth < 8; depth++) {
@@ -60,9 +60,8 @@ export function describeError(thrown: any) {
     if ((cause = cause?.cause) === undefined) break;
     detail += "caused by ";
   }
-  return thrown?.[APPLICATION_ERROR_MARKER] === true
-    ? { detail, message: String(thrown.message), data: thrown.data }
-    : { detail };
+  const isForCaller = thrown?.[APPLICATION_ERROR_MARKER] === true;
+  return isForCaller ? [detail, `${thrown.message}`, thrown.data] : [detail, undefined, undefined];
 }
 
 export function createError(message: string, stack?: string): Error {

@@ -1,0 +1,185 @@
+// Package typescript bundles an app directory and runs its queries and mutations.
+//
+// Each module is bundled with its imports and runs in VMs of its own. So a function's version
+// depends on nothing but that code and the schema, and a run restores only the heap of its module.
+package typescript
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	esbuild "github.com/evanw/esbuild/pkg/api"
+
+	library "github.com/readset/readset/packages/readset/src/server"
+)
+
+// bundleFormat versions the stored bundle, including what the runtime expects of the library in it.
+const bundleFormat = 1
+
+const (
+	schemaModule     = "schema"
+	libraryName      = "readset/server"
+	libraryNamespace = "readset"
+	// PublicDirectory is the directory of an app that holds its web page, and no functions.
+	PublicDirectory = "public"
+)
+
+var sourceExtensions = []string{".ts", ".mts", ".js", ".mjs"}
+
+// bundle is what a deploy stores.
+type bundle struct {
+	Format  int             `json:"format"`
+	Modules []bundledModule `json:"modules"`
+}
+
+// bundledModule is one ES module without imports.
+type bundledModule struct {
+	Name      string `json:"name"` // the path in the app directory, without its extension
+	Code      string `json:"code"`
+	SourceMap string `json:"sourceMap"`
+}
+
+// Build bundles the schema and the modules of an app directory. Equal sources give equal bundles.
+// Each line of a compile error starts with "file:line:column".
+func Build(appDirectory string) ([]byte, error) {
+	root, err := resolveDirectory(appDirectory)
+	if err != nil {
+		return nil, err
+	}
+	entryPoints, err := findModules(root)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(entryPoints, func(entry esbuild.EntryPoint) bool { return entry.OutputPath == schemaModule }) {
+		return nil, fmt.Errorf("%s is not an app directory: it has no schema.ts", appDirectory)
+	}
+	outputs, err := runBundler(root, entryPoints)
+	if err != nil {
+		return nil, err
+	}
+	result := bundle{Format: bundleFormat}
+	for _, entry := range entryPoints {
+		name := entry.OutputPath
+		result.Modules = append(result.Modules, bundledModule{Name: name, Code: outputs[name+".js"], SourceMap: outputs[name+".js.map"]})
+	}
+	return json.Marshal(result)
+}
+
+// resolveDirectory returns the path by which esbuild knows appDirectory.
+func resolveDirectory(appDirectory string) (string, error) {
+	root, err := filepath.Abs(appDirectory)
+	if err == nil {
+		root, err = filepath.EvalSymlinks(root)
+	}
+	if err != nil {
+		return "", fmt.Errorf("open the app directory: %w", err)
+	}
+	return root, nil
+}
+
+// findModules lists the files that may export functions, in a fixed order.
+func findModules(root string) ([]esbuild.EntryPoint, error) {
+	var entryPoints []esbuild.EntryPoint
+	fileOfModule := map[string]string{}
+	err := fs.WalkDir(os.DirFS(root), ".", func(file string, entry fs.DirEntry, err error) error {
+		if err != nil || file == "." {
+			return err
+		}
+		isPrivate := strings.HasPrefix(entry.Name(), "_")
+		if entry.IsDir() {
+			if isPrivate || isForeignDirectory(root, file) {
+				return fs.SkipDir
+			}
+			return nil
+		}
+		name := strings.TrimSuffix(file, path.Ext(file))
+		// A second dot marks a hidden file, a declaration, a test or a configuration.
+		if isPrivate || !slices.Contains(sourceExtensions, path.Ext(file)) || strings.Contains(path.Base(name), ".") {
+			return nil
+		}
+		if other, exists := fileOfModule[name]; exists {
+			return fmt.Errorf("%s and %s both define the module %q", other, file, name)
+		}
+		fileOfModule[name] = file
+		entryPoints = append(entryPoints, esbuild.EntryPoint{InputPath: "./" + file, OutputPath: name})
+		return nil
+	})
+	return entryPoints, err
+}
+
+// isForeignDirectory reports whether a subdirectory of the app belongs to a tool or a front end.
+func isForeignDirectory(root, directory string) bool {
+	name := path.Base(directory)
+	if strings.HasPrefix(name, ".") || name == "node_modules" || directory == PublicDirectory {
+		return true
+	}
+	_, err := os.Stat(filepath.Join(root, directory, "package.json"))
+	return err == nil
+}
+
+// runBundler returns the contents of each output file by its path.
+func runBundler(root string, entryPoints []esbuild.EntryPoint) (map[string]string, error) {
+	result := esbuild.Build(esbuild.BuildOptions{
+		AbsWorkingDir:       root,
+		Outdir:              root,
+		AllowOverwrite:      true, // nothing is written
+		EntryPointsAdvanced: entryPoints,
+		Bundle:              true,
+		Format:              esbuild.FormatESModule,
+		Platform:            esbuild.PlatformBrowser,
+		Target:              esbuild.ES2023,
+		Sourcemap:           esbuild.SourceMapExternal,
+		SourcesContent:      esbuild.SourcesContentExclude,
+		LegalComments:       esbuild.LegalCommentsNone,
+		LogOverride:         map[string]esbuild.LogLevel{"import-is-undefined": esbuild.LogLevelError},
+		Plugins:             []esbuild.Plugin{{Name: libraryName, Setup: serveLibrary}},
+	})
+	if len(result.Errors) > 0 {
+		return nil, formatMessages(result.Errors)
+	}
+	outputs := map[string]string{}
+	for _, file := range result.OutputFiles {
+		outputs[filepath.ToSlash(strings.TrimPrefix(strings.TrimPrefix(file.Path, root), string(filepath.Separator)))] = string(file.Contents)
+	}
+	return outputs, nil
+}
+
+// serveLibrary resolves "readset/server" to the embedded sources, whatever node_modules holds.
+func serveLibrary(build esbuild.PluginBuild) {
+	resolve := func(file string) (esbuild.OnResolveResult, error) {
+		return esbuild.OnResolveResult{Path: file, Namespace: libraryNamespace, SideEffects: esbuild.SideEffectsFalse}, nil
+	}
+	build.OnResolve(esbuild.OnResolveOptions{Filter: "^" + libraryName + "$"}, func(esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
+		return resolve("index.ts")
+	})
+	build.OnResolve(esbuild.OnResolveOptions{Filter: "^" + runtimeEntryPoint + "$"}, func(esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
+		return resolve("runtime/index.ts")
+	})
+	build.OnResolve(esbuild.OnResolveOptions{Filter: `^\.`, Namespace: libraryNamespace}, func(request esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
+		return resolve(path.Join(path.Dir(request.Importer), strings.TrimSuffix(request.Path, ".js")+".ts"))
+	})
+	build.OnLoad(esbuild.OnLoadOptions{Filter: ".", Namespace: libraryNamespace}, func(request esbuild.OnLoadArgs) (esbuild.OnLoadResult, error) {
+		source, err := library.Sources.ReadFile(request.Path)
+		contents := string(source)
+		return esbuild.OnLoadResult{Contents: &contents, Loader: esbuild.LoaderTS}, err
+	})
+}
+
+func formatMessages(messages []esbuild.Message) error {
+	var problems []error
+	for _, message := range messages {
+		text := message.Text
+		if at := message.Location; at != nil {
+			text = fmt.Sprintf("%s:%d:%d: %s", at.File, at.Line, at.Column+1, text)
+		}
+		problems = append(problems, errors.New(text))
+	}
+	return errors.Join(problems...)
+}

@@ -1,0 +1,173 @@
+package typescript
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	esbuild "github.com/evanw/esbuild/pkg/api"
+	"github.com/zeebo/xxh3"
+
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
+)
+
+const (
+	runtimeEntryPoint = "readset/server/runtime"
+	// Stack traces show these names. Only the module's has a source map.
+	runtimeFileName = "runtime.js"
+	moduleFileName  = "module.js"
+)
+
+// Code is a loaded bundle. It implements catalog.Code.
+type Code struct {
+	logger     *slog.Logger
+	limits     quickjs.Limits
+	definition schema.Definition
+	modules    []*module // those that export functions
+}
+
+// module is a compiled module and the functions that it exports.
+type module struct {
+	name      string
+	codeHash  uint64
+	bytecode  quickjs.Bytecode
+	stacks    *stackMapper
+	functions []declaration
+}
+
+// declaration is an element of the result of describeFunctions in the runtime.
+type declaration struct {
+	Name       string          `json:"name"`
+	Kind       string          `json:"kind"`
+	Visibility string          `json:"visibility"`
+	Arguments  json.RawMessage `json:"arguments"`
+	validator  *schema.Validator
+}
+
+// Load checks a result of Build by evaluating each module, under the limits of a run. The output
+// of console.log goes to logger.
+func Load(encodedBundle []byte, logger *slog.Logger) (*Code, error) {
+	return loadWithLimits(encodedBundle, logger, defaultLimits)
+}
+
+func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Limits) (*Code, error) {
+	var decoded bundle
+	err := json.Unmarshal(encodedBundle, &decoded)
+	if decoded.Format > bundleFormat {
+		return nil, fmt.Errorf("the bundle has format %d, but this server reads only format %d; upgrade the server", decoded.Format, bundleFormat)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode the bundle: %w", err)
+	}
+	code := &Code{logger: logger, limits: limits}
+	hasSchema := false
+	for _, source := range decoded.Modules {
+		hasSchema = hasSchema || source.Name == schemaModule
+		if err := code.addModule(source); err != nil {
+			return nil, err
+		}
+	}
+	if !hasSchema {
+		return nil, errors.New("the bundle has no schema")
+	}
+	return code, nil
+}
+
+func (c *Code) addModule(source bundledModule) error {
+	loaded := &module{name: source.Name, codeHash: xxh3.HashString(source.Code), stacks: newStackMapper(source)}
+	var functionsText, schemaText []byte
+	sandbox, err := newInstance(c, loaded, func(i *instance) error {
+		var err error
+		if loaded.bytecode, err = i.vm.Compile(moduleFileName, source.Code); err != nil {
+			return err
+		}
+		exports, err := i.vm.Evaluate(loaded.bytecode)
+		if err == nil {
+			functionsText, err = i.describe("describeFunctions", exports)
+		}
+		if err == nil && source.Name == schemaModule {
+			schemaText, err = i.describe("describeSchema", exports)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	sandbox.vm.Close()
+	if schemaText != nil {
+		if c.definition, err = schema.ParseDefinition(schemaText); err != nil {
+			return fmt.Errorf("module %q: %w", source.Name, err)
+		}
+	}
+	if err := json.Unmarshal(functionsText, &loaded.functions); err != nil {
+		return fmt.Errorf("module %q: %w", source.Name, err)
+	}
+	for index := range loaded.functions {
+		declared := &loaded.functions[index]
+		if declared.validator, err = schema.ParseValidator(declared.Arguments); err != nil {
+			return fmt.Errorf("args of %s: %w", loaded.getFunctionName(index), err)
+		}
+	}
+	if len(loaded.functions) > 0 {
+		c.modules = append(c.modules, loaded)
+	}
+	return nil
+}
+
+func (m *module) getFunctionName(index int) string { return m.name + ":" + m.functions[index].Name }
+
+// GetDefinition returns the tables of schema.ts.
+func (c *Code) GetDefinition() schema.Definition { return c.definition }
+
+// ListFunctions returns the name of each function as "module:export".
+func (c *Code) ListFunctions() []string {
+	var names []string
+	for _, loaded := range c.modules {
+		for index := range loaded.functions {
+			names = append(names, loaded.getFunctionName(index))
+		}
+	}
+	return names
+}
+
+// Bind returns the functions, running on tables. The Go collector frees their VMs.
+func (c *Code) Bind(tables *schema.Schema) (function.Program, error) {
+	bound := &program{code: c, tables: tables, functions: map[string]*boundFunction{}}
+	for _, loaded := range c.modules {
+		instances := new(sync.Pool)
+		for index, declared := range loaded.functions {
+			name := loaded.getFunctionName(index)
+			kind := function.Query
+			if declared.Kind == "mutation" {
+				kind = function.Mutation
+			}
+			bound.functions[name] = &boundFunction{
+				program: bound, module: loaded, index: index, name: name, kind: kind, instances: instances,
+				version: xxh3.HashString(fmt.Sprintf("%s %x %x", name, loaded.codeHash, tables.Hash)),
+			}
+		}
+	}
+	return bound, nil
+}
+
+// getRuntimeBytecode compiles the embedded code that hosts a module.
+var getRuntimeBytecode = sync.OnceValues(func() (bytecode quickjs.Bytecode, err error) {
+	outputs, err := runBundler("/", []esbuild.EntryPoint{{InputPath: runtimeEntryPoint, OutputPath: "runtime"}})
+	if err != nil {
+		return nil, err
+	}
+	vm, err := quickjs.New(defaultLimits)
+	if err != nil {
+		return nil, err
+	}
+	defer vm.Close()
+	err = vm.Run(func() error {
+		bytecode, err = vm.Compile(runtimeFileName, outputs[runtimeFileName])
+		return err
+	})
+	return bytecode, err
+})

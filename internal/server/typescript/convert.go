@@ -1,0 +1,220 @@
+package typescript
+
+import (
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/table"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// rowBuilder is the memory with which newRow builds objects.
+type rowBuilder struct {
+	// shapes is keyed by the table's key prefix and one byte per column that says if it is present.
+	shapes     map[string]quickjs.Shape
+	shapeKey   []byte
+	fields     []value.Value
+	properties []quickjs.Value
+}
+
+func (b *rowBuilder) reset() {
+	clear(b.shapes)
+	clear(b.fields[:cap(b.fields)])
+}
+
+// newRow returns a stored row as a plain object, or null if row is nil.
+func (i *instance) newRow(source *schema.Table, row value.Row) (quickjs.Value, error) {
+	if row == nil {
+		return quickjs.Null, nil
+	}
+	b := &i.rows
+	if cap(b.fields) < len(source.Columns) {
+		b.fields = make([]value.Value, len(source.Columns))
+	}
+	b.fields = b.fields[:len(source.Columns)]
+	if err := row.Decode(b.fields); err != nil {
+		return quickjs.Undefined, i.session.AbortCorrupt(err)
+	}
+	b.shapeKey, b.properties = append(b.shapeKey[:0], source.Primary.Prefix...), b.properties[:0]
+	for _, field := range b.fields {
+		b.shapeKey = append(b.shapeKey, byte(min(field.Kind, 1)))
+		if field.Kind == value.Absent {
+			continue
+		}
+		property, err := i.newValue(field)
+		if err != nil {
+			return quickjs.Undefined, err
+		}
+		b.properties = append(b.properties, property)
+	}
+	return i.vm.NewObject(i.getRowShape(source), b.properties), nil
+}
+
+func (i *instance) getRowShape(source *schema.Table) quickjs.Shape {
+	b := &i.rows
+	shape, exists := b.shapes[string(b.shapeKey)]
+	if exists {
+		return shape
+	}
+	var names []quickjs.Atom
+	for id, field := range b.fields {
+		if field.Kind != value.Absent {
+			names = append(names, i.vm.NewAtom(source.Columns[id].Name))
+		}
+	}
+	if b.shapes == nil {
+		b.shapes = map[string]quickjs.Shape{}
+	}
+	shape = i.vm.NewShape(names)
+	b.shapes[string(b.shapeKey)] = shape
+	return shape
+}
+
+func (i *instance) newValue(field value.Value) (quickjs.Value, error) {
+	switch field.Kind {
+	case value.String:
+		return i.vm.NewString(field.Text), nil
+	case value.Number:
+		return quickjs.NewNumber(field.Number), nil
+	case value.Boolean:
+		return quickjs.NewBoolean(field.Number != 0), nil
+	case value.Composite:
+		return i.vm.ParseJSON(field.Text)
+	case value.Null:
+		return quickjs.Null, nil
+	}
+	return quickjs.Undefined, nil
+}
+
+// newKey returns the primary key of a row as functions write it: one value, or an array of several.
+func (i *instance) newKey(primary *schema.Index, fields []value.Value) quickjs.Value {
+	components := make([]quickjs.Value, len(primary.Columns))
+	for position, column := range primary.Columns {
+		components[position], _ = i.newValue(fields[column.ID]) // only a Composite can fail
+	}
+	if len(components) == 1 {
+		return components[0]
+	}
+	return i.vm.NewArray(components)
+}
+
+// appendJSON appends v as JSON. isStored refuses NaN and infinities, which JSON turns into null.
+func (i *instance) appendJSON(buffer []byte, v quickjs.Value, isStored bool) ([]byte, error) {
+	text, isPlain := i.vm.AppendPlainJSON(buffer, v, table.MaxQueryResultBytes)
+	if len(text) > table.MaxQueryResultBytes {
+		return nil, newLimitError("the JSON form of a value exceeds the limit of %d bytes", table.MaxQueryResultBytes)
+	}
+	if isPlain {
+		return text, nil
+	}
+	result, err := i.callRuntime("stringify", v, quickjs.NewBoolean(isStored))
+	if err != nil {
+		return nil, err
+	}
+	general, err := i.readString(result, "the result of JSON.stringify")
+	return append(buffer, general...), err
+}
+
+// readString returns the text of v. Its error calls v by name.
+func (i *instance) readString(v quickjs.Value, name string) (string, error) {
+	if v.Kind() != quickjs.KindString {
+		return "", newUsageError("%s must be a string", name)
+	}
+	text, isWellFormed := i.vm.GetString(v)
+	if !isWellFormed {
+		return "", newUsageError("%s is not valid Unicode: it has an unpaired surrogate", name)
+	}
+	return text, nil
+}
+
+// readKeyValue converts a component of a key or of a range. An object becomes an empty Composite,
+// which the session refuses.
+func (i *instance) readKeyValue(v quickjs.Value) (value.Value, error) {
+	switch v.Kind() {
+	case quickjs.KindString:
+		text, err := i.readString(v, "a string")
+		return value.NewString(text), err
+	case quickjs.KindNumber:
+		return value.NewNumber(v.GetNumber()), nil
+	case quickjs.KindBoolean:
+		return value.NewBoolean(v.IsTrue()), nil
+	case quickjs.KindNull:
+		return value.Value{Kind: value.Null}, nil
+	case quickjs.KindUndefined:
+		return value.Value{}, nil
+	case quickjs.KindObject:
+		return value.Value{Kind: value.Composite}, nil
+	}
+	return value.Value{}, newUsageError("a bigint or a symbol cannot be stored")
+}
+
+// appendKey appends the components of a primary key, given as one value or as an array.
+func (i *instance) appendKey(key []value.Value, v quickjs.Value) ([]value.Value, error) {
+	components, isArray := v.GetElements()
+	if !isArray {
+		components = []quickjs.Value{v}
+	}
+	if len(components) > schema.MaxKeyFieldCount {
+		return key, newUsageError("a primary key has at most %d fields, got %d values", schema.MaxKeyFieldCount, len(components))
+	}
+	for _, component := range components {
+		converted, err := i.readKeyValue(component)
+		if err != nil {
+			return key, err
+		}
+		key = append(key, converted)
+	}
+	return key, nil
+}
+
+// readAssignments converts the properties of an object. An undefined one is Absent.
+func (i *instance) readAssignments(target *schema.Table, object quickjs.Value) (assignments []table.Assignment, err error) {
+	if object.Kind() != quickjs.KindObject {
+		return nil, newUsageError("table %q: the fields of a row must be an object", target.Name)
+	}
+	if !i.vm.IsPlainObject(object) {
+		if object, err = i.callRuntime("copyFields", object); err != nil {
+			return nil, err
+		}
+		if !i.vm.IsPlainObject(object) {
+			return nil, newUsageError("table %q: a field cannot be named toJSON or by a number", target.Name)
+		}
+	}
+	// Converting a value may run JavaScript, so the properties are collected first.
+	properties := make([]quickjs.Value, 0, 16)
+	assignments = make([]table.Assignment, 0, len(target.Columns))
+	for name, property := range i.vm.ListProperties(object) {
+		text, _ := i.vm.GetString(name)
+		if column := target.FindColumn(text); column != nil {
+			assignments = append(assignments, table.Assignment{ColumnID: column.ID})
+			properties = append(properties, property.Retain())
+		} else if property != quickjs.Undefined {
+			return nil, newUsageError("table %q has no field %.200q", target.Name, text)
+		}
+	}
+	for position, property := range properties {
+		assignment := &assignments[position]
+		if assignment.Value, err = i.readFieldValue(property); err != nil {
+			return nil, prefixError(err, "table %q: field %q: ", target.Name, target.Columns[assignment.ColumnID].Name)
+		}
+	}
+	return assignments, nil
+}
+
+func (i *instance) readFieldValue(v quickjs.Value) (value.Value, error) {
+	if v.Kind() != quickjs.KindObject {
+		return i.readKeyValue(v)
+	}
+	text, err := i.appendJSON(nil, v, true)
+	if err != nil {
+		return value.Value{}, err
+	}
+	if text[0] == '[' || text[0] == '{' {
+		return value.Value{Kind: value.Composite, Text: string(text)}, nil
+	}
+	// A toJSON method, such as that of a Date, gave a scalar.
+	tree, err := value.ParseTree(text)
+	if err != nil {
+		return value.Value{}, newUsageError("%v", err)
+	}
+	return value.ConvertTree(tree), nil
+}

@@ -1,0 +1,85 @@
+package typescript
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
+)
+
+// defaultLimits apply to each run, and to the evaluation of each module.
+var defaultLimits = quickjs.Limits{MemoryBytes: 512 << 20, StackDepth: 4096, RunTime: 5 * time.Second}
+
+// maxActiveRunCount bounds the VMs of one program: a run keeps its VM while it waits for storage.
+const maxActiveRunCount = 8192
+
+// program implements function.Program.
+type program struct {
+	code           *Code
+	tables         *schema.Schema
+	functions      map[string]*boundFunction
+	activeRunCount atomic.Int64
+}
+
+func (p *program) FindFunction(name string) (function.Function, error) {
+	if found, exists := p.functions[name]; exists {
+		return found, nil
+	}
+	return nil, function.NewNotFoundError(name)
+}
+
+// boundFunction implements function.Function.
+type boundFunction struct {
+	program *program
+	module  *module
+	index   int // in module.functions
+	name    string
+	kind    function.Kind
+	version uint64
+	// instances holds the idle VMs of the module. A sync.Pool returns the one that is most likely in
+	// this processor's cache, and drops those that stay idle.
+	instances *sync.Pool
+}
+
+func (f *boundFunction) Kind() function.Kind { return f.kind }
+
+func (f *boundFunction) IsInternal() bool { return f.module.functions[f.index].Visibility != "public" }
+
+func (f *boundFunction) Version() uint64 { return f.version }
+
+func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) {
+	return f.module.functions[f.index].validator.CanonicalizeArguments(arguments)
+}
+
+func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
+	defer f.program.activeRunCount.Add(-1)
+	if f.program.activeRunCount.Add(1) > maxActiveRunCount {
+		return function.Outcome{}, function.NewError(function.CodeOverloaded,
+			"%d TypeScript functions are running already", maxActiveRunCount)
+	}
+	sandbox, _ := f.instances.Get().(*instance)
+	if sandbox == nil {
+		var err error
+		if sandbox, err = newInstance(f.program.code, f.module, (*instance).prepareModule); err != nil {
+			// The module loaded before, so the cause is this server's lack of time or memory.
+			return function.Outcome{}, &function.Error{
+				Code: function.CodeOverloaded, Message: fmt.Sprintf("could not start %s", f.name), Detail: err.Error(),
+			}
+		}
+	}
+	outcome, err := sandbox.runFunction(f, call)
+	if sandbox.vm.IsReusable() {
+		f.instances.Put(sandbox)
+	} else {
+		sandbox.vm.Close()
+	}
+	if errors.Is(err, quickjs.ErrTimeout) {
+		err = function.NewError(function.CodeFunctionTimeout, "%s ran for more than the limit of %v", f.name, f.program.code.limits.RunTime)
+	}
+	return outcome, err
+}

@@ -1,0 +1,143 @@
+package typescript
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
+)
+
+// Limits of the console output of one run.
+const (
+	maxLogLineCount = 64
+	maxLogLineBytes = 8 << 10
+)
+
+// newHost returns the Host of runtime/host.ts.
+func (i *instance) newHost() quickjs.Value {
+	var names []quickjs.Atom
+	var functions []quickjs.Value
+	add := func(name string, parameterCount int, implementation quickjs.HostFunction) {
+		names = append(names, i.vm.NewAtom(name))
+		functions = append(functions, i.vm.NewFunction(name, parameterCount, func(arguments []quickjs.Value) (quickjs.Value, error) {
+			result, err := implementation(arguments)
+			if err != nil {
+				err = i.toException(err, nil)
+			}
+			return result, err
+		}))
+	}
+	add("get", 2, i.newEnqueuer(operationGet))
+	add("insert", 2, i.newEnqueuer(operationInsert))
+	add("patch", 3, i.newEnqueuer(operationPatch))
+	add("replace", 3, i.newEnqueuer(operationReplace))
+	add("delete", 2, i.newEnqueuer(operationDelete))
+	add("take", 2, i.newScanner(i.takeRows))
+	add("first", 1, i.newScanner(i.takeFirstRow))
+	add("unique", 1, i.newScanner(i.takeUniqueRow))
+	add("paginate", 4, i.newScanner(i.takePage))
+	add("schedule", 3, i.scheduleMutation)
+	add("cancel", 1, i.cancelMutation)
+	add("isAuthenticated", 0, i.isAuthenticated)
+	add("getClaim", 1, i.getClaim)
+	add("getTime", 0, i.getTime)
+	add("getRandom", 0, i.getRandom)
+	add("log", 2, i.writeLog)
+	return i.vm.NewObject(i.vm.NewShape(names), functions)
+}
+
+func (i *instance) scheduleMutation(arguments []quickjs.Value) (quickjs.Value, error) {
+	const maxDateMilliseconds = 8.64e15
+	milliseconds := arguments[0].GetNumber()
+	if !(math.Abs(milliseconds) <= maxDateMilliseconds) {
+		return quickjs.Undefined, newUsageError("the time of a scheduled mutation must be a valid date, got %v", milliseconds)
+	}
+	name, err := i.readString(arguments[1], "the scheduled function")
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	text, err := i.appendJSON(nil, arguments[2], true)
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	id, err := i.session.Schedule(i.function.program, name, text, time.UnixMilli(int64(math.Ceil(milliseconds))))
+	return i.vm.NewString(id), err
+}
+
+func (i *instance) cancelMutation(arguments []quickjs.Value) (quickjs.Value, error) {
+	id, err := i.readString(arguments[0], "the id of a scheduled mutation")
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	wasPending, err := i.session.Cancel(id)
+	return quickjs.NewBoolean(wasPending), err
+}
+
+func (i *instance) isAuthenticated([]quickjs.Value) (quickjs.Value, error) {
+	_, exists := i.session.GetClaim(function.AuthenticatedClaim)
+	return quickjs.NewBoolean(exists), nil
+}
+
+func (i *instance) getClaim(arguments []quickjs.Value) (quickjs.Value, error) {
+	name, err := i.readString(arguments[0], "the name of a claim")
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	// The name outlives the run, and must not keep the VM's string buffer alive.
+	claim, exists := i.session.GetClaim(strings.Clone(name))
+	if !exists {
+		return quickjs.Undefined, nil
+	}
+	return i.vm.ParseJSON(claim)
+}
+
+// checkImpure refuses a source of nondeterminism everywhere but in a mutation.
+func (i *instance) checkImpure(source string) error {
+	switch {
+	case i.function == nil:
+		return newUsageError("top-level code cannot use %s; use it inside a mutation", source)
+	case i.function.kind != function.Mutation:
+		return newUsageError("a query cannot use %s, because its result must depend only on the database, "+
+			"its arguments and the caller; pass the value as an argument, or store it from a mutation", source)
+	}
+	return nil
+}
+
+func (i *instance) getTime([]quickjs.Value) (quickjs.Value, error) {
+	return quickjs.NewNumber(float64(i.call.WallClock.UnixMilli())), i.checkImpure("the current time")
+}
+
+func (i *instance) getRandom([]quickjs.Value) (quickjs.Value, error) {
+	if err := i.checkImpure("random numbers"); err != nil {
+		return quickjs.Undefined, err
+	}
+	if i.random == nil {
+		i.random = rand.New(rand.NewChaCha8(i.call.Seed))
+	}
+	return quickjs.NewNumber(i.random.Float64()), nil
+}
+
+func (i *instance) writeLog(arguments []quickjs.Value) (quickjs.Value, error) {
+	// Top-level code runs again in every VM, so its output is dropped.
+	if i.logLineCount++; i.function == nil || i.logLineCount > maxLogLineCount+1 {
+		return quickjs.Undefined, nil
+	}
+	method, _ := i.readString(arguments[0], "level")
+	text, _ := i.vm.GetString(arguments[1])
+	var level slog.Level
+	if level.UnmarshalText([]byte(method)) != nil {
+		level = slog.LevelInfo // console.log
+	}
+	if i.logLineCount > maxLogLineCount {
+		level, text = slog.LevelWarn, "further output of this run is dropped"
+	}
+	i.vm.BeginWait()
+	defer i.vm.EndWait()
+	i.code.logger.Log(context.Background(), level, "console", "function", i.function.name, "text", truncate(text, maxLogLineBytes))
+	return quickjs.Undefined, nil
+}

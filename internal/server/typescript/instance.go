@@ -1,0 +1,214 @@
+package typescript
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/table"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
+)
+
+// instance is a VM that holds the runtime and one module. It runs one function at a time.
+type instance struct {
+	vm     *quickjs.VM
+	code   *Code
+	module *module
+
+	// These values are part of the VM's snapshot.
+	runtime                       quickjs.Value // the exports of runtime/index.ts
+	queryContext, mutationContext quickjs.Value
+	handlers                      []quickjs.Value // parallel to module.functions
+
+	run
+	// Later runs reuse the memory of these.
+	operations operationQueue
+	rows       rowBuilder
+	resultText []byte
+}
+
+// run is the state of the current run. It is zero while a module loads.
+type run struct {
+	function *boundFunction
+	call     function.Call
+	snapshot waitingSnapshot
+	session  *table.Session
+	random   *rand.Rand
+	// hostErrors maps each Error that Go made to its cause, which the caller may see.
+	hostErrors   map[quickjs.Value]*function.Error
+	logLineCount int
+}
+
+// newInstance installs the runtime in a new VM and then calls load, under the limits of a run.
+func newInstance(code *Code, loaded *module, load func(*instance) error) (*instance, error) {
+	runtimeBytecode, err := getRuntimeBytecode()
+	if err != nil {
+		return nil, fmt.Errorf("compile the TypeScript runtime: %w", err)
+	}
+	vm, err := quickjs.New(code.limits)
+	if err != nil {
+		return nil, err
+	}
+	i := &instance{vm: vm, code: code, module: loaded}
+	err = vm.Run(func() error {
+		if err := i.installRuntime(runtimeBytecode); err != nil {
+			return err
+		}
+		return i.explainLoadError(load(i))
+	})
+	if err != nil {
+		vm.Close()
+		if _, isExplained := errors.AsType[loadError](err); !isExplained {
+			err = fmt.Errorf("load module %q: %w", loaded.name, err)
+		}
+		return nil, err
+	}
+	return i, nil
+}
+
+func (i *instance) installRuntime(bytecode quickjs.Bytecode) (err error) {
+	if i.runtime, err = i.vm.Evaluate(bytecode); err != nil {
+		return err
+	}
+	contexts, err := i.callRuntime("install", i.newHost())
+	if err != nil {
+		return err
+	}
+	elements, _ := contexts.GetElements()
+	i.queryContext, i.mutationContext = elements[0], elements[1]
+	return nil
+}
+
+// prepareModule evaluates the module, and makes the result the starting state of every run.
+func (i *instance) prepareModule() error {
+	exports, err := i.vm.Evaluate(i.module.bytecode)
+	if err != nil {
+		return err
+	}
+	for _, declared := range i.module.functions {
+		handler, err := i.getProperty(exports, declared.Name)
+		if err == nil {
+			handler, err = i.getProperty(handler, "handler")
+		}
+		if err != nil {
+			return err
+		}
+		i.handlers = append(i.handlers, handler)
+	}
+	i.vm.Snapshot()
+	return nil
+}
+
+func (i *instance) getProperty(object quickjs.Value, name string) (quickjs.Value, error) {
+	return i.vm.GetProperty(object, i.vm.NewAtom(name))
+}
+
+// callRuntime calls an export of runtime/index.ts.
+func (i *instance) callRuntime(name string, arguments ...quickjs.Value) (quickjs.Value, error) {
+	export, err := i.getProperty(i.runtime, name)
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	return i.vm.Call(export, arguments...)
+}
+
+// describe returns the result of callRuntime as JSON.
+func (i *instance) describe(name string, argument quickjs.Value) ([]byte, error) {
+	description, err := i.callRuntime(name, argument)
+	if err != nil {
+		return nil, err
+	}
+	return i.appendJSON(nil, description, false)
+}
+
+// runFunction implements function.Function.Run, except that a timeout is quickjs.ErrTimeout.
+func (i *instance) runFunction(f *boundFunction, call *function.Call) (function.Outcome, error) {
+	i.run = run{function: f, call: *call, snapshot: waitingSnapshot{call.Snapshot, i.vm}}
+	i.call.Snapshot = &i.snapshot
+	i.session = table.Open(&i.call, f.kind)
+	defer func() {
+		i.run = run{}
+		i.operations.reset()
+		i.rows.reset()
+	}()
+	var result []byte
+	var thrown *function.Error
+	err := i.vm.Run(func() (err error) {
+		if result, err = i.callHandler(); err != nil {
+			thrown, err = i.explainRunError(err)
+		}
+		return err
+	})
+	if errors.Is(err, quickjs.ErrOutOfMemory) {
+		// Memory use is a function of the data that was read, so this is a result like any other.
+		thrown = newLimitError("%s used more than the limit of %d MiB of memory", f.name, i.code.limits.MemoryBytes>>20)
+	} else if err != nil {
+		_ = i.session.Abort(err) // Finish returns it
+	}
+	return i.session.Finish(result, thrown)
+}
+
+// callHandler runs the function until no work is left, and returns its result as JSON.
+func (i *instance) callHandler() ([]byte, error) {
+	context := i.queryContext
+	if i.function.kind == function.Mutation {
+		context = i.mutationContext
+	}
+	arguments, err := i.vm.ParseJSON(string(i.call.Arguments))
+	if err != nil {
+		return nil, err
+	}
+	result, err := i.vm.Call(i.handlers[i.function.index], context, arguments)
+	for err == nil {
+		if err = i.vm.RunJobs(); err != nil || i.operations.isEmpty() {
+			break
+		}
+		err = i.flushOperations()
+	}
+	if err == nil {
+		result, err = i.vm.GetResult(result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return i.encodeResult(result)
+}
+
+func (i *instance) encodeResult(result quickjs.Value) ([]byte, error) {
+	const maxReusedBytes = 256 << 10
+	text, err := i.appendJSON(i.resultText[:0], result, false)
+	if err == nil && !i.operations.isEmpty() {
+		err = newUsageError("a getter or toJSON method of the result used the database")
+	}
+	if err != nil || cap(text) > maxReusedBytes {
+		return text, err
+	}
+	i.resultText = text
+	return append(make([]byte, 0, len(text)), text...), nil
+}
+
+// waitingSnapshot excludes the time spent in storage from the run time.
+type waitingSnapshot struct {
+	inner function.Snapshot
+	vm    *quickjs.VM
+}
+
+func (s *waitingSnapshot) Get(key []byte) ([]byte, error) {
+	s.vm.BeginWait()
+	defer s.vm.EndWait()
+	return s.inner.Get(key)
+}
+
+func (s *waitingSnapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error {
+	s.vm.BeginWait()
+	defer s.vm.EndWait()
+	return s.inner.Scan(span, reverse, expectedCount, visit)
+}
+
+func (s *waitingSnapshot) Prefetch(keys [][]byte) error {
+	s.vm.BeginWait()
+	defer s.vm.EndWait()
+	return s.inner.Prefetch(keys)
+}

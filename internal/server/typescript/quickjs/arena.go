@@ -1,0 +1,148 @@
+package quickjs
+
+import (
+	"fmt"
+	"math/bits"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+	"modernc.org/libc"
+	engine "modernc.org/libquickjs"
+)
+
+// arena is the mapping that holds a VM's heap. It starts with an arenaHeader, so a copy of its
+// used prefix includes the state of the allocator.
+type arena []byte
+
+// arenaHeader is a bump allocator with one free list per size class. The engine carves small
+// objects out of 4 KiB blocks by itself, so most requests are for those.
+type arenaHeader struct {
+	vm            *VM
+	functions     engine.TJSMallocFunctions
+	capacityBytes int
+	usedBytes     int
+	freeLists     [sizeClassCount]uintptr
+}
+
+const (
+	// Each block is preceded by its capacity in bytes.
+	blockPrefixBytes = 8
+	minBlockBytes    = 64
+	// Four classes per power of two, for blocks of up to 4 GiB.
+	sizeClassCount = 4 * 33
+)
+
+func mapArena(sizeBytes int) (arena, error) {
+	return unix.Mmap(-1, 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+}
+
+func (a arena) unmap() {
+	if err := unix.Munmap(a); err != nil {
+		panic(fmt.Sprintf("quickjs: unmap an arena of %d bytes: %v", len(a), err))
+	}
+}
+
+func (a arena) revokeAccess() {
+	if err := unix.Mprotect(a, unix.PROT_NONE); err != nil {
+		panic(fmt.Sprintf("quickjs: protect an arena of %d bytes: %v", len(a), err))
+	}
+}
+
+func (a arena) getBase() uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(a))) }
+
+func (a arena) getHeader() *arenaHeader { return (*arenaHeader)(unsafe.Pointer(unsafe.SliceData(a))) }
+
+func (a arena) contains(address uintptr) bool { return address-a.getBase() < uintptr(len(a)) }
+
+// installAllocator initializes the header and returns the address of its JSMallocFunctions.
+func (a arena) installAllocator(vm *VM) uintptr {
+	header := a.getHeader()
+	header.vm, header.capacityBytes, header.usedBytes = vm, len(a), int(unsafe.Sizeof(*header))
+	header.functions = engine.TJSMallocFunctions{
+		Fjs_malloc:             getFunctionPointer(allocateBlock),
+		Fjs_free:               getFunctionPointer(freeBlock),
+		Fjs_realloc:            getFunctionPointer(reallocateBlock),
+		Fjs_malloc_usable_size: getFunctionPointer(getBlockSize),
+	}
+	return uintptr(unsafe.Pointer(&header.functions))
+}
+
+// advance returns a new block of sizeBytes, a multiple of 8. When the arena is full it ends the
+// run, so the engine's own out-of-memory paths never execute.
+func (h *arenaHeader) advance(sizeBytes int) uintptr {
+	if sizeBytes > h.capacityBytes-h.usedBytes-blockPrefixBytes {
+		panic(abort{ErrOutOfMemory})
+	}
+	prefix := uintptr(unsafe.Pointer(h)) + uintptr(h.usedBytes)
+	h.usedBytes += blockPrefixBytes + sizeBytes
+	*at[int](prefix) = sizeBytes
+	return prefix + blockPrefixBytes
+}
+
+// findSizeClass returns the smallest class that holds sizeBytes, and its capacity.
+func findSizeClass(sizeBytes int) (class, capacityBytes int) {
+	last := max(sizeBytes, minBlockBytes) - 1
+	shift := bits.Len(uint(last)) - 3
+	return 4*shift + last>>shift&3, (last>>shift + 1) << shift
+}
+
+func allocateBlock(_ *libc.TLS, stateAddress uintptr, size engine.Tsize_t) uintptr {
+	state := at[engine.TJSMallocState](stateAddress)
+	header := at[arenaHeader](state.Fopaque)
+	if size > engine.Tsize_t(header.capacityBytes) {
+		panic(abort{ErrOutOfMemory})
+	}
+	class, capacityBytes := findSizeClass(int(size))
+	state.Fmalloc_size += engine.Tsize_t(capacityBytes)
+	if block := header.freeLists[class]; block != 0 {
+		header.freeLists[class] = *at[uintptr](block)
+		return block
+	}
+	return header.advance(capacityBytes)
+}
+
+func freeBlock(_ *libc.TLS, stateAddress, block uintptr) {
+	sizeBytes := int(getBlockSize(nil, block))
+	class, capacityBytes := findSizeClass(sizeBytes)
+	if capacityBytes != sizeBytes {
+		return // made by VM.allocate; the next restore reclaims it
+	}
+	state := at[engine.TJSMallocState](stateAddress)
+	state.Fmalloc_size -= min(state.Fmalloc_size, engine.Tsize_t(sizeBytes))
+	header := at[arenaHeader](state.Fopaque)
+	*at[uintptr](block), header.freeLists[class] = header.freeLists[class], block
+}
+
+// reallocateBlock is never called with a null block or a size of 0: the engine handles both.
+func reallocateBlock(_ *libc.TLS, stateAddress, block uintptr, size engine.Tsize_t) uintptr {
+	oldSize := getBlockSize(nil, block)
+	if size <= oldSize {
+		return block
+	}
+	newBlock := allocateBlock(nil, stateAddress, size)
+	copy(getBytes(newBlock, int(oldSize)), getBytes(block, int(oldSize)))
+	freeBlock(nil, stateAddress, block)
+	return newBlock
+}
+
+func getBlockSize(_ *libc.TLS, block uintptr) engine.Tsize_t {
+	return engine.Tsize_t(*at[int](block - blockPrefixBytes))
+}
+
+// allocate returns memory that the engine takes for one of its own large blocks, with a reference
+// count of 1. It is several times cheaper than the engine's allocator.
+func (vm *VM) allocate(sizeBytes int) uintptr {
+	block := vm.arena.getHeader().advance((engineHeaderBytes + sizeBytes + 7) &^ 7)
+	header := engine.TJSMallocBlockHeader{Fblock_size_idx: 0xff, Fref_count: 1}
+	header.Fu.Fblock_idx = engine.MFREE_NIL
+	*at[engine.TJSMallocBlockHeader](block) = header
+	return block + engineHeaderBytes
+}
+
+// newCString copies text into the arena and terminates it with a zero byte.
+func (vm *VM) newCString(text string) uintptr {
+	address := vm.allocate(len(text) + 1)
+	buffer := getBytes(address, len(text)+1)
+	buffer[copy(buffer, text)] = 0
+	return address
+}

@@ -1,0 +1,95 @@
+package quickjs
+
+import (
+	"errors"
+	"slices"
+
+	"modernc.org/libc"
+	engine "modernc.org/libquickjs"
+)
+
+// HostFunction is a Go function that JavaScript calls. An *Exception is thrown to the caller; any
+// other error ends the run. The arguments are valid only during the call; see Retain.
+type HostFunction func(arguments []Value) (Value, error)
+
+// NewFunction returns a function that passes exactly parameterCount arguments to implementation.
+// It must be called before Snapshot.
+func (vm *VM) NewFunction(name string, parameterCount int, implementation HostFunction) Value {
+	index := len(vm.hostFunctions)
+	vm.hostFunctions = append(vm.hostFunctions, hostFunction{implementation, parameterCount})
+	return fromEngine(engine.XJS_NewCFunction2(vm.tls, vm.context, getFunctionPointer(callHostFunction),
+		vm.newCString(name), int32(parameterCount), engine.EJS_CFUNC_generic_magic, int32(index)))
+}
+
+type hostFunction struct {
+	implementation HostFunction
+	parameterCount int
+}
+
+func callHostFunction(tls *libc.TLS, context uintptr, _ engine.TJSValue, _ int32, arguments uintptr, index int32) engine.TJSValue {
+	function := getVM(context).hostFunctions[index]
+	// The engine pads the arguments with undefined up to the declared count.
+	result, err := function.implementation(getSlice[Value](arguments, function.parameterCount))
+	if err == nil {
+		return result.retain().toEngine()
+	}
+	exception, isException := errors.AsType[*Exception](err)
+	if !isException {
+		panic(abort{err})
+	}
+	return engine.XJS_Throw(tls, context, exception.Value.retain().toEngine())
+}
+
+// Retain keeps an argument of a HostFunction, or a value inside one, valid until the next Run.
+func (v Value) Retain() Value { return v.retain() }
+
+// Call calls function with this set to undefined.
+func (vm *VM) Call(function Value, arguments ...Value) (Value, error) {
+	address := vm.pushValues(arguments)
+	defer vm.popValues(arguments)
+	return vm.check(engine.XJS_Call(vm.tls, vm.context, function.toEngine(), Undefined.toEngine(), int32(len(arguments)), address))
+}
+
+// Bytecode is a compiled module. It is valid only in the process that compiled it.
+type Bytecode []byte
+
+// Compile parses an ES module that has no imports. Stack traces show fileName.
+func (vm *VM) Compile(fileName, source string) (Bytecode, error) {
+	module, err := vm.check(engine.XJS_Eval(vm.tls, vm.context, vm.newCString(source), engine.Tsize_t(len(source)),
+		vm.newCString(fileName), engine.MJS_EVAL_TYPE_MODULE|engine.MJS_EVAL_FLAG_COMPILE_ONLY))
+	if err != nil {
+		return nil, err
+	}
+	size := vm.allocate(8)
+	address := engine.XJS_WriteObject(vm.tls, vm.context, size, module.toEngine(), engine.MJS_WRITE_OBJ_BYTECODE)
+	if address == 0 {
+		return nil, vm.takeException()
+	}
+	return slices.Clone(getBytes(address, int(*at[engine.Tsize_t](size)))), nil
+}
+
+// Evaluate runs a module to completion and returns its namespace object.
+func (vm *VM) Evaluate(bytecode Bytecode) (Value, error) {
+	// The copy is on the engine's stack, so that it is not part of a snapshot.
+	address := vm.tls.Alloc(len(bytecode))
+	defer vm.tls.Free(len(bytecode))
+	copy(getBytes(address, len(bytecode)), bytecode)
+	module, err := vm.check(engine.XJS_ReadObject(vm.tls, vm.context, address, engine.Tsize_t(len(bytecode)), engine.MJS_READ_OBJ_BYTECODE))
+	if err != nil {
+		return Undefined, err
+	}
+	if engine.XJS_ResolveModule(vm.tls, vm.context, module.toEngine()) < 0 {
+		return Undefined, vm.takeException()
+	}
+	completion, err := vm.check(engine.XJS_EvalFunction(vm.tls, vm.context, module.retain().toEngine()))
+	if err == nil {
+		err = vm.RunJobs()
+	}
+	if err == nil {
+		_, err = vm.GetResult(completion)
+	}
+	if err != nil {
+		return Undefined, err
+	}
+	return vm.check(engine.XJS_GetModuleNamespace(vm.tls, vm.context, module.getAddress()))
+}

@@ -1,0 +1,124 @@
+package quickjs
+
+import (
+	"math"
+	"strconv"
+
+	engine "modernc.org/libquickjs"
+
+	"github.com/readset/readset/internal/server/value"
+)
+
+// maxPlainDepth bounds the recursion of AppendPlainJSON, and so ends it on a cycle.
+const maxPlainDepth = 64
+
+// ParseJSON is JSON.parse.
+func (vm *VM) ParseJSON(text string) (Value, error) {
+	source := vm.newCString(text)
+	return vm.check(engine.XJS_ParseJSON(vm.tls, vm.context, source, engine.Tsize_t(len(text)), source+uintptr(len(text))))
+}
+
+// AppendPlainJSON appends what JSON.stringify returns for v, without running JavaScript. It
+// handles finite numbers, well-formed strings, dense arrays and plain objects, and returns false
+// for anything else. It stops early, returning true, once buffer is longer than maxBytes.
+func (vm *VM) AppendPlainJSON(buffer []byte, v Value, maxBytes int) ([]byte, bool) {
+	for _, class := range [...]int{engine.EJS_CLASS_OBJECT, engine.EJS_CLASS_ARRAY} {
+		if engine.XJS_HasProperty(vm.tls, vm.context, vm.getClassPrototype(class).toEngine(), engine.EJS_ATOM_toJSON) != 0 {
+			return buffer, false
+		}
+	}
+	encoder := plainEncoder{vm: vm, buffer: buffer, maxBytes: maxBytes}
+	if !encoder.appendValue(v, 0) && len(encoder.buffer) <= maxBytes {
+		return buffer, false
+	}
+	return encoder.buffer, true
+}
+
+type plainEncoder struct {
+	vm       *VM
+	buffer   []byte
+	maxBytes int
+	// plainShape is the last shape found to be plain. Most objects are rows of one array.
+	plainShape uintptr
+}
+
+func (e *plainEncoder) appendValue(v Value, depth int) bool {
+	switch v.tag {
+	case engine.EJS_TAG_STRING, engine.EJS_TAG_STRING_ROPE:
+		return e.appendString(v) && len(e.buffer) <= e.maxBytes
+	case engine.EJS_TAG_INT:
+		e.buffer = strconv.AppendInt(e.buffer, int64(int32(v.bits)), 10)
+	case engine.EJS_TAG_FLOAT64:
+		number := v.GetNumber()
+		if math.IsNaN(number) || math.IsInf(number, 0) {
+			return false
+		}
+		e.buffer = value.AppendNumber(e.buffer, number)
+	case engine.EJS_TAG_BOOL:
+		e.buffer = strconv.AppendBool(e.buffer, v.IsTrue())
+	case engine.EJS_TAG_NULL, engine.EJS_TAG_UNDEFINED:
+		e.buffer = append(e.buffer, "null"...)
+	case engine.EJS_TAG_OBJECT:
+		if depth == maxPlainDepth || len(e.buffer) > e.maxBytes {
+			return false
+		}
+		if v.hasClass(engine.EJS_CLASS_ARRAY) {
+			return e.appendArray(v, depth+1)
+		}
+		return e.appendObject(v, depth+1)
+	default:
+		return false
+	}
+	return true
+}
+
+func (e *plainEncoder) appendArray(array Value, depth int) bool {
+	elements, isDense := array.GetElements()
+	// Any other shape has another prototype or more properties than length, perhaps toJSON.
+	if !isDense || array.getShape() != at[engine.TJSContext](e.vm.context).Farray_shape {
+		return false
+	}
+	e.buffer = append(e.buffer, '[')
+	for index, element := range elements {
+		if index > 0 {
+			e.buffer = append(e.buffer, ',')
+		}
+		if !e.appendValue(element, depth) {
+			return false
+		}
+	}
+	e.buffer = append(e.buffer, ']')
+	return true
+}
+
+func (e *plainEncoder) appendObject(object Value, depth int) bool {
+	if !object.hasClass(engine.EJS_CLASS_OBJECT) || object.getShape() != e.plainShape && !e.vm.IsPlainObject(object) {
+		return false
+	}
+	e.plainShape = object.getShape()
+	e.buffer = append(e.buffer, '{')
+	start := len(e.buffer)
+	for name, property := range e.vm.ListProperties(object) {
+		if property.tag == engine.EJS_TAG_UNDEFINED {
+			continue
+		}
+		if len(e.buffer) > start {
+			e.buffer = append(e.buffer, ',')
+		}
+		if !e.appendString(name) {
+			return false
+		}
+		e.buffer = append(e.buffer, ':')
+		if !e.appendValue(property, depth) {
+			return false
+		}
+	}
+	e.buffer = append(e.buffer, '}')
+	return true
+}
+
+func (e *plainEncoder) appendString(v Value) bool {
+	text, isWellFormed := e.vm.viewString(v)
+	e.buffer = value.AppendString(e.buffer, text)
+	return isWellFormed
+}

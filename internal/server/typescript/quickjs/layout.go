@@ -1,0 +1,108 @@
+package quickjs
+
+import (
+	"unsafe"
+
+	"modernc.org/libc"
+	engine "modernc.org/libquickjs"
+)
+
+// This file holds what the package knows of the engine beyond its public C API: bit fields,
+// flexible array members and unexported functions. Review it when modernc.org/libquickjs changes.
+
+const (
+	engineHeaderBytes = 8 // JSMallocBlockHeader, before every allocation
+	stringHeaderBytes = int(unsafe.Sizeof(engine.TJSString{}))
+	valueBytes        = int(unsafe.Sizeof(engine.TJSValue{}))
+
+	stringWideBit      = 1 << 31 // in JSString.F__ccgo0, above the length
+	atomTypeShift      = 30      // in JSString.F__ccgo4
+	atomIntegerBit     = 1 << 31
+	propertyFlagsShift = 26     // in JSShapeProperty.F__ccgo0
+	objectFastArrayBit = 1 << 4 // in JSObject.F__ccgo16
+)
+
+// fastArray is the member of JSObject.Fu that a dense array uses.
+type fastArray struct {
+	_      uint32
+	values uintptr
+	count  uint32
+}
+
+//go:linkname settlePromise modernc.org/libquickjs._fulfill_or_reject_promise
+func settlePromise(tls *libc.TLS, context uintptr, promise, result engine.TJSValue, isRejected int32)
+
+//go:linkname createArray modernc.org/libquickjs._js_create_array
+func createArray(tls *libc.TLS, context uintptr, length int32, values uintptr) engine.TJSValue
+
+//go:linkname findLineNumber modernc.org/libquickjs._find_line_num
+func findLineNumber(tls *libc.TLS, context, bytecode uintptr, offset uint32, column uintptr) int32
+
+// at interprets an address outside the Go heap.
+func at[T any](address uintptr) *T { return (*T)(unsafe.Add(nil, address)) }
+
+func getSlice[T any](address uintptr, length int) []T { return unsafe.Slice(at[T](address), length) }
+
+func getBytes(address uintptr, length int) []byte { return getSlice[byte](address, length) }
+
+// getFunctionPointer returns the engine's representation of a top-level function.
+func getFunctionPointer[F any](function F) uintptr { return *(*uintptr)(unsafe.Pointer(&function)) }
+
+func getReferenceCount(address uintptr) *int32 {
+	return &at[engine.TJSMallocBlockHeader](address - engineHeaderBytes).Fref_count
+}
+
+func getShapeProperties(address uintptr) []engine.TJSShapeProperty {
+	shape := at[engine.TJSShape](address)
+	hashTableBytes := 4 * uintptr(shape.Fprop_hash_mask+1)
+	return getSlice[engine.TJSShapeProperty](address+unsafe.Sizeof(*shape)+hashTableBytes, int(shape.Fprop_count))
+}
+
+// getElements returns the elements of an array, unless it has holes or accessors.
+func getElements(array *engine.TJSObject) ([]Value, bool) {
+	storage := (*fastArray)(unsafe.Pointer(&array.Fu))
+	length := *at[Value](array.Fprop)
+	if array.F__ccgo16&objectFastArrayBit == 0 || length != newInteger(int32(storage.count)) {
+		return nil, false
+	}
+	return getSlice[Value](storage.values, int(storage.count)), true
+}
+
+// getCodeUnits returns the content of a flat string: Latin-1, or else UTF-16.
+func getCodeUnits(address uintptr) (narrow []byte, wide []uint16) {
+	word := at[engine.TJSString](address).F__ccgo0
+	content, length := address+uintptr(stringHeaderBytes), int(word&^stringWideBit)
+	if word&stringWideBit != 0 {
+		return nil, getSlice[uint16](content, length)
+	}
+	return getBytes(content, length), nil
+}
+
+// getAtomString returns the address of the string of an atom that is not an integer.
+func (vm *VM) getAtomString(atom Atom) (address uintptr, isSymbol bool) {
+	address = getSlice[uintptr](at[engine.TJSRuntime](vm.runtime).Fatom_array, int(atom)+1)[atom]
+	return address, at[engine.TJSString](address).F__ccgo4>>atomTypeShift != engine.EJS_ATOM_TYPE_STRING
+}
+
+func (vm *VM) getClassPrototype(class int) Value {
+	return getSlice[Value](at[engine.TJSContext](vm.context).Fclass_proto, class+1)[class]
+}
+
+// allocateObject returns an object of the shape, whose properties the caller must initialize
+// before the engine runs again.
+func (vm *VM) allocateObject(shape uintptr, class uint16) (Value, []Value) {
+	const extensibleBit = 1 << 1
+	layout := at[engine.TJSShape](shape)
+	*getReferenceCount(shape)++
+	address := vm.allocate(int(unsafe.Sizeof(engine.TJSObject{})))
+	properties := vm.allocate(int(layout.Fprop_size) * valueBytes)
+
+	// The zero type in the block header marks an object. Append it to the collector's list.
+	list := &at[engine.TJSRuntime](vm.runtime).Fgc_obj_list
+	object := at[engine.TJSObject](address)
+	*object = engine.TJSObject{F__ccgo16: extensibleBit, Fclass_id: class, Fshape: shape, Fprop: properties}
+	object.Fheader.Flink = engine.Tlist_head{Fprev: list.Fprev, Fnext: uintptr(unsafe.Pointer(list))}
+	at[engine.Tlist_head](list.Fprev).Fnext = address
+	list.Fprev = address
+	return newReference(engine.EJS_TAG_OBJECT, address), getSlice[Value](properties, int(layout.Fprop_count))
+}

@@ -1,0 +1,139 @@
+package quickjs
+
+import (
+	"iter"
+
+	engine "modernc.org/libquickjs"
+)
+
+// Atom is an interned property name.
+type Atom uint32
+
+// Shape is an ordered set of property names, from which NewObject builds objects without lookups.
+type Shape struct{ address uintptr }
+
+// NewAtom interns a property name.
+func (vm *VM) NewAtom(name string) Atom {
+	return Atom(engine.XJS_NewAtomLen(vm.tls, vm.context, vm.newCString(name), engine.Tsize_t(len(name))))
+}
+
+// NewShape returns the shape of plain objects with these distinct properties.
+func (vm *VM) NewShape(names []Atom) Shape {
+	template := engine.XJS_NewObject(vm.tls, vm.context)
+	for _, name := range names {
+		engine.XJS_DefinePropertyValue(vm.tls, vm.context, template, uint32(name), Undefined.toEngine(), engine.MJS_PROP_C_W_E)
+	}
+	// The template keeps its reference, so the engine copies the shape before it changes an object.
+	return Shape{fromEngine(template).getShape()}
+}
+
+// NewObject returns a plain object with one value for each name of the shape.
+func (vm *VM) NewObject(shape Shape, values []Value) Value {
+	object, properties := vm.allocateObject(shape.address, engine.EJS_CLASS_OBJECT)
+	for index := range properties {
+		properties[index] = values[index].retain()
+	}
+	return object
+}
+
+// NewArray returns an array of the elements.
+func (vm *VM) NewArray(elements []Value) Value {
+	address := vm.pushValues(elements)
+	defer vm.popValues(elements)
+	return fromEngine(createArray(vm.tls, vm.context, int32(len(elements)), address))
+}
+
+// pushValues copies values to the engine's stack, until popValues.
+func (vm *VM) pushValues(values []Value) uintptr {
+	address := vm.tls.Alloc((len(values) + 1) * valueBytes)
+	copy(getSlice[Value](address, len(values)), values)
+	return address
+}
+
+func (vm *VM) popValues(values []Value) { vm.tls.Free((len(values) + 1) * valueBytes) }
+
+// GetProperty evaluates object[name].
+func (vm *VM) GetProperty(object Value, name Atom) (Value, error) {
+	return vm.check(engine.XJS_GetPropertyInternal(vm.tls, vm.context, object.toEngine(), uint32(name), object.toEngine(), 0))
+}
+
+// GetElements returns the elements of v, if it is an array without holes or accessors. The result
+// is valid only until JavaScript runs again.
+func (v Value) GetElements() ([]Value, bool) {
+	if !v.hasClass(engine.EJS_CLASS_ARRAY) {
+		return nil, false
+	}
+	return getElements(at[engine.TJSObject](v.getAddress()))
+}
+
+func (v Value) hasClass(class uint16) bool {
+	return v.tag == engine.EJS_TAG_OBJECT && at[engine.TJSObject](v.getAddress()).Fclass_id == class
+}
+
+func (v Value) getShape() uintptr { return at[engine.TJSObject](v.getAddress()).Fshape }
+
+// IsPlainObject reports whether v inherits directly from Object.prototype and has only data
+// properties, none of them named toJSON or by an array index. Such an object can be read without
+// running JavaScript, and enumerates in insertion order.
+func (vm *VM) IsPlainObject(v Value) bool {
+	if !v.hasClass(engine.EJS_CLASS_OBJECT) {
+		return false
+	}
+	shape := v.getShape()
+	if at[engine.TJSShape](shape).Fproto != vm.getClassPrototype(engine.EJS_CLASS_OBJECT).getAddress() {
+		return false
+	}
+	for _, property := range getShapeProperties(shape) {
+		if property.F__ccgo0>>propertyFlagsShift&engine.MJS_PROP_TMASK != 0 || property.Fatom == engine.EJS_ATOM_toJSON ||
+			vm.isIndex(Atom(property.Fatom)) {
+			return false
+		}
+	}
+	return true
+}
+
+// isIndex reports whether name may be an array index. The engine stores those from 2^31 as strings.
+func (vm *VM) isIndex(name Atom) bool {
+	if name&atomIntegerBit != 0 {
+		return true
+	}
+	if name == engine.MJS_ATOM_NULL {
+		return false
+	}
+	address, _ := vm.getAtomString(name)
+	narrow, wide := getCodeUnits(address)
+	const largeIndexDigitCount = 10
+	return isDecimal(narrow, largeIndexDigitCount) || isDecimal(wide, largeIndexDigitCount)
+}
+
+func isDecimal[Unit byte | uint16](units []Unit, digitCount int) bool {
+	if len(units) != digitCount {
+		return false
+	}
+	for _, unit := range units {
+		if unit < '0' || unit > '9' {
+			return false
+		}
+	}
+	return true
+}
+
+// ListProperties yields the names, as strings, and the values of the enumerable properties of an
+// object for which IsPlainObject holds. JavaScript must not run during the iteration.
+func (vm *VM) ListProperties(v Value) iter.Seq2[Value, Value] {
+	return func(yield func(name, value Value) bool) {
+		object := at[engine.TJSObject](v.getAddress())
+		properties := getShapeProperties(object.Fshape)
+		values := getSlice[Value](object.Fprop, len(properties))
+		for index, property := range properties {
+			// A deleted property has no flags.
+			if property.F__ccgo0>>propertyFlagsShift&engine.MJS_PROP_ENUMERABLE == 0 {
+				continue
+			}
+			name, isSymbol := vm.getAtomString(Atom(property.Fatom))
+			if !isSymbol && !yield(newReference(engine.EJS_TAG_STRING, name), values[index]) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,177 @@
+// Package quickjs runs JavaScript on the QuickJS engine, and holds all of readset's unsafe code.
+//
+// A VM keeps its whole heap in one arena. Snapshot saves the arena and every later Run starts from
+// that copy, so no state survives a run and nothing has to be freed: the Values that Go obtains
+// stay valid until the next Run, and Go never releases them.
+//
+// Except for New, Run, Close and IsReusable, the methods of VM and Value may be called only by the
+// goroutine that is inside Run. Any of them may unwind to Run when a limit is reached, so Go code
+// must not call them while it holds a lock.
+package quickjs
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"time"
+
+	"modernc.org/libc"
+	engine "modernc.org/libquickjs"
+)
+
+// Limits bounds one run.
+type Limits struct {
+	MemoryBytes int           // size of the heap
+	StackDepth  int           // a JavaScript call counts 1; a call through a built-in counts up to 9
+	RunTime     time.Duration // excludes the time between BeginWait and EndWait
+}
+
+// Run returns these errors when it stops JavaScript at a limit. JavaScript cannot catch them.
+var (
+	ErrTimeout     = errors.New("run time limit exceeded")
+	ErrOutOfMemory = errors.New("memory limit exceeded")
+)
+
+const (
+	// Reference counting frees all garbage but cycles, so a run that allocates less than this
+	// never needs the cycle collector.
+	collectionThresholdBytes = 8 << 20
+	// A VM whose heap grew by more than this is not reused, which returns its pages to the system.
+	maxRetainedBytes = 4 << 20
+)
+
+// VM is one JavaScript heap. It is not safe for concurrent use.
+type VM struct {
+	*resources
+	cleanup  runtime.Cleanup
+	pinner   runtime.Pinner
+	watchdog *watchdog
+	runtime  uintptr
+	context  uintptr
+	snapshot []byte
+	isBroken bool
+
+	hostFunctions []hostFunction
+	textChunk     strings.Builder // backs the results of GetString
+	// rejections holds the rejected promises of this run that had no handler at the time.
+	rejections []Value
+}
+
+// resources is the memory of a VM that the Go collector does not manage.
+type resources struct {
+	tls   *libc.TLS
+	arena arena
+}
+
+func (r *resources) release() {
+	r.tls.Close()
+	r.arena.unmap()
+}
+
+// abort is the panic value that unwinds the engine's frames to Run.
+type abort struct{ cause error }
+
+// useUniversalTime keeps the machine's time zone out of Date. It changes only libc's copy of the
+// environment.
+var useUniversalTime = sync.OnceFunc(func() {
+	tls := libc.NewTLS()
+	defer tls.Close()
+	const setting = "TZ\x00UTC\x00"
+	text := tls.Alloc(len(setting))
+	defer tls.Free(len(setting))
+	copy(getBytes(text, len(setting)), setting)
+	libc.Xsetenv(tls, text, text+3, 1)
+})
+
+// New returns a VM with the standard built-ins. The Go collector closes it if its owner does not.
+func New(limits Limits) (*VM, error) {
+	useUniversalTime()
+	memory, err := mapArena(limits.MemoryBytes)
+	if err != nil {
+		return nil, fmt.Errorf("map a JavaScript heap of %d bytes: %w", limits.MemoryBytes, err)
+	}
+	vm := &VM{resources: &resources{tls: libc.NewTLS(), arena: memory}, watchdog: newWatchdog(memory, limits.RunTime)}
+	vm.cleanup = runtime.AddCleanup(vm, (*resources).release, vm.resources)
+	err = vm.Run(func() error {
+		vm.runtime = engine.XJS_NewRuntime2(vm.tls, memory.installAllocator(vm), memory.getBase())
+		engine.XJS_SetMaxStackSize(vm.tls, vm.runtime, engine.Tsize_t(limits.StackDepth))
+		engine.XJS_SetGCThreshold(vm.tls, vm.runtime, collectionThresholdBytes)
+		engine.XJS_SetStripInfo(vm.tls, vm.runtime, engine.MJS_STRIP_SOURCE)
+		engine.XJS_SetHostPromiseRejectionTracker(vm.tls, vm.runtime, getFunctionPointer(trackRejection), 0)
+		vm.context = engine.XJS_NewContext(vm.tls, vm.runtime)
+		engine.XJS_SetContextOpaque(vm.tls, vm.context, memory.getBase())
+		return nil
+	})
+	if err != nil {
+		vm.Close()
+		return nil, err
+	}
+	return vm, nil
+}
+
+// Close releases the VM's memory.
+func (vm *VM) Close() {
+	vm.cleanup.Stop()
+	vm.release()
+}
+
+// IsReusable reports whether the VM should run again. If not, close it.
+func (vm *VM) IsReusable() bool {
+	return !vm.isBroken && vm.arena.getHeader().usedBytes <= len(vm.snapshot)+maxRetainedBytes
+}
+
+// Snapshot makes the current heap the starting state of every later Run. Values that exist now
+// stay valid for the life of the VM.
+func (vm *VM) Snapshot() {
+	vm.snapshot = append([]byte(nil), vm.arena[:vm.arena.getHeader().usedBytes]...)
+}
+
+// Run restores the snapshot, if there is one, and calls body under the VM's limits. It returns
+// body's error, ErrTimeout, ErrOutOfMemory or the error of a HostFunction that ended the run.
+func (vm *VM) Run(body func() error) (err error) {
+	if vm.isBroken {
+		panic("quickjs: Run on a VM that is not reusable")
+	}
+	copy(vm.arena, vm.snapshot)
+	vm.rejections = vm.rejections[:0]
+	vm.pinner.Pin(vm) // the arena's header points to vm
+	wasPanicOnFault := debug.SetPanicOnFault(true)
+	vm.watchdog.start()
+	defer func() {
+		vm.isBroken = vm.watchdog.stop()
+		debug.SetPanicOnFault(wasPanicOnFault)
+		vm.pinner.Unpin()
+		if recovered := recover(); recovered != nil {
+			err = vm.classifyPanic(recovered)
+		}
+	}()
+	return body()
+}
+
+// classifyPanic returns the reason for a deliberate unwind, and continues any other panic.
+func (vm *VM) classifyPanic(recovered any) error {
+	switch cause := recovered.(type) {
+	case abort:
+		return cause.cause
+	case interface{ Addr() uintptr }:
+		if vm.isBroken && vm.arena.contains(cause.Addr()) {
+			return ErrTimeout
+		}
+	}
+	vm.isBroken = true
+	panic(recovered)
+}
+
+// BeginWait stops counting run time until EndWait.
+func (vm *VM) BeginWait() { vm.watchdog.isWaiting.Store(true) }
+
+// EndWait resumes counting run time.
+func (vm *VM) EndWait() { vm.watchdog.isWaiting.Store(false) }
+
+// getVM returns the VM that an engine callback belongs to.
+func getVM(context uintptr) *VM {
+	return at[arenaHeader](at[engine.TJSContext](context).Fuser_opaque).vm
+}

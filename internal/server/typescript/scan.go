@@ -1,0 +1,199 @@
+package typescript
+
+import (
+	"math"
+
+	"github.com/readset/readset/internal/server/table"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// selection is the Selection of runtime/host.ts.
+type selection struct {
+	query  table.Query
+	filter quickjs.Value // a function, or undefined
+}
+
+// newScanner returns a host function that takes a Selection and returns a settled promise. It
+// passes the remaining arguments to read.
+func (i *instance) newScanner(read func(*selection, []quickjs.Value) (quickjs.Value, error)) quickjs.HostFunction {
+	return func(arguments []quickjs.Value) (quickjs.Value, error) {
+		if i.operations.hasWrite {
+			if err := i.flushOperations(); err != nil {
+				return quickjs.Undefined, err
+			}
+		}
+		var result quickjs.Value
+		rows, err := i.readSelection(arguments[0])
+		if err == nil {
+			result, err = read(rows, arguments[1:])
+		}
+		promise := i.vm.NewPromise()
+		return promise, i.settle(promise, result, err, nil)
+	}
+}
+
+func (i *instance) readSelection(v quickjs.Value) (*selection, error) {
+	parts, _ := v.GetElements()
+	if len(parts) != 5 {
+		return nil, newUsageError("a query method was called on something that is not a query")
+	}
+	source, err := i.findTable(parts[0])
+	if err != nil {
+		return nil, err
+	}
+	indexName, err := i.readString(parts[1], "the name of an index")
+	if err != nil {
+		return nil, err
+	}
+	rows := &selection{query: table.Query{Descending: parts[3].IsTrue()}, filter: parts[4].Retain()}
+	if rows.query.Index, err = source.FindIndex(indexName); err != nil {
+		return nil, err
+	}
+	conditions, _ := parts[2].GetElements()
+	for ; len(conditions) >= 3; conditions = conditions[3:] {
+		if err := i.addCondition(&rows.query, conditions[0], conditions[1], conditions[2]); err != nil {
+			return nil, prefixError(err, "index %q of table %q: ", indexName, source.Name)
+		}
+	}
+	return rows, nil
+}
+
+// addCondition narrows query by one call of a RangeBuilder.
+func (i *instance) addCondition(query *table.Query, operatorValue, fieldValue, operandValue quickjs.Value) error {
+	operator, _ := i.vm.GetString(operatorValue)
+	field, _ := i.vm.GetString(fieldValue)
+	columns := query.Index.Columns
+	if len(query.Equal) == len(columns) {
+		return newUsageError("%s(%.200q) follows an equality on every field", operator, field)
+	}
+	if expected := columns[len(query.Equal)].Name; field != expected {
+		return newUsageError("%s(%.200q) is out of order: the next field is %q", operator, field, expected)
+	}
+	operand, err := i.readKeyValue(operandValue)
+	if err != nil {
+		return err
+	}
+	bound, kind := &query.Lower, table.Exclusive
+	switch operator {
+	case "eq":
+		if query.Lower.Kind != table.Unbounded || query.Upper.Kind != table.Unbounded {
+			return newUsageError("eq(%q) cannot follow a bound", field)
+		}
+		query.Equal = append(query.Equal, operand)
+		return nil
+	case "gte":
+		kind = table.Inclusive
+	case "lt":
+		bound = &query.Upper
+	case "lte":
+		bound, kind = &query.Upper, table.Inclusive
+	}
+	if bound.Kind != table.Unbounded {
+		return newUsageError("%s(%q) repeats a bound", operator, field)
+	}
+	*bound = table.Bound{Kind: kind, Value: operand}
+	return nil
+}
+
+// appendIfAccepted appends row as an object, unless the filter rejects it.
+func (i *instance) appendIfAccepted(objects []quickjs.Value, rows *selection, row value.Row) ([]quickjs.Value, error) {
+	object, err := i.newRow(rows.query.Index.Table, row)
+	if err != nil {
+		return objects, err
+	}
+	if rows.filter != quickjs.Undefined {
+		if isAccepted, err := i.vm.Call(rows.filter, object); err != nil || !isAccepted.IsTrue() {
+			return objects, err
+		}
+	}
+	return append(objects, object), nil
+}
+
+// scanRows returns the first maxCount rows that the filter accepts.
+func (i *instance) scanRows(rows *selection, maxCount int) ([]quickjs.Value, error) {
+	expectedCount := maxCount
+	if maxCount > table.MaxReadCount {
+		expectedCount = 0
+	}
+	iterator, err := i.session.Scan(&rows.query, expectedCount)
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	objects := make([]quickjs.Value, 0, min(maxCount, 32))
+	for err == nil && len(objects) < maxCount {
+		var row value.Row
+		if row, err = iterator.Next(); err != nil || row == nil {
+			break
+		}
+		objects, err = i.appendIfAccepted(objects, rows, row)
+	}
+	return objects, err
+}
+
+// readCount accepts a whole number or Infinity, and reduces it to what a run could read.
+func readCount(v quickjs.Value, name string) (int, error) {
+	count := v.GetNumber()
+	if count < 0 || count != math.Trunc(count) {
+		return 0, newUsageError("%s must be a whole number that is not negative, got %v", name, count)
+	}
+	return int(min(count, table.MaxReadCount+1)), nil
+}
+
+func (i *instance) takeRows(rows *selection, arguments []quickjs.Value) (quickjs.Value, error) {
+	count, err := readCount(arguments[0], "the argument of take()")
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	objects, err := i.scanRows(rows, count)
+	return i.vm.NewArray(objects), err
+}
+
+func (i *instance) takeFirstRow(rows *selection, _ []quickjs.Value) (quickjs.Value, error) {
+	objects, err := i.scanRows(rows, 1)
+	if len(objects) == 0 {
+		return quickjs.Null, err
+	}
+	return objects[0], err
+}
+
+func (i *instance) takeUniqueRow(rows *selection, _ []quickjs.Value) (quickjs.Value, error) {
+	objects, err := i.scanRows(rows, 2)
+	switch len(objects) {
+	case 0:
+		return quickjs.Null, err
+	case 1:
+		return objects[0], err
+	}
+	return quickjs.Undefined, newUsageError("unique() found more than one row in table %q", rows.query.Index.Table.Name)
+}
+
+func (i *instance) takePage(rows *selection, arguments []quickjs.Value) (quickjs.Value, error) {
+	var request table.PageRequest
+	var err error
+	if request.ItemCount, err = readCount(arguments[0], "numItems"); err == nil {
+		if request.Cursor, err = i.readCursor(arguments[1], "cursor"); err == nil {
+			request.EndCursor, err = i.readCursor(arguments[2], "endCursor")
+		}
+	}
+	if err != nil {
+		return quickjs.Undefined, err
+	}
+	var objects []quickjs.Value
+	end, err := i.session.Paginate(&rows.query, request, func(row value.Row) (isAccepted bool, err error) {
+		previousCount := len(objects)
+		objects, err = i.appendIfAccepted(objects, rows, row)
+		return len(objects) > previousCount, err
+	})
+	shape := i.vm.NewShape([]quickjs.Atom{i.vm.NewAtom("page"), i.vm.NewAtom("isDone"), i.vm.NewAtom("continueCursor")})
+	fields := []quickjs.Value{i.vm.NewArray(objects), quickjs.NewBoolean(end.IsDone), i.vm.NewString(end.ContinueCursor)}
+	return i.vm.NewObject(shape, fields), err
+}
+
+func (i *instance) readCursor(v quickjs.Value, name string) (string, error) {
+	if v == quickjs.Null || v == quickjs.Undefined {
+		return "", nil
+	}
+	return i.readString(v, name)
+}
