@@ -1,0 +1,52 @@
+// Package dispatch is a freight dispatch app: load boards, depot queues, routes and rosters. The
+// directory app holds the same app in TypeScript, and both return identical results.
+package dispatch
+
+import (
+	"embed"
+	"fmt"
+	"io/fs"
+
+	"github.com/readset/readset"
+)
+
+//go:embed app/*.ts
+var sources embed.FS
+
+// GetTypeScriptSources returns the app directory of the TypeScript version.
+func GetTypeScriptSources() fs.FS {
+	directory, err := fs.Sub(sources, "app")
+	if err != nil {
+		panic(fmt.Sprintf("open the embedded directory app: %v", err))
+	}
+	return directory
+}
+
+// NewApp returns the Go version. Pass it to readset.Main to build a server binary.
+func NewApp() *readset.App {
+	app := readset.NewApp()
+	db := newDatabase(app)
+
+	readset.Query(app, "loads:loadBoard", db.getLoadBoard)
+	readset.Query(app, "loads:personalBoard", db.getPersonalBoard)
+	readset.Query(app, "loads:driverOffers", db.getDriverOffers)
+	readset.Mutation(app, "loads:claimLoad", db.claimLoad)
+	readset.Mutation(app, "loads:postLoad", db.postLoad)
+
+	readset.Query(app, "routes:routeView", db.getRouteView)
+	readset.Mutation(app, "routes:recordCheckpoint", db.recordCheckpoint)
+	readset.Mutation(app, "routes:pruneCheckpoints", db.pruneCheckpoints)
+	readset.Mutation(app, "routes:completeStop", db.completeStop)
+
+	readset.Query(app, "depots:depotQueue", db.getDepotQueue)
+	readset.Mutation(app, "depots:joinQueue", db.joinQueue)
+	readset.Mutation(app, "depots:leaveQueue", db.leaveQueue)
+	readset.Mutation(app, "depots:setNotice", db.setNotice)
+
+	readset.Query(app, "fleet:fleetRoster", db.getFleetRoster)
+	readset.Query(app, "fleet:truckHistory", db.getTruckHistory)
+	readset.Mutation(app, "fleet:setStatus", db.setStatus)
+
+	readset.InternalMutation(app, "seed:insertRows", db.insertRows)
+	return app
+}
