@@ -91,6 +91,9 @@ func (s *Snapshot) Begin(options Options) {
 	}
 }
 
+// End drops the references to the rows that the run fetched. The read set stays valid.
+func (s *Snapshot) End() { s.fetched, s.options = nil, Options{} }
+
 // Err returns the error that voided the run, or nil.
 func (s *Snapshot) Err() error { return s.err }
 

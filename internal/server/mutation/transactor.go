@@ -257,7 +257,7 @@ func (t *Transactor) takeSnapshot() *cache.Snapshot {
 }
 
 func (t *Transactor) returnSnapshot(snapshot *cache.Snapshot) {
-	snapshot.Begin(cache.Options{}) // drops the rows that the run fetched
+	snapshot.End()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.snapshots = append(t.snapshots, snapshot)

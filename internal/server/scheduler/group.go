@@ -48,7 +48,9 @@ type groupMember struct {
 	invocation   invocation // set before the first result
 	latest       labeledResult
 	chosen       labeledResult // the first result with a label at or above the round
-	needsRound   bool          // to end a staleness or error that this member reported
+	// What the member reported after latest.
+	staleHolder string
+	failure     *function.Error
 }
 
 // SubscribeGroup is Subscribe for a group of 1 to MaxGroupSize requests.
@@ -93,10 +95,10 @@ func (m *groupMember) receiveResult(labeled labeledResult) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	// A relabeling starts no round, or the answers to one round would start the next.
-	if m.needsRound || labeled.since > g.round.Timestamp {
+	if m.staleHolder != "" || m.failure != nil || labeled.since > g.round.Timestamp {
 		g.required = chooseNewer(g.required, labeled.label)
 	}
-	m.latest, m.needsRound = labeled, false
+	m.latest, m.staleHolder, m.failure = labeled, "", nil
 	if m.chosen.label.Timestamp < g.round.Timestamp {
 		m.chosen = labeled
 	}
@@ -107,25 +109,34 @@ func (m *groupMember) DeliverStale(holder string) {
 	g := m.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	m.needsRound = true
-	if !g.isInterrupted && !g.isClosed.Load() {
-		g.isInterrupted = true
-		g.sink.DeliverStale(holder)
-	}
+	m.staleHolder = holder
+	g.reportStatus(m)
 }
 
 func (m *groupMember) DeliverError(failure *function.Error, isFinal bool) {
 	g := m.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.isClosed.Load() {
-		return
-	}
-	if isFinal {
+	if !isFinal {
+		m.failure = failure
+		g.reportStatus(m)
+	} else if !g.isClosed.Load() {
 		g.Close()
+		g.sink.DeliverError(failure, true)
 	}
-	m.needsRound, g.isInterrupted = true, true
-	g.sink.DeliverError(failure, isFinal)
+}
+
+// reportStatus passes on the error or staleness of a member, if it has any. It requires g.mutex.
+func (g *Group) reportStatus(m *groupMember) {
+	switch {
+	case g.isClosed.Load():
+	case m.failure != nil:
+		g.isInterrupted = true
+		g.sink.DeliverError(m.failure, false)
+	case m.staleHolder != "" && !g.isInterrupted:
+		g.isInterrupted = true
+		g.sink.DeliverStale(m.staleHolder)
+	}
 }
 
 // advanceRounds starts and completes rounds as far as it can. It requires g.mutex.
@@ -149,6 +160,9 @@ func (g *Group) advanceRounds() {
 		}
 		g.lastLabel, g.isInterrupted = round, false
 		g.sink.DeliverResults(results, round)
+		for _, member := range g.members {
+			g.reportStatus(member) // the round may have begun before the member's report
+		}
 	}
 }
 

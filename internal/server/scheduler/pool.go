@@ -249,6 +249,7 @@ func (w *worker) runFunction(callee function.Function, arguments []byte, identit
 	w.snapshot.Begin(options)
 	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot}
 	outcome, err := callee.Run(&w.call)
+	w.snapshot.End()
 	return outcome, cmp.Or(w.snapshot.Err(), err)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/interval"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	maxFailureDelay   = 10 * time.Second
 	// fanOutChunkSize is the number of sinks that one job calls.
 	fanOutChunkSize = 64
+	// maxRetainedIntervalCount bounds the buffer that a worker keeps between runs.
+	maxRetainedIntervalCount = 1 << 14
 )
 
 // refresh is one attempt to give a query a new label. It holds copies of the query's fields, for
@@ -203,7 +206,9 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	if isNewReadSet {
 		q.readSet = r.readSet
 		s.index.Replace(q.id, &w.intervals)
-		s.resizeQuery(q, q.memberCount, w.intervals.Len())
+		if s.resizeQuery(q, q.memberCount, w.intervals.Len()); q.intervalCount > maxRetainedIntervalCount {
+			w.intervals = interval.ReadSet{}
+		}
 	}
 	var matching []*Subscription
 	isRegrouped := !slices.Equal(outcome.ClaimsRead, q.claimNames)
