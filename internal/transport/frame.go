@@ -30,9 +30,8 @@ const (
 // errProtocol marks failures that a new connection will not fix.
 var errProtocol = errors.New("node protocol error")
 
-func appendHello(buffer []byte, name string) []byte {
-	buffer = append(buffer, helloMagic...)
-	buffer = binary.BigEndian.AppendUint16(buffer, ProtocolVersion)
+func encodeHello(name string) []byte {
+	buffer := binary.BigEndian.AppendUint16([]byte(helloMagic), ProtocolVersion)
 	return append(append(buffer, byte(len(name))), name...)
 }
 

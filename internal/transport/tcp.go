@@ -278,7 +278,7 @@ func (t *TCP) exchangeHellos(connection *connection, socket net.Conn) (string, e
 		return "", err
 	}
 	// The hello precedes the read, so that a refused peer learns this side's version.
-	if _, err := socket.Write(appendHello(nil, t.options.Address)); err != nil {
+	if _, err := socket.Write(encodeHello(t.options.Address)); err != nil {
 		return "", err
 	}
 	name, err := readHello(socket)
