@@ -147,5 +147,5 @@ func (p *program) FindFunction(name string) (function.Function, error) {
 	if found := p.functions[name]; found != nil {
 		return found, nil
 	}
-	return nil, function.NewError(function.CodeNotFound, "there is no function %.200q", name)
+	return nil, function.NewNotFoundError(name)
 }

@@ -1,5 +1,3 @@
-// Package catalog stores the schema and the code of each catalog version, and changes them on a
-// live cluster.
 package catalog
 
 import (

@@ -52,10 +52,19 @@ type Index struct {
 	Prefix  []byte // of every key
 }
 
-// Change is the difference between a table and its successor. While it is pending, every write
-// satisfies both definitions and maintains the indexes of both. So one pass over the existing rows
-// establishes the successor for all rows.
+// Target is the schema that is being deployed.
+type Target struct {
+	Layout Layout
+	// ViolationKey is where a mutation reports that it wrote a row which Layout refuses; the deploy
+	// then fails. If it is nil, the write fails instead.
+	ViolationKey []byte
+}
+
+// Change is the difference between a table and its successor in a Target. While it is pending,
+// every write is checked against both definitions and maintains the indexes of both. So one pass
+// over the existing rows establishes the successor for all rows.
 type Change struct {
+	ViolationKey []byte // of the Target
 	// IsDropped means that the successor does not keep the rows, so there must be none.
 	IsDropped bool
 	// Successor is set if some rows of the table may violate it.
@@ -64,8 +73,8 @@ type Change struct {
 	NewIndexes []*Index
 }
 
-// Compile prepares active. target is the layout of a schema change in progress, or nil.
-func Compile(active Layout, target *Layout) *Schema {
+// Compile prepares active. target is nil unless a schema change is in progress.
+func Compile(active Layout, target *Target) *Schema {
 	encoded, err := json.Marshal(active.Tables)
 	if err != nil {
 		panic(fmt.Sprintf("encode verified layout: %v", err))
@@ -73,14 +82,14 @@ func Compile(active Layout, target *Layout) *Schema {
 	compiled := &Schema{Hash: xxhash.Sum64(encoded), tablesByName: map[string]*Table{}}
 	successors := map[uint64]*TableLayout{}
 	if target != nil {
-		for position, layout := range target.Tables {
-			successors[layout.PrimaryID] = &target.Tables[position]
+		for position, layout := range target.Layout.Tables {
+			successors[layout.PrimaryID] = &target.Layout.Tables[position]
 		}
 	}
 	for _, layout := range active.Tables {
 		table := compileTable(&layout)
 		if target != nil {
-			table.Change = computeChange(&layout, successors[layout.PrimaryID])
+			table.Change = computeChange(&layout, successors[layout.PrimaryID], target.ViolationKey)
 		}
 		compiled.Tables = append(compiled.Tables, table)
 		compiled.tablesByName[table.Name] = table
@@ -120,11 +129,11 @@ func compileTable(layout *TableLayout) *Table {
 	return table
 }
 
-func computeChange(current, next *TableLayout) *Change {
+func computeChange(current, next *TableLayout, violationKey []byte) *Change {
 	if next == nil {
-		return &Change{IsDropped: true}
+		return &Change{ViolationKey: violationKey, IsDropped: true}
 	}
-	change, successor := &Change{}, compileTable(next)
+	change, successor := &Change{ViolationKey: violationKey}, compileTable(next)
 	if !includesFields(next.Definition.Fields, current.Definition.Fields) {
 		change.Successor = successor
 	}
@@ -205,12 +214,9 @@ func (t *Table) CheckFields(fields []value.Value) error {
 	return nil
 }
 
-// CheckChange checks fields against the pending change, if there is one. It returns nil or a
-// *Violation.
+// CheckChange checks fields against t.Change, which must be set. It returns nil or a *Violation.
 func (t *Table) CheckChange(fields []value.Value) error {
 	switch {
-	case t.Change == nil:
-		return nil
 	case t.Change.IsDropped:
 		return &Violation{Problem: "the table is removed or gets another primary key, so it must have no rows"}
 	case t.Change.Successor == nil:

@@ -45,7 +45,7 @@ func (s *Session) Put(table *schema.Table, fields []value.Value) error {
 	}
 	rowKey := table.Primary.AppendKey(nil, fields)
 	var oldFields []value.Value
-	if !isNewKey && len(listWrittenIndexes(table)) > 0 {
+	if !isNewKey && (len(table.Indexes) > 0 || table.Change != nil) {
 		if oldFields, err = s.readFields(table, rowKey); err != nil {
 			return err
 		}
@@ -150,17 +150,7 @@ func checkFields(table *schema.Table, fields []value.Value) error {
 	if err := table.CheckFields(fields); err != nil {
 		return newUsageError("table %q: %v", table.Name, err)
 	}
-	if err := table.CheckChange(fields); err != nil {
-		return newUsageError("table %q, under the schema that is being deployed: %v", table.Name, err)
-	}
 	return nil
-}
-
-func listWrittenIndexes(table *schema.Table) []*schema.Index {
-	if table.Change == nil {
-		return table.Indexes
-	}
-	return slices.Concat(table.Indexes, table.Change.NewIndexes)
 }
 
 // writeRow moves a row from oldFields to fields; nil means absent. An index entry whose key stays
@@ -174,7 +164,18 @@ func (s *Session) writeRow(table *schema.Table, rowKey []byte, oldFields, fields
 		}
 		pairs[0].Value = bytes.Clone(s.key)
 	}
-	for _, index := range listWrittenIndexes(table) {
+	pairs, err := appendIndexWrites(pairs, table.Indexes, rowKey, oldFields, fields)
+	if err == nil && table.Change != nil {
+		pairs, err = appendChangeWrites(pairs, table, oldFields, fields)
+	}
+	if err != nil {
+		return err
+	}
+	return s.write(pairs...)
+}
+
+func appendIndexWrites(pairs []kv.Pair, indexes []*schema.Index, rowKey []byte, oldFields, fields []value.Value) ([]kv.Pair, error) {
+	for _, index := range indexes {
 		if oldFields != nil && fields != nil && hasSameKey(index, oldFields, fields) {
 			continue
 		}
@@ -185,14 +186,14 @@ func (s *Session) writeRow(table *schema.Table, rowKey []byte, oldFields, fields
 			}
 		}
 		if fields != nil {
-			entry, err := NewIndexEntry(index, rowKey, fields)
-			if err != nil {
-				return err
+			entry := newIndexEntry(index, rowKey, fields)
+			if err := checkKeySize(index, entry.Key); err != nil {
+				return nil, err
 			}
 			pairs = append(pairs, entry)
 		}
 	}
-	return s.write(pairs...)
+	return pairs, nil
 }
 
 func hasSameKey(index *schema.Index, oldFields, fields []value.Value) bool {
@@ -201,11 +202,10 @@ func hasSameKey(index *schema.Index, oldFields, fields []value.Value) bool {
 	})
 }
 
-// NewIndexEntry returns the entry of a secondary index for the row at rowKey that has fields.
-func NewIndexEntry(index *schema.Index, rowKey []byte, fields []value.Value) (kv.Pair, error) {
+func newIndexEntry(index *schema.Index, rowKey []byte, fields []value.Value) kv.Pair {
 	key := index.AppendKey(make([]byte, 0, 64), fields)
 	primaryKeyBytes := len(rowKey) - len(index.Table.Primary.Prefix)
-	return kv.Pair{Key: key, Value: binary.AppendUvarint(nil, uint64(primaryKeyBytes))}, checkKeySize(index, key)
+	return kv.Pair{Key: key, Value: binary.AppendUvarint(nil, uint64(primaryKeyBytes))}
 }
 
 // appendReferencedKey appends the key of the row that a secondary index entry refers to.

@@ -1,0 +1,262 @@
+// Package catalog stores the schema and the code of each catalog version, and changes them on a
+// live cluster.
+//
+// Each version has an immutable record. It is committed first, then made current by a
+// compare-and-swap in the oracle (kv.Store.ActivateCatalog). Storage refuses a commit that ran under
+// another version than that of its timestamp. So a snapshot under a version contains every write
+// made under an earlier one, which is what an online schema change rests on; see change.go.
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+// retainedProgramCount covers the versions of one schema change, and the one before it.
+const retainedProgramCount = 4
+
+// Config holds the dependencies of a Catalog.
+type Config struct {
+	Store      kv.Store
+	Transactor *mutation.Transactor
+	Logger     *slog.Logger
+	// LoadBundle evaluates a TypeScript bundle.
+	LoadBundle func(bundle []byte) (Code, error)
+	// GoApp is the code compiled into this server, or nil.
+	GoApp *GoApp
+}
+
+// Catalog implements function.Catalog. It is safe for concurrent use.
+type Catalog struct {
+	Config
+	goComponent component // of GoApp
+	ownerID     uint64    // identifies this server in the progress of a schema change
+
+	loads    singleflight.Group
+	mutex    sync.Mutex                 // serializes the writers of programs
+	programs atomic.Pointer[[]*program] // most recently loaded first
+
+	changeMutex sync.Mutex // lets one task at a time advance a schema change
+	stop        context.CancelFunc
+	maintainer  sync.WaitGroup
+}
+
+// New returns a Catalog, and starts the task that finishes schema changes. It does not block.
+func New(config Config) *Catalog {
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Catalog{Config: config, ownerID: rand.Uint64(), stop: stop}
+	c.programs.Store(new([]*program))
+	if app := config.GoApp; app != nil {
+		// The declarations are part of the version, in case a fixed GoApp.Version was not updated.
+		c.goComponent = newComponent(app.Version, app)
+		c.goComponent.Version += "+" + hashContent(encodeJSON([]any{app.GetDefinition(), c.goComponent.Functions}))[:8]
+	}
+	c.maintainer.Go(func() { c.maintain(ctx) })
+	return c
+}
+
+// Close stops the background task. Another server continues a schema change in progress.
+func (c *Catalog) Close() {
+	c.stop()
+	c.maintainer.Wait()
+}
+
+// GetProgram implements function.Catalog.
+func (c *Catalog) GetProgram(at kv.Stamp) (function.Program, error) {
+	loaded, err := c.getProgram(at)
+	if err != nil {
+		return nil, err
+	}
+	return loaded, nil
+}
+
+// GetSchema returns the schema in force at the stamp.
+func (c *Catalog) GetSchema(at kv.Stamp) (*schema.Schema, error) {
+	loaded, err := c.getProgram(at)
+	if err != nil {
+		return nil, err
+	}
+	return loaded.schema, nil
+}
+
+// CheckReady returns an error if this server cannot run the cluster's current Go functions, or has
+// Go functions that are not current yet.
+func (c *Catalog) CheckReady() error {
+	loaded, err := c.getProgram(c.Store.GetNewestStamp())
+	if err != nil {
+		return err
+	}
+	if active := loaded.record.Active.Go.Version; active != c.goComponent.Version {
+		return fmt.Errorf("the cluster runs Go app version %q, but this server has version %q", active, c.goComponent.Version)
+	}
+	return nil
+}
+
+func (c *Catalog) findProgram(version uint64) *program {
+	for _, loaded := range *c.programs.Load() {
+		if loaded.version == version {
+			return loaded
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) getProgram(at kv.Stamp) (*program, error) {
+	if loaded := c.findProgram(at.CatalogVersion); loaded != nil {
+		return loaded, nil
+	}
+	loaded, err, _ := c.loads.Do(strconv.FormatUint(at.CatalogVersion, 10), func() (any, error) {
+		if loaded := c.findProgram(at.CatalogVersion); loaded != nil {
+			return loaded, nil
+		}
+		return c.loadProgram(at)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return loaded.(*program), nil
+}
+
+func (c *Catalog) getFreshProgram() (*program, error) {
+	at, err := c.Store.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return c.getProgram(at)
+}
+
+func (c *Catalog) loadProgram(at kv.Stamp) (*program, error) {
+	// A mutation may pair the newest version with a timestamp from before its record.
+	if newest := c.Store.GetNewestStamp(); newest.CatalogVersion == at.CatalogVersion && newest.Timestamp > at.Timestamp {
+		at = newest
+	}
+	stored, err := readRecord(c.Store, at)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &program{version: at.CatalogVersion, record: stored, schema: stored.compileSchema()}
+	if c.GoApp != nil && stored.Active.Go.Version == c.goComponent.Version {
+		if loaded.goFunctions, err = c.GoApp.Bind(loaded.schema); err != nil {
+			return nil, fmt.Errorf("bind the Go app to catalog version %d: %w", at.CatalogVersion, err)
+		}
+	}
+	if stored.Active.TypeScript.Version != "" {
+		if loaded.bundle, err = c.getBundle(at, stored.Active.TypeScript); err == nil {
+			loaded.bundleFunctions, err = loaded.bundle.Bind(loaded.schema)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("load the bundle of catalog version %d: %w", at.CatalogVersion, err)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous := *c.programs.Load()
+	c.programs.Store(new(append([]*program{loaded}, previous[:min(len(previous), retainedProgramCount-1)]...)))
+	return loaded, nil
+}
+
+func (c *Catalog) getBundle(at kv.Stamp, stored component) (Code, error) {
+	for _, loaded := range *c.programs.Load() {
+		if loaded.record.Active.TypeScript.Version == stored.Version {
+			return loaded.bundle, nil
+		}
+	}
+	bundle, err := readBundle(c.Store, at, stored)
+	if err != nil {
+		return nil, err
+	}
+	return c.LoadBundle(bundle)
+}
+
+// program implements function.Program for one catalog version.
+type program struct {
+	version         uint64
+	record          *record
+	schema          *schema.Schema
+	goFunctions     function.Program // nil unless this server has the active Go code
+	bundle          Code
+	bundleFunctions function.Program
+}
+
+func (p *program) FindFunction(name string) (function.Function, error) {
+	switch isGo := p.record.Active.Go.hasFunction(name); {
+	case isGo && p.goFunctions != nil:
+		return p.goFunctions.FindFunction(name)
+	case isGo:
+		// Running other code than the catalog names would give two results for one label.
+		return nil, function.NewError(function.CodeUnavailable,
+			"this server does not have the current version of function %q; use another server", name)
+	case p.bundleFunctions != nil:
+		return p.bundleFunctions.FindFunction(name)
+	}
+	return nil, function.NewNotFoundError(name)
+}
+
+// transact is Transactor.Transact, except that it fails with kv.ErrCatalogChanged once base is no
+// longer current.
+func (c *Catalog) transact(base *program, body func(function.Snapshot, kv.Stamp) ([]kv.Pair, error)) error {
+	errReplaced := errors.New("replaced") // the transactor would retry kv.ErrCatalogChanged
+	_, err := c.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		if at.CatalogVersion != base.version {
+			return nil, errReplaced
+		}
+		return body(snapshot, at)
+	})
+	if errors.Is(err, errReplaced) {
+		return kv.ErrCatalogChanged
+	}
+	return err
+}
+
+// errVersionTaken means that a concurrent caller of publish got the same stamp.
+var errVersionTaken = errors.New("another record has this catalog version")
+
+// publish makes next the successor of base, and returns its version. A release without an ID gets
+// that version. extraWrites are committed with the record.
+func (c *Catalog) publish(base *program, next record, extraWrites []kv.Pair) (version uint64, err error) {
+	next.FormatVersion = recordFormatVersion
+	next.DroppedIndexIDs = c.listDroppedIndexes(base.record, &next)
+	// Versions increase, because this one is issued after base became current.
+	at, err := c.Store.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return 0, err
+	}
+	version = at.Timestamp
+	written := kv.Pair{Key: getRecordKey(version), Value: encodeJSON(next.assignIDs(version))}
+	err = c.transact(base, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+		existing, err := snapshot.Get(written.Key)
+		if existing != nil && !bytes.Equal(existing, written.Value) {
+			err = errVersionTaken
+		}
+		return append([]kv.Pair{written}, extraWrites...), err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return version, c.Store.ActivateCatalog(base.version, version, storageTimeout)
+}
+
+func (r record) assignIDs(version uint64) record {
+	switch {
+	case r.Target == nil && r.Active.ID == 0:
+		r.Active.ID = version
+	case r.Target != nil && r.Target.ID == 0:
+		target := *r.Target
+		target.ID, r.Target = version, &target
+	}
+	return r
+}

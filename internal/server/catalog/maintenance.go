@@ -1,0 +1,171 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+const (
+	maintenanceInterval = time.Second
+	deleteBatchSize     = 2000
+)
+
+// maintain finishes schema changes whose server died, and deletes what no version uses. It reads
+// storage only after the catalog version changed.
+func (c *Catalog) maintain(ctx context.Context) {
+	var (
+		maintainedVersion uint64
+		delay             time.Duration
+	)
+	for sleep(ctx, delay) == nil {
+		delay = maintenanceInterval/2 + rand.N(maintenanceInterval)
+		at := c.Store.GetNewestStamp()
+		if at.CatalogVersion == maintainedVersion {
+			continue
+		}
+		current, err := c.getProgram(at)
+		isOwner := false
+		switch {
+		case err != nil:
+		case current.record.Target != nil:
+			_, isOwner, err = c.advanceChange(current)
+		default:
+			if err = c.deleteUnused(ctx, current); err == nil {
+				maintainedVersion = current.version
+			}
+		}
+		if err != nil && !errors.Is(err, kv.ErrCatalogChanged) && ctx.Err() == nil {
+			c.Logger.Warn("catalog maintenance failed and will be retried", "version", at.CatalogVersion, "error", err)
+		} else if isOwner {
+			delay = 0
+		}
+	}
+}
+
+// deleteUnused deletes older versions and dropped indexes. current must have no target. Snapshots
+// under the older versions still see them.
+func (c *Catalog) deleteUnused(ctx context.Context, current *program) error {
+	if err := c.deleteOldVersions(current); err != nil {
+		return err
+	}
+	// Every server does this, and their deletes are blind: nothing writes a dropped index again.
+	for _, id := range current.record.DroppedIndexIDs {
+		for span := getIndexSpan(id); span.Start != nil; {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			batch, err := c.readFresh(span, deleteBatchSize)
+			if err == nil && len(batch.Pairs) > 0 {
+				err = c.transact(current, func(function.Snapshot, kv.Stamp) ([]kv.Pair, error) {
+					deletes := make([]kv.Pair, len(batch.Pairs))
+					for position, entry := range batch.Pairs {
+						deletes[position].Key = entry.Key
+					}
+					return deletes, nil
+				})
+			}
+			if err != nil {
+				return err
+			}
+			span.Start = batch.ResumeKey
+		}
+	}
+	return nil
+}
+
+// deleteOldVersions keeps the records above current, which a deploy may be about to activate.
+func (c *Catalog) deleteOldVersions(current *program) error {
+	errNothingToDelete := errors.New("nothing to delete")
+	err := c.transact(current, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+		var (
+			deletes      []kv.Pair
+			unused, used []component
+			decodeErr    error
+		)
+		currentKey := getRecordKey(current.version)
+		old := kv.Span{Start: getRecordKey(0), End: currentKey}
+		err := snapshot.Scan(kv.Span{Start: old.Start, End: kv.GetPrefixEnd(currentKey[:2])}, false, 0, func(key, encoded []byte) bool {
+			bundles := &used
+			if old.Contains(key) {
+				deletes, bundles = append(deletes, kv.Pair{Key: key}), &unused
+			}
+			if len(key) == len(currentKey) {
+				var stored *record
+				if stored, decodeErr = decodeRecord(encoded); decodeErr != nil {
+					return false
+				}
+				if *bundles = append(*bundles, stored.Active.TypeScript); stored.Target != nil {
+					*bundles = append(*bundles, stored.Target.TypeScript)
+				}
+			}
+			return true
+		})
+		for _, bundle := range unused {
+			if slices.ContainsFunc(used, func(other component) bool { return other.Version == bundle.Version }) {
+				continue
+			}
+			used = append(used, bundle) // a transaction writes each key once
+			for chunkIndex := range bundle.ChunkCount {
+				deletes = append(deletes, kv.Pair{Key: getChunkKey(bundle.Version, chunkIndex)})
+			}
+		}
+		if err = errors.Join(err, decodeErr); err == nil && len(deletes) == 0 {
+			err = errNothingToDelete
+		}
+		return deletes, err
+	})
+	if errors.Is(err, errNothingToDelete) {
+		return nil
+	}
+	return err
+}
+
+// listDroppedIndexes returns the indexes that next stops using, and those that previous listed and
+// that are not known to be empty.
+func (c *Catalog) listDroppedIndexes(previous, next *record) []uint64 {
+	usedIDs := next.listIndexIDs()
+	dropped := slices.DeleteFunc(previous.listIndexIDs(), func(id uint64) bool { return slices.Contains(usedIDs, id) })
+	for _, id := range previous.DroppedIndexIDs {
+		if first, err := c.readFresh(getIndexSpan(id), 1); err != nil || len(first.Pairs) > 0 {
+			dropped = append(dropped, id)
+		}
+	}
+	slices.Sort(dropped)
+	return slices.Compact(dropped)
+}
+
+func (r *record) listIndexIDs() []uint64 {
+	if r.Target == nil {
+		return r.Active.Layout.ListIndexIDs()
+	}
+	return append(r.Active.Layout.ListIndexIDs(), r.Target.Layout.ListIndexIDs()...)
+}
+
+func getIndexSpan(id uint64) kv.Span {
+	return (&schema.Index{Prefix: schema.GetIndexPrefix(id)}).GetSpan()
+}
+
+// readFresh reads the start of span past the cache.
+func (c *Catalog) readFresh(span kv.Span, limit int) (kv.ReadResult, error) {
+	at, err := c.Store.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return kv.ReadResult{}, err
+	}
+	for {
+		results, err := c.Store.Read(at, []kv.ReadRange{{Span: span, Limit: limit}}, storageTimeout)
+		if err != nil {
+			return kv.ReadResult{}, err
+		}
+		if result := results[0]; len(result.Pairs) > 0 || result.ResumeKey == nil {
+			return result, nil
+		}
+		span.Start = results[0].ResumeKey // an empty region
+	}
+}

@@ -1,0 +1,176 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+const (
+	recordFormatVersion = 1
+	storageTimeout      = 10 * time.Second
+
+	// MaxBundleBytes limits a TypeScript bundle, which is stored in one transaction.
+	MaxBundleBytes   = 24 << 20
+	bundleChunkBytes = 1 << 20
+)
+
+// record is the content of one catalog version. It is immutable once written.
+type record struct {
+	FormatVersion int     `json:"formatVersion"`
+	Active        release `json:"active"`
+	// Target becomes active once the existing rows are checked and its indexes are backfilled.
+	Target *release `json:"target,omitzero"`
+	// IsEnforced means that the rows are ready, and that a write which violates Target now fails.
+	IsEnforced bool `json:"isEnforced,omitzero"`
+	// Refusal says why the last target was abandoned.
+	Refusal *refusal `json:"refusal,omitzero"`
+	// DroppedIndexIDs are unused indexes that may still have entries.
+	DroppedIndexIDs []uint64 `json:"droppedIndexIds,omitempty"`
+	// RetiredGoVersions were active once and have been replaced.
+	RetiredGoVersions []string `json:"retiredGoVersions,omitempty"`
+}
+
+// release is a schema and the code that runs on it.
+type release struct {
+	ID         uint64        `json:"id"` // the catalog version that proposed it
+	Layout     schema.Layout `json:"layout"`
+	Go         component     `json:"go,omitzero"`
+	TypeScript component     `json:"typescript,omitzero"`
+}
+
+// component is the code of one language. Its Version is empty if there is none.
+type component struct {
+	Version    string   `json:"version"` // for TypeScript, the hash of the bundle
+	ChunkCount int      `json:"chunkCount,omitzero"`
+	Tables     []string `json:"tables"`
+	Functions  []string `json:"functions"` // sorted
+}
+
+type refusal struct {
+	ReleaseID uint64 `json:"releaseId"`
+	Reason    string `json:"reason"`
+}
+
+func newComponent(version string, code Code) component {
+	described := component{Version: version, Functions: slices.Sorted(slices.Values(code.ListFunctions()))}
+	for _, table := range code.GetDefinition().Tables {
+		described.Tables = append(described.Tables, table.Name)
+	}
+	return described
+}
+
+func (c *component) hasFunction(name string) bool {
+	_, exists := slices.BinarySearch(c.Functions, name)
+	return exists
+}
+
+func (r *record) compileSchema() *schema.Schema {
+	if r.Target == nil {
+		return schema.Compile(r.Active.Layout, nil)
+	}
+	target := &schema.Target{Layout: r.Target.Layout}
+	if !r.IsEnforced {
+		target.ViolationKey = getViolationKey(r.Target.ID)
+	}
+	return schema.Compile(r.Active.Layout, target)
+}
+
+// The keys under kv.CatalogPrefix. Package table uses 'j'. A release's progress and violation follow
+// the record that proposed it, so that one range holds everything about the versions before another.
+func getRecordKey(version uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, version)
+}
+
+func getProgressKey(releaseID uint64) []byte  { return append(getRecordKey(releaseID), 'p') }
+func getViolationKey(releaseID uint64) []byte { return append(getRecordKey(releaseID), 'x') }
+
+func getChunkKey(bundleHash string, chunkIndex int) []byte {
+	return append(append([]byte{kv.CatalogPrefix, 'b'}, bundleHash...), byte(chunkIndex))
+}
+
+func hashContent(content []byte) string {
+	digest := sha256.Sum256(content)
+	return hex.EncodeToString(digest[:])
+}
+
+// encodeJSON encodes a value of this package, which cannot fail.
+func encodeJSON(source any) []byte {
+	encoded, err := json.Marshal(source)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", source, err))
+	}
+	return encoded
+}
+
+func decodeRecord(encoded []byte) (*record, error) {
+	var decoded record
+	err := json.Unmarshal(encoded, &decoded)
+	if decoded.FormatVersion > recordFormatVersion {
+		return nil, function.NewError(function.CodeUnavailable, "the catalog has format version %d, but this server reads "+
+			"only up to version %d; upgrade it", decoded.FormatVersion, recordFormatVersion)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode catalog record: %w", err)
+	}
+	return &decoded, nil
+}
+
+func readKey(store kv.Store, at kv.Stamp, key []byte) ([]byte, error) {
+	results, err := store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: key}}}, storageTimeout)
+	if err != nil || len(results[0].Pairs) == 0 {
+		return nil, err
+	}
+	return results[0].Pairs[0].Value, nil
+}
+
+func readRecord(store kv.Store, at kv.Stamp) (*record, error) {
+	if at.CatalogVersion == 0 {
+		return &record{}, nil
+	}
+	encoded, err := readKey(store, at, getRecordKey(at.CatalogVersion))
+	if err == nil && encoded == nil {
+		err = kv.ErrSnapshotTooOld // the version was replaced and its record deleted
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read catalog version %d: %w", at.CatalogVersion, err)
+	}
+	return decodeRecord(encoded)
+}
+
+func readBundle(store kv.Store, at kv.Stamp, stored component) ([]byte, error) {
+	var bundle []byte
+	for chunkIndex := range stored.ChunkCount {
+		chunk, err := readKey(store, at, getChunkKey(stored.Version, chunkIndex))
+		if err != nil {
+			return nil, fmt.Errorf("read bundle %s: %w", stored.Version, err)
+		}
+		bundle = append(bundle, chunk...)
+	}
+	if hashContent(bundle) != stored.Version {
+		return nil, fmt.Errorf("bundle %s does not match its hash", stored.Version)
+	}
+	return bundle, nil
+}
+
+// ReadSchema returns the current schema, for a tool that runs no functions.
+func ReadSchema(store kv.Store) (*schema.Schema, error) {
+	at, err := store.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return nil, err
+	}
+	current, err := readRecord(store, at)
+	if err != nil {
+		return nil, err
+	}
+	return current.compileSchema(), nil
+}
