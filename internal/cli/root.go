@@ -53,7 +53,7 @@ func NewRootCommand(options Options) *cobra.Command {
 		}
 		return attachLogger(command)
 	}
-	root.AddCommand(newClusterCommand(), newStatusCommand(), newRegionCommand(), newNodeCommand(), newCertsCommand())
+	root.AddCommand(newStorageCommand(), newClusterCommand(), newStatusCommand(), newRegionCommand(), newNodeCommand(), newCertsCommand())
 	root.AddCommand(options.ExtraCommands...)
 	return root
 }
