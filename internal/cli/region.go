@@ -134,39 +134,32 @@ func (s *adminSession) findMiddleKey(region *wire.Region) ([]byte, error) {
 
 func newRegionMoveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "move REGION [--from NODE --to NODE] [--leader NODE]",
-		Short: "Move a replica or the leadership of a region; balancing leaves it alone for ten minutes",
+		Use:   "move REGION [--to NODE,NODE,NODE] [--leader NODE]",
+		Short: "Move the replicas or the leadership of a region; balancing leaves it alone for ten minutes",
 		Args:  cobra.ExactArgs(1),
 	}
-	flags := command.Flags()
-	flags.String("from", "", "address or store id of the node that gives up its replica")
-	flags.String("to", "", "address or store id of the node that gets a replica")
-	flags.String("leader", "", "address or store id of the node that leads afterwards")
-	command.MarkFlagsRequiredTogether("from", "to")
+	voterNames := command.Flags().StringSlice("to", nil, "addresses or store ids of all nodes that have a replica afterwards")
+	leaderName := command.Flags().String("leader", "", "address or store id of the node that leads afterwards")
 	command.MarkFlagsOneRequired("to", "leader")
 	return makeAdminCommand(command, 30*time.Minute, func(session *adminSession, arguments []string) error {
 		status, region, err := session.getRegion(arguments[0])
 		if err != nil {
 			return err
 		}
-		storeIDs := map[string]uint64{}
-		for _, name := range []string{"from", "to", "leader"} {
-			if text := command.Flag(name).Value.String(); text != "" {
-				store, err := findStore(status.Info, text)
-				if err != nil {
-					return fmt.Errorf("--%s: %w", name, err)
-				}
-				if name != "from" && store.State != wire.StoreRecord_ACTIVE {
-					return fmt.Errorf("--%s: node %s is %s", name, store.Address, strings.ToLower(store.State.String()))
-				}
-				storeIDs[name] = store.Id
-			}
-		}
-		voters, err := computeVoters(region, storeIDs["from"], storeIDs["to"], storeIDs["leader"])
+		voters, err := chooseVoters(status.Info, region, *voterNames)
 		if err != nil {
 			return err
 		}
-		if err := session.MoveRegion(region.Id, voters, storeIDs["leader"], session.timeout); err != nil {
+		var leader *wire.StoreRecord
+		if *leaderName != "" {
+			if leader, err = findStore(status.Info, *leaderName); err != nil {
+				return fmt.Errorf("--leader: %w", err)
+			}
+			if !slices.Contains(voters, leader.Id) || leader.State != wire.StoreRecord_ACTIVE {
+				return fmt.Errorf("--leader %s must be an active node with a replica of region %d; see --to", leader.Address, region.Id)
+			}
+		}
+		if err := session.MoveRegion(region.Id, voters, leader.GetId(), session.timeout); err != nil {
 			return err
 		}
 		session.printLine("Region %d has moved.", region.Id)
@@ -174,25 +167,31 @@ func newRegionMoveCommand() *cobra.Command {
 	})
 }
 
-// computeVoters takes store ids, which are 0 for absent flags.
-func computeVoters(region *wire.Region, from, to, leader uint64) ([]uint64, error) {
+// chooseVoters returns the store ids of names, or of the region's current replicas if there are no names.
+func chooseVoters(info *wire.ClusterInfo, region *wire.Region, names []string) ([]uint64, error) {
 	var voters []uint64
-	for _, replica := range region.Replicas {
-		if !replica.IsLearner {
+	if len(names) == 0 {
+		for _, replica := range region.Replicas {
 			voters = append(voters, replica.StoreId)
 		}
+		if len(voters) != int(info.ReplicationFactor) {
+			return nil, fmt.Errorf("the replicas of region %d are changing: try again, or name them with --to", region.Id)
+		}
+		return voters, nil
 	}
-	switch index := slices.Index(voters, from); {
-	case to == 0:
-	case index < 0:
-		return nil, fmt.Errorf("--from: the node has no voting replica of region %d", region.Id)
-	case slices.Contains(voters, to):
-		return nil, fmt.Errorf("--to: the node already has a replica of region %d", region.Id)
-	default:
-		voters[index] = to
+	for _, name := range names {
+		store, err := findStore(info, name)
+		if err != nil {
+			return nil, fmt.Errorf("--to: %w", err)
+		}
+		if store.State == wire.StoreRecord_DECOMMISSIONING {
+			return nil, fmt.Errorf("--to: node %s is being decommissioned", store.Address)
+		}
+		voters = append(voters, store.Id)
 	}
-	if leader != 0 && !slices.Contains(voters, leader) {
-		return nil, fmt.Errorf("--leader: the node would have no replica of region %d; add --from and --to", region.Id)
+	slices.Sort(voters)
+	if voters = slices.Compact(voters); len(voters) != int(info.ReplicationFactor) {
+		return nil, fmt.Errorf("--to must name %d different nodes, got %d", info.ReplicationFactor, len(voters))
 	}
 	return voters, nil
 }

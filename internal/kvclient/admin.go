@@ -226,7 +226,7 @@ func (c *Client) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStore
 			return replica.IsLearner || !slices.Contains(voterStoreIDs, replica.StoreId)
 		}
 		if replicas := report.Region.Replicas; len(replicas) == len(voterStoreIDs) && !slices.ContainsFunc(replicas, isMisplaced) &&
-			report.LeaderStoreId != 0 && (leaderStoreID == 0 || report.LeaderStoreId == leaderStoreID) {
+			report.IsPinned && !report.IsChanging && (leaderStoreID == 0 || report.LeaderStoreId == leaderStoreID) {
 			return "", nil, nil
 		}
 		message := &wire.Message{Body: &wire.Message_Operation{Operation: &wire.Operation{

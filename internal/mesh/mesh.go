@@ -158,7 +158,7 @@ func (m *Mesh) receiveEnvelope(from string, envelope *wire.Envelope) {
 func (m *Mesh) processEnvelope(hop *peer, envelope *wire.Envelope) transmission {
 	hop.receivedSequence, hop.canRelay = envelope.Sequence, envelope.CanRelay
 	if hop.confirmedSequence < envelope.Echo && envelope.Echo <= m.sequence {
-		if hop.isDown() {
+		if hop.isDown() && hop.canRelay {
 			m.options.Logger.Info("link is up", "peer", hop.address)
 		}
 		hop.confirmedSequence = envelope.Echo

@@ -119,7 +119,9 @@ func (m *Mesh) advanceTimeouts(monitored *peer) {
 	monitored.unconfirmedTicks++
 	if monitored.unconfirmedTicks == downTicks {
 		monitored.pathVersion++
-		m.options.Logger.Info("link is down", "peer", monitored.address, "has_relay", monitored.relay != nil)
+		if monitored.canRelay { // other processes come and go
+			m.options.Logger.Info("link is down", "peer", monitored.address, "has_relay", monitored.relay != nil)
+		}
 	}
 	if monitored.relay != nil {
 		if monitored.relayUnconfirmedTicks++; monitored.relayUnconfirmedTicks >= downTicks {
