@@ -238,7 +238,7 @@ func (c *connection) advance(id, label uint64) {
 	}
 	s.awaitLabel(label)
 	handle, isBehind := s.binding.handle, s.latestLabel < label
-	c.notify(s, true)
+	c.notify(s, immediately)
 	if isBehind {
 		handle.Advance()
 	}

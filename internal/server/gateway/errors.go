@@ -75,7 +75,17 @@ func appendBody(buffer []byte, response *protocol.Response) []byte {
 
 // WriteError answers an HTTP request with err, in the form of the client protocol.
 func WriteError(writer http.ResponseWriter, err error, isAdmin bool) {
-	writeResponse(writer, &protocol.Response{Error: toClientError(toFunctionError(err), isAdmin)})
+	writeResponse(writer, &protocol.Response{Error: DescribeError(err, isAdmin)})
+}
+
+// DescribeError returns what a caller may see of err.
+func DescribeError(err error, isAdmin bool) *protocol.Error {
+	return toClientError(toFunctionError(err), isAdmin)
+}
+
+// WriteJSON answers an HTTP request with value.
+func WriteJSON(writer http.ResponseWriter, value any) {
+	writeBytes(writer, http.StatusOK, append(encodeJSON(value), '\n'))
 }
 
 func writeResponse(writer http.ResponseWriter, response *protocol.Response) {
@@ -96,8 +106,12 @@ func writeBody(writer http.ResponseWriter, status int, response *protocol.Respon
 	body := getBuffer()
 	defer putBuffer(body)
 	*body = append(appendBody(*body, response), '\n')
+	writeBytes(writer, status, *body)
+}
+
+func writeBytes(writer http.ResponseWriter, status int, body []byte) {
 	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(*body)))
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	writer.WriteHeader(status)
-	_ = writeWithTimeout(writer, *body, defaultTimeouts.Write) // the client has gone
+	_ = writeWithTimeout(writer, body, defaultTimeouts.Write) // the client has gone
 }

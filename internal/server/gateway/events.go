@@ -32,7 +32,7 @@ type eventStream struct {
 func (e *eventStream) lock()   { e.mutex.Lock() }
 func (e *eventStream) unlock() { e.mutex.Unlock() }
 
-func (e *eventStream) notify(*subscription, bool) {
+func (e *eventStream) notify(*subscription, urgency) {
 	e.mutex.Unlock()
 	select {
 	case e.changed <- struct{}{}:
@@ -43,7 +43,7 @@ func (e *eventStream) notify(*subscription, bool) {
 func (e *eventStream) end(s *subscription, failure *function.Error) {
 	e.finalFailure = failure
 	handle := s.unbind()
-	e.notify(s, true)
+	e.notify(s, immediately)
 	closeHandles(handle)
 }
 
@@ -130,6 +130,9 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 		case <-e.changed:
 		case <-expired:
 		case <-heartbeat.C:
+			if hasStarted && e.gateway.isRefusing.Load() {
+				return
+			}
 			events = []byte(": heartbeat\n\n")
 		case <-draining:
 			draining, drained = nil, time.After(rand.N(timeouts.DrainGrace/2))

@@ -58,7 +58,10 @@ var defaultTimeouts = timeouts{
 	DrainGrace: 2 * time.Second,
 }
 
-var errDraining = function.NewError(function.CodeUnavailable, "the server is shutting down")
+var (
+	errDraining     = function.NewError(function.CodeUnavailable, "the server is shutting down")
+	errNotAccepting = function.NewError(function.CodeUnavailable, "this server cannot run the cluster's current functions")
+)
 
 // Gateway is the HTTP server of a subscription server.
 type Gateway struct {
@@ -72,8 +75,10 @@ type Gateway struct {
 	draining   chan struct{} // closed when Shutdown starts
 	closed     chan struct{} // closed when Shutdown ends
 
+	isRefusing       atomic.Bool // see SetAccepting
 	connectionSerial atomic.Uint64
 	shards           [shardCount]shard
+	flushQueue       *flushQueue
 	deferredMutex    sync.Mutex
 	deferred         []*connection // those with a label-only update for the next tick
 }
@@ -81,13 +86,14 @@ type Gateway struct {
 // New returns a Gateway that is not yet serving.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		config:    config,
-		timeouts:  defaultTimeouts,
-		startTime: time.Now(),
-		limits:    &limiter{quotas: defaultQuotas, identities: map[identityKey]usage{}},
-		routes:    http.NewServeMux(),
-		draining:  make(chan struct{}),
-		closed:    make(chan struct{}),
+		config:     config,
+		timeouts:   defaultTimeouts,
+		startTime:  time.Now(),
+		limits:     &limiter{quotas: defaultQuotas, identities: map[identityKey]usage{}},
+		flushQueue: newFlushQueue(),
+		routes:     http.NewServeMux(),
+		draining:   make(chan struct{}),
+		closed:     make(chan struct{}),
 	}
 	g.metrics = newMetrics(config.Registerer, g.limits)
 	for index := range g.shards {
@@ -130,6 +136,10 @@ func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 	close(g.closed)
 }
 
+// SetAccepting with false makes the Gateway refuse all callers as unavailable, and ask connected
+// clients to move to another server.
+func (g *Gateway) SetAccepting(isAccepting bool) { g.isRefusing.Store(!isAccepting) }
+
 func (g *Gateway) isDraining() bool {
 	select {
 	case <-g.draining:
@@ -143,6 +153,9 @@ func (g *Gateway) isDraining() bool {
 func (g *Gateway) admit(holder *account, amount usage) *function.Error {
 	if g.isDraining() {
 		return errDraining
+	}
+	if g.isRefusing.Load() {
+		return errNotAccepting
 	}
 	return g.limits.acquire(holder, amount)
 }

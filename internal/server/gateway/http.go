@@ -21,24 +21,22 @@ const (
 	bodyTimeout = time.Minute
 )
 
+// crossOrigin allows every origin, because the origin policy has refused the others before it runs.
+var crossOrigin = cors.New(cors.Options{
+	AllowOriginFunc: func(string) bool { return true },
+	AllowedHeaders:  []string{"Authorization", "Content-Type", "Last-Event-ID", "Cache-Control"},
+	ExposedHeaders:  []string{requestIDHeader, "Retry-After"},
+	MaxAge:          3600,
+})
+
 // newHandler returns the routes behind the origin policy.
 func (g *Gateway) newHandler() http.Handler {
-	// The origin policy runs first, so CORS sees only allowed origins.
-	crossOrigin := cors.New(cors.Options{
-		AllowOriginFunc: func(string) bool { return true },
-		AllowedHeaders:  []string{"Authorization", "Content-Type", "Last-Event-ID", "Cache-Control"},
-		ExposedHeaders:  []string{requestIDHeader, "Retry-After"},
-		MaxAge:          3600,
-	})
-	addClientRoute := func(method, path string, handler http.HandlerFunc) {
-		g.routes.Handle(path, crossOrigin.Handler(requireMethod(method, handler)))
-	}
-	addClientRoute(http.MethodGet, protocol.SyncPath, g.serveSync)
-	addClientRoute(http.MethodGet, "/v1/subscribe", g.requireCaller(g.serveEvents))
-	addClientRoute(http.MethodPost, "/v1/query", g.requireCaller(g.serveQuery))
-	addClientRoute(http.MethodPost, "/v1/mutation", g.requireCaller(g.serveMutation))
-	addClientRoute(http.MethodGet, "/healthz", writeOK)
-	addClientRoute(http.MethodGet, "/readyz", g.serveReadiness)
+	g.addClientRoute(http.MethodGet, protocol.SyncPath, g.serveSync)
+	g.addClientRoute(http.MethodGet, "/healthz", writeOK)
+	g.addClientRoute(http.MethodGet, "/readyz", g.serveReadiness)
+	g.HandleCaller(http.MethodGet, "/v1/subscribe", g.serveEvents)
+	g.HandleCaller(http.MethodPost, "/v1/query", g.serveQuery)
+	g.HandleCaller(http.MethodPost, "/v1/mutation", g.serveMutation)
 	g.routes.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		WriteError(writer, function.NewError(function.CodeNotFound, "no endpoint at %s %.100q", request.Method, request.URL.Path), false)
 	})
@@ -69,6 +67,10 @@ func (g *Gateway) HandleAdmin(pattern string, handler http.Handler) {
 	})
 }
 
+func (g *Gateway) addClientRoute(method, path string, handler http.HandlerFunc) {
+	g.routes.Handle(path, crossOrigin.Handler(requireMethod(method, handler)))
+}
+
 func requireMethod(method string, handler http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == method || request.Method == http.MethodHead && method == http.MethodGet {
@@ -82,18 +84,22 @@ func requireMethod(method string, handler http.Handler) http.HandlerFunc {
 	}
 }
 
-func (g *Gateway) requireCaller(handler func(http.ResponseWriter, *http.Request, auth.Principal)) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
+// HandleCaller adds a route for whoever may call functions.
+func (g *Gateway) HandleCaller(method, path string, handler func(http.ResponseWriter, *http.Request, auth.Principal)) {
+	g.addClientRoute(method, path, func(writer http.ResponseWriter, request *http.Request) {
 		principal, err := g.config.Authenticator.AuthenticateRequest(request)
 		if err == nil {
 			err = g.config.Authenticator.CheckCaller(principal)
+		}
+		if err == nil && g.isRefusing.Load() {
+			err = errNotAccepting
 		}
 		if err != nil {
 			WriteError(writer, err, false)
 			return
 		}
 		handler(writer, request, principal)
-	}
+	})
 }
 
 func writeOK(writer http.ResponseWriter, _ *http.Request) {
@@ -105,6 +111,8 @@ func (g *Gateway) serveReadiness(writer http.ResponseWriter, request *http.Reque
 		WriteError(writer, errDraining, false)
 	} else if err := g.config.CheckReadiness(); err != nil {
 		WriteError(writer, function.NewError(function.CodeUnavailable, "not ready: %v", err), false)
+	} else if g.isRefusing.Load() {
+		WriteError(writer, errNotAccepting, false)
 	} else {
 		writeOK(writer, request)
 	}

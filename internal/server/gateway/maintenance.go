@@ -12,12 +12,8 @@ import (
 	"github.com/readset/readset/internal/protocol"
 )
 
-const (
-	// shardCount spreads heartbeats over time: each tick checks the connections of one shard.
-	shardCount = 5
-	// flushChunkSize is the number of connections that one goroutine flushes in a tick.
-	flushChunkSize = 1024
-)
+// shardCount spreads heartbeats over time: each tick checks the connections of one shard.
+const shardCount = 5
 
 // shard is a set of open connections.
 type shard struct {
@@ -73,9 +69,7 @@ func (g *Gateway) maintainConnections() {
 		deferred := g.deferred
 		g.deferred = nil
 		g.deferredMutex.Unlock()
-		for chunk := range slices.Chunk(deferred, flushChunkSize) {
-			go flushDeferred(chunk)
-		}
+		g.flushQueue.addConnections(deferred...)
 		connections = g.shards[tickCount%shardCount].appendConnections(connections[:0])
 		now := g.getTime()
 		for _, c := range connections {
@@ -85,17 +79,10 @@ func (g *Gateway) maintainConnections() {
 	}
 }
 
-func flushDeferred(connections []*connection) {
-	for _, c := range connections {
-		c.mutex.Lock()
-		c.isDeferred = false
-		c.flushAndUnlock()
-	}
-}
-
 func (c *connection) checkLiveness(now time.Duration) {
 	timeouts := &c.gateway.timeouts
 	readSilence := now - time.Duration(c.lastReadTime.Load())
+	isRefusing := c.gateway.isRefusing.Load()
 	c.mutex.Lock()
 	isHeartbeatDue := now-c.lastWriteTime >= timeouts.Heartbeat-shardCount*timeouts.Tick && !c.isWriting
 	isPingDue := min(readSilence, now-c.lastPingTime) >= timeouts.Silence/2
@@ -105,11 +92,14 @@ func (c *connection) checkLiveness(now time.Duration) {
 	if isHeartbeatDue {
 		c.queueResponse(&protocol.Response{Type: protocol.TypeHeartbeat})
 	}
+	if isRefusing {
+		c.queueResponse(&protocol.Response{Type: protocol.TypeDrain})
+	}
 	if isPingDue {
 		c.lastPingTime = now
 		c.queueControlFrame(ws.NewPingFrame(nil))
 	}
-	if isHeartbeatDue || isPingDue || hasExpired(c.principal) {
+	if isHeartbeatDue || isPingDue || isRefusing || hasExpired(c.principal) {
 		c.flushAndUnlock()
 	} else {
 		c.mutex.Unlock()
@@ -119,6 +109,9 @@ func (c *connection) checkLiveness(now time.Duration) {
 // drainConnections tells the clients to reconnect elsewhere, evenly over duration, so that the
 // other servers do not get them all at once. It returns when all have left or ctx ends.
 func (g *Gateway) drainConnections(ctx context.Context, duration time.Duration) {
+	if duration == 0 {
+		return
+	}
 	connections := g.listConnections()
 	// A few clients are no herd, and need not delay the shutdown.
 	interval := min(duration/time.Duration(len(connections)+1), time.Millisecond)

@@ -29,10 +29,10 @@ type output struct {
 	lastWriteTime time.Duration
 	lastPingTime  time.Duration
 
-	isWriting  bool // some goroutine has the right to write, and will see hasUrgent
-	hasUrgent  bool
-	isDeferred bool // the gateway will flush the connection at its next tick
-	isClosing  bool // a close frame is queued or written, and nothing may follow it
+	queuedUrgency urgency // of the flush that the gateway will make, or 0
+	isWriting     bool    // some goroutine has the right to write, and will see hasUrgent
+	hasUrgent     bool
+	isClosing     bool // a close frame is queued or written, and nothing may follow it
 }
 
 func (c *connection) sendResponse(response *protocol.Response) {
@@ -70,19 +70,24 @@ func (c *connection) queueControlFrame(frame ws.Frame) {
 	}
 }
 
-func (c *connection) notify(s *subscription, isUrgent bool) {
+func (c *connection) notify(s *subscription, when urgency) {
 	if !s.isDirty {
 		s.isDirty = true
 		c.dirty = append(c.dirty, s)
 	}
-	if isUrgent {
+	// A lone subscription has no other update to share a write with.
+	if when == immediately || when == viaFlushQueue && len(c.subscriptions) == 1 {
 		c.flushAndUnlock()
 		return
 	}
-	wasDeferred := c.isDeferred
-	c.isDeferred = true
+	isQueued := c.queuedUrgency >= when
+	c.queuedUrgency = max(c.queuedUrgency, when)
 	c.mutex.Unlock()
-	if !wasDeferred {
+	switch {
+	case isQueued:
+	case when == viaFlushQueue:
+		c.gateway.flushQueue.addConnections(c)
+	default:
 		c.gateway.deferFlush(c)
 	}
 }

@@ -9,6 +9,21 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
+// urgency says when an update is written.
+type urgency uint8
+
+const (
+	// atNextTick is for a label alone.
+	atNextTick urgency = iota + 1
+	// viaFlushQueue is for a change that has very many subscribers.
+	viaFlushQueue
+	// immediately is on the goroutine that delivered the update.
+	immediately
+)
+
+// maxImmediatePushes is the number of subscribers of one change above which the rest are queued.
+const maxImmediatePushes = 256
+
 // slot is the send state of one subscription: the newest result, and what the client last got. A
 // newer result overwrites an unsent one, so a slow reader costs two values however far behind it
 // is. The form of an update is chosen when it is written, against what that client holds.
@@ -35,16 +50,26 @@ func newSlot(resume *protocol.Resume) slot {
 	return slot{latestLabel: resume.Timestamp, sentLabel: resume.Timestamp, resumeHash: resume.Hash}
 }
 
-// setResult stores a result and reports whether its update is urgent. The scheduler's labels
+// setResult stores a result and returns the urgency of its update. The scheduler's labels
 // increase and its first is fresh, so a label fails the check only against a resume label that
 // this cluster never issued.
-func (s *slot) setResult(value *encodedValue, label kv.Timestamp) (isUrgent bool, failure *function.Error) {
+func (s *slot) setResult(value *encodedValue, label kv.Timestamp) (urgency, *function.Error) {
 	if label <= s.latestLabel {
-		return false, function.NewError(function.CodeInvalidRequest,
+		return 0, function.NewError(function.CodeInvalidRequest,
 			"resume timestamp %d is not below this cluster's current timestamp %d", s.latestLabel, label)
 	}
 	s.latest, s.latestLabel, s.failure, s.isStale = value, label, nil, false
-	return value != s.sent || s.isStaleSent || s.sentLabel < s.awaitedLabel, nil
+	switch {
+	case s.sent == nil || s.isStaleSent || s.sentLabel < s.awaitedLabel:
+		return immediately, nil
+	case value == s.sent:
+		return atNextTick, nil
+	case value.pushCount.Load() < maxImmediatePushes:
+		value.pushCount.Add(1)
+		return immediately, nil
+	default:
+		return viaFlushQueue, nil
+	}
 }
 
 // awaitLabel makes updates urgent until label has been sent.

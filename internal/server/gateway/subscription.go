@@ -16,7 +16,7 @@ type subscriber interface {
 	lock()
 	unlock()
 	// notify says that the slot of s has an update. It releases the lock, and may write.
-	notify(s *subscription, isUrgent bool)
+	notify(s *subscription, when urgency)
 	// end closes s with an error. It releases the lock.
 	end(s *subscription, failure *function.Error)
 }
@@ -137,10 +137,10 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 	if !b.lockIfCurrent() {
 		return
 	}
-	if isUrgent, failure := b.subscription.setResult(value, label); failure != nil {
+	if when, failure := b.subscription.setResult(value, label); failure != nil {
 		b.subscriber.end(b.subscription, failure)
 	} else {
-		b.subscriber.notify(b.subscription, isUrgent)
+		b.subscriber.notify(b.subscription, when)
 	}
 }
 
@@ -148,7 +148,7 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 func (b *binding) DeliverStale(string) {
 	if b.lockIfCurrent() {
 		b.subscription.isStale = true
-		b.subscriber.notify(b.subscription, true)
+		b.subscriber.notify(b.subscription, immediately)
 	}
 }
 
@@ -160,6 +160,6 @@ func (b *binding) DeliverError(failure *function.Error, isFinal bool) {
 		b.subscriber.end(b.subscription, failure)
 	default:
 		b.subscription.failure = failure
-		b.subscriber.notify(b.subscription, true)
+		b.subscriber.notify(b.subscription, immediately)
 	}
 }

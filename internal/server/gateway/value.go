@@ -26,9 +26,10 @@ type encodedValue struct {
 	text   []byte          // nil if the query threw
 	thrown *function.Error // nil if it returned
 
-	deltas atomic.Pointer[cachedDelta]
-	mutex  sync.Mutex // held to compute a delta, and guards hash
-	hash   string
+	pushCount atomic.Int32 // of subscribers that changed to the value; it stops near maxImmediatePushes
+	deltas    atomic.Pointer[cachedDelta]
+	mutex     sync.Mutex // held to compute a delta, and guards hash
+	hash      string
 }
 
 // cachedDelta is a node of an immutable list.

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server"
+)
+
+// callFlags are the flags of the commands that call a function.
+type callFlags struct {
+	targetFlags
+	tokenFile string
+}
+
+func (f *callFlags) register(command *cobra.Command) {
+	f.targetFlags.register(command)
+	command.Flags().StringVar(&f.tokenFile, "token-file", "", "file with a JWT to call as (default: READSET_TOKEN, or call as the admin)")
+	command.Args = cobra.RangeArgs(1, 2)
+}
+
+// prepareCall returns the server and the function's arguments.
+func (f *callFlags) prepareCall(command *cobra.Command, positional []string) (*serverTarget, json.RawMessage, error) {
+	arguments := []byte("{}")
+	var err error
+	if len(positional) == 2 && positional[1] == "-" {
+		arguments, err = io.ReadAll(io.LimitReader(command.InOrStdin(), protocol.MaxRequestBytes+1))
+	} else if len(positional) == 2 {
+		arguments = []byte(positional[1])
+	}
+	if err = cmp.Or(err, json.Unmarshal(arguments, new(map[string]json.RawMessage))); err != nil {
+		return nil, nil, fmt.Errorf(`the arguments must be a JSON object, such as '{"id": "a"}': %w`, err)
+	}
+	target, err := f.resolve()
+	if err != nil {
+		return nil, nil, err
+	}
+	token, err := readSecret(f.tokenFile, tokenVariable)
+	target.token = cmp.Or(token, target.token)
+	return target, arguments, err
+}
+
+func newRunCommand() *cobra.Command {
+	var flags callFlags
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:     "run FUNCTION [JSON]",
+		Short:   "Call a query or mutation and print its value",
+		Long:    "Call a query or mutation and print its value. With - for JSON, the arguments are read from standard input.",
+		Example: `  readset run loads:claim '{"id": "load-1", "truck": "truck-7"}'`,
+		RunE: func(command *cobra.Command, positional []string) error {
+			target, arguments, err := flags.prepareCall(command, positional)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			value, err := runFunction(ctx, target, positional[0], arguments)
+			if err != nil {
+				return describeFailure(err)
+			}
+			var indented bytes.Buffer
+			if err := json.Indent(&indented, value, "", "  "); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), &indented)
+			return err
+		},
+	}
+	flags.register(command)
+	command.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "how long to keep retrying")
+	return command
+}
+
+func runFunction(ctx context.Context, target *serverTarget, name string, arguments json.RawMessage) (json.RawMessage, error) {
+	body, err := target.sendRequest(ctx, http.MethodGet, server.GetFunctionPath(name), nil)
+	if err != nil {
+		return nil, err
+	}
+	var description server.FunctionDescription
+	if err := errors.Join(json.NewDecoder(body).Decode(&description), body.Close()); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	connection, err := target.connect(cancel)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	call := connection.Mutate
+	if description.Kind == protocol.TypeQuery {
+		call = connection.Query
+	}
+	result, err := call(ctx, name, arguments)
+	if _, isFromServer := errors.AsType[*client.Error](err); !isFromServer && errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	return result.Value, err
+}
+
+func newWatchCommand() *cobra.Command {
+	var flags callFlags
+	command := &cobra.Command{
+		Use:     "watch FUNCTION [JSON]",
+		Short:   "Subscribe to a query and print each result",
+		Long:    `Subscribe to a query and print each result as a line of JSON: {"value", "timestamp"}.`,
+		Example: `  readset watch loads:board '{"depot": "chicago"}'`,
+		RunE: func(command *cobra.Command, positional []string) error {
+			target, arguments, err := flags.prepareCall(command, positional)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithCancelCause(command.Context())
+			defer cancel(nil)
+			connection, err := target.connect(cancel)
+			if err != nil {
+				return err
+			}
+			defer connection.Close()
+			if _, err = connection.Subscribe(positional[0], arguments, func(update client.Update) {
+				if err := printUpdate(command, update); err != nil {
+					cancel(err)
+				}
+			}); err != nil {
+				return err
+			}
+			if <-ctx.Done(); command.Context().Err() != nil {
+				return nil
+			}
+			return context.Cause(ctx)
+		},
+	}
+	flags.register(command)
+	return command
+}
+
+func printUpdate(command *cobra.Command, update client.Update) (err error) {
+	switch update.Kind {
+	case client.Changed:
+		_, err = fmt.Fprintf(command.OutOrStdout(), "{\"value\":%s,\"timestamp\":%d}\n", update.Value, update.Timestamp)
+	case client.Thrown, client.Failed:
+		command.PrintErrln(describeFailure(update.Err))
+	case client.Stale:
+		command.PrintErrln("stale: the result is not advancing; waiting for the server")
+	case client.Ended:
+		err = describeFailure(update.Err)
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/internal/server"
+	"github.com/readset/readset/internal/server/typescript"
+)
+
+func newDeployCommand() *cobra.Command {
+	var flags targetFlags
+	var appDirectory string
+	command := &cobra.Command{
+		Use:   "deploy",
+		Short: "Bundle, check and deploy an app's TypeScript functions and schema",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			target, err := flags.resolve()
+			if err != nil {
+				return err
+			}
+			return deployApp(command.Context(), appDirectory, target, command.OutOrStdout())
+		},
+	}
+	flags.register(command)
+	command.Flags().StringVar(&appDirectory, "app", ".", "directory with schema.ts and the function modules")
+	return command
+}
+
+// deployApp returns once the app in appDirectory is live, and writes its progress to output.
+func deployApp(ctx context.Context, appDirectory string, target *serverTarget, output io.Writer) error {
+	bundle, err := typescript.Build(appDirectory)
+	if err != nil {
+		return err
+	}
+	body, err := target.sendRequest(ctx, http.MethodPost, server.DeployPath, bytes.NewReader(bundle))
+	if err != nil {
+		return describeFailure(err)
+	}
+	defer body.Close()
+	for decoder := json.NewDecoder(body); ; {
+		var event server.DeployEvent
+		if err := decoder.Decode(&event); err != nil {
+			return fmt.Errorf("the connection ended during the deploy, which may have finished; run it again: %w", err)
+		}
+		if event.Error != nil {
+			return describeFailure(event.Error)
+		}
+		if event.IsDone {
+			return nil
+		}
+		fmt.Fprintln(output, event.Message)
+	}
+}

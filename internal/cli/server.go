@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/internal/server"
+	"github.com/readset/readset/internal/server/auth"
+)
+
+// serverFlags configure a subscription server.
+type serverFlags struct {
+	config                        server.Config
+	adminTokenFile, jwtSecretFile string
+	certificateFile, keyFile      string
+	cacheSize                     string
+}
+
+func (f *serverFlags) register(command *cobra.Command) {
+	flags, config := command.Flags(), &f.config
+	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7411", "host:port for clients")
+	flags.StringSliceVar(&config.AllowedOrigins, "allowed-origins", nil, "origins of web pages that may call the server, besides its own and loopback")
+	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "file with the admin token (or set "+adminTokenVariable+")")
+	flags.StringVar(&f.jwtSecretFile, "jwt-secret-file", "", "file with the shared secret of HS256 tokens (or set "+jwtSecretVariable+")")
+	flags.StringVar(&config.Auth.Issuer, "jwt-issuer", "", "required iss claim; without a secret or --jwks-url, an OpenID Connect provider")
+	flags.StringVar(&config.Auth.Audience, "jwt-audience", "", "required aud claim")
+	flags.StringVar(&config.Auth.JWKSURL, "jwks-url", "", "URL of the identity provider's public keys")
+	flags.BoolVar(&config.Auth.IsIdentityRequired, "require-identity", false, "refuse anonymous callers")
+	flags.StringVar(&f.certificateFile, "tls-cert-file", "", "PEM certificate chain; turns on TLS for clients")
+	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
+	flags.StringVar(&f.cacheSize, "cache-size", "1GiB", "memory for cached rows")
+}
+
+// loadConfig reads the files that the flags name. The caller sets Store.
+func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (config server.Config, err error) {
+	config = f.config
+	config.GoApp, config.Logger, config.Registry = options.GoApp, GetLogger(command), prometheus.NewRegistry()
+	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	cacheBytes, err := humanize.ParseBytes(f.cacheSize)
+	if config.CacheBytes = int(cacheBytes); err != nil || config.CacheBytes <= 0 {
+		return config, fmt.Errorf("--cache-size must be a positive size such as 512MiB, got %q", f.cacheSize)
+	}
+	if config.Auth.AdminToken, err = readSecret(f.adminTokenFile, adminTokenVariable); err != nil {
+		return config, fmt.Errorf("--admin-token-file: %w", err)
+	}
+	if config.Auth.JWTSecret, err = readSecret(f.jwtSecretFile, jwtSecretVariable); err != nil {
+		return config, fmt.Errorf("--jwt-secret-file: %w", err)
+	}
+	if (f.certificateFile == "") != (f.keyFile == "") {
+		return config, errors.New("--tls-cert-file and --tls-key-file must be set together")
+	}
+	if f.certificateFile != "" {
+		certificate, err := auth.LoadCertificate(f.certificateFile, f.keyFile, config.Logger)
+		if err != nil {
+			return config, err
+		}
+		config.TLSConfig = &tls.Config{GetCertificate: certificate.GetCurrent}
+	}
+	return config, nil
+}
+
+// publishLocalServer lets the user's other commands find a server on loopback, until remove is called.
+func publishLocalServer(command *cobra.Command, record localServer) (remove func()) {
+	parsed, err := url.Parse(record.URL)
+	if err == nil && auth.IsLoopbackHost(parsed.Hostname()) && record.AdminTokenFile != "" {
+		if remove, err = recordLocalServer(record); err == nil {
+			return remove
+		}
+		GetLogger(command).Debug("other commands will need --url to find this server", "error", err)
+	}
+	return func() {}
+}
+
+func newServerCommand(options Options) *cobra.Command {
+	var flags serverFlags
+	var storage storageFlags
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run a subscription server",
+		Long: "Run a subscription server, which serves clients and runs functions. It keeps no durable state.\n" +
+			"On SIGTERM it moves its clients to other servers gradually, then exits.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := flags.loadConfig(command, options)
+			if err != nil {
+				return err
+			}
+			store, err := storage.connect(command, config.Registry)
+			if err != nil {
+				return err
+			}
+			defer store.Close()
+			config.Store = store
+			running, err := server.New(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			defer publishLocalServer(command, localServer{
+				URL: running.GetURL(), AdminTokenFile: flags.adminTokenFile,
+				StorageAddresses: storage.joinAddresses, CertsDirectory: storage.certsDirectory,
+			})()
+			config.Logger.Info("serving clients", "url", running.GetURL())
+			return running.Run(command.Context())
+		},
+	}
+	flags.register(command)
+	storage.register(command)
+	command.Flags().DurationVar(&flags.config.DrainDuration, "drain-duration", 10*time.Second, "longest time over which clients are moved to other servers at shutdown")
+	if options.GoApp != nil {
+		command.Flags().BoolVar(&flags.config.IsRollbackAllowed, "rollback", false, "make this binary's Go functions current although a later version has replaced them")
+	}
+	return command
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+// The sockets of these benchmarks are never read, so the process's CPU time is the server's. Run
+// them with -benchtime 50x: more rounds would fill the receive buffers.
+const benchmarkSocketCount = 5000
+
+func getProcessCPUTime(b *testing.B) time.Duration {
+	var resources syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &resources))
+	return time.Duration(resources.Utime.Nano() + resources.Stime.Nano())
+}
+
+func getLiveBytes() float64 {
+	runtime.GC()
+	runtime.GC() // empties the pools
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc + statistics.StackInuse)
+}
+
+// BenchmarkSocketWrite is the roofline of a push: one write of a delta's size to each socket.
+func BenchmarkSocketWrite(b *testing.B) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(b, err)
+	defer listener.Close()
+	sockets := make([]net.Conn, benchmarkSocketCount)
+	for index := range sockets {
+		peer, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(b, err)
+		sockets[index], err = listener.Accept()
+		require.NoError(b, err)
+		b.Cleanup(func() { _, _ = peer.Close(), sockets[index].Close() })
+	}
+	frame, startCPUTime := make([]byte, 80), getProcessCPUTime(b)
+	for b.Loop() {
+		for _, socket := range sockets {
+			if _, err := socket.Write(frame); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+	b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N*len(sockets)), "cpu-ns/push")
+}
+
+// BenchmarkHerd changes one value that every subscription shares. Subscriptions are opened in
+// random order, as they are after churn.
+func BenchmarkHerd(b *testing.B) {
+	for _, subscriptionsPerSocket := range []int{1, 10} {
+		b.Run(fmt.Sprint("subscriptionsPerSocket=", subscriptionsPerSocket), func(b *testing.B) {
+			s := startServer(b, newStore(), func(g *Gateway) { g.timeouts.Heartbeat, g.timeouts.Silence = time.Hour, time.Hour })
+			s.write("a", formatLongValue(""))
+			sockets := make([]*rawSocket, benchmarkSocketCount)
+			for index := range sockets {
+				sockets[index] = s.dial()
+			}
+			pushCount := len(sockets) * subscriptionsPerSocket
+			for _, index := range rand.Perm(pushCount) {
+				sockets[index%len(sockets)].send(formatSubscribe(index+1, "keys:get", "a"))
+			}
+			waitUntil(b, func() bool { return int(testutil.ToFloat64(s.metrics.fullUpdates)) == pushCount })
+			startWriteCount, startCPUTime := testutil.ToFloat64(s.metrics.writes), getProcessCPUTime(b)
+			b.ReportAllocs()
+			for round := 1; b.Loop(); round++ {
+				s.write("a", formatLongValue(strconv.Itoa(round)))
+				for int(testutil.ToFloat64(s.metrics.deltaUpdates)) < round*pushCount {
+					time.Sleep(500 * time.Microsecond)
+				}
+				b.StopTimer()
+				time.Sleep(20 * time.Millisecond)
+				b.StartTimer()
+			}
+			b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N*pushCount), "cpu-ns/push")
+			b.ReportMetric((testutil.ToFloat64(s.metrics.writes)-startWriteCount)/float64(b.N*pushCount), "writes/push")
+		})
+	}
+}
+
+// BenchmarkIdleConnection reports the heap and stack of an authenticated connection, and of the
+// net.Conn at its other end.
+func BenchmarkIdleConnection(b *testing.B) {
+	s := startServer(b, newStore())
+	for b.Loop() {
+		startBytes := getLiveBytes()
+		sockets := make([]*rawSocket, benchmarkSocketCount)
+		for index := range sockets {
+			sockets[index] = s.dial()
+			sockets[index].send(formatAuthenticate(signToken(b, strconv.Itoa(index), time.Hour)))
+			sockets[index].expect(protocol.TypeAuthenticated)
+			sockets[index].reader = nil
+		}
+		b.ReportMetric((getLiveBytes()-startBytes)/benchmarkSocketCount, "bytes/connection")
+		for _, socket := range sockets {
+			require.NoError(b, socket.Close())
+		}
+		s.waitForUsage(usage{})
+	}
+}

@@ -1,0 +1,165 @@
+// Package server assembles a subscription server from a connection to storage: the range cache,
+// the catalog, the scheduler, the mutation executor and the gateway. It holds no durable state.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/gateway"
+	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/scheduler"
+	"github.com/readset/readset/internal/server/typescript"
+)
+
+const (
+	// storageTimeout bounds the storage round trip of a readiness check or a function look-up.
+	storageTimeout     = 2 * time.Second
+	goAppCheckInterval = 250 * time.Millisecond
+)
+
+// Config describes a subscription server.
+type Config struct {
+	Store kv.Store
+	GoApp *catalog.GoApp // the compiled-in functions, or nil
+	// IsRollbackAllowed lets GoApp become current although a later version has replaced it.
+	IsRollbackAllowed bool
+	ListenAddress     string
+	TLSConfig         *tls.Config // nil serves plain HTTP
+	Auth              auth.Config
+	AllowedOrigins    []string
+	CacheBytes        int // 0 selects the cache's default
+	// DrainDuration is the longest time over which clients are moved away at shutdown.
+	DrainDuration time.Duration
+	Registry      *prometheus.Registry
+	Logger        *slog.Logger
+}
+
+// Server is a subscription server.
+type Server struct {
+	config    Config
+	listener  net.Listener
+	cache     *cache.Cache
+	catalog   *catalog.Catalog
+	scheduler *scheduler.Scheduler
+	gateway   *gateway.Gateway
+}
+
+// New returns a Server that is listening. The caller must call Run.
+func New(ctx context.Context, config Config) (*Server, error) {
+	address, err := net.ResolveTCPAddr("tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen address %q: %w", config.ListenAddress, err)
+	}
+	if !address.IP.IsLoopback() && (config.Auth.AdminToken == "" || !config.Auth.HasIdentityProvider()) {
+		return nil, fmt.Errorf("refusing to listen on %s, beyond loopback, without authentication: "+
+			"set --admin-token-file, and --jwt-secret-file or --jwt-issuer", config.ListenAddress)
+	}
+	authenticator, err := auth.New(ctx, config.Auth, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	originPolicy, err := auth.NewOriginPolicy(config.AllowedOrigins, address.IP.IsLoopback())
+	if err != nil {
+		return nil, err
+	}
+	// The gateway's own heartbeats make TCP keep-alives redundant.
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address.String())
+	if err != nil {
+		return nil, err
+	}
+	s, system := &Server{config: config, listener: listener}, host.NewSystem()
+	s.cache = cache.New(cache.Config{Host: system, Store: config.Store, MaxBytes: config.CacheBytes, Registerer: config.Registry, Logger: config.Logger})
+	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: config.Registry})
+	s.catalog = catalog.New(catalog.Config{
+		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp,
+		LoadBundle: func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
+	})
+	s.scheduler = scheduler.New(scheduler.Config{
+		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger,
+	})
+	s.gateway = gateway.New(gateway.Config{
+		Scheduler:      s.scheduler,
+		Executor:       mutation.NewExecutor(transactor, s.catalog, s.scheduler.AdmitMutation),
+		Authenticator:  authenticator,
+		OriginPolicy:   originPolicy,
+		CheckReadiness: s.checkReadiness,
+		TLSConfig:      config.TLSConfig,
+		Registerer:     config.Registry,
+		Logger:         config.Logger,
+	})
+	// Until they are registered, the Go functions would look missing.
+	s.gateway.SetAccepting(config.GoApp == nil)
+	s.addRoutes()
+	return s, nil
+}
+
+// GetURL returns the base URL of the listener.
+func (s *Server) GetURL() string {
+	if s.config.TLSConfig != nil {
+		return "https://" + s.listener.Addr().String()
+	}
+	return "http://" + s.listener.Addr().String()
+}
+
+// Run serves until ctx ends, and then drains its clients.
+func (s *Server) Run(ctx context.Context) error {
+	defer s.cache.Close()
+	defer s.catalog.Close()
+	defer s.scheduler.Close()
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.gateway.Serve(s.listener) })
+	tasks.Go(func() error { return s.maintainGoApp(ctx) })
+	<-ctx.Done()
+	s.gateway.Shutdown(context.WithoutCancel(ctx), s.config.DrainDuration)
+	return tasks.Wait()
+}
+
+// maintainGoApp makes the compiled-in functions current. Whenever they are not, as after another
+// server has registered a later version, it sends the clients to other servers.
+func (s *Server) maintainGoApp(ctx context.Context) error {
+	ticker := time.NewTicker(goAppCheckInterval)
+	defer ticker.Stop()
+	for isRegistered := false; ctx.Err() == nil; {
+		if !isRegistered {
+			err := s.catalog.RegisterGoApp(ctx, s.config.IsRollbackAllowed)
+			if isRegistered = err == nil; !isRegistered && ctx.Err() == nil {
+				if !errors.Is(err, kv.ErrUnavailable) {
+					return fmt.Errorf("register the Go functions: %w", err)
+				}
+				s.config.Logger.Warn("waiting for storage to register the Go functions", "error", err)
+			}
+		}
+		if isRegistered {
+			s.gateway.SetAccepting(s.catalog.CheckReady() == nil)
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (s *Server) checkReadiness() error {
+	if !s.cache.IsReady() {
+		return errors.New("the change feed has not started")
+	}
+	if _, err := s.config.Store.GetFreshStamp(storageTimeout); err != nil {
+		return err
+	}
+	return s.catalog.CheckReady()
+}
