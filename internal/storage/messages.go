@@ -23,11 +23,12 @@ type outbox struct {
 
 func (n *Node) send(address string, message *wire.Message) {
 	message.ClusterId = n.info.ClusterId
-	switch queued, isKnown := n.outbox.messages[address]; {
-	case address == "":
-	case address == n.config.Address:
+	switch address {
+	case "":
+	case n.config.Address:
 		n.outbox.local = append(n.outbox.local, message)
 	default:
+		queued, isKnown := n.outbox.messages[address]
 		if !isKnown {
 			n.outbox.addresses = append(n.outbox.addresses, address)
 		}

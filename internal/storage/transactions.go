@@ -211,8 +211,9 @@ func (l *leader) refuse(t *transaction, failure *wire.Failure) {
 	if t.prepare != nil {
 		// A copy of a transaction that committed alone leaves only its record, which may have expired or
 		// moved with a split.
-		failure.IsFinal = len(t.prepare.Participants) > 0 ||
-			failure.Code != wire.Failure_WRONG_REGION && failure.Code != wire.Failure_REQUEST_EXPIRED
+		record := t.prepare.Record
+		isRecordLost := record != nil && (!l.state.Region.GetSpan().Contains(record.Anchor) || record.TimeMillis < l.state.Floors.GetRequestMillis())
+		failure.IsFinal = len(t.prepare.Participants) > 0 || !isRecordLost
 		l.refusals[txn.NewID(t.prepare.Id)] = failure
 		l.node.metrics.refusalCount.WithLabelValues(failure.Code.String()).Inc()
 	}

@@ -90,7 +90,7 @@ func Check(err error) {
 	}
 }
 
-// Recover, when deferred, stores the error that Check raised. Other panics continue.
+// Recover is deferred to store the error that Check raised. Other panics continue.
 func Recover(err *error) {
 	switch recovered := recover().(type) {
 	case nil:

@@ -97,8 +97,8 @@ func (p *Peer) ReceiveHeader(batch *wire.PeerBatch) (Header, error) {
 	if err := p.identity.checkHeard(batch.Heard, p.StoreID); err != nil {
 		return Header{}, err
 	}
-	// A lower boot is a delayed batch, or an old disk that the answer will expose.
-	if batch.Boot.GetId() != p.boot.GetId() && batch.Boot.GetNumber() <= p.boot.GetNumber() {
+	// A lower boot is a delayed batch, or an old disk, which the answer exposes if it lacks anything.
+	if batch.Boot.GetId() != p.boot.GetId() && batch.Boot.GetNumber() <= p.boot.GetNumber() && p.silentTicks < downTicks {
 		return Header{NeedsAnswer: true}, nil
 	}
 	var header Header

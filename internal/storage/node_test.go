@@ -1,0 +1,132 @@
+package storage_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/placement"
+	"github.com/readset/readset/internal/wire"
+)
+
+func TestReplicasSpreadAndAreRepaired(t *testing.T) {
+	runCluster(t, 6, storage.Tuning{Placement: placement.Options{RepairDelay: 3 * time.Second}}, func(c *testCluster) {
+		c.write("first", "a", "z")
+		c.split(118)
+		host.Sleep(c.host, 10*time.Second)
+		for _, store := range c.getStatus().Stores {
+			require.InDelta(t, 60, store.Report.ReplicaCount, 10, store.Record.Address)
+		}
+
+		c.nodes[0].Kill()
+		host.Sleep(c.host, 15*time.Second)
+		status := c.getStatus()
+		require.Len(t, status.Regions, 120)
+		for _, report := range status.Regions {
+			require.Len(t, report.Region.Replicas, 3)
+			for _, replica := range report.Region.Replicas {
+				require.NotEqual(t, "node0", status.Info.FindStore(replica.StoreId).Address)
+			}
+		}
+		c.nodes[1].Kill()
+		require.Equal(t, "first", c.read("a"))
+		require.Equal(t, "first", c.read("z"))
+	})
+}
+
+func TestIdleRegionsSendNoRaftMessages(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.split(200)
+		host.Sleep(c.host, 10*time.Second)
+		batchCount, itemCount := 0, 0
+		c.network.AddRule(func(packet network.Packet) network.Verdict {
+			for _, message := range packet.Envelope.Messages {
+				if batch := message.GetPeerBatch(); batch != nil {
+					batchCount++
+					itemCount += len(batch.Probe.GetClaims())
+					for _, raftMessage := range batch.RaftMessages {
+						if raftMessage.RegionId != wire.SystemRegionID {
+							itemCount++
+						}
+					}
+				}
+			}
+			return network.Verdict{}
+		})
+		host.Sleep(c.host, 5*time.Second)
+		require.Positive(t, batchCount)
+		require.Zero(t, itemCount)
+	})
+}
+
+func TestRegionSplitsBySize(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{MaxRegionBytes: 64 << 10}, func(c *testCluster) {
+		value := strings.Repeat("v", 1000)
+		for index := range 400 {
+			c.write(value, fmt.Sprintf("k%04d", index))
+		}
+		host.Sleep(c.host, 10*time.Second)
+		regions := c.getStatus().Regions
+		require.Greater(t, len(regions), 7)
+		for _, report := range regions {
+			require.LessOrEqual(t, report.ByteCount, uint64(64<<10))
+		}
+		require.Equal(t, value, c.read("k0399"))
+	})
+}
+
+func TestRegionSplitsByLoadOnlyIfAKeyDividesIt(t *testing.T) {
+	for keyCount, expectsSplit := range map[int]bool{1: false, 100: true} {
+		runCluster(t, 3, storage.Tuning{MaxRegionWritesPerSecond: 20}, func(c *testCluster) {
+			for index := range 600 {
+				c.write("v", fmt.Sprintf("k%04d", index%keyCount))
+				host.Sleep(c.host, 25*time.Millisecond)
+			}
+			require.Equal(t, expectsSplit, len(c.getStatus().Regions) > 2, "keyCount %d", keyCount)
+		})
+	}
+}
+
+func TestOldVersionsRequestsOutcomesAndLogsAreCollected(t *testing.T) {
+	tuning := storage.Tuning{TransactionRetention: 2 * time.Second, VersionRetention: 4 * time.Second, RequestRetention: 4 * time.Second, MinLogBytes: 1024}
+	runCluster(t, 3, tuning, func(c *testCluster) {
+		c.split(1)
+		host.Sleep(c.host, time.Second)
+		stateCount, oldStamp := c.countKeys(0, 'm'), c.getStamp()
+		for index := range 300 {
+			c.write(fmt.Sprint(index), "a", "z")
+		}
+		require.Greater(t, c.countKeys(0, 'm'), stateCount+500)
+		host.Sleep(c.host, 20*time.Second)
+
+		for nodeIndex := range c.nodes {
+			require.Equal(t, 2, c.countKeys(nodeIndex, 'd'), "versions")
+			require.Zero(t, c.countKeys(nodeIndex, 'q'), "request records")
+			require.Equal(t, stateCount, c.countKeys(nodeIndex, 'm'), "outcomes")
+			require.Less(t, c.countKeys(nodeIndex, 'l'), 300, "log entries")
+		}
+		require.Equal(t, "299", c.read("z"))
+		_, err := c.client.Read(oldStamp, []kv.ReadRange{{Span: kv.Span{Start: []byte("z")}}}, timeout)
+		require.ErrorIs(t, err, kv.ErrSnapshotTooOld)
+	})
+}
+
+func TestGarbageHoldKeepsVersionsReadable(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{VersionRetention: 2 * time.Second}, func(c *testCluster) {
+		c.write("old", "a")
+		stamp := c.getStamp()
+		require.NoError(t, c.client.HoldGarbage(&wire.GarbageHold{Id: 1, Timestamp: stamp.Timestamp, Expiry: stamp.Timestamp + 60e6}, timeout))
+		c.write("new", "a")
+		host.Sleep(c.host, 15*time.Second)
+		results, err := c.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: []byte("a")}}}, timeout)
+		require.NoError(t, err)
+		require.Equal(t, "old", string(results[0].Pairs[0].Value))
+	})
+}
