@@ -30,7 +30,7 @@ func TestReplicasSpreadAndAreRepaired(t *testing.T) {
 		status := c.getStatus()
 		require.Len(t, status.Regions, 120)
 		for _, report := range status.Regions {
-			require.Len(t, report.Region.Replicas, 3)
+			require.GreaterOrEqual(t, len(report.Region.Replicas), 3) // 4 while it is being rebalanced
 			for _, replica := range report.Region.Replicas {
 				require.NotEqual(t, "node0", status.Info.FindStore(replica.StoreId).Address)
 			}
