@@ -30,6 +30,7 @@ type leader struct {
 	closedTimestamp kv.Timestamp // see isClosed
 	announcementID  uint64       // 0 while the region is not in the feed
 	quorumHoldID    uint64
+	quorumHoldBound kv.Timestamp
 }
 
 type proposal struct {

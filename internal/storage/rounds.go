@@ -22,6 +22,7 @@ type rounds struct {
 	isWanted           bool
 	isRunning          bool
 	hasNewConfirmation bool
+	hasLaggingRegion   bool // the last frame held a region back, or could not announce it
 	isAwaitingOracle   bool
 	oracleRequestTime  time.Duration
 	startTime          time.Duration
@@ -75,7 +76,7 @@ func (n *Node) flushRound() {
 		n.retryReads()
 	}
 	if r.isRunning && (n.now >= n.getRoundDeadline() || r.hasNewConfirmation && n.isRoundConfirmed()) {
-		r.isRunning = false
+		r.isRunning, r.hasLaggingRegion = false, false
 		for _, l := range n.replicas.leaders {
 			if l.regionID != wire.SystemRegionID {
 				l.prepareFrame(r.stamp.Timestamp)
@@ -87,10 +88,11 @@ func (n *Node) flushRound() {
 	r.hasNewConfirmation = false
 }
 
-// isRoundConfirmed ignores the regions that are already held back, so that they delay no others.
+// isRoundConfirmed ignores the regions that have not even caught up with the last frame, so that a
+// region without a quorum delays no other.
 func (n *Node) isRoundConfirmed() bool {
 	for _, l := range n.replicas.leaders {
-		if l.announcementID != 0 && l.quorumHoldID == 0 && !l.isClosed(n.rounds.stamp.Timestamp) {
+		if !l.isClosed(n.rounds.stamp.Timestamp) && l.closedTimestamp >= n.publisher.GetStamp().Timestamp {
 			return false
 		}
 	}
@@ -101,15 +103,18 @@ func (n *Node) isRoundConfirmed() bool {
 func (l *leader) prepareFrame(timestamp kv.Timestamp) {
 	publisher := l.node.publisher
 	isClosed := l.isClosed(timestamp)
+	l.node.rounds.hasLaggingRegion = l.node.rounds.hasLaggingRegion || !isClosed
 	if l.announcementID == 0 {
-		if !isClosed {
+		if l.closedTimestamp == 0 {
 			return
 		}
 		l.announcementID = publisher.Announce(l.state.Region, l.term)
 	}
-	if isClosed {
+	if isClosed || l.quorumHoldBound < l.closedTimestamp {
 		publisher.Release(&l.quorumHoldID)
-	} else if l.quorumHoldID == 0 {
+	}
+	if !isClosed && l.quorumHoldID == 0 {
+		l.quorumHoldBound = l.closedTimestamp
 		l.quorumHoldID = l.hold(wire.Hold_NO_QUORUM, l.closedTimestamp, nil, l.state.Region.GetSpan())
 		l.node.metrics.quorumHoldCount.Inc()
 	}
