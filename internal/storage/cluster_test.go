@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -83,6 +84,9 @@ func (c *testCluster) write(value string, keys ...string) {
 		transaction.Writes = append(transaction.Writes, kv.Pair{Key: []byte(key), Value: []byte(value)})
 	}
 	_, err := c.client.Commit(transaction, timeout)
+	if errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrOutcomeUnknown) { // leadership moved
+		_, err = c.client.Commit(transaction, timeout)
+	}
 	require.NoError(c.t, err)
 }
 

@@ -1,0 +1,36 @@
+# Elections without per-region timers
+
+## Problem
+
+8,000 regions with Raft's own heartbeats at 100 ms are 320,000 messages a second while idle. Raft's
+election timeouts also draw from `crypto/rand`, which a seeded simulation cannot replay.
+
+## Design
+
+Raft's election timer never runs. Stores exchange a probe every 100 ms, and a follower forgets its leader
+when that store has been silent, or has not heard the follower, for 400 ms. Silence is counted in the
+store's own ticks, so a store that was paused accuses nobody when it wakes. Leaders are ticked only while
+a live follower is behind.
+
+`CheckQuorum` is off, because its lease needs ticks. A follower drops a pre-vote itself while it still
+hears its leader's store. That threshold is 250 ms, below the 400 ms of detection: with equal thresholds
+the first pre-vote would usually reach a store that had not noticed yet. One live voter, chosen by region
+id, campaigns at once and the others after about 120 ms, which avoids split votes and spreads the dead
+store's leaderships.
+
+In the simulated network, with 802 regions on 6 stores, reads of 20 regions all succeeded 434 ms and 391 ms
+after killing one store and then another.
+
+## Empty replicas vote
+
+The first plan created replicas only from snapshots, which removes the merge of an empty replica with a
+split. It fails on a minority fault: a store that was down during a split returns, gets the left half by
+snapshot, and then the leader dies. The right half has one replica with state and one that does not exist,
+so it cannot elect although two of three stores are up. Replicas are now created empty by their first
+message, and keep their vote when the split or a snapshot gives them a state.
+
+## Slow disks
+
+Declaring a store with a slow disk dead would stop the cluster when all disks are slow at once, as on a busy
+shared machine. Instead the slow store transfers its leaderships to peers that are not slow, which needs no
+write on its own disk, and campaigns later than the others. If all are slow, nothing moves.

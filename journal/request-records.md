@@ -1,0 +1,21 @@
+# Where the request record lives
+
+## Problem
+
+A retried request must find the record of its first attempt, even if it now reads other data or runs newer
+code. With the record at hash(identity, id), nearly every commit has two participants: two prepares, two
+resolves and two outcome records, where one entry would do. 90% of the dispatch commits write one row.
+
+## Options
+
+1. **Derive the location from the arguments** by a rule in the function. A deploy can change the rule between
+   an attempt and its retry. Unsafe.
+2. **Store it wherever the first attempt writes, and have a retry fence every region.** One region without a
+   majority would then block all retries, and plain HTTP callers cannot say which attempt is the first.
+3. **Encode a region in the UUID.** The location stays a pure function of the id. But a marker and a region id
+   leave about 30 random bits per millisecond, and ids made by ordinary UUID libraries would sometimes carry
+   the marker by chance.
+4. **The client names a home region** (chosen). A reply suggests the region that the mutation wrote. The client
+   remembers it per function, attaches it to later new requests, and repeats it on every retry. A region id
+   keeps its start key forever, so the record is stored under that key and never moves. A request without a
+   home uses one of 256 anchors by hash. A wrong suggestion costs one more participant, as before.
