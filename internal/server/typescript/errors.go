@@ -65,7 +65,7 @@ func (i *instance) explainRunError(err error) (*function.Error, error) {
 		return nil, voided
 	}
 	if exception, isThrown := errors.AsType[*quickjs.Exception](err); isThrown {
-		return i.describeException(exception, fmt.Sprintf("%s threw an error; see the server's log", i.function.name)), nil
+		return i.describeException(exception, "the function failed"), nil
 	}
 	if errors.Is(err, quickjs.ErrPending) {
 		return newUsageError("%s %v", i.function.name, err), nil

@@ -139,7 +139,7 @@ func TestThrownErrors(t *testing.T) {
 	assert.Equal(t, []string{"sold out", `{"left":0}`}, []string{visible.Message, string(visible.Data)})
 	for _, name := range []string{"plain", "impostor", "text", "unprintable", "recursive"} {
 		thrown := app.requireThrown("admin/jobs:" + name)
-		assert.Equal(t, "admin/jobs:"+name+" threw an error; see the server's log", thrown.Message)
+		assert.Equal(t, "the function failed", thrown.Message)
 		assert.Empty(t, thrown.Data)
 		assert.Less(t, len(thrown.Detail), 4096)
 	}

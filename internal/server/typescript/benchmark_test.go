@@ -1,0 +1,79 @@
+package typescript
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/bench/workload"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// hashedSnapshot answers point reads from a hash table, as the range cache does.
+type hashedSnapshot struct {
+	*memorySnapshot
+	values map[string][]byte
+}
+
+func (s hashedSnapshot) Get(key []byte) ([]byte, error) { return s.values[string(key)], nil }
+
+// prepareDispatchCalls seeds one district and returns some calls of each function of the dispatch app.
+func prepareDispatchCalls(b *testing.B) (*testApp, map[string][]function.Call) {
+	const callsPerFunction = 256
+	app, err := loadApp(b, "../../../examples/dispatch/app", defaultLimits)
+	require.NoError(b, err)
+	encode := func(arguments any) []byte {
+		text, err := json.Marshal(arguments)
+		require.NoError(b, err)
+		return text
+	}
+	fleet := workload.Fleet{Seed: 1, DistrictCount: 1, CheckpointsPerTruck: 1}
+	for _, district := range fleet.ListDistricts() {
+		for batch := range district.GenerateBatches() {
+			app.requireValue(workload.SeedFunction, string(encode(batch.GetArguments())))
+		}
+	}
+	snapshot := hashedSnapshot{app.snapshot, map[string][]byte{}}
+	app.snapshot.pairs.Scan(func(pair kv.Pair) bool {
+		snapshot.values[string(pair.Key)] = pair.Value
+		return true
+	})
+	calls := map[string][]function.Call{}
+	addCall := func(name string, arguments any, caller workload.Identity) {
+		if len(calls[name]) < callsPerFunction {
+			identity := function.Identity{function.AuthenticatedClaim: "true", "sub": string(encode(caller.Subject)), "role": string(encode(caller.Role))}
+			calls[name] = append(calls[name], function.Call{Arguments: encode(arguments), Identity: identity, Snapshot: snapshot})
+		}
+	}
+	for _, user := range fleet.GetDistrict(0).ListUsers(workload.UserCount) {
+		for _, query := range user.Queries {
+			addCall(query.GetFunction(), fleet.GetQueryArguments(query, user.Identity), user.Identity)
+		}
+	}
+	checkpoint := workload.Mutation{Kind: workload.RecordCheckpoint, Sequence: 1000}
+	addCall("routes:recordCheckpoint", fleet.GetMutationArguments(checkpoint), workload.Identity{})
+	return app, calls
+}
+
+// BenchmarkDispatch runs the functions of the dispatch app on rows in memory. Use -cpu to scale.
+func BenchmarkDispatch(b *testing.B) {
+	app, calls := prepareDispatchCalls(b)
+	for _, name := range slices.Sorted(maps.Keys(calls)) {
+		b.Run(name, func(b *testing.B) {
+			target := app.findFunction(name)
+			b.ReportAllocs()
+			b.RunParallel(func(iterations *testing.PB) {
+				for index := 0; iterations.Next(); index++ {
+					if outcome, err := target.Run(&calls[name][index%len(calls[name])]); err != nil || outcome.Thrown != nil {
+						b.Errorf("error %v, thrown %v", err, outcome.Thrown)
+						return
+					}
+				}
+			})
+		})
+	}
+}
