@@ -23,7 +23,7 @@ func (vm *VM) ParseJSON(text string) (Value, error) {
 // for anything else. It stops early, returning true, once buffer is longer than maxBytes.
 func (vm *VM) AppendPlainJSON(buffer []byte, v Value, maxBytes int) ([]byte, bool) {
 	for _, class := range [...]int{engine.EJS_CLASS_OBJECT, engine.EJS_CLASS_ARRAY} {
-		if engine.XJS_HasProperty(vm.tls, vm.context, vm.getClassPrototype(class).toEngine(), engine.EJS_ATOM_toJSON) != 0 {
+		if vm.getClassPrototype(class).mayHaveProperty(engine.EJS_ATOM_toJSON) {
 			return buffer, false
 		}
 	}
@@ -73,9 +73,8 @@ func (e *plainEncoder) appendValue(v Value, depth int) bool {
 }
 
 func (e *plainEncoder) appendArray(array Value, depth int) bool {
-	elements, isDense := array.GetElements()
-	// Any other shape has another prototype or more properties than length, perhaps toJSON.
-	if !isDense || array.getShape() != at[engine.TJSContext](e.vm.context).Farray_shape {
+	elements, isPlain := e.vm.getPlainElements(array)
+	if !isPlain {
 		return false
 	}
 	e.buffer = append(e.buffer, '[')

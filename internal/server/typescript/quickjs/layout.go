@@ -38,6 +38,27 @@ func createArray(tls *libc.TLS, context uintptr, length int32, values uintptr) e
 //go:linkname findLineNumber modernc.org/libquickjs._find_line_num
 func findLineNumber(tls *libc.TLS, context, bytecode uintptr, offset uint32, column uintptr) int32
 
+//go:linkname freeValue modernc.org/libquickjs.x__JS_FreeValue
+func freeValue(tls *libc.TLS, context uintptr, value engine.TJSValue)
+
+//go:linkname createAsyncFrame modernc.org/libquickjs._async_func_init
+func createAsyncFrame(tls *libc.TLS, context uintptr, function, this engine.TJSValue, argumentCount int32, arguments uintptr) uintptr
+
+//go:linkname resumeAsyncFrame modernc.org/libquickjs._async_func_resume
+func resumeAsyncFrame(tls *libc.TLS, context, state uintptr) engine.TJSValue
+
+//go:linkname createResolvingFunctions modernc.org/libquickjs._js_create_resolving_functions
+func createResolvingFunctions(tls *libc.TLS, context, functions uintptr, promise engine.TJSValue) int32
+
+//go:linkname callAsyncFunctionInEngine modernc.org/libquickjs._js_async_function_call
+func callAsyncFunctionInEngine(tls *libc.TLS, context uintptr, function, this engine.TJSValue, argumentCount int32, arguments uintptr, flags int32) engine.TJSValue
+
+//go:linkname callPromiseResolve modernc.org/libquickjs._js_promise_resolve
+func callPromiseResolve(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, variant int32) engine.TJSValue
+
+//go:linkname callPromiseAllInEngine modernc.org/libquickjs._js_promise_all
+func callPromiseAllInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, variant int32) engine.TJSValue
+
 // at interprets an address outside the Go heap.
 func at[T any](address uintptr) *T { return (*T)(unsafe.Add(nil, address)) }
 
@@ -50,6 +71,45 @@ func getFunctionPointer[F any](function F) uintptr { return *(*uintptr)(unsafe.P
 
 func getReferenceCount(address uintptr) *int32 {
 	return &at[engine.TJSMallocBlockHeader](address - engineHeaderBytes).Fref_count
+}
+
+func isListEmpty(list *engine.Tlist_head) bool { return list.Fnext == uintptr(unsafe.Pointer(list)) }
+
+func appendToList(list *engine.Tlist_head, element uintptr) {
+	*at[engine.Tlist_head](element) = engine.Tlist_head{Fprev: list.Fprev, Fnext: uintptr(unsafe.Pointer(list))}
+	at[engine.Tlist_head](list.Fprev).Fnext = element
+	list.Fprev = element
+}
+
+func getJobArguments(entry *engine.TJSJobEntry) []Value {
+	return getSlice[Value](uintptr(unsafe.Pointer(entry))+unsafe.Sizeof(*entry), int(entry.Fargc))
+}
+
+// getTopOfStack returns the operand of the await at which an async function is suspended.
+func getTopOfStack(state *engine.TJSAsyncFunctionState) *Value {
+	return at[Value](state.Fframe.Fcur_sp - uintptr(valueBytes))
+}
+
+// mayHaveProperty reports whether looking name up could find a property or run JavaScript. v
+// must be an ordinary object or an array, and name must not be an index.
+func (v Value) mayHaveProperty(name Atom) bool {
+	for address := v.getAddress(); address != 0; {
+		current := at[engine.TJSObject](address)
+		if current.Fclass_id != engine.EJS_CLASS_OBJECT && current.Fclass_id != engine.EJS_CLASS_ARRAY {
+			return true
+		}
+		shape, properties := at[engine.TJSShape](current.Fshape), getShapeProperties(current.Fshape)
+		buckets := getSlice[uint32](current.Fshape+unsafe.Sizeof(*shape), int(shape.Fprop_hash_mask)+1)
+		for position := buckets[uint32(name)&shape.Fprop_hash_mask]; position != 0; {
+			property := properties[position-1]
+			if Atom(property.Fatom) == name {
+				return true
+			}
+			position = property.F__ccgo0 & (1<<propertyFlagsShift - 1)
+		}
+		address = shape.Fproto
+	}
+	return false
 }
 
 func getShapeProperties(address uintptr) []engine.TJSShapeProperty {
@@ -98,11 +158,7 @@ func (vm *VM) allocateObject(shape uintptr, class uint16) (Value, []Value) {
 	properties := vm.allocate(int(layout.Fprop_size) * valueBytes)
 
 	// The zero type in the block header marks an object. Append it to the collector's list.
-	list := &at[engine.TJSRuntime](vm.runtime).Fgc_obj_list
-	object := at[engine.TJSObject](address)
-	*object = engine.TJSObject{F__ccgo16: extensibleBit, Fclass_id: class, Fshape: shape, Fprop: properties}
-	object.Fheader.Flink = engine.Tlist_head{Fprev: list.Fprev, Fnext: uintptr(unsafe.Pointer(list))}
-	at[engine.Tlist_head](list.Fprev).Fnext = address
-	list.Fprev = address
+	*at[engine.TJSObject](address) = engine.TJSObject{F__ccgo16: extensibleBit, Fclass_id: class, Fshape: shape, Fprop: properties}
+	appendToList(&at[engine.TJSRuntime](vm.runtime).Fgc_obj_list, address)
 	return newReference(engine.EJS_TAG_OBJECT, address), getSlice[Value](properties, int(layout.Fprop_count))
 }

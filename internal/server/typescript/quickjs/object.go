@@ -66,6 +66,12 @@ func (v Value) GetElements() ([]Value, bool) {
 	return getElements(at[engine.TJSObject](v.getAddress()))
 }
 
+// getPlainElements is GetElements for an instance of Array itself, with no named property but length.
+func (vm *VM) getPlainElements(v Value) ([]Value, bool) {
+	elements, isDense := v.GetElements()
+	return elements, isDense && v.getShape() == at[engine.TJSContext](vm.context).Farray_shape
+}
+
 func (v Value) hasClass(class uint16) bool {
 	return v.tag == engine.EJS_TAG_OBJECT && at[engine.TJSObject](v.getAddress()).Fclass_id == class
 }

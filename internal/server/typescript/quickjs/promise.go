@@ -13,38 +13,45 @@ var ErrPending = errors.New("awaited a promise that never settles")
 
 // NewPromise returns a pending promise, which only Fulfill and Reject can settle.
 func (vm *VM) NewPromise() Value {
-	promise := fromEngine(engine.XJS_NewObjectClass(vm.tls, vm.context, engine.EJS_CLASS_PROMISE))
+	promise, _ := vm.allocateObject(vm.promiseShape, engine.EJS_CLASS_PROMISE)
 	address := vm.allocate(int(unsafe.Sizeof(engine.TJSPromiseData{})))
 	state := at[engine.TJSPromiseData](address)
 	*state = engine.TJSPromiseData{Fpromise_result: Undefined.toEngine()}
-	for index := range state.Fpromise_reactions {
-		list := &state.Fpromise_reactions[index]
-		list.Fprev, list.Fnext = uintptr(unsafe.Pointer(list)), uintptr(unsafe.Pointer(list))
-	}
+	clearReactions(state)
 	at[engine.TJSObject](promise.getAddress()).Fu.Fopaque = address
 	return promise
 }
 
+func clearReactions(state *engine.TJSPromiseData) {
+	for outcome := range state.Fpromise_reactions {
+		list := &state.Fpromise_reactions[outcome]
+		list.Fprev, list.Fnext = uintptr(unsafe.Pointer(list)), uintptr(unsafe.Pointer(list))
+	}
+}
+
+// isPlainPromise reports whether v is an instance of Promise itself, with no property of its own.
+func (vm *VM) isPlainPromise(v Value) bool {
+	return v.hasClass(engine.EJS_CLASS_PROMISE) && v.getShape() == vm.promiseShape
+}
+
 // Fulfill settles a promise of NewPromise with a result that is not itself awaited.
 func (vm *VM) Fulfill(promise, result Value) {
-	settlePromise(vm.tls, vm.context, promise.toEngine(), result.toEngine(), 0)
+	state := getPromiseState(promise)
+	reactions := &state.Fpromise_reactions[0]
+	hasOneReaction := reactions.Fnext == reactions.Fprev && !isListEmpty(reactions)
+	if !hasOneReaction || at[engine.TJSPromiseReactionData](reactions.Fnext).Fhandler.Ftag != engine.EJS_TAG_INT {
+		settlePromise(vm.tls, vm.context, promise.toEngine(), result.toEngine(), 0)
+		return
+	}
+	handler := fromEngine(at[engine.TJSPromiseReactionData](reactions.Fnext).Fhandler)
+	state.Fpromise_state, state.Fpromise_result = engine.EJS_PROMISE_FULFILLED, result.retain().toEngine()
+	clearReactions(state)
+	vm.enqueue(job{continuationIndex: int32(handler.bits), value: result})
 }
 
 // Reject settles a promise of NewPromise with an exception.
 func (vm *VM) Reject(promise Value, exception *Exception) {
 	settlePromise(vm.tls, vm.context, promise.toEngine(), exception.Value.toEngine(), 1)
-}
-
-// RunJobs runs promise reactions until none is left.
-func (vm *VM) RunJobs() error {
-	for {
-		switch status := engine.XJS_ExecutePendingJob(vm.tls, vm.runtime, 0); {
-		case status < 0:
-			return vm.takeException()
-		case status == 0:
-			return nil
-		}
-	}
 }
 
 // GetResult returns the outcome of a promise, which may be ErrPending, or else v itself. If v is

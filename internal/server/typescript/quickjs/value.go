@@ -59,6 +59,16 @@ func (v Value) retain() Value {
 	return v
 }
 
+// release drops a reference.
+func (vm *VM) release(v Value) {
+	if v.tag < 0 {
+		count := getReferenceCount(v.getAddress())
+		if *count--; *count == 0 {
+			freeValue(vm.tls, vm.context, v.toEngine())
+		}
+	}
+}
+
 // check turns the engine's exception marker into an *Exception.
 func (vm *VM) check(result engine.TJSValue) (Value, error) {
 	if result.Ftag == engine.EJS_TAG_EXCEPTION {
@@ -67,7 +77,7 @@ func (vm *VM) check(result engine.TJSValue) (Value, error) {
 	return fromEngine(result), nil
 }
 
-func (vm *VM) takeException() error {
+func (vm *VM) takeException() *Exception {
 	return &Exception{fromEngine(engine.XJS_GetException(vm.tls, vm.context))}
 }
 

@@ -54,6 +54,8 @@ type VM struct {
 	snapshot []byte
 	isBroken bool
 
+	promiseShape uintptr
+	asyncState
 	hostFunctions []hostFunction
 	textChunk     strings.Builder // backs the results of GetString
 	// rejections holds the rejected promises of this run that had no handler at the time.
@@ -66,7 +68,7 @@ type resources struct {
 	arena arena
 }
 
-func (r *resources) release() {
+func (r *resources) free() {
 	r.tls.Close()
 	r.arena.unmap()
 }
@@ -94,7 +96,7 @@ func New(limits Limits) (*VM, error) {
 		return nil, fmt.Errorf("map a JavaScript heap of %d bytes: %w", limits.MemoryBytes, err)
 	}
 	vm := &VM{resources: &resources{tls: libc.NewTLS(), arena: memory}, watchdog: newWatchdog(memory, limits.RunTime)}
-	vm.cleanup = runtime.AddCleanup(vm, (*resources).release, vm.resources)
+	vm.cleanup = runtime.AddCleanup(vm, (*resources).free, vm.resources)
 	err = vm.Run(func() error {
 		vm.runtime = engine.XJS_NewRuntime2(vm.tls, memory.installAllocator(vm), memory.getBase())
 		engine.XJS_SetMaxStackSize(vm.tls, vm.runtime, engine.Tsize_t(limits.StackDepth))
@@ -103,6 +105,8 @@ func New(limits Limits) (*VM, error) {
 		engine.XJS_SetHostPromiseRejectionTracker(vm.tls, vm.runtime, getFunctionPointer(trackRejection), 0)
 		vm.context = engine.XJS_NewContext(vm.tls, vm.runtime)
 		engine.XJS_SetContextOpaque(vm.tls, vm.context, memory.getBase())
+		vm.promiseShape = fromEngine(engine.XJS_NewObjectClass(vm.tls, vm.context, engine.EJS_CLASS_PROMISE)).getShape()
+		vm.installContinuations()
 		return nil
 	})
 	if err != nil {
@@ -115,7 +119,7 @@ func New(limits Limits) (*VM, error) {
 // Close releases the VM's memory.
 func (vm *VM) Close() {
 	vm.cleanup.Stop()
-	vm.release()
+	vm.free()
 }
 
 // IsReusable reports whether the VM should run again. If not, close it.
@@ -127,6 +131,7 @@ func (vm *VM) IsReusable() bool {
 // stay valid for the life of the VM.
 func (vm *VM) Snapshot() {
 	vm.snapshot = append([]byte(nil), vm.arena[:vm.arena.getHeader().usedBytes]...)
+	vm.continuationLimitBytes = len(vm.snapshot) + continuationHeapBytes
 }
 
 // Run restores the snapshot, if there is one, and calls body under the VM's limits. It returns
@@ -137,6 +142,7 @@ func (vm *VM) Run(body func() error) (err error) {
 	}
 	copy(vm.arena, vm.snapshot)
 	vm.rejections = vm.rejections[:0]
+	vm.reset()
 	vm.pinner.Pin(vm) // the arena's header points to vm
 	wasPanicOnFault := debug.SetPanicOnFault(true)
 	vm.watchdog.start()
