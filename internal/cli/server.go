@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
@@ -21,7 +20,7 @@ type serverFlags struct {
 	config                        server.Config
 	adminTokenFile, jwtSecretFile string
 	certificateFile, keyFile      string
-	cacheSize                     string
+	cacheSize                     byteSize
 }
 
 func (f *serverFlags) register(command *cobra.Command) {
@@ -36,7 +35,8 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.BoolVar(&config.Auth.IsIdentityRequired, "require-identity", false, "refuse anonymous callers")
 	flags.StringVar(&f.certificateFile, "tls-cert-file", "", "PEM certificate chain; turns on TLS for clients")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
-	flags.StringVar(&f.cacheSize, "cache-size", "1GiB", "memory for cached rows")
+	f.cacheSize = 1 << 30
+	flags.Var(&f.cacheSize, "cache-size", "memory for cached rows")
 }
 
 // loadConfig reads the files that the flags name. The caller sets Store.
@@ -44,10 +44,7 @@ func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (confi
 	config = f.config
 	config.GoApp, config.Logger, config.Registry = options.GoApp, GetLogger(command), prometheus.NewRegistry()
 	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	cacheBytes, err := humanize.ParseBytes(f.cacheSize)
-	if config.CacheBytes = int(cacheBytes); err != nil || config.CacheBytes <= 0 {
-		return config, fmt.Errorf("--cache-size must be a positive size such as 512MiB, got %q", f.cacheSize)
-	}
+	config.CacheBytes = int(f.cacheSize)
 	if config.Auth.AdminToken, err = readSecret(f.adminTokenFile, adminTokenVariable); err != nil {
 		return config, fmt.Errorf("--admin-token-file: %w", err)
 	}

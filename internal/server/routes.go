@@ -40,6 +40,7 @@ func GetFunctionPath(name string) string { return "/v1/function?name=" + url.Que
 func (s *Server) addRoutes() {
 	s.gateway.HandlePublic("GET /metrics", promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}))
 	s.gateway.HandleCaller(http.MethodGet, "/v1/function", s.serveFunction)
+	s.gateway.HandleAdmin("/admin/", http.NotFoundHandler())
 	s.gateway.HandleAdmin("POST "+DeployPath, http.HandlerFunc(s.serveDeploy))
 	s.gateway.HandleAdmin("/debug/pprof/", http.HandlerFunc(pprof.Index))
 	s.gateway.HandleAdmin("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))

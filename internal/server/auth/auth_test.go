@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
@@ -85,6 +86,8 @@ func TestInvalidTokensAreRefused(t *testing.T) {
 }
 
 func TestUnsafeConfigurationsAreRefused(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // no request can leave, even if a check is missing
 	for message, config := range map[string]Config{
 		"the minimum is 16": {AdminToken: "short"},
 		"the minimum is 32": {JWTSecret: "short"},
@@ -92,7 +95,7 @@ func TestUnsafeConfigurationsAreRefused(t *testing.T) {
 		"--jwt-audience":    {Issuer: "https://provider.invalid"},
 		"must use https":    {Issuer: "http://provider.invalid", Audience: "app"},
 	} {
-		_, err := New(t.Context(), config, slog.New(slog.DiscardHandler))
+		_, err := New(ctx, config, slog.New(slog.DiscardHandler))
 		require.ErrorContains(t, err, message)
 	}
 }

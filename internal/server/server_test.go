@@ -1,0 +1,171 @@
+package server_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/certs"
+	"github.com/readset/readset/internal/server"
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/servertest"
+)
+
+const testTimeout = 20 * time.Second
+
+// newVersionConfig returns a server whose query "app:version" returns version.
+func newVersionConfig(t *testing.T, version string) server.Config {
+	app := readset.NewApp()
+	app.Version = version
+	getVersion := func(*readset.QueryContext, struct{}) (string, error) { return version, nil }
+	readset.Query(app, "app:version", getVersion)
+	readset.InternalQuery(app, "app:internal", getVersion)
+	config := servertest.NewConfig()
+	var err error
+	config.GoApp, err = app.Build()
+	require.NoError(t, err)
+	return config
+}
+
+func sendRequest(t *testing.T, method, url, token string, headers map[string]string) (status int, body string) {
+	request, err := http.NewRequestWithContext(t.Context(), method, url, nil)
+	require.NoError(t, err)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	for name, value := range headers {
+		request.Header.Set(name, value)
+	}
+	request.Host = headers["Host"]
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response.StatusCode, string(text)
+}
+
+func waitForReadiness(t *testing.T, running *server.Server, expectedStatus int) {
+	require.Eventually(t, func() bool {
+		status, _ := sendRequest(t, http.MethodGet, running.GetURL()+"/readyz", "", nil)
+		return status == expectedStatus
+	}, testTimeout, 5*time.Millisecond)
+}
+
+func TestEveryAdminRouteRefusesOtherCallers(t *testing.T) {
+	running := servertest.Start(t, servertest.NewConfig())
+	userToken, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "admin", "exp": time.Now().Add(time.Hour).Unix()}).
+		SignedString([]byte(servertest.JWTSecret))
+	require.NoError(t, err)
+	for _, path := range []string{
+		server.DeployPath, "/admin/route-that-is-added-later", "/admin/",
+		"/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/goroutine", "/debug/pprof/profile", "/debug/pprof/trace",
+	} {
+		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodOptions} {
+			for _, caller := range []struct {
+				token   string
+				headers map[string]string
+				status  int
+			}{
+				{"", nil, http.StatusUnauthorized},
+				{servertest.AdminToken[1:], nil, http.StatusUnauthorized},
+				{userToken, nil, http.StatusForbidden},
+				{servertest.AdminToken, map[string]string{"Origin": "http://localhost:5173"}, http.StatusForbidden},
+				{servertest.AdminToken, map[string]string{"Origin": "http://rebound.example.com", "Host": "rebound.example.com"}, http.StatusForbidden},
+			} {
+				status, _ := sendRequest(t, method, running.GetURL()+path, caller.token, caller.headers)
+				require.Equal(t, caller.status, status, "%s %s %+v", method, path, caller)
+			}
+		}
+	}
+	status, _ := sendRequest(t, http.MethodGet, running.GetURL()+"/debug/pprof/heap", servertest.AdminToken, nil)
+	require.Equal(t, http.StatusOK, status)
+	_, metrics := sendRequest(t, http.MethodGet, running.GetURL()+"/metrics", "", nil)
+	require.Contains(t, metrics, "readset_gateway_connections 0")
+}
+
+func TestOnlyTheAdminSeesAnInternalFunction(t *testing.T) {
+	running := servertest.Start(t, newVersionConfig(t, "1"))
+	waitForReadiness(t, running, http.StatusOK)
+	url := running.GetURL() + server.GetFunctionPath("app:internal")
+	status, _ := sendRequest(t, http.MethodGet, url, "", nil)
+	require.Equal(t, http.StatusNotFound, status)
+	_, body := sendRequest(t, http.MethodGet, url, servertest.AdminToken, nil)
+	require.JSONEq(t, `{"kind":"query"}`, body)
+}
+
+func TestListeningBeyondLoopbackNeedsAuthentication(t *testing.T) {
+	for _, credentials := range []auth.Config{{}, {AdminToken: servertest.AdminToken}, {JWTSecret: servertest.JWTSecret}} {
+		for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
+			config := servertest.NewConfig()
+			config.ListenAddress, config.Auth = address, credentials
+			_, err := server.New(t.Context(), config)
+			require.ErrorContains(t, err, "without authentication")
+		}
+	}
+}
+
+func TestClientsConnectOverTLS(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, certs.Create(directory, nil, time.Hour))
+	config := newVersionConfig(t, "1")
+	var err error
+	config.TLSConfig, err = certs.LoadHTTPSConfig(directory)
+	require.NoError(t, err)
+	authority, err := os.ReadFile(filepath.Join(directory, certs.AuthorityCertificateFile))
+	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	require.True(t, roots.AppendCertsFromPEM(authority))
+	connection, err := client.New(client.Options{URLs: []string{servertest.Start(t, config).GetURL()}, TLSConfig: &tls.Config{RootCAs: roots}})
+	require.NoError(t, err)
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	result, err := connection.Query(ctx, "app:version", nil)
+	require.NoError(t, err)
+	require.Equal(t, `"1"`, string(result.Value))
+}
+
+func TestClientsLeaveAServerWhoseGoCodeWasReplaced(t *testing.T) {
+	oldConfig, newConfig := newVersionConfig(t, "old"), newVersionConfig(t, "new")
+	newConfig.Store = oldConfig.Store
+	oldServer := servertest.Start(t, oldConfig)
+	newServer, err := server.New(t.Context(), newConfig) // it listens, but answers nothing until it runs
+	require.NoError(t, err)
+	waitForReadiness(t, oldServer, http.StatusOK)
+	connection, err := client.New(client.Options{URLs: []string{oldServer.GetURL(), newServer.GetURL()}})
+	require.NoError(t, err)
+	defer connection.Close()
+	var value atomic.Value
+	_, err = connection.Subscribe("app:version", nil, func(update client.Update) { value.Store(string(update.Value)) })
+	require.NoError(t, err)
+	waitForVersion := func(version string) {
+		require.Eventually(t, func() bool { return value.Load() == fmt.Sprintf("%q", version) }, testTimeout, 5*time.Millisecond)
+	}
+	waitForVersion("old")
+
+	stopped := make(chan error)
+	go func() { stopped <- newServer.Run(t.Context()) }()
+	t.Cleanup(func() { require.NoError(t, <-stopped) })
+	waitForVersion("new")
+	waitForReadiness(t, oldServer, http.StatusServiceUnavailable)
+
+	restartedConfig := newVersionConfig(t, "old")
+	restartedConfig.Store = oldConfig.Store
+	restarted, err := server.New(t.Context(), restartedConfig)
+	require.NoError(t, err)
+	require.ErrorContains(t, restarted.Run(t.Context()), "--rollback")
+}
