@@ -10,9 +10,15 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/examples/dispatch"
+	"github.com/readset/readset/internal/bench/testbed"
+	"github.com/readset/readset/internal/cli"
 )
 
 func main() {
+	runNodeIfAsked()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
@@ -22,6 +28,20 @@ func main() {
 	}
 }
 
+// runNodeIfAsked turns the process into the readset command line, so that this one executable can
+// start a whole cluster.
+func runNodeIfAsked() {
+	if len(os.Args) < 2 || os.Args[1] != testbed.GoNodeCommand && os.Args[1] != testbed.StockNodeCommand {
+		return
+	}
+	if os.Args = os.Args[1:]; os.Args[0] == testbed.GoNodeCommand {
+		readset.Main(dispatch.NewApp())
+	} else {
+		cli.Main(cli.Options{})
+	}
+	os.Exit(0)
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "readset-bench",
@@ -29,6 +49,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newMatchCommand())
+	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newMatchCommand(), newWorkerCommand())
 	return root
 }

@@ -65,7 +65,7 @@ export const offer = { driver: v.string(), load: v.string(), bonus: v.number(), 
 
 export const queueEntry = { driver: v.string(), depot: v.string(), arrivedAt: v.number(), notes: v.string() };
 
-export default defineSchema({
+const schema = defineSchema({
   bookings: defineTable(booking).primaryKey(["truck", "load"]),
   checkpoints: defineTable(checkpoint).primaryKey(["truck", "recordedAt"]),
   depots: defineTable(depot).primaryKey(["id"]),
@@ -79,3 +79,11 @@ export default defineSchema({
   teams: defineTable(team).primaryKey(["id"]),
   trucks: defineTable(truck).primaryKey(["id"]),
 });
+
+export default schema;
+
+declare module "readset/server" {
+  interface Register {
+    schema: typeof schema;
+  }
+}

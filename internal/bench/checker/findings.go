@@ -78,6 +78,8 @@ func (c *Counts) merge(other Counts) {
 type Statistics struct {
 	Counts
 	Classes map[Class]*ClassStatistics
+	// ClaimToBoard is the Delivery of claims to the boards of their districts.
+	ClaimToBoard Distribution
 	// PushDelay runs from a commit's acknowledgment to its delivery on a socket that stayed open.
 	PushDelay Distribution
 	// UnaffectedPushDelay is PushDelay for queries that read nothing in ImpairedRanges, and nothing
@@ -119,11 +121,13 @@ func (s *Statistics) getClass(class Class) *ClassStatistics {
 	return s.Classes[class]
 }
 
-func (s *Statistics) merge(other *Statistics) {
-	s.Counts.merge(other.Counts)
+// Merge adds the events of another window, or of another part of the same one.
+func (s *Statistics) Merge(other *Statistics) {
+	s.merge(other.Counts)
 	for class, statistics := range other.Classes {
 		s.getClass(class).merge(statistics)
 	}
+	s.ClaimToBoard.Merge(other.ClaimToBoard)
 	s.PushDelay.Merge(other.PushDelay)
 	s.UnaffectedPushDelay.Merge(other.UnaffectedPushDelay)
 	s.UnannouncedDelayCount += other.UnannouncedDelayCount
@@ -202,7 +206,7 @@ func (f *Findings) Merge(other *Findings) {
 		if index == len(f.Windows) {
 			f.Windows = append(f.Windows, Statistics{})
 		}
-		f.Windows[index].merge(&other.Windows[index])
+		f.Windows[index].Merge(&other.Windows[index])
 	}
 	for index, second := range other.Timeline {
 		merged := f.getSecond(time.Duration(index) * time.Second)

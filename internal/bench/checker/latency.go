@@ -69,7 +69,7 @@ func (c *checker) visitWindows(at history.Time, visit func(index int, statistics
 
 func (c *checker) count(at history.Time, counts Counts) {
 	c.findings.getSecond(at).merge(counts)
-	c.visitWindows(at, func(_ int, statistics *Statistics) { statistics.Counts.merge(counts) })
+	c.visitWindows(at, func(_ int, statistics *Statistics) { statistics.merge(counts) })
 }
 
 // getElapsed returns end - start, or Infinite if the end never came.
@@ -153,7 +153,7 @@ func (c *checker) newDeliveryRecorder(commit *history.Mutation) *deliveryRecorde
 }
 
 func (r *deliveryRecorder) recordDelivery(subscription *history.Subscription, receivedAt history.Time) {
-	r.recordLatency(receivedAt - r.commit.ScheduledAt)
+	r.recordLatency(subscription, receivedAt-r.commit.ScheduledAt)
 	r.recordPushDelay(subscription, receivedAt)
 }
 
@@ -164,21 +164,25 @@ func (r *deliveryRecorder) recordAbsence(subscription *history.Subscription) (ma
 	case closedAt == history.Never:
 		r.findings.Report(MissedUpdate, "%s stayed at the label %d and never got %s",
 			subscription.Query, subscription.Pushes[len(subscription.Pushes)-1].Label, r.describeMutation(r.commit))
-		r.recordLatency(Infinite)
+		r.recordLatency(subscription, Infinite)
 		r.recordPushDelay(subscription, history.Never)
 	case closedAt-r.commit.AnsweredAt > MaxPushDelay:
 		// The client gave the subscription up, so its delay is known only to be at least this long.
-		r.recordLatency(Infinite)
+		r.recordLatency(subscription, Infinite)
 		r.recordPushDelay(subscription, closedAt)
 	}
 	// A commit with a later timestamp is acknowledged after this one was sent.
 	return subscription.ClosedAt > r.commit.SentAt
 }
 
-func (r *deliveryRecorder) recordLatency(latency time.Duration) {
+func (r *deliveryRecorder) recordLatency(subscription *history.Subscription, latency time.Duration) {
 	r.second.Delivery.Record(latency)
-	for _, class := range r.classes {
+	isClaimToBoard := getClass(r.commit) == Class{Kind: workload.ClaimLoad} && subscription.Query.Kind == workload.LoadBoard
+	for position, class := range r.classes {
 		class.Delivery.Record(latency)
+		if isClaimToBoard {
+			r.findings.Windows[r.windowIndexes[position]].ClaimToBoard.Record(latency)
+		}
 	}
 }
 

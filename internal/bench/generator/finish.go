@@ -65,13 +65,25 @@ func (w *Worker) Drain(hubMutations []*history.Mutation, _ *None) error {
 		getLabel := checker.FindRequiredLabels(w.config.Fleet, log.GetIndex(), log.Mutations)
 		return func() { requiredLabels[log.GetIndex()] = getLabel }
 	})
-	deadline := time.Now().Add(w.config.SettleTimeout)
-	for _, user := range w.users {
-		w.waitUntil(deadline, func() bool {
-			return user.isUpToDate(func(query workload.Query) uint64 { return requiredLabels[query.District](query) })
-		})
-	}
+	w.waitForLabels(w.users, func(query workload.Query) uint64 { return requiredLabels[query.District](query) })
 	return w.ctx.Err()
+}
+
+func (w *Worker) waitForLabels(users []*user, getRequiredLabel func(workload.Query) uint64) {
+	deadline := time.Now().Add(w.config.SettleTimeout)
+	for _, user := range users {
+		w.waitUntil(deadline, func() bool { return user.isUpToDate(getRequiredLabel) })
+	}
+}
+
+// closeUsers freezes all records before the servers see the first socket close.
+func closeUsers(users []*user) {
+	for _, user := range users {
+		user.freeze()
+	}
+	for _, user := range users {
+		user.connection.Close()
+	}
 }
 
 // visitDistricts calls compute for all districts in parallel, and the functions that it returns one at a time.
@@ -152,12 +164,7 @@ func (w *Worker) relabelAsBackup(record *history.Subscription, backupTimestamp u
 
 // Check ends the recording, closes all sockets and checks the worker's history.
 func (w *Worker) Check(options checker.Options, findings *checker.Findings) error {
-	for _, user := range w.users {
-		user.freeze()
-	}
-	for _, user := range w.users {
-		user.connection.Close()
-	}
+	closeUsers(w.users)
 	w.visitDistricts(func(log *districtLog) func() {
 		found := checker.Check(options, checker.Part{
 			District: log.GetIndex(), OwnsMutations: log.isOwned,

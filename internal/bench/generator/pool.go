@@ -174,6 +174,16 @@ func (p *Pool) WriteHub(ctx context.Context, scheduledAt history.Time) error {
 	return p.broadcast(ctx, "WriteHub", scheduledAt)
 }
 
+// WaitForHerd returns once the herd has received every write to the hub that was sent so far, or
+// Config.SettleTimeout has passed.
+func (p *Pool) WaitForHerd(ctx context.Context) error {
+	var timestamp uint64
+	if err := p.callWorker(ctx, 0, "ReadLastHubCommit", None{}, &timestamp); err != nil {
+		return err
+	}
+	return p.broadcast(ctx, "WaitForHerd", timestamp)
+}
+
 // ReadTotals returns the sum over all workers.
 func (p *Pool) ReadTotals(ctx context.Context) (sum Totals, err error) {
 	replies, err := callAll[Totals](ctx, p, "ReadTotals", None{})

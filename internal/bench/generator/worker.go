@@ -83,10 +83,11 @@ type Worker struct {
 	load         atomic.Pointer[Load]
 	pendingCount atomic.Int64
 	stopTraffic  func() // returns once no more is scheduled
+	herdUsers    []*user
+	herd         []*subscription
 
 	mutex    sync.Mutex
 	users    []*user
-	herd     []*subscription
 	findings checker.Findings // the violations that need no model
 }
 
@@ -207,7 +208,7 @@ func (w *Worker) StartTraffic(_ None, _ *None) error {
 		running.Wait()
 	}
 	for index, log := range w.districts {
-		if log.isOwned {
+		if log.isOwned && (!log.IsHub() || !w.config.Traffic.IsHubIdle) {
 			running.Go(func() { w.runTraffic(ctx, log.District, log.users) })
 		}
 		if !log.IsHub() {
@@ -232,7 +233,7 @@ func (w *Worker) OpenHerd(herd Herd, _ *None) (err error) {
 	for index := w.config.WorkerIndex; index < herd.SocketCount; index += w.config.WorkerCount {
 		plans = append(plans, w.config.Fleet.MakeHerdUser(herd.Kind, index, herd.SocketCount))
 	}
-	_, w.herd, err = w.connectUsers(plans)
+	w.herdUsers, w.herd, err = w.connectUsers(plans)
 	return err
 }
 
@@ -241,11 +242,8 @@ func (w *Worker) CloseHerd(_ None, _ *None) error {
 	for _, subscription := range w.herd {
 		subscription.close()
 	}
-	for _, subscription := range w.herd {
-		subscription.user.freeze()
-		subscription.user.connection.Close()
-	}
-	w.herd = nil
+	closeUsers(w.herdUsers)
+	w.herdUsers, w.herd = nil, nil
 	return nil
 }
 
@@ -258,6 +256,27 @@ func (w *Worker) WriteHub(scheduledAt history.Time, _ *None) error {
 		time.AfterFunc(scheduledAt-w.getTime(), func() { w.sendMutation(sender, mutation, scheduledAt) })
 	}
 	return nil
+}
+
+// ReadLastHubCommit waits until all of the hub's mutations so far are answered, and returns their
+// greatest timestamp. Only the hub's owner has any.
+func (w *Worker) ReadLastHubCommit(_ None, timestamp *uint64) error {
+	hub := w.districts[workload.HubDistrict]
+	w.waitUntil(time.Now().Add(w.config.SettleTimeout), func() bool {
+		hub.mutex.Lock()
+		defer hub.mutex.Unlock()
+		for _, mutation := range hub.Mutations {
+			*timestamp = max(*timestamp, mutation.Timestamp)
+		}
+		return !slices.ContainsFunc(hub.Mutations, func(mutation *history.Mutation) bool { return mutation.AnsweredAt == history.Never })
+	})
+	return w.ctx.Err()
+}
+
+// WaitForHerd waits until each subscription of the herd holds label or a later one.
+func (w *Worker) WaitForHerd(label uint64, _ *None) error {
+	w.waitForLabels(w.herdUsers, func(workload.Query) uint64 { return label })
+	return w.ctx.Err()
 }
 
 // ReadTotals returns the worker's counts.

@@ -22,13 +22,15 @@ const (
 	noDepot = -1
 )
 
-// TrafficOptions adds mutations that are not part of the measured workload.
+// TrafficOptions varies the workload for scenarios other than the steady one.
 type TrafficOptions struct {
 	// HasWriteSkewProbes makes one truck claim several loads with the same schedule at once, every
 	// two seconds. Only the range read of its bookings keeps all but one from winning.
 	HasWriteSkewProbes bool
 	// HasPruning deletes checkpoints as fast as they are recorded, so that live data does not grow.
 	HasPruning bool
+	// IsHubIdle leaves out the hub's claims and postings, so that only hot writes reach its subscribers.
+	IsHubIdle bool
 }
 
 // Call is a mutation to send.

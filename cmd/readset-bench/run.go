@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/internal/bench/scenario"
+	"github.com/readset/readset/internal/bench/target"
+)
+
+// readCredentials takes the secrets from the environment, which other users cannot read.
+func readCredentials() target.Credentials {
+	return target.Credentials{AdminToken: os.Getenv("READSET_ADMIN_TOKEN"), JWTSecret: os.Getenv("READSET_JWT_SECRET")}
+}
+
+// newScenarioCommand returns a command with the flags that all scenarios share. The fields of options
+// hold the defaults that differ between scenarios.
+func newScenarioCommand[R scenario.Report](name, summary string, options *scenario.Options, run func(context.Context) (R, error)) *cobra.Command {
+	var printsJSON bool
+	command := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Long:  summary + ".\n\nThe exit status is 1 if the run breaks a promise or misses a bound. docs/benchmarks.md describes the method.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.Credentials, options.Logger = readCredentials(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			report, err := run(command.Context())
+			if err != nil {
+				return err
+			}
+			if !printsJSON {
+				report.WriteText(command.OutOrStdout())
+			} else if err := json.NewEncoder(command.OutOrStdout()).Encode(report); err != nil {
+				return err
+			}
+			return report.GetFailure()
+		},
+	}
+	flags := command.Flags()
+	flags.BoolVar(&printsJSON, "json", false, "print the report as one JSON object")
+	flags.Float64Var(&options.Scale, "scale", options.Scale, "fraction of the fleet; each 0.01 is 20,000 subscriptions and 500 commits/s")
+	flags.StringVar(&options.Functions, "functions", "go", "language of the app's functions: go or typescript")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data, the traffic and the faults (default: a fresh one)")
+	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "traffic before measuring")
+	flags.IntVar(&options.SocketCount, "sockets", 0, "sockets that carry the subscriptions (default: one per user, 3,400 per 0.01 of scale)")
+	flags.Float64Var(&options.SampleFraction, "sample", options.SampleFraction,
+		"share of subscriptions whose every result is checked; all last results are checked")
+	flags.IntVar(&options.CheckpointsPerTruck, "preload", 24, "checkpoints of history per truck")
+	flags.DurationVar(&options.SettleTimeout, "settle-timeout", time.Minute, "longest wait for outstanding answers, and then for updates")
+	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU and heap profiles of every node to this directory")
+
+	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 0, "storage nodes to start (default: by scale)")
+	flags.IntVar(&options.ServerCount, "subscription-servers", 0, "subscription servers to start (default: by scale)")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "empty directory for the nodes' data and logs, kept afterwards (default: a temporary one)")
+	flags.StringSliceVar(&options.URLs, "urls", nil,
+		"servers of a running cluster that serves the dispatch app; needs READSET_ADMIN_TOKEN and READSET_JWT_SECRET")
+	flags.StringSliceVar(&options.StorageAddresses, "join", nil, "with --urls: addresses of storage nodes, to split regions in advance")
+	flags.StringSliceVar(&options.StorageURLs, "storage-urls", nil, "with --urls: HTTP URLs of all storage nodes, to include them in CPU and memory")
+	flags.IntVar(&options.WorkerCount, "workers", 0, "load generator processes (default: one per 8,000 sockets)")
+	flags.StringVar(&options.WorkerAddress, "listen-for-workers", "",
+		"wait at this address for --workers workers on other machines; it has no authentication, so use a private network")
+	for _, ownClusterFlag := range []string{"storage-nodes", "subscription-servers", "data-dir"} {
+		command.MarkFlagsMutuallyExclusive("urls", ownClusterFlag)
+	}
+	return command
+}
+
+func newWorkerCommand() *cobra.Command {
+	var coordinatorAddress string
+	command := &cobra.Command{
+		Use:   scenario.WorkerCommand,
+		Short: "Generate part of the load of a run that has --listen-for-workers",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return scenario.RunWorker(command.Context(), coordinatorAddress, readCredentials().Open)
+		},
+	}
+	command.Flags().StringVar(&coordinatorAddress, "coordinator", "", "the run's --listen-for-workers address (default: a parent process on standard input)")
+	return command
+}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/internal/bench/scenario"
+	"github.com/readset/readset/internal/bench/testbed"
+)
+
+func newDispatchCommand() *cobra.Command {
+	options := scenario.DispatchOptions{Options: scenario.Options{Scale: 0.01, SampleFraction: 0.125}}
+	command := newScenarioCommand("dispatch", "Measure the steady dispatch workload", &options.Options,
+		func(ctx context.Context) (*scenario.DispatchReport, error) { return scenario.RunDispatch(ctx, options) })
+	command.Flags().DurationVar(&options.Duration, "duration", 20*time.Second, "measured time")
+	command.Flags().Float64Var(&options.RateFactor, "rate-factor", 1, "multiplies the rates of mutations and churn, to find the sustainable load")
+	return command
+}
+
+func newHotCommand() *cobra.Command {
+	options := scenario.HotOptions{Options: scenario.Options{Scale: 0.01, SampleFraction: 0.02}}
+	command := newScenarioCommand("hot", "Measure writes to a row that a herd of subscriptions has read", &options.Options,
+		func(ctx context.Context) (*scenario.HotReport, error) { return scenario.RunHot(ctx, options) })
+	flags := command.Flags()
+	flags.IntVar(&options.SubscriberCount, "subscribers", 200_000, "subscriptions of the herd")
+	flags.IntVar(&options.HerdSocketCount, "herd-sockets", 30_000, "sockets that carry them")
+	flags.StringSliceVar(&options.Results, "results", scenario.HotResults, "whether the herd gets one result or all differ")
+	flags.StringSliceVar(&options.Variants, "variants", scenario.HotVariants, "variants to measure")
+	return command
+}
+
+func newChaosCommand() *cobra.Command {
+	options := scenario.ChaosOptions{Options: scenario.Options{Scale: 0.02, SampleFraction: 1}}
+	command := newScenarioCommand("chaos", "Check every promise while nodes fail under the dispatch workload", &options.Options,
+		func(ctx context.Context) (*scenario.ChaosReport, error) { return scenario.RunChaos(ctx, options) })
+	runHere := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if options.NeedsOwnNetwork() {
+			if !testbed.HasOwnNetwork() {
+				return testbed.RunInOwnNetwork(command.Context())
+			}
+			if err := testbed.PrepareOwnNetwork(command.Context()); err != nil {
+				return err
+			}
+		}
+		return runHere(command, arguments)
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&options.Faults, "faults", scenario.ListDefaultFaults(), "faults to inject, from: "+strings.Join(scenario.ListFaults(), ", "))
+	flags.Lookup("faults").DefValue = "[those up to overload]"
+	flags.DurationVar(&options.Duration, "duration", 0, "after one round of faults, inject them in random order until this time has passed")
+	flags.DurationVar(&options.Hold, "hold", 5*time.Second, "how long each fault lasts")
+	flags.Float64Var(&options.OverloadFactor, "overload-factor", 3, "multiplies the load during the fault overload")
+	flags.BoolVar(&options.AllowsLateUpdates, "allow-late-updates", false, "with --urls: your faults make a majority unreachable, so the 2 s limit does not apply")
+	command.MarkFlagsMutuallyExclusive("urls", "faults")
+	return command
+}
+
+func newSoakCommand() *cobra.Command {
+	options := scenario.SoakOptions{Options: scenario.Options{Scale: 0.02, SampleFraction: 0.125}}
+	command := newScenarioCommand("soak", "Follow memory, disk and latency through a long run with deletes", &options.Options,
+		func(ctx context.Context) (*scenario.SoakReport, error) { return scenario.RunSoak(ctx, options) })
+	command.Flags().DurationVar(&options.Duration, "duration", time.Hour, "measured time")
+	command.Flags().DurationVar(&options.Interval, "interval", 2*time.Minute, "time covered by one row of the report")
+	return command
+}

@@ -1,0 +1,218 @@
+// Package monitor follows the resource use of a cluster through its nodes' Prometheus endpoints.
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	sampleInterval = 2 * time.Second
+	scrapeTimeout  = 2 * time.Second
+
+	cpuMetric      = "process_cpu_seconds_total"
+	memoryMetric   = "process_resident_memory_bytes"
+	runMetric      = "readset_query_runs_total"
+	firstRunMetric = "readset_query_first_runs_total"
+	readMetric     = "readset_storage_reads_total"
+	intervalMetric = "readset_distinct_intervals"
+)
+
+// Endpoint is the HTTP address of one node.
+type Endpoint struct {
+	IsStorage bool
+	URL       string
+}
+
+// Tier is the sum over the nodes of one role.
+type Tier struct {
+	CPUSeconds                       float64 // since the nodes started, across restarts
+	ResidentBytes, PeakResidentBytes float64
+}
+
+// Usage describes the cluster at one time. A node that does not answer counts with its last values.
+type Usage struct {
+	Storage, Servers     Tier
+	Reruns, StorageReads float64 // since the servers started, across restarts
+	DistinctIntervals    float64
+}
+
+// Monitor samples a cluster.
+type Monitor struct {
+	listEndpoints func() []Endpoint
+	adminToken    string
+
+	mutex sync.Mutex
+	nodes map[Endpoint]*node
+	usage Usage
+}
+
+type node struct {
+	values map[string]float64 // of the last scrape
+	totals map[string]float64 // the counters, summed over restarts
+}
+
+// Start returns a Monitor that samples until ctx ends, to find the peaks of memory.
+func Start(ctx context.Context, listEndpoints func() []Endpoint, adminToken string) *Monitor {
+	m := &Monitor{listEndpoints: listEndpoints, adminToken: adminToken, nodes: map[Endpoint]*node{}}
+	go func() {
+		for ticks := time.Tick(sampleInterval); ; m.ReadUsage(ctx) {
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return m
+}
+
+// ReadUsage scrapes every node now.
+func (m *Monitor) ReadUsage(ctx context.Context) Usage {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	var scrapes sync.WaitGroup
+	for _, endpoint := range m.listEndpoints() {
+		if m.nodes[endpoint] == nil {
+			m.nodes[endpoint] = &node{totals: map[string]float64{}}
+		}
+		state := m.nodes[endpoint]
+		scrapes.Go(func() {
+			if values, err := m.scrape(ctx, endpoint); err == nil {
+				state.update(values)
+			}
+		})
+	}
+	scrapes.Wait()
+
+	usage := Usage{
+		Storage: Tier{PeakResidentBytes: m.usage.Storage.PeakResidentBytes},
+		Servers: Tier{PeakResidentBytes: m.usage.Servers.PeakResidentBytes},
+	}
+	for endpoint, state := range m.nodes {
+		tier := &usage.Servers
+		if endpoint.IsStorage {
+			tier = &usage.Storage
+		}
+		tier.CPUSeconds += state.totals[cpuMetric]
+		tier.ResidentBytes += state.values[memoryMetric]
+		tier.PeakResidentBytes = max(tier.PeakResidentBytes, tier.ResidentBytes)
+		usage.Reruns += state.totals[runMetric] - state.totals[firstRunMetric]
+		usage.StorageReads += state.totals[readMetric]
+		usage.DistinctIntervals += state.values[intervalMetric]
+	}
+	m.usage = usage
+	return usage
+}
+
+func (n *node) update(values map[string]float64) {
+	hasRestarted := values[cpuMetric] < n.values[cpuMetric]
+	for _, counter := range []string{cpuMetric, runMetric, firstRunMetric, readMetric} {
+		n.totals[counter] += values[counter]
+		if !hasRestarted {
+			n.totals[counter] -= n.values[counter]
+		}
+	}
+	n.values = values
+}
+
+// scrape returns each counter and gauge of a node, summed over its labels.
+func (m *Monitor) scrape(ctx context.Context, endpoint Endpoint) (map[string]float64, error) {
+	body, err := m.fetch(ctx, endpoint.URL+"/metrics")
+	if err != nil {
+		return nil, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(strings.NewReader(string(body)))
+	if err != nil {
+		return nil, fmt.Errorf("parse the metrics of %s: %w", endpoint.URL, err)
+	}
+	values := map[string]float64{}
+	for name, family := range families {
+		for _, metric := range family.GetMetric() {
+			values[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	return values, nil
+}
+
+// Verify returns an error unless every node answers with the metrics that Usage is made of.
+func (m *Monitor) Verify(ctx context.Context) error {
+	for _, endpoint := range m.listEndpoints() {
+		values, err := m.scrape(ctx, endpoint)
+		if err != nil {
+			return err
+		}
+		names := []string{cpuMetric, memoryMetric}
+		if !endpoint.IsStorage {
+			names = append(names, runMetric, firstRunMetric, readMetric, intervalMetric)
+		}
+		for _, name := range names {
+			if _, exists := values[name]; !exists {
+				return fmt.Errorf("%s/metrics has no %s", endpoint.URL, name)
+			}
+		}
+	}
+	return nil
+}
+
+// CollectProfiles writes a CPU profile of the next duration and then a heap profile for each node.
+func (m *Monitor) CollectProfiles(ctx context.Context, directory string, duration time.Duration) error {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for index, endpoint := range m.listEndpoints() {
+		name := fmt.Sprintf("server-%d", index)
+		if endpoint.IsStorage {
+			name = fmt.Sprintf("storage-%d", index)
+		}
+		group.Go(func() error {
+			cpuURL := fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", endpoint.URL, int(duration.Seconds()))
+			if err := m.download(ctx, cpuURL, filepath.Join(directory, name+".cpu.pprof")); err != nil {
+				return err
+			}
+			return m.download(ctx, endpoint.URL+"/debug/pprof/heap", filepath.Join(directory, name+".heap.pprof"))
+		})
+	}
+	return group.Wait()
+}
+
+func (m *Monitor) download(ctx context.Context, source, path string) error {
+	body, err := m.fetch(ctx, source)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, body, 0o600)
+}
+
+func (m *Monitor) fetch(ctx context.Context, source string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, source, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+m.adminToken)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		return nil, &url.Error{Op: "Get", URL: source, Err: fmt.Errorf("status %s", response.Status)}
+	}
+	return io.ReadAll(response.Body)
+}

@@ -1,0 +1,282 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/bench/checker"
+	"github.com/readset/readset/internal/bench/testbed"
+	"github.com/readset/readset/internal/bench/workload"
+)
+
+const (
+	outageBound = 3 * time.Second
+	// normalLatency is the p99 delivery latency that the workload requires of a healthy cluster.
+	normalLatency = 100 * time.Millisecond
+	// recoveryTimeout bounds the wait for full replication after a fault. It covers the minute for
+	// which placement waits before it replaces a dead node.
+	recoveryTimeout = 4 * time.Minute
+	// quietPeriod follows each recovery, so that the restarted replicas catch up before the next fault.
+	quietPeriod = 3 * time.Second
+
+	chaosStorageNodeCount = 5 // a data region can lose its majority while the oracle keeps its own
+	chaosServerCount      = 3 // claims contend through different servers while one is down
+)
+
+// ChaosOptions configures RunChaos.
+type ChaosOptions struct {
+	Options
+	// Faults are injected once each, in order, and then in random order until Duration has passed.
+	Faults   []string
+	Duration time.Duration
+	// Hold is how long a fault lasts.
+	Hold           time.Duration
+	OverloadFactor float64
+	// AllowsLateUpdates is for a run with Options.URLs in which a majority is lost on purpose.
+	AllowsLateUpdates bool
+}
+
+// ChaosReport describes each injected fault. With Options.URLs there is one, named "external".
+type ChaosReport struct {
+	Setup
+	Verdict
+	Seconds            float64       `json:"seconds"`
+	SteadyDeliveryP99  Milliseconds  `json:"steadyDeliveryP99Ms"`
+	SteadyPushDelayP99 Milliseconds  `json:"steadyPushDelayP99Ms"`
+	Faults             []FaultReport `json:"faults"`
+	Timeline           []Second      `json:"timeline"`
+}
+
+// FaultReport covers a fault from its injection until the cluster has recovered.
+type FaultReport struct {
+	Name   string `json:"name"`
+	Detail string `json:"detail"`
+	// StartSecond is on the clock that violations and the timeline refer to.
+	StartSecond float64 `json:"startSecond"`
+	// RecoverySeconds runs from the end of the fault to full replication.
+	RecoverySeconds float64 `json:"recoverySeconds"`
+	// PushDelay runs from a commit's acknowledgment to its delivery, on sockets that stayed open.
+	PushDelay Latency `json:"pushDelay"`
+	// MutationOutage is the longest time from a mutation's scheduled send to its answer.
+	MutationOutage Milliseconds `json:"mutationOutageMs"`
+	// UnaffectedPushDelay is empty if the fault has no identifiable set of impaired regions.
+	UnaffectedPushDelay Latency `json:"unaffectedPushDelay"`
+	// Resume runs from the injection to the first label on a new socket.
+	Resume       Latency `json:"resume"`
+	RefusalCount int64   `json:"refusalCount"`
+}
+
+// chaos is the state of a chaos run.
+type chaos struct {
+	*run
+	options     ChaosOptions
+	random      *rand.Rand
+	serverTurn  int
+	injections  []*injection
+	steadyIndex int
+}
+
+// injection is one execution of a fault.
+type injection struct {
+	*chaos
+	fault    fault
+	detail   string
+	status   *testbed.Status // just before the fault
+	window   *checker.Window
+	whole    period
+	recovery time.Duration
+	// isolation is the part of a majority loss after the failovers, and aftermath is the period that
+	// starts 10 s after an overload. Each is nil for other faults.
+	isolation, aftermath *period
+}
+
+// RunChaos injects faults under the dispatch load. With Options.URLs it only records and checks, while
+// the caller injects them.
+func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
+	if err := checkChoices("--faults", options.Faults, ListFaults()); err != nil {
+		return nil, err
+	}
+	if len(options.Faults) == 0 || options.Hold <= 0 || !(options.OverloadFactor > 0) || len(options.URLs) > 0 && options.Duration <= 0 {
+		return nil, errors.New("--faults must not be empty, --hold and --overload-factor must be positive, and --urls needs --duration")
+	}
+	setDefault(&options.StorageNodeCount, chaosStorageNodeCount)
+	setDefault(&options.ServerCount, max(chaosServerCount, 1+divideUp(options.getDistrictCount()*workload.UserCount, socketsPerServer)))
+	probed := variant{traffic: workload.TrafficOptions{HasWriteSkewProbes: true, HasPruning: true}, hasOwnAddresses: options.NeedsOwnNetwork()}
+	return withRun(ctx, options.Options, probed, func(ctx context.Context, r *run) (*ChaosReport, error) {
+		c := &chaos{run: r, options: options, random: rand.New(rand.NewPCG(r.Seed, 0))}
+		steady, err := r.measureSteadyPeriod(ctx, steadyDuration)
+		if err != nil {
+			return nil, err
+		}
+		c.steadyIndex = steady.windowIndex
+		// The history up to a failed recovery is still worth checking.
+		faultErr := c.injectFaults(ctx)
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		end := r.pool.GetTime()
+		findings, err := r.finish(ctx)
+		if err != nil {
+			return nil, errors.Join(faultErr, err)
+		}
+		report := c.makeReport(findings)
+		report.Seconds, report.Timeline = divide((end-steady.end.at).Seconds(), 1.0), r.makeTimeline(findings, steady.start.at, end)
+		if faultErr != nil {
+			report.MissedBounds = append(report.MissedBounds, faultErr.Error())
+		}
+		return report, nil
+	})
+}
+
+// NeedsOwnNetwork reports whether the run filters packets, and so must be inside testbed.RunInOwnNetwork.
+func (o ChaosOptions) NeedsOwnNetwork() bool {
+	return len(o.URLs) == 0 && slices.ContainsFunc(faults, func(f fault) bool { return f.cutsLinks && slices.Contains(o.Faults, f.name) })
+}
+
+func (c *chaos) injectFaults(ctx context.Context) error {
+	if c.cluster == nil {
+		return c.observeExternalFaults(ctx)
+	}
+	deadline := time.Now().Add(c.options.Duration)
+	names := slices.Clone(c.options.Faults)
+	for round := 0; ; round++ {
+		for _, name := range names {
+			if round > 0 && time.Now().After(deadline) {
+				return nil
+			}
+			if err := c.inject(ctx, findFault(name)); err != nil {
+				return fmt.Errorf("%s at %.0f s: %w", name, c.pool.GetTime().Seconds(), err)
+			}
+		}
+		c.random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+	}
+}
+
+func (c *chaos) observeExternalFaults(ctx context.Context) (err error) {
+	c.Logger.Info("ready for faults", "duration", c.options.Duration)
+	i := &injection{chaos: c, fault: fault{name: "external"}}
+	i.whole, err = c.measurePeriod(ctx, func(window *checker.Window) error {
+		window.AllowsLateUpdates = c.options.AllowsLateUpdates
+		return sleep(ctx, c.options.Duration)
+	})
+	c.injections = append(c.injections, i)
+	return err
+}
+
+func (c *chaos) inject(ctx context.Context, fault fault) (err error) {
+	i := &injection{chaos: c, fault: fault}
+	if i.status, err = c.regions.ReadStatus(); err != nil {
+		return err
+	}
+	var faultErr error
+	i.whole, err = c.measurePeriod(ctx, func(window *checker.Window) error {
+		c.Logger.Info("inject", "fault", fault.name, "run_second", int(window.Start.Seconds()))
+		i.window, window.AllowsLateUpdates = window, fault.allowsLateUpdates
+		if faultErr = fault.perform(i, ctx); faultErr == nil {
+			faultErr = i.waitForRecovery(ctx)
+		}
+		return nil
+	})
+	c.injections = append(c.injections, i)
+	return errors.Join(faultErr, err)
+}
+
+func (i *injection) waitForRecovery(ctx context.Context) error {
+	if err := i.timeRecovery(func() error { return i.waitUntilReplicated(ctx) }); err != nil {
+		return err
+	}
+	return sleep(ctx, quietPeriod)
+}
+
+func (i *injection) waitUntilReplicated(ctx context.Context) error {
+	return i.regions.WaitUntilReplicated(ctx, i.cluster.ListStorageNodes(), recoveryTimeout)
+}
+
+func (i *injection) timeRecovery(wait func() error) error {
+	start := time.Now()
+	defer func() { i.recovery += time.Since(start) }()
+	return wait()
+}
+
+func (c *chaos) makeReport(findings *checker.Findings) *ChaosReport {
+	steady := &findings.Windows[c.steadyIndex]
+	report := &ChaosReport{
+		Setup: c.setup, Verdict: c.makeVerdict(findings),
+		SteadyDeliveryP99: summarize(steady.MergeClasses(includeAll).Delivery).P99, SteadyPushDelayP99: summarize(steady.PushDelay).P99,
+	}
+	for _, injection := range c.injections {
+		report.Faults = append(report.Faults, injection.judge(findings, report))
+	}
+	return report
+}
+
+// judge adds the injection's missed bounds to report. The checker has applied the time limit of P4.
+func (i *injection) judge(findings *checker.Findings, report *ChaosReport) FaultReport {
+	statistics := &findings.Windows[i.whole.windowIndex]
+	result := FaultReport{
+		Name: i.fault.name, Detail: i.detail, StartSecond: divide(i.whole.start.at.Seconds(), 1.0), RecoverySeconds: divide(i.recovery.Seconds(), 1.0),
+		PushDelay: summarize(statistics.PushDelay), MutationOutage: Milliseconds(statistics.MergeClasses(includeAll).Answer.Max),
+		Resume: summarize(statistics.Resume), RefusalCount: i.whole.end.totals.Retries - i.whole.start.totals.Retries,
+	}
+	name := fmt.Sprintf("%s at %.0f s: ", result.Name, result.StartSecond)
+	if len(i.windows[i.whole.windowIndex].ImpairedRanges) > 0 {
+		result.UnaffectedPushDelay = summarize(statistics.UnaffectedPushDelay)
+	}
+	if i.fault.boundsOutage {
+		report.requireAtMost(name+"mutation outage", result.MutationOutage, outageBound)
+	}
+	if i.fault.boundsResume {
+		report.requireAtMost(name+"resume p99", result.Resume.P99, resumeBound)
+	}
+	if i.isolation != nil {
+		result.UnaffectedPushDelay = summarize(findings.Windows[i.isolation.windowIndex].UnaffectedPushDelay)
+		report.requireAtMost(name+"push delay of unaffected queries", result.UnaffectedPushDelay.Max, checker.MaxPushDelay)
+		report.requireAtMost(name+"p99 push delay of unaffected queries", result.UnaffectedPushDelay.P99, 2*time.Duration(report.SteadyPushDelayP99))
+	}
+	if i.aftermath != nil {
+		delivery := findings.Windows[i.aftermath.windowIndex].MergeClasses(includeAll).Delivery
+		report.requireAtMost(name+"p99 delivery 10 s after its end", summarize(delivery).P99, normalLatency)
+	}
+	if count := statistics.UnannouncedDelayCount; count > 0 {
+		report.MissedBounds = append(report.MissedBounds, fmt.Sprintf("%s%d updates were over 4 s late with no notice of staleness", name, count))
+	}
+	return result
+}
+
+// WriteText implements Report.
+func (r *ChaosReport) WriteText(output io.Writer) {
+	r.Setup.writeText(output)
+	printLine(output, "%.0f s of faults; steady p99: delivery %s ms, push delay %s ms\n", r.Seconds, r.SteadyDeliveryP99, r.SteadyPushDelayP99)
+	formatP99 := func(latency Latency) string {
+		if latency.Count == 0 {
+			return "-"
+		}
+		return latency.P99.String()
+	}
+	header := "times in ms\tat second\tworst push delay\tmutation outage\tunaffected p99\tresume p99\trefusals\trecovery seconds\t"
+	writeTable(output, header, func(table io.Writer) {
+		for _, fault := range r.Faults {
+			printLine(table, "%s\t%.0f\t%s\t%s\t%s\t%s\t%d\t%.1f\t%s", fault.Name, fault.StartSecond, fault.PushDelay.Max, fault.MutationOutage,
+				formatP99(fault.UnaffectedPushDelay), formatP99(fault.Resume), fault.RefusalCount, fault.RecoverySeconds, fault.Detail)
+		}
+	})
+	if len(r.Faults) == 1 {
+		printLine(output, "")
+		writeTimeline(output, r.Timeline)
+	}
+	r.Verdict.writeText(output)
+}
+
+func writeTimeline(output io.Writer, timeline []Second) {
+	writeTable(output, "second\tUTC\tcommits\tdelivery p99\tworst push delay\tworst answer\tworst resume", func(table io.Writer) {
+		for _, second := range timeline {
+			printLine(table, "%d\t%s\t%d\t%s\t%s\t%s\t%s", second.RunSecond, time.UnixMilli(second.UnixMillis).UTC().Format("15:04:05.0"),
+				second.Commits, second.DeliveryP99, second.MaxPushDelay, second.MaxAnswer, second.MaxResume)
+		}
+	})
+}

@@ -1,0 +1,387 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/readset/readset/internal/bench/checker"
+	"github.com/readset/readset/internal/bench/generator"
+	"github.com/readset/readset/internal/bench/testbed"
+	"github.com/readset/readset/internal/bench/workload"
+)
+
+const (
+	// overloadRecoveryPeriod is the time after an overload within which latency must be normal again.
+	overloadRecoveryPeriod = 10 * time.Second
+	// grownNodeCount is the number of storage nodes that the fault "grow" adds.
+	grownNodeCount = 3
+)
+
+// fault is something that perform does to the cluster and then undoes.
+type fault struct {
+	name    string
+	perform func(*injection, context.Context) error
+
+	// allowsLateUpdates marks a fault outside the condition of P4: some region's majority is not
+	// reachable from some server, or the cluster is overloaded.
+	allowsLateUpdates bool
+	boundsOutage      bool // mutations must be answered within outageBound
+	boundsResume      bool // clients must resume within resumeBound
+	cutsLinks         bool
+	isOperation       bool // changes the cluster for good or takes long, so it runs only when named
+}
+
+type (
+	picker   func(*injection) *testbed.Node
+	linkRule func(victim, other *testbed.Node) []testbed.Link
+)
+
+var (
+	anyStorageNode picker = (*injection).pickStorageNode
+	oracleLeader   picker = (*injection).pickOracleLeader
+	nextServer     picker = (*injection).pickServer
+
+	inbound  linkRule = func(victim, other *testbed.Node) []testbed.Link { return []testbed.Link{{From: other, To: victim}} }
+	outbound linkRule = func(victim, other *testbed.Node) []testbed.Link { return inbound(other, victim) }
+	bothWays linkRule = func(victim, other *testbed.Node) []testbed.Link {
+		return append(inbound(victim, other), outbound(victim, other)...)
+	}
+)
+
+var faults = []fault{
+	{name: "kill-storage", perform: kill(anyStorageNode), boundsOutage: true},
+	{name: "kill-oracle", perform: kill(oracleLeader), boundsOutage: true},
+	{name: "kill-server", perform: kill(nextServer), boundsOutage: true, boundsResume: true},
+	{name: "kill-all", perform: (*injection).killAll, allowsLateUpdates: true},
+	{name: "pause-storage", perform: pause(anyStorageNode), boundsOutage: true},
+	{name: "pause-oracle", perform: pause(oracleLeader), boundsOutage: true},
+	// The paused server's own clients cannot reach any majority until they notice the silence.
+	{name: "pause-server", perform: pause(nextServer), allowsLateUpdates: true, boundsResume: true},
+	{name: "pause-all", perform: (*injection).pauseAll, allowsLateUpdates: true},
+	{name: "empty-disk", perform: (*injection).restartOnEmptyDisk, boundsOutage: true},
+	{name: "old-disk", perform: (*injection).restartOnOldDisk, boundsOutage: true},
+	{name: "corrupt-file", perform: (*injection).corruptFile, boundsOutage: true},
+	{name: "full-disk", perform: (*injection).failWrites, boundsOutage: true},
+	{name: "isolate-storage", perform: cutFromAll(anyStorageNode, bothWays), boundsOutage: true, cutsLinks: true},
+	{name: "isolate-oracle", perform: cutFromAll(oracleLeader, bothWays), boundsOutage: true, cutsLinks: true},
+	{name: "isolate-server", perform: cutFromAll(nextServer, bothWays), allowsLateUpdates: true, cutsLinks: true},
+	{name: "drop-inbound", perform: cutFromAll(oracleLeader, inbound), boundsOutage: true, cutsLinks: true},
+	{name: "drop-outbound", perform: cutFromAll(anyStorageNode, outbound), boundsOutage: true, cutsLinks: true},
+	{name: "cut-storage-pair", perform: cutPair(oracleLeader, anyStorageNode), boundsOutage: true, cutsLinks: true},
+	{name: "cut-server-from-oracle", perform: cutPair(oracleLeader, nextServer), boundsOutage: true, cutsLinks: true},
+	{name: "lose-majority", perform: (*injection).loseMajority, allowsLateUpdates: true},
+	{name: "split-and-move", perform: (*injection).splitAndMove, boundsOutage: true},
+	{name: "rolling-restart", perform: (*injection).restartInTurn, boundsOutage: true},
+	{name: "overload", perform: (*injection).overload, allowsLateUpdates: true},
+
+	{name: "grow", perform: (*injection).grow, boundsOutage: true, isOperation: true},
+	{name: "destroy", perform: (*injection).destroy, boundsOutage: true, isOperation: true},
+	{name: "decommission", perform: (*injection).decommission, boundsOutage: true, isOperation: true},
+}
+
+// ListFaults returns the names that ChaosOptions.Faults accepts.
+func ListFaults() []string { return listFaultNames(true) }
+
+// ListDefaultFaults returns the faults after which the cluster is as it was before.
+func ListDefaultFaults() []string { return listFaultNames(false) }
+
+func listFaultNames(includesOperations bool) (names []string) {
+	for _, fault := range faults {
+		if includesOperations || !fault.isOperation {
+			names = append(names, fault.name)
+		}
+	}
+	return names
+}
+
+func findFault(name string) fault {
+	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
+}
+
+func (i *injection) hold(ctx context.Context) error { return sleep(ctx, i.options.Hold) }
+
+func (i *injection) addDetail(format string, arguments ...any) {
+	i.detail = strings.TrimPrefix(i.detail+", "+fmt.Sprintf(format, arguments...), ", ")
+}
+
+// pickStorageNode returns one that does not lead the oracle, if there is any, and marks the regions
+// that it leads as impaired.
+func (i *injection) pickStorageNode() *testbed.Node {
+	nodes := i.cluster.ListStorageNodes()
+	if len(nodes) > 1 {
+		nodes = slices.DeleteFunc(nodes, i.leadsOracle)
+	}
+	node := nodes[i.random.IntN(len(nodes))]
+	if i.detail == "" {
+		i.window.ImpairedRanges = i.regions.ListRanges(i.status, func(region testbed.Region) bool { return region.Leader == node.GetAddress() })
+	}
+	i.addDetail("%s", node)
+	return node
+}
+
+func (i *injection) leadsOracle(node *testbed.Node) bool {
+	return node.GetAddress() == i.status.System.Leader
+}
+
+func (i *injection) pickOracleLeader() *testbed.Node {
+	nodes := i.cluster.ListStorageNodes()
+	node := nodes[max(slices.IndexFunc(nodes, i.leadsOracle), 0)]
+	i.addDetail("%s", node)
+	return node
+}
+
+// pickServer takes turns, since a server that has just failed has no clients.
+func (i *injection) pickServer() *testbed.Node {
+	servers := i.cluster.ListServers()
+	i.serverTurn++
+	i.addDetail("%s", servers[i.serverTurn%len(servers)])
+	return servers[i.serverTurn%len(servers)]
+}
+
+func kill(pick picker) func(*injection, context.Context) error {
+	return func(i *injection, ctx context.Context) error { return i.killForHold(ctx, pick(i)) }
+}
+
+func (i *injection) killAll(ctx context.Context) error {
+	return i.killForHold(ctx, i.cluster.ListNodes()...)
+}
+
+func (i *injection) killForHold(ctx context.Context, nodes ...*testbed.Node) error {
+	testbed.KillNodes(nodes...)
+	if err := i.hold(ctx); err != nil {
+		return err
+	}
+	return testbed.StartNodes(ctx, nodes...)
+}
+
+func pause(pick picker) func(*injection, context.Context) error {
+	return func(i *injection, ctx context.Context) error { return i.pauseForHold(ctx, pick(i)) }
+}
+
+func (i *injection) pauseAll(ctx context.Context) error {
+	return i.pauseForHold(ctx, i.cluster.ListNodes()...)
+}
+
+func (i *injection) pauseForHold(ctx context.Context, nodes ...*testbed.Node) error {
+	for _, node := range nodes {
+		node.Pause()
+		defer node.Resume()
+	}
+	return i.hold(ctx)
+}
+
+// pickDiskVictim returns the oracle's leader half of the time, whose disk also holds the timestamp ceiling.
+func (i *injection) pickDiskVictim() *testbed.Node {
+	return []picker{anyStorageNode, oracleLeader}[i.random.IntN(2)](i)
+}
+
+func (i *injection) restartOnEmptyDisk(ctx context.Context) error {
+	return reformat(ctx, i.pickDiskVictim())
+}
+
+func reformat(ctx context.Context, node *testbed.Node) error {
+	node.Kill()
+	if err := node.EraseDisk(); err != nil {
+		return err
+	}
+	return testbed.StartNodes(ctx, node)
+}
+
+// restartOnOldDisk rolls a node back to an image of the same boot, or of the previous one.
+func (i *injection) restartOnOldDisk(ctx context.Context) (err error) {
+	node := i.pickDiskVictim()
+	if i.random.IntN(2) == 0 {
+		i.addDetail("same boot")
+		node.Pause()
+		err = node.SaveDiskImage()
+		node.Resume()
+	} else {
+		i.addDetail("earlier boot")
+		node.Kill()
+		err = errors.Join(node.SaveDiskImage(), testbed.StartNodes(ctx, node))
+	}
+	if err := errors.Join(err, i.hold(ctx)); err != nil {
+		return err
+	}
+	node.Kill()
+	if err := node.RestoreDiskImage(); err != nil {
+		return err
+	}
+	return testbed.StartNodes(ctx, node)
+}
+
+// corruptFile lets a node run on a damaged file. It stops if it reads the damage, and is replaced either way.
+func (i *injection) corruptFile(ctx context.Context) error {
+	node := i.pickDiskVictim()
+	node.Kill()
+	name, err := node.CorruptFile(i.random)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(node.StartDamaged(), i.hold(ctx)); err != nil {
+		return err
+	}
+	i.addDetail("%s, stopped by itself: %t", name, !node.IsRunning())
+	return reformat(ctx, node)
+}
+
+func (i *injection) failWrites(ctx context.Context) error {
+	node := i.pickDiskVictim()
+	if err := errors.Join(node.FailWrites(), i.hold(ctx)); err != nil {
+		return err
+	}
+	i.addDetail("stopped by itself: %t", !node.IsRunning())
+	return i.cluster.CrashAndRestart(ctx, node)
+}
+
+func cutFromAll(pick picker, rule linkRule) func(*injection, context.Context) error {
+	return func(i *injection, ctx context.Context) error {
+		victim := pick(i)
+		var links []testbed.Link
+		for _, other := range i.cluster.ListNodes() {
+			if other != victim {
+				links = append(links, rule(victim, other)...)
+			}
+		}
+		return i.cutForHold(ctx, links)
+	}
+}
+
+func cutPair(pickFirst, pickSecond picker) func(*injection, context.Context) error {
+	return func(i *injection, ctx context.Context) error {
+		return i.cutForHold(ctx, bothWays(pickFirst(i), pickSecond(i)))
+	}
+}
+
+func (i *injection) cutForHold(ctx context.Context, links []testbed.Link) error {
+	if err := testbed.CutLinks(ctx, links); err != nil {
+		return err
+	}
+	return errors.Join(i.hold(ctx), testbed.HealLinks(ctx))
+}
+
+// loseMajority kills two storage nodes, and measures the queries that read none of the regions which
+// thereby lose their majority, once the other regions have failed over.
+func (i *injection) loseMajority(ctx context.Context) error {
+	pair, err := i.pickMajorityPair()
+	if err != nil {
+		return err
+	}
+	isLost := func(region testbed.Region) bool { return countVoters(region, pair) == len(pair) }
+	testbed.KillNodes(pair...)
+	if err := sleep(ctx, checker.MaxPushDelay); err != nil {
+		return err
+	}
+	isolation, err := i.measurePeriod(ctx, func(window *checker.Window) error {
+		window.ImpairedRanges = i.regions.ListRanges(i.status, isLost)
+		i.addDetail("%s and %s, %d partitions lost", pair[0], pair[1], len(window.ImpairedRanges))
+		return i.hold(ctx)
+	})
+	i.isolation = &isolation
+	return errors.Join(err, testbed.StartNodes(ctx, pair...))
+}
+
+// pickMajorityPair returns the two nodes that share the fewest regions, but at least one and not the oracle's.
+func (i *injection) pickMajorityPair() (best []*testbed.Node, err error) {
+	nodes, bestCount := i.cluster.ListStorageNodes(), len(i.status.Regions)+1
+	for position, first := range nodes {
+		for _, second := range nodes[:position] {
+			pair, sharedCount := []*testbed.Node{first, second}, 0
+			for _, region := range i.status.Regions {
+				sharedCount += countVoters(region, pair) / len(pair)
+			}
+			if sharedCount > 0 && sharedCount < bestCount && countVoters(i.status.System, pair) < len(pair) {
+				best, bestCount = pair, sharedCount
+			}
+		}
+	}
+	if best == nil {
+		return nil, errors.New("no two storage nodes hold the majority of a data region without that of the oracle")
+	}
+	return best, nil
+}
+
+func countVoters(region testbed.Region, nodes []*testbed.Node) (count int) {
+	for _, node := range nodes {
+		if slices.Contains(region.Voters, node.GetAddress()) {
+			count++
+		}
+	}
+	return count
+}
+
+// splitAndMove splits and moves regions at keys that the traffic writes, one after another.
+func (i *injection) splitAndMove(ctx context.Context) error {
+	count := 0
+	for deadline := time.Now().Add(i.options.Hold); time.Now().Before(deadline) && ctx.Err() == nil; count++ {
+		ranges := i.fleet.ListWriteRanges(workload.Mutation{
+			Kind:     workload.MutationKind(i.random.IntN(int(workload.MutationKindCount))),
+			District: int16(i.random.IntN(i.fleet.DistrictCount)),
+			Subject:  i.random.Int32N(workload.TruckCount), Object: i.random.Int32N(workload.DepotCount),
+		})
+		keyRange := ranges[i.random.IntN(len(ranges))]
+		if err := errors.Join(i.regions.SplitAt(keyRange), i.regions.MoveRandomly(i.random, keyRange)); err != nil {
+			return err
+		}
+	}
+	i.addDetail("%d of each", count)
+	return nil
+}
+
+func (i *injection) restartInTurn(ctx context.Context) error {
+	for _, node := range i.cluster.ListNodes() {
+		node.Terminate()
+		if err := errors.Join(testbed.StartNodes(ctx, node), i.waitForRecovery(ctx)); err != nil {
+			return fmt.Errorf("restart %s: %w", node, err)
+		}
+	}
+	return nil
+}
+
+// overload multiplies the load. Users give up mutations that are refused meanwhile; if they retried
+// for ever, the offered load would not end with the fault.
+func (i *injection) overload(ctx context.Context) error {
+	i.addDetail("%g times the load", i.options.OverloadFactor)
+	err := errors.Join(
+		i.pool.SetLoad(ctx, generator.Load{RateFactor: i.options.OverloadFactor, GivesUpWhenRefused: true}), sleep(ctx, 2*i.options.Hold),
+		i.pool.SetLoad(ctx, generator.Load{RateFactor: 1, GivesUpWhenRefused: true}), sleep(ctx, overloadRecoveryPeriod),
+		i.pool.SetLoad(ctx, generator.Load{RateFactor: 1}))
+	if err != nil {
+		return err
+	}
+	aftermath, err := i.measureSteadyPeriod(ctx, quietPeriod)
+	i.aftermath = &aftermath
+	return err
+}
+
+func (i *injection) grow(ctx context.Context) error {
+	for range grownNodeCount {
+		if err := i.cluster.AddStorageNode(ctx); err != nil {
+			return err
+		}
+	}
+	i.addDetail("to %d nodes", len(i.cluster.ListStorageNodes()))
+	return i.timeRecovery(func() error {
+		return errors.Join(i.waitUntilReplicated(ctx), i.regions.WaitUntilBalanced(ctx))
+	})
+}
+
+func (i *injection) destroy(ctx context.Context) error {
+	if err := i.cluster.DestroyNode(i.pickStorageNode()); err != nil {
+		return err
+	}
+	// Until the status shows the node as down, it shows full replication.
+	return i.timeRecovery(func() error { return sleep(ctx, quietPeriod) })
+}
+
+func (i *injection) decommission(ctx context.Context) error {
+	node := i.pickStorageNode()
+	if err := i.timeRecovery(func() error { return i.regions.Decommission(ctx, node) }); err != nil {
+		return err
+	}
+	return i.cluster.DestroyNode(node)
+}

@@ -1,0 +1,101 @@
+// Package scenario runs the dispatch workload in its variants, and reports on each run.
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/readset/readset/internal/bench/target"
+	"github.com/readset/readset/internal/bench/workload"
+)
+
+const (
+	districtsAtFullScale    = 100
+	storageNodesAtFullScale = 60
+	// A process may open 20,000 files. A server must also have room for the clients of a failed one.
+	socketsPerServer = 12_000
+	socketsPerWorker = 8_000
+)
+
+// Options are common to all scenarios. A zero count selects the default for the scale.
+type Options struct {
+	Scale               float64
+	Functions           string // "go" or "typescript"
+	Seed                uint64
+	Warmup              time.Duration
+	SocketCount         int
+	SampleFraction      float64
+	CheckpointsPerTruck int
+	SettleTimeout       time.Duration
+	ProfileDirectory    string
+
+	// The cluster that the run starts if URLs is empty.
+	StorageNodeCount, ServerCount int
+	DataDirectory                 string // kept after the run; a temporary one if empty
+
+	// A cluster that already serves the app.
+	URLs             []string
+	StorageAddresses []string // for splitting regions; may be empty
+	StorageURLs      []string // for the storage nodes' metrics; may be empty
+	Credentials      target.Credentials
+
+	WorkerCount int
+	// WorkerAddress is where workers on other machines connect. If it is empty, the run starts its own.
+	WorkerAddress string
+
+	Logger *slog.Logger
+}
+
+func (o *Options) getDistrictCount() int { return int(math.Round(o.Scale * districtsAtFullScale)) }
+
+// applyDefaults validates the options and fills in their zero counts.
+func (o *Options) applyDefaults(herdSocketCount int) error {
+	districtCount := o.getDistrictCount()
+	switch {
+	case districtCount < 1 || districtCount > 999 || math.Abs(o.Scale*districtsAtFullScale-float64(districtCount)) > 1e-6:
+		return fmt.Errorf("--scale is %g; it must be a multiple of 0.01 from 0.01 to 9.99", o.Scale)
+	case !slices.Contains([]string{"go", "typescript"}, o.Functions):
+		return fmt.Errorf("--functions is %q; it must be go or typescript", o.Functions)
+	case o.SocketCount != 0 && (o.SocketCount < districtCount || o.SocketCount > districtCount*workload.UserCount):
+		return fmt.Errorf("--sockets is %d; at this scale it must be from %d to %d", o.SocketCount, districtCount, districtCount*workload.UserCount)
+	case !(o.SampleFraction >= 0 && o.SampleFraction <= 1):
+		return fmt.Errorf("--sample is %g; it must be from 0 to 1", o.SampleFraction)
+	case min(o.CheckpointsPerTruck, o.StorageNodeCount, o.ServerCount, o.WorkerCount) < 0 || o.Warmup < 0:
+		return errors.New("--preload, --storage-nodes, --subscription-servers, --workers and --warmup must not be negative")
+	case len(o.URLs) > 0 && (o.Credentials.AdminToken == "" || o.Credentials.JWTSecret == ""):
+		return errors.New("--urls needs the cluster's secrets in READSET_ADMIN_TOKEN and READSET_JWT_SECRET")
+	case o.WorkerAddress != "" && (len(o.URLs) == 0 || o.WorkerCount == 0):
+		return errors.New("--listen-for-workers needs --urls and --workers")
+	}
+	setDefault(&o.Seed, rand.Uint64N(1<<53))
+	setDefault(&o.SocketCount, districtCount*workload.UserCount)
+	socketCount := o.SocketCount + herdSocketCount
+	setDefault(&o.StorageNodeCount, max(3, divideUp(districtCount*storageNodesAtFullScale, districtsAtFullScale)))
+	setDefault(&o.ServerCount, max(2, divideUp(socketCount, socketsPerServer)))
+	setDefault(&o.WorkerCount, divideUp(socketCount, socketsPerWorker))
+	return nil
+}
+
+func (o *Options) makeFleet(herdSize int) workload.Fleet {
+	fleet := workload.Fleet{Seed: o.Seed, DistrictCount: o.getDistrictCount(), CheckpointsPerTruck: o.CheckpointsPerTruck, HerdSize: herdSize}
+	if len(o.URLs) > 0 {
+		// The cluster may hold the rows of earlier runs, with any seed.
+		fleet.IDPrefix = strconv.FormatInt(time.Now().Unix()%(36*36*36*36), 36) + "-"
+	}
+	return fleet
+}
+
+func setDefault[T comparable](field *T, value T) {
+	var zero T
+	if *field == zero {
+		*field = value
+	}
+}
+
+func divideUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

@@ -1,0 +1,226 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/readset/readset/internal/bench/checker"
+	"github.com/readset/readset/internal/bench/generator"
+	"github.com/readset/readset/internal/bench/history"
+	"github.com/readset/readset/internal/bench/monitor"
+	"github.com/readset/readset/internal/bench/testbed"
+	"github.com/readset/readset/internal/bench/workload"
+)
+
+// steadyDuration is the length of the undisturbed period that disturbed ones are compared with.
+const steadyDuration = 5 * time.Second
+
+// run is a cluster under the dispatch load.
+type run struct {
+	Options
+	fleet    workload.Fleet
+	cluster  *testbed.Cluster // nil with Options.URLs
+	regions  *testbed.Regions // nil with Options.URLs and no StorageAddresses
+	monitor  *monitor.Monitor
+	pool     *generator.Pool
+	windows  []checker.Window
+	setup    Setup
+	cleanups []func()
+}
+
+// variant is what a scenario adds to the plain workload.
+type variant struct {
+	traffic                   workload.TrafficOptions
+	herdSize, herdSocketCount int
+	hasOwnAddresses           bool // each node gets its own loopback address
+}
+
+// withRun prepares a run, warms it up, and calls measure while its traffic flows.
+func withRun[Report any](ctx context.Context, options Options, variant variant, measure func(context.Context, *run) (*Report, error)) (*Report, error) {
+	if err := options.applyDefaults(variant.herdSocketCount); err != nil {
+		return nil, err
+	}
+	r := &run{Options: options, fleet: options.makeFleet(variant.herdSize)}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer func() {
+		cancel(nil)
+		for _, cleanup := range slices.Backward(r.cleanups) {
+			cleanup()
+		}
+	}()
+	phases := []struct {
+		name    string
+		perform func(context.Context) error
+	}{
+		{"start the cluster", func(ctx context.Context) error { return r.openCluster(ctx, variant, cancel) }},
+		{"split and balance regions", r.splitRegions},
+		{"start the workers", func(ctx context.Context) error { return r.startPool(ctx, variant) }},
+		{"insert the initial rows", func(ctx context.Context) error { return r.pool.Seed(ctx) }},
+		{"connect and subscribe", func(ctx context.Context) error { return r.pool.Connect(ctx) }},
+		{"warm up", r.warmUp},
+	}
+	for _, phase := range phases {
+		r.Logger.Info(phase.name)
+		if err := phase.perform(ctx); err != nil {
+			return nil, fmt.Errorf("%s: %w", phase.name, err)
+		}
+	}
+	return measure(ctx, r)
+}
+
+func (r *run) addCleanup(cleanup func()) { r.cleanups = append(r.cleanups, cleanup) }
+
+// openCluster starts the cluster or attaches to one. It calls fail when a node exits unasked.
+func (r *run) openCluster(ctx context.Context, variant variant, fail func(error)) (err error) {
+	listEndpoints := func() (endpoints []monitor.Endpoint) {
+		for index, url := range slices.Concat(r.StorageURLs, r.URLs) {
+			endpoints = append(endpoints, monitor.Endpoint{URL: url, IsStorage: index < len(r.StorageURLs)})
+		}
+		return endpoints
+	}
+	if len(r.URLs) == 0 {
+		if r.DataDirectory == "" {
+			if r.DataDirectory, err = os.MkdirTemp("", "readset-bench-"); err != nil {
+				return err
+			}
+			r.addCleanup(func() { _ = os.RemoveAll(r.DataDirectory) })
+		}
+		r.cluster, err = testbed.Start(ctx, testbed.Options{
+			DataDirectory: r.DataDirectory, StorageNodeCount: r.StorageNodeCount, ServerCount: r.ServerCount,
+			UsesTypeScript: r.Functions == "typescript", HasOwnAddresses: variant.hasOwnAddresses, OnCrash: fail, Logger: r.Logger,
+		})
+		if err != nil {
+			return err
+		}
+		r.addCleanup(r.cluster.Stop)
+		r.URLs, r.StorageAddresses, r.Credentials = r.cluster.ListServerURLs(), r.cluster.ListStorageAddresses(), r.cluster.Credentials
+		listEndpoints = r.cluster.ListEndpoints
+	}
+	r.monitor = monitor.Start(ctx, listEndpoints, r.Credentials.AdminToken)
+	return nil
+}
+
+func (r *run) splitRegions(ctx context.Context) (err error) {
+	if len(r.StorageAddresses) == 0 {
+		r.Logger.Warn("regions are not split in advance, since --join names no storage node")
+		return nil
+	}
+	if r.regions, err = testbed.OpenRegions(ctx, r.StorageAddresses, r.fleet, r.Logger); err != nil {
+		return err
+	}
+	return r.regions.SplitAndBalance(ctx)
+}
+
+func (r *run) startPool(ctx context.Context, variant variant) error {
+	startWorkers := r.startLocalWorkers
+	if r.WorkerAddress != "" {
+		startWorkers = r.acceptRemoteWorkers
+	}
+	connections, err := startWorkers(ctx)
+	if err != nil {
+		return err
+	}
+	r.pool = generator.NewPool(connections)
+	r.addCleanup(r.pool.Close)
+	return r.pool.Configure(ctx, generator.Config{
+		Fleet: r.fleet, Traffic: variant.traffic, URLs: r.URLs, SocketsPerDistrict: r.SocketCount / r.fleet.DistrictCount,
+		SampleFraction: r.SampleFraction, SettleTimeout: r.SettleTimeout,
+	})
+}
+
+func (r *run) warmUp(ctx context.Context) (err error) {
+	if err := r.monitor.Verify(ctx); err != nil {
+		r.Logger.Warn("figures that come from the nodes' metrics are incomplete", "error", err)
+	}
+	if r.setup, err = r.describeSetup(); err != nil {
+		return err
+	}
+	if err := r.pool.StartTraffic(ctx); err != nil {
+		return err
+	}
+	return sleep(ctx, r.Warmup)
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// snapshot holds every cumulative count at one time.
+type snapshot struct {
+	at     history.Time
+	usage  monitor.Usage
+	totals generator.Totals
+}
+
+func (r *run) takeSnapshot(ctx context.Context) (snapshot, error) {
+	usage := r.monitor.ReadUsage(ctx)
+	totals, err := r.pool.ReadTotals(ctx)
+	return snapshot{at: r.pool.GetTime(), usage: usage, totals: totals}, err
+}
+
+// period is a measured window.
+type period struct {
+	start, end  snapshot
+	windowIndex int
+}
+
+func (p period) getSeconds() float64 { return (p.end.at - p.start.at).Seconds() }
+
+// measurePeriod adds a window that lasts while perform runs. perform may set the window's other fields.
+func (r *run) measurePeriod(ctx context.Context, perform func(*checker.Window) error) (p period, err error) {
+	if p.start, err = r.takeSnapshot(ctx); err != nil {
+		return p, err
+	}
+	window := checker.Window{Start: p.start.at}
+	if err := perform(&window); err != nil {
+		return p, err
+	}
+	p.end, err = r.takeSnapshot(ctx)
+	window.End, p.windowIndex = p.end.at, len(r.windows)
+	r.windows = append(r.windows, window)
+	return p, err
+}
+
+// measureSteadyPeriod adds a window in which the scenario does nothing.
+func (r *run) measureSteadyPeriod(ctx context.Context, duration time.Duration) (period, error) {
+	return r.measurePeriod(ctx, func(*checker.Window) error { return sleep(ctx, duration) })
+}
+
+// withProfiles calls perform, and profiles the nodes during its first duration if the options ask for it.
+func (r *run) withProfiles(ctx context.Context, name string, duration time.Duration, perform func() error) error {
+	var profiling sync.WaitGroup
+	defer profiling.Wait()
+	if r.ProfileDirectory != "" {
+		profiling.Go(func() {
+			if err := r.monitor.CollectProfiles(ctx, filepath.Join(r.ProfileDirectory, name), duration); err != nil {
+				r.Logger.Warn("profiles are incomplete", "error", err)
+			}
+		})
+	}
+	return perform()
+}
+
+// finish stops the traffic, reads all data back from the cluster and from those of audits, and checks the history.
+func (r *run) finish(ctx context.Context, audits ...generator.Audit) (*checker.Findings, error) {
+	r.Logger.Info("stop the traffic and read all data back")
+	if err := r.pool.StopTraffic(ctx); err != nil {
+		return nil, err
+	}
+	for _, audit := range append(audits, generator.Audit{}) {
+		if err := r.pool.Audit(ctx, audit); err != nil {
+			return nil, err
+		}
+	}
+	r.Logger.Info("check the history")
+	return r.pool.Check(ctx, r.windows)
+}

@@ -1,0 +1,92 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/readset/readset/internal/bench/workload"
+)
+
+// SoakOptions configures RunSoak.
+type SoakOptions struct {
+	Options
+	Duration, Interval time.Duration
+}
+
+// SoakReport shows whether memory, disk and latency stay flat.
+type SoakReport struct {
+	Setup
+	Verdict
+	Intervals []SoakInterval `json:"intervals"`
+}
+
+// SoakInterval describes one interval. Sizes are those at its end, summed over a tier.
+type SoakInterval struct {
+	EndSecond        int64        `json:"endSecond"`
+	CommitsPerSecond float64      `json:"commitsPerSecond"`
+	DeliveryP99      Milliseconds `json:"deliveryP99Ms"`
+	MaxPushDelay     Milliseconds `json:"maxPushDelayMs"`
+	ServerCPUCores   float64      `json:"serverCpuCores"`
+	StorageMemory    int64        `json:"storageMemoryMiB"`
+	ServerMemory     int64        `json:"subscriptionServerMemoryMiB"`
+	Disk             int64        `json:"diskMiB,omitempty"` // known only for the run's own cluster
+}
+
+// RunSoak runs the workload for a long time, deleting checkpoints as fast as it records them.
+func RunSoak(ctx context.Context, options SoakOptions) (*SoakReport, error) {
+	if options.Interval < time.Second || options.Duration < options.Interval {
+		return nil, fmt.Errorf("--interval is %s; it must be from 1s to --duration, which is %s", options.Interval, options.Duration)
+	}
+	pruned := variant{traffic: workload.TrafficOptions{HasPruning: true}}
+	return withRun(ctx, options.Options, pruned, func(ctx context.Context, r *run) (*SoakReport, error) {
+		periods := make([]period, options.Duration/options.Interval)
+		intervals := make([]SoakInterval, len(periods))
+		for index := range periods {
+			var err error
+			if periods[index], err = r.measureSteadyPeriod(ctx, options.Interval); err != nil {
+				return nil, err
+			}
+			intervals[index] = r.describeInterval(periods[index], periods[0])
+			r.Logger.Info("soak", "interval", index+1, "storage_mib", intervals[index].StorageMemory,
+				"servers_mib", intervals[index].ServerMemory, "disk_mib", intervals[index].Disk)
+		}
+		findings, err := r.finish(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for index, period := range periods {
+			statistics := &findings.Windows[period.windowIndex]
+			intervals[index].CommitsPerSecond = divide(statistics.Commits, period.getSeconds())
+			intervals[index].DeliveryP99 = summarize(statistics.MergeClasses(includeAll).Delivery).P99
+			intervals[index].MaxPushDelay = Milliseconds(statistics.PushDelay.Max)
+		}
+		return &SoakReport{Setup: r.setup, Verdict: r.makeVerdict(findings), Intervals: intervals}, nil
+	})
+}
+
+func (r *run) describeInterval(current, first period) SoakInterval {
+	before, after := current.start.usage, current.end.usage
+	cpuSeconds := after.Storage.CPUSeconds + after.Servers.CPUSeconds - before.Storage.CPUSeconds - before.Servers.CPUSeconds
+	interval := SoakInterval{
+		EndSecond: int64((current.end.at - first.start.at).Seconds()), ServerCPUCores: divide(cpuSeconds, current.getSeconds()),
+		StorageMemory: toMebibytes(after.Storage.ResidentBytes), ServerMemory: toMebibytes(after.Servers.ResidentBytes),
+	}
+	if r.cluster != nil {
+		interval.Disk = toMebibytes(r.cluster.MeasureDiskBytes())
+	}
+	return interval
+}
+
+// WriteText implements Report.
+func (r *SoakReport) WriteText(output io.Writer) {
+	r.Setup.writeText(output)
+	writeTable(output, "second\tcommits/s\tdelivery p99 ms\tworst push delay ms\tcores\tstorage MiB\tservers MiB\tdisk MiB", func(table io.Writer) {
+		for _, row := range r.Intervals {
+			printLine(table, "%d\t%.0f\t%s\t%s\t%.2f\t%d\t%d\t%d", row.EndSecond, row.CommitsPerSecond, row.DeliveryP99, row.MaxPushDelay,
+				row.ServerCPUCores, row.StorageMemory, row.ServerMemory, row.Disk)
+		}
+	})
+	r.Verdict.writeText(output)
+}

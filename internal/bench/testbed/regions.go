@@ -1,0 +1,252 @@
+package testbed
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/bench/workload"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/transport"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	adminTimeout   = time.Minute
+	balanceTimeout = 10 * time.Minute
+	// A store that has been silent for longer counts as down.
+	maxSilenceMillis = 1500
+	// Placement has finished when it has changed no region for settlePeriod.
+	settlePeriod = 2 * time.Second
+)
+
+// Regions arranges and inspects the regions that hold a fleet.
+type Regions struct {
+	client     *kvclient.Client
+	logger     *slog.Logger
+	keys       keyEncoder
+	partitions []workload.KeyRange
+}
+
+// OpenRegions connects to the storage nodes of a cluster to which the dispatch app is deployed.
+func OpenRegions(ctx context.Context, addresses []string, fleet workload.Fleet, logger *slog.Logger) (*Regions, error) {
+	client, err := kvclient.Dial(kvclient.Options{Seeds: addresses}, transport.Options{})
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, client.Close)
+	r := &Regions{client: client, logger: logger, partitions: fleet.ListPartitions()}
+	if r.keys, err = loadKeyEncoder(client, r.partitions); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// SplitAndBalance starts a region at each partition of the fleet, and waits until placement has spread them.
+func (r *Regions) SplitAndBalance(ctx context.Context) error {
+	var keys [][]byte
+	for _, partition := range r.partitions {
+		keys = append(keys, r.keys.encodeRange(partition).Start)
+	}
+	if err := r.client.SplitRegions(keys, balanceTimeout); err != nil {
+		return err
+	}
+	return r.WaitUntilBalanced(ctx)
+}
+
+// WaitUntilBalanced waits until the regions are fully replicated, every store leads at least half its
+// share, and placement has stopped moving replicas.
+func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
+	var lastGenerations uint64
+	lastChange := time.Now()
+	return r.waitForStatus(ctx, balanceTimeout, func(status *Status) string {
+		generations := uint64(0)
+		leaderCounts := map[string]int{}
+		for _, region := range status.Regions {
+			generations += region.report.Region.Generation
+			leaderCounts[region.Leader]++
+		}
+		if generations != lastGenerations {
+			lastGenerations, lastChange = generations, time.Now()
+		}
+		for _, address := range status.LiveAddresses {
+			if 2*leaderCounts[address]*len(status.LiveAddresses) < len(status.Regions) {
+				return fmt.Sprintf("%s leads only %d of %d regions", address, leaderCounts[address], len(status.Regions))
+			}
+		}
+		if time.Since(lastChange) < settlePeriod {
+			return "replicas are still moving"
+		}
+		return status.findReplicationGap()
+	})
+}
+
+// WaitUntilReplicated waits until nodes are live stores, and every region has a leader and all its
+// voters on live stores.
+func (r *Regions) WaitUntilReplicated(ctx context.Context, nodes []*Node, timeout time.Duration) error {
+	return r.waitForStatus(ctx, timeout, func(status *Status) string {
+		for _, node := range nodes {
+			if !slices.Contains(status.LiveAddresses, node.GetAddress()) {
+				return node.String() + " is not a live store"
+			}
+		}
+		return status.findReplicationGap()
+	})
+}
+
+// waitForStatus polls until findObstacle returns "".
+func (r *Regions) waitForStatus(ctx context.Context, timeout time.Duration, findObstacle func(*Status) string) error {
+	deadline, nextLogTime := time.Now().Add(timeout), time.Now().Add(10*time.Second)
+	for {
+		status, err := r.ReadStatus()
+		if err != nil {
+			return preferCause(ctx, err)
+		}
+		obstacle := findObstacle(status)
+		switch now := time.Now(); {
+		case obstacle == "":
+			return nil
+		case now.After(deadline):
+			return fmt.Errorf("after %s, %s", timeout, obstacle)
+		case now.After(nextLogTime):
+			nextLogTime = now.Add(10 * time.Second)
+			r.logger.Info("still waiting", "reason", obstacle)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// preferCause prefers the reason for which ctx closed the client to the error that this caused.
+func preferCause(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// Status is the placement of the regions. Nodes are named by their addresses.
+type Status struct {
+	// System is the region of the timestamp oracle. Regions holds all others, in key order.
+	System  Region
+	Regions []Region
+	// LiveAddresses are the stores that answer and may hold replicas.
+	LiveAddresses []string
+
+	replicationFactor int
+	storeIDs          map[string]uint64 // of the live stores
+}
+
+// Region is the placement of one region.
+type Region struct {
+	Leader string // empty if there is none
+	Voters []string
+
+	report         *wire.RegionReport
+	liveVoterCount int
+}
+
+// ReadStatus returns the current placement.
+func (r *Regions) ReadStatus() (*Status, error) {
+	reply, err := r.client.GetStatus(adminTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster's status: %w", err)
+	}
+	status := &Status{replicationFactor: int(reply.Info.ReplicationFactor), storeIDs: map[string]uint64{}}
+	for _, store := range reply.Stores {
+		if store.Record.State == wire.StoreRecord_ACTIVE && store.SilenceMillis <= maxSilenceMillis && store.Report != nil {
+			status.LiveAddresses = append(status.LiveAddresses, store.Record.Address)
+			status.storeIDs[store.Record.Address] = store.Record.Id
+		}
+	}
+	for index, report := range reply.Regions {
+		region := Region{report: report, Leader: reply.Info.FindStore(report.LeaderStoreId).GetAddress()}
+		for _, replica := range report.Region.GetReplicas() {
+			if address := reply.Info.FindStore(replica.StoreId).GetAddress(); !replica.IsLearner {
+				region.Voters = append(region.Voters, address)
+				if status.storeIDs[address] == replica.StoreId {
+					region.liveVoterCount++
+				}
+			}
+		}
+		if index == 0 {
+			status.System = region
+		} else {
+			status.Regions = append(status.Regions, region)
+		}
+	}
+	return status, nil
+}
+
+func (s *Status) findReplicationGap() string {
+	if s.System.report == nil || len(s.Regions) == 0 {
+		return "no region is reported"
+	}
+	for _, region := range append([]Region{s.System}, s.Regions...) {
+		if region.Leader == "" || region.liveVoterCount < s.replicationFactor {
+			return fmt.Sprintf("region %d has the leader %q and %d live voters among %v",
+				region.report.Region.GetId(), region.Leader, region.liveVoterCount, region.Voters)
+		}
+	}
+	return ""
+}
+
+// ListRanges returns the partitions of the fleet that share a key with a region that satisfies include.
+func (r *Regions) ListRanges(status *Status, include func(Region) bool) (ranges []workload.KeyRange) {
+	included := slices.DeleteFunc(slices.Clone(status.Regions), func(region Region) bool { return !include(region) })
+	for _, partition := range r.partitions {
+		span := r.keys.encodeRange(partition)
+		if slices.ContainsFunc(included, func(region Region) bool {
+			return span.Overlaps(kv.Span{Start: region.report.Region.Start, End: region.report.Region.End})
+		}) {
+			ranges = append(ranges, partition)
+		}
+	}
+	return ranges
+}
+
+// SplitAt starts a region at the start of keyRange.
+func (r *Regions) SplitAt(keyRange workload.KeyRange) error {
+	return r.client.SplitRegions([][]byte{r.keys.encodeRange(keyRange).Start}, adminTimeout)
+}
+
+// MoveRandomly moves the region that holds the start of keyRange to random stores, and picks its leader.
+func (r *Regions) MoveRandomly(random *rand.Rand, keyRange workload.KeyRange) error {
+	status, err := r.ReadStatus()
+	if err != nil {
+		return err
+	}
+	key := r.keys.encodeRange(keyRange).Start
+	index := slices.IndexFunc(status.Regions, func(region Region) bool { return bytes.Compare(key, region.report.Region.End) < 0 })
+	if index < 0 || len(status.LiveAddresses) < status.replicationFactor {
+		return fmt.Errorf("the status has %d live stores, and %d regions for the key %q", len(status.LiveAddresses), len(status.Regions), key)
+	}
+	var voters []uint64
+	for _, position := range random.Perm(len(status.LiveAddresses))[:status.replicationFactor] {
+		voters = append(voters, status.storeIDs[status.LiveAddresses[position]])
+	}
+	return r.client.MoveRegion(status.Regions[index].report.Region.Id, voters, voters[0], adminTimeout)
+}
+
+// Decommission returns once node holds no voter.
+func (r *Regions) Decommission(ctx context.Context, node *Node) error {
+	status, err := r.ReadStatus()
+	if err != nil {
+		return err
+	}
+	if err := r.client.SetStoreState(status.storeIDs[node.GetAddress()], wire.StoreRecord_DECOMMISSIONING, adminTimeout); err != nil {
+		return err
+	}
+	return r.waitForStatus(ctx, balanceTimeout, func(status *Status) string {
+		for _, region := range append([]Region{status.System}, status.Regions...) {
+			if slices.Contains(region.Voters, node.GetAddress()) {
+				return fmt.Sprintf("%s still votes in region %d", node, region.report.Region.Id)
+			}
+		}
+		return ""
+	})
+}
