@@ -184,8 +184,8 @@ func (c *Client) convergeStatus(
 // SplitRegions makes each of keys the start of a region.
 func (c *Client) SplitRegions(keys [][]byte, timeout time.Duration) error {
 	for _, key := range keys {
-		if !keySpace.Contains(key) || len(key) > kv.MaxKeyBytes {
-			return fmt.Errorf("%w: split key %q must be in %v and have at most %d bytes", kv.ErrInvalid, key, keySpace, kv.MaxKeyBytes)
+		if !KeySpace.Contains(key) || len(key) > kv.MaxKeyBytes {
+			return fmt.Errorf("%w: split key %q must be in %v and have at most %d bytes", kv.ErrInvalid, key, KeySpace, kv.MaxKeyBytes)
 		}
 	}
 	keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)

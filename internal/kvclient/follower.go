@@ -204,7 +204,7 @@ func (f *follower) queueCommits(commits []*wire.Commit) {
 	}
 	if f.pendingBytes > maxPendingBytes {
 		f.metrics.feedResets.Inc()
-		f.pending, f.pendingBytes = kv.FeedUpdate{Resets: []kv.Span{keySpace}}, 0
+		f.pending, f.pendingBytes = kv.FeedUpdate{Resets: []kv.Span{KeySpace}}, 0
 	}
 }
 

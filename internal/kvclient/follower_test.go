@@ -138,11 +138,11 @@ func (h *feedHarness) checkUpdate() {
 
 // checkRanges compares ranges with their keys. Values change only at test keys and their successors.
 func (h *feedHarness) checkRanges(frontier kv.Frontier) {
-	keys := [][]byte{keySpace.Start}
+	keys := [][]byte{KeySpace.Start}
 	for _, key := range testKeys {
 		keys = append(keys, key, kv.GetSuccessor(key))
 	}
-	keys = append(slices.CompactFunc(keys, slices.Equal), keySpace.End)
+	keys = append(slices.CompactFunc(keys, slices.Equal), KeySpace.End)
 	for first := range len(keys) - 1 {
 		expected := maxTimestamp
 		for end := first + 1; end < len(keys); end++ {
@@ -152,7 +152,7 @@ func (h *feedHarness) checkRanges(frontier kv.Frontier) {
 			}
 		}
 	}
-	require.Equal(h.t, frontier.Get(keySpace), frontier.GetMinimum())
+	require.Equal(h.t, frontier.Get(KeySpace), frontier.GetMinimum())
 }
 
 func (h *feedHarness) runRandomStep(t *rapid.T) {
@@ -177,7 +177,7 @@ func (h *feedHarness) runRandomStep(t *rapid.T) {
 	case action == "write" && cluster.findLock(key) != nil:
 		cluster.commitLock(cluster.findLock(key))
 	case action == "write":
-		span := rapid.SampledFrom([]kv.Span{{Start: key}, {Start: key}, {Start: key, End: keySpace.End}, keySpace}).Draw(t, "held")
+		span := rapid.SampledFrom([]kv.Span{{Start: key}, {Start: key}, {Start: key, End: KeySpace.End}, KeySpace}).Draw(t, "held")
 		cluster.lockKey(key, span, rapid.Uint64Range(0, 5).Draw(t, "boundAge"))
 	case action == "frame":
 		h.sendFrame(node, cluster.emitFrame(node))
@@ -233,7 +233,7 @@ func TestFrontierNamesItsHolder(t *testing.T) {
 	h.cluster.lockKey(locked.Start, locked, 0)
 	h.cluster.locks[0].hold.TransactionId = &wire.TransactionID{SnapshotTimestamp: 7, Nonce: 0xab}
 	h.settle()
-	require.Equal(t, fmt.Sprintf("transaction 7-00000000000000ab in region %d", regionID), h.previous.DescribeHolder(keySpace))
+	require.Equal(t, fmt.Sprintf("transaction 7-00000000000000ab in region %d", regionID), h.previous.DescribeHolder(KeySpace))
 	require.Equal(t, fmt.Sprintf("region %d, last led by n0", regionID), h.previous.DescribeHolder(kv.Span{Start: []byte("a")}))
 
 	h.cluster.withdraw(left)
@@ -281,7 +281,7 @@ func TestSlowObserverGetsAResetInsteadOfUnboundedCommits(t *testing.T) {
 		h.follower.queueCommits([]*wire.Commit{{Stamp: &wire.Stamp{Timestamp: h.cluster.clock}, Writes: []*wire.Pair{write}}})
 	}
 	require.Empty(t, h.follower.pending.Commits)
-	require.Equal(t, []kv.Span{keySpace}, h.follower.pending.Resets)
+	require.Equal(t, []kv.Span{KeySpace}, h.follower.pending.Resets)
 }
 
 // newFleetFollower follows 60 nodes that lead 8,000 regions, and returns a key of each region.
@@ -296,12 +296,12 @@ func newFleetFollower() (*follower, [][]byte) {
 	for index := range frames {
 		addresses[index], frames[index] = fmt.Sprint("n", index), &wire.FeedFrame{IsInitial: true, Stamp: &wire.Stamp{Timestamp: 2}}
 	}
-	keys := [][]byte{keySpace.Start}
+	keys := [][]byte{KeySpace.Start}
 	for index := 1; index < 8000; index++ {
 		keys = append(keys, fmt.Appendf(nil, "\x03%c\x06district-%04d\x00", 1+index/1000, index))
 	}
 	for index, start := range keys {
-		region := &wire.Region{Id: uint64(index + 2), Start: start, End: append(keys, keySpace.End)[index+1]}
+		region := &wire.Region{Id: uint64(index + 2), Start: start, End: append(keys, KeySpace.End)[index+1]}
 		frames[index%60].Announcements = append(frames[index%60].Announcements, &wire.Announcement{Region: region})
 	}
 	f.setAddresses(addresses, 0)

@@ -9,8 +9,8 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// keySpace holds every valid key.
-var keySpace = kv.Span{Start: []byte{0}, End: kv.MaxKey}
+// KeySpace holds every valid key.
+var KeySpace = kv.Span{Start: []byte{0}, End: kv.MaxKey}
 
 // detached is the source index of a segment that no stream advances.
 const detached = -1
@@ -28,7 +28,7 @@ type segment struct {
 // frontier implements kv.Frontier. A frame replaces one source and leaves the segments alone, so
 // publishing a frontier costs time proportional to the number of nodes, not of regions.
 type frontier struct {
-	segments []segment // by start; they tile keySpace
+	segments []segment // by start; they tile KeySpace
 	sources  []*source // by stream index
 	minimum  kv.Timestamp
 }
@@ -73,7 +73,7 @@ func (f *frontier) findSegments(span kv.Span) (first, end int) {
 
 func (f *frontier) getSegmentSpan(index int) kv.Span {
 	if index+1 == len(f.segments) {
-		return kv.Span{Start: f.segments[index].start, End: keySpace.End}
+		return kv.Span{Start: f.segments[index].start, End: KeySpace.End}
 	}
 	return kv.Span{Start: f.segments[index].start, End: f.segments[index+1].start}
 }

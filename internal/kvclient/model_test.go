@@ -42,7 +42,7 @@ func newModelCluster(addresses ...string) *modelCluster {
 		c.nodes = append(c.nodes, &modelNode{address: address, bootID: c.newID()})
 	}
 	c.regions = []*modelRegion{{}}
-	c.announce(c.regions[0], c.nodes[0], &wire.Region{Id: c.newID(), Start: keySpace.Start, End: keySpace.End}, 1)
+	c.announce(c.regions[0], c.nodes[0], &wire.Region{Id: c.newID(), Start: KeySpace.Start, End: KeySpace.End}, 1)
 	return c
 }
 

@@ -36,8 +36,8 @@ func measureTransaction(transaction *kv.Transaction) (int, error) {
 			return 0, fmt.Errorf("%w: a key has %d bytes, and the limit is %d", kv.ErrInvalid, len(write.Key), kv.MaxKeyBytes)
 		case len(write.Value) > kv.MaxValueBytes:
 			return 0, fmt.Errorf("%w: a value has %d bytes, and the limit is %d", kv.ErrInvalid, len(write.Value), kv.MaxValueBytes)
-		case !keySpace.Contains(write.Key):
-			return 0, fmt.Errorf("%w: key %q is outside %v", kv.ErrInvalid, write.Key, keySpace)
+		case !KeySpace.Contains(write.Key):
+			return 0, fmt.Errorf("%w: key %q is outside %v", kv.ErrInvalid, write.Key, KeySpace)
 		}
 		byteCount += len(write.Key) + len(write.Value)
 	}
@@ -76,7 +76,7 @@ func planTransaction(table *spanTable, transaction *kv.Transaction, anchor []byt
 			}
 		}
 	} else if len(p.participants) == 0 {
-		p.getParticipant(keySpace.Start) // an empty transaction still needs a timestamp
+		p.getParticipant(KeySpace.Start) // an empty transaction still needs a timestamp
 	}
 	return p
 }
@@ -84,7 +84,7 @@ func planTransaction(table *spanTable, transaction *kv.Transaction, anchor []byt
 // addReads cuts spans at region boundaries, and reports whether all their regions have leaders.
 func (p *plan) addReads(spans []kv.Span) bool {
 	for _, span := range spans {
-		for span = intersectSpans(span, keySpace); hasKeys(span); {
+		for span = intersectSpans(span, KeySpace); hasKeys(span); {
 			owner := p.getParticipant(span.Start)
 			if owner == nil {
 				return false

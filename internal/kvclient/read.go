@@ -67,9 +67,9 @@ func (c *Client) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration)
 // hasKeys reports whether span contains a valid key.
 func hasKeys(span kv.Span) bool {
 	if span.IsPoint() {
-		return keySpace.Contains(span.Start)
+		return KeySpace.Contains(span.Start)
 	}
-	span = intersectSpans(span, keySpace)
+	span = intersectSpans(span, KeySpace)
 	return bytes.Compare(span.Start, span.End) < 0
 }
 
@@ -160,7 +160,7 @@ func convertResult(result *wire.ReadResult, readRange kv.ReadRange, region *wire
 	for index, pair := range result.Pairs {
 		converted.Pairs[index] = pair.ToKV()
 	}
-	switch span := intersectSpans(readRange.Span, keySpace); {
+	switch span := intersectSpans(readRange.Span, KeySpace); {
 	case len(result.ResumeKey) > 0:
 		converted.ResumeKey = result.ResumeKey
 	case span.IsPoint():

@@ -147,7 +147,7 @@ func (f *follower) announceRegion(stream *stream, announcement *wire.Announcemen
 }
 
 func isValidRange(span kv.Span) bool {
-	return keySpace.Covers(span) && bytes.Compare(span.Start, span.End) < 0
+	return KeySpace.Covers(span) && bytes.Compare(span.Start, span.End) < 0
 }
 
 // updateHolds runs while the previous frame's source, at previousTimestamp, is still in the table.

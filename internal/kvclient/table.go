@@ -48,7 +48,7 @@ type sourceSummary struct {
 }
 
 func newSpanTable() spanTable {
-	return spanTable{frontier: frontier{segments: []segment{{start: keySpace.Start, sourceIndex: detached}}}}
+	return spanTable{frontier: frontier{segments: []segment{{start: KeySpace.Start, sourceIndex: detached}}}}
 }
 
 // addSource returns the index of a new source.
@@ -129,7 +129,7 @@ func (t *spanTable) updateSegments(span kv.Span, update func(*segment)) {
 // splitSegment makes a segment start at key.
 func (t *spanTable) splitSegment(key []byte) {
 	index := t.findSegment(key)
-	if right := t.segments[index]; keySpace.Contains(key) && !bytes.Equal(right.start, key) {
+	if right := t.segments[index]; KeySpace.Contains(key) && !bytes.Equal(right.start, key) {
 		right.start, right.startPrefix = key, getKeyPrefix(key)
 		t.unshareSegments()
 		t.segments = slices.Insert(t.segments, index+1, right)
@@ -224,11 +224,11 @@ func (t *spanTable) computeSourceMinimum(sourceIndex int) kv.Timestamp {
 	}
 	source := t.sources[sourceIndex]
 	if source.timestamp < t.summaries[sourceIndex].maxFloor {
-		includeSpan(keySpace) // only until a new leader passes its predecessor
+		includeSpan(KeySpace) // only until a new leader passes its predecessor
 		return minimum
 	}
 	minimum = source.timestamp
-	source.holds.visitOverlapping(keySpace, func(held *heldSpan) {
+	source.holds.visitOverlapping(KeySpace, func(held *heldSpan) {
 		if held.hold.Bound < minimum {
 			includeSpan(held.span)
 		}
