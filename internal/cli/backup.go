@@ -27,6 +27,7 @@ func newBackupCommand() *cobra.Command {
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{Use: "restore LOCATION", Short: "Verify a backup, and write it to a new cluster on which no server has started"}
+	command.Annotations = map[string]string{newClusterAnnotation: ""}
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, and write nothing")
 	return makeBackupCommand(command, func(session *adminSession, location backup.Location, options backup.Options) error {
 		if *isVerifyOnly {

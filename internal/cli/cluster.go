@@ -11,7 +11,7 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Create a cluster, or run one on this machine", newClusterInitCommand())
+	return newGroupCommand("cluster", "Create a cluster, or run one on this machine", newClusterInitCommand(), newClusterUpCommand())
 }
 
 func newClusterInitCommand() *cobra.Command {
@@ -21,7 +21,8 @@ func newClusterInitCommand() *cobra.Command {
 		Long: "Bootstrap a new cluster from running storage nodes, once.\n\n" +
 			"Every node in --join must be running, and belong to no cluster. The other nodes must have\n" +
 			"the first of them, or a node that does, in their own --join.",
-		Args: cobra.NoArgs,
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{newClusterAnnotation: ""},
 	}
 	replicaCount := command.Flags().Uint32("replicas", 3, "replicas of each region: 1, 3 or 5")
 	return makeAdminCommand(command, 30*time.Second, func(session *adminSession, _ []string) error {

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/readset/readset/internal/certs"
 	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/localcluster"
 	"github.com/readset/readset/internal/transport"
 )
 
@@ -58,6 +61,31 @@ func (f *storageFlags) connect(command *cobra.Command, registerer prometheus.Reg
 	return kvclient.Dial(kvclient.Options{Seeds: seeds, Logger: GetLogger(command), Registerer: registerer}, network)
 }
 
+// findLocalCluster fills in an absent --join, if a cluster on this machine matches.
+func (f *storageFlags) findLocalCluster(dataDirectory, serverURL string) (err error) {
+	var found localServer
+	switch {
+	case len(f.joinAddresses) > 0:
+		return nil
+	case dataDirectory != "":
+		if found.StorageAddresses, found.CertsDirectory, err = localcluster.ReadAddresses(dataDirectory); err != nil {
+			return fmt.Errorf("--data-dir holds no local cluster; pass --join: %w", err)
+		}
+	case serverURL != "" || len(listLocalServers()) > 0:
+		if found, err = findLocalServer(strings.TrimSuffix(serverURL, "/")); err != nil {
+			return err
+		}
+		if found.AdminTokenFile == "" {
+			return fmt.Errorf("--url %s is not a server on this machine; pass storage addresses as --join", serverURL)
+		}
+	}
+	f.joinAddresses, f.certsDirectory = found.StorageAddresses, cmp.Or(f.certsDirectory, found.CertsDirectory)
+	return nil
+}
+
+// newClusterAnnotation marks a command that must not default to the cluster running on this machine.
+const newClusterAnnotation = "new-cluster"
+
 // adminSession is what a command that administers storage works with.
 type adminSession struct {
 	*kvclient.Client
@@ -71,6 +99,13 @@ func makeAdminCommand(command *cobra.Command, defaultTimeout time.Duration, run 
 	session := adminSession{command: command}
 	flags.register(command)
 	command.Flags().DurationVar(&session.timeout, "timeout", defaultTimeout, "how long to wait for the cluster")
+	var dataDirectory, serverURL string
+	if _, isNewCluster := command.Annotations[newClusterAnnotation]; !isNewCluster {
+		command.Flag("join").Usage += " (default: those of the cluster running on this machine)"
+		command.Flags().StringVar(&dataDirectory, "data-dir", "", "instead of --join: the data directory of \"cluster up\" or \"dev\"")
+		command.Flags().StringVar(&serverURL, "url", "", "instead of --join: the URL of a server on this machine")
+		command.PreRunE = func(*cobra.Command, []string) error { return flags.findLocalCluster(dataDirectory, serverURL) }
+	}
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		if session.Client, err = flags.connect(command, nil); err != nil {
 			return err

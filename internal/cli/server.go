@@ -42,8 +42,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 // loadConfig reads the files that the flags name. The caller sets Store.
 func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (config server.Config, err error) {
 	config = f.config
-	config.GoApp, config.Logger, config.Registry = options.GoApp, GetLogger(command), prometheus.NewRegistry()
-	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	config.GoApp, config.Logger, config.Registry = options.GoApp, GetLogger(command), newProcessRegistry()
 	config.CacheBytes = int(f.cacheSize)
 	if config.Auth.AdminToken, err = readSecret(f.adminTokenFile, adminTokenVariable); err != nil {
 		return config, fmt.Errorf("--admin-token-file: %w", err)
@@ -62,6 +61,13 @@ func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (confi
 		config.TLSConfig = &tls.Config{GetCertificate: certificate.GetCurrent}
 	}
 	return config, nil
+}
+
+// newProcessRegistry returns a registry with the metrics of the process and the Go runtime.
+func newProcessRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
 }
 
 // publishLocalServer lets the user's other commands find a server on loopback, until remove is called.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
@@ -95,12 +94,9 @@ func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err erro
 }
 
 func (s *storageCommand) serveHTTP(ctx context.Context, node *daemon.Daemon, logger *slog.Logger) (*http.Server, error) {
-	var adminToken string
-	if s.adminTokenFile != "" {
-		var err error
-		if adminToken, err = auth.ReadSecret(s.adminTokenFile); err != nil {
-			return nil, err
-		}
+	adminToken, err := readSecret(s.adminTokenFile, adminTokenVariable)
+	if err != nil {
+		return nil, fmt.Errorf("--admin-token-file: %w", err)
 	}
 	authenticator, err := auth.New(ctx, auth.Config{AdminToken: adminToken}, logger)
 	if err != nil {
@@ -118,11 +114,9 @@ func (s *storageCommand) serveHTTP(ctx context.Context, node *daemon.Daemon, log
 	profiles.HandleFunc("/", pprof.Index)
 	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	process := prometheus.NewRegistry()
-	process.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	routes.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{node, process}, promhttp.HandlerOpts{}))
+	routes.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{node, newProcessRegistry()}, promhttp.HandlerOpts{}))
 	routes.Handle("GET /debug/pprof/", guardHandler(authenticator.CheckAdmin, http.StatusUnauthorized, profiles))
 	server := &http.Server{
 		Handler:           guardHandler(originPolicy.Check, http.StatusForbidden, routes),

@@ -135,6 +135,7 @@ func (c *Cluster) start(ctx context.Context) error {
 }
 
 func (c *Cluster) prepareDirectory() (err error) {
+	c.layout.HasNodeTLS = c.options.HasNodeTLS
 	if err := c.layout.growStorage(c.options.StorageNodeCount, 3, c.options.HasDistinctIPs); err != nil {
 		return err
 	}

@@ -50,6 +50,7 @@ func StartInProcess(ctx context.Context, options InProcessOptions) (*InProcess, 
 }
 
 func (c *InProcess) start(ctx context.Context) error {
+	c.layout.HasNodeTLS = false
 	if err := c.layout.growStorage(c.options.StorageNodeCount, 1, false); err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type layout struct {
 	Version int `json:"version"`
 	// IsInitialized prevents a second bootstrap, even if every store has been deleted.
 	IsInitialized    bool     `json:"isInitialized"`
+	HasNodeTLS       bool     `json:"hasNodeTls"`
 	StorageAddresses []string `json:"storageAddresses"`
 	MetricsAddresses []string `json:"metricsAddresses"` // of each storage node
 	ServerAddresses  []string `json:"serverAddresses"`
@@ -58,18 +59,26 @@ func openLayout(directory string) (*layout, error) {
 		l.close()
 		return nil, fmt.Errorf("data directory %s is in use by another cluster: %w", directory, err)
 	}
-	if err := l.load(); err != nil {
+	if err := l.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		l.close()
 		return nil, fmt.Errorf("%s: %w", l.getPath(layoutFile), err)
 	}
 	return l, nil
 }
 
+// ReadAddresses returns the storage addresses of the cluster in a data directory, and its certificate
+// directory if it uses one.
+func ReadAddresses(dataDirectory string) (addresses []string, certsDirectory string, err error) {
+	l := &layout{directory: dataDirectory}
+	if err := l.load(); err != nil || !l.HasNodeTLS {
+		return l.StorageAddresses, "", err
+	}
+	return l.StorageAddresses, l.getPath(CertsDirectory), nil
+}
+
 func (l *layout) load() error {
 	contents, err := os.ReadFile(l.getPath(layoutFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if err := json.Unmarshal(contents, l); err != nil {
