@@ -127,6 +127,9 @@ func (f *boundFunction) invokeAndRecover(current *run, arguments []byte) (result
 		}
 	}()
 	encoded, err := f.invoke(current, arguments, current.resultBuffer[:0])
+	if current.session.Err() != nil {
+		return nil, nil // Finish returns it
+	}
 	if err != nil {
 		return nil, convertError(err)
 	}

@@ -25,9 +25,8 @@ const (
 	MaxReadBytes  = 256 << 20
 	MaxWriteCount = 200_000 // rows written
 	// MaxWriteBytes leaves room in a transaction for its read set and its reply.
-	MaxWriteBytes          = kv.MaxTransactionBytes / 4 * 3
-	MaxQueryResultBytes    = 64 << 20
-	MaxMutationResultBytes = 3 << 20 // the reply is stored with the commit
+	MaxWriteBytes  = kv.MaxTransactionBytes / 4 * 3
+	MaxResultBytes = 64 << 20
 )
 
 // Session is the database as one run of a function sees it. It is not safe for concurrent use.
@@ -100,12 +99,8 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 	if s.err != nil {
 		return function.Outcome{}, s.err
 	}
-	maxResultBytes := MaxQueryResultBytes
-	if s.kind == function.Mutation {
-		maxResultBytes = MaxMutationResultBytes
-	}
-	if thrown == nil && len(result) > maxResultBytes {
-		thrown = newLimitError("the result of %d bytes exceeds the limit of %d", len(result), maxResultBytes)
+	if thrown == nil && len(result) > MaxResultBytes {
+		thrown = newLimitError("the result of %d bytes exceeds the limit of %d", len(result), MaxResultBytes)
 	}
 	if thrown != nil {
 		return function.Outcome{Thrown: thrown, ClaimsRead: s.claimsRead}, nil

@@ -1,9 +1,11 @@
 package value
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,10 +17,14 @@ import (
 // MaxDepth limits the nesting of arrays and objects.
 const MaxDepth = 64
 
+// maxPointerBytes limits the path in an error message.
+const maxPointerBytes = 200
+
 // A Tree is a parsed JSON value: nil, bool, float64, string, []Tree or map[string]Tree.
 type Tree = any
 
-// ParseTree parses JSON. It refuses duplicate names, invalid Unicode and nesting beyond MaxDepth.
+// ParseTree parses JSON. It refuses duplicate names, invalid Unicode, nesting beyond MaxDepth, and
+// integers that a float64 would round.
 func ParseTree(text []byte) (Tree, error) {
 	var tree Tree
 	if err := json.Unmarshal(text, &tree); err != nil {
@@ -27,11 +33,39 @@ func ParseTree(text []byte) (Tree, error) {
 	if exceedsDepth(tree, MaxDepth) {
 		return nil, fmt.Errorf("arrays and objects are nested deeper than the limit of %d levels", MaxDepth)
 	}
-	return tree, nil
+	return tree, checkIntegers(text)
+}
+
+// checkIntegers requires valid JSON.
+func checkIntegers(text []byte) error {
+	const maxExactDigitCount = 15
+	digitCount := 0
+	if !slices.ContainsFunc(text, func(character byte) bool {
+		if digitCount++; character < '0' || character > '9' {
+			digitCount = 0
+		}
+		return digitCount > maxExactDigitCount
+	}) {
+		return nil
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
+	for token, err := decoder.ReadToken(); err == nil; token, err = decoder.ReadToken() {
+		if token.Kind() == '0' && IsRoundedInteger(token.String()) {
+			return fmt.Errorf("the integer in %.*q has more digits than a number holds; use a string",
+				maxPointerBytes, string(decoder.StackPointer()))
+		}
+	}
+	return nil
+}
+
+// IsRoundedInteger reports whether literal is a whole number that would read back as another one.
+func IsRoundedInteger(literal string) bool {
+	number, _ := strconv.ParseFloat(literal, 64)
+	return math.Abs(number) > MaxSafeInteger && !strings.ContainsAny(literal, ".eE") &&
+		strconv.FormatFloat(number, 'f', -1, 64) != literal && strconv.FormatFloat(number, 'f', 0, 64) != literal
 }
 
 func describeParseError(err error) error {
-	const maxPointerBytes = 200
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		return fmt.Errorf("invalid JSON at byte %d, in %.*q: %w",
 			syntax.ByteOffset, maxPointerBytes, string(syntax.JSONPointer), syntax.Err)

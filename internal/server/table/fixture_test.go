@@ -1,0 +1,124 @@
+package table
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
+)
+
+const testSchema = `{"tables":[
+	{"name":"loads","primaryKey":["depot","id"],"fields":[
+		{"name":"depot","validator":{"type":"string"}},
+		{"name":"id","validator":{"type":"number"}},
+		{"name":"rate","validator":{"type":"number"}},
+		{"name":"truck","validator":{"type":"string"},"optional":true},
+		{"name":"note","validator":{"type":"any"},"optional":true}],
+	 "indexes":[{"name":"by_rate","fields":["depot","rate"]},{"name":"by_truck","fields":["truck"]}]},
+	{"name":"events","fields":[{"name":"text","validator":{"type":"string"}}]}]}`
+
+// The column ids of the table "loads".
+const (
+	depotID = iota
+	idID
+	rateID
+	truckID
+	noteID
+	loadColumnCount
+)
+
+// fixture is a schema and a function.Snapshot that records its reads.
+type fixture struct {
+	t             require.TestingT
+	loads, events *schema.Table
+	pairs         map[string][]byte
+	reads         []kv.Span
+	prefetchSizes []int
+	failure       error
+}
+
+func newFixture(t require.TestingT) *fixture {
+	definition, err := schema.ParseDefinition([]byte(testSchema))
+	require.NoError(t, err)
+	tables := schema.Compile(schema.Layout{}.Evolve(definition), nil).Tables
+	return &fixture{t: t, loads: tables[0], events: tables[1], pairs: map[string][]byte{}}
+}
+
+func (f *fixture) open(kind function.Kind) *Session {
+	f.reads, f.prefetchSizes = nil, nil
+	return Open(&function.Call{Snapshot: f, WallClock: time.Unix(1e9, 0), Identity: function.Identity{"sub": `"a"`}}, kind)
+}
+
+func (f *fixture) commit(session *Session) []kv.Pair {
+	outcome, err := session.Finish([]byte("null"), nil)
+	require.NoError(f.t, err)
+	for _, write := range outcome.Writes {
+		if f.pairs[string(write.Key)] = write.Value; write.Value == nil {
+			delete(f.pairs, string(write.Key))
+		}
+	}
+	return outcome.Writes
+}
+
+// insertLoads commits count loads at depot "a", whose rate is their id.
+func (f *fixture) insertLoads(count int) {
+	session := f.open(function.Mutation)
+	for id := range count {
+		require.NoError(f.t, session.Insert(f.loads, newLoad("a", id, id)))
+	}
+	f.commit(session)
+}
+
+func newLoad(depot string, id, rate int) []value.Value {
+	return []value.Value{value.NewString(depot), value.NewNumber(float64(id)), value.NewNumber(float64(rate)), {}, {}}
+}
+
+func (f *fixture) decode(row value.Row) []value.Value {
+	if row == nil {
+		return nil
+	}
+	fields := make([]value.Value, loadColumnCount)
+	require.NoError(f.t, row.Decode(fields))
+	return fields
+}
+
+func (f *fixture) isRead(key []byte) bool {
+	return slices.ContainsFunc(f.reads, func(span kv.Span) bool { return span.Contains(key) })
+}
+
+func (f *fixture) Get(key []byte) ([]byte, error) {
+	f.reads = append(f.reads, kv.Span{Start: slices.Clone(key)})
+	return f.pairs[string(key)], f.failure
+}
+
+func (f *fixture) Scan(span kv.Span, reverse bool, _ int, visit func(key, value []byte) bool) error {
+	require.Less(f.t, string(span.Start), string(span.End))
+	span = kv.Span{Start: slices.Clone(span.Start), End: slices.Clone(span.End)}
+	keys := slices.Sorted(maps.Keys(f.pairs))
+	if reverse {
+		slices.Reverse(keys)
+	}
+	for _, key := range keys {
+		if span.Contains([]byte(key)) && !visit([]byte(key), f.pairs[key]) {
+			if reverse {
+				span.Start = []byte(key)
+			} else {
+				span.End = kv.GetSuccessor([]byte(key))
+			}
+			break
+		}
+	}
+	f.reads = append(f.reads, span)
+	return f.failure
+}
+
+func (f *fixture) Prefetch(keys [][]byte) error {
+	f.prefetchSizes = append(f.prefetchSizes, len(keys))
+	return f.failure
+}
