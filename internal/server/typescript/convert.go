@@ -99,9 +99,9 @@ func (i *instance) newKey(primary *schema.Index, fields []value.Value) quickjs.V
 
 // appendJSON appends v as JSON. isStored refuses NaN and infinities, which JSON turns into null.
 func (i *instance) appendJSON(buffer []byte, v quickjs.Value, isStored bool) ([]byte, error) {
-	text, isPlain := i.vm.AppendPlainJSON(buffer, v, table.MaxQueryResultBytes)
-	if len(text) > table.MaxQueryResultBytes {
-		return nil, newLimitError("the JSON form of a value exceeds the limit of %d bytes", table.MaxQueryResultBytes)
+	text, isPlain := i.vm.AppendPlainJSON(buffer, v, table.MaxResultBytes)
+	if len(text) > table.MaxResultBytes {
+		return nil, newLimitError("the JSON form of a value exceeds the limit of %d bytes", table.MaxResultBytes)
 	}
 	if isPlain {
 		return text, nil
