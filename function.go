@@ -109,6 +109,8 @@ func (f *boundFunction) Kind() function.Kind { return f.kind }
 func (f *boundFunction) IsInternal() bool    { return f.isInternal }
 func (f *boundFunction) Version() uint64     { return f.version }
 
+func (f *boundFunction) GetArgumentValidator() *schema.Validator { return f.arguments }
+
 func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) {
 	return f.arguments.CanonicalizeArguments(arguments)
 }

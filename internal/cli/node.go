@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/readset/readset/internal/health"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -15,31 +16,31 @@ const progressPollInterval = 250 * time.Millisecond
 
 func newNodeCommand() *cobra.Command {
 	return newGroupCommand("node", "List, drain and remove storage nodes",
-		newReportCommand("list", "List the storage nodes", func(health *clusterHealth) any { return health.Nodes }, printNodes),
+		newReportCommand("list", "List the storage nodes", func(cluster *health.Cluster) any { return cluster.Nodes }, printNodes),
 		newNodeStateCommand(nodeStateChange{
 			name: "drain", summary: "Move leadership off a node, so that it can be stopped without a pause",
 			state: wire.StoreRecord_DRAINING, timeout: 5 * time.Minute,
-			remainingNoun: "regions to hand over", countRemaining: func(node nodeHealth) int { return node.LeaderCount },
+			remainingNoun: "regions to hand over", countRemaining: func(node health.Node) int { return node.LeaderCount },
 			outcome: "is drained; run \"readset node undrain\" when it is back",
 		}),
 		newNodeStateCommand(nodeStateChange{
 			name: "undrain", summary: "Return a drained or decommissioning node to service",
 			state: wire.StoreRecord_ACTIVE, timeout: statusTimeout,
-			countRemaining: func(nodeHealth) int { return 0 },
+			countRemaining: func(health.Node) int { return 0 },
 			outcome:        "is active",
 		}),
 		newNodeStateCommand(nodeStateChange{
 			name: "decommission", summary: "Move all replicas off a node, so that it can be removed for good",
 			state: wire.StoreRecord_DECOMMISSIONING, timeout: 24 * time.Hour,
-			remainingNoun: "replicas to move", countRemaining: func(node nodeHealth) int { return node.ReplicaCount },
+			remainingNoun: "replicas to move", countRemaining: func(node health.Node) int { return node.ReplicaCount },
 			outcome: "is decommissioned; stop it and delete its data directory",
 		}),
 	)
 }
 
-func printNodes(session *adminSession, health *clusterHealth) error {
+func printNodes(session *adminSession, cluster *health.Cluster) error {
 	lines := []string{"ADDRESS\tSTORE\tZONE\tSTATE\tLIVE\tREPLICAS\tLEADERS"}
-	for _, node := range health.Nodes {
+	for _, node := range cluster.Nodes {
 		lines = append(lines, fmt.Sprintf("%s\t%s\t%s\t%s\t%t\t%d\t%d",
 			node.Address, node.StoreID, cmp.Or(node.Zone, "-"), node.State, node.IsLive, node.ReplicaCount, node.LeaderCount))
 	}
@@ -51,7 +52,7 @@ type nodeStateChange struct {
 	name, summary          string
 	state                  wire.StoreRecord_State
 	timeout                time.Duration
-	countRemaining         func(nodeHealth) int
+	countRemaining         func(health.Node) int
 	remainingNoun, outcome string
 }
 
@@ -79,13 +80,13 @@ func newNodeStateCommand(change nodeStateChange) *cobra.Command {
 func (c nodeStateChange) waitUntilDone(session *adminSession, store *wire.StoreRecord) error {
 	printedCount, idleCount := 0, 0
 	for deadline := time.Now().Add(session.timeout); time.Now().Before(deadline); time.Sleep(progressPollInterval) {
-		health, err := session.getHealth()
+		cluster, err := session.getHealth()
 		if err != nil {
 			return err
 		}
 		count := 0
-		if index := slices.IndexFunc(health.Nodes, func(node nodeHealth) bool { return node.StoreID == formatStoreID(store.Id) }); index >= 0 {
-			count = c.countRemaining(health.Nodes[index])
+		if index := slices.IndexFunc(cluster.Nodes, func(node health.Node) bool { return node.StoreID == health.FormatStoreID(store.Id) }); index >= 0 {
+			count = c.countRemaining(cluster.Nodes[index])
 		}
 		if count > 0 {
 			idleCount = 0
@@ -109,7 +110,7 @@ func findStore(info *wire.ClusterInfo, name string) (*wire.StoreRecord, error) {
 		if store.State == wire.StoreRecord_REPLACED {
 			continue
 		}
-		if store.Address == name || formatStoreID(store.Id) == name {
+		if store.Address == name || health.FormatStoreID(store.Id) == name {
 			return store, nil
 		}
 		addresses = append(addresses, store.Address)

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/readset/readset/internal/health"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/wire"
@@ -20,15 +21,15 @@ import (
 
 func newRegionCommand() *cobra.Command {
 	return newGroupCommand("region", "List, split and move regions",
-		newReportCommand("list", "List the regions in key order", func(health *clusterHealth) any { return health.regions }, printRegions),
+		newReportCommand("list", "List the regions in key order", func(cluster *health.Cluster) any { return cluster.Regions }, printRegions),
 		newRegionSplitCommand(),
 		newRegionMoveCommand(),
 	)
 }
 
-func printRegions(session *adminSession, health *clusterHealth) error {
+func printRegions(session *adminSession, cluster *health.Cluster) error {
 	lines := []string{"ID\tSIZE\tWRITES/S\tLEADER\tVOTERS\tSTART KEY"}
-	for _, region := range health.regions {
+	for _, region := range cluster.Regions {
 		lines = append(lines, fmt.Sprintf("%d\t%s\t%.0f\t%s\t%s\t%s", region.ID, humanize.IBytes(region.ByteCount),
 			region.WritesPerSecond, cmp.Or(region.Leader, "none"), strings.Join(region.Voters, ","), cmp.Or(region.StartKey, "(system)")))
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/internal/health"
 )
 
 const (
@@ -19,46 +21,46 @@ const (
 
 func newStatusCommand() *cobra.Command {
 	return newReportCommand("status", "Show the cluster's health, and what holds a frontier back",
-		func(health *clusterHealth) any { return health }, printStatus)
+		func(cluster *health.Cluster) any { return cluster }, printStatus)
 }
 
 // newReportCommand returns a command that prints the cluster's health as text, or with --json the
 // part of it that selectJSON returns.
 func newReportCommand(
-	name, summary string, selectJSON func(*clusterHealth) any, printText func(*adminSession, *clusterHealth) error,
+	name, summary string, selectJSON func(*health.Cluster) any, printText func(*adminSession, *health.Cluster) error,
 ) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	return makeAdminCommand(command, statusTimeout, func(session *adminSession, _ []string) error {
-		health, err := session.getHealth()
+		cluster, err := session.getHealth()
 		if err != nil {
 			return err
 		}
 		if !*isJSON {
-			return printText(session, health)
+			return printText(session, cluster)
 		}
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetIndent("", "  ")
-		return encoder.Encode(selectJSON(health))
+		return encoder.Encode(selectJSON(cluster))
 	})
 }
 
-func printStatus(session *adminSession, health *clusterHealth) error {
-	if health.IsHealthy {
-		session.printLine("Cluster %s is healthy.", health.ClusterID)
+func printStatus(session *adminSession, cluster *health.Cluster) error {
+	if cluster.IsHealthy {
+		session.printLine("Cluster %s is healthy.", cluster.ClusterID)
 	} else {
-		session.printLine("Cluster %s is degraded:\n  %s", health.ClusterID, strings.Join(health.Problems, "\n  "))
+		session.printLine("Cluster %s is degraded:\n  %s", cluster.ClusterID, strings.Join(cluster.Problems, "\n  "))
 	}
-	session.printLine("Regions: %d, with %d replicas each", health.RegionCount, health.ReplicationFactor)
-	session.printLine("Oracle: %s, at timestamp %d", health.OracleLeader, health.Timestamp)
-	if len(health.FrontierHolders) == 0 {
+	session.printLine("Regions: %d, with %d replicas each", cluster.RegionCount, cluster.ReplicationFactor)
+	session.printLine("Oracle: %s, at timestamp %d", cluster.OracleLeader, cluster.Timestamp)
+	if len(cluster.FrontierHolders) == 0 {
 		session.printLine("Frontiers: none is held")
 	} else {
 		session.printLine("Frontiers are held by:")
 	}
-	for index, holder := range health.FrontierHolders {
+	for index, holder := range cluster.FrontierHolders {
 		if index == maxPrintedHolderCount {
-			session.printLine("  and %d more", len(health.FrontierHolders)-index)
+			session.printLine("  and %d more", len(cluster.FrontierHolders)-index)
 			break
 		}
 		if holder.LagMillis == 0 {
@@ -68,7 +70,7 @@ func printStatus(session *adminSession, health *clusterHealth) error {
 		}
 	}
 	session.printLine("")
-	return printNodes(session, health)
+	return printNodes(session, cluster)
 }
 
 // printTable aligns lines whose columns are separated by tabs.
@@ -76,4 +78,12 @@ func (s *adminSession) printTable(lines []string) error {
 	table := tabwriter.NewWriter(s.command.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, strings.Join(lines, "\n"))
 	return table.Flush()
+}
+
+func (s *adminSession) getHealth() (*health.Cluster, error) {
+	status, err := s.GetStatus(s.timeout)
+	if err != nil {
+		return nil, err
+	}
+	return health.Assess(status), nil
 }

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,9 @@ type Config struct {
 	LoadBundle func(bundle []byte) (Code, error)
 	// GoApp is the code compiled into this server, or nil.
 	GoApp *GoApp
+	// BindSystemFunctions, if set, returns the server's own functions for a schema. Their names start
+	// with an underscore.
+	BindSystemFunctions func(*schema.Schema) map[string]function.Function
 }
 
 // Catalog implements function.Catalog. It is safe for concurrent use.
@@ -91,6 +95,16 @@ func (c *Catalog) GetSchema(at kv.Stamp) (*schema.Schema, error) {
 		return nil, err
 	}
 	return loaded.schema, nil
+}
+
+// ListFunctions returns the sorted names of the app's functions at the stamp.
+func (c *Catalog) ListFunctions(at kv.Stamp) ([]string, error) {
+	loaded, err := c.getProgram(at)
+	if err != nil {
+		return nil, err
+	}
+	active := &loaded.record.Active
+	return slices.Sorted(slices.Values(slices.Concat(active.Go.Functions, active.TypeScript.Functions))), nil
 }
 
 // CheckReady returns an error if this server cannot run the cluster's current Go functions, or has
@@ -149,6 +163,9 @@ func (c *Catalog) loadProgram(at kv.Stamp) (*program, error) {
 		return nil, err
 	}
 	loaded := &program{version: at.CatalogVersion, record: stored, schema: stored.compileSchema()}
+	if c.BindSystemFunctions != nil {
+		loaded.systemFunctions = c.BindSystemFunctions(loaded.schema)
+	}
 	if c.GoApp != nil && stored.Active.Go.Version == c.goComponent.Version {
 		if loaded.goFunctions, err = c.GoApp.Bind(loaded.schema); err != nil {
 			return nil, fmt.Errorf("bind the Go app to catalog version %d: %w", at.CatalogVersion, err)
@@ -190,6 +207,7 @@ type program struct {
 	goFunctions     function.Program // nil unless this server has the active Go code
 	bundle          Code
 	bundleFunctions function.Program
+	systemFunctions map[string]function.Function
 }
 
 func (p *program) FindFunction(name string) (function.Function, error) {
@@ -200,6 +218,8 @@ func (p *program) FindFunction(name string) (function.Function, error) {
 		// Running other code than the catalog names would give two results for one label.
 		return nil, function.NewError(function.CodeUnavailable,
 			"this server does not have the current version of function %q; use another server", name)
+	case p.systemFunctions[name] != nil:
+		return p.systemFunctions[name], nil
 	case p.bundleFunctions != nil:
 		return p.bundleFunctions.FindFunction(name)
 	}

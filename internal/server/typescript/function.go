@@ -52,8 +52,12 @@ func (f *boundFunction) IsInternal() bool { return f.module.functions[f.index].V
 
 func (f *boundFunction) Version() uint64 { return f.version }
 
+func (f *boundFunction) GetArgumentValidator() *schema.Validator {
+	return f.module.functions[f.index].validator
+}
+
 func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) {
-	return f.module.functions[f.index].validator.CanonicalizeArguments(arguments)
+	return f.GetArgumentValidator().CanonicalizeArguments(arguments)
 }
 
 func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {

@@ -1,8 +1,10 @@
 package value
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
+	"strings"
 )
 
 // The first byte of a key component, in index order.
@@ -51,3 +53,36 @@ func appendTerminated(dst []byte, text string) []byte {
 	}
 	return append(append(dst, text[start:]...), 0)
 }
+
+// CutKey decodes the first component of key, and reports whether it is complete.
+func CutKey(key []byte) (component Value, rest []byte, ok bool) {
+	if len(key) == 0 {
+		return Value{}, nil, false
+	}
+	switch tag, body := key[0], key[1:]; tag {
+	case keyAbsent:
+		return Value{}, body, true
+	case keyNull:
+		return Value{Kind: Null}, body, true
+	case keyFalse, keyTrue:
+		return NewBoolean(tag == keyTrue), body, true
+	case keyNumber:
+		if len(body) < 8 {
+			break
+		}
+		bits := binary.BigEndian.Uint64(body) ^ 1<<63
+		if bits>>63 == 1 {
+			bits = ^bits | 1<<63
+		}
+		return NewNumber(math.Float64frombits(bits)), body[8:], IsFinite(math.Float64frombits(bits))
+	case keyString, keyComposite:
+		escaped, rest, isTerminated := bytes.Cut(body, []byte{0})
+		if component = NewString(keyUnescaper.Replace(string(escaped))); tag == keyComposite {
+			component.Kind = Composite
+		}
+		return component, rest, isTerminated
+	}
+	return Value{}, nil, false
+}
+
+var keyUnescaper = strings.NewReplacer("\x01\x01", "\x00", "\x01\x02", "\x01")

@@ -1,4 +1,5 @@
-package cli
+// Package health interprets the status of a storage cluster for operators.
+package health
 
 import (
 	"cmp"
@@ -18,8 +19,8 @@ const (
 	maxHealthyLagMillis = 1000
 )
 
-// clusterHealth is the output of "status --json".
-type clusterHealth struct {
+// Cluster is the output of "status --json".
+type Cluster struct {
 	ClusterID         string   `json:"clusterId"`
 	IsHealthy         bool     `json:"healthy"`
 	Problems          []string `json:"problems"`
@@ -31,20 +32,21 @@ type clusterHealth struct {
 	UnavailableRegionCount     int `json:"unavailableRegionCount"`
 	UnderReplicatedRegionCount int `json:"underReplicatedRegionCount"`
 
-	FrontierHolders []frontierHolder `json:"frontierHolders"` // the longest lag first
-	Nodes           []nodeHealth     `json:"nodes"`
+	FrontierHolders []FrontierHolder `json:"frontierHolders"` // the longest lag first
+	Nodes           []Node           `json:"nodes"`
 
-	regions []regionHealth
+	Regions []Region `json:"-"` // in key order
 }
 
-// frontierHolder is a region or transaction that keeps the resolved timestamp of some keys back.
-type frontierHolder struct {
+// FrontierHolder is a region or transaction that keeps the resolved timestamp of some keys back.
+type FrontierHolder struct {
 	RegionID    uint64 `json:"regionId"`
 	Description string `json:"description"`
 	LagMillis   uint64 `json:"lagMs,omitempty"` // unknown for a region without a leader
 }
 
-type nodeHealth struct {
+// Node is a storage node.
+type Node struct {
 	StoreID       string `json:"storeId"`
 	Address       string `json:"address"`
 	Zone          string `json:"zone"`
@@ -56,7 +58,8 @@ type nodeHealth struct {
 	LeaderCount   int    `json:"leaderCount"`
 }
 
-type regionHealth struct {
+// Region is a region and the addresses of its replicas.
+type Region struct {
 	ID              uint64   `json:"id"`
 	StartKey        string   `json:"startKey"` // hexadecimal; empty for the system region
 	EndKey          string   `json:"endKey"`
@@ -68,20 +71,22 @@ type regionHealth struct {
 	IsChanging      bool     `json:"changing"`
 }
 
-func formatStoreID(id uint64) string { return fmt.Sprintf("%016x", id) }
+// FormatStoreID returns the form in which operators see a store id.
+func FormatStoreID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-func assessHealth(status *wire.Status) *clusterHealth {
+// Assess finds the problems in status.
+func Assess(status *wire.Status) *Cluster {
 	info := status.Info
-	health := &clusterHealth{
-		ClusterID: formatStoreID(info.GetClusterId()), Timestamp: status.Timestamp, OracleLeader: info.GetSystemLeaderAddress(),
+	health := &Cluster{
+		ClusterID: FormatStoreID(info.GetClusterId()), Timestamp: status.Timestamp, OracleLeader: info.GetSystemLeaderAddress(),
 		ReplicationFactor: int(info.GetReplicationFactor()), RegionCount: len(status.Regions),
-		Problems: []string{}, FrontierHolders: []frontierHolder{}, Nodes: make([]nodeHealth, len(status.Stores)),
+		Problems: []string{}, FrontierHolders: []FrontierHolder{}, Nodes: make([]Node, len(status.Stores)),
 	}
-	nodesByID := map[uint64]*nodeHealth{}
+	nodesByID := map[uint64]*Node{}
 	for index, store := range status.Stores {
 		record := store.Record
-		health.Nodes[index] = nodeHealth{
-			StoreID: formatStoreID(record.Id), Address: record.Address, Zone: record.Zone, State: strings.ToLower(record.State.String()),
+		health.Nodes[index] = Node{
+			StoreID: FormatStoreID(record.Id), Address: record.Address, Zone: record.Zone, State: strings.ToLower(record.State.String()),
 			IsLive:     store.SilenceMillis <= maxLiveSilenceMillis && record.State != wire.StoreRecord_REPLACED,
 			IsDiskSlow: store.Report.GetIsDiskSlow(), SilenceMillis: store.SilenceMillis,
 		}
@@ -93,8 +98,8 @@ func assessHealth(status *wire.Status) *clusterHealth {
 	for index, store := range status.Stores {
 		health.assessNode(&health.Nodes[index], store)
 	}
-	health.Nodes = slices.DeleteFunc(health.Nodes, func(node nodeHealth) bool { return node.State == "replaced" && node.ReplicaCount == 0 })
-	slices.SortStableFunc(health.FrontierHolders, func(a, b frontierHolder) int {
+	health.Nodes = slices.DeleteFunc(health.Nodes, func(node Node) bool { return node.State == "replaced" && node.ReplicaCount == 0 })
+	slices.SortStableFunc(health.FrontierHolders, func(a, b FrontierHolder) int {
 		return cmp.Compare(b.LagMillis-1, a.LagMillis-1) // an unknown lag wraps around, and comes first
 	})
 	if !info.GetIsFormed() {
@@ -110,19 +115,19 @@ func assessHealth(status *wire.Status) *clusterHealth {
 	return health
 }
 
-func (h *clusterHealth) addProblem(format string, arguments ...any) {
+func (h *Cluster) addProblem(format string, arguments ...any) {
 	h.Problems = append(h.Problems, fmt.Sprintf(format, arguments...))
 }
 
-func (h *clusterHealth) addRegion(report *wire.RegionReport, nodesByID map[uint64]*nodeHealth) {
-	region := regionHealth{
+func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Node) {
+	region := Region{
 		ID: report.Region.Id, StartKey: hex.EncodeToString(report.Region.Start), EndKey: hex.EncodeToString(report.Region.End),
 		ByteCount: report.ByteCount, WritesPerSecond: report.WritesPerSecond, IsChanging: report.IsChanging,
 		Voters: []string{}, Learners: []string{},
 	}
 	liveVoterCount := 0
 	for _, replica := range report.Region.Replicas {
-		node := cmp.Or(nodesByID[replica.StoreId], &nodeHealth{Address: formatStoreID(replica.StoreId)})
+		node := cmp.Or(nodesByID[replica.StoreId], &Node{Address: FormatStoreID(replica.StoreId)})
 		node.ReplicaCount++
 		if replica.IsLearner {
 			region.Learners = append(region.Learners, node.Address)
@@ -138,17 +143,17 @@ func (h *clusterHealth) addRegion(report *wire.RegionReport, nodesByID map[uint6
 		region.Leader = leader.Address
 	} else {
 		h.UnavailableRegionCount++
-		h.FrontierHolders = append(h.FrontierHolders, frontierHolder{RegionID: region.ID, Description: fmt.Sprintf(
+		h.FrontierHolders = append(h.FrontierHolders, FrontierHolder{RegionID: region.ID, Description: fmt.Sprintf(
 			"region %d, which has no leader; %d of its %d voters are live", region.ID, liveVoterCount, len(region.Voters))})
 	}
 	if liveVoterCount < h.ReplicationFactor {
 		h.UnderReplicatedRegionCount++
 	}
-	h.regions = append(h.regions, region)
+	h.Regions = append(h.Regions, region)
 }
 
 // assessNode runs after the node's replicas have been counted.
-func (h *clusterHealth) assessNode(node *nodeHealth, store *wire.StoreStatus) {
+func (h *Cluster) assessNode(node *Node, store *wire.StoreStatus) {
 	switch state := store.Record.State; {
 	case state == wire.StoreRecord_DECOMMISSIONING && node.ReplicaCount == 0:
 		node.State = "decommissioned"
@@ -167,7 +172,7 @@ func (h *clusterHealth) assessNode(node *nodeHealth, store *wire.StoreStatus) {
 		if hold.Bound >= resolved {
 			continue
 		}
-		holder := frontierHolder{
+		holder := FrontierHolder{
 			RegionID: hold.RegionId, Description: kvclient.DescribeHold(hold), LagMillis: (resolved - hold.Bound + 999) / 1000,
 		}
 		h.FrontierHolders = append(h.FrontierHolders, holder)
@@ -175,12 +180,4 @@ func (h *clusterHealth) assessNode(node *nodeHealth, store *wire.StoreStatus) {
 			h.addProblem("a frontier is held %d ms back by %s", holder.LagMillis, holder.Description)
 		}
 	}
-}
-
-func (s *adminSession) getHealth() (*clusterHealth, error) {
-	status, err := s.GetStatus(s.timeout)
-	if err != nil {
-		return nil, err
-	}
-	return assessHealth(status), nil
 }
