@@ -109,14 +109,14 @@ func (c *Cache) View(at kv.Stamp, timeout time.Duration, read func(function.Snap
 
 // FindChange returns the newest delivered change of readSet above since, which the caller must
 // already be following. Its Timestamp is 0 if there is none. If the log does not reach back to
-// since, it reports a change without a key.
+// since, it reports a change without a key. A query reads only resolved spans, so it never sees
+// the floor beforeFollowing.
 func (c *Cache) FindChange(readSet ReadSet, since kv.Timestamp) (stamp kv.Stamp, key []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.log.floor == beforeFollowing {
-		// A query reads only resolved spans, so readSet is empty.
+	if len(readSet) == 0 {
 		return kv.Stamp{}, nil
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.log.floor.Timestamp > since {
 		stamp = c.log.floor
 	}
@@ -138,23 +138,24 @@ func (c *Cache) FindChange(readSet ReadSet, since kv.Timestamp) (stamp kv.Stamp,
 
 func (c *Cache) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, c.hashSeed) }
 
-// findValue returns the cached value of key. The caller has seen its frontier at or above at.
-func (c *Cache) findValue(key []byte, at kv.Timestamp, level usageLevel) (value []byte, isCached bool) {
+// findPair returns an immutable copy of key with its cached value, or a nil Key on a miss. The value
+// is exact if the frontier of key had reached at before the call.
+func (c *Cache) findPair(key []byte, at kv.Timestamp, level usageLevel) kv.Pair {
 	if found, e := c.points.findSlot(key, c.hashKey(key)); found != nil && e.getBase() <= at {
 		found.usage.raise(level)
 		index := 0
 		for e.getTimestamp(index) > at {
 			index++
 		}
-		return e.getValue(index), true
+		return kv.Pair{Key: e.getKey(index), Value: e.getValue(index)}
 	}
 	if found := c.segments.findSegment(key); found != nil {
 		if e := found.entry.load(); e.getBase() <= at {
 			found.usage.raise(level)
-			return e.findValue(key, at), true
+			return e.findPair(key, at)
 		}
 	}
-	return nil, false
+	return kv.Pair{}
 }
 
 type emptyFrontier struct{}

@@ -123,14 +123,14 @@ func (e entry) isVisible(index int, at kv.Timestamp) bool {
 	return previous == 0 || previous > at || !bytes.Equal(e.getKey(index-1), e.getKey(index))
 }
 
-// findValue returns the value of key, which must be in the entry's span.
-func (e entry) findValue(key []byte, at kv.Timestamp) []byte {
+// findPair returns an immutable copy of key, which must be in the entry's span, with its value.
+func (e entry) findPair(key []byte, at kv.Timestamp) kv.Pair {
 	for index := e.seekKey(key); index < e.getCount() && bytes.Equal(e.getKey(index), key); index++ {
 		if e.getTimestamp(index) <= at {
-			return e.getValue(index)
+			return kv.Pair{Key: e.getKey(index), Value: e.getValue(index)}
 		}
 	}
-	return nil
+	return kv.Pair{Key: bytes.Clone(key)}
 }
 
 // visitPairs visits the live pairs of the range span until visit returns false, and reports

@@ -97,8 +97,8 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 	for _, key := range keys {
 		span := kv.Span{Start: key}
 		if s.isResolved(frontier, span) {
-			if value, isCached := c.findValue(key, own.timestamp, s.level); isCached {
-				s.fetched[string(key)] = value
+			if pair := c.findPair(key, own.timestamp, s.level); pair.Key != nil {
+				s.fetched[string(key)] = pair.Value
 				continue
 			}
 			if other := s.joinFlight(pointFlight+string(key), own); other != nil && canWait {

@@ -37,7 +37,7 @@ func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit fun
 		if !isComplete && lastKey != nil {
 			span = s.trimToVisited(span, lastKey, reverse)
 		}
-		s.readSet = s.readSet.appendSpan(span)
+		s.recordSpan(span)
 		s.openScans = s.openScans[:outerLength]
 	}()
 	visitPair := func(key, value []byte) bool {

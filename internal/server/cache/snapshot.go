@@ -17,6 +17,8 @@ const (
 
 	// maxBoundBytes leaves room for the successor of the longest key.
 	maxBoundBytes = kv.MaxKeyBytes + 1
+	// maxSkippedSpanCount is how far a run looks ahead in the previous read set for a span.
+	maxSkippedSpanCount = 3
 	// maxRetainedBytes bounds the read set buffer that a Snapshot keeps between runs.
 	maxRetainedBytes = 1 << 20
 )
@@ -30,6 +32,8 @@ type Options struct {
 	IsQuery bool
 	// Previous is the read set of the last run. The first miss also loads its uncached keys.
 	Previous ReadSet
+	// IsPreviousResolved means that the frontiers of Previous have reached At.
+	IsPreviousResolved bool
 	// OnBlock, if set, is called before the run first waits for storage.
 	OnBlock func()
 }
@@ -53,10 +57,18 @@ type Snapshot struct {
 	// isFullyResolved caches that the whole key space has reached the snapshot.
 	isFullyResolved bool
 
-	err       error
-	readSet   ReadSet
-	openScans ReadSet // the spans of the calls of Scan in progress
-	successor []byte  // scratch space
+	err     error
+	readSet ReadSet
+	// unmatched is the part of Options.Previous after the last span that this run repeated, and
+	// added holds the spans that it did not find there.
+	unmatched, added ReadSet
+	// prefetched holds the cache hits of the last Prefetch, which Get normally asks for in order.
+	// They were looked up after prefetchFrontier was loaded.
+	prefetched       []kv.Pair
+	prefetchIndex    int
+	prefetchFrontier kv.Frontier
+	openScans        ReadSet // the spans of the calls of Scan in progress
+	successor        []byte  // scratch space
 	// fetched holds what this run read from storage, which the cache may refuse or evict.
 	fetched                           map[string][]byte
 	keyCount, byteCount, fetchedBytes int
@@ -70,7 +82,7 @@ func (c *Cache) NewSnapshot() *Snapshot {
 // Begin starts a run, and invalidates the read set of the last one.
 func (s *Snapshot) Begin(options Options) {
 	if cap(s.readSet) > maxRetainedBytes {
-		s.readSet = nil
+		s.readSet, s.added = nil, nil
 	}
 	*s = Snapshot{
 		cache:           s.cache,
@@ -81,6 +93,9 @@ func (s *Snapshot) Begin(options Options) {
 		isFullyResolved: s.cache.GetFrontier().GetMinimum() >= options.At.Timestamp,
 		readSet:         s.readSet[:0],
 		openScans:       s.openScans[:0],
+		unmatched:       options.Previous,
+		added:           s.added[:0],
+		prefetched:      s.prefetched[:0],
 		successor:       s.successor,
 	}
 	if options.Timeout != host.Forever {
@@ -92,7 +107,15 @@ func (s *Snapshot) Begin(options Options) {
 }
 
 // End drops the references to the rows that the run fetched. The read set stays valid.
-func (s *Snapshot) End() { s.fetched, s.options = nil, Options{} }
+func (s *Snapshot) End() {
+	s.clearPrefetched()
+	s.fetched, s.options = nil, Options{}
+}
+
+func (s *Snapshot) clearPrefetched() {
+	clear(s.prefetched)
+	s.prefetched, s.prefetchIndex = s.prefetched[:0], 0
+}
 
 // Err returns the error that voided the run, or nil.
 func (s *Snapshot) Err() error { return s.err }
@@ -100,63 +123,107 @@ func (s *Snapshot) Err() error { return s.err }
 // GetReadSet returns the spans read so far. It is valid until the next Begin.
 func (s *Snapshot) GetReadSet() ReadSet { return s.readSet }
 
+// GetAddedSpans returns the spans read that are not in Options.Previous, and perhaps some that are.
+func (s *Snapshot) GetAddedSpans() ReadSet { return s.added }
+
+// recordSpan reports whether span is known to be in Options.Previous.
+func (s *Snapshot) recordSpan(span kv.Span) bool {
+	offset := len(s.readSet)
+	s.readSet = s.readSet.appendSpan(span)
+	recorded := s.readSet[offset:]
+	for rest, skipCount := s.unmatched, 0; len(rest) > 0 && skipCount <= maxSkippedSpanCount; skipCount++ {
+		if bytes.HasPrefix(rest, recorded) {
+			s.unmatched = rest[len(recorded):]
+			return true
+		}
+		_, rest = rest.SplitFirst()
+	}
+	s.added = append(s.added, recorded...)
+	return false
+}
+
 // Get implements function.Snapshot.
 func (s *Snapshot) Get(key []byte) ([]byte, error) {
 	span := kv.Span{Start: key}
 	if !s.checkBounds(span) {
 		return nil, s.err
 	}
-	value, isFound := s.fetched[string(key)]
-	if !isFound {
-		if s.isFullyResolved || s.isResolved(s.cache.GetFrontier(), span) {
-			value, isFound = s.cache.findValue(key, s.options.At.Timestamp, s.level)
-		} else if s.options.IsQuery {
-			s.err = &UnresolvedError{cloneSpan(span)}
-			return nil, s.err
-		}
+	isResolved := s.recordSpan(span) && s.options.IsPreviousResolved
+	value, isFound := s.takePrefetched(key)
+	if !isFound || !isResolved && !s.isResolved(s.prefetchFrontier, span) {
+		value = s.loadValue(key, isResolved || s.isResolved(s.cache.GetFrontier(), span))
 	}
-	if !isFound {
-		s.loadKeys([][]byte{key})
-		value = s.fetched[string(key)]
-	}
-	s.readSet = s.readSet.appendSpan(span)
 	if !s.countPair(key, value) {
 		return nil, s.err
 	}
 	return value, nil
 }
 
+func (s *Snapshot) takePrefetched(key []byte) ([]byte, bool) {
+	if s.prefetchIndex == len(s.prefetched) || !bytes.Equal(s.prefetched[s.prefetchIndex].Key, key) {
+		return nil, false
+	}
+	s.prefetchIndex++
+	return s.prefetched[s.prefetchIndex-1].Value, true
+}
+
+func (s *Snapshot) loadValue(key []byte, isResolved bool) []byte {
+	if value, isFetched := s.fetched[string(key)]; isFetched {
+		return value
+	}
+	if isResolved {
+		if pair := s.cache.findPair(key, s.options.At.Timestamp, s.level); pair.Key != nil {
+			return pair.Value
+		}
+	} else if s.options.IsQuery {
+		s.err = &UnresolvedError{cloneSpan(kv.Span{Start: key})}
+		return nil
+	}
+	s.loadKeys([][]byte{key})
+	return s.fetched[string(key)]
+}
+
 // Prefetch implements function.Snapshot.
 func (s *Snapshot) Prefetch(keys [][]byte) error {
+	s.clearPrefetched()
+	s.prefetchFrontier = s.cache.GetFrontier()
 	var missing [][]byte
 	for _, key := range keys {
-		if s.checkBounds(kv.Span{Start: key}) && s.needsFetch(key) {
+		if !s.checkBounds(kv.Span{Start: key}) {
+			return s.err
+		}
+		pair := s.cache.findPair(key, s.options.At.Timestamp, s.level)
+		if pair.Key != nil {
+			s.prefetched = append(s.prefetched, pair)
+		}
+		if s.needsFetch(key, pair.Key != nil) {
 			missing = append(missing, key)
 		}
 	}
-	if len(missing) > 0 && s.err == nil {
+	if len(missing) > 0 {
 		s.loadKeys(missing)
 	}
 	return s.err
 }
 
 // needsFetch reports whether Get would read key from storage.
-func (s *Snapshot) needsFetch(key []byte) bool {
+func (s *Snapshot) needsFetch(key []byte, isCached bool) bool {
+	if isCached && s.options.IsQuery {
+		return false
+	}
 	if _, isFetched := s.fetched[string(key)]; isFetched {
 		return false
 	}
-	span := kv.Span{Start: key}
-	_, isCached := s.cache.findValue(key, s.options.At.Timestamp, s.level)
-	if s.options.IsQuery {
-		return !isCached && s.isResolved(s.cache.GetFrontier(), span)
+	if s.isResolved(s.cache.GetFrontier(), kv.Span{Start: key}) {
+		return !isCached
 	}
-	return !isCached || !s.isResolved(s.cache.GetFrontier(), span)
+	return !s.options.IsQuery
 }
 
 // loadKeys fetches keys, and with the first of them the uncached keys of the previous run.
 func (s *Snapshot) loadKeys(keys [][]byte) {
 	for span := range s.options.Previous.Spans() {
-		if span.IsPoint() && s.needsFetch(span.Start) {
+		if span.IsPoint() && s.needsFetch(span.Start, s.cache.findPair(span.Start, s.options.At.Timestamp, s.level).Key != nil) {
 			keys = append(keys, span.Start)
 		}
 	}

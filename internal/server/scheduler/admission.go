@@ -135,7 +135,6 @@ func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp k
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.observeStamp(stamp)
 	if !u.isClosed.Load() {
 		called := invocation{s.getProfile(u.request.Function), arguments, callee.Version(), u.request.IsAdmin}
 		if u.member != nil {
@@ -150,7 +149,9 @@ func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp k
 func (s *Scheduler) requireLabel(u *Subscription, stamp kv.Stamp, reason *cause) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if u.query != nil {
+	if q := u.query; q != nil {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
 		s.addWaiter(u, stamp, reason)
 	}
 }

@@ -47,7 +47,8 @@ func BenchmarkHerd(b *testing.B) {
 					count++
 					return count < boardSize
 				})
-				for _, keys := range [][][]byte{rowKeys[first : first+count], parentKeys[first : first+count], {call.Arguments}} {
+				_, _ = call.Snapshot.Get(call.Arguments)
+				for _, keys := range [][][]byte{rowKeys[first : first+count], parentKeys[first : first+count]} {
 					_ = call.Snapshot.Prefetch(keys)
 					for _, key := range keys {
 						_, _ = call.Snapshot.Get(key)

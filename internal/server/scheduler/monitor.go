@@ -84,11 +84,12 @@ func (s *Scheduler) monitorQueues() {
 		s.load.admissionDelay.Store(int64(admissionDelay))
 
 		now, newest := s.host.Now(), s.store.GetNewestStamp()
-		s.mutex.Lock()
-		s.observeStamp(newest)
+		s.observeCatalog(newest)
 		if s.cache.GetFrontier().GetMinimum() >= candidate.Timestamp || now-candidateTime >= recentStampDelay {
-			s.recent, candidate, candidateTime = candidate, s.newest, now
+			s.recent.Store(new(candidate))
+			candidate, candidateTime = newest, now
 		}
+		s.parkMutex.Lock()
 		s.parked = slices.DeleteFunc(s.parked, func(q *query) bool {
 			if now-q.parkTime < monitorPeriod {
 				return false
@@ -96,7 +97,7 @@ func (s *Scheduler) monitorQueues() {
 			longParked = append(longParked, q)
 			return true
 		})
-		s.mutex.Unlock()
+		s.parkMutex.Unlock()
 		longParked = s.checkLongParked(longParked, now)
 	}
 }
@@ -111,8 +112,8 @@ func (s *Scheduler) checkLongParked(queries []*query, now time.Duration) []*quer
 			newestPinned = chooseNewer(newestPinned, q.pinned)
 			return false
 		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
 		if !isReady && !q.needsRun() {
 			q.parkTime = now
 			return false
@@ -145,68 +146,68 @@ func (s *Scheduler) monitorStaleness() {
 		for startTime-samples.getElements()[0].time >= staleDelay {
 			overdue = samples.pop().timestamp
 		}
-		for firstID := 0; s.sweepQueries(firstID, overdue); {
-			firstID += sweepChunkSize
-		}
+		s.visitQueries(func(q *query) { s.checkStaleness(q, startTime, s.cache.GetFrontier(), overdue) })
 		// Checking every read set during a stall takes at most half of a core.
 		host.Sleep(s.host, max(staleCheckPeriod, s.host.Now()-startTime))
 	}
 }
 
-// sweepQueries checks one chunk of the queries, and reports whether there are more.
-func (s *Scheduler) sweepQueries(firstID int, overdue kv.Timestamp) bool {
-	type suspect struct {
-		query   *query
-		readSet cache.ReadSet
-		label   kv.Timestamp
-		isLate  bool
+// checkStaleness notifies the members of q if it cannot advance.
+func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Frontier, overdue kv.Timestamp) {
+	q.mutex.Lock()
+	label, readSet := q.current.label.Timestamp, q.readSet
+	isLate := q.state != idle && now-q.pendingSince >= staleDelay
+	isReported := q.needsBroadcast && len(q.waiting) == 0
+	if q.needsBroadcast && q.state == idle {
+		s.requestNewLabel(q)
 	}
-	var suspects []suspect
-	now, frontier := s.host.Now(), s.cache.GetFrontier()
-	isStalled := overdue != 0 && frontier.GetMinimum() <= overdue
-	s.mutex.Lock()
-	endID := min(firstID+sweepChunkSize, len(s.queries))
-	hasMore := endID < len(s.queries)
-	for _, q := range s.queries[firstID:endID] {
-		if q == nil {
-			continue
-		}
-		label := q.current.label.Timestamp
-		if q.needsBroadcast && q.state == idle && s.newest.Timestamp > label {
-			s.raiseTarget(q, s.newest, &s.admissionCause)
-		}
-		isLate := q.state != idle && now-q.pendingSince >= staleDelay
-		if (isLate || isStalled) && (!q.needsBroadcast || len(q.waiting) > 0) {
-			suspects = append(suspects, suspect{q, q.readSet, label, isLate})
-		}
+	q.mutex.Unlock()
+	if isReported {
+		return
 	}
-	s.mutex.Unlock()
 
-	for _, checked := range suspects {
-		if unresolved := checked.readSet.SkipResolved(frontier, overdue+1); len(unresolved) > 0 {
-			span, _ := unresolved.SplitFirst()
-			s.reportStale(checked.query, checked.label, frontier.DescribeHolder(span))
-		} else if checked.isLate && isStalled {
-			s.reportStale(checked.query, checked.label, frontier.DescribeHolder(cache.KeySpace))
-		} else if checked.isLate {
-			s.reportStale(checked.query, checked.label, "the query is waiting for a worker or for storage")
-		}
+	var holder string
+	switch unresolved := readSet.SkipResolved(frontier, overdue+1); {
+	case len(unresolved) > 0:
+		span, _ := unresolved.SplitFirst()
+		holder = frontier.DescribeHolder(span)
+	case !isLate:
+		return
+	case frontier.GetMinimum() <= overdue:
+		holder = frontier.DescribeHolder(cache.KeySpace)
+	default:
+		holder = "the query is waiting for a worker or for storage"
 	}
-	return hasMore
-}
-
-// reportStale notifies the members of q, unless it has advanced beyond label.
-func (s *Scheduler) reportStale(q *query, label kv.Timestamp, holder string) {
-	s.mutex.Lock()
 	var recipients []*Subscription
-	if q.current.label.Timestamp == label && !q.isRemoved.Load() {
+	q.mutex.Lock()
+	if q.current.label.Timestamp == label {
 		recipients, q.needsBroadcast = q.members, true
-		if s.newest.Timestamp > label {
-			s.raiseTarget(q, s.newest, &s.admissionCause)
-		}
+		s.requestNewLabel(q)
 	}
-	s.mutex.Unlock()
+	q.mutex.Unlock()
 	for _, u := range recipients {
 		u.deliverStale(label, holder)
+	}
+}
+
+// requestNewLabel makes a stale query report its recovery. It requires q.mutex.
+func (s *Scheduler) requestNewLabel(q *query) {
+	if newest := s.store.GetNewestStamp(); newest.Timestamp > q.current.label.Timestamp {
+		s.raiseTarget(q, newest, &s.admissionCause)
+	}
+}
+
+// visitQueries calls visit for each query, with no lock held. It may miss those added meanwhile.
+func (s *Scheduler) visitQueries(visit func(*query)) {
+	var chunk [sweepChunkSize]*query
+	for firstID, count := 0, len(chunk); count == len(chunk); firstID += count {
+		s.mutex.Lock()
+		count = copy(chunk[:], s.queries[firstID:])
+		s.mutex.Unlock()
+		for _, q := range chunk[:count] {
+			if q != nil {
+				visit(q)
+			}
+		}
 	}
 }

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,11 +22,11 @@ type profile struct {
 	isExpensive atomic.Bool
 	// expensiveCause gives each function one share of the expensive pool.
 	expensiveCause cause
-
-	// Guarded by Scheduler.mutex.
-	claimSets [][]string // the distinct Outcome.ClaimsRead of recent runs, newest first
-	runCount  uint64
-	runTime   time.Duration
+	runCount       atomic.Uint64
+	runNanoseconds atomic.Int64
+	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by
+	// Scheduler.mutex.
+	claimSets [][]string
 }
 
 func (s *Scheduler) getProfile(name string) *profile {
@@ -75,14 +76,18 @@ const (
 	backingOff                   // waiting for retryTimer
 )
 
-// query is the shared state of subscriptions that have the same result. It is guarded by
-// Scheduler.mutex, but for the fields that are fixed and those that say otherwise.
+// query is the shared state of subscriptions that have the same result.
 type query struct {
 	scheduler *Scheduler
 	id        uint32
 	invocation
 	isRemoved atomic.Bool
+	// changedAt is the newest commit that hit the read set. Above the label, it requires a run.
+	changedAt *atomic.Uint64
 
+	// mutex guards the fields below. Those up to memberCount, and intervalCount, change only under
+	// Scheduler.mutex too.
+	mutex sync.Mutex
 	// All members agree on the claims in claimNames. These are the claims that the last run read,
 	// or a guess before the first.
 	claimNames []string
@@ -99,9 +104,7 @@ type query struct {
 	readSet         cache.ReadSet // immutable, and registered in the index
 	intervalCount   int
 
-	// changedAt is the newest commit that hit the read set. Above the label, it requires a run.
-	changedAt  kv.Timestamp
-	changedKey []byte
+	lastChange Change // without its Interval
 	// firstChangedAt is the oldest commit that awaits a push, or 0. It serves the metrics.
 	firstChangedAt kv.Timestamp
 	// target is the stamp that the label has to reach.
@@ -129,8 +132,11 @@ type query struct {
 }
 
 func (q *query) needsRun() bool {
-	return q.current.result == nil || q.changedAt > q.current.label.Timestamp
+	return q.current.result == nil || q.changedAt.Load() > q.current.label.Timestamp
 }
+
+// The methods of Scheduler below require Scheduler.mutex. Those that take a query require its mutex
+// too, but for addMember. Holding Scheduler.mutex permits locking two queries.
 
 // findQuery returns a query that a caller with identity can join, and creates one if necessary. A
 // wrong guess of the claims costs a run but is safe: regroupMembers corrects it before delivery.
@@ -155,6 +161,7 @@ func (s *Scheduler) findQueryByClaims(called invocation, claimNames []string, id
 	} else {
 		s.queries = append(s.queries, q)
 	}
+	q.changedAt = s.changeTimes.resetCell(q.id)
 	s.queriesByKey[key] = q
 	return q
 }
@@ -178,6 +185,8 @@ func (s *Scheduler) resizeQuery(q *query, memberCount, intervalCount int) {
 }
 
 func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, reason *cause) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	u.query, u.isWaiting = q, false
 	q.members = append(q.members, u)
 	s.resizeQuery(q, q.memberCount+1, q.intervalCount)
@@ -196,6 +205,8 @@ func (s *Scheduler) addWaiter(u *Subscription, stamp kv.Stamp, reason *cause) {
 
 func (s *Scheduler) removeMember(u *Subscription) {
 	q := u.query
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	u.query = nil
 	if s.resizeQuery(q, q.memberCount-1, q.intervalCount); q.memberCount == 0 {
 		s.removeQuery(q)

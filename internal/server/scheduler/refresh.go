@@ -29,7 +29,7 @@ const (
 )
 
 // refresh is one attempt to give a query a new label. It holds copies of the query's fields, for
-// use without Scheduler.mutex.
+// use without its mutex.
 type refresh struct {
 	query           *query
 	identity        function.Identity
@@ -38,9 +38,10 @@ type refresh struct {
 	previous        labeledResult
 	functionVersion uint64
 	needsRun        bool
-	// mayWaitForFrontier is false if the frontiers of readSet have reached stamp, or for a probe.
-	mayWaitForFrontier bool
-	newerStamps        [2]kv.Stamp // preferred to stamp, in this order
+	claimNames      []string
+	isResolved      bool        // the frontiers of readSet have reached stamp
+	isProbe         bool        // the run starts even if they have not
+	newerStamps     [2]kv.Stamp // preferred to stamp, in this order
 }
 
 // runJob refreshes the query, by running it or by relabeling its result.
@@ -66,7 +67,9 @@ func (q *query) runJob(w *worker) {
 	r.functionVersion = callee.Version()
 	w.profile.Store(q.profile)
 	startTime := s.host.Now()
-	outcome, err := w.runFunction(callee, arguments, r.identity, cache.Options{At: r.stamp, IsQuery: true, Previous: r.readSet})
+	outcome, err := w.runFunction(callee, arguments, r.identity, cache.Options{
+		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved,
+	})
 	runTime := s.host.Now() - startTime
 	w.profile.Store(nil)
 	if unresolved, ok := errors.AsType[*cache.UnresolvedError](err); ok {
@@ -80,8 +83,8 @@ func (q *query) runJob(w *worker) {
 }
 
 func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	if q.state != queued || q.isRemoved.Load() {
 		return refresh{}, false
 	}
@@ -89,20 +92,22 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		s.expensivePool.submit(&q.profile.expensiveCause, q)
 		return refresh{}, false
 	}
+	recent := *s.recent.Load()
 	r := refresh{
-		query:              q,
-		identity:           q.chooseIdentity(),
-		stamp:              q.pinned,
-		readSet:            q.readSet,
-		previous:           q.current,
-		functionVersion:    q.functionVersion,
-		needsRun:           q.needsRun(),
-		mayWaitForFrontier: !q.isResolved,
-		newerStamps:        [2]kv.Stamp{chooseNewer(q.target, s.recent), s.recent},
+		query:           q,
+		identity:        q.chooseIdentity(),
+		stamp:           q.pinned,
+		readSet:         q.readSet,
+		previous:        q.current,
+		functionVersion: q.functionVersion,
+		needsRun:        q.needsRun(),
+		isResolved:      q.isResolved,
+		claimNames:      q.claimNames,
+		newerStamps:     [2]kv.Stamp{chooseNewer(q.target, recent), recent},
 	}
 	if r.needsRun && (q.isProbing || len(r.readSet) == 0) {
 		// No read set predicts which frontiers the run needs.
-		r.stamp, r.newerStamps, r.mayWaitForFrontier = chooseNewer(r.stamp, s.recent), [2]kv.Stamp{}, false
+		r.stamp, r.newerStamps, r.isResolved, r.isProbe = chooseNewer(r.stamp, recent), [2]kv.Stamp{}, false, true
 	}
 	q.state, q.isProbing, q.isResolved = running, false, false
 	return r, true
@@ -113,27 +118,24 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 func (r *refresh) chooseStamp(frontier kv.Frontier) cache.ReadSet {
 	for _, stamp := range r.newerStamps {
 		if stamp.Timestamp > r.stamp.Timestamp && len(r.readSet.SkipResolved(frontier, stamp.Timestamp)) == 0 {
-			r.stamp = stamp
+			r.stamp, r.isResolved = stamp, true
 			return nil
 		}
 	}
-	if !r.mayWaitForFrontier {
+	if r.isResolved || r.isProbe {
 		return nil
 	}
-	return r.readSet.SkipResolved(frontier, r.stamp.Timestamp)
+	unresolved := r.readSet.SkipResolved(frontier, r.stamp.Timestamp)
+	r.isResolved = len(unresolved) == 0
+	return unresolved
 }
 
 // awaitFrontier parks a running query until spans reach its pinned stamp.
 func (s *Scheduler) awaitFrontier(q *query, spans cache.ReadSet) {
-	s.mutex.Lock()
-	// A frontier published since the caller's check has already been reported to ObserveFrontier.
+	q.mutex.Lock()
 	pinned := q.pinned
-	if spans = spans.SkipResolved(s.cache.GetFrontier(), pinned.Timestamp); len(spans) > 0 {
-		s.parkQuery(q, spans)
-	} else {
-		s.enqueueQuery(q)
-	}
-	s.mutex.Unlock()
+	s.parkQuery(q, spans)
+	q.mutex.Unlock()
 	s.requestProgress(pinned)
 }
 
@@ -154,10 +156,10 @@ func (s *Scheduler) resolveFunction(called invocation, stamp kv.Stamp) (function
 // relabelResult requires that the frontiers of the read set were seen at r.stamp before the call.
 func (s *Scheduler) relabelResult(r *refresh) {
 	q := r.query
-	s.mutex.Lock()
+	q.mutex.Lock()
 	if q.isRemoved.Load() || q.needsRun() {
 		s.enqueueQuery(q)
-		s.mutex.Unlock()
+		q.mutex.Unlock()
 		return
 	}
 	labeled := labeledResult{q.current.result, q.current.since, r.stamp}
@@ -165,15 +167,9 @@ func (s *Scheduler) relabelResult(r *refresh) {
 		labeled.since = r.stamp.Timestamp // other code may have been in force in between
 	}
 	recipients := s.setResult(q, labeled, false)
-	s.mutex.Unlock()
+	q.mutex.Unlock()
 	s.metrics.relabels.Inc()
 	s.fanOut(q, recipients, labeled, change{})
-}
-
-// change is a commit above the label that a run found in the log.
-type change struct {
-	stamp kv.Stamp
-	key   []byte
 }
 
 func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome, runTime time.Duration) {
@@ -185,54 +181,58 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 			s.logger.Debug("query threw", "function", q.profile.name, "error", thrown.Message, "detail", thrown.Detail)
 		}
 	}
-	// An equal read set stays registered, so no commit can have been missed.
-	isNewReadSet := !bytes.Equal(r.readSet, w.snapshot.GetReadSet())
-	if isNewReadSet {
-		r.readSet = slices.Clone(w.snapshot.GetReadSet())
-		w.intervals.Reset()
-		for span := range r.readSet.Spans() {
-			w.intervals.Add(span)
-		}
-	}
 	s.metrics.recordRun(runTime, r.previous.result == nil)
 
-	s.mutex.Lock()
-	if q.isRemoved.Load() {
-		s.mutex.Unlock()
-		return
-	}
-	q.functionVersion = r.functionVersion
-	q.recordRunTime(runTime, w.hasBlocked)
-	if isNewReadSet {
-		q.readSet = r.readSet
-		s.index.Replace(q.id, &w.intervals)
-		if s.resizeQuery(q, q.memberCount, w.intervals.Len()); q.intervalCount > maxRetainedIntervalCount {
-			w.intervals = interval.ReadSet{}
-		}
-	}
-	var matching []*Subscription
-	isRegrouped := !slices.Equal(outcome.ClaimsRead, q.claimNames)
-	if isRegrouped {
-		matching = s.regroupMembers(q, outcome.ClaimsRead, r.identity, r.stamp)
-	}
-	recipients := s.setResult(q, labeled, true)
-	s.mutex.Unlock()
-	if isRegrouped {
-		recipients = matching
-	}
-
+	var recipients []*Subscription
 	var missed change
-	if isNewReadSet {
-		missed.stamp, missed.key = s.cache.FindChange(r.readSet, r.stamp.Timestamp)
+	if bytes.Equal(r.readSet, w.snapshot.GetReadSet()) && slices.Equal(outcome.ClaimsRead, r.claimNames) {
+		q.mutex.Lock()
+		q.recordRun(r.functionVersion, runTime, w.hasBlocked)
+		recipients = s.setResult(q, labeled, true)
+		q.mutex.Unlock()
+	} else {
+		recipients = s.registerRun(r, w, outcome.ClaimsRead, labeled, runTime)
+		// The other spans were registered all along, so none of their commits was missed.
+		missed.stamp, missed.key = s.cache.FindChange(w.snapshot.GetAddedSpans(), r.stamp.Timestamp)
 	}
 	s.fanOut(q, recipients, labeled, missed)
 }
 
-func (q *query) recordRunTime(runTime time.Duration, hasBlocked bool) {
+// registerRun is the part of publishRun for a run that read other spans or claims than the last.
+// It returns the subscriptions to which labeled is to be offered.
+func (s *Scheduler) registerRun(r *refresh, w *worker, claimsRead []string, labeled labeledResult, runTime time.Duration) []*Subscription {
+	q, readSet := r.query, slices.Clone(w.snapshot.GetReadSet())
+	w.intervals.Reset()
+	for span := range readSet.Spans() {
+		w.intervals.Add(span)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isRemoved.Load() {
+		return nil
+	}
+	q.recordRun(r.functionVersion, runTime, w.hasBlocked)
+	q.readSet = readSet
+	s.index.Replace(q.id, &w.intervals)
+	if s.resizeQuery(q, q.memberCount, w.intervals.Len()); q.intervalCount > maxRetainedIntervalCount {
+		w.intervals = interval.ReadSet{}
+	}
+	if slices.Equal(claimsRead, q.claimNames) {
+		return s.setResult(q, labeled, true)
+	}
+	matching := s.regroupMembers(q, claimsRead, r.identity, r.stamp)
+	s.setResult(q, labeled, true)
+	return matching
+}
+
+func (q *query) recordRun(functionVersion uint64, runTime time.Duration, hasBlocked bool) {
+	q.functionVersion = functionVersion
 	q.runCount++
 	q.runTime += runTime
-	q.profile.runCount++
-	q.profile.runTime += runTime
+	q.profile.runCount.Add(1)
+	q.profile.runNanoseconds.Add(int64(runTime))
 	// The duration of a run that waited for storage does not show its cost.
 	if isExpensive := runTime > expensiveRunTime; !isExpensive || !hasBlocked {
 		q.isExpensive = isExpensive
@@ -242,7 +242,7 @@ func (q *query) recordRunTime(runTime time.Duration, hasBlocked bool) {
 	}
 }
 
-// setResult returns the subscriptions to which labeled is to be offered. It requires s.mutex.
+// setResult returns the subscriptions to which labeled is to be offered. It requires q.mutex.
 func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) []*Subscription {
 	recipients, label := q.waiting, labeled.label.Timestamp
 	if label > q.current.label.Timestamp && (isFromRun || q.needsBroadcast) {
@@ -264,9 +264,13 @@ func (s *Scheduler) fanOut(q *query, recipients []*Subscription, labeled labeled
 		for _, u := range recipients {
 			u.deliverResult(labeled)
 		}
-		s.endRefresh(q, missed)
+		s.endRefresh(q, labeled.label, missed)
 		return
 	}
+	s.submitChunks(q, recipients, labeled, missed)
+}
+
+func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled labeledResult, missed change) {
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(len(recipients)))
 	reason := &cause{}
@@ -276,25 +280,26 @@ func (s *Scheduler) fanOut(q *query, recipients []*Subscription, labeled labeled
 				u.deliverResult(labeled)
 			}
 			if remainingCount.Add(-int64(len(chunk))) == 0 {
-				s.endRefresh(q, missed)
+				s.endRefresh(q, labeled.label, missed)
 			}
 		}))
 	}
 }
 
-func (s *Scheduler) endRefresh(q *query, missed change) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	label := q.current.label
+func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
+	s.observeCatalog(label)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	if q.firstChangedAt != 0 && q.firstChangedAt <= label.Timestamp {
 		s.metrics.recordPush(s.host.WallClock(), q.firstChangedAt)
 		q.firstChangedAt = 0
 	}
-	if missed.stamp.Timestamp != 0 {
-		s.markChanged(q, missed.stamp, missed.key, &cause{}, false)
+	if missed.stamp.Timestamp != 0 && !q.isRemoved.Load() {
+		raiseTimestamp(q.changedAt, missed.stamp.Timestamp)
+		s.scheduleChange(q, missed, &cause{}, false)
 	}
-	if s.observeStamp(label); label.CatalogVersion != s.newest.CatalogVersion {
-		q.target = chooseNewer(q.target, s.newest)
+	if deployed := s.deployed.Load(); label.CatalogVersion != deployed.CatalogVersion {
+		q.target = chooseNewer(q.target, *deployed)
 	}
 	if q.target.Timestamp > label.Timestamp || len(q.waiting) > 0 {
 		s.pinTarget(q)
@@ -311,7 +316,7 @@ func (s *Scheduler) failRefresh(r *refresh, err error, wasExpensive bool) {
 	isReported = isReported && !failure.Code.IsRetryable()
 	delay := storageRetryDelay
 	var recipients []*Subscription
-	s.mutex.Lock()
+	q.mutex.Lock()
 	if isReported {
 		delay = min(minFailureDelay<<min(q.failureCount, 16), maxFailureDelay)
 		recipients, q.needsBroadcast = q.members, true
@@ -319,7 +324,7 @@ func (s *Scheduler) failRefresh(r *refresh, err error, wasExpensive bool) {
 		q.failureCount++
 	}
 	isFirstFailure := q.failureCount == 1
-	s.mutex.Unlock()
+	q.mutex.Unlock()
 	if isReported {
 		s.metrics.failedRuns.Inc()
 		if isFirstFailure {
@@ -335,19 +340,19 @@ func (s *Scheduler) failRefresh(r *refresh, err error, wasExpensive bool) {
 		}
 	}
 
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	if q.isRemoved.Load() {
 		return
 	}
-	if r.stamp.CatalogVersion != s.newest.CatalogVersion {
+	if r.stamp.CatalogVersion != s.store.GetNewestStamp().CatalogVersion {
 		delay = storageRetryDelay
 	}
 	q.state = backingOff
 	q.retryTimer = s.host.AfterFunc(delay, func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		q.target = chooseNewer(q.target, s.newest)
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.target = chooseNewer(q.target, s.store.GetNewestStamp())
 		s.pinTarget(q)
 		s.enqueueQuery(q)
 	})

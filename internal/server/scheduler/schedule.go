@@ -7,107 +7,24 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 )
 
-// maxInlineCheckCount bounds the queries per feed update whose frontiers the feed task checks
-// itself, which saves waking a worker too early. Workers check the rest of a herd in parallel.
-const maxInlineCheckCount = 64
+// The state transitions of a query. They all require its mutex.
 
-// feedListener is the cache.Listener of a Scheduler.
-type feedListener Scheduler
-
-func (l *feedListener) ObserveChanges(changes cache.Changes) {
-	s := (*Scheduler)(l)
-	var reason *cause
-	var stamp, newestMatched kv.Stamp
-	var key []byte
-	var matchCount, totalMatchCount int
-	markMatched := func(id uint32) {
-		if reason == nil {
-			reason = &cause{}
-			newestMatched = chooseNewer(newestMatched, stamp)
-		}
-		matchCount++
-		totalMatchCount++
-		s.markChanged(s.queries[id], stamp, key, reason, totalMatchCount <= maxInlineCheckCount)
-	}
-
-	s.mutex.Lock()
-	stamp = changes.ResetStamp
-	for _, span := range changes.Resets {
-		s.index.MatchSpan(span, markMatched)
-	}
-	for _, commit := range changes.Commits {
-		reason, stamp = nil, commit.Stamp
-		s.observeStamp(stamp)
-		for _, write := range commit.Writes {
-			key, matchCount = write.Key, 0
-			if s.index.Match(key, markMatched); matchCount > 0 {
-				s.recentWrites.add(key, stamp.Timestamp, matchCount)
-			}
-		}
-	}
-	s.mutex.Unlock()
-	s.requestProgress(newestMatched)
-}
-
-func (l *feedListener) ObserveFrontier(frontier kv.Frontier) {
-	s := (*Scheduler)(l)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	remaining := s.parked[:0]
-	for _, q := range s.parked {
-		if q.advanceUnresolved(frontier) {
-			s.enqueueQuery(q)
-		} else {
-			remaining = append(remaining, q)
-		}
-	}
-	clear(s.parked[len(remaining):])
-	s.parked = remaining
-}
-
-// advanceUnresolved reports whether a parked query has nothing left to wait for.
-func (q *query) advanceUnresolved(frontier kv.Frontier) bool {
-	q.unresolved = q.unresolved.SkipResolved(frontier, q.pinned.Timestamp)
-	return len(q.unresolved) == 0 || q.isRemoved.Load()
-}
-
-// The methods below require Scheduler.mutex.
-
-// observeStamp makes every query check its function when the catalog version changes.
-func (s *Scheduler) observeStamp(stamp kv.Stamp) {
-	if stamp.Timestamp <= s.newest.Timestamp {
+// scheduleChange makes q re-run for a change that is already recorded in q.changedAt. If canPark,
+// it checks the frontiers of an idle query instead of leaving that to a worker.
+func (s *Scheduler) scheduleChange(q *query, marked change, reason *cause, canPark bool) {
+	timestamp := marked.stamp.Timestamp
+	if timestamp <= q.current.label.Timestamp {
 		return
 	}
-	isDeployed := stamp.CatalogVersion != s.newest.CatalogVersion
-	s.newest = stamp
-	if !isDeployed {
+	q.lastChange = Change{Timestamp: timestamp, Key: append(q.lastChange.Key[:0], marked.key...)}
+	q.firstChangedAt = cmp.Or(q.firstChangedAt, timestamp)
+	if q.state != idle || !canPark {
+		s.raiseTarget(q, marked.stamp, reason)
 		return
 	}
-	reason := &cause{isBackground: true}
-	for _, q := range s.queries {
-		if q != nil {
-			s.raiseTarget(q, stamp, reason)
-			s.skipBackoff(q)
-		}
-	}
-}
-
-// markChanged records that a commit at stamp wrote key, which is in the read set of q. If
-// isBeforeFrontier, a call of ObserveFrontier follows.
-func (s *Scheduler) markChanged(q *query, stamp kv.Stamp, key []byte, reason *cause, isBeforeFrontier bool) {
-	if stamp.Timestamp <= max(q.changedAt, q.current.label.Timestamp) {
-		return
-	}
-	q.changedAt, q.changedKey = stamp.Timestamp, append(q.changedKey[:0], key...)
-	q.firstChangedAt = cmp.Or(q.firstChangedAt, stamp.Timestamp)
-	if q.state == idle && isBeforeFrontier {
-		q.target, q.cause = chooseNewer(q.target, stamp), reason
-		s.pinTarget(q)
-		s.parkQuery(q, q.readSet)
-		q.isResolved = true
-		return
-	}
-	s.raiseTarget(q, stamp, reason)
+	q.target, q.cause, q.isResolved = chooseNewer(q.target, marked.stamp), reason, true
+	s.pinTarget(q)
+	s.parkQuery(q, q.readSet)
 }
 
 // raiseTarget makes the label of q reach stamp.
@@ -136,9 +53,19 @@ func (s *Scheduler) pinTarget(q *query) {
 	}
 }
 
-func (s *Scheduler) parkQuery(q *query, unresolved cache.ReadSet) {
-	q.state, q.unresolved, q.parkTime = parked, unresolved, s.host.Now()
-	s.parked = append(s.parked, q)
+// parkQuery queues q once the frontiers of spans have reached q.pinned.
+func (s *Scheduler) parkQuery(q *query, spans cache.ReadSet) {
+	q.state, q.unresolved, q.parkTime = parked, spans, s.host.Now()
+	s.parkMutex.Lock()
+	// A frontier that is published after this load is followed by a check of the list.
+	isReady := q.advanceUnresolved(s.cache.GetFrontier())
+	if !isReady {
+		s.parked = append(s.parked, q)
+	}
+	s.parkMutex.Unlock()
+	if isReady {
+		s.enqueueQuery(q)
+	}
 }
 
 func (s *Scheduler) enqueueQuery(q *query) {

@@ -59,22 +59,29 @@ type Scheduler struct {
 	requestedProgress atomic.Uint64 // the highest timestamp passed to Store.RequestProgress
 	load              load
 
-	// mutex guards the fields below, and the fields of queries and subscriptions that say so. It is
-	// never held while a function runs or a sink is called.
+	// recent trails the newest stamp by enough that frontiers have normally reached it. A run
+	// prefers it to an older stamp, which the cache might no longer answer.
+	recent atomic.Pointer[kv.Stamp]
+	// deployed is the first stamp seen with the current catalog version.
+	deployed atomic.Pointer[kv.Stamp]
+
+	// The lock order is mutex, query.mutex, then parkMutex or a pool's. None is held while a function
+	// runs or a sink is called. A re-run that keeps its read set does not take mutex, which guards
+	// the fields below.
 	mutex                     sync.Mutex
 	index                     *interval.Index
 	queries                   []*query // by id; nil for a free id
+	changeTimes               changeTimes
 	freeIDs                   []uint32
 	queriesByKey              map[string]*query
 	profiles                  map[string]*profile // by function name
 	subscriptionCount         int
-	subscriptionIntervalCount int      // the sum of memberCount times intervalCount over the queries
-	parked                    []*query // waiting for a frontier, and checked on every feed update
+	subscriptionIntervalCount int // the sum of memberCount times intervalCount over the queries
 	stampRequests             stampQueue
 	recentWrites              writeSamples
-	// newest is the highest stamp seen. recent trails it by enough that frontiers have normally
-	// reached it; no run uses an older stamp, which the cache might no longer answer.
-	newest, recent kv.Stamp
+
+	parkMutex sync.Mutex
+	parked    []*query // waiting for a frontier, and checked on every feed update
 }
 
 // New starts a scheduler, which becomes the listener of config.Cache.
@@ -93,9 +100,11 @@ func New(config Config) *Scheduler {
 	workerCount := cmp.Or(config.WorkerCount, runtime.GOMAXPROCS(0))
 	s.pool = newPool(s.host, s.cache, workerCount, workerCount)
 	s.expensivePool = newPool(s.host, s.cache, max(2, workerCount/2), 0)
+	s.recent.Store(&kv.Stamp{})
+	s.deployed.Store(&kv.Stamp{})
 	s.stampRequests.signal = s.host.NewSignal()
 	s.metrics = newMetrics(config.Registerer, s)
-	s.cache.SetListener((*feedListener)(s))
+	s.cache.SetListener(&feedListener{Scheduler: s})
 	s.host.Go(s.serveStampRequests)
 	s.host.Go(s.monitorQueues)
 	s.host.Go(s.probeOracle)
@@ -156,10 +165,8 @@ func (*firstResultSink) DeliverStale(string) {}
 // requestProgress asks every node for its frontier: a typical read set spans most of them, and a
 // re-run may read spans that the last run did not.
 func (s *Scheduler) requestProgress(to kv.Stamp) {
-	for requested := s.requestedProgress.Load(); requested < to.Timestamp; requested = s.requestedProgress.Load() {
-		if s.requestedProgress.CompareAndSwap(requested, to.Timestamp) {
-			s.store.RequestProgress(cache.KeySpace, to)
-		}
+	if raiseTimestamp(&s.requestedProgress, to.Timestamp) {
+		s.store.RequestProgress(cache.KeySpace, to)
 	}
 }
 

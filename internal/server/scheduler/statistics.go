@@ -122,25 +122,20 @@ func (s *Scheduler) GetSummary() Summary {
 // GetStatistics visits every query.
 func (s *Scheduler) GetStatistics() Statistics {
 	statistics := Statistics{Summary: s.GetSummary()}
-	var costliest []*query
+	s.visitQueries(func(q *query) {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		if ranked := statistics.CostliestQueries; len(ranked) < rankingLength || q.runTime.Seconds() > ranked[rankingLength-1].RunSeconds {
+			ranked = append(ranked[:min(len(ranked), rankingLength-1)], q.describe())
+			slices.SortStableFunc(ranked, func(a, b QueryStatistics) int { return cmp.Compare(b.RunSeconds, a.RunSeconds) })
+			statistics.CostliestQueries = ranked
+		}
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for id := 0; id < len(s.queries); id++ {
-		if q := s.queries[id]; q != nil && (len(costliest) < rankingLength || q.runTime > costliest[rankingLength-1].runTime) {
-			costliest = append(costliest[:min(len(costliest), rankingLength-1)], q)
-			slices.SortStableFunc(costliest, func(a, b *query) int { return cmp.Compare(b.runTime, a.runTime) })
-		}
-		if id%sweepChunkSize == 0 {
-			// Let the feed and the workers proceed.
-			s.mutex.Unlock()
-			s.mutex.Lock()
-		}
-	}
-	for _, q := range costliest {
-		statistics.CostliestQueries = append(statistics.CostliestQueries, q.describe())
-	}
 	for _, p := range s.profiles {
-		statistics.Functions = append(statistics.Functions, FunctionStatistics{p.name, p.runCount, p.runTime.Seconds()})
+		runSeconds := time.Duration(p.runNanoseconds.Load()).Seconds()
+		statistics.Functions = append(statistics.Functions, FunctionStatistics{p.name, p.runCount.Load(), runSeconds})
 	}
 	slices.SortFunc(statistics.Functions, func(a, b FunctionStatistics) int {
 		return cmp.Or(cmp.Compare(b.RunSeconds, a.RunSeconds), cmp.Compare(a.Function, b.Function))
@@ -161,10 +156,10 @@ func (q *query) describe() QueryStatistics {
 	if q.current.result != nil {
 		described.ResultBytes = len(q.current.result.Value)
 	}
-	if q.changedAt != 0 {
-		described.LastChange = &Change{Timestamp: q.changedAt, Key: slices.Clone(q.changedKey)}
+	if q.lastChange.Timestamp != 0 {
+		described.LastChange = &Change{Timestamp: q.lastChange.Timestamp, Key: slices.Clone(q.lastChange.Key)}
 		for span := range q.readSet.Spans() {
-			if span.Contains(q.changedKey) {
+			if span.Contains(q.lastChange.Key) {
 				described.LastChange.Interval = span
 			}
 		}

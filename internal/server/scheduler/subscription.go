@@ -68,11 +68,12 @@ type Subscription struct {
 	status    StatusSink
 	isClosed  atomic.Bool
 
-	// Guarded by Scheduler.mutex.
-	query         *query // nil before admission and after Close
+	// query is nil before admission and after Close. A change holds both Scheduler.mutex and the
+	// query's mutex, which guards the next two fields.
+	query         *query
 	requiredLabel kv.Timestamp
 	isWaiting     bool // for requiredLabel, in query.waiting
-	isAdvancing   bool // a stamp request of Advance is queued
+	isAdvancing   bool // a stamp request of Advance is queued; guarded by Scheduler.mutex
 
 	// mutex serializes the calls to the sink and guards the fields below.
 	mutex     sync.Mutex

@@ -1,0 +1,185 @@
+package scheduler
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/cache"
+)
+
+const (
+	// maxInlineCount bounds the queries per feed update that the feed task schedules itself, which
+	// saves waking a worker before their frontiers arrive. Workers schedule the rest of a herd.
+	maxInlineCount = 64
+	// scheduleChunkSize is the number of queries that one job schedules.
+	scheduleChunkSize   = 512
+	changeTimesPageSize = 1 << 12
+)
+
+// changeTimes holds query.changedAt by id. It is dense, so that the feed task can mark a herd
+// without touching the memory of its queries.
+type changeTimes []*[changeTimesPageSize]atomic.Uint64
+
+func (c changeTimes) getCell(id uint32) *atomic.Uint64 {
+	return &c[id/changeTimesPageSize][id%changeTimesPageSize]
+}
+
+func (c *changeTimes) resetCell(id uint32) *atomic.Uint64 {
+	if int(id/changeTimesPageSize) == len(*c) {
+		*c = append(*c, new([changeTimesPageSize]atomic.Uint64))
+	}
+	cell := c.getCell(id)
+	cell.Store(0)
+	return cell
+}
+
+// raiseTimestamp reports whether cell was below timestamp.
+func raiseTimestamp(cell *atomic.Uint64, timestamp kv.Timestamp) bool {
+	for current := cell.Load(); current < timestamp; current = cell.Load() {
+		if cell.CompareAndSwap(current, timestamp) {
+			return true
+		}
+	}
+	return false
+}
+
+// change is a commit that wrote key, or a reset if key is nil.
+type change struct {
+	stamp kv.Stamp
+	key   []byte
+}
+
+// feedListener is the cache.Listener of a Scheduler. Its own fields are scratch space.
+type feedListener struct {
+	*Scheduler
+	markedIDs   []uint32
+	ready       []*query
+	inlineCount int
+}
+
+// ObserveChanges marks every matching query before it returns, and so before the frontier moves.
+func (l *feedListener) ObserveChanges(changes cache.Changes) {
+	var stamp, newestMarked kv.Stamp
+	matchCount := 0
+	markQuery := func(id uint32) {
+		if matchCount++; raiseTimestamp(l.changeTimes.getCell(id), stamp.Timestamp) {
+			l.markedIDs, newestMarked = append(l.markedIDs, id), chooseNewer(newestMarked, stamp)
+		}
+	}
+	l.mutex.Lock()
+	l.inlineCount, stamp = 0, changes.ResetStamp
+	for _, span := range changes.Resets {
+		l.index.MatchSpan(span, markQuery)
+	}
+	l.scheduleMarked(change{stamp: stamp}, nil)
+	for _, commit := range changes.Commits {
+		stamp = commit.Stamp
+		var reason *cause
+		for _, write := range commit.Writes {
+			matchCount = 0
+			if l.index.Match(write.Key, markQuery); matchCount > 0 {
+				l.recentWrites.add(write.Key, stamp.Timestamp, matchCount)
+				reason = l.scheduleMarked(change{stamp, write.Key}, reason)
+			}
+		}
+	}
+	l.mutex.Unlock()
+	l.requestProgress(newestMarked)
+}
+
+// scheduleMarked consumes l.markedIDs. It returns reason, which it creates if it is nil and needed.
+func (l *feedListener) scheduleMarked(marked change, reason *cause) *cause {
+	if len(l.markedIDs) == 0 {
+		return reason
+	}
+	if reason == nil {
+		reason = &cause{}
+	}
+	if l.inlineCount+len(l.markedIDs) <= maxInlineCount {
+		l.inlineCount += len(l.markedIDs)
+		for _, id := range l.markedIDs {
+			q := l.queries[id]
+			q.mutex.Lock()
+			l.scheduleChange(q, marked, reason, true)
+			q.mutex.Unlock()
+		}
+	} else {
+		s, marked, reason := l.Scheduler, change{marked.stamp, bytes.Clone(marked.key)}, reason
+		for ids := range slices.Chunk(slices.Clone(l.markedIDs), scheduleChunkSize) {
+			s.pool.submit(reason, jobFunc(func(*worker) { s.scheduleChunk(ids, marked, reason) }))
+		}
+	}
+	l.markedIDs = l.markedIDs[:0]
+	return reason
+}
+
+func (s *Scheduler) scheduleChunk(ids []uint32, marked change, reason *cause) {
+	queries := make([]*query, len(ids))
+	s.mutex.Lock()
+	for index, id := range ids {
+		queries[index] = s.queries[id]
+	}
+	s.mutex.Unlock()
+	for _, q := range queries {
+		// The id may have passed to another query meanwhile.
+		if q != nil && q.changedAt.Load() >= marked.stamp.Timestamp {
+			q.mutex.Lock()
+			s.scheduleChange(q, marked, reason, false)
+			q.mutex.Unlock()
+		}
+	}
+}
+
+// ObserveFrontier queues the parked queries that have nothing left to wait for.
+func (l *feedListener) ObserveFrontier(frontier kv.Frontier) {
+	l.parkMutex.Lock()
+	l.parked = slices.DeleteFunc(l.parked, func(q *query) bool {
+		isReady := q.advanceUnresolved(frontier)
+		if isReady {
+			l.ready = append(l.ready, q)
+		}
+		return isReady
+	})
+	l.parkMutex.Unlock()
+	for _, q := range l.ready {
+		q.mutex.Lock()
+		l.enqueueQuery(q)
+		q.mutex.Unlock()
+	}
+	clear(l.ready)
+	l.ready = l.ready[:0]
+}
+
+// advanceUnresolved reports whether a parked query has nothing left to wait for.
+func (q *query) advanceUnresolved(frontier kv.Frontier) bool {
+	q.unresolved = q.unresolved.SkipResolved(frontier, q.pinned.Timestamp)
+	return len(q.unresolved) == 0 || q.isRemoved.Load()
+}
+
+// observeCatalog makes every query check its function if stamp has a new catalog version.
+func (s *Scheduler) observeCatalog(stamp kv.Stamp) {
+	isDeployed := func() bool {
+		deployed := s.deployed.Load()
+		return stamp.CatalogVersion != deployed.CatalogVersion && stamp.Timestamp > deployed.Timestamp
+	}
+	if !isDeployed() {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !isDeployed() {
+		return
+	}
+	s.deployed.Store(new(stamp))
+	reason := &cause{isBackground: true}
+	for _, q := range s.queries {
+		if q != nil {
+			q.mutex.Lock()
+			s.raiseTarget(q, stamp, reason)
+			s.skipBackoff(q)
+			q.mutex.Unlock()
+		}
+	}
+}
