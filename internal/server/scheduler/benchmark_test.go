@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,12 +16,26 @@ import (
 	"github.com/readset/readset/internal/server/function/functiontest"
 )
 
-// countingSink marks one unit of a WaitGroup as done per result.
-type countingSink struct{ *sync.WaitGroup }
+// herdProgress counts the sinks that have no label above timestamp yet.
+type herdProgress struct {
+	sync.WaitGroup
+	timestamp atomic.Uint64
+}
 
-func (c countingSink) DeliverResult(*Result, kv.Timestamp) { c.Done() }
-func (countingSink) DeliverStale(string)                   {}
-func (countingSink) DeliverError(*function.Error, bool)    {}
+type countingSink struct {
+	progress *herdProgress
+	label    kv.Timestamp
+}
+
+func (c *countingSink) DeliverResult(_ *Result, label kv.Timestamp) {
+	if timestamp := c.progress.timestamp.Load(); c.label <= timestamp && label > timestamp {
+		c.progress.Done()
+	}
+	c.label = label
+}
+
+func (*countingSink) DeliverStale(string)                {}
+func (*countingSink) DeliverError(*function.Error, bool) {}
 
 // BenchmarkHerd measures the cache and the scheduler alone: one commit re-runs 50,000 queries, each
 // of which reads a board of 25 rows through an index, their 25 parents and one row of its own.
@@ -60,15 +75,15 @@ func BenchmarkHerd(b *testing.B) {
 			defer c.Close()
 			s := New(Config{Host: h, Store: store, Cache: c, Catalog: catalog})
 			defer s.Close()
-			sink := countingSink{&sync.WaitGroup{}}
-			sink.Add(queryCount)
+			progress := &herdProgress{}
+			progress.Add(queryCount)
 			for index := 0; index < queryCount; index++ {
-				if _, err := s.Subscribe(Request{Function: "board", Arguments: fmt.Append(nil, index)}, sink); err != nil {
+				if _, err := s.Subscribe(Request{Function: "board", Arguments: fmt.Append(nil, index)}, &countingSink{progress: progress}); err != nil {
 					index--
 					time.Sleep(time.Millisecond)
 				}
 			}
-			sink.Wait()
+			progress.Wait()
 
 			write := kv.Pair{Key: rowKeys[1], Value: row}
 			for isPresent := true; b.Loop(); isPresent = !isPresent {
@@ -77,9 +92,10 @@ func BenchmarkHerd(b *testing.B) {
 						write.Value = []byte{0}
 					}
 				}
-				sink.Add(queryCount)
+				progress.timestamp.Store(store.GetNewestStamp().Timestamp)
+				progress.Add(queryCount)
 				store.Write(write)
-				sink.Wait()
+				progress.Wait()
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*queryCount), "ns/rerun")
 		})

@@ -10,7 +10,6 @@ import (
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/interval"
 )
 
 const (
@@ -67,7 +66,6 @@ type worker struct {
 	pool       *pool
 	signal     host.Signal
 	snapshot   *cache.Snapshot
-	intervals  interval.ReadSet
 	call       function.Call
 	onBlock    func()
 	hasBlocked bool                    // during the current run

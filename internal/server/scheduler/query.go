@@ -101,7 +101,7 @@ type query struct {
 	// current.result is nil before the first run.
 	current         labeledResult
 	functionVersion uint64
-	readSet         cache.ReadSet // immutable, and registered in the index
+	readSet         cache.ReadSet // immutable; it is in the index by the end of the refresh
 	intervalCount   int
 
 	lastChange Change // without its Interval

@@ -11,7 +11,6 @@ import (
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/interval"
 )
 
 const (
@@ -24,8 +23,6 @@ const (
 	maxFailureDelay   = 10 * time.Second
 	// fanOutChunkSize is the number of sinks that one job calls.
 	fanOutChunkSize = 64
-	// maxRetainedIntervalCount bounds the buffer that a worker keeps between runs.
-	maxRetainedIntervalCount = 1 << 14
 )
 
 // refresh is one attempt to give a query a new label. It holds copies of the query's fields, for
@@ -169,7 +166,7 @@ func (s *Scheduler) relabelResult(r *refresh) {
 	recipients := s.setResult(q, labeled, false)
 	q.mutex.Unlock()
 	s.metrics.relabels.Inc()
-	s.fanOut(q, recipients, labeled, change{})
+	s.fanOut(q, recipients, labeled, nil)
 }
 
 func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome, runTime time.Duration) {
@@ -183,52 +180,32 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	}
 	s.metrics.recordRun(runTime, r.previous.result == nil)
 
+	var pending *registration
+	if !bytes.Equal(r.readSet, w.snapshot.GetReadSet()) {
+		r.readSet = slices.Clone(w.snapshot.GetReadSet())
+		pending = s.registrar.newRegistration(q, r.stamp, w.snapshot)
+	}
 	var recipients []*Subscription
-	var missed change
-	if bytes.Equal(r.readSet, w.snapshot.GetReadSet()) && slices.Equal(outcome.ClaimsRead, r.claimNames) {
+	if slices.Equal(outcome.ClaimsRead, r.claimNames) {
 		q.mutex.Lock()
-		q.recordRun(r.functionVersion, runTime, w.hasBlocked)
 		recipients = s.setResult(q, labeled, true)
-		q.mutex.Unlock()
 	} else {
-		recipients = s.registerRun(r, w, outcome.ClaimsRead, labeled, runTime)
-		// The other spans were registered all along, so none of their commits was missed.
-		missed.stamp, missed.key = s.cache.FindChange(w.snapshot.GetAddedSpans(), r.stamp.Timestamp)
+		s.mutex.Lock()
+		q.mutex.Lock()
+		if !q.isRemoved.Load() {
+			recipients = s.regroupMembers(q, outcome.ClaimsRead, r.identity, r.stamp)
+			s.setResult(q, labeled, true)
+		}
+		s.mutex.Unlock()
 	}
-	s.fanOut(q, recipients, labeled, missed)
+	q.functionVersion, q.readSet = r.functionVersion, r.readSet
+	q.recordRunTime(runTime, w.hasBlocked)
+	q.mutex.Unlock()
+
+	s.fanOut(q, recipients, labeled, pending)
 }
 
-// registerRun is the part of publishRun for a run that read other spans or claims than the last.
-// It returns the subscriptions to which labeled is to be offered.
-func (s *Scheduler) registerRun(r *refresh, w *worker, claimsRead []string, labeled labeledResult, runTime time.Duration) []*Subscription {
-	q, readSet := r.query, slices.Clone(w.snapshot.GetReadSet())
-	w.intervals.Reset()
-	for span := range readSet.Spans() {
-		w.intervals.Add(span)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.isRemoved.Load() {
-		return nil
-	}
-	q.recordRun(r.functionVersion, runTime, w.hasBlocked)
-	q.readSet = readSet
-	s.index.Replace(q.id, &w.intervals)
-	if s.resizeQuery(q, q.memberCount, w.intervals.Len()); q.intervalCount > maxRetainedIntervalCount {
-		w.intervals = interval.ReadSet{}
-	}
-	if slices.Equal(claimsRead, q.claimNames) {
-		return s.setResult(q, labeled, true)
-	}
-	matching := s.regroupMembers(q, claimsRead, r.identity, r.stamp)
-	s.setResult(q, labeled, true)
-	return matching
-}
-
-func (q *query) recordRun(functionVersion uint64, runTime time.Duration, hasBlocked bool) {
-	q.functionVersion = functionVersion
+func (q *query) recordRunTime(runTime time.Duration, hasBlocked bool) {
 	q.runCount++
 	q.runTime += runTime
 	q.profile.runCount.Add(1)
@@ -258,19 +235,24 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 	return recipients
 }
 
-// fanOut delivers labeled and then ends the refresh. A large audience is split among the workers.
-func (s *Scheduler) fanOut(q *query, recipients []*Subscription, labeled labeledResult, missed change) {
-	if len(recipients) <= fanOutChunkSize {
-		for _, u := range recipients {
-			u.deliverResult(labeled)
-		}
-		s.endRefresh(q, labeled.label, missed)
+// fanOut delivers labeled, and then ends the refresh, through pending if the read set has changed.
+// A large audience is split among the workers.
+func (s *Scheduler) fanOut(q *query, recipients []*Subscription, labeled labeledResult, pending *registration) {
+	if len(recipients) > fanOutChunkSize {
+		s.submitChunks(q, recipients, labeled, pending)
 		return
 	}
-	s.submitChunks(q, recipients, labeled, missed)
+	for _, u := range recipients {
+		u.deliverResult(labeled)
+	}
+	if pending != nil {
+		s.registerReadSet(pending)
+	} else {
+		s.endRefresh(q, labeled.label, change{})
+	}
 }
 
-func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled labeledResult, missed change) {
+func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled labeledResult, pending *registration) {
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(len(recipients)))
 	reason := &cause{}
@@ -280,12 +262,14 @@ func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled l
 				u.deliverResult(labeled)
 			}
 			if remainingCount.Add(-int64(len(chunk))) == 0 {
-				s.endRefresh(q, labeled.label, missed)
+				s.fanOut(q, nil, labeled, pending)
 			}
 		}))
 	}
 }
 
+// endRefresh makes q idle, or queues it again. missed is a commit above label that q was not
+// registered for, if any.
 func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	s.observeCatalog(label)
 	q.mutex.Lock()

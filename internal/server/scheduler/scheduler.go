@@ -5,8 +5,8 @@
 // The stamp becomes the label of the result. These rules make labels exact:
 //
 //   - A run reads one snapshot, and only spans whose frontier has reached it.
-//   - A run registers its read set first, and then checks the log for commits above its label. Each
-//     commit is therefore either found in the log or matched in the index.
+//   - After a run, the query registers its read set first, and then checks the log for commits above
+//     its label. Each commit is therefore either found in the log or matched in the index.
 //   - A result gets a higher label without a run only if the frontiers of its read set have reached
 //     that label and the query is not dirty. Commits are matched before their frontier is published.
 //   - The first label of a subscription is at least a stamp requested after Subscribe was called,
@@ -54,6 +54,7 @@ type Scheduler struct {
 	pool, expensivePool *pool
 	// admissionCause queues the work for all new subscriptions, so that they get one share together.
 	admissionCause cause
+	registrar      registrar
 
 	isClosed          atomic.Bool
 	requestedProgress atomic.Uint64 // the highest timestamp passed to Store.RequestProgress
