@@ -81,3 +81,5 @@ require (
 	modernc.org/memory v1.13.2 // indirect
 	pgregory.net/rapid v1.3.0 // indirect
 )
+
+ignore ./node_modules

@@ -1,0 +1,262 @@
+import { WebSocket } from "isows";
+import { getBackoffMs } from "./backoff.js";
+import { ReadsetError, toError } from "./errors.js";
+import { decodeError, PROTOCOL_VERSION, type AddressedLine, type ClientLine, type ConnectionLine } from "./protocol.js";
+import { fetchToken, getIdentityKey, type GetToken } from "./token.js";
+
+const CONNECT_TIMEOUT_MS = 3000;
+/** Losing a connection of this age restarts the backoff. */
+const STABLE_CONNECTION_MS = 5000;
+/** A server that reports only failures for this long may be cut off from storage, so the next one is tried. */
+const PROGRESS_TIMEOUT_MS = 10_000;
+const MAX_TIMEOUT_FACTOR = 16;
+const TOKEN_RETRY_MS = 1000;
+const TOKEN_REFRESH_MARGIN_MS = 60_000;
+/** A longer delay overflows `setTimeout`, which then fires at once. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
+/** Bounds a message that holds several lines. */
+const MAX_BATCH_LENGTH = 64 * 1024;
+
+export interface ConnectionListener {
+  /** Precedes each connection. See `getIdentityKey`. */
+  handleIdentity(identityKey: string): void;
+  /** The server has accepted the token, and `send` works. */
+  handleConnect(): void;
+  /** Reports each lost connection and each failed attempt. */
+  handleDisconnect(cause: Error): void;
+  /** Throws if the line violates the protocol, which ends the connection. */
+  handleLine(line: AddressedLine, text: string): void;
+}
+
+type TimerName = "reconnect" | "silence" | "progress" | "token";
+
+/** One attempt to connect, and the connection that results. Events of an attempt that is not current are ignored. */
+interface Attempt {
+  readonly lifetime: AbortController;
+  socket?: InstanceType<typeof WebSocket>;
+  token: string;
+  connectedAt?: number;
+  silenceTimeoutMs: number;
+  hasSeenHeartbeat: boolean;
+  unsentText: string;
+}
+
+/** Keeps one authenticated WebSocket open to one of several servers. */
+export class Connection {
+  readonly #urls: readonly string[];
+  readonly #listener: ConnectionListener;
+  readonly #timers = new Map<TimerName, ReturnType<typeof setTimeout>>();
+  #getToken: GetToken | undefined;
+  #attempt: Attempt | undefined;
+  #urlIndex = 0;
+  #failureCount = 0;
+  #needsFreshToken = false;
+  /**
+   * A browser shows nothing of a message until all of it has arrived, so a large result on a slow link looks like
+   * silence. The factor grows while connections time out before their first heartbeat.
+   */
+  #timeoutFactor = 1;
+
+  constructor(urls: readonly string[], shuffle: boolean, getToken: GetToken | undefined, listener: ConnectionListener) {
+    if (urls.length === 0) throw new TypeError("urls must name at least one server");
+    urls.forEach(getSyncUrl);
+    // With one order for all clients, those of a failed server would all move to the same other one.
+    const ranked = urls.map((url) => ({ url, rank: shuffle ? Math.random() : 0 }));
+    this.#urls = ranked.sort((a, b) => a.rank - b.rank).map(({ url }) => url);
+    this.#getToken = getToken;
+    this.#listener = listener;
+    this.#setTimer("reconnect", 0, () => void this.#connect());
+  }
+
+  get url(): string {
+    return this.#urls[this.#urlIndex]!;
+  }
+
+  get isConnected(): boolean {
+    return this.#attempt?.connectedAt !== undefined;
+  }
+
+  /** Sends `line` with the others of this microtask. While disconnected it is dropped. */
+  send(line: ClientLine): void {
+    const attempt = this.#attempt;
+    if (attempt?.connectedAt === undefined) return;
+    const text = JSON.stringify(line);
+    if (attempt.unsentText.length + text.length > MAX_BATCH_LENGTH) flush(attempt);
+    if (attempt.unsentText === "") queueMicrotask(() => flush(attempt));
+    attempt.unsentText += attempt.unsentText === "" ? text : `\n${text}`;
+  }
+
+  /** Reconnects with another source of tokens. */
+  setGetToken(getToken: GetToken | undefined): void {
+    this.#getToken = getToken;
+    this.#failureCount = 0;
+    this.#reconnect(new Error("the identity changed"), 0);
+  }
+
+  close(): void {
+    for (const timer of this.#timers.values()) clearTimeout(timer);
+    this.#timers.clear();
+    const attempt = this.#attempt;
+    this.#attempt = undefined;
+    attempt?.lifetime.abort();
+    // In Node, `close` on a dead socket would keep the process alive while it waits for the peer.
+    const socket: { close(): void; terminate?(): void } | undefined = attempt?.socket;
+    socket?.close();
+    socket?.terminate?.();
+  }
+
+  async #connect(): Promise<void> {
+    const attempt: Attempt = {
+      lifetime: new AbortController(),
+      token: "",
+      silenceTimeoutMs: CONNECT_TIMEOUT_MS,
+      hasSeenHeartbeat: false,
+      unsentText: "",
+    };
+    this.#attempt = attempt;
+    try {
+      if (this.#getToken)
+        attempt.token = await fetchToken(this.#getToken, this.#needsFreshToken, attempt.lifetime.signal);
+      if (this.#attempt !== attempt) return;
+      this.#needsFreshToken = false;
+      this.#listener.handleIdentity(getIdentityKey(attempt.token));
+      if (this.#attempt === attempt) this.#openSocket(attempt);
+    } catch (cause) {
+      this.#failOver(attempt, toError(cause));
+    }
+  }
+
+  #openSocket(attempt: Attempt): void {
+    const socket = (attempt.socket = new WebSocket(getSyncUrl(this.url)));
+    this.#restartSilenceTimer(attempt);
+    socket.onopen = () => {
+      if (attempt.token !== "") socket.send(JSON.stringify({ type: "authenticate", token: attempt.token }));
+    };
+    socket.onerror = socket.onclose = () => {
+      const event = attempt.connectedAt === undefined ? "cannot connect to" : "lost the connection to";
+      this.#failOver(attempt, new Error(`${event} ${this.url}`));
+    };
+    socket.onmessage = ({ data }: MessageEvent<string>) => {
+      try {
+        for (const text of data.split("\n")) {
+          if (this.#attempt === attempt && text !== "") this.#handleLine(attempt, text);
+        }
+      } catch (cause) {
+        this.#failOver(attempt, new Error(`protocol violation by ${this.url}: ${toError(cause).message}`, { cause }));
+      }
+      if (this.#attempt === attempt) this.#restartSilenceTimer(attempt);
+    };
+  }
+
+  #handleLine(attempt: Attempt, text: string): void {
+    const line = JSON.parse(text) as AddressedLine | ConnectionLine;
+    if (line.id !== undefined) {
+      this.#trackProgress(attempt, line);
+      this.#listener.handleLine(line, text);
+      return;
+    }
+    switch (line.type) {
+      case "hello":
+        if (line.version !== PROTOCOL_VERSION) {
+          throw new Error(`its version is ${line.version}, and this client supports ${PROTOCOL_VERSION}`);
+        }
+        attempt.silenceTimeoutMs = 2.5 * line.heartbeatIntervalMs;
+        if (attempt.token === "") this.#markConnected(attempt);
+        break;
+      case "authenticated":
+        if (line.expiresInMs !== undefined) {
+          const delayMs = line.expiresInMs - Math.min(line.expiresInMs / 2, TOKEN_REFRESH_MARGIN_MS);
+          this.#scheduleTokenRefresh(attempt, Math.max(delayMs, getBackoffMs(2)));
+        }
+        this.#markConnected(attempt);
+        break;
+      case "heartbeat":
+        attempt.hasSeenHeartbeat = true;
+        this.#timeoutFactor = 1;
+        break;
+      case "drain":
+        this.#failOver(attempt, new ReadsetError("unavailable", `${this.url} is shutting down`));
+        break;
+      case "error":
+        this.#needsFreshToken = line.error.code === "unauthenticated";
+        this.#failOver(attempt, decodeError(line.error), line.error.retryAfterMs);
+    }
+  }
+
+  #markConnected(attempt: Attempt): void {
+    if (attempt.connectedAt !== undefined) return;
+    attempt.connectedAt = Date.now();
+    this.#listener.handleConnect();
+  }
+
+  #trackProgress(attempt: Attempt, line: AddressedLine): void {
+    const isFailure = line.type === "stale" || (line.type === "error" && line.error.retryable);
+    if (line.timestamp !== undefined) {
+      clearTimeout(this.#timers.get("progress"));
+      this.#timers.delete("progress");
+    } else if (isFailure && this.#urls.length > 1 && !this.#timers.has("progress")) {
+      this.#setTimer("progress", PROGRESS_TIMEOUT_MS * (1 + Math.random()), () => {
+        this.#failOver(attempt, new ReadsetError("unavailable", `${this.url} makes no progress`));
+      });
+    }
+  }
+
+  #restartSilenceTimer(attempt: Attempt): void {
+    const isConnected = attempt.connectedAt !== undefined;
+    const timeoutMs = attempt.silenceTimeoutMs * (isConnected ? this.#timeoutFactor : 1);
+    this.#setTimer("silence", timeoutMs, () => {
+      if (isConnected && !attempt.hasSeenHeartbeat) {
+        this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
+      }
+      this.#failOver(attempt, new Error(`${this.url} sent nothing for ${timeoutMs} ms`));
+    });
+  }
+
+  #scheduleTokenRefresh(attempt: Attempt, delayMs: number): void {
+    this.#setTimer("token", Math.min(delayMs, MAX_TIMER_MS), () => void this.#refreshToken(attempt));
+  }
+
+  async #refreshToken(attempt: Attempt): Promise<void> {
+    // A failure is not reported here: if it lasts, the server ends the connection at expiry, and the next attempt does.
+    const token = await fetchToken(this.#getToken!, true, attempt.lifetime.signal).catch(() => attempt.token);
+    if (this.#attempt !== attempt) return;
+    if (token === attempt.token) {
+      this.#scheduleTokenRefresh(attempt, TOKEN_RETRY_MS);
+    } else if (getIdentityKey(token) === getIdentityKey(attempt.token)) {
+      attempt.token = token;
+      this.send({ type: "authenticate", token });
+    } else {
+      this.setGetToken(this.#getToken);
+    }
+  }
+
+  #failOver(attempt: Attempt, cause: Error, retryAfterMs?: number): void {
+    if (this.#attempt !== attempt) return;
+    if (Date.now() - (attempt.connectedAt ?? Infinity) >= STABLE_CONNECTION_MS) this.#failureCount = 0;
+    this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+    this.#reconnect(cause, getBackoffMs(this.#failureCount++, retryAfterMs));
+  }
+
+  #reconnect(cause: Error, delayMs: number): void {
+    this.close();
+    this.#setTimer("reconnect", delayMs, () => void this.#connect());
+    this.#listener.handleDisconnect(cause);
+  }
+
+  #setTimer(name: TimerName, delayMs: number, callback: () => void): void {
+    clearTimeout(this.#timers.get(name));
+    this.#timers.set(name, setTimeout(callback, delayMs));
+  }
+}
+
+function flush(attempt: Attempt): void {
+  if (attempt.unsentText !== "" && !attempt.lifetime.signal.aborted) attempt.socket?.send(attempt.unsentText);
+  attempt.unsentText = "";
+}
+
+function getSyncUrl(serverUrl: string): string {
+  if (!/^https?:\/\/[^/?#]+[^?#]*$/.test(serverUrl) || !URL.canParse(serverUrl)) {
+    throw new TypeError(`server URL ${JSON.stringify(serverUrl)} must have the form http://host:port or https://host`);
+  }
+  return `${serverUrl.replace(/^http/, "ws").replace(/\/+$/, "")}/v1/sync`;
+}

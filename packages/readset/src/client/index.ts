@@ -1,0 +1,17 @@
+export type { PaginationOptions, PaginationResult } from "../server/pagination.js";
+export { createApi, type Api, type FunctionReference } from "../server/reference.js";
+export { ReadsetClient, type ClientOptions, type MutationOptions, type QueryOptions } from "./client.js";
+export { ReadsetError, type ErrorCode } from "./errors.js";
+export type { OptimisticStore } from "./optimistic.js";
+export type { ItemOf, PaginatedQueryReference, PaginatedState, PaginatedSubscription } from "./pagination.js";
+export type { GetToken } from "./token.js";
+export type {
+  ArgsOf,
+  ConnectionState,
+  MutationReference,
+  QueryReference,
+  QueryState,
+  Reply,
+  ResultOf,
+  Subscription,
+} from "./types.js";

@@ -1,0 +1,133 @@
+import type { PaginationOptions, PaginationResult } from "../server/pagination.js";
+import type { FunctionReference } from "../server/reference.js";
+import type { ReadsetError } from "./errors.js";
+import { MAX_GROUP_SIZE } from "./protocol.js";
+import type { ArgsOf, QueryState, ResultOf, Subscription } from "./types.js";
+import { isShallowEqual, LOADING_STATE, Observer, type ViewObserver } from "./view.js";
+
+/** A query that passes its argument `paginationOpts` to `paginate`, and returns the result. */
+export type PaginatedQueryReference =
+  FunctionReference<"query", { paginationOpts: PaginationOptions }, PaginationResult<unknown>> | string;
+
+export type PaginatedArgsOf<Query> = Omit<ArgsOf<Query>, "paginationOpts">;
+
+export type ItemOf<Query> = ResultOf<Query> extends { page: (infer Item)[] } ? Item : unknown;
+
+export interface PaginatedState<Item> extends Omit<QueryState<never>, "value"> {
+  /** The items of all loaded pages, at one label. */
+  readonly results: readonly Item[];
+  readonly status: "LoadingFirstPage" | "CanLoadMore" | "LoadingMore" | "Exhausted" | "Failed";
+}
+
+export interface PaginatedSubscription<Item> extends Subscription<PaginatedState<Item>> {
+  /** Loads another page of `numItems`. It does nothing unless the status is "CanLoadMore". */
+  loadMore(numItems: number): void;
+}
+
+export const FIRST_PAGE_STATE: PaginatedState<never> = /* @__PURE__ */ Object.freeze({
+  results: [],
+  status: "LoadingFirstPage",
+  error: undefined,
+  timestamp: 0,
+  isStale: false,
+  isOptimistic: false,
+});
+
+type SubscribePages<Item> = (
+  pages: PaginationOptions[],
+  listener: () => void,
+) => ViewObserver<PaginationResult<Item>[]>;
+
+/**
+ * A live list that grows page by page. Every page but the last is pinned between two cursors, so the pages partition a
+ * prefix of the index whatever is inserted or deleted. They form one group, so a row that moves from one page to
+ * another is never in both or in neither.
+ */
+export class Paginator<Item> extends Observer<PaginatedState<Item>> implements PaginatedSubscription<Item> {
+  #pages: PaginationOptions[] = [];
+  #group: ViewObserver<PaginationResult<Item>[]>;
+  /** The state of the previous group, which is shown until the current one has a result. */
+  #previous: QueryState<PaginationResult<Item>[]> = LOADING_STATE;
+  #shownPages: PaginationResult<Item>[] | undefined;
+  #state: PaginatedState<Item> = FIRST_PAGE_STATE;
+
+  constructor(
+    private readonly subscribePages: SubscribePages<Item>,
+    private readonly initialNumItems: number,
+    listener: (state: PaginatedState<Item>) => void,
+    private readonly onClose: () => void,
+  ) {
+    super(listener);
+    this.#group = this.#subscribe([{ cursor: null, numItems: initialNumItems }]);
+  }
+
+  getState(): PaginatedState<Item> {
+    const current = this.#group.getState();
+    const isLoading = current.value === undefined && current.error === undefined;
+    const { value: pages, error, timestamp, isOptimistic } = isLoading ? this.#previous : current;
+    let status: PaginatedState<Item>["status"] = pages?.at(-1)?.isDone ? "Exhausted" : "CanLoadMore";
+    if (isLoading) status = pages ? "LoadingMore" : "LoadingFirstPage";
+    if (error) status = "Failed";
+    const results = pages === this.#shownPages ? this.#state.results : (pages ?? []).flatMap(({ page }) => page);
+    const state = { results, status, error, timestamp, isStale: current.isStale, isOptimistic };
+    this.#shownPages = pages;
+    if (!isShallowEqual(state, this.#state)) this.#state = state;
+    return this.#state;
+  }
+
+  loadMore(numItems: number): void {
+    const current = this.#group.getState();
+    if (this.isClosed || !current.value || this.getState().status !== "CanLoadMore") return;
+    const cursor = current.value.at(-1)!.continueCursor;
+    const pages = [...this.#pages.slice(0, -1), { ...this.#pages.at(-1)!, endCursor: cursor }];
+    if (pages.length === MAX_GROUP_SIZE) mergeSmallestNeighbors(pages, current.value);
+    this.#replaceGroup([...pages, { cursor, numItems }], current);
+  }
+
+  /** Starts again from the first page. */
+  reset(): void {
+    this.#replaceGroup([{ cursor: null, numItems: this.initialNumItems }], LOADING_STATE);
+  }
+
+  requestTimestamp(timestamp: number): void {
+    this.#group.requestTimestamp(timestamp);
+  }
+
+  getFinalError(): ReadsetError | undefined {
+    return this.#group.getFinalError();
+  }
+
+  protected release(): void {
+    this.#group.close();
+    this.onClose();
+  }
+
+  #subscribe(pages: PaginationOptions[]): ViewObserver<PaginationResult<Item>[]> {
+    const { numItems } = pages.at(-1)!;
+    if (!Number.isInteger(numItems) || numItems < 1) {
+      throw new RangeError(`numItems must be a positive integer, got ${numItems}`);
+    }
+    const group = this.subscribePages(pages, () => {
+      // The query reads another range than before, as after a deploy, so the server refuses the cursors.
+      if (pages.length > 1 && group.getState().error?.code === "invalid_arguments") this.reset();
+      else this.deliverState(FIRST_PAGE_STATE);
+    });
+    this.#pages = pages;
+    return group;
+  }
+
+  /** Subscribes before it closes the old group, so that the server keeps the results of the pages that both have. */
+  #replaceGroup(pages: PaginationOptions[], previous: QueryState<PaginationResult<Item>[]>): void {
+    const oldGroup = this.#group;
+    this.#group = this.#subscribe(pages);
+    this.#previous = previous;
+    oldGroup.close();
+    this.deliverState(FIRST_PAGE_STATE);
+  }
+}
+
+function mergeSmallestNeighbors(pages: PaginationOptions[], results: PaginationResult<unknown>[]): void {
+  const pairLengths = results.slice(1).map(({ page }, index) => page.length + results[index]!.page.length);
+  const index = pairLengths.indexOf(Math.min(...pairLengths));
+  pages.splice(index, 2, { ...pages[index]!, endCursor: pages[index + 1]!.endCursor });
+}

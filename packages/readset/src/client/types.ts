@@ -1,0 +1,67 @@
+import type { FunctionReference } from "../server/reference.js";
+import type { ReadsetError } from "./errors.js";
+
+/** A typed reference from `createApi`, or a plain "module:export" name, as for a Go function. */
+export type QueryReference = FunctionReference<"query"> | string;
+export type MutationReference = FunctionReference<"mutation"> | string;
+
+export type ArgsOf<Reference> = Reference extends FunctionReference
+  ? NonNullable<Reference["types"]>["args"]
+  : Record<string, unknown>;
+
+export type ResultOf<Reference> = Reference extends FunctionReference
+  ? NonNullable<Reference["types"]>["result"]
+  : unknown;
+
+/** The rest parameters of a call, in which `args` may be omitted if it has no required field. */
+export type WithArgs<Reference, Args, Rest extends unknown[] = []> =
+  Record<string, never> extends ArgsOf<Reference> ? [args?: Args, ...rest: Rest] : [args: Args, ...rest: Rest];
+
+/** A `[reference, args]` pair for each member of a group. */
+export type GroupQueries<References> = {
+  [Name in keyof References]: readonly [References[Name], NoInfer<ArgsOf<References[Name]>>];
+};
+
+export type GroupResult<References> = { [Name in keyof References]: ResultOf<References[Name]> };
+
+/** A query's value and label, or a mutation's value and commit timestamp. */
+export interface Reply<Value> {
+  value: Value;
+  timestamp: number;
+}
+
+/** What a subscription shows. It is immutable, and `value` keeps its identity while it is unchanged. */
+export interface QueryState<Value> {
+  /** Undefined before the first result, and while there is an `error`. */
+  readonly value: Value | undefined;
+  readonly error: ReadsetError | undefined;
+  /** The label: `value` is the exact answer at this timestamp, unless `isOptimistic`. 0 before the first result. */
+  readonly timestamp: number;
+  /** Newer commits may be missing: the connection is lost, or the server cannot advance this subscription. */
+  readonly isStale: boolean;
+  readonly isOptimistic: boolean;
+}
+
+export interface Subscription<State> {
+  getState(): State;
+  /** Resolves once the state includes every commit up to `timestamp`, such as that of a mutation's reply. */
+  waitForTimestamp(timestamp: number, options?: { signal?: AbortSignal }): Promise<State>;
+  close(): void;
+}
+
+export interface ConnectionState {
+  readonly status: "connecting" | "connected" | "closed";
+  /** The server in use, or the next to be tried. */
+  readonly url: string;
+  /** While connecting, why the last connection or attempt ended. */
+  readonly error: Error | undefined;
+  /** The mutations that have no reply yet. */
+  readonly pendingMutationCount: number;
+}
+
+export function getFunctionName(reference: FunctionReference | string): string {
+  const name: unknown =
+    typeof reference === "string" ? reference : (reference as FunctionReference | undefined)?.functionName;
+  if (typeof name !== "string") throw new TypeError('expected a reference such as api.loads.board, or "loads:board"');
+  return name;
+}

@@ -1,0 +1,149 @@
+import { callIsolated, ReadsetError, toError } from "./errors.js";
+import type { OptimisticLayer } from "./optimistic.js";
+import type { Snapshot, Stream } from "./stream.js";
+import type { QueryState, Subscription } from "./types.js";
+
+export const LOADING_STATE: QueryState<never> = Object.freeze({
+  value: undefined,
+  error: undefined,
+  timestamp: 0,
+  isStale: false,
+  isOptimistic: false,
+});
+
+export function isShallowEqual<T extends object>(a: T, b: T): boolean {
+  return (Object.keys(a) as (keyof T)[]).every((key) => Object.is(a[key], b[key]));
+}
+
+/** A stream with optimistic updates applied. Equal subscriptions share one view. */
+export class View {
+  state: QueryState<readonly unknown[]> = LOADING_STATE;
+  readonly observers = new Set<{ refresh(): void; close(): void }>();
+  /** What `state.value` was computed from. */
+  #inputs: readonly unknown[] = [];
+
+  constructor(readonly stream: Stream) {}
+
+  /** Recomputes the state from the stream and all the client's layers, which are in the order of their mutations. */
+  refresh(allLayers: readonly OptimisticLayer[]): void {
+    const { stream } = this;
+    const affecting = allLayers.filter((layer) => layer.affects(stream));
+    const inFlight = affecting.find((layer) => layer.pinnedSnapshots);
+    const pinned = inFlight?.pinnedSnapshots?.get(stream);
+    const snapshot = pinned ?? stream.snapshot;
+    const timestamp = snapshot?.timestamp ?? 0;
+    // A stream that had no snapshot to pin may already include the mutation in flight.
+    const layers = affecting.filter((layer) => timestamp < layer.commitTimestamp && (layer !== inFlight || pinned));
+    const error = stream.failure ?? snapshot?.thrown;
+    const value = this.#computeValue(error ? undefined : snapshot, layers);
+    const isStale = stream.isStale || (snapshot !== stream.snapshot && inFlight?.isOverdue === true);
+    this.state = { value, error, timestamp, isStale, isOptimistic: value !== undefined && layers.length > 0 };
+    for (const observer of [...this.observers]) observer.refresh();
+  }
+
+  #computeValue(snapshot: Snapshot | undefined, layers: OptimisticLayer[]): readonly unknown[] | undefined {
+    const inputs = [snapshot?.values, ...layers];
+    if (inputs.length === this.#inputs.length && isShallowEqual(inputs, this.#inputs)) return this.state.value;
+    this.#inputs = inputs;
+    return snapshot?.values?.map((value, index) =>
+      layers.reduce((updated, layer) => layer.apply(updated, this.stream.calls[index]!), value),
+    );
+  }
+}
+
+/** Delivers states to one listener, and to callers that wait for a timestamp. */
+export abstract class Observer<State extends { timestamp: number }> implements Subscription<State> {
+  protected isClosed = false;
+  #deliveredState: State | undefined;
+  readonly #waiters = new Set<() => void>();
+
+  constructor(private readonly listener: (state: State) => void) {}
+
+  abstract getState(): State;
+  /** Asks the server for a label of `timestamp` or later. */
+  abstract requestTimestamp(timestamp: number): void;
+  /** Returns the error with which the server ended the subscription for good. */
+  abstract getFinalError(): ReadsetError | undefined;
+  protected abstract release(): void;
+
+  /** Calls the listener if the state differs from the last that it saw, or from `initialState`. */
+  protected deliverState(initialState: State): void {
+    const state = this.getState();
+    if (!this.isClosed && !isShallowEqual(state, this.#deliveredState ?? initialState)) {
+      this.#deliveredState = state;
+      callIsolated(() => this.listener(state));
+    }
+    for (const check of this.#waiters) check();
+  }
+
+  waitForTimestamp(timestamp: number, { signal }: { signal?: AbortSignal } = {}): Promise<State> {
+    return new Promise((resolve, reject) => {
+      if (!Number.isSafeInteger(timestamp)) throw new TypeError(`timestamp must be an integer, got ${timestamp}`);
+      const check = () => {
+        const error = this.isClosed ? new ReadsetError("closed", "the subscription is closed") : this.getFinalError();
+        if (signal?.aborted) reject(toError(signal.reason));
+        else if (error) reject(error);
+        else if (this.getState().timestamp >= timestamp) resolve(this.getState());
+        else return;
+        this.#waiters.delete(check);
+        signal?.removeEventListener("abort", check);
+      };
+      this.#waiters.add(check);
+      signal?.addEventListener("abort", check);
+      check();
+      if (this.#waiters.has(check)) this.requestTimestamp(timestamp);
+    });
+  }
+
+  close(): void {
+    if (this.isClosed) return;
+    this.isClosed = true;
+    this.release();
+    for (const check of this.#waiters) check();
+  }
+}
+
+/** A caller's subscription to a view. `select` builds the caller's value from the values of the view's calls. */
+export class ViewObserver<Value> extends Observer<QueryState<Value>> {
+  #viewState: View["state"] = LOADING_STATE;
+  #state: QueryState<Value> = LOADING_STATE;
+
+  constructor(
+    private readonly view: View,
+    private readonly select: (values: readonly unknown[]) => Value,
+    listener: (state: QueryState<Value>) => void,
+    private readonly closeView: () => void,
+  ) {
+    super(listener);
+    view.observers.add(this);
+    // The view may have a result already. The listener must not run before the caller holds the subscription.
+    queueMicrotask(() => this.refresh());
+  }
+
+  getState(): QueryState<Value> {
+    const { state } = this.view;
+    if (!isShallowEqual(state, this.#viewState)) {
+      const value = state.value === this.#viewState.value ? this.#state.value : state.value && this.select(state.value);
+      this.#state = { ...state, value };
+      this.#viewState = state;
+    }
+    return this.#state;
+  }
+
+  refresh(): void {
+    this.deliverState(LOADING_STATE);
+  }
+
+  requestTimestamp(timestamp: number): void {
+    this.view.stream.requestTimestamp(timestamp);
+  }
+
+  getFinalError(): ReadsetError | undefined {
+    return this.view.stream.isEnded ? this.view.stream.failure : undefined;
+  }
+
+  protected release(): void {
+    this.view.observers.delete(this);
+    if (this.view.observers.size === 0) this.closeView();
+  }
+}

@@ -1,0 +1,177 @@
+"use client";
+
+import {
+  createContext,
+  createElement,
+  useCallback,
+  useContext,
+  useEffect,
+  useMemo,
+  useRef,
+  useSyncExternalStore,
+  type ReactNode,
+} from "react";
+import type { QueryOptions, ReadsetClient } from "../client/client.js";
+import type { OptimisticStore } from "../client/optimistic.js";
+import {
+  FIRST_PAGE_STATE,
+  type ItemOf,
+  type PaginatedArgsOf,
+  type PaginatedQueryReference,
+  type PaginatedState,
+  type PaginatedSubscription,
+} from "../client/pagination.js";
+import { stringifyCanonical } from "../client/protocol.js";
+import {
+  getFunctionName,
+  type ArgsOf,
+  type ConnectionState,
+  type GroupQueries,
+  type GroupResult,
+  type MutationReference,
+  type QueryReference,
+  type QueryState,
+  type Reply,
+  type ResultOf,
+  type Subscription,
+  type WithArgs,
+} from "../client/types.js";
+import { LOADING_STATE } from "../client/view.js";
+
+const ClientContext = /* @__PURE__ */ createContext<ReadsetClient | undefined>(undefined);
+
+/** Gives `client` to the hooks below it. Create the client once, outside any component. */
+export function ReadsetProvider({ client, children }: { client: ReadsetClient; children?: ReactNode }): ReactNode {
+  return createElement(ClientContext.Provider, { value: client }, children);
+}
+
+export function useReadset(): ReadsetClient {
+  const client = useContext(ClientContext);
+  if (!client) throw new Error("readset hooks need a <ReadsetProvider client={...}> above them");
+  return client;
+}
+
+export function useConnectionState(): ConnectionState {
+  const client = useReadset();
+  const subscribe = useCallback((notify: () => void) => client.subscribeConnectionState(notify), [client]);
+  const getState = () => client.getConnectionState();
+  return useSyncExternalStore(subscribe, getState, getState);
+}
+
+/**
+ * Returns the live value of a query, or undefined while it loads or if `args` is "skip". An error is thrown to the
+ * nearest error boundary. The component renders only when the value changes.
+ */
+export function useQuery<Query extends QueryReference>(
+  query: Query,
+  ...[args]: WithArgs<Query, ArgsOf<Query> | "skip">
+): ResultOf<Query> | undefined {
+  const store = useQueryStore(query, args);
+  const getOutcome = () => store.getState().error ?? store.getState().value;
+  const outcome = useSyncExternalStore(store.subscribe, getOutcome, getOutcome);
+  if (outcome instanceof Error) throw outcome;
+  return outcome;
+}
+
+/** Like `useQuery`, but returns the error, label and staleness beside the value. */
+export function useQueryState<Query extends QueryReference>(
+  query: Query,
+  ...[args]: WithArgs<Query, ArgsOf<Query> | "skip">
+): QueryState<ResultOf<Query>> {
+  return useStoreState(useQueryStore(query, args));
+}
+
+/** Returns the state of queries that always move to one label together. */
+export function useQueryGroup<References extends Record<string, QueryReference>>(
+  queries: GroupQueries<References> | "skip",
+): QueryState<GroupResult<References>> {
+  return useStoreState(
+    useStore<QueryState<GroupResult<References>>>(queries, LOADING_STATE, (client, notify) =>
+      queries === "skip" ? undefined : client.subscribeGroup(queries, notify),
+    ),
+  );
+}
+
+/** Returns a live list and a function that extends it. A change of `args` starts again from the first page. */
+export function usePaginatedQuery<Query extends PaginatedQueryReference>(
+  query: Query,
+  args: PaginatedArgsOf<Query> | "skip",
+  options: { initialNumItems: number },
+): PaginatedState<ItemOf<Query>> & { loadMore: (numItems: number) => void } {
+  const store = useStore<PaginatedState<ItemOf<Query>>, PaginatedSubscription<ItemOf<Query>>>(
+    [query, args, options],
+    FIRST_PAGE_STATE,
+    (client, notify) => (args === "skip" ? undefined : client.subscribePaginated(query, args, options, notify)),
+  );
+  const state = useStoreState(store);
+  const loadMore = useCallback((numItems: number) => store.getSubscription()?.loadMore(numItems), [store]);
+  return useMemo(() => ({ ...state, loadMore }), [state, loadMore]);
+}
+
+/** Returns a stable function that runs the mutation. `optimisticUpdate` may be a new function on each render. */
+export function useMutation<Mutation extends MutationReference>(
+  mutation: Mutation,
+  options: { optimisticUpdate?: (store: OptimisticStore, args: ArgsOf<Mutation>) => void } = {},
+): (...rest: WithArgs<Mutation, ArgsOf<Mutation>, [options?: QueryOptions]>) => Promise<Reply<ResultOf<Mutation>>> {
+  const client = useReadset();
+  const functionName = getFunctionName(mutation);
+  const latestOptions = useRef(options);
+  useEffect(() => {
+    latestOptions.current = options;
+  });
+  return useCallback(
+    (...[args, callOptions]) => {
+      const { optimisticUpdate } = latestOptions.current;
+      return client.mutate(functionName, args as Record<string, unknown>, {
+        ...callOptions,
+        ...(optimisticUpdate && { optimisticUpdate: (store) => optimisticUpdate(store, args as ArgsOf<Mutation>) }),
+      }) as Promise<Reply<ResultOf<Mutation>>>;
+    },
+    [client, functionName],
+  );
+}
+
+/** A subscription that opens when React subscribes to it, so that a discarded render opens nothing. */
+interface Store<State, Handle> {
+  subscribe: (notify: () => void) => () => void;
+  getState: () => State;
+  getSubscription: () => Handle | undefined;
+}
+
+function createStore<State, Handle extends Subscription<State>>(
+  initialState: State,
+  open: (notify: () => void) => Handle | undefined,
+): Store<State, Handle> {
+  let subscription: Handle | undefined;
+  return {
+    subscribe: (notify) => {
+      const opened = (subscription = open(notify));
+      // A component that mounts in the same commit may need the same query, and then takes over its result.
+      return () => queueMicrotask(() => opened?.close());
+    },
+    getState: () => subscription?.getState() ?? initialState,
+    getSubscription: () => subscription,
+  };
+}
+
+/** Returns one store for as long as `parameters`, which must determine what `open` does, has the same JSON. */
+function useStore<State, Handle extends Subscription<State> = Subscription<State>>(
+  parameters: unknown,
+  initialState: State,
+  open: (client: ReadsetClient, notify: () => void) => Handle | undefined,
+): Store<State, Handle> {
+  const client = useReadset();
+  const key = stringifyCanonical(parameters);
+  // eslint-disable-next-line react-hooks/exhaustive-deps -- `key` stands for `open` and `initialState`
+  return useMemo(() => createStore(initialState, (notify) => open(client, notify)), [client, key]);
+}
+
+function useQueryStore<Query extends QueryReference>(query: Query, args: unknown) {
+  return useStore<QueryState<ResultOf<Query>>>([query, args], LOADING_STATE, (client, notify) =>
+    args === "skip" ? undefined : client.subscribe(query, args as ArgsOf<Query>, notify),
+  );
+}
+
+function useStoreState<State>(store: Store<State, unknown>): State {
+  return useSyncExternalStore(store.subscribe, store.getState, store.getState);
+}
