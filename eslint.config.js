@@ -4,7 +4,7 @@ import { defineConfig, globalIgnores } from "eslint/config";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  globalIgnores(["**/dist/", "**/testdata/"]),
+  globalIgnores(["**/dist/", "**/testdata/", "internal/demo/static/"]),
   js.configs.recommended,
   {
     files: ["{packages,examples}/**/*.{ts,tsx}"],
