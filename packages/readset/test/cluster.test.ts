@@ -1,0 +1,129 @@
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import type { ResultOf } from "readset/client";
+import { api } from "./api";
+import { startTestApp, type Cluster } from "./support/cluster";
+import { createClient } from "./support/mock-server";
+import { waitUntil } from "./support/wait";
+
+let cluster: Cluster;
+before(async () => (cluster = await startTestApp(3)));
+after(() => cluster.stop());
+
+type Task = ResultOf<typeof api.tasks.list>[number];
+
+test("types are inferred from the functions, and the server checks them too", async (t) => {
+  const client = createClient(t, cluster);
+  const isNew: boolean = (await client.mutate(api.tasks.put, { id: "typed", list: "types", rank: 1 })).value;
+  const ranks: number[] = (await client.query(api.tasks.list, { list: "types" })).value.map((task) => task.rank);
+  assert.deepEqual([isNew, ranks], [true, [1]]);
+  // @ts-expect-error: rank is a number
+  await assert.rejects(client.mutate(api.tasks.put, { id: "a", list: "types", rank: "1" }), {
+    code: "invalid_arguments",
+  });
+  // @ts-expect-error: the arguments are required
+  await assert.rejects(client.query(api.tasks.list), { code: "invalid_arguments" });
+  // @ts-expect-error: put is a mutation
+  await assert.rejects(client.query(api.tasks.put, { id: "a", list: "types", rank: 1 }));
+  // @ts-expect-error: list is a string
+  const group = client.subscribeGroup({ tasks: [api.tasks.list, { list: 1 }], viewer: [api.tasks.viewer, {}] });
+  assert.equal((await waitUntil(() => group.getState().error)).code, "invalid_arguments");
+});
+
+test("a task that moves between the lists of a group is always in exactly one", async (t) => {
+  const [reader, writer] = [createClient(t, { urls: cluster.urls[0]! }), createClient(t, { urls: cluster.urls[1]! })];
+  await writer.mutate(api.tasks.put, { id: "mover", list: "left", rank: 0 });
+  const counts = new Set<number>();
+  const group = reader.subscribeGroup(
+    { left: [api.tasks.list, { list: "left" }], right: [api.tasks.list, { list: "right" }] },
+    ({ value }) => value && counts.add(value.left.length + value.right.length),
+  );
+  for (let rank = 1; rank <= 61; rank++) {
+    const reply = await writer.mutate(api.tasks.put, { id: "mover", list: rank % 2 ? "right" : "left", rank });
+    if (rank % 10 === 1) assert.equal((await group.waitForTimestamp(reply.timestamp)).value?.right[0]?.rank, rank);
+  }
+  assert.deepEqual([...counts], [1]);
+});
+
+test("live pages are a prefix of the list at every label, under inserts, moves and deletes", async (t) => {
+  const [reader, writer] = [createClient(t, { urls: cluster.urls[0]! }), createClient(t, { urls: cluster.urls[1]! })];
+  let randomState = 1;
+  const pickRandom = (limit: number) => (randomState = (randomState * 48271) % 2147483647) % limit;
+  const tasks = new Map<string, Task>();
+  const history: { timestamp: number; tasks: Task[] }[] = [];
+  async function changeTask(index: number) {
+    const task = { id: `é😀${index}`, list: "pages", rank: pickRandom(1000) * 1000 + index };
+    const isRemoval = tasks.has(task.id) && pickRandom(3) === 0;
+    const reply = isRemoval ? writer.mutate(api.tasks.remove, { id: task.id }) : writer.mutate(api.tasks.put, task);
+    if (isRemoval) tasks.delete(task.id);
+    else tasks.set(task.id, task);
+    history.push({ timestamp: (await reply).timestamp, tasks: [...tasks.values()].sort((a, b) => a.rank - b.rank) });
+  }
+  for (let index = 0; index < 130; index++) await changeTask(index);
+
+  const states: ReturnType<typeof pages.getState>[] = [];
+  const pages = reader.subscribePaginated(api.tasks.page, { list: "pages" }, { initialNumItems: 2 }, (state) =>
+    states.push(state),
+  );
+  let pageCount = 1;
+  while ((await pages.waitForTimestamp(history.at(-1)!.timestamp)).status !== "Exhausted") {
+    if (pages.getState().status === "CanLoadMore") pageCount++;
+    pages.loadMore(1);
+    await changeTask(pickRandom(150));
+    await changeTask(pickRandom(150));
+  }
+  assert.ok(pageCount > 64, `${pageCount} pages do not exceed the size of a group`);
+  assert.deepEqual(pages.getState().results, history.at(-1)!.tasks);
+  for (const { timestamp, results, status } of states) {
+    const expected = history.findLast((entry) => entry.timestamp <= timestamp)!.tasks;
+    assert.deepEqual(results, status === "Exhausted" ? expected : expected.slice(0, Math.max(results.length, 1)));
+  }
+});
+
+test("a token is refreshed on the open connection before it expires", async (t) => {
+  let tokenCount = 0;
+  const client = createClient(t, { urls: cluster.urls, getToken: () => (tokenCount++, cluster.signToken("ada", 3)) });
+  const viewer = client.subscribe(api.tasks.viewer, {});
+  await waitUntil(() => viewer.getState().value === "ada");
+  const statuses: string[] = [];
+  client.subscribeConnectionState(({ status }) => statuses.push(status));
+  await waitUntil(() => tokenCount > 3);
+  assert.deepEqual([statuses, (await client.query(api.tasks.viewer)).value], [[], "ada"]);
+  client.setAuth(undefined);
+  await waitUntil(() => viewer.getState().value === null);
+});
+
+test("mutations take effect once and in order while one server is paused and another is killed", async (t) => {
+  const client = createClient(t, { urls: cluster.urls, shuffle: false });
+  const expected = Array.from({ length: 90 }, (_, index) => index);
+  const shown: { entries: number[]; timestamp: number }[] = [];
+  const log = client.subscribe(
+    api.logs.read,
+    { id: "order" },
+    ({ value, timestamp }) => value && shown.push({ entries: value, timestamp }),
+  );
+  await log.waitForTimestamp(1);
+  t.after(() => cluster.signalServer(0, "SIGCONT"));
+  const replies = expected.map(async (entry) => {
+    const reply = await client.mutate(
+      api.logs.append,
+      { id: "order", entry },
+      {
+        optimisticUpdate: (store) => store.updateQuery(api.logs.read, (entries) => [...entries, entry]),
+      },
+    );
+    // The next mutation is in flight when the signal arrives.
+    if (entry === 30) setImmediate(() => cluster.signalServer(0, "SIGSTOP"));
+    if (entry === 60) setImmediate(() => cluster.signalServer(1, "SIGKILL"));
+    return reply.timestamp;
+  });
+  const final = await log.waitForTimestamp((await Promise.all(replies)).at(-1)!);
+  assert.deepEqual(
+    [final.value, final.isOptimistic, client.getConnectionState().url],
+    [expected, false, cluster.urls[2]],
+  );
+  shown.forEach(({ entries, timestamp }, index) => {
+    assert.deepEqual(entries, expected.slice(0, index));
+    assert.ok(timestamp >= (shown[index - 1]?.timestamp ?? 0));
+  });
+});

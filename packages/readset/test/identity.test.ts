@@ -1,0 +1,77 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fetchToken } from "../src/client/token";
+import { makeToken } from "./support/cluster";
+import { connectToMock, makeErrorLine } from "./support/mock-server";
+
+const [ada, adaRefreshed, ben] = [makeToken("ada", 1, "s"), makeToken("ada", 99, "s"), makeToken("ben", 1, "s")];
+
+/** Returns a getToken that returns or throws each of `outcomes` in turn, and records `forceRefresh`. */
+function scriptTokens(...outcomes: (string | Error)[]) {
+  const forceRefreshes: boolean[] = [];
+  function getToken({ forceRefresh }: { forceRefresh: boolean }) {
+    const outcome = outcomes[Math.min(forceRefreshes.push(forceRefresh), outcomes.length) - 1];
+    if (outcome instanceof Error) throw outcome;
+    return outcome;
+  }
+  return { getToken, forceRefreshes };
+}
+
+test("a failing getToken is retried, and the client never connects anonymously", async (t) => {
+  const { getToken, forceRefreshes } = scriptTokens(new Error("offline"), ada, new Error("offline"), adaRefreshed);
+  const { connection } = await connectToMock(t, { getToken });
+  assert.deepEqual(await connection.receive(), { type: "authenticate", token: ada });
+  await connection.send({ type: "authenticated", expiresInMs: 20 });
+  assert.deepEqual(await connection.receive(), { type: "authenticate", token: adaRefreshed });
+  assert.deepEqual(forceRefreshes, [false, false, true, true]);
+});
+
+test("a getToken that hangs times out, and its signal aborts", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let callSignal: AbortSignal | undefined;
+  const token = fetchToken(
+    ({ signal }) => new Promise(() => (callSignal = signal)),
+    false,
+    new AbortController().signal,
+  );
+  t.mock.timers.tick(10_000);
+  await assert.rejects(token, /getToken failed: no result within 10000 ms/);
+  assert.equal(callSignal?.aborted, true);
+});
+
+test("a refused token is replaced by a fresh one, and requests wait for it", async (t) => {
+  const { getToken, forceRefreshes } = scriptTokens(ada, adaRefreshed);
+  const { client, server, connection } = await connectToMock(t, { getToken });
+  const reply = client.mutate("m:m");
+  await connection.receive();
+  await connection.send(makeErrorLine(undefined, "unauthenticated"));
+  const next = await server.accept();
+  assert.equal((await next.receive())["token"], adaRefreshed);
+  await next.send({ type: "authenticated" });
+  await next.send({ type: "reply", id: (await next.receive()).id, timestamp: 1, value: 3 });
+  assert.deepEqual([(await reply).value, forceRefreshes, connection.unreadLines], [3, [false, true], []]);
+});
+
+for (const trigger of ["setAuth", "a refresh"]) {
+  test(`when ${trigger} changes the user, results and mutations of the old one are dropped`, async (t) => {
+    const { client, server, connection } = await connectToMock(t, scriptTokens(ada, ben));
+    const subscription = client.subscribe("m:q", {});
+    const sent = assert.rejects(client.mutate("m:sent"), { code: "outcome_unknown" });
+    const queued = assert.rejects(client.mutate("m:queued"), { code: "unauthenticated" });
+    await connection.receive();
+    await connection.send({ type: "authenticated" });
+    await connection.send({ type: "result", id: (await connection.receive()).id, timestamp: 4, value: "of ada" });
+    assert.equal(subscription.getState().value, "of ada");
+
+    if (trigger === "setAuth") client.setAuth(() => ben);
+    else await connection.send({ type: "authenticated", expiresInMs: 20 });
+    const next = await server.accept();
+    assert.equal((await next.receive())["token"], ben);
+    assert.equal(subscription.getState().value, undefined);
+    await Promise.all([sent, queued, next.send({ type: "authenticated" })]);
+    assert.deepEqual(
+      next.unreadLines.map((line) => [line.type, line["resume"]]),
+      [["subscribe", { timestamp: 4 }]],
+    );
+  });
+}

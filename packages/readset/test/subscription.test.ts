@@ -1,0 +1,142 @@
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { test } from "node:test";
+import { ReadsetClient } from "readset/client";
+import { applySplices } from "../src/client/protocol";
+import { api } from "./api";
+import { connectToMock, createClient, makeErrorLine, startMockServer } from "./support/mock-server";
+import { waitUntil } from "./support/wait";
+
+test("deltas edit UTF-8 bytes, and an unchanged value keeps its identity", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  const subscription = client.subscribe("m:q", {});
+  const { id } = await connection.receive();
+  await connection.send(
+    { type: "result", id, timestamp: 1, value: { value: "é😀a" } },
+    { type: "delta", id, timestamp: 2, splices: [16, 1, "ß", 1, 0, ',"n":1'] },
+  );
+  const { value } = subscription.getState();
+  assert.deepEqual(value, { value: "é😀ß", n: 1 });
+  await connection.send({ type: "stale", id }, { type: "future", id }, { type: "future" });
+  assert.equal(subscription.getState().isStale, true);
+  await connection.send({ type: "unchanged", id, timestamp: 3 });
+  assert.equal(subscription.getState().value, value);
+  assert.deepEqual(subscription.getState(), {
+    value,
+    error: undefined,
+    timestamp: 3,
+    isStale: false,
+    isOptimistic: false,
+  });
+});
+
+test("a delta may have many splices, and an invalid one is refused", () => {
+  const splices = Array.from({ length: 300_000 }, () => [1, 1, "\x01"]).flat();
+  assert.deepEqual(
+    applySplices(new Uint8Array(600_000), splices),
+    new Uint8Array(600_000).map((_, index) => index % 2),
+  );
+  for (const invalid of [
+    [1, 9, ""],
+    [-1, 0, ""],
+    [0, 0],
+    [0.5, 0, ""],
+    ["0", 0, ""],
+  ]) {
+    assert.throws(() => applySplices(new Uint8Array(4), invalid), /splice/);
+  }
+});
+
+test("a silent socket is abandoned, and the subscription resumes on the next server", async (t) => {
+  const [silent, healthy] = [await startMockServer(t, { heartbeatIntervalMs: 400 }), await startMockServer(t)];
+  const client = createClient(t, { urls: [silent.url, healthy.url] });
+  const subscription = client.subscribe(api.logs.read, { id: "a" });
+  const first = await silent.accept();
+  const { id } = await first.receive();
+  await first.send({ type: "result", id, timestamp: 7, value: [1] });
+
+  const second = await healthy.accept();
+  const hash = createHash("sha256").update("[1]").digest("hex").slice(0, 32);
+  assert.deepEqual((await second.receive())["resume"], { timestamp: 7, hash });
+  assert.equal(subscription.getState().isStale, true);
+  await second.send({ type: "unchanged", id, timestamp: 8 });
+  assert.deepEqual([subscription.getState().value, subscription.getState().isStale], [[1], false]);
+  assert.deepEqual(client.getConnectionState(), {
+    status: "connected",
+    url: healthy.url,
+    error: undefined,
+    pendingMutationCount: 0,
+  });
+});
+
+for (const [name, line] of Object.entries({
+  "a repeated label": { type: "result", timestamp: 7, value: [2] },
+  "a delta past the end of the value": { type: "delta", timestamp: 8, splices: [99, 0, ""] },
+  "a drain notice": { type: "drain", id: undefined },
+})) {
+  test(`${name} ends the connection and leaves the value`, async (t) => {
+    const { client, server, connection } = await connectToMock(t);
+    const subscription = client.subscribe(api.logs.read, { id: "a" });
+    const { id } = await connection.receive();
+    await connection.send({ type: "result", id, timestamp: 7, value: [1] }, { id, ...line });
+    assert.equal((await (await server.accept()).receive()).type, "subscribe");
+    assert.deepEqual([subscription.getState().value, subscription.getState().timestamp], [[1], 7]);
+  });
+}
+
+test("a server with a newer protocol is refused with the cause", async (t) => {
+  const client = createClient(t, { urls: (await startMockServer(t, { version: 2 })).url });
+  assert.match((await waitUntil(() => client.getConnectionState().error)).message, /version is 2/);
+});
+
+test("equal subscriptions share one until the last closes", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  const first = client.subscribe("m:q", { a: 1, b: 2 });
+  const { id } = await connection.receive();
+  await connection.send({ type: "result", id, timestamp: 1, value: "x" });
+  const values: unknown[] = [];
+  const second = client.subscribe("m:q", { b: 2, a: 1 }, (state) => values.push(state.value));
+  first.close();
+  await connection.send({ type: "result", id, timestamp: 2, value: "y" });
+  assert.deepEqual([values, connection.unreadLines], [["x", "y"], []]);
+  second.close();
+  assert.deepEqual(await connection.receive(), { type: "unsubscribe", id });
+});
+
+test("a retryable refusal is retried, and a final one rejects waiters", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  const subscription = client.subscribe("m:q", {});
+  const { id } = await connection.receive();
+  await connection.send(makeErrorLine(id, "overloaded", { ended: true }));
+  assert.deepEqual([subscription.getState().error, subscription.getState().isStale], [undefined, true]);
+  assert.equal((await connection.receive()).type, "subscribe");
+  const rejection = assert.rejects(subscription.waitForTimestamp(5), { code: "not_found" });
+  await connection.send(makeErrorLine(id, "not_found", { ended: true }));
+  await rejection;
+});
+
+test("waitForTimestamp asks for a label, and ends on abort or close", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  const subscription = client.subscribe("m:q", {});
+  const { id } = await connection.receive();
+  const waiting = subscription.waitForTimestamp(5);
+  assert.deepEqual(await connection.receive(), { type: "advance", id, timestamp: 5 });
+  await connection.send({ type: "result", id, timestamp: 4, value: 0 }, { type: "unchanged", id, timestamp: 5 });
+  assert.equal((await waiting).timestamp, 5);
+  await assert.rejects(subscription.waitForTimestamp(6, { signal: AbortSignal.timeout(1) }), { name: "TimeoutError" });
+  const rejection = assert.rejects(subscription.waitForTimestamp(6), { code: "closed" });
+  client.close();
+  await rejection;
+});
+
+test("invalid options and arguments are refused before anything is sent", async (t) => {
+  assert.throws(() => new ReadsetClient({ urls: [] }), /at least one server/);
+  assert.throws(() => new ReadsetClient({ urls: "localhost:7411" }), /must have the form http/);
+  const { client, connection } = await connectToMock(t);
+  assert.throws(() => client.subscribe("m:q", { rate: NaN }), { code: "invalid_arguments", message: /"rate" is NaN/ });
+  assert.throws(() => client.subscribeGroup({}), /0 queries/);
+  assert.throws(() => client.subscribePaginated("m:q", {}, { initialNumItems: 0 }), /positive integer/);
+  await assert.rejects(client.mutate("m:m", { text: "é".repeat(9 << 20) }), { code: "limit_exceeded" });
+  await connection.send({ type: "heartbeat" });
+  assert.deepEqual(connection.unreadLines, []);
+});

@@ -1,0 +1,72 @@
+import { execFile, spawn } from "node:child_process";
+import { createHmac } from "node:crypto";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { waitUntil } from "./wait";
+
+export const REPOSITORY = fileURLToPath(new URL("../../../..", import.meta.url));
+
+export const runCommand = promisify(execFile);
+
+interface Manifest {
+  nodes: { role: string; pid: number; url?: string }[];
+  jwtSecretFile: string;
+}
+
+/** Builds readset and runs one of its commands that start a cluster of processes on loopback. */
+export async function startCluster(...commandArguments: string[]) {
+  const directory = await mkdtemp(join(tmpdir(), "readset-test-"));
+  const [binary, dataDirectory] = [join(directory, "readset"), join(directory, "data")];
+  await runCommand("go", ["build", "-o", binary, "./cmd/readset"], { cwd: REPOSITORY });
+  const child = spawn(binary, [...commandArguments, "--data-dir", dataDirectory]);
+  const exit = once(child, "exit");
+  let output = "";
+  for (const stream of [child.stdout, child.stderr]) stream.on("data", (data: Buffer) => (output += data.toString()));
+
+  async function stop() {
+    child.kill("SIGTERM");
+    await exit;
+    await rm(directory, { recursive: true });
+  }
+  function waitWhileRunning<T>(check: () => T) {
+    return waitUntil(() => {
+      if (child.exitCode !== null) throw new Error(`readset exited with status ${child.exitCode}`);
+      return check();
+    }).catch(async (cause: unknown) => {
+      await stop();
+      throw new Error(`readset did not start:\n${output}`, { cause });
+    });
+  }
+
+  const manifestFile = join(dataDirectory, "cluster.json");
+  await waitWhileRunning(() => existsSync(manifestFile));
+  const manifest = JSON.parse(await readFile(manifestFile, "utf8")) as Manifest;
+  const jwtSecret = (await readFile(manifest.jwtSecretFile, "utf8")).trim();
+  const servers = manifest.nodes.filter((node) => node.role === "server");
+  return {
+    urls: servers.map((server) => server.url!),
+    signalServer: (index: number, signal: NodeJS.Signals) => process.kill(servers[index]!.pid, signal),
+    signToken: (subject: string, lifetimeSeconds = 3600) => makeToken(subject, lifetimeSeconds, jwtSecret),
+    waitForOutput: (pattern: RegExp) => waitWhileRunning(() => pattern.exec(output)),
+    stop,
+  };
+}
+
+export type Cluster = Awaited<ReturnType<typeof startCluster>>;
+
+/** Starts three storage nodes and `serverCount` servers with the app in test/app. */
+export function startTestApp(serverCount: number): Promise<Cluster> {
+  const app = join(REPOSITORY, "packages/readset/test/app");
+  return startCluster("cluster", "up", "--app", app, "--storage-nodes=3", `--subscription-servers=${serverCount}`);
+}
+
+export function makeToken(subject: string, lifetimeSeconds: number, secret: string): string {
+  const parts = [{ alg: "HS256" }, { sub: subject, exp: Math.ceil(Date.now() / 1000) + lifetimeSeconds }];
+  const content = parts.map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+  return `${content}.${createHmac("sha256", secret).update(content).digest("base64url")}`;
+}

@@ -1,0 +1,68 @@
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
+import type { TestContext } from "node:test";
+import { ReadsetClient, type ClientOptions } from "readset/client";
+import { WebSocketServer, type WebSocket } from "ws";
+import { waitUntil } from "./wait";
+
+export type Line = { type: string; id?: number } & Record<string, unknown>;
+
+/** The server's side of one WebSocket. The test reads and writes every line but `hello`. */
+export class MockConnection {
+  readonly unreadLines: Line[] = [];
+
+  constructor(readonly socket: WebSocket) {
+    socket.on("message", (data: Buffer) => {
+      for (const text of data.toString().split("\n")) this.unreadLines.push(JSON.parse(text) as Line);
+    });
+  }
+
+  receive(): Promise<Line> {
+    return waitUntil(() => this.unreadLines.shift());
+  }
+
+  /** Resolves once the client has handled `lines`, and whatever it sent in response has arrived. */
+  async send(...lines: object[]): Promise<void> {
+    this.socket.send(lines.map((line) => JSON.stringify(line)).join("\n"));
+    for (let round = 0; round < 2 && this.socket.readyState === this.socket.OPEN; round++) {
+      let hasPong = false;
+      this.socket.once("pong", () => (hasPong = true)).ping();
+      await waitUntil(() => hasPong || this.socket.readyState !== this.socket.OPEN);
+    }
+  }
+}
+
+export async function startMockServer(t: TestContext, hello: object = {}) {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  const unaccepted: MockConnection[] = [];
+  server.on("connection", (socket) => {
+    unaccepted.push(new MockConnection(socket));
+    socket.send(JSON.stringify({ type: "hello", version: 1, heartbeatIntervalMs: 60_000, ...hello }));
+  });
+  await once(server, "listening");
+  t.after(() => {
+    for (const socket of server.clients) socket.terminate();
+    server.close();
+  });
+  return {
+    url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    accept: () => waitUntil(() => unaccepted.shift()),
+  };
+}
+
+export function createClient(t: TestContext, options: ClientOptions): ReadsetClient {
+  const client = new ReadsetClient({ shuffle: false, ...options });
+  t.after(() => client.close());
+  return client;
+}
+
+export async function connectToMock(t: TestContext, options: Partial<ClientOptions> = {}) {
+  const server = await startMockServer(t);
+  const client = createClient(t, { urls: server.url, ...options });
+  return { server, client, connection: await server.accept() };
+}
+
+export function makeErrorLine(id: number | undefined, code: string, fields: object = {}): object {
+  const retryable = ["overloaded", "unavailable", "outcome_unknown"].includes(code);
+  return { type: "error", id, ...fields, error: { code, message: code, retryable } };
+}
