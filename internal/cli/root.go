@@ -54,7 +54,7 @@ func NewRootCommand(options Options) *cobra.Command {
 		return attachLogger(command)
 	}
 	root.AddCommand(newStorageCommand(), newClusterCommand(), newStatusCommand(), newRegionCommand(), newNodeCommand(), newCertsCommand())
-	root.AddCommand(newServerCommand(options), newDevCommand(options), newDeployCommand(), newRunCommand(), newWatchCommand())
+	root.AddCommand(newInitCommand(), newServerCommand(options), newDevCommand(options), newDeployCommand(), newRunCommand(), newWatchCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand())
 	root.AddCommand(options.ExtraCommands...)
 	return root
