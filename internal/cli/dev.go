@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -29,8 +30,10 @@ func newDevCommand(options Options) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run an app for development: one process, one replica",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return d.run(command) },
+		Long: "Run an app for development: one process, one replica.\n\n" +
+			"A saved TypeScript file is deployed at once. The files in the app's public directory are served as a web site.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return d.run(command) },
 	}
 	d.register(command)
 	defaultAppDirectory := "."
@@ -81,6 +84,10 @@ func (d *devCommand) prepareConfig(command *cobra.Command) (config server.Config
 	if config, err = d.loadConfig(command, d.options); err != nil {
 		return config, err
 	}
+	if command.Flag("log-format").Value.String() == "text" {
+		config.Logger = slog.New(stackPrinter{config.Logger.Handler(), command.ErrOrStderr()})
+	}
+	config.PublicFiles = os.DirFS(filepath.Join(d.appDirectory, typescript.PublicDirectory))
 	if config.Auth.AdminToken == "" {
 		d.adminTokenFile = filepath.Join(d.dataDirectory, localcluster.AdminTokenFile)
 		config.Auth.AdminToken, err = auth.LoadOrCreateSecret(d.adminTokenFile)
@@ -91,21 +98,28 @@ func (d *devCommand) prepareConfig(command *cobra.Command) (config server.Config
 	return config, err
 }
 
-// serveApp deploys the app, and tells the user where it runs.
+// serveApp deploys the app, tells the user where it runs, and deploys it again after each edit.
 func (d *devCommand) serveApp(ctx context.Context, command *cobra.Command, running *server.Server) error {
-	if d.appDirectory != "" {
-		if err := d.deployApp(ctx, command, running); err != nil && ctx.Err() == nil {
+	report := func(message string) { fmt.Fprintln(command.OutOrStdout(), message) }
+	if d.appDirectory == "" {
+		report("Serving " + running.GetURL())
+		return nil
+	}
+	isServing := false
+	for bundle, err := range typescript.Watch(ctx, d.appDirectory) {
+		if err == nil {
+			err = running.Deploy(ctx, bundle, report)
+		}
+		switch {
+		case ctx.Err() != nil:
+		case err != nil && !isServing:
 			return err
+		case err != nil:
+			fmt.Fprintf(command.ErrOrStderr(), "%v\nThe edit was not deployed; the previous version is still serving.\n", err)
+		case !isServing:
+			isServing = true
+			report("Serving " + running.GetURL())
 		}
 	}
-	_, err := fmt.Fprintf(command.OutOrStdout(), "Serving %s\n", running.GetURL())
-	return err
-}
-
-func (d *devCommand) deployApp(ctx context.Context, command *cobra.Command, running *server.Server) error {
-	bundle, err := typescript.Build(d.appDirectory)
-	if err != nil {
-		return err
-	}
-	return running.Deploy(ctx, bundle, func(message string) { fmt.Fprintln(command.OutOrStdout(), message) })
+	return nil
 }

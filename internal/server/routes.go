@@ -39,6 +39,9 @@ func GetFunctionPath(name string) string { return "/v1/function?name=" + url.Que
 
 func (s *Server) addRoutes() {
 	s.gateway.HandlePublic("GET /metrics", promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}))
+	if s.config.PublicFiles != nil {
+		s.gateway.HandleFiles(s.config.PublicFiles)
+	}
 	s.gateway.HandleCaller(http.MethodGet, "/v1/function", s.serveFunction)
 	s.gateway.HandleAdmin("/admin/", http.NotFoundHandler())
 	s.gateway.HandleAdmin("POST "+DeployPath, http.HandlerFunc(s.serveDeploy))

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"time"
@@ -41,7 +42,8 @@ type Config struct {
 	TLSConfig         *tls.Config // nil serves plain HTTP
 	Auth              auth.Config
 	AllowedOrigins    []string
-	CacheBytes        int // 0 selects the cache's default
+	PublicFiles       fs.FS // served at the paths that are no endpoint, or nil
+	CacheBytes        int   // 0 selects the cache's default
 	// DrainDuration is the longest time over which clients are moved away at shutdown.
 	DrainDuration time.Duration
 	Registry      *prometheus.Registry

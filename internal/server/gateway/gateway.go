@@ -71,6 +71,8 @@ type Gateway struct {
 	limits     *limiter
 	metrics    *metrics
 	routes     *http.ServeMux
+	files      http.Handler // nil unless HandleFiles was called
+	thrownLog  function.ThrownLog
 	httpServer *http.Server
 	draining   chan struct{} // closed when Shutdown starts
 	closed     chan struct{} // closed when Shutdown ends

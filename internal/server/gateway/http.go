@@ -3,8 +3,10 @@ package gateway
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -38,6 +40,10 @@ func (g *Gateway) newHandler() http.Handler {
 	g.HandleCaller(http.MethodPost, "/v1/query", g.serveQuery)
 	g.HandleCaller(http.MethodPost, "/v1/mutation", g.serveMutation)
 	g.routes.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		if g.files != nil && request.Method == http.MethodGet && !strings.HasPrefix(request.URL.Path, "/v1/") {
+			g.files.ServeHTTP(writer, request)
+			return
+		}
 		WriteError(writer, function.NewError(function.CodeNotFound, "no endpoint at %s %.100q", request.Method, request.URL.Path), false)
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -55,6 +61,9 @@ func (g *Gateway) newHandler() http.Handler {
 func (g *Gateway) HandlePublic(pattern string, handler http.Handler) {
 	g.routes.Handle(pattern, handler)
 }
+
+// HandleFiles serves files at the paths that match no route.
+func (g *Gateway) HandleFiles(files fs.FS) { g.files = http.FileServerFS(files) }
 
 // HandleAdmin adds a route that needs the admin credential. pattern is one of http.ServeMux.
 func (g *Gateway) HandleAdmin(pattern string, handler http.Handler) {

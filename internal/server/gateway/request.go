@@ -119,6 +119,9 @@ func (g *Gateway) executeRequest(request *protocol.Request, principal auth.Princ
 		}
 		response.Timestamp, response.Error = 0, toClientError(failure, principal.IsAdmin)
 	case reply.Thrown != nil:
+		if request.Type == protocol.TypeMutation { // the scheduler logs queries
+			g.thrownLog.Write(g.config.Logger, request.Function, reply.Thrown)
+		}
 		response.Error = toClientError(reply.Thrown, principal.IsAdmin)
 	default:
 		response.Type, response.Value, response.Home = protocol.TypeReply, normalizeValue(reply.Value), reply.SuggestedHome

@@ -174,9 +174,7 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	labeled := labeledResult{r.previous.result, r.stamp.Timestamp, r.stamp}
 	if labeled.result == nil || !labeled.result.isEqual(outcome) {
 		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown}
-		if thrown := outcome.Thrown; thrown != nil && thrown.Detail != "" {
-			s.logger.Debug("query threw", "function", q.profile.name, "error", thrown.Message, "detail", thrown.Detail)
-		}
+		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)
 	}
 	s.metrics.recordRun(runTime, r.previous.result == nil)
 

@@ -49,6 +49,9 @@ type Scheduler struct {
 	cache   *cache.Cache
 	catalog function.Catalog
 	logger  *slog.Logger
+
+	thrownLog function.ThrownLog
+
 	metrics metrics
 	// Queries that are known to be expensive run in expensivePool, and cannot delay the others.
 	pool, expensivePool *pool

@@ -53,14 +53,24 @@ func Build(appDirectory string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return buildBundle(root, func(string) {})
+}
+
+// buildBundle calls onRead, concurrently, with the path of each file that it is about to read.
+func buildBundle(root string, onRead func(file string)) ([]byte, error) {
 	entryPoints, err := findModules(root)
 	if err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(entryPoints, func(entry esbuild.EntryPoint) bool { return entry.OutputPath == schemaModule }) {
-		return nil, fmt.Errorf("%s is not an app directory: it has no schema.ts", appDirectory)
+		return nil, fmt.Errorf("%s is not an app directory: it has no schema.ts", root)
 	}
-	outputs, err := runBundler(root, entryPoints)
+	outputs, err := runBundler(root, entryPoints, esbuild.Plugin{Name: "observer", Setup: func(build esbuild.PluginBuild) {
+		build.OnLoad(esbuild.OnLoadOptions{Filter: ".", Namespace: "file"}, func(request esbuild.OnLoadArgs) (esbuild.OnLoadResult, error) {
+			onRead(request.Path)
+			return esbuild.OnLoadResult{}, nil // esbuild loads the file itself
+		})
+	}})
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +135,7 @@ func isForeignDirectory(root, directory string) bool {
 }
 
 // runBundler returns the contents of each output file by its path.
-func runBundler(root string, entryPoints []esbuild.EntryPoint) (map[string]string, error) {
+func runBundler(root string, entryPoints []esbuild.EntryPoint, plugins ...esbuild.Plugin) (map[string]string, error) {
 	result := esbuild.Build(esbuild.BuildOptions{
 		AbsWorkingDir:       root,
 		Outdir:              root,
@@ -139,7 +149,7 @@ func runBundler(root string, entryPoints []esbuild.EntryPoint) (map[string]strin
 		SourcesContent:      esbuild.SourcesContentExclude,
 		LegalComments:       esbuild.LegalCommentsNone,
 		LogOverride:         map[string]esbuild.LogLevel{"import-is-undefined": esbuild.LogLevelError},
-		Plugins:             []esbuild.Plugin{{Name: libraryName, Setup: serveLibrary}},
+		Plugins:             append(plugins, esbuild.Plugin{Name: libraryName, Setup: serveLibrary}),
 	})
 	if len(result.Errors) > 0 {
 		return nil, formatMessages(result.Errors)
