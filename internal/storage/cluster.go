@@ -112,7 +112,10 @@ func (n *Node) tickReporter() {
 	own, record := n.getOwnRecord(), n.info.FindStore(n.getStoreID())
 	isJoined := record != nil && record.Address == own.Address && record.Zone == own.Zone && record.State != wire.StoreRecord_REPLACED
 	// The oracle answers ten times a second, unless the node has lost track of the system leader.
-	if !isJoined || n.rounds.isAwaitingOracle && n.rounds.oracleRequestTime+reportInterval < n.now && n.isDue(reportInterval) {
+	// Its client also follows hints, so it may have found a leader that the info does not name.
+	isInfoStale := n.rounds.isAwaitingOracle && n.rounds.oracleRequestTime+reportInterval < n.now ||
+		n.oracle.GetLeaderAddress() != n.info.SystemLeaderAddress
+	if !isJoined || isInfoStale && n.isDue(reportInterval) {
 		n.requestClusterInfo()
 	}
 	if !isJoined && n.info.ClusterId != 0 && n.checkVouched() {
@@ -125,7 +128,7 @@ func (n *Node) tickReporter() {
 }
 
 func (n *Node) requestClusterInfo() {
-	addresses := append([]string(nil), n.config.JoinAddresses...)
+	addresses := append([]string{n.oracle.GetLeaderAddress()}, n.config.JoinAddresses...)
 	for _, replica := range n.info.SystemRegion.GetReplicas() {
 		addresses = append(addresses, n.info.FindStore(replica.StoreId).GetAddress())
 	}

@@ -46,6 +46,9 @@ func (c *Client) SetClusterInfo(info *wire.ClusterInfo) {
 	}
 }
 
+// GetLeaderAddress returns where the next request goes, which may be newer than the cluster info.
+func (c *Client) GetLeaderAddress() string { return c.leaderAddress }
+
 // Request queues a callback for a stamp of its own. Flush sends the request.
 func (c *Client) Request(callback func(kv.Stamp)) {
 	c.waiting = append(c.waiting, callback)
