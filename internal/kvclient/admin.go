@@ -219,7 +219,12 @@ func (c *Client) SplitRegions(keys [][]byte, timeout time.Duration) error {
 func (c *Client) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStoreID uint64, timeout time.Duration) error {
 	return c.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {
 		report := FindRegion(status, regionID)
-		if report == nil {
+		isUnreported := func(store *wire.StoreStatus) bool {
+			return store.Report == nil && store.Record.GetState() != wire.StoreRecord_REPLACED
+		}
+		if report == nil && slices.ContainsFunc(status.Stores, isUnreported) { // as after a change of the system leader
+			return fmt.Sprintf("no store has reported region %d", regionID), nil, nil
+		} else if report == nil {
 			return "", nil, fmt.Errorf("%w: there is no region %d", kv.ErrInvalid, regionID)
 		}
 		isMisplaced := func(replica *wire.Replica) bool {
