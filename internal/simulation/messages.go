@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/wire"
+)
+
+// messageKind names a step of a protocol, at which a fault can be aimed.
+type messageKind struct {
+	name    string
+	matches func(*wire.Message) bool
+}
+
+func newBodyKind[Body any](name string) messageKind {
+	return messageKind{name, func(message *wire.Message) bool {
+		_, isMatch := message.Body.(Body)
+		return isMatch
+	}}
+}
+
+func newRaftKind(name string, types ...raftpb.MessageType) messageKind {
+	return messageKind{name, func(message *wire.Message) bool {
+		return slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(raftMessage *wire.RaftMessage) bool {
+			return slices.Contains(types, raftpb.MessageType(raftMessage.Type))
+		})
+	}}
+}
+
+var (
+	stampRequests     = newBodyKind[*wire.Message_TimestampsRequest]("timestamp requests")
+	stampReplies      = newBodyKind[*wire.Message_Timestamps]("timestamps")
+	prepares          = newBodyKind[*wire.Message_Prepare]("prepares")
+	transactionStates = newBodyKind[*wire.Message_TransactionState]("transaction states")
+	resolves          = newBodyKind[*wire.Message_Resolve]("resolves")
+	recoveryQueries   = newBodyKind[*wire.Message_QueryTransaction]("transaction queries")
+	reads             = newBodyKind[*wire.Message_Read]("reads")
+	readReplies       = newBodyKind[*wire.Message_ReadReply]("read replies")
+	feedFrames        = newBodyKind[*wire.Message_FeedFrame]("feed frames")
+	catchUpReplies    = newBodyKind[*wire.Message_CatchUpReply]("catch-up replies")
+	peerBatches       = newBodyKind[*wire.Message_PeerBatch]("peer batches")
+	appends           = newRaftKind("appends", raftpb.MsgApp)
+	appendReplies     = newRaftKind("append replies", raftpb.MsgAppResp)
+	votes             = newRaftKind("votes", raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow)
+	probeReplies      = messageKind{"probe replies", func(message *wire.Message) bool { return len(message.GetPeerBatch().GetProbeReplies()) > 0 }}
+	snapshotChunks    = messageKind{"snapshot chunks", func(message *wire.Message) bool { return len(message.GetPeerBatch().GetSnapshotChunks()) > 0 }}
+
+	messageKinds = []messageKind{
+		stampRequests, stampReplies, prepares, transactionStates, resolves, recoveryQueries, reads, readReplies,
+		feedFrames, catchUpReplies, peerBatches, appends, appendReplies, votes, probeReplies, snapshotChunks,
+	}
+)
+
+// anyAddress in a messageFilter matches every process.
+const anyAddress = ""
+
+// messageFilter selects packets by their content and their end points, also if they are relayed.
+type messageFilter struct {
+	kind     messageKind
+	from, to string
+}
+
+func (f messageFilter) matches(packet network.Packet) bool {
+	envelope := packet.Envelope
+	from, to := cmp.Or(envelope.Source, packet.From), cmp.Or(envelope.Destination, packet.To)
+	return cmp.Or(f.from, from) == from && cmp.Or(f.to, to) == to && slices.ContainsFunc(envelope.Messages, f.kind.matches)
+}
+
+var (
+	dropVerdict = network.Verdict{IsDropped: true}
+	holdVerdict = network.Verdict{IsHeld: true}
+)
+
+// addRule applies verdict to the packets that isMatch selects, and returns the rule's removal.
+func (w *world) addRule(verdict network.Verdict, isMatch func(network.Packet) bool) (remove func()) {
+	return w.network.AddRule(func(packet network.Packet) network.Verdict {
+		if isMatch(packet) {
+			return verdict
+		}
+		return network.Verdict{}
+	})
+}
+
+func (w *world) interceptMessages(filter messageFilter, verdict network.Verdict) (remove func()) {
+	w.logger.Info("intercept", "kind", filter.kind.name, "from", filter.from, "to", filter.to, "verdict", verdict)
+	return w.addRule(verdict, filter.matches)
+}
+
+// waitForMessage returns just after a matching packet is sent, and before it arrives, or at timeout.
+func (w *world) waitForMessage(filter messageFilter, timeout time.Duration) {
+	sent := w.process.NewSignal()
+	defer w.network.AddRule(func(packet network.Packet) network.Verdict {
+		if filter.matches(packet) {
+			sent.Notify()
+		}
+		return network.Verdict{}
+	})()
+	sent.Wait(timeout)
+}
+
+// isolate applies verdict to everything that address sends or should receive.
+func (w *world) isolate(address string, verdict network.Verdict) (heal func()) {
+	return w.addRule(verdict, func(packet network.Packet) bool { return packet.From == address || packet.To == address })
+}
+
+// degradeNetwork loses, delays, reorders and repeats a random share of all packets.
+func (w *world) degradeNetwork() (heal func()) {
+	loss, duplication, reordering := choose(w, 0, 0.01, 0.1, 0.3), choose(w, 0, 0.05), choose(w, 0, 0.05, 0.5)
+	maxDelay := choose(w, 5*time.Millisecond, 100*time.Millisecond, 2*time.Second)
+	w.logger.Info("degrade network", "loss", loss, "duplication", duplication, "reordering", reordering, "max_delay", maxDelay)
+	return w.network.AddRule(func(network.Packet) (verdict network.Verdict) {
+		verdict.IsDropped = w.DrawBool(loss)
+		if w.DrawBool(duplication) {
+			verdict.DuplicateDelay = w.DrawDuration(1, maxDelay)
+		}
+		if w.DrawBool(reordering) {
+			verdict.Delay = w.DrawDuration(0, maxDelay)
+		}
+		return verdict
+	})
+}

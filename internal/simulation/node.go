@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/readset/readset/internal/mesh"
+	"github.com/readset/readset/internal/simulation/machine"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/engine"
+)
+
+var errDiskFull = errors.New("no space left on device")
+
+// node is a machine that runs one storage node after another.
+type node struct {
+	world       *world
+	address     string
+	clockOffset time.Duration
+	image       *engine.Image // the disk while no process runs
+	// mayBeBehind means that the disk was replaced by an older image.
+	mayBeBehind bool
+
+	process *machine.Process
+	engine  *engine.Memory
+}
+
+func (w *world) listNodeAddresses() (addresses []string) {
+	for _, n := range w.nodes {
+		addresses = append(addresses, n.address)
+	}
+	return addresses
+}
+
+func (n *node) isRunning() bool { return n.process != nil && !n.process.IsKilled() }
+
+func (n *node) start() {
+	if n.isRunning() {
+		return
+	}
+	w, logger := n.world, n.world.newLogger(n.address)
+	n.process = w.NewProcess(n.address)
+	n.process.ClockOffset = n.clockOffset
+	n.engine = engine.NewMemory(n.process, n.image)
+	n.engine.SetSyncDelay(w.config.syncDelay)
+	config := storage.Config{
+		Host: n.process, Engine: n.engine, Address: n.address, JoinAddresses: w.listNodeAddresses(),
+		Logger: logger, Tuning: w.config.tuning, OnFailure: n.handleFailure,
+		Mesh: mesh.New(n.process, w.network.NewTransport(n.process, n.address), mesh.Options{Address: n.address, CanRelay: true, Logger: logger}),
+	}
+	n.process.Go(func() {
+		if _, err := storage.Start(config); err != nil {
+			n.handleFailure(err)
+		}
+	})
+}
+
+// handleFailure does what the storage command does.
+func (n *node) handleFailure(err error) {
+	n.world.logger.Info("node stopped itself", "node", n.address, "error", err)
+	n.losePower()
+	switch {
+	case errors.Is(err, storage.ErrDiskBehind) && n.mayBeBehind:
+		n.image, n.mayBeBehind = nil, false
+		n.start()
+	case !errors.Is(err, errDiskFull):
+		n.world.Stop(fmt.Errorf("%s stopped at %v without a cause: %w", n.address, n.world.PeekTime(), err))
+	}
+}
+
+// losePower kills the process, and drops writes that were not synced.
+func (n *node) losePower() {
+	if n.isRunning() {
+		n.process.Kill()
+		n.image = n.engine.Crash()
+	}
+}
+
+func (n *node) setClockOffset(offset time.Duration) {
+	n.clockOffset, n.process.ClockOffset = offset, offset
+}

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+)
+
+// scenario injects faults under the workload, and heals them all before run returns.
+type scenario struct {
+	name      string
+	configure func(*world) // may be nil
+	run       func(*world)
+}
+
+// The names of the two random scenarios.
+const (
+	MinorityFaults    = "minority-faults"
+	OverlappingFaults = "overlapping-faults"
+)
+
+// singleFaultDuration outlasts the bound on push delays, so that healing cannot hide a failure to recover.
+const singleFaultDuration = 4 * time.Second
+
+func listScenarios() []scenario {
+	scenarios := []scenario{
+		{name: "no-faults", run: func(w *world) { w.sleep(3 * time.Second) }},
+		{name: MinorityFaults, run: (*world).runMinorityFaults},
+		{name: OverlappingFaults, run: (*world).runOverlappingFaults},
+	}
+	for _, f := range slices.Concat(nodeFaults, exclusiveNodeFaults) {
+		scenarios = append(scenarios, scenario{name: f.name, run: func(w *world) {
+			w.runNodeFault(f, w.chooseNode(), singleFaultDuration)
+			w.waitUntilRecovered()
+		}})
+	}
+	for _, f := range serverFaults {
+		scenarios = append(scenarios, scenario{name: f.name, run: func(w *world) {
+			w.runServerFault(f, choose(w, w.servers...), singleFaultDuration)
+		}})
+	}
+	return append(scenarios, scriptedScenarios...)
+}
+
+// ListScenarios returns the names that Options.Scenario accepts.
+func ListScenarios() (names []string) {
+	for _, s := range listScenarios() {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+func findScenario(name string) (scenario, bool) {
+	if index := slices.Index(ListScenarios(), name); index >= 0 {
+		return listScenarios()[index], true
+	}
+	return scenario{}, false
+}

@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/mesh"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/scheduler"
+	"github.com/readset/readset/internal/simulation/application"
+	"github.com/readset/readset/internal/simulation/history"
+	"github.com/readset/readset/internal/simulation/machine"
+)
+
+// server is a machine that runs one subscription server after another, without its gateway.
+type server struct {
+	world      *world
+	index      int
+	startCount int
+
+	address   string // differs between processes, as in production
+	process   *machine.Process
+	cache     *cache.Cache
+	scheduler *scheduler.Scheduler
+	executor  *mutation.Executor
+}
+
+func (w *world) newClient(process *machine.Process, address string) *kvclient.Client {
+	logger := w.newLogger(address)
+	network := mesh.New(process, w.network.NewTransport(process, address), mesh.Options{Address: address, Logger: logger})
+	return kvclient.New(process, network, kvclient.Options{Seeds: w.listNodeAddresses(), Logger: logger})
+}
+
+func (s *server) start() {
+	if s.process != nil && !s.process.IsKilled() {
+		return
+	}
+	w := s.world
+	s.startCount++
+	s.address = fmt.Sprintf("server%d.%d", s.index, s.startCount)
+	s.process = w.NewProcess(s.address)
+	logger := w.newLogger(s.address)
+	store := &recordingStore{Store: w.newClient(s.process, s.address), world: w, name: s.address}
+	s.cache = cache.New(cache.Config{Host: s.process, Store: store, MaxBytes: w.config.cacheBytes, Logger: logger})
+	s.scheduler = scheduler.New(scheduler.Config{
+		Host: s.process, Store: store, Cache: s.cache, Catalog: application.Catalog{}, WorkerCount: choose(w, 1, 2, 4), Logger: logger,
+	})
+	transactor := mutation.NewTransactor(mutation.Config{Host: s.process, Store: store, Cache: s.cache})
+	s.executor = mutation.NewExecutor(transactor, application.Catalog{}, s.scheduler.AdmitMutation)
+}
+
+func (s *server) isIdle() bool {
+	summary := s.scheduler.GetSummary()
+	return summary.SubscriptionCount == 0 && summary.QueryCount == 0
+}
+
+// chooseServer returns a running server, which may be paused or cut off.
+func (w *world) chooseServer() *server {
+	for {
+		if s := choose(w, w.servers...); !s.process.IsKilled() {
+			return s
+		}
+		w.sleep(pollInterval)
+	}
+}
+
+// recordingStore adds what a server learns from storage to the history.
+type recordingStore struct {
+	kv.Store
+	world *world
+	name  string
+}
+
+func (r *recordingStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
+	w := r.world
+	startTime := w.Now()
+	stamp, err := r.Store.GetFreshStamp(timeout)
+	if err == nil {
+		w.history.Stamps = append(w.history.Stamps, history.FreshStamp{StartTime: startTime, EndTime: w.Now(), Stamp: stamp})
+	}
+	return stamp, err
+}
+
+func (r *recordingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	w := r.world
+	results, err := r.Store.Read(at, ranges, timeout)
+	for index, result := range results {
+		readRange := ranges[index]
+		readRange.Span = kv.Span{Start: slices.Clone(readRange.Span.Start), End: slices.Clone(readRange.Span.End)}
+		result.Pairs = slices.Clone(result.Pairs)
+		w.history.Reads = append(w.history.Reads, history.Read{Time: w.Now(), Stamp: at, Range: readRange, Result: result})
+	}
+	return results, err
+}
+
+func (r *recordingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
+	w, feed := r.world, &history.Feed{Name: r.name, From: from}
+	w.history.Feeds = append(w.history.Feeds, feed)
+	r.Store.Follow(from, func(update *kv.FeedUpdate) {
+		recorded := history.FeedUpdate{FeedUpdate: *update, Time: w.Now()}
+		recorded.Commits = slices.Clone(update.Commits)
+		feed.Updates = append(feed.Updates, recorded)
+		observer(update)
+	})
+}
