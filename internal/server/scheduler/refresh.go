@@ -49,7 +49,7 @@ func (q *query) runJob(w *worker) {
 		return
 	}
 	if unresolved := r.chooseStamp(s.cache.GetFrontier()); len(unresolved) > 0 {
-		s.awaitFrontier(q, unresolved)
+		s.awaitFrontier(q, r.stamp, unresolved)
 		return
 	}
 	callee, arguments, err := s.resolveFunction(q.invocation, r.stamp)
@@ -71,7 +71,7 @@ func (q *query) runJob(w *worker) {
 	w.profile.Store(nil)
 	if unresolved, ok := errors.AsType[*cache.UnresolvedError](err); ok {
 		s.metrics.abortedRuns.Inc()
-		s.awaitFrontier(q, cache.NewReadSet(unresolved.Span))
+		s.awaitFrontier(q, r.stamp, cache.NewReadSet(unresolved.Span))
 	} else if err != nil {
 		s.failRefresh(&r, err, runTime > expensiveRunTime)
 	} else {
@@ -127,9 +127,11 @@ func (r *refresh) chooseStamp(frontier kv.Frontier) cache.ReadSet {
 	return unresolved
 }
 
-// awaitFrontier parks a running query until spans reach its pinned stamp.
-func (s *Scheduler) awaitFrontier(q *query, spans cache.ReadSet) {
+// awaitFrontier parks a running query until spans reach stamp, which it pins. Waiting for an older
+// pinned stamp could end at once, and the next run would choose stamp and abort again.
+func (s *Scheduler) awaitFrontier(q *query, stamp kv.Stamp, spans cache.ReadSet) {
 	q.mutex.Lock()
+	q.pinned = chooseNewer(q.pinned, stamp)
 	pinned := q.pinned
 	s.parkQuery(q, spans)
 	q.mutex.Unlock()
