@@ -140,8 +140,8 @@ func (c *Cache) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, c.hashSee
 
 // findPair returns an immutable copy of key with its cached value, or a nil Key on a miss. The value
 // is exact if the frontier of key had reached at before the call.
-func (c *Cache) findPair(key []byte, at kv.Timestamp, level usageLevel) kv.Pair {
-	if found, e := c.points.findSlot(key, c.hashKey(key)); found != nil && e.getBase() <= at {
+func (c *Cache) findPair(key []byte, hash uint64, at kv.Timestamp, level usageLevel) kv.Pair {
+	if found, e := c.points.findSlot(key, hash); found != nil && e.getBase() <= at {
 		found.usage.raise(level)
 		index := 0
 		for e.getTimestamp(index) > at {

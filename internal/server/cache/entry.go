@@ -166,8 +166,9 @@ type atomicEntry struct {
 
 func (a *atomicEntry) store(e entry) { a.firstByte.Store(unsafe.SliceData(e)) }
 
-func (a *atomicEntry) load() entry {
-	firstByte := a.firstByte.Load()
+func (a *atomicEntry) load() entry { return expandEntry(a.firstByte.Load()) }
+
+func expandEntry(firstByte *byte) entry {
 	if firstByte == nil {
 		return nil
 	}

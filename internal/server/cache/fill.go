@@ -97,7 +97,7 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 	for _, key := range keys {
 		span := kv.Span{Start: key}
 		if s.isResolved(frontier, span) {
-			if pair := c.findPair(key, own.timestamp, s.level); pair.Key != nil {
+			if pair := s.findPair(key); pair.Key != nil {
 				s.fetched[string(key)] = pair.Value
 				continue
 			}

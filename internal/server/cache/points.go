@@ -9,6 +9,11 @@ const (
 	shardCount   = 256
 	minSlotCount = 8
 	slotBytes    = 16
+
+	maxTouchCount      = 32
+	maxTouchProbeCount = 4
+	maxTouchBytes      = 512
+	cacheLineBytes     = 64
 )
 
 // pointTable maps single keys to entries, by linear probing. Readers take no lock; writers hold
@@ -53,6 +58,43 @@ func (t *pointTable) findSlot(key []byte, hash uint64) (*slot, entry) {
 		}
 	}
 	return nil, nil
+}
+
+// touchEntries loads the memory that looking up hashes will need, and returns a value that depends
+// on it. Each loop issues loads that do not depend on each other, so their cache misses overlap.
+// A lookup alone waits for its slot, then for its entry, then for each line of the row.
+func (t *pointTable) touchEntries(hashes []uint64) (sum byte) {
+	var homes [maxTouchCount][]slot
+	for index, hash := range hashes {
+		slots := t.getSlots(hash % shardCount)
+		homes[index] = slots[int(getTag(hash))&max(len(slots)-1, 0):]
+	}
+	for _, home := range homes[:len(hashes)] {
+		if len(home) > 0 {
+			sum += byte(home[0].tag.Load())
+		}
+	}
+	var candidates [maxTouchCount]*byte
+	for index, hash := range hashes {
+		for probe := range min(len(homes[index]), maxTouchProbeCount) {
+			if candidate := &homes[index][probe]; candidate.tag.Load() == getTag(hash) {
+				candidates[index] = candidate.entry.firstByte.Load()
+				break
+			}
+		}
+	}
+	for _, firstByte := range candidates[:len(hashes)] {
+		if firstByte != nil {
+			sum += *firstByte
+		}
+	}
+	for _, firstByte := range candidates[:len(hashes)] {
+		e := expandEntry(firstByte)
+		for offset := min(len(e), maxTouchBytes) - 1; offset > 0; offset -= cacheLineBytes {
+			sum += e[offset]
+		}
+	}
+	return sum
 }
 
 // putEntry inserts e, or replaces the entry with the same key.

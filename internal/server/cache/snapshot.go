@@ -19,6 +19,8 @@ const (
 	maxBoundBytes = kv.MaxKeyBytes + 1
 	// maxSkippedSpanCount is how far a run looks ahead in the previous read set for a span.
 	maxSkippedSpanCount = 3
+	// minSingleGetCount is the count from which a run is taken not to use Prefetch.
+	minSingleGetCount = 3
 	// maxRetainedBytes bounds the read set buffer that a Snapshot keeps between runs.
 	maxRetainedBytes = 1 << 20
 )
@@ -67,6 +69,8 @@ type Snapshot struct {
 	prefetched       []kv.Pair
 	prefetchIndex    int
 	prefetchFrontier kv.Frontier
+	singleGetCount   int     // of repeated keys that were not prefetched
+	touchSum         byte    // keeps the compiler from removing the loads of touchEntries
 	openScans        ReadSet // the spans of the calls of Scan in progress
 	successor        []byte  // scratch space
 	// fetched holds what this run read from storage, which the cache may refuse or evict.
@@ -148,8 +152,12 @@ func (s *Snapshot) Get(key []byte) ([]byte, error) {
 	if !s.checkBounds(span) {
 		return nil, s.err
 	}
-	isResolved := s.recordSpan(span) && s.options.IsPreviousResolved
+	isRepeated := s.recordSpan(span)
+	isResolved := isRepeated && s.options.IsPreviousResolved
 	value, isFound := s.takePrefetched(key)
+	if !isFound && isRepeated {
+		s.touchUpcoming()
+	}
 	if !isFound || !isResolved && !s.isResolved(s.prefetchFrontier, span) {
 		value = s.loadValue(key, isResolved || s.isResolved(s.cache.GetFrontier(), span))
 	}
@@ -167,12 +175,26 @@ func (s *Snapshot) takePrefetched(key []byte) ([]byte, bool) {
 	return s.prefetched[s.prefetchIndex-1].Value, true
 }
 
+// touchUpcoming overlaps the cache misses of a re-run that reads its keys one by one.
+func (s *Snapshot) touchUpcoming() {
+	if s.singleGetCount++; s.singleGetCount%maxTouchCount != minSingleGetCount {
+		return
+	}
+	hashes := make([]uint64, 0, maxTouchCount)
+	for span := range s.unmatched.Spans() {
+		if hashes = append(hashes, s.cache.hashKey(span.Start)); len(hashes) == maxTouchCount {
+			break
+		}
+	}
+	s.touchSum += s.cache.points.touchEntries(hashes)
+}
+
 func (s *Snapshot) loadValue(key []byte, isResolved bool) []byte {
 	if value, isFetched := s.fetched[string(key)]; isFetched {
 		return value
 	}
 	if isResolved {
-		if pair := s.cache.findPair(key, s.options.At.Timestamp, s.level); pair.Key != nil {
+		if pair := s.findPair(key); pair.Key != nil {
 			return pair.Value
 		}
 	} else if s.options.IsQuery {
@@ -188,16 +210,23 @@ func (s *Snapshot) Prefetch(keys [][]byte) error {
 	s.clearPrefetched()
 	s.prefetchFrontier = s.cache.GetFrontier()
 	var missing [][]byte
-	for _, key := range keys {
-		if !s.checkBounds(kv.Span{Start: key}) {
-			return s.err
+	var hashes [maxTouchCount]uint64
+	for batch := range slices.Chunk(keys, maxTouchCount) {
+		for index, key := range batch {
+			if !s.checkBounds(kv.Span{Start: key}) {
+				return s.err
+			}
+			hashes[index] = s.cache.hashKey(key)
 		}
-		pair := s.cache.findPair(key, s.options.At.Timestamp, s.level)
-		if pair.Key != nil {
-			s.prefetched = append(s.prefetched, pair)
-		}
-		if s.needsFetch(key, pair.Key != nil) {
-			missing = append(missing, key)
+		s.touchSum += s.cache.points.touchEntries(hashes[:len(batch)])
+		for index, key := range batch {
+			pair := s.cache.findPair(key, hashes[index], s.options.At.Timestamp, s.level)
+			if pair.Key != nil {
+				s.prefetched = append(s.prefetched, pair)
+			}
+			if s.needsFetch(key, pair.Key != nil) {
+				missing = append(missing, key)
+			}
 		}
 	}
 	if len(missing) > 0 {
@@ -223,13 +252,17 @@ func (s *Snapshot) needsFetch(key []byte, isCached bool) bool {
 // loadKeys fetches keys, and with the first of them the uncached keys of the previous run.
 func (s *Snapshot) loadKeys(keys [][]byte) {
 	for span := range s.options.Previous.Spans() {
-		if span.IsPoint() && s.needsFetch(span.Start, s.cache.findPair(span.Start, s.options.At.Timestamp, s.level).Key != nil) {
+		if span.IsPoint() && s.needsFetch(span.Start, s.findPair(span.Start).Key != nil) {
 			keys = append(keys, span.Start)
 		}
 	}
 	s.options.Previous = nil
 	slices.SortFunc(keys, bytes.Compare)
 	s.fetchKeys(slices.CompactFunc(keys, bytes.Equal))
+}
+
+func (s *Snapshot) findPair(key []byte) kv.Pair {
+	return s.cache.findPair(key, s.cache.hashKey(key), s.options.At.Timestamp, s.level)
 }
 
 func (s *Snapshot) isResolved(frontier kv.Frontier, span kv.Span) bool {

@@ -14,26 +14,8 @@ const (
 	// saves waking a worker before their frontiers arrive. Workers schedule the rest of a herd.
 	maxInlineCount = 64
 	// scheduleChunkSize is the number of queries that one job schedules.
-	scheduleChunkSize   = 512
-	changeTimesPageSize = 1 << 12
+	scheduleChunkSize = 512
 )
-
-// changeTimes holds query.changedAt by id. It is dense, so that the feed task can mark a herd
-// without touching the memory of its queries.
-type changeTimes []*[changeTimesPageSize]atomic.Uint64
-
-func (c changeTimes) getCell(id uint32) *atomic.Uint64 {
-	return &c[id/changeTimesPageSize][id%changeTimesPageSize]
-}
-
-func (c *changeTimes) resetCell(id uint32) *atomic.Uint64 {
-	if int(id/changeTimesPageSize) == len(*c) {
-		*c = append(*c, new([changeTimesPageSize]atomic.Uint64))
-	}
-	cell := c.getCell(id)
-	cell.Store(0)
-	return cell
-}
 
 // raiseTimestamp reports whether cell was below timestamp.
 func raiseTimestamp(cell *atomic.Uint64, timestamp kv.Timestamp) bool {
@@ -64,7 +46,7 @@ func (l *feedListener) ObserveChanges(changes cache.Changes) {
 	var stamp, newestMarked kv.Stamp
 	matchCount := 0
 	markQuery := func(id uint32) {
-		if matchCount++; raiseTimestamp(l.changeTimes.getCell(id), stamp.Timestamp) {
+		if matchCount++; raiseTimestamp(&l.cells.getCell(id).changedAt, stamp.Timestamp) {
 			l.markedIDs, newestMarked = append(l.markedIDs, id), chooseNewer(newestMarked, stamp)
 		}
 	}
@@ -124,7 +106,7 @@ func (s *Scheduler) scheduleChunk(ids []uint32, marked change, reason *cause) {
 	s.mutex.Unlock()
 	for _, q := range queries {
 		// The id may have passed to another query meanwhile.
-		if q != nil && q.changedAt.Load() >= marked.stamp.Timestamp {
+		if q != nil && q.cell.changedAt.Load() >= marked.stamp.Timestamp {
 			q.mutex.Lock()
 			s.scheduleChange(q, marked, reason, false)
 			q.mutex.Unlock()

@@ -22,7 +22,7 @@ const (
 	// staleDelay and staleCheckPeriod sum to less than the push deadline of 2 s.
 	staleDelay       = 1500 * time.Millisecond
 	staleCheckPeriod = 250 * time.Millisecond
-	sweepChunkSize   = 256
+	sweepChunkSize   = 1024
 
 	// The queueing delays at which work is refused. Existing subscriptions come first.
 	maxPushDelayForSubscriptions = 500 * time.Millisecond
@@ -146,7 +146,8 @@ func (s *Scheduler) monitorStaleness() {
 		for startTime-samples.getElements()[0].time >= staleDelay {
 			overdue = samples.pop().timestamp
 		}
-		s.visitQueries(func(q *query) { s.checkStaleness(q, startTime, s.cache.GetFrontier(), overdue) })
+		isStalled := s.cache.GetFrontier().GetMinimum() <= overdue
+		s.visitQueries(!isStalled, func(q *query) { s.checkStaleness(q, startTime, s.cache.GetFrontier(), overdue) })
 		// Checking every read set during a stall takes at most half of a core.
 		host.Sleep(s.host, max(staleCheckPeriod, s.host.Now()-startTime))
 	}
@@ -182,6 +183,7 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	q.mutex.Lock()
 	if q.current.label.Timestamp == label {
 		recipients, q.needsBroadcast = q.members, true
+		q.cell.isPending.Store(true)
 		s.requestNewLabel(q)
 	}
 	q.mutex.Unlock()
@@ -197,17 +199,21 @@ func (s *Scheduler) requestNewLabel(q *query) {
 	}
 }
 
-// visitQueries calls visit for each query, with no lock held. It may miss those added meanwhile.
-func (s *Scheduler) visitQueries(visit func(*query)) {
-	var chunk [sweepChunkSize]*query
-	for firstID, count := 0, len(chunk); count == len(chunk); firstID += count {
+// visitQueries calls visit for each query, or each pending one, with no lock held. It may miss
+// those added meanwhile.
+func (s *Scheduler) visitQueries(isPendingOnly bool, visit func(*query)) {
+	var chunk []*query
+	for id, hasMore := 0, true; hasMore; chunk = chunk[:0] {
 		s.mutex.Lock()
-		count = copy(chunk[:], s.queries[firstID:])
-		s.mutex.Unlock()
-		for _, q := range chunk[:count] {
-			if q != nil {
-				visit(q)
+		for endID := min(id+sweepChunkSize, len(s.queries)); id < endID; id++ {
+			if q := s.queries[id]; q != nil && (!isPendingOnly || s.cells.getCell(uint32(id)).isPending.Load()) {
+				chunk = append(chunk, q)
 			}
+		}
+		hasMore = id < len(s.queries)
+		s.mutex.Unlock()
+		for _, q := range chunk {
+			visit(q)
 		}
 	}
 }

@@ -13,7 +13,10 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
-const maxClaimSetCount = 4
+const (
+	maxClaimSetCount = 4
+	cellPageSize     = 1 << 12
+)
 
 // profile is what the scheduler has learned about one function.
 type profile struct {
@@ -76,14 +79,35 @@ const (
 	backingOff                   // waiting for retryTimer
 )
 
+// queryCell is the part of a query that is stored in a dense array, so that marking a herd or
+// looking for late queries does not touch the memory of every query.
+type queryCell struct {
+	// changedAt is the newest commit that hit the read set. Above the label, it requires a run.
+	changedAt atomic.Uint64
+	// isPending is false only if the query is idle and owes its members no label.
+	isPending atomic.Bool
+}
+
+type queryCells []*[cellPageSize]queryCell
+
+func (c queryCells) getCell(id uint32) *queryCell { return &c[id/cellPageSize][id%cellPageSize] }
+
+func (c *queryCells) resetCell(id uint32) *queryCell {
+	if int(id/cellPageSize) == len(*c) {
+		*c = append(*c, new([cellPageSize]queryCell))
+	}
+	cell := c.getCell(id)
+	cell.changedAt.Store(0)
+	return cell
+}
+
 // query is the shared state of subscriptions that have the same result.
 type query struct {
 	scheduler *Scheduler
 	id        uint32
 	invocation
 	isRemoved atomic.Bool
-	// changedAt is the newest commit that hit the read set. Above the label, it requires a run.
-	changedAt *atomic.Uint64
+	cell      *queryCell // passes to another query once this one is removed
 
 	// mutex guards the fields below. Those up to memberCount, and intervalCount, change only under
 	// Scheduler.mutex too.
@@ -132,7 +156,7 @@ type query struct {
 }
 
 func (q *query) needsRun() bool {
-	return q.current.result == nil || q.changedAt.Load() > q.current.label.Timestamp
+	return q.current.result == nil || q.cell.changedAt.Load() > q.current.label.Timestamp
 }
 
 // The methods of Scheduler below require Scheduler.mutex. Those that take a query require its mutex
@@ -161,7 +185,7 @@ func (s *Scheduler) findQueryByClaims(called invocation, claimNames []string, id
 	} else {
 		s.queries = append(s.queries, q)
 	}
-	q.changedAt = s.changeTimes.resetCell(q.id)
+	q.cell = s.cells.resetCell(q.id)
 	s.queriesByKey[key] = q
 	return q
 }

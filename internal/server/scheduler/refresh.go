@@ -274,12 +274,15 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	s.observeCatalog(label)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.isRemoved.Load() {
+		return
+	}
 	if q.firstChangedAt != 0 && q.firstChangedAt <= label.Timestamp {
 		s.metrics.recordPush(s.host.WallClock(), q.firstChangedAt)
 		q.firstChangedAt = 0
 	}
-	if missed.stamp.Timestamp != 0 && !q.isRemoved.Load() {
-		raiseTimestamp(q.changedAt, missed.stamp.Timestamp)
+	if missed.stamp.Timestamp != 0 {
+		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
 		s.scheduleChange(q, missed, &cause{}, false)
 	}
 	if deployed := s.deployed.Load(); label.CatalogVersion != deployed.CatalogVersion {
@@ -290,6 +293,7 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 		s.enqueueQuery(q)
 	} else {
 		q.state, q.cause = idle, nil
+		q.cell.isPending.Store(q.needsBroadcast)
 	}
 }
 

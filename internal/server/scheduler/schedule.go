@@ -9,7 +9,7 @@ import (
 
 // The state transitions of a query. They all require its mutex.
 
-// scheduleChange makes q re-run for a change that is already recorded in q.changedAt. If canPark,
+// scheduleChange makes q re-run for a change that is already recorded in q.cell.changedAt. If canPark,
 // it checks the frontiers of an idle query instead of leaving that to a worker.
 func (s *Scheduler) scheduleChange(q *query, marked change, reason *cause, canPark bool) {
 	timestamp := marked.stamp.Timestamp
@@ -50,6 +50,7 @@ func (s *Scheduler) pinTarget(q *query) {
 	q.pinned = chooseNewer(q.target, q.current.label)
 	if q.state == idle {
 		q.pendingSince = s.host.Now()
+		q.cell.isPending.Store(true)
 	}
 }
 

@@ -75,7 +75,7 @@ type Scheduler struct {
 	mutex                     sync.Mutex
 	index                     *interval.Index
 	queries                   []*query // by id; nil for a free id
-	changeTimes               changeTimes
+	cells                     queryCells
 	freeIDs                   []uint32
 	queriesByKey              map[string]*query
 	profiles                  map[string]*profile // by function name

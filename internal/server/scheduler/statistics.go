@@ -122,7 +122,7 @@ func (s *Scheduler) GetSummary() Summary {
 // GetStatistics visits every query.
 func (s *Scheduler) GetStatistics() Statistics {
 	statistics := Statistics{Summary: s.GetSummary()}
-	s.visitQueries(func(q *query) {
+	s.visitQueries(false, func(q *query) {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		if ranked := statistics.CostliestQueries; len(ranked) < rankingLength || q.runTime.Seconds() > ranked[rankingLength-1].RunSeconds {
