@@ -21,6 +21,7 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/gateway"
+	"github.com/readset/readset/internal/server/job"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
 	"github.com/readset/readset/internal/server/typescript"
@@ -56,6 +57,7 @@ type Server struct {
 	listener  net.Listener
 	cache     *cache.Cache
 	catalog   *catalog.Catalog
+	jobs      *job.Runner
 	scheduler *scheduler.Scheduler
 	gateway   *gateway.Gateway
 }
@@ -84,12 +86,14 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		return nil, err
 	}
 	s, system := &Server{config: config, listener: listener}, host.NewSystem()
-	s.cache = cache.New(cache.Config{Host: system, Store: config.Store, MaxBytes: config.CacheBytes, Registerer: config.Registry, Logger: config.Logger})
+	watcher := job.NewWatcher(config.Store)
+	s.cache = cache.New(cache.Config{Host: system, Store: watcher, MaxBytes: config.CacheBytes, Registerer: config.Registry, Logger: config.Logger})
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: config.Registry})
 	s.catalog = catalog.New(catalog.Config{
 		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp,
 		LoadBundle: func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
 	})
+	s.jobs = job.NewRunner(job.Config{Watcher: watcher, Transactor: transactor, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger})
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger,
 	})
@@ -125,6 +129,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.gateway.Serve(s.listener) })
 	tasks.Go(func() error { return s.maintainGoApp(ctx) })
+	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
 	<-ctx.Done()
 	s.gateway.Shutdown(context.WithoutCancel(ctx), s.config.DrainDuration)
 	return tasks.Wait()

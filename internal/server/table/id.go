@@ -4,6 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
+	"time"
+
+	"github.com/readset/readset/internal/server/value"
 )
 
 // generatedID is 7 bytes of wall-clock microseconds and 9 random bytes. Ids sort by creation time,
@@ -13,16 +16,35 @@ type generatedID [16]byte
 // idEncoding preserves order, and omits the letters that resemble digits.
 var idEncoding = base32.NewEncoding("0123456789abcdefghjkmnpqrstvwxyz").WithPadding(base32.NoPadding)
 
-func (id generatedID) String() string { return idEncoding.EncodeToString(id[:]) }
+// IDSequence generates ids.
+type IDSequence struct {
+	last generatedID
+}
 
-func (s *Session) generateID() generatedID {
-	id := &s.lastID
-	if *id == (generatedID{}) {
-		// The hash keeps ids independent of the random numbers that the function draws from Seed.
-		random := sha256.Sum256(s.call.Seed[:])
-		binary.BigEndian.PutUint64(id[:], uint64(s.call.WallClock.UnixMicro())<<8|uint64(random[8]))
-		binary.BigEndian.PutUint64(id[8:], binary.BigEndian.Uint64(random[:])>>1)
+// NewIDSequence returns a sequence that depends only on its arguments.
+func NewIDSequence(creationTime time.Time, seed []byte) IDSequence {
+	// The hash keeps ids independent of the random numbers that a function draws from its seed.
+	random := sha256.Sum256(seed)
+	var id generatedID
+	binary.BigEndian.PutUint64(id[:], uint64(creationTime.UnixMicro())<<8|uint64(random[8]))
+	binary.BigEndian.PutUint64(id[8:], binary.BigEndian.Uint64(random[:])>>1)
+	return IDSequence{last: id}
+}
+
+// GenerateKey returns the next id, as the value of an _id field.
+func (s *IDSequence) GenerateKey() value.Value {
+	id := s.generateID()
+	return value.NewString(idEncoding.EncodeToString(id[:]))
+}
+
+func (s *IDSequence) generateID() generatedID {
+	binary.BigEndian.PutUint64(s.last[8:], binary.BigEndian.Uint64(s.last[8:])+1)
+	return s.last
+}
+
+func (s *Session) getIDSequence() *IDSequence {
+	if s.ids == (IDSequence{}) {
+		s.ids = NewIDSequence(s.call.WallClock, s.call.Seed[:])
 	}
-	binary.BigEndian.PutUint64(id[8:], binary.BigEndian.Uint64(id[8:])+1)
-	return *id
+	return &s.ids
 }

@@ -23,13 +23,19 @@ const (
 // Job is a scheduled mutation.
 type Job struct {
 	ID        string
-	DueTime   time.Time
 	Function  string
 	Arguments []byte
 }
 
 // GetJobSpan returns the keys of all scheduled mutations, which sort by due time.
 func GetJobSpan() kv.Span { return kv.Span{Start: jobPrefix, End: kv.GetPrefixEnd(jobPrefix)} }
+
+// GetJobDueTime returns the due time of a key of GetJobSpan, or of the start of that span.
+func GetJobDueTime(key []byte) time.Time {
+	var microseconds [8]byte
+	copy(microseconds[:], key[len(jobPrefix):])
+	return time.UnixMicro(int64(binary.BigEndian.Uint64(microseconds[:])))
+}
 
 // DecodeJob decodes a pair of GetJobSpan.
 func DecodeJob(pair kv.Pair) (Job, error) {
@@ -40,10 +46,8 @@ func DecodeJob(pair kv.Pair) (Job, error) {
 	if len(pair.Key) != len(jobPrefix)+jobIDBytes {
 		return Job{}, fmt.Errorf("scheduled mutation %q: malformed key", pair.Key)
 	}
-	id := pair.Key[len(jobPrefix):]
 	return Job{
-		ID:        idEncoding.EncodeToString(id),
-		DueTime:   time.UnixMicro(int64(binary.BigEndian.Uint64(id))),
+		ID:        idEncoding.EncodeToString(pair.Key[len(jobPrefix):]),
 		Function:  fields[0].Text,
 		Arguments: []byte(fields[1].Text),
 	}, nil
@@ -71,7 +75,7 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 	if dueTime.Before(s.call.WallClock) {
 		dueTime = s.call.WallClock // a time in the past must not overtake the backlog
 	}
-	id := s.generateID()
+	id := s.getIDSequence().generateID()
 	key := binary.BigEndian.AppendUint64(jobPrefix[:len(jobPrefix):len(jobPrefix)], uint64(dueTime.UnixMicro()))
 	key = append(key, id[:]...)
 	row := value.AppendRow(nil, []value.Value{value.NewString(name), {Kind: value.Composite, Text: string(arguments)}})

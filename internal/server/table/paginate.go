@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 
 	"github.com/readset/readset/internal/kv"
@@ -33,18 +34,29 @@ const rangeEndCursor = "end"
 // Paginate offers the rows of one page to accept, which reports whether a row passes the query's
 // filter and counts toward ItemCount. accept may use the session.
 func (s *Session) Paginate(query *Query, request PageRequest, accept func(value.Row) (bool, error)) (PageEnd, error) {
-	pager, err := s.StartPage(query, request)
+	isPinned := request.EndCursor != ""
+	if isPinned {
+		request.ItemCount = 0
+	} else if request.ItemCount < 1 || request.ItemCount > MaxReadCount {
+		return PageEnd{}, function.NewError(function.CodeInvalidArguments,
+			"numItems must be between 1 and %d, got %d", MaxReadCount, request.ItemCount)
+	}
+	iterator, err := s.Scan(query, request.ItemCount)
 	if err != nil {
 		return PageEnd{}, err
 	}
-	defer pager.Close()
-	for acceptedCount := 0; !pager.IsFull(acceptedCount); {
-		row, err := pager.Next()
+	defer iterator.Close()
+	if err := iterator.narrowToPage(request); err != nil {
+		return PageEnd{}, err
+	}
+	for acceptedCount := 0; isPinned || acceptedCount < request.ItemCount; {
+		row, err := iterator.Next()
 		if err != nil {
 			return PageEnd{}, err
 		}
 		if row == nil {
-			return pager.GetEnd(true), nil
+			cursor := cmp.Or(request.EndCursor, rangeEndCursor)
+			return PageEnd{ContinueCursor: cursor, IsDone: cursor == rangeEndCursor}, nil
 		}
 		isAccepted, err := accept(row)
 		if err != nil {
@@ -54,66 +66,28 @@ func (s *Session) Paginate(query *Query, request PageRequest, accept func(value.
 			acceptedCount++
 		}
 	}
-	return pager.GetEnd(false), nil
+	return PageEnd{ContinueCursor: base64.RawURLEncoding.EncodeToString(iterator.lastKey)}, nil
 }
 
-// Pager is an Iterator over the candidate rows of one page, for a caller that cannot pass a
-// callback to Paginate.
-type Pager struct {
-	*Iterator
-	request PageRequest
-}
-
-// StartPage starts the query at the request's cursor.
-func (s *Session) StartPage(query *Query, request PageRequest) (Pager, error) {
-	expectedCount := 0
-	if request.EndCursor == "" {
-		if request.ItemCount < 1 || request.ItemCount > MaxReadCount {
-			return Pager{}, function.NewError(function.CodeInvalidArguments,
-				"numItems must be between 1 and %d, got %d", MaxReadCount, request.ItemCount)
-		}
-		expectedCount = request.ItemCount
-	}
-	iterator, err := s.Scan(query, expectedCount)
+func (it *Iterator) narrowToPage(request PageRequest) error {
+	start, err := it.parseCursor("cursor", request.Cursor)
 	if err != nil {
-		return Pager{}, err
+		return err
 	}
-	start, err := iterator.parseCursor("cursor", request.Cursor)
+	end, err := it.parseCursor("endCursor", request.EndCursor)
 	if err != nil {
-		return Pager{}, err
+		return err
 	}
-	end, err := iterator.parseCursor("endCursor", request.EndCursor)
-	if err != nil {
-		return Pager{}, err
-	}
-	if query.Descending {
+	if it.descending {
 		start, end = end, start
 	}
 	if start != nil {
-		iterator.span.Start = start
+		it.span.Start = start
 	}
 	if end != nil {
-		iterator.span.End = end
+		it.span.End = end
 	}
-	return Pager{Iterator: iterator, request: request}, nil
-}
-
-// IsFull reports whether a page with acceptedCount rows is complete.
-func (p Pager) IsFull(acceptedCount int) bool {
-	return p.request.EndCursor == "" && acceptedCount >= p.request.ItemCount
-}
-
-// GetEnd returns the end of the page, after it became full or Next returned nil (isExhausted).
-func (p Pager) GetEnd(isExhausted bool) PageEnd {
-	cursor := p.request.EndCursor
-	switch {
-	case cursor != "":
-	case isExhausted:
-		cursor = rangeEndCursor
-	default:
-		cursor = base64.RawURLEncoding.EncodeToString(p.lastKey)
-	}
-	return PageEnd{ContinueCursor: cursor, IsDone: cursor == rangeEndCursor}
+	return nil
 }
 
 // parseCursor returns the key at which a cursor divides the span, or nil for an empty cursor.

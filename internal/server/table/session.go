@@ -40,7 +40,7 @@ type Session struct {
 
 	writes     *btree.BTreeG[kv.Pair] // nil until the first write
 	claimsRead []string
-	lastID     generatedID
+	ids        IDSequence
 	usage      usage
 
 	scratch

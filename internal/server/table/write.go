@@ -137,7 +137,7 @@ func (s *Session) prepareFields(table *schema.Table, fields []value.Value) (isNe
 	}
 	keyField := &fields[table.Primary.Columns[0].ID]
 	if isNewKey = table.HasGeneratedKey && keyField.Kind == value.Absent; isNewKey {
-		*keyField = value.NewString(s.generateID().String())
+		*keyField = s.getIDSequence().GenerateKey()
 	}
 	if err := checkFields(table, fields); err != nil {
 		return false, err
