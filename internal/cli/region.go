@@ -2,8 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -14,8 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/health"
-	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -28,12 +27,35 @@ func newRegionCommand() *cobra.Command {
 }
 
 func printRegions(session *adminSession, cluster *health.Cluster) error {
-	lines := []string{"ID\tSIZE\tWRITES/S\tLEADER\tVOTERS\tSTART KEY"}
+	lines := []string{"ID\tSIZE\tWRITES/S\tLEADER\tVOTERS\tSTARTS IN\tSTART KEY"}
+	// The list matters most during an outage, when the schema may be unreadable.
+	tables := &schema.Schema{}
+	if cluster.UnavailableRegionCount == 0 {
+		if current, err := catalog.ReadSchema(session.Client); err == nil {
+			tables = current
+		}
+	}
 	for _, region := range cluster.Regions {
-		lines = append(lines, fmt.Sprintf("%d\t%s\t%.0f\t%s\t%s\t%s", region.ID, humanize.IBytes(region.ByteCount),
-			region.WritesPerSecond, cmp.Or(region.Leader, "none"), strings.Join(region.Voters, ","), cmp.Or(region.StartKey, "(system)")))
+		lines = append(lines, fmt.Sprintf("%d\t%s\t%.0f\t%s\t%s\t%s\t%s", region.ID, humanize.IBytes(region.ByteCount),
+			region.WritesPerSecond, cmp.Or(region.Leader, "none"), strings.Join(region.Voters, ","),
+			describeKeyOwner(tables, region.Start), region.StartKey))
 	}
 	return session.printTable(lines)
+}
+
+// describeKeyOwner names the index that contains a region's start key.
+func describeKeyOwner(tables *schema.Schema, key []byte) string {
+	if len(key) == 0 {
+		return "(oracle)"
+	}
+	for _, table := range tables.Tables {
+		for _, index := range append([]*schema.Index{table.Primary}, table.Indexes...) {
+			if index.GetSpan().Contains(key) {
+				return table.Name + "." + index.Name
+			}
+		}
+	}
+	return "-"
 }
 
 // getRegion looks up the region whose id is in text.
@@ -51,86 +73,6 @@ func (s *adminSession) getRegion(text string) (*wire.Status, *wire.Region, error
 		return nil, nil, fmt.Errorf("there is no region %d; see \"readset region list\"", id)
 	}
 	return status, report.Region, nil
-}
-
-func newRegionSplitCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "split {REGION | --key HEX}",
-		Short: "Split a region in the middle of its data, or at given keys",
-		Args:  cobra.MaximumNArgs(1),
-	}
-	hexKeys := command.Flags().StringSlice("key", nil, "hexadecimal keys at which to start new regions")
-	return makeAdminCommand(command, 5*time.Minute, func(session *adminSession, arguments []string) error {
-		if (len(arguments) == 0) == (len(*hexKeys) == 0) {
-			return errors.New("give either a region id or --key")
-		}
-		var keys [][]byte
-		for _, text := range *hexKeys {
-			key, err := hex.DecodeString(text)
-			if err != nil {
-				return fmt.Errorf("--key %q: %w", text, err)
-			}
-			keys = append(keys, key)
-		}
-		if len(arguments) == 1 {
-			_, region, err := session.getRegion(arguments[0])
-			if err != nil {
-				return err
-			}
-			key, err := session.findMiddleKey(region)
-			if err != nil {
-				return err
-			}
-			keys = append(keys, key)
-		}
-		if err := session.SplitRegions(keys, session.timeout); err != nil {
-			return err
-		}
-		for _, key := range keys {
-			session.printLine("A region starts at key %x.", key)
-		}
-		return nil
-	})
-}
-
-// findMiddleKey scans a region from both ends, always on the side that has seen fewer bytes, until
-// the scans meet. Its memory does not grow with the region.
-func (s *adminSession) findMiddleKey(region *wire.Region) ([]byte, error) {
-	if region.Id == wire.SystemRegionID {
-		return nil, errors.New("the system region holds no keys, and cannot be split")
-	}
-	stamp, err := s.GetFreshStamp(s.timeout)
-	if err != nil {
-		return nil, err
-	}
-	var middleKey []byte
-	span, leftBytes, rightBytes, pairCount := region.GetSpan(), 0, 0, 0
-	for {
-		// Batches grow with what has been seen, which keeps the halves within a few percent.
-		readRange := kv.ReadRange{Span: span, Reverse: rightBytes < leftBytes, Limit: 1 + pairCount/32}
-		results, err := s.Read(stamp, []kv.ReadRange{readRange}, s.timeout)
-		if err != nil {
-			return nil, err
-		}
-		result := results[0]
-		for _, pair := range result.Pairs {
-			if pairCount++; readRange.Reverse {
-				rightBytes, middleKey = rightBytes+len(pair.Key)+len(pair.Value), pair.Key
-			} else {
-				leftBytes += len(pair.Key) + len(pair.Value)
-			}
-		}
-		switch {
-		case result.ResumeKey == nil && middleKey == nil:
-			return nil, fmt.Errorf("region %d holds fewer than two keys: choose one with --key", region.Id)
-		case result.ResumeKey == nil:
-			return middleKey, nil
-		case readRange.Reverse:
-			span.End = result.ResumeKey
-		default:
-			span.Start = result.ResumeKey
-		}
-	}
 }
 
 func newRegionMoveCommand() *cobra.Command {

@@ -69,6 +69,8 @@ type Region struct {
 	ByteCount       uint64   `json:"bytes"`
 	WritesPerSecond float32  `json:"writesPerSecond"`
 	IsChanging      bool     `json:"changing"`
+
+	Start []byte `json:"-"`
 }
 
 // FormatStoreID returns the form in which operators see a store id.
@@ -123,7 +125,7 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 	region := Region{
 		ID: report.Region.Id, StartKey: hex.EncodeToString(report.Region.Start), EndKey: hex.EncodeToString(report.Region.End),
 		ByteCount: report.ByteCount, WritesPerSecond: report.WritesPerSecond, IsChanging: report.IsChanging,
-		Voters: []string{}, Learners: []string{},
+		Voters: []string{}, Learners: []string{}, Start: report.Region.Start,
 	}
 	liveVoterCount := 0
 	for _, replica := range report.Region.Replicas {

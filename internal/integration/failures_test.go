@@ -2,7 +2,7 @@ package integration
 
 import (
 	"fmt"
-	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -25,12 +25,11 @@ type counterLoad struct {
 	isStopped   atomic.Bool
 	commitCount atomic.Int64
 
-	mutex        sync.Mutex
-	acknowledged map[string]string
-	versions     map[string]map[kv.Timestamp]string // from the feed, by name
-	frontier     kv.Frontier
-	wasReset     bool
-	commits      []counterCommit
+	mutex      sync.Mutex
+	history    []counterCommit                    // acknowledged, in order for each name
+	versions   map[string]map[kv.Timestamp]string // from the feed, by name
+	wasReset   bool
+	unresolved []counterCommit // the part of history that the frontier has not passed
 }
 
 type counterCommit struct {
@@ -40,7 +39,7 @@ type counterCommit struct {
 
 func startCounterLoad(c *testCluster) *counterLoad {
 	c.splitRegions("counter/a", "counter/b", "counter/b/2")
-	load := &counterLoad{cluster: c, acknowledged: map[string]string{}, versions: map[string]map[kv.Timestamp]string{}}
+	load := &counterLoad{cluster: c, versions: map[string]map[kv.Timestamp]string{}}
 	stamp, err := c.client.GetFreshStamp(testTimeout)
 	require.NoError(c.t, err)
 	c.newClient().Follow(stamp.Timestamp, load.observeUpdate)
@@ -70,7 +69,8 @@ func (l *counterLoad) runWriter(names ...string) {
 		}
 		l.mutex.Lock()
 		for _, name := range names {
-			l.acknowledged[name], l.commits = reply, append(l.commits, counterCommit{name, reply, timestamp})
+			commit := counterCommit{name, reply, timestamp}
+			l.history, l.unresolved = append(l.history, commit), append(l.unresolved, commit)
 		}
 		l.mutex.Unlock()
 		l.commitCount.Add(1)
@@ -91,15 +91,15 @@ func (l *counterLoad) observeUpdate(update *kv.FeedUpdate) {
 		}
 	}
 	// Every acknowledged commit must have arrived before the frontier passes it.
-	remaining := l.commits[:0]
-	for _, commit := range l.commits {
+	remaining := l.unresolved[:0]
+	for _, commit := range l.unresolved {
 		if update.Frontier.Get(kv.Span{Start: getKey(commit.name)}) < commit.timestamp {
 			remaining = append(remaining, commit)
 		} else if !l.wasReset {
 			assert.Equal(l.cluster.t, commit.value, l.versions[commit.name][commit.timestamp], "%s at %d", commit.name, commit.timestamp)
 		}
 	}
-	l.commits, l.frontier = remaining, update.Frontier
+	l.unresolved = remaining
 }
 
 // waitForCommits returns after more commits than there are writers have been acknowledged.
@@ -107,6 +107,17 @@ func (l *counterLoad) waitForCommits() {
 	l.cluster.t.Helper()
 	target := l.commitCount.Load() + 100
 	waitUntil(l.cluster.t, "commits are acknowledged", func() bool { return l.commitCount.Load() >= target || l.cluster.t.Failed() })
+}
+
+// getValuesAt replays the history. The writers must have stopped.
+func (l *counterLoad) getValuesAt(timestamp kv.Timestamp) map[string]string {
+	values := map[string]string{}
+	for _, commit := range l.history {
+		if commit.timestamp <= timestamp {
+			values[commit.name] = commit.value
+		}
+	}
+	return values
 }
 
 func (l *counterLoad) stopAndVerify() {
@@ -117,9 +128,9 @@ func (l *counterLoad) stopAndVerify() {
 	waitUntil(t, "the frontier has passed every commit", func() bool {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		return len(l.commits) == 0
+		return len(l.unresolved) == 0
 	})
-	require.Equal(t, maps.Clone(l.acknowledged), readValues(t, l.cluster.newClient(), "counter/"))
+	require.Equal(t, l.getValuesAt(math.MaxUint64), readValues(t, l.cluster.newClient(), "counter/"))
 }
 
 func (c *testCluster) startNode(node *localcluster.Node) {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	mathrand "math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -22,15 +23,18 @@ import (
 
 const (
 	testTimeout = 60 * time.Second
-	// commandArgument makes the test binary act as the readset binary.
-	commandArgument = "readset"
+	// childVariable makes the test binary act as the readset binary. Every descendant inherits it, so
+	// that none runs the tests again.
+	childVariable = "INTEGRATION_TEST_CHILD"
 )
 
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == commandArgument {
-		os.Args = os.Args[1:]
+	if os.Getenv(childVariable) != "" {
 		cli.Main(cli.Options{})
 		return
+	}
+	if err := os.Setenv(childVariable, "1"); err != nil {
+		panic(err)
 	}
 	os.Exit(m.Run())
 }
@@ -38,7 +42,7 @@ func TestMain(m *testing.M) {
 func getCommand(t *testing.T, arguments ...string) []string {
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	return append([]string{executable, commandArgument}, arguments...)
+	return append([]string{executable}, arguments...)
 }
 
 // runCommand returns the standard output of a readset command, and its standard error in the error.
@@ -58,7 +62,7 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, options localcluster.Options) *testCluster {
-	options.DataDirectory, options.Command = t.TempDir(), getCommand(t)
+	options.DataDirectory = t.TempDir()
 	cluster, err := localcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	c := &testCluster{Cluster: cluster, t: t}
@@ -190,3 +194,23 @@ func waitUntil(t *testing.T, description string, isDone func() bool) {
 }
 
 func newValue(byteCount int) string { return string(bytes.Repeat([]byte{'v'}, byteCount)) }
+
+// chooseAddresses returns different loopback addresses that are free now.
+func chooseAddresses(t *testing.T, count int) (addresses []string) {
+	for range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses
+}
+
+// startCommand runs a readset command until the test ends, with its output in the test's log.
+func startCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	command.Stdout, command.Stderr, command.WaitDelay = t.Output(), t.Output(), time.Second
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	return command
+}

@@ -8,11 +8,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -199,6 +201,9 @@ func (t *TCP) serveOutgoing(address string, connection *connection) {
 	defer context.AfterFunc(t.lifetime, connection.close)()
 	// The peer's own name, not the dialed alias, is the one that the cluster knows it by.
 	name, err := t.exchangeHellos(connection, socket)
+	if t.options.TLS == nil && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+		err = fmt.Errorf("%s closed the connection, as a node with TLS does to a caller without --certs-dir: %w", address, err)
+	}
 	t.recordDialResult(address, err)
 	if err == nil {
 		t.receiveFrames(name, connection)

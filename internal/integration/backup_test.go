@@ -1,0 +1,237 @@
+package integration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/backup"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/localcluster"
+	"github.com/readset/readset/internal/storage"
+)
+
+func parseLocation(t *testing.T, directory string) backup.Location {
+	location, err := backup.ParseLocation(directory, backup.S3Options{})
+	require.NoError(t, err)
+	return location
+}
+
+func (c *testCluster) getFreshStamp() kv.Stamp {
+	stamp, err := c.client.GetFreshStamp(testTimeout)
+	require.NoError(c.t, err)
+	return stamp
+}
+
+func TestBackupUnderLoadEqualsTheHistoryAtItsTimestamp(t *testing.T) {
+	t.Parallel()
+	source, directory := startCluster(t, localcluster.Options{}), t.TempDir()
+	require.NoError(t, source.client.ActivateCatalog(0, 42, testTimeout))
+	large := map[string]string{}
+	for index := range 20 { // more than one chunk
+		name := fmt.Sprint("large/", index)
+		large[name] = newValue(1 << 20)
+		source.putValues(map[string]string{name: large[name]})
+	}
+	require.NoError(t, source.client.SkipToTimestamp(uint64(time.Now().Add(time.Minute).UnixMicro()), testTimeout))
+	load := startCounterLoad(source)
+	var failover sync.Once
+	manifest, err := backup.Create(t.Context(), source.newClient(), parseLocation(t, directory), backup.Options{
+		Concurrency: 1,
+		OnProgress: func(backup.Progress) {
+			failover.Do(source.StorageNodes[0].Kill)
+			load.waitForCommits()
+		},
+	})
+	require.NoError(t, err)
+	load.stopAndVerify()
+	_, err = source.runAdminCommand("backup", directory)
+	require.ErrorContains(t, err, "already holds a backup")
+	_, err = source.runAdminCommand("restore", directory)
+	require.ErrorContains(t, err, "the cluster is not empty")
+
+	target := startCluster(t, localcluster.Options{StorageNodeCount: 4})
+	require.Contains(t, target.requireAdminCommand("restore", directory), "Restored 28 keys")
+	require.Equal(t, load.getValuesAt(manifest.Timestamp), readValues(t, target.client, "counter/"))
+	require.True(t, assert.ObjectsAreEqual(large, readValues(t, target.client, "large/")))
+	require.Greater(t, target.getFreshStamp().Timestamp, manifest.Timestamp)
+	require.EqualValues(t, 42, target.getFreshStamp().CatalogVersion)
+}
+
+// createSmallBackup returns a cluster with two regions of data, and a directory with their backup.
+func createSmallBackup(t *testing.T) (*testCluster, string) {
+	source, directory := startCluster(t, localcluster.Options{StorageNodeCount: 1}), t.TempDir()
+	source.splitRegions("b")
+	source.putValues(map[string]string{"a": "1", "b": "2"})
+	source.requireAdminCommand("backup", directory)
+	return source, directory
+}
+
+func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
+	t.Parallel()
+	_, intact := createSmallBackup(t)
+	chunks, err := filepath.Glob(filepath.Join(intact, "*.chunk"))
+	require.NoError(t, err)
+	require.Len(t, chunks, 2)
+	lastChunk, target := filepath.Base(chunks[1]), startCluster(t, localcluster.Options{StorageNodeCount: 1})
+	flipBit := func(contents []byte) []byte {
+		contents[len(contents)-5] ^= 1
+		return contents
+	}
+	for _, damage := range []struct {
+		file, expected string
+		change         func([]byte) []byte // nil deletes the file
+	}{
+		{"manifest.json", "the backup did not finish", nil},
+		{"manifest.json", "the backup is damaged", flipBit},
+		{"manifest.json", "the backup is damaged", func(contents []byte) []byte { return contents[:len(contents)/2] }},
+		{"manifest.json", "format version 2, and this binary supports only 1", func([]byte) []byte { return []byte(`{"formatVersion":2}`) }},
+		{lastChunk, lastChunk + " is missing", nil},
+		{lastChunk, lastChunk + " does not match its checksum", flipBit},
+		{lastChunk, lastChunk + " does not match its checksum", func([]byte) []byte { return nil }},
+	} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(intact)))
+		path := filepath.Join(directory, damage.file)
+		contents, err := os.ReadFile(path)
+		require.NoError(t, errors.Join(err, os.Remove(path)))
+		if damage.change != nil {
+			require.NoError(t, os.WriteFile(path, damage.change(contents), 0o600))
+		}
+		_, err = target.runAdminCommand("restore", directory)
+		require.ErrorContains(t, err, damage.expected)
+		require.Empty(t, readValues(t, target.client, ""))
+		require.Zero(t, target.getFreshStamp().CatalogVersion)
+	}
+	require.Contains(t, target.requireAdminCommand("restore", "--verify-only", intact), "intact: 2 keys")
+	require.Empty(t, readValues(t, target.client, ""))
+}
+
+func TestInterruptedRestoreContinuesOnlyWithTheSameBackup(t *testing.T) {
+	t.Parallel()
+	source, directory := createSmallBackup(t)
+	other, target := t.TempDir(), startCluster(t, localcluster.Options{StorageNodeCount: 1})
+	source.requireAdminCommand("backup", other)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := backup.Restore(ctx, target.client, parseLocation(t, directory), backup.Options{Concurrency: 1, OnProgress: func(progress backup.Progress) {
+		if progress.Phase == "writing chunks" {
+			cancel()
+		}
+	}})
+	require.ErrorIs(t, err, context.Canceled)
+	require.Equal(t, map[string]string{"a": "1"}, readValues(t, target.client, ""))
+
+	_, err = target.runAdminCommand("restore", other)
+	require.ErrorContains(t, err, "unfinished restore of another backup")
+	_, err = target.runAdminCommand("backup", t.TempDir())
+	require.ErrorContains(t, err, "unfinished restore")
+	target.requireAdminCommand("restore", directory)
+	require.Equal(t, map[string]string{"a": "1", "b": "2"}, readValues(t, target.client, ""))
+	require.Zero(t, target.getFreshStamp().CatalogVersion)
+}
+
+func TestBackupOutlastsVersionRetention(t *testing.T) {
+	t.Parallel()
+	const retention = 500 * time.Millisecond
+	nodes, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{
+		DataDirectory: t.TempDir(), Tuning: storage.Tuning{VersionRetention: retention, TransactionRetention: retention},
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, nodes.Stop()) }()
+	c := &testCluster{t: t}
+	c.client, err = nodes.NewClient(nil)
+	require.NoError(t, err)
+	defer c.client.Close()
+	c.splitRegions("b")
+	c.putValues(map[string]string{"a": "old", "b": "old"})
+	isCollected := func(stamp kv.Stamp) bool {
+		c.putValues(map[string]string{"b": newValue(100_000)})
+		_, err := c.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: getKey("b")}}}, testTimeout)
+		return errors.Is(err, kv.ErrSnapshotTooOld)
+	}
+	before := c.getFreshStamp()
+	var delay sync.Once
+	manifest, err := backup.Create(t.Context(), c.client, parseLocation(t, t.TempDir()), backup.Options{Concurrency: 1, OnProgress: func(backup.Progress) {
+		delay.Do(func() {
+			time.Sleep(2 * retention)
+			assert.Eventually(t, func() bool { return isCollected(before) }, testTimeout, 20*time.Millisecond)
+		})
+	}})
+	require.NoError(t, err)
+	_, dataBytes := manifest.GetTotals()
+	require.EqualValues(t, 2*(len(getKey("a"))+len("old")), dataBytes)
+	waitUntil(t, "the hold is released", func() bool { return isCollected(kv.Stamp{Timestamp: manifest.Timestamp}) })
+}
+
+// startSeaweedFS returns the host:port of an S3 service with the given credentials.
+func startSeaweedFS(t *testing.T, accessKey, secretKey string) string {
+	executable, err := exec.LookPath("weed")
+	if err != nil {
+		t.Skip("SeaweedFS (weed) is not in PATH")
+	}
+	directory := t.TempDir()
+	configPath := filepath.Join(directory, "s3.json")
+	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil,
+		`{"identities":[{"name":"test","credentials":[{"accessKey":%q,"secretKey":%q}],"actions":["Admin","Read","Write","List"]}]}`,
+		accessKey, secretKey), 0o600))
+	arguments := []string{
+		"server", "-s3", "-ip=127.0.0.1", "-dir=" + directory, "-s3.config=" + configPath, "-s3.port.iceberg=0",
+		"-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=32", "-volume.max=32",
+		"-filer.localSocket=" + filepath.Join(directory, "f.sock"), "-s3.localSocket=" + filepath.Join(directory, "s.sock"),
+	}
+	flagNames := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
+	addresses := chooseAddresses(t, len(flagNames))
+	for index, name := range flagNames {
+		_, port, _ := net.SplitHostPort(addresses[index])
+		arguments = append(arguments, "-"+name+"="+port)
+	}
+	command := exec.CommandContext(t.Context(), executable, arguments...)
+	command.Dir = directory
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	return addresses[0]
+}
+
+func TestBackupToS3(t *testing.T) {
+	const accessKey, secretKey = "test-access-key", "test-secret-key"
+	address := startSeaweedFS(t, accessKey, secretKey)
+	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
+	t.Setenv("READSET_S3_ENDPOINT", "http://"+address)
+	s3, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), MaxRetries: 1})
+	require.NoError(t, err)
+	source, _ := createSmallBackup(t)
+	target := startCluster(t, localcluster.Options{StorageNodeCount: 1})
+	waitUntil(t, "the bucket exists", func() bool { return s3.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) == nil })
+
+	_, err = source.runAdminCommand("backup", "s3://absent/daily")
+	require.ErrorContains(t, err, "bucket does not exist")
+	source.requireAdminCommand("backup", "s3://backups/daily/1")
+	_, err = source.runAdminCommand("backup", "s3://backups/daily/1/")
+	require.ErrorContains(t, err, "already holds a backup")
+	target.requireAdminCommand("restore", "s3://backups/daily/1")
+	require.Equal(t, map[string]string{"a": "1", "b": "2"}, readValues(t, target.client, ""))
+
+	first := <-s3.ListObjects(t.Context(), "backups", minio.ListObjectsOptions{Prefix: "daily/1/", Recursive: true})
+	require.NoError(t, errors.Join(first.Err, s3.RemoveObject(t.Context(), "backups", first.Key, minio.RemoveObjectOptions{})))
+	_, err = target.runAdminCommand("restore", "--verify-only", "s3://backups/daily/1")
+	require.ErrorContains(t, err, ".chunk is missing")
+
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "incorrect-secret-key")
+	_, err = source.runAdminCommand("backup", "s3://backups/daily/2")
+	require.ErrorContains(t, err, "signature")
+	require.NotContains(t, err.Error(), "incorrect-secret-key")
+}
