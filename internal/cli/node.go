@@ -78,7 +78,7 @@ func newNodeStateCommand(change nodeStateChange) *cobra.Command {
 }
 
 func (c nodeStateChange) waitUntilDone(session *adminSession, store *wire.StoreRecord) error {
-	printedCount, idleCount := 0, 0
+	printedCount := 0
 	for deadline := time.Now().Add(session.timeout); time.Now().Before(deadline); time.Sleep(progressPollInterval) {
 		cluster, err := session.getHealth()
 		if err != nil {
@@ -88,10 +88,7 @@ func (c nodeStateChange) waitUntilDone(session *adminSession, store *wire.StoreR
 		if index := slices.IndexFunc(cluster.Nodes, func(node health.Node) bool { return node.StoreID == health.FormatStoreID(store.Id) }); index >= 0 {
 			count = c.countRemaining(cluster.Nodes[index])
 		}
-		if count > 0 {
-			idleCount = 0
-		} else if idleCount++; idleCount > 3 || c.state == wire.StoreRecord_ACTIVE {
-			// One status does not suffice: a new system leader has not heard of every region yet.
+		if count == 0 && cluster.HasAllRegions || c.state == wire.StoreRecord_ACTIVE {
 			session.printLine("Node %s %s.", store.Address, c.outcome)
 			return nil
 		}

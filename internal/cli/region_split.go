@@ -113,7 +113,7 @@ func encodeIndexPosition(index *schema.Index, text string) ([]byte, error) {
 	for position, field := range fields {
 		converted, column := value.ConvertTree(field), index.Columns[position]
 		if converted.Kind == value.Composite || !column.Kinds.Has(converted.Kind) {
-			return nil, fmt.Errorf("field %s cannot be a %v", column.Name, converted.Kind)
+			return nil, fmt.Errorf("field %s cannot be %v", column.Name, converted.Kind)
 		}
 		key = converted.AppendKey(key)
 	}

@@ -28,9 +28,11 @@ type Cluster struct {
 	OracleLeader      string   `json:"oracleLeader"`
 	ReplicationFactor int      `json:"replicationFactor"`
 
-	RegionCount                int `json:"regionCount"`
-	UnavailableRegionCount     int `json:"unavailableRegionCount"`
-	UnderReplicatedRegionCount int `json:"underReplicatedRegionCount"`
+	// HasAllRegions is false if some keys belong to no reported region. All counts may then be too low.
+	HasAllRegions              bool `json:"hasAllRegions"`
+	RegionCount                int  `json:"regionCount"`
+	UnavailableRegionCount     int  `json:"unavailableRegionCount"`
+	UnderReplicatedRegionCount int  `json:"underReplicatedRegionCount"`
 
 	FrontierHolders []FrontierHolder `json:"frontierHolders"` // the longest lag first
 	Nodes           []Node           `json:"nodes"`
@@ -81,7 +83,7 @@ func Assess(status *wire.Status) *Cluster {
 	info := status.Info
 	health := &Cluster{
 		ClusterID: FormatStoreID(info.GetClusterId()), Timestamp: status.Timestamp, OracleLeader: info.GetSystemLeaderAddress(),
-		ReplicationFactor: int(info.GetReplicationFactor()), RegionCount: len(status.Regions),
+		ReplicationFactor: int(info.GetReplicationFactor()), RegionCount: len(status.Regions), HasAllRegions: kvclient.HasAllRegions(status),
 		Problems: []string{}, FrontierHolders: []FrontierHolder{}, Nodes: make([]Node, len(status.Stores)),
 	}
 	nodesByID := map[uint64]*Node{}
@@ -106,6 +108,9 @@ func Assess(status *wire.Status) *Cluster {
 	})
 	if !info.GetIsFormed() {
 		health.addProblem("the cluster is forming: it needs %d storage nodes", health.ReplicationFactor)
+	}
+	if !health.HasAllRegions {
+		health.addProblem("some regions have not reported: all their replicas may be down")
 	}
 	if count := health.UnavailableRegionCount; count > 0 {
 		health.addProblem("%d of %d regions have no leader", count, health.RegionCount)
@@ -157,7 +162,7 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 // assessNode runs after the node's replicas have been counted.
 func (h *Cluster) assessNode(node *Node, store *wire.StoreStatus) {
 	switch state := store.Record.State; {
-	case state == wire.StoreRecord_DECOMMISSIONING && node.ReplicaCount == 0:
+	case state == wire.StoreRecord_DECOMMISSIONING && node.ReplicaCount == 0 && h.HasAllRegions:
 		node.State = "decommissioned"
 		return
 	case state == wire.StoreRecord_REPLACED:

@@ -16,7 +16,9 @@ const (
 	adminRetryInterval = 100 * time.Millisecond
 	// adminRepeatInterval is how long a leader gets to carry out a split or move before it is asked again.
 	adminRepeatInterval = time.Second
-	maxKeysPerSplit     = 1000
+	// reportCollectionTime is a few of the intervals at which stores report to the system leader.
+	reportCollectionTime = 1500 * time.Millisecond
+	maxKeysPerSplit      = 1000
 )
 
 // ErrAlreadyInitialized is returned by Bootstrap if a seed belongs to a cluster.
@@ -24,7 +26,7 @@ var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
 
 // callNodes sends message to the addresses that listAddresses returns, again and again, until it gets
 // an answer other than a transient failure.
-func (o *operation) callNodes(message *wire.Message, listAddresses func(isFirst bool) []string) (*wire.Message, error) {
+func (o *operation) callNodes(message *wire.Message, recipient string, listAddresses func(isFirst bool) []string) (*wire.Message, error) {
 	call := o.newRequest(message)
 	defer o.forgetRequests()
 	sendTime, isFirst := o.now, true
@@ -37,7 +39,7 @@ func (o *operation) callNodes(message *wire.Message, listAddresses func(isFirst 
 			sendTime, isFirst = o.now+adminRetryInterval, false
 		}
 		if !o.waitUntil(max(sendTime, o.now+minRetryDelay)) {
-			return nil, o.newTimeoutError(fmt.Sprintf("no leader answered at %q", addresses))
+			return nil, o.newTimeoutError(fmt.Sprintf("no %s answered at %q", recipient, addresses))
 		}
 	}
 	if failure := call.answer.GetFailure(); failure != nil {
@@ -48,7 +50,7 @@ func (o *operation) callNodes(message *wire.Message, listAddresses func(isFirst 
 
 // callSystemRegion tries the known leader of the system region, then all its replicas.
 func (o *operation) callSystemRegion(message *wire.Message) (*wire.Message, error) {
-	return o.callNodes(message, func(isFirst bool) []string {
+	return o.callNodes(message, "leader of the system region", func(isFirst bool) []string {
 		info := o.client.info
 		if isFirst && info.GetSystemLeaderAddress() != "" {
 			return []string{info.SystemLeaderAddress}
@@ -64,7 +66,7 @@ func (o *operation) callSystemRegion(message *wire.Message) (*wire.Message, erro
 }
 
 func (o *operation) callNode(address string, message *wire.Message) (*wire.Message, error) {
-	return o.callNodes(message, func(bool) []string { return []string{address} })
+	return o.callNodes(message, "storage node", func(bool) []string { return []string{address} })
 }
 
 func (c *Client) changeSystemState(change *wire.SystemRequest, timeout time.Duration) error {
@@ -120,11 +122,33 @@ func (c *Client) Bootstrap(replicationFactor uint32, timeout time.Duration) erro
 	return err
 }
 
-// GetStatus returns the system leader's view of the cluster, which is up to a second old.
+// GetStatus returns the system leader's view of the cluster, which is up to a second old. It gives a
+// new leader a moment to hear of every region; see HasAllRegions.
 func (c *Client) GetStatus(timeout time.Duration) (*wire.Status, error) {
 	operation := c.beginOperation(timeout)
 	defer operation.end()
-	return operation.getStatus()
+	for endTime := operation.now + min(timeout/2, reportCollectionTime); ; {
+		status, err := operation.getStatus()
+		if err != nil || HasAllRegions(status) || operation.now >= endTime || !operation.sleepUntil(operation.getRetryTime()) {
+			return status, err
+		}
+	}
+}
+
+// HasAllRegions reports whether status lists the system region and a region for every key. If not,
+// the absence of a region or a replica proves nothing.
+func HasAllRegions(status *wire.Status) bool {
+	covered := KeySpace.Start
+	for _, report := range status.Regions {
+		if report.Region.Id == wire.SystemRegionID {
+			continue
+		}
+		if !bytes.Equal(report.Region.Start, covered) {
+			return false
+		}
+		covered = report.Region.End
+	}
+	return bytes.Equal(covered, KeySpace.End) && FindRegion(status, wire.SystemRegionID) != nil
 }
 
 func (o *operation) getStatus() (*wire.Status, error) {
@@ -168,10 +192,8 @@ func (c *Client) convergeStatus(
 				c.queueMessage(leader.Address, command.message)
 			}
 		}
-		for pollTime := operation.getRetryTime(); operation.now < pollTime; {
-			if !operation.waitUntil(pollTime) {
-				return operation.newTimeoutError(remaining)
-			}
+		if !operation.sleepUntil(operation.getRetryTime()) {
+			return operation.newTimeoutError(remaining)
 		}
 		for _, sent := range operation.requests {
 			if failure := sent.answer.GetFailure(); failure.GetCode() == wire.Failure_INVALID {
@@ -219,10 +241,7 @@ func (c *Client) SplitRegions(keys [][]byte, timeout time.Duration) error {
 func (c *Client) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStoreID uint64, timeout time.Duration) error {
 	return c.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {
 		report := FindRegion(status, regionID)
-		isUnreported := func(store *wire.StoreStatus) bool {
-			return store.Report == nil && store.Record.GetState() != wire.StoreRecord_REPLACED
-		}
-		if report == nil && slices.ContainsFunc(status.Stores, isUnreported) { // as after a change of the system leader
+		if report == nil && !HasAllRegions(status) {
 			return fmt.Sprintf("no store has reported region %d", regionID), nil, nil
 		} else if report == nil {
 			return "", nil, fmt.Errorf("%w: there is no region %d", kv.ErrInvalid, regionID)

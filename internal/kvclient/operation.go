@@ -86,6 +86,16 @@ func (o *operation) waitUntil(wakeTime time.Duration) bool {
 	return true
 }
 
+// sleepUntil is waitUntil, but does not return early for an answer or a change of routes.
+func (o *operation) sleepUntil(wakeTime time.Duration) bool {
+	for o.now < wakeTime {
+		if !o.waitUntil(wakeTime) {
+			return false
+		}
+	}
+	return true
+}
+
 // getRetryTime returns a time that is further away with each call.
 func (o *operation) getRetryTime() time.Duration {
 	o.retryDelay = min(max(2*o.retryDelay, minRetryDelay), maxRetryDelay)

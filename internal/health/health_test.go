@@ -1,0 +1,63 @@
+package health
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/wire"
+)
+
+// newStatus has four stores, of which the first three hold the system region and two data regions.
+func newStatus() *wire.Status {
+	status := &wire.Status{Info: &wire.ClusterInfo{ReplicationFactor: 3, IsFormed: true}}
+	for id := uint64(1); id <= 4; id++ {
+		status.Stores = append(status.Stores, &wire.StoreStatus{
+			Record: &wire.StoreRecord{Id: id, Address: fmt.Sprint("n", id)}, Report: &wire.StoreReport{ResolvedTimestamp: 9_000_000},
+		})
+	}
+	for index, region := range []*wire.Region{
+		{Id: 1}, {Id: 2, Start: kvclient.KeySpace.Start, End: []byte("m")}, {Id: 3, Start: []byte("m"), End: kvclient.KeySpace.End},
+	} {
+		region.Replicas = []*wire.Replica{{StoreId: 1}, {StoreId: 2}, {StoreId: 3}}
+		status.Regions = append(status.Regions, &wire.RegionReport{Region: region, LeaderStoreId: uint64(index + 1)})
+	}
+	return status
+}
+
+func TestAssessNamesFrontierHolders(t *testing.T) {
+	status := newStatus()
+	status.Stores[1].Report.Holds = []*wire.Hold{{Bound: 8_998_000, Reason: wire.Hold_SPLIT, RegionId: 2}}
+	require.True(t, Assess(status).IsHealthy, "a short hold is normal")
+
+	status.Stores[1].Report.Holds = append(status.Stores[1].Report.Holds,
+		&wire.Hold{Bound: 6_000_000, Reason: wire.Hold_LOCK, RegionId: 2, TransactionId: &wire.TransactionID{SnapshotTimestamp: 5, Nonce: 1}})
+	status.Stores[2].SilenceMillis = 4000
+	cluster := Assess(status)
+	require.Equal(t, []FrontierHolder{
+		{RegionID: 3, Description: "region 3, which has no leader; 2 of its 3 voters are live"},
+		{RegionID: 2, Description: "transaction 5-0000000000000001 in region 2", LagMillis: 3000},
+		{RegionID: 2, Description: "region 2, which is splitting", LagMillis: 2},
+	}, cluster.FrontierHolders)
+	require.Equal(t, []string{
+		"a frontier is held 3000 ms back by transaction 5-0000000000000001 in region 2",
+		"node n3 has been silent for 4.0 s",
+		"1 of 3 regions have no leader",
+		"3 of 3 regions have fewer than 3 live replicas",
+	}, cluster.Problems)
+}
+
+func TestNodeIsNotDecommissionedWhileARegionIsUnreported(t *testing.T) {
+	status := newStatus()
+	status.Stores[3].Record.State = wire.StoreRecord_DECOMMISSIONING
+	require.Equal(t, "decommissioned", Assess(status).Nodes[3].State)
+
+	for missing := range status.Regions {
+		partial := status.CloneVT()
+		partial.Regions = append(partial.Regions[:missing], partial.Regions[missing+1:]...)
+		require.Equal(t, "decommissioning", Assess(partial).Nodes[3].State)
+		require.False(t, Assess(partial).IsHealthy)
+	}
+}
