@@ -28,11 +28,7 @@ func (t *Table[Row]) Put(ctx *MutationContext, row *Row) error {
 // Replace overwrites the row that has the primary key of *row, or fails if there is none.
 func (t *Table[Row]) Replace(ctx *MutationContext, row *Row) error {
 	return t.write(ctx, row, func(session *table.Session, target *schema.Table, fields []value.Value) error {
-		key := make([]value.Value, len(target.Primary.Columns))
-		for position, column := range target.Primary.Columns {
-			key[position] = fields[column.ID]
-		}
-		return session.Replace(target, key, fields)
+		return session.Replace(target, target.GetPrimaryKey(fields), fields)
 	})
 }
 

@@ -7,19 +7,11 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/wire"
-)
-
-const (
-	// holdLifetime is how long old versions outlive a backup that was killed.
-	holdLifetime      = 10 * time.Minute
-	holdRenewInterval = 30 * time.Second
-	holdTimeout       = 5 * time.Second
 )
 
 // creation is one run of Create.
@@ -28,7 +20,7 @@ type creation struct {
 	client   *kvclient.Client
 	location Location
 	stamp    kv.Stamp
-	id       uint64 // of the garbage hold, and in the names of the chunks
+	id       uint64 // in the names of the chunks
 }
 
 // Create writes a backup of a running cluster to a location that holds none. It contains every
@@ -45,7 +37,7 @@ func Create(ctx context.Context, client *kvclient.Client, location Location, opt
 	if c.stamp.CatalogVersion&restoringFlag != 0 {
 		return nil, errors.New("the cluster holds an unfinished restore")
 	}
-	release, err := c.holdGarbage()
+	release, err := client.HoldSnapshot(c.stamp.Timestamp, c.getTimeout())
 	if err != nil {
 		return nil, err
 	}
@@ -82,39 +74,6 @@ func (c *creation) checkLocationIsFree(ctx context.Context) error {
 		return fmt.Errorf("%v: %w", c.location, err)
 	}
 	return errors.Join(fmt.Errorf("%v already holds a backup; choose a new location", c.location), file.Close())
-}
-
-// holdGarbage keeps the versions of the backup's timestamp until release. If the hold lapses, reads
-// fail with kv.ErrSnapshotTooOld, so a failure to renew it needs no handling.
-func (c *creation) holdGarbage() (release func(), err error) {
-	setLifetime := func(lifetime, timeout time.Duration) error {
-		now, err := c.client.GetFreshStamp(timeout)
-		if err != nil {
-			return err
-		}
-		hold := &wire.GarbageHold{Id: c.id, Timestamp: c.stamp.Timestamp, Expiry: now.Timestamp + uint64(lifetime.Microseconds())}
-		return c.client.HoldGarbage(hold, timeout)
-	}
-	if err := setLifetime(holdLifetime, c.getTimeout()); err != nil {
-		return nil, fmt.Errorf("hold garbage collection: %w", err)
-	}
-	var renewal sync.WaitGroup
-	released := make(chan struct{})
-	renewal.Go(func() {
-		for {
-			select {
-			case <-time.After(holdRenewInterval):
-				_ = setLifetime(holdLifetime, holdTimeout)
-			case <-released:
-				_ = setLifetime(0, holdTimeout)
-				return
-			}
-		}
-	})
-	return func() {
-		close(released)
-		renewal.Wait()
-	}, nil
 }
 
 // listRegionStarts returns ascending keys, the first of which starts the key space. They only

@@ -55,7 +55,7 @@ func NewRootCommand(options Options) *cobra.Command {
 	}
 	root.AddCommand(newStorageCommand(), newClusterCommand(), newStatusCommand(), newRegionCommand(), newNodeCommand(), newCertsCommand())
 	root.AddCommand(newInitCommand(), newServerCommand(options), newDevCommand(options), newDeployCommand(), newRunCommand(), newWatchCommand())
-	root.AddCommand(newBackupCommand(), newRestoreCommand())
+	root.AddCommand(newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
 	root.AddCommand(options.ExtraCommands...)
 	return root
 }

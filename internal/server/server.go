@@ -18,6 +18,7 @@ import (
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/gateway"
@@ -110,6 +111,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	// Until they are registered, the Go functions would look missing.
 	s.gateway.SetAccepting(config.GoApp == nil)
 	s.addRoutes()
+	(&bulk.Service{Store: config.Store, Transactor: transactor, Catalog: s.catalog}).AddRoutes(s.gateway)
 	return s, nil
 }
 

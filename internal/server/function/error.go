@@ -1,6 +1,9 @@
 package function
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Code classifies an Error for clients.
 type Code string
@@ -43,3 +46,11 @@ func NewError(code Code, format string, arguments ...any) *Error {
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// GetMessage returns the text of err, without the code if it is an *Error.
+func GetMessage(err error) string {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.Message
+	}
+	return err.Error()
+}

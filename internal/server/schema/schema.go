@@ -15,7 +15,8 @@ import (
 
 // Schema is a Layout prepared for lookups. It and its parts are immutable.
 type Schema struct {
-	Tables []*Table
+	Definition Definition
+	Tables     []*Table // parallel to Definition.Tables
 	// Hash changes when the tables and indexes that functions can read change.
 	Hash uint64
 
@@ -79,7 +80,7 @@ func Compile(active Layout, target *Target) *Schema {
 	if err != nil {
 		panic(fmt.Sprintf("encode verified layout: %v", err))
 	}
-	compiled := &Schema{Hash: xxhash.Sum64(encoded), tablesByName: map[string]*Table{}}
+	compiled := &Schema{Definition: active.GetDefinition(), Hash: xxhash.Sum64(encoded), tablesByName: map[string]*Table{}}
 	successors := map[uint64]*TableLayout{}
 	if target != nil {
 		for position, layout := range target.Layout.Tables {
@@ -176,6 +177,15 @@ func (t *Table) FindIndex(name string) (*Index, error) {
 
 // FindColumn returns the column of the field called name, or nil.
 func (t *Table) FindColumn(name string) *Column { return t.columnsByName[name] }
+
+// GetPrimaryKey returns the primary key of the row that has fields.
+func (t *Table) GetPrimaryKey(fields []value.Value) []value.Value {
+	key := make([]value.Value, len(t.Primary.Columns))
+	for position, column := range t.Primary.Columns {
+		key[position] = fields[column.ID]
+	}
+	return key
+}
 
 // AppendRowJSON appends a row of the table as a JSON object.
 func (t *Table) AppendRowJSON(dst []byte, row value.Row) ([]byte, error) {

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/readset/readset/internal/kv"
@@ -38,7 +37,7 @@ func appendChangeWrites(pairs []kv.Pair, table *schema.Table, oldFields, fields 
 	case err == nil:
 		return extended, nil
 	case table.Change.ViolationKey == nil:
-		return nil, newUsageError("table %q, under the schema that is being deployed: %v", table.Name, err)
+		return nil, newUsageError("table %q, under the schema that is being deployed: %s", table.Name, function.GetMessage(err))
 	}
 	report := "a running mutation wrote a row that violates it: " + newRowViolation(table, pairs[0].Value, err).Text
 	return append(pairs, kv.Pair{Key: table.Change.ViolationKey, Value: []byte(report)}), nil
@@ -50,11 +49,7 @@ func applyChange(pairs []kv.Pair, table *schema.Table, rowKey []byte, oldFields,
 			return nil, err
 		}
 	}
-	pairs, err := appendIndexWrites(pairs, table.Change.NewIndexes, rowKey, oldFields, fields)
-	if refusal, ok := errors.AsType[*function.Error](err); ok {
-		err = errors.New(refusal.Message)
-	}
-	return pairs, err
+	return appendIndexWrites(pairs, table.Change.NewIndexes, rowKey, oldFields, fields)
 }
 
 func newRowViolation(table *schema.Table, row value.Row, cause error) *RowViolation {
@@ -67,5 +62,5 @@ func newRowViolation(table *schema.Table, row value.Row, cause error) *RowViolat
 		key = append(component.AppendJSON(key), ',')
 	}
 	return &RowViolation{Text: fmt.Sprintf("table %q: %v; the row with primary key %s is %.*s",
-		table.Name, cause, value.CloseList(key, ']'), maxExampleLength, example)}
+		table.Name, function.GetMessage(cause), value.CloseList(key, ']'), maxExampleLength, example)}
 }

@@ -64,7 +64,7 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 		return "", newUsageError("cannot schedule %.200q: there is no such mutation", name)
 	}
 	if arguments, err = target.CanonicalizeArguments(arguments); err != nil {
-		return "", newUsageError("cannot schedule %q: %v", name, err)
+		return "", newUsageError("cannot schedule %q: %s", name, function.GetMessage(err))
 	}
 	if len(arguments) > MaxRowBytes {
 		return "", newLimitError("cannot schedule %q: args of %d bytes exceed the limit of %d", name, len(arguments), MaxRowBytes)

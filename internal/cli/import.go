@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/readset/readset/internal/transfer"
+)
+
+func newImportCommand() *cobra.Command {
+	var (
+		flags      targetFlags
+		importer   transfer.Importer
+		template   transfer.Source
+		formatName string
+	)
+	command := &cobra.Command{
+		Use:   "import FILE...",
+		Short: "Load JSON Lines or CSV files into tables",
+		Long: "Load JSON Lines or CSV files into tables. FILE may be - for standard input.\n\n" +
+			"Every row is checked before any is written. Rows that the table already has are skipped, so an\n" +
+			"interrupted import can be repeated.",
+		Example: "  readset import loads.csv\n  readset import --table loads --replace monday.csv",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			target, err := flags.resolve()
+			if err != nil {
+				return err
+			}
+			var sources []*transfer.Source
+			for _, path := range paths {
+				source := template
+				if source.Format, err = transfer.ChooseFormat(formatName, path); err != nil {
+					return err
+				}
+				file, err := openSource(&source, path, command.InOrStdin())
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				sources = append(sources, &source)
+			}
+			importer.Send, importer.Report = target.sendRequest, newProgressPrinter(command.ErrOrStderr())
+			summaries, err := importer.Import(command.Context(), sources)
+			for index, summary := range summaries {
+				printImportSummary(command.OutOrStdout(), sources[index], summary, importer.IsDryRun)
+			}
+			return describeFailure(err)
+		},
+	}
+	flags.register(command)
+	command.Flags().StringVar(&template.TableName, "table", "", "table to load (default: the file's name without its extension)")
+	command.Flags().StringVar(&formatName, "format", "", "jsonl or csv (default: by the file's extension, or else its content)")
+	command.Flags().StringVar(&template.Encoding, "encoding", "", "encoding of a file without a byte order mark, such as windows-1252 (default: utf-8)")
+	command.Flags().StringVar(&template.DecimalSeparator, "decimal", "", `decimal separator in CSV, "." or "," (default: the one that the file's numbers show)`)
+	command.Flags().BoolVar(&importer.AllowsReplace, "replace", false, "overwrite rows that have the same primary key")
+	command.Flags().BoolVar(&importer.IsDryRun, "dry-run", false, "check the files and write nothing")
+	return command
+}
+
+// openSource sets the content of source, and returns the file to close.
+func openSource(source *transfer.Source, path string, standardInput io.Reader) (*os.File, error) {
+	source.Name = path
+	source.TableName = cmp.Or(source.TableName, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	stream := standardInput
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			source.Content, source.ModificationTime = io.NewSectionReader(file, 0, info.Size()), info.ModTime()
+			return file, nil
+		}
+		defer file.Close()
+		stream = file
+	}
+	// A stream can be read only once, so it goes to a file that has no name.
+	spool, err := os.CreateTemp("", "readset-import-")
+	if err != nil {
+		return nil, err
+	}
+	var size int64
+	if err = os.Remove(spool.Name()); err == nil {
+		size, err = io.Copy(spool, stream)
+	}
+	if err != nil {
+		_ = spool.Close()
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	source.Content, source.ModificationTime = io.NewSectionReader(spool, 0, size), time.Now()
+	return spool, nil
+}
+
+func printImportSummary(output io.Writer, source *transfer.Source, summary transfer.ImportSummary, isDryRun bool) {
+	verb := "imported into"
+	if isDryRun {
+		verb = "can be imported into"
+	}
+	fmt.Fprintf(output, "%s: %s %s %s: %d new, %d replaced, %d unchanged.\n", source.Name,
+		english.Plural(summary.InsertedCount+summary.ReplacedCount+summary.UnchangedCount, "row", ""), verb, source.TableName,
+		summary.InsertedCount, summary.ReplacedCount, summary.UnchangedCount)
+	if summary.TitleLineCount > 0 {
+		fmt.Fprintf(output, "%s: skipped %s above the header.\n", source.Name, english.Plural(summary.TitleLineCount, "line", ""))
+	}
+}
+
+// newProgressPrinter prints at most a line per second, and nothing in the first second.
+func newProgressPrinter(output io.Writer) func(transfer.Progress) {
+	limiter := rate.NewLimiter(1, 1)
+	limiter.Allow()
+	return func(progress transfer.Progress) {
+		if limiter.Allow() {
+			fmt.Fprintf(output, "%s %s: %d rows so far.\n", progress.Phase, progress.Name, progress.RowCount)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// textMarker precedes text that a spreadsheet would evaluate or alter, or that would read back as
+// something else.
+const textMarker = "'"
+
+// alteredNumberPattern matches text that a spreadsheet turns into a number with other digits.
+var alteredNumberPattern = regexp.MustCompile(`^\s*(0\d+|\d{12,}|\d*\.\d*0|\d+(\.\d*)?[eE][-+]?\d+)\s*$`)
+
+// cellFormat converts between the values of one column and CSV cells. parse inverts format.
+type cellFormat struct {
+	*schema.Column
+	isKey bool
+}
+
+func newCellFormat(table *schema.Table, column *schema.Column) cellFormat {
+	format := cellFormat{Column: column}
+	for _, keyColumn := range table.Primary.Columns {
+		format.isKey = format.isKey || keyColumn == column
+	}
+	return format
+}
+
+// isOnly reports whether the column holds nothing but kind, null and absent values.
+func (f cellFormat) isOnly(kind value.Kind) bool {
+	return f.Kinds&^(1<<value.Absent|1<<value.Null) == 1<<kind
+}
+
+// getEmptyValue returns the value of an empty cell. If it is Absent, the row check may refuse it.
+func (f cellFormat) getEmptyValue() value.Value {
+	switch {
+	case f.IsOptional || f.isKey:
+		return value.Value{}
+	case f.Kinds.Has(value.Null):
+		return value.Value{Kind: value.Null}
+	case f.Kinds.Has(value.String):
+		return value.NewString("")
+	}
+	return value.Value{}
+}
+
+// parseOtherKind reads cell as JSON, in a column that holds strings and other kinds.
+func (f cellFormat) parseOtherKind(cell string) (value.Value, bool) {
+	if f.Kinds&^(1<<value.Absent) == 1<<value.String {
+		return value.Value{}, false
+	}
+	tree, err := value.ParseTree([]byte(cell))
+	parsed := value.ConvertTree(tree)
+	return parsed, err == nil && parsed.Kind != value.String && f.Kinds.Has(parsed.Kind)
+}
+
+func (f cellFormat) needsMarker(text string) bool {
+	text = strings.TrimLeft(text, textMarker)
+	trimmed := strings.TrimSpace(text)
+	if trimmed == "" {
+		return text != "" || f.getEmptyValue().Kind != value.String
+	}
+	_, isOtherKind := f.parseOtherKind(text)
+	return isOtherKind || strings.ContainsAny(text[:1], "\t\r\n") || strings.ContainsAny(trimmed[:1], "=+-@") ||
+		text == f.Name || alteredNumberPattern.MatchString(text) // the name could pass for a repeated header
+}
+
+func (f cellFormat) format(field value.Value) string {
+	switch {
+	case field.Kind == value.String && f.needsMarker(field.Text):
+		return textMarker + field.Text
+	case field.Kind == value.String:
+		return field.Text
+	case field == f.getEmptyValue():
+		return ""
+	}
+	return string(field.AppendJSON(nil))
+}
+
+// parse converts a cell. parseNumber applies the file's decimal separator.
+func (f cellFormat) parse(cell string, parseNumber func(string) (float64, error)) (value.Value, error) {
+	trimmed := strings.TrimSpace(cell)
+	isText := f.Kinds.Has(value.String)
+	switch {
+	case cell == "" || trimmed == "" && !isText:
+		return f.getEmptyValue(), nil
+	case isText && strings.HasPrefix(cell, textMarker) && f.needsMarker(cell[1:]):
+		return value.NewString(cell[1:]), nil
+	case isText:
+		if parsed, isOtherKind := f.parseOtherKind(cell); isOtherKind {
+			return parsed, nil
+		}
+		return value.NewString(cell), nil
+	case f.Kinds.Has(value.Null) && strings.EqualFold(trimmed, "null"):
+		return value.Value{Kind: value.Null}, nil
+	case f.isOnly(value.Number):
+		number, err := parseNumber(trimmed)
+		return value.NewNumber(number), err
+	case f.isOnly(value.Boolean):
+		return parseBoolean(trimmed)
+	}
+	tree, err := value.ParseTree([]byte(cell))
+	if err != nil {
+		return value.Value{}, fmt.Errorf("expected %v, written as JSON: %w", f.Validator, err)
+	}
+	return value.ConvertTree(tree), nil
+}
+
+func parseBoolean(cell string) (value.Value, error) {
+	switch strings.ToLower(cell) {
+	case "true", "t", "yes", "y", "1":
+		return value.NewBoolean(true), nil
+	case "false", "f", "no", "n", "0":
+		return value.NewBoolean(false), nil
+	}
+	return value.Value{}, errors.New("expected true, false, yes, no, 1 or 0")
+}

@@ -1,0 +1,123 @@
+package transfer
+
+import (
+	"bufio"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/bulk"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+// Exporter writes tables as of one snapshot.
+type Exporter struct {
+	Send   SendRequest
+	Format Format
+	// HasByteOrderMark starts a CSV file with the mark by which Excel recognizes UTF-8.
+	HasByteOrderMark bool
+	// OpenOutput returns the destination of a table.
+	OpenOutput func(tableName string) (io.Writer, error)
+	// Report is called every batchRowCount rows.
+	Report func(Progress)
+}
+
+// ExportSummary describes a complete export.
+type ExportSummary struct {
+	Timestamp            kv.Timestamp
+	TableCount, RowCount int
+}
+
+// Export writes the tables, or all tables if none is named. After an error the outputs are partial.
+func (e *Exporter) Export(ctx context.Context, tableNames []string) (summary ExportSummary, err error) {
+	body, err := e.Send(ctx, http.MethodGet, bulk.ExportPath+"?"+url.Values{"table": tableNames}.Encode(), nil)
+	if err != nil {
+		return summary, err
+	}
+	defer body.Close()
+	var output *tableWriter
+	for lines := bufio.NewReaderSize(body, 1<<16); summary.Timestamp == 0; {
+		line, err := lines.ReadBytes('\n')
+		if err != nil {
+			return summary, fmt.Errorf("the connection ended before the export did: %w", err)
+		}
+		if line[0] == '{' && output != nil {
+			if err := output.writeRow(line); err != nil {
+				return summary, err
+			}
+			if summary.RowCount++; summary.RowCount%batchRowCount == 0 {
+				e.Report(Progress{Phase: "Exporting", Name: output.table.Name, RowCount: summary.RowCount})
+			}
+			continue
+		}
+		var events [1]bulk.ExportEvent
+		if err = json.Unmarshal(line, &events); err == nil && output != nil {
+			err = output.flush()
+		}
+		switch event := events[0]; {
+		case err != nil:
+		case event.Table != nil:
+			output, err = e.openTable(event.Table)
+			summary.TableCount++
+		case event.Timestamp == 0:
+			err = errors.New(event.Error)
+		default:
+			summary.Timestamp = event.Timestamp
+		}
+		if err != nil {
+			return summary, err
+		}
+	}
+	return summary, nil
+}
+
+type tableWriter struct {
+	table  *schema.Table
+	output *bufio.Writer
+	csv    *csvWriter // nil for JSON Lines
+}
+
+func (e *Exporter) openTable(definition *schema.TableDefinition) (*tableWriter, error) {
+	destination, err := e.OpenOutput(definition.Name)
+	if err != nil {
+		return nil, err
+	}
+	w := &tableWriter{table: compileTable(definition), output: bufio.NewWriterSize(destination, 1<<16)}
+	if e.Format != CSV {
+		return w, nil
+	}
+	if e.HasByteOrderMark {
+		_, _ = w.output.WriteRune('\ufeff') // Flush reports an error
+	}
+	w.csv = &csvWriter{records: csv.NewWriter(w.output)}
+	for _, column := range listColumns(w.table) {
+		w.csv.formats = append(w.csv.formats, newCellFormat(w.table, column))
+	}
+	return w, w.csv.writeHeader()
+}
+
+func (w *tableWriter) writeRow(line []byte) error {
+	if w.csv == nil {
+		_, err := w.output.Write(line)
+		return err
+	}
+	fields, err := w.table.ParseFields(line)
+	if err != nil {
+		return err
+	}
+	return w.csv.writeRow(fields)
+}
+
+func (w *tableWriter) flush() error {
+	if w.csv != nil {
+		w.csv.records.Flush()
+	}
+	return w.output.Flush()
+}
