@@ -162,9 +162,9 @@ func (r *replica) visitFollowers(visit func(*member, *tracker.Progress)) {
 
 // transferLeadership starts handing the region to an eligible voter that is healthy and up to date,
 // and returns it. It returns nil if there is none.
-func (l *leader) transferLeadership(isEligible func(*member) bool) *member {
+func (r *replica) transferLeadership(isEligible func(*member) bool) *member {
 	var candidates []*member
-	l.visitFollowers(func(m *member, progress *tracker.Progress) {
+	r.visitFollowers(func(m *member, progress *tracker.Progress) {
 		if !m.IsLearner && !m.peer.IsSuspect() && !m.peer.IsDiskSlow && progress.State == tracker.StateReplicate && isEligible(m) {
 			candidates = append(candidates, m)
 		}
@@ -172,11 +172,11 @@ func (l *leader) transferLeadership(isEligible func(*member) bool) *member {
 	if len(candidates) == 0 {
 		return nil
 	}
-	target := candidates[l.regionID%uint64(len(candidates))]
-	if l.raft.BasicStatus().LeadTransferee == raft.None {
-		l.raft.TransferLeader(target.Id)
-		l.markChanged()
-		l.keepTicking()
+	target := candidates[r.regionID%uint64(len(candidates))]
+	if r.raft.BasicStatus().LeadTransferee == raft.None {
+		r.raft.TransferLeader(target.Id)
+		r.markChanged()
+		r.keepTicking()
 	}
 	return target
 }

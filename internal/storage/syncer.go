@@ -118,8 +118,9 @@ func (n *Node) tickSyncer() {
 		return
 	}
 	isDrained := true
-	for _, l := range n.replicas.leaders {
-		if l.transferLeadership(func(*member) bool { return true }) != nil {
+	// A replica can win an election without its disk, and then never apply the entry that starts its leader.
+	for _, r := range n.replicas.all {
+		if r.role == raft.StateLeader && r.transferLeadership(func(*member) bool { return true }) != nil {
 			isDrained = false
 		}
 	}
