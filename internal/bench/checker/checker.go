@@ -117,7 +117,7 @@ func sortCommits(mutations []*history.Mutation) []*history.Mutation {
 }
 
 func (c *checker) describeMutation(mutation *history.Mutation) string {
-	return fmt.Sprintf("%s%s (sent at %s, timestamp %d)", mutation.Kind.GetFunction(),
+	return fmt.Sprintf("%s%.80s (sent at %s, timestamp %d)", mutation.Kind.GetFunction(),
 		encodeJSON(c.Fleet.GetMutationArguments(mutation.Mutation)), formatTime(mutation.SentAt), mutation.Timestamp)
 }
 

@@ -186,6 +186,7 @@ func TestLostSocketCountsAsResumeTime(t *testing.T) {
 	run := newTestRun()
 	run.getBoard().Pushes = []history.Push{run.getBoard().Pushes[0], *run.getLastBoardPush()}
 	run.getBoard().Connection.LossTimes = []history.Time{time.Second}
+	run.window.StartsWithServerFailure = true
 
 	findings := run.check()
 	assert.Empty(t, findings.Violations)

@@ -43,6 +43,9 @@ type Window struct {
 	ImpairedRanges []workload.KeyRange
 	// AllowsLateUpdates suspends the time limit of P4, as overload or the loss of a majority does.
 	AllowsLateUpdates bool
+	// StartsWithServerFailure makes resume times run from Start, so that they include the time which
+	// clients take to notice the failure. Otherwise they run from the loss of each socket.
+	StartsWithServerFailure bool
 }
 
 func (w *Window) contains(time history.Time) bool { return w.Start <= time && time < w.End }
@@ -87,7 +90,7 @@ type Statistics struct {
 	UnaffectedPushDelay Distribution
 	// UnannouncedDelayCount is the number of long push delays without a notice of staleness.
 	UnannouncedDelayCount int64
-	// Resume runs from the window's start to a subscription's first label on a new socket.
+	// Resume runs from a server's failure to a subscription's first label on a new socket.
 	Resume Distribution
 	// FirstResult runs from opening a subscription to its first label.
 	FirstResult Distribution

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -119,7 +120,11 @@ func (c *checker) measureSubscription(subscription *history.Subscription) {
 		second := c.findings.getSecond(lostAt)
 		second.MaxResume = max(second.MaxResume, getElapsed(lostAt, receivedAt))
 		c.visitWindows(lostAt, func(index int, statistics *Statistics) {
-			statistics.Resume.Record(getElapsed(c.Windows[index].Start, receivedAt))
+			failedAt := lostAt
+			if c.Windows[index].StartsWithServerFailure {
+				failedAt = c.Windows[index].Start
+			}
+			statistics.Resume.Record(getElapsed(failedAt, receivedAt))
 		})
 	}
 }
@@ -141,6 +146,7 @@ type deliveryRecorder struct {
 	second        *Second
 	windowIndexes []int
 	classes       []*ClassStatistics // parallel to windowIndexes
+	hasExample    bool
 }
 
 func (c *checker) newDeliveryRecorder(commit *history.Mutation) *deliveryRecorder {
@@ -162,8 +168,7 @@ func (r *deliveryRecorder) recordDelivery(subscription *history.Subscription, re
 func (r *deliveryRecorder) recordAbsence(subscription *history.Subscription) (mayBeDue bool) {
 	switch closedAt := subscription.ClosedAt; {
 	case closedAt == history.Never:
-		r.findings.Report(MissedUpdate, "%s stayed at the label %d and never got %s",
-			subscription.Query, subscription.Pushes[len(subscription.Pushes)-1].Label, r.describeMutation(r.commit))
+		r.report(MissedUpdate, subscription, fmt.Sprintf("stayed at the label %d and never got", subscription.Pushes[len(subscription.Pushes)-1].Label))
 		r.recordLatency(subscription, Infinite)
 		r.recordPushDelay(subscription, history.Never)
 	case closedAt-r.commit.AnsweredAt > MaxPushDelay:
@@ -173,6 +178,16 @@ func (r *deliveryRecorder) recordAbsence(subscription *history.Subscription) (ma
 	}
 	// A commit with a later timestamp is acknowledged after this one was sent.
 	return subscription.ClosedAt > r.commit.SentAt
+}
+
+// report keeps one example for each commit, which may be late for thousands of subscriptions alike.
+func (r *deliveryRecorder) report(rule Rule, subscription *history.Subscription, defect string) {
+	if r.hasExample {
+		r.findings.getViolations(rule).Count++
+		return
+	}
+	r.hasExample = true
+	r.findings.Report(rule, "%s %s %s", subscription.Query, defect, r.describeMutation(r.commit))
 }
 
 func (r *deliveryRecorder) recordLatency(subscription *history.Subscription, latency time.Duration) {
@@ -206,8 +221,7 @@ func (r *deliveryRecorder) recordPushDelay(subscription *history.Subscription, r
 		}
 	}
 	if delay > MaxPushDelay+r.ClockError && receivedAt != history.Never && !r.isLatenessAllowed(dueFrom) {
-		r.findings.Report(LateUpdate, "%s waited %s after the acknowledgment of %s",
-			subscription.Query, formatTime(delay), r.describeMutation(r.commit))
+		r.report(LateUpdate, subscription, fmt.Sprintf("waited %s from %s for", formatTime(delay), formatTime(dueFrom)))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/bench/checker"
+	"github.com/readset/readset/internal/bench/generator"
 	"github.com/readset/readset/internal/bench/testbed"
 	"github.com/readset/readset/internal/bench/workload"
 )
@@ -66,9 +67,11 @@ type FaultReport struct {
 	MutationOutage Milliseconds `json:"mutationOutageMs"`
 	// UnaffectedPushDelay is empty if the fault has no identifiable set of impaired regions.
 	UnaffectedPushDelay Latency `json:"unaffectedPushDelay"`
-	// Resume runs from the injection to the first label on a new socket.
+	// Resume runs from a server's failure, or else from the loss of each socket, to the first label on a new socket.
 	Resume       Latency `json:"resume"`
 	RefusalCount int64   `json:"refusalCount"`
+	// GeneratorLag is the longest delay in sending a mutation. A long one shows that the machine itself stalled.
+	GeneratorLag Milliseconds `json:"generatorLagMaxMs"`
 }
 
 // chaos is the state of a chaos run.
@@ -78,6 +81,7 @@ type chaos struct {
 	random      *rand.Rand
 	serverTurn  int
 	injections  []*injection
+	backups     []testbed.Backup
 	steadyIndex int
 }
 
@@ -120,7 +124,11 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 			return nil, context.Cause(ctx)
 		}
 		end := r.pool.GetTime()
-		findings, err := r.finish(ctx)
+		audits, err := c.restoreBackups(ctx)
+		if err != nil {
+			return nil, err
+		}
+		findings, err := r.finish(ctx, audits...)
 		if err != nil {
 			return nil, errors.Join(faultErr, err)
 		}
@@ -176,7 +184,7 @@ func (c *chaos) inject(ctx context.Context, fault fault) (err error) {
 	var faultErr error
 	i.whole, err = c.measurePeriod(ctx, func(window *checker.Window) error {
 		c.Logger.Info("inject", "fault", fault.name, "run_second", int(window.Start.Seconds()))
-		i.window, window.AllowsLateUpdates = window, fault.allowsLateUpdates
+		i.window, window.AllowsLateUpdates, window.StartsWithServerFailure = window, fault.allowsLateUpdates, fault.boundsResume
 		if faultErr = fault.perform(i, ctx); faultErr == nil {
 			faultErr = i.waitForRecovery(ctx)
 		}
@@ -203,6 +211,20 @@ func (i *injection) timeRecovery(wait func() error) error {
 	return wait()
 }
 
+// restoreBackups starts a cluster from each backup, for the audit to compare with the model.
+func (c *chaos) restoreBackups(ctx context.Context) (audits []generator.Audit, err error) {
+	for _, backup := range c.backups {
+		c.Logger.Info("restore a backup", "timestamp", backup.Timestamp)
+		restored, err := c.cluster.RestoreBackup(ctx, backup)
+		if err != nil {
+			return nil, err
+		}
+		c.addCleanup(restored.Stop)
+		audits = append(audits, generator.Audit{URLs: restored.ListServerURLs(), BackupTimestamp: backup.Timestamp})
+	}
+	return audits, nil
+}
+
 func (c *chaos) makeReport(findings *checker.Findings) *ChaosReport {
 	steady := &findings.Windows[c.steadyIndex]
 	report := &ChaosReport{
@@ -222,6 +244,7 @@ func (i *injection) judge(findings *checker.Findings, report *ChaosReport) Fault
 		Name: i.fault.name, Detail: i.detail, StartSecond: divide(i.whole.start.at.Seconds(), 1.0), RecoverySeconds: divide(i.recovery.Seconds(), 1.0),
 		PushDelay: summarize(statistics.PushDelay), MutationOutage: Milliseconds(statistics.MergeClasses(includeAll).Answer.Max),
 		Resume: summarize(statistics.Resume), RefusalCount: i.whole.end.totals.Retries - i.whole.start.totals.Retries,
+		GeneratorLag: Milliseconds(statistics.GeneratorLag.Max),
 	}
 	name := fmt.Sprintf("%s at %.0f s: ", result.Name, result.StartSecond)
 	if len(i.windows[i.whole.windowIndex].ImpairedRanges) > 0 {
@@ -258,11 +281,11 @@ func (r *ChaosReport) WriteText(output io.Writer) {
 		}
 		return latency.P99.String()
 	}
-	header := "times in ms\tat second\tworst push delay\tmutation outage\tunaffected p99\tresume p99\trefusals\trecovery seconds\t"
+	header := "times in ms\tat second\tworst push delay\tmutation outage\tunaffected p99\tresume p99\trefusals\trecovery seconds\tgenerator lag\t"
 	writeTable(output, header, func(table io.Writer) {
 		for _, fault := range r.Faults {
-			printLine(table, "%s\t%.0f\t%s\t%s\t%s\t%s\t%d\t%.1f\t%s", fault.Name, fault.StartSecond, fault.PushDelay.Max, fault.MutationOutage,
-				formatP99(fault.UnaffectedPushDelay), formatP99(fault.Resume), fault.RefusalCount, fault.RecoverySeconds, fault.Detail)
+			printLine(table, "%s\t%.0f\t%s\t%s\t%s\t%s\t%d\t%.1f\t%s\t%s", fault.Name, fault.StartSecond, fault.PushDelay.Max, fault.MutationOutage,
+				formatP99(fault.UnaffectedPushDelay), formatP99(fault.Resume), fault.RefusalCount, fault.RecoverySeconds, fault.GeneratorLag, fault.Detail)
 		}
 	})
 	if len(r.Faults) == 1 {

@@ -81,6 +81,7 @@ var faults = []fault{
 	{name: "grow", perform: (*injection).grow, boundsOutage: true, isOperation: true},
 	{name: "destroy", perform: (*injection).destroy, boundsOutage: true, isOperation: true},
 	{name: "decommission", perform: (*injection).decommission, boundsOutage: true, isOperation: true},
+	{name: "backup", perform: (*injection).takeBackup, boundsOutage: true, isOperation: true},
 }
 
 // ListFaults returns the names that ChaosOptions.Faults accepts.
@@ -384,4 +385,15 @@ func (i *injection) decommission(ctx context.Context) error {
 		return err
 	}
 	return i.cluster.DestroyNode(node)
+}
+
+func (i *injection) takeBackup(ctx context.Context) error {
+	start := time.Now()
+	backup, err := i.cluster.TakeBackup(ctx)
+	if err != nil {
+		return err
+	}
+	i.addDetail("%.1f s, at timestamp %d", time.Since(start).Seconds(), backup.Timestamp)
+	i.backups = append(i.backups, backup)
+	return nil
 }

@@ -154,6 +154,7 @@ func (r *run) measureHerd(ctx context.Context, options HotOptions, result string
 		m.whole, err = r.measurePeriod(ctx, func(window *checker.Window) error {
 			// More different results than the servers' share of the fleet's are an overload.
 			window.AllowsLateUpdates = hot.deliveryBound > checker.MaxPushDelay
+			window.StartsWithServerFailure = true
 			return r.withProfiles(ctx, result+"-"+name, steadyDuration, func() error { return m.perform(ctx, herd) })
 		})
 		if err != nil {

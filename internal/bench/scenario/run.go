@@ -92,7 +92,7 @@ func (r *run) openCluster(ctx context.Context, variant variant, fail func(error)
 		}
 		r.cluster, err = testbed.Start(ctx, testbed.Options{
 			DataDirectory: r.DataDirectory, StorageNodeCount: r.StorageNodeCount, ServerCount: r.ServerCount,
-			UsesTypeScript: r.Functions == "typescript", HasOwnAddresses: variant.hasOwnAddresses, OnCrash: fail, Logger: r.Logger,
+			UsesTypeScript: r.Functions == "typescript", HasOwnAddresses: variant.hasOwnAddresses, OnCrash: fail,
 		})
 		if err != nil {
 			return err

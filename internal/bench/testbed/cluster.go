@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"math"
 	"os"
 	"os/exec"
@@ -43,7 +42,6 @@ type Options struct {
 	HasOwnAddresses               bool // each node has its own loopback address, as partitions require
 	// OnCrash reports a node that ended without a fault having been injected.
 	OnCrash func(error)
-	Logger  *slog.Logger
 }
 
 // Cluster is one process for each node, serving the dispatch app.
@@ -55,6 +53,7 @@ type Cluster struct {
 	local       *localcluster.Cluster
 	stopWatch   func()
 	deployCount int
+	backupCount int
 
 	mutex sync.Mutex
 	nodes []*Node // but those that were removed for good
@@ -65,7 +64,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if entries, _ := os.ReadDir(options.DataDirectory); len(entries) > 0 {
 		return nil, fmt.Errorf("data directory %s is not empty", options.DataDirectory)
 	}
-	c, err := startProcesses(ctx, options)
+	c, err := startProcesses(ctx, options, target.Credentials{})
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +80,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
-func startProcesses(ctx context.Context, options Options) (*Cluster, error) {
+// startProcesses makes new credentials if it is given none.
+func startProcesses(ctx context.Context, options Options, credentials target.Credentials) (*Cluster, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -92,7 +92,7 @@ func startProcesses(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	c.local, err = localcluster.Start(ctx, localcluster.Options{
 		DataDirectory: options.DataDirectory, Command: c.command, StorageNodeCount: options.StorageNodeCount, ServerCount: options.ServerCount,
-		HasDistinctIPs: options.HasOwnAddresses,
+		HasDistinctIPs: options.HasOwnAddresses, AdminToken: credentials.AdminToken, JWTSecret: credentials.JWTSecret,
 	})
 	if err != nil {
 		return nil, err

@@ -20,6 +20,9 @@ const (
 	filterTable   = "ip readset_bench"
 )
 
+// ErrChildFailed means that the process of RunInOwnNetwork failed, and has printed why.
+var ErrChildFailed = errors.New("the run failed in its own network namespace")
+
 // HasOwnNetwork reports whether RunInOwnNetwork started this process.
 func HasOwnNetwork() bool {
 	own, err := os.Readlink(namespaceLink)
@@ -28,7 +31,7 @@ func HasOwnNetwork() bool {
 }
 
 // RunInOwnNetwork runs this process's command again in new user and network namespaces, where packet
-// filters need no privilege and affect nothing else. A failure of that process is an *exec.ExitError.
+// filters need no privilege and affect nothing else.
 func RunInOwnNetwork(ctx context.Context) error {
 	executable, err := os.Executable()
 	if err != nil {
@@ -51,7 +54,10 @@ func RunInOwnNetwork(ctx context.Context) error {
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("create the user and network namespaces that partitions need: %w", err)
 	}
-	return command.Wait()
+	if err := command.Wait(); command.ProcessState.ExitCode() != 1 {
+		return err
+	}
+	return ErrChildFailed
 }
 
 // PrepareOwnNetwork brings up the loopback interface and checks that packets can be filtered.
