@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	// MaxSubscriptionCount limits the subscriptions and one-shot queries of one server.
-	MaxSubscriptionCount = 2_000_000
-	maxAdmissionCount    = 1 << 17
-	admissionRetryDelay  = 50 * time.Millisecond
+	maxAdmissionCount   = 1 << 17
+	admissionRetryDelay = 50 * time.Millisecond
 )
 
 // stampQueue holds the subscriptions that need a fresh stamp. One oracle request serves them all.
@@ -30,17 +28,14 @@ func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch queue := &s.stampRequests; {
-	case s.subscriptionCount+len(subscriptions) > MaxSubscriptionCount:
-		return s.refuse(refusedSubscription, "server holds its limit of %d subscriptions", MaxSubscriptionCount)
-	case len(queue.admissions) >= maxAdmissionCount:
+	queue := &s.stampRequests
+	if len(queue.admissions) >= maxAdmissionCount {
 		return s.refuse(refusedSubscription, "server has its limit of %d subscriptions waiting for a timestamp", maxAdmissionCount)
-	default:
-		s.subscriptionCount += len(subscriptions)
-		queue.admissions = append(queue.admissions, subscriptions...)
-		queue.signal.Notify()
-		return nil
 	}
+	s.subscriptionCount += len(subscriptions)
+	queue.admissions = append(queue.admissions, subscriptions...)
+	queue.signal.Notify()
+	return nil
 }
 
 func (s *Scheduler) enqueueAdvance(u *Subscription) {

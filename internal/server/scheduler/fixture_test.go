@@ -27,16 +27,33 @@ import (
 type laggingStore struct {
 	*kvtest.Store
 	frontierDelay atomic.Int64 // a time.Duration
+	// promptSpan, if set before the first delay, is exempt from it.
+	promptSpan kv.Span
+}
+
+// mixedFrontier is prompt inside span.
+type mixedFrontier struct {
+	kv.Frontier
+	prompt kv.Frontier
+	span   kv.Span
+}
+
+func (f mixedFrontier) Get(span kv.Span) kv.Timestamp {
+	if f.span.Covers(span) {
+		return f.prompt.Get(span)
+	}
+	return f.Frontier.Get(span)
 }
 
 func (s *laggingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
 	var mutex sync.Mutex
-	var published kv.Frontier
+	var published, newest kv.Frontier
 	var sequenceNumber, publishedNumber int
 	s.Store.Follow(from, func(update *kv.FeedUpdate) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		sequenceNumber++
+		newest = update.Frontier
 		number, delay := sequenceNumber, time.Duration(s.frontierDelay.Load())
 		if delay == 0 {
 			published, publishedNumber = update.Frontier, number
@@ -46,12 +63,19 @@ func (s *laggingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) 
 				defer mutex.Unlock()
 				if number > publishedNumber {
 					published, publishedNumber = update.Frontier, number
-					observer(&kv.FeedUpdate{Frontier: published})
+					observer(&kv.FeedUpdate{Frontier: s.mixFrontiers(published, newest)})
 				}
 			})
 		}
-		observer(&kv.FeedUpdate{Resets: update.Resets, Commits: update.Commits, Frontier: published})
+		observer(&kv.FeedUpdate{Resets: update.Resets, Commits: update.Commits, Frontier: s.mixFrontiers(published, newest)})
 	})
+}
+
+func (s *laggingStore) mixFrontiers(delayed, prompt kv.Frontier) kv.Frontier {
+	if s.frontierDelay.Load() == 0 || s.promptSpan.Start == nil {
+		return delayed
+	}
+	return mixedFrontier{delayed, prompt, s.promptSpan}
 }
 
 // fixture is a scheduler on an in-memory store and a virtual clock. Its program has the queries

@@ -11,7 +11,7 @@ import (
 )
 
 // MaxGroupSize limits the members of one group.
-const MaxGroupSize = 64
+const MaxGroupSize = 256
 
 // GroupSink receives the output of a group, under the same rules as a Sink. The staleness or error
 // of any member is that of the group.

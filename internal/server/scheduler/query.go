@@ -138,12 +138,13 @@ type query struct {
 	cause        *cause
 	pendingSince time.Duration // when the query last left the state idle, or got a label
 	// pinned is the lowest stamp of the next label. Unlike target it stays fixed while the query
-	// waits, so that a frontier can reach it under constant writes. It and the next four fields
+	// waits, so that a frontier can reach it under constant writes. It and the next five fields
 	// belong to the holder of the list that a parked query is in.
 	pinned     kv.Stamp
 	unresolved cache.ReadSet // the spans not yet seen at pinned
 	parkTime   time.Duration
 	isResolved bool // unresolved began as readSet, so that has reached pinned once the query is queued
+	wasAborted bool // since the last label, a run has read a span that was not resolved
 	isProbing  bool // the next run does not wait for the frontiers of readSet
 
 	// needsBroadcast means that members were told of staleness or an error, which a label ends.

@@ -36,7 +36,8 @@ type refresh struct {
 	functionVersion uint64
 	needsRun        bool
 	claimNames      []string
-	isResolved      bool        // the frontiers of readSet have reached stamp
+	isResolved      bool // the frontiers of readSet have reached stamp
+	wasAborted      bool
 	isProbe         bool        // the run starts even if they have not
 	newerStamps     [2]kv.Stamp // preferred to stamp, in this order
 }
@@ -49,7 +50,7 @@ func (q *query) runJob(w *worker) {
 		return
 	}
 	if unresolved := r.chooseStamp(s.cache.GetFrontier()); len(unresolved) > 0 {
-		s.awaitFrontier(q, r.stamp, unresolved)
+		s.awaitFrontier(&r, unresolved)
 		return
 	}
 	callee, arguments, err := s.resolveFunction(q.invocation, r.stamp)
@@ -71,7 +72,8 @@ func (q *query) runJob(w *worker) {
 	w.profile.Store(nil)
 	if unresolved, ok := errors.AsType[*cache.UnresolvedError](err); ok {
 		s.metrics.abortedRuns.Inc()
-		s.awaitFrontier(q, r.stamp, cache.NewReadSet(unresolved.Span))
+		r.wasAborted = true
+		s.awaitFrontier(&r, cache.NewReadSet(unresolved.Span))
 	} else if err != nil {
 		s.failRefresh(&r, err, runTime > expensiveRunTime)
 	} else {
@@ -100,10 +102,10 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		needsRun:        q.needsRun(),
 		isResolved:      q.isResolved,
 		claimNames:      q.claimNames,
+		wasAborted:      q.wasAborted,
 		newerStamps:     [2]kv.Stamp{chooseNewer(q.target, recent), recent},
 	}
-	if r.needsRun && (q.isProbing || len(r.readSet) == 0) {
-		// No read set predicts which frontiers the run needs.
+	if q.isProbing {
 		r.stamp, r.newerStamps, r.isResolved, r.isProbe = chooseNewer(r.stamp, recent), [2]kv.Stamp{}, false, true
 	}
 	q.state, q.isProbing, q.isResolved = running, false, false
@@ -114,7 +116,12 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 // commits. It returns the spans that have not even reached the pinned stamp.
 func (r *refresh) chooseStamp(frontier kv.Frontier) cache.ReadSet {
 	for _, stamp := range r.newerStamps {
-		if stamp.Timestamp > r.stamp.Timestamp && len(r.readSet.SkipResolved(frontier, stamp.Timestamp)) == 0 {
+		// After an abort, readSet does not predict the run. Choosing a newer stamp for it each time
+		// would starve a query whose new spans have a slower frontier.
+		if stamp.Timestamp <= r.stamp.Timestamp || r.wasAborted && frontier.GetMinimum() < stamp.Timestamp {
+			continue
+		}
+		if len(r.readSet.SkipResolved(frontier, stamp.Timestamp)) == 0 {
 			r.stamp, r.isResolved = stamp, true
 			return nil
 		}
@@ -127,15 +134,19 @@ func (r *refresh) chooseStamp(frontier kv.Frontier) cache.ReadSet {
 	return unresolved
 }
 
-// awaitFrontier parks a running query until spans reach stamp, which it pins. Waiting for an older
-// pinned stamp could end at once, and the next run would choose stamp and abort again.
-func (s *Scheduler) awaitFrontier(q *query, stamp kv.Stamp, spans cache.ReadSet) {
+// awaitFrontier parks a running query until spans reach the stamp of the refresh, which it pins.
+// After a probe, the query resumes its earlier wait instead.
+func (s *Scheduler) awaitFrontier(r *refresh, spans cache.ReadSet) {
+	q := r.query
 	q.mutex.Lock()
-	q.pinned = chooseNewer(q.pinned, stamp)
-	pinned := q.pinned
+	if r.isProbe {
+		spans = q.unresolved
+	} else {
+		q.pinned, q.wasAborted = r.stamp, r.wasAborted
+	}
 	s.parkQuery(q, spans)
 	q.mutex.Unlock()
-	s.requestProgress(pinned)
+	s.requestProgress(r.stamp)
 }
 
 // resolveFunction returns the function in force at stamp, and arguments that are valid for it.
@@ -231,7 +242,8 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 			stillWaiting = append(stillWaiting, u)
 		}
 	}
-	q.current, q.waiting, q.failureCount, q.pendingSince = labeled, stillWaiting, 0, s.host.Now()
+	q.current, q.waiting, q.pendingSince = labeled, stillWaiting, s.host.Now()
+	q.failureCount, q.wasAborted = 0, false
 	return recipients
 }
 

@@ -36,7 +36,7 @@ type Config struct {
 	Store   kv.Store
 	Cache   *cache.Cache
 	Catalog function.Catalog
-	// WorkerCount is the number of concurrent runs; 0 means GOMAXPROCS.
+	// WorkerCount is the number of concurrent runs; 0 selects one from GOMAXPROCS.
 	WorkerCount int
 	Registerer  prometheus.Registerer
 	Logger      *slog.Logger
@@ -101,7 +101,7 @@ func New(config Config) *Scheduler {
 		queriesByKey:   map[string]*query{},
 		profiles:       map[string]*profile{},
 	}
-	workerCount := cmp.Or(config.WorkerCount, runtime.GOMAXPROCS(0))
+	workerCount := cmp.Or(config.WorkerCount, chooseWorkerCount(runtime.GOMAXPROCS(0)))
 	s.pool = newPool(s.host, s.cache, workerCount, workerCount)
 	s.expensivePool = newPool(s.host, s.cache, max(2, workerCount/2), 0)
 	s.recent.Store(&kv.Stamp{})
@@ -114,6 +114,15 @@ func New(config Config) *Scheduler {
 	s.host.Go(s.probeOracle)
 	s.host.Go(s.monitorStaleness)
 	return s
+}
+
+// chooseWorkerCount leaves some processors idle during a herd. While all are busy, the runtime polls
+// the network only every 10 ms, which delays each step of a bystander's commit and push.
+func chooseWorkerCount(processorCount int) int {
+	if processorCount <= 2 {
+		return processorCount
+	}
+	return processorCount - (processorCount+7)/8
 }
 
 // Close ends the background tasks. Sinks are not notified, and runs in progress may still deliver.

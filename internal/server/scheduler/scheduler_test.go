@@ -123,6 +123,22 @@ func TestConstantWritesAreCoalescedAndStarveNobody(t *testing.T) {
 	})
 }
 
+func TestConstantWritesDoNotStarveARunThatMovesToASlowerSpan(t *testing.T) {
+	for _, delay := range []time.Duration{5 * time.Millisecond, 1200 * time.Millisecond} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.write("slow", "s")
+			r := f.subscribe(newRequest("get", "a"))
+			f.store.promptSpan = kv.Span{Start: []byte("a"), End: []byte("b")}
+			f.store.frontierDelay.Store(int64(delay))
+			for range delay/time.Millisecond + 100 {
+				f.commit("a", "->slow")
+				sleepFor(time.Millisecond)
+			}
+			require.Contains(t, r.getEvents(), "s")
+		})
+	}
+}
+
 func TestThrownErrorIsALabeledResult(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		r := f.subscribe(newRequest("get", "a"))
