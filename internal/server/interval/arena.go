@@ -3,6 +3,7 @@ package interval
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -18,15 +19,21 @@ const (
 	maxSmallWords = pageWords / 2
 	// sizeClassCount covers 16 exact sizes, then 8 sizes per doubling up to maxSmallWords.
 	sizeClassCount = 16 + 8*9 + 1
+
+	hugePageBytes = 2 << 20
+	// A chunk adds a sixteenth to the arena, in whole huge pages.
+	minChunkedBytes = 16 * hugePageBytes
+	maxChunkBytes   = 32 << 20
 )
 
-// arena allocates blocks of 32-bit words from pointer-free pages, so the garbage collector sees one
-// object per 64 KiB. A page holds blocks of one size class and is released when it is empty. Blocks
+// arena allocates blocks of 32-bit words from pointer-free pages of 64 KiB. A page holds blocks of
+// one size class; once empty it can serve any class, but its memory stays with the arena. Blocks
 // have no header: the caller passes a block's size to free and resize. A block never moves unless
 // it is resized, and its initial contents are arbitrary.
 type arena struct {
 	pages        [][]uint32
 	states       []pageState
+	spareMemory  [][]uint32 // page-sized slices that no page uses
 	unusedPages  []uint32
 	partialPages [sizeClassCount][]uint32 // the pages of each class that have a free block
 	maxPageCount int
@@ -165,13 +172,37 @@ func (a *arena) addPage(wordCount int) uint32 {
 		}
 		a.pages, a.states = append(a.pages, nil), append(a.states, pageState{})
 	}
-	a.pages[page], a.states[page] = make([]uint32, wordCount), pageState{}
-	a.byteCount += wordCount * wordBytes
+	a.pages[page], a.states[page] = a.takeMemory(wordCount), pageState{}
 	return page
 }
 
+// takeMemory returns a page's words. A small arena grows a page at a time. A large one grows by
+// chunks in huge pages, since its random accesses would otherwise each miss the TLB too.
+func (a *arena) takeMemory(wordCount int) []uint32 {
+	if wordCount > pageWords || len(a.spareMemory) == 0 && a.byteCount < minChunkedBytes {
+		words := make([]uint32, wordCount, max(wordCount, pageWords))
+		a.byteCount += cap(words) * wordBytes
+		return words
+	}
+	if len(a.spareMemory) == 0 {
+		chunk := make([]uint32, min(a.byteCount/16, maxChunkBytes)/hugePageBytes*hugePageBytes/wordBytes)
+		adviseHugePages(asBytes(chunk))
+		a.byteCount += len(chunk) * wordBytes
+		a.spareMemory = slices.AppendSeq(a.spareMemory, slices.Chunk(chunk, pageWords))
+		slices.Reverse(a.spareMemory)
+	}
+	last := len(a.spareMemory) - 1
+	words := a.spareMemory[last][:wordCount]
+	a.spareMemory = a.spareMemory[:last]
+	return words
+}
+
 func (a *arena) releasePage(page uint32) {
-	a.byteCount -= len(a.pages[page]) * wordBytes
+	if words := a.pages[page]; cap(words) == pageWords {
+		a.spareMemory = append(a.spareMemory, words)
+	} else {
+		a.byteCount -= cap(words) * wordBytes
+	}
 	a.pages[page] = nil
 	a.unusedPages = append(a.unusedPages, page)
 }

@@ -12,6 +12,8 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"slices"
+	"sort"
 
 	"github.com/readset/readset/internal/kv"
 )
@@ -39,9 +41,9 @@ type Index struct {
 	ranges     rangeTree
 	statistics Statistics
 
-	keyBuffer                               []byte
-	hashBuffer                              []uint64
-	recordBuffer, droppedBuffer, listBuffer []address
+	keyBuffer                                   []byte
+	hashBuffer                                  []uint64
+	recordBuffer, droppedBuffer, prefetchBuffer []address
 }
 
 // recordList holds the records of one query, in the order of its ReadSet.
@@ -100,7 +102,7 @@ func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
 		position++
 	}
 	x.droppedBuffer = dropped
-	x.prefetchChanges(dropped, newRecords, readSet)
+	x.prefetchChanges(dropped, newRecords, readSet, queryID)
 	for _, record := range dropped {
 		x.releaseRecord(record, queryID)
 	}
@@ -118,12 +120,10 @@ func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
 }
 
 // prefetchChanges prefetches what releasing dropped and filling the gaps of newRecords will touch.
-func (x *Index) prefetchChanges(dropped, newRecords []address, readSet *ReadSet) {
-	hashes, lists := x.hashBuffer[:0], x.listBuffer[:0]
+func (x *Index) prefetchChanges(dropped, newRecords []address, readSet *ReadSet, queryID uint32) {
+	hashes := x.hashBuffer[:0]
 	for _, record := range dropped {
-		if readers := *x.records.getReaders(record); readers&listFlag != 0 {
-			lists = append(lists, readers&^listFlag)
-		} else if span := x.records.getSpan(record); !span.isRange() {
+		if span := x.records.getSpan(record); *x.records.getReaders(record) == queryID && !span.isRange() {
 			hashes = append(hashes, span.trim().hash())
 		}
 	}
@@ -132,9 +132,23 @@ func (x *Index) prefetchChanges(dropped, newRecords []address, readSet *ReadSet)
 			hashes = append(hashes, readSet.entries[position].hash)
 		}
 	}
+	records := x.points.prefetch(hashes, append(x.prefetchBuffer[:0], dropped...))
+	x.prefetchReaders(records)
+	x.hashBuffer, x.prefetchBuffer = hashes, records
+}
+
+// prefetchReaders prefetches the reader lists of records, and overwrites records.
+func (x *Index) prefetchReaders(records []address) {
+	lists := records[:0]
+	for _, record := range records {
+		if readers := *x.records.getReaders(record); readers&listFlag != 0 {
+			lists = append(lists, readers&^listFlag)
+		}
+	}
 	x.readers.prefetch(lists)
-	x.points.prefetch(hashes)
-	x.hashBuffer, x.listBuffer = hashes, lists
+	for _, list := range lists {
+		x.readers.prefetchBlock(list, 1+min(len(x.readers.getElements(list)), maxListLength))
+	}
 }
 
 // Remove drops the read set of queryID, if it has one.
@@ -181,32 +195,55 @@ func (x *Index) releaseRecord(record address, queryID uint32) {
 // Match calls visit for every query that read key, once for each of its distinct intervals that
 // contains key. The order depends only on the sequence of calls made to the index.
 func (x *Index) Match(key []byte, visit func(queryID uint32)) {
-	visitRecord := func(record address) { x.readers.visitReaders(*x.records.getReaders(record), visit) }
 	x.keyBuffer = appendSpan(x.keyBuffer[:0], kv.Span{Start: key})
+	records := x.recordBuffer[:0]
 	if record := x.points.find(x.keyBuffer, encodedSpan(x.keyBuffer).hash()); record != 0 {
-		visitRecord(record)
+		records = append(records, record)
 	}
-	x.ranges.visitContaining(x.ranges.root, x.ranges.height, key, visitRecord)
+	x.recordBuffer = x.ranges.appendContaining(records, x.ranges.root, x.ranges.height, key, false)
+	for _, record := range x.recordBuffer {
+		x.readers.visitReaders(*x.records.getReaders(record), visit)
+	}
 }
 
-// MatchSpan calls visit at least once for every query that read a key of span. Points are not
-// ordered, so for a range it scans every read set.
-func (x *Index) MatchSpan(span kv.Span, visit func(queryID uint32)) {
-	if span.IsPoint() {
-		x.Match(span.Start, visit)
+// MatchSpans calls visit once for every query that read a key of any of spans. Points are not
+// ordered, so it scans every read set; pass all the spans of one event together.
+func (x *Index) MatchSpans(spans []kv.Span, visit func(queryID uint32)) {
+	ranges := mergeSpans(spans)
+	if len(ranges) == 0 {
 		return
 	}
-	if bytes.Compare(span.Start, span.End) >= 0 {
-		return
+	isOverlapping := func(record address) bool {
+		span := x.records.getSpan(record).decode(&x.keyBuffer)
+		next := sort.Search(len(ranges), func(index int) bool { return bytes.Compare(ranges[index].End, span.Start) > 0 })
+		return next < len(ranges) && ranges[next].Overlaps(span)
 	}
 	for queryID := range x.queries.getLength() {
-		for _, record := range x.getRecords(queryID) {
-			if span.Overlaps(x.records.getSpan(record).decode(&x.keyBuffer)) {
-				visit(queryID)
-				break
-			}
+		records := x.getRecords(queryID)
+		if x.records.prefetch(records); slices.ContainsFunc(records, isOverlapping) {
+			visit(queryID)
 		}
 	}
+}
+
+// mergeSpans returns the union of spans as sorted, disjoint, non-empty ranges.
+func mergeSpans(spans []kv.Span) []kv.Span {
+	sorted := slices.Clone(spans)
+	slices.SortFunc(sorted, func(a, b kv.Span) int { return bytes.Compare(a.Start, b.Start) })
+	merged := sorted[:0]
+	for _, span := range sorted {
+		if span.IsPoint() {
+			span.End = kv.GetSuccessor(span.Start)
+		}
+		switch last := len(merged) - 1; {
+		case !span.Contains(span.Start):
+		case last < 0 || bytes.Compare(merged[last].End, span.Start) < 0:
+			merged = append(merged, span)
+		case bytes.Compare(merged[last].End, span.End) < 0:
+			merged[last].End = span.End
+		}
+	}
+	return merged
 }
 
 // Spans iterates over the registered read set of queryID. Each span is valid only until the next,

@@ -62,16 +62,16 @@ func (c *checkedIndex) checkKey(key []byte) {
 	}
 }
 
-func (c *checkedIndex) checkSpan(span kv.Span) {
+func (c *checkedIndex) checkSpans(changed ...kv.Span) {
 	var expected, actual []uint32
 	for queryID, spans := range c.expected {
-		if span.Contains(span.Start) && slices.ContainsFunc(spans, span.Overlaps) {
+		isRead := func(span kv.Span) bool { return span.Contains(span.Start) && slices.ContainsFunc(spans, span.Overlaps) }
+		if slices.ContainsFunc(changed, isRead) {
 			expected = append(expected, uint32(queryID))
 		}
 	}
-	c.index.MatchSpan(span, func(queryID uint32) { actual = append(actual, queryID) })
-	slices.Sort(actual)
-	require.Equal(c.t, expected, slices.Compact(actual), "readers of %v", span)
+	c.index.MatchSpans(changed, func(queryID uint32) { actual = append(actual, queryID) })
+	require.Equal(c.t, expected, actual, "readers of %v", changed)
 }
 
 func (c *checkedIndex) checkContents() {
@@ -122,9 +122,9 @@ func TestIndexMatchesLinearScan(t *testing.T) {
 			"replace": func(t *rapid.T) {
 				checked.replace(rapid.IntRange(0, 7).Draw(t, "queryID"), rapid.SliceOf(spans).Draw(t, "spans"))
 			},
-			"match":     func(t *rapid.T) { checked.checkKey(keys.Draw(t, "key")) },
-			"matchSpan": func(t *rapid.T) { checked.checkSpan(spans.Draw(t, "span")) },
-			"":          func(*rapid.T) { checked.checkContents() },
+			"match":      func(t *rapid.T) { checked.checkKey(keys.Draw(t, "key")) },
+			"matchSpans": func(t *rapid.T) { checked.checkSpans(rapid.SliceOfN(spans, 0, 3).Draw(t, "spans")...) },
+			"":           func(*rapid.T) { checked.checkContents() },
 		})
 		checked.checkNoLeak()
 	})
@@ -174,7 +174,7 @@ func TestLargeIndexMatchesLinearScan(t *testing.T) {
 				for range 50 {
 					checked.checkKey(makeKey(random.IntN(test.keyCount)))
 				}
-				checked.checkSpan(makeSpan())
+				checked.checkSpans(makeSpan(), makeSpan())
 				checked.checkContents()
 			}
 			checked.checkNoLeak()

@@ -51,8 +51,9 @@ func (t *pointTable) getContents(b bucket) (tags []byte, records []address) {
 }
 
 // prefetch overlaps the cache misses of finding each of hashes: first on the directory, then on the
-// buckets, then on the records that match by tag.
-func (t *pointTable) prefetch(hashes []uint64) {
+// buckets, then on the records that match by tag, which it appends to candidates.
+func (t *pointTable) prefetch(hashes []uint64, candidates []address) []address {
+	first := len(candidates)
 	for batch := range slices.Chunk(hashes, prefetchBatchLength) {
 		var buckets [prefetchBatchLength]bucket
 		for index, hash := range batch {
@@ -66,15 +67,15 @@ func (t *pointTable) prefetch(hashes []uint64) {
 			}
 		}
 		t.blocks.prefetch(blocks)
-		blocks = buffer[:0]
 		for index, hash := range batch {
 			tags, records := t.getContents(buckets[index])
 			if position := bytes.IndexByte(tags, getTag(hash)); position >= 0 {
-				blocks = append(blocks, records[position])
+				candidates = append(candidates, records[position])
 			}
 		}
-		t.records.prefetch(blocks)
 	}
+	t.records.prefetch(candidates[first:])
+	return candidates
 }
 
 // find returns the record of point, or 0.

@@ -261,22 +261,27 @@ func (t *rangeTree) removeChild(n *node, position, height int) {
 	n.removeEntry(position)
 }
 
-// visitContaining calls visit for the record of every range below block that contains key.
-func (t *rangeTree) visitContaining(block address, height int, key []byte, visit func(record address)) {
+// appendContaining appends to matches the record of every range below block that contains key.
+// hasStarted says that all those ranges start at or before key, as in any subtree left of key's path.
+func (t *rangeTree) appendContaining(matches []address, block address, height int, key []byte, hasStarted bool) []address {
 	n := t.getNode(block, height)
-	startedCount := t.searchRecords(n.firsts[:*n.length], func(record address) bool {
-		start, _ := t.records.getSpan(record).getStart()
-		return bytes.Compare(start, key) > 0
-	})
+	startedCount := int(*n.length)
+	if !hasStarted {
+		startedCount = t.searchRecords(n.firsts[:*n.length], func(record address) bool {
+			start, _ := t.records.getSpan(record).getStart()
+			return bytes.Compare(start, key) > 0
+		})
+	}
 	for _, position := range n.endOrder[:*n.length] {
 		switch {
 		case int(position) >= startedCount:
 		case compareSplitKeys(splitKey{tail: key}, t.getEnd(n.farthest[position])) >= 0:
-			return
+			return matches
 		case height == 0:
-			visit(n.firsts[position])
+			matches = append(matches, n.firsts[position])
 		default:
-			t.visitContaining(n.children[position], height-1, key, visit)
+			matches = t.appendContaining(matches, n.children[position], height-1, key, hasStarted || int(position) < startedCount-1)
 		}
 	}
+	return matches
 }

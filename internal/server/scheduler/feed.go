@@ -52,9 +52,7 @@ func (l *feedListener) ObserveChanges(changes cache.Changes) {
 	}
 	l.mutex.Lock()
 	l.inlineCount, stamp = 0, changes.ResetStamp
-	for _, span := range changes.Resets {
-		l.index.MatchSpan(span, markQuery)
-	}
+	l.index.MatchSpans(changes.Resets, markQuery)
 	l.scheduleMarked(change{stamp: stamp}, nil)
 	for _, commit := range changes.Commits {
 		stamp = commit.Stamp

@@ -1,0 +1,29 @@
+package interval
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestArenaKeepsBlocksApart grows an arena past the size at which it switches to chunks, with
+// blocks of every size class, and checks that each keeps its contents through resizes and reuse.
+func TestArenaKeepsBlocksApart(t *testing.T) {
+	a, random := newArena(32), rand.New(rand.NewPCG(1, 2))
+	blocks := make([]recordList, 20_000)
+	for round := range 3 {
+		for index, old := range blocks {
+			length := random.IntN(1 << random.IntN(16))
+			block := a.resize(old.block, int(old.length), length)
+			for offset, word := range a.getWords(block)[:length] {
+				if offset < int(old.length) && word != uint32(index) {
+					require.Failf(t, "block overwritten", "round %d, block %d, offset %d", round, index, offset)
+				}
+				a.getWords(block)[offset] = uint32(index)
+			}
+			blocks[index] = recordList{block, uint32(length)}
+		}
+	}
+	require.Greater(t, a.byteCount, 2*minChunkedBytes)
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package interval
+
+func adviseHugePages([]byte) {}
