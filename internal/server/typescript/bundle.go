@@ -172,6 +172,11 @@ func serveLibrary(build esbuild.PluginBuild) {
 	build.OnResolve(esbuild.OnResolveOptions{Filter: "^" + runtimeEntryPoint + "$"}, func(esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
 		return resolve("runtime/index.ts")
 	})
+	build.OnResolve(esbuild.OnResolveOptions{Filter: "^readset/(client|react)$"}, func(request esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
+		text := fmt.Sprintf(`%q is for clients, but this file is deployed as functions; move client code to a directory `+
+			`that is named %q, starts with "_" or has its own package.json`, request.Path, PublicDirectory)
+		return esbuild.OnResolveResult{Errors: []esbuild.Message{{Text: text}}}, nil
+	})
 	build.OnResolve(esbuild.OnResolveOptions{Filter: `^\.`, Namespace: libraryNamespace}, func(request esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
 		return resolve(path.Join(path.Dir(request.Importer), strings.TrimSuffix(request.Path, ".js")+".ts"))
 	})

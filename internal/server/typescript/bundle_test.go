@@ -37,6 +37,7 @@ func TestBrokenAppsAreRefusedWithAPosition(t *testing.T) {
 		"\nconst x = ;":                                                     `^app.ts:2:11: Unexpected ";"$`,
 		"\nimport { x } from './none'; x()":                                 `^app.ts:2:19: Could not resolve "./none"`,
 		"\nimport { action } from 'readset/server'; action()":               `^app.ts:2:10: No matching export .* "action"`,
+		"\nimport 'readset/client'":                                         `^app.ts:2:8: "readset/client" is for clients`,
 		"\n\nmissing();":                                                    `^app.ts:3:\d+: ReferenceError: 'missing' is not defined`,
 		"\nexport const at = Date.now();":                                   `^app.ts:2:\d+: Error: top-level code cannot use the current time`,
 		"\nexport const f = query({ args: { a: v.string } })":               `^app.ts:2:\d+: TypeError: a query needs a handler`,

@@ -1,6 +1,8 @@
 // This page uses the HTTP API, so it needs no build step. The package "readset" has a typed client
 // that adds failover, safe retries and React hooks.
 
+/* global document, EventSource, fetch */
+
 const [status, form, message, board, template] = ["status", "post", "message", "board", "load"].map((id) =>
   document.getElementById(id),
 );
