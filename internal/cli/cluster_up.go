@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/localcluster"
+	"github.com/readset/readset/internal/server/dashboard"
 )
 
 func newClusterUpCommand() *cobra.Command {
@@ -60,6 +61,9 @@ func runLocalCluster(command *cobra.Command, options localcluster.Options) error
 		return err
 	}
 	defer cluster.Stop()
+	if urls := cluster.GetURLs(); len(urls) > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "Dashboard:     %s%s\n", urls[0], dashboard.Path)
+	}
 	fmt.Fprintf(command.OutOrStdout(), "Servers:       %s\nStorage nodes: %s\nNodes:         %s\nAdmin token:   %s\nPress Ctrl-C to stop.\n",
 		strings.Join(cluster.GetURLs(), " "), strings.Join(cluster.GetStorageAddresses(), ","),
 		cluster.GetPath(localcluster.ManifestFile), cluster.GetPath(localcluster.AdminTokenFile))

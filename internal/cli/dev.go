@@ -101,8 +101,9 @@ func (d *devCommand) prepareConfig(command *cobra.Command) (config server.Config
 // serveApp deploys the app, tells the user where it runs, and deploys it again after each edit.
 func (d *devCommand) serveApp(ctx context.Context, command *cobra.Command, running *server.Server) error {
 	report := func(message string) { fmt.Fprintln(command.OutOrStdout(), message) }
+	announcement := fmt.Sprintf("Serving %s\n%s", running.GetURL(), describeDashboard(running.GetURL(), d.adminTokenFile))
 	if d.appDirectory == "" {
-		report("Serving " + running.GetURL())
+		report(announcement)
 		return nil
 	}
 	isServing := false
@@ -118,7 +119,7 @@ func (d *devCommand) serveApp(ctx context.Context, command *cobra.Command, runni
 			fmt.Fprintf(command.ErrOrStderr(), "%v\nThe edit was not deployed; the previous version is still serving.\n", err)
 		case !isServing:
 			isServing = true
-			report("Serving " + running.GetURL())
+			report(announcement)
 		}
 	}
 	return nil

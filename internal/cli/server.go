@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/dashboard"
 )
 
 // serverFlags configure a subscription server.
@@ -121,4 +123,9 @@ func newServerCommand(options Options) *cobra.Command {
 		command.Flags().BoolVar(&flags.config.IsRollbackAllowed, "rollback", false, "make this binary's Go functions current although a later version has replaced them")
 	}
 	return command
+}
+
+// describeDashboard tells the user how to open the dashboard, without printing the token.
+func describeDashboard(serverURL, adminTokenFile string) string {
+	return fmt.Sprintf("Dashboard: %s%s (sign in with the token in %s)", serverURL, dashboard.Path, cmp.Or(adminTokenFile, adminTokenVariable))
 }

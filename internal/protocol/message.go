@@ -34,6 +34,14 @@ const (
 	TypePing         = "ping"
 )
 
+// GetRequestType returns the type of the Request that calls a function of this kind once.
+func GetRequestType(kind function.Kind) string {
+	if kind == function.Mutation {
+		return TypeMutation
+	}
+	return TypeQuery
+}
+
 // The types of a Response.
 const (
 	TypeHello         = "hello"

@@ -15,6 +15,7 @@ import (
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/gateway"
 )
@@ -41,6 +42,8 @@ func (s *Server) addRoutes() {
 	s.gateway.HandlePublic("GET /metrics", promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}))
 	if s.config.PublicFiles != nil {
 		s.gateway.HandleFiles(s.config.PublicFiles)
+	} else {
+		s.gateway.HandlePublic("GET /{$}", http.RedirectHandler(dashboard.Path, http.StatusFound))
 	}
 	s.gateway.HandleCaller(http.MethodGet, "/v1/function", s.serveFunction)
 	s.gateway.HandleAdmin("/admin/", http.NotFoundHandler())
@@ -56,11 +59,7 @@ func (s *Server) serveFunction(writer http.ResponseWriter, request *http.Request
 		gateway.WriteError(writer, err, principal.IsAdmin)
 		return
 	}
-	description := FunctionDescription{Kind: protocol.TypeQuery}
-	if found.Kind() == function.Mutation {
-		description.Kind = protocol.TypeMutation
-	}
-	gateway.WriteJSON(writer, description)
+	gateway.WriteJSON(writer, FunctionDescription{Kind: protocol.GetRequestType(found.Kind())})
 }
 
 func (s *Server) findFunction(name string, isAdmin bool) (function.Function, error) {

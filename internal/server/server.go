@@ -21,6 +21,7 @@ import (
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/server/job"
 	"github.com/readset/readset/internal/server/mutation"
@@ -61,6 +62,7 @@ type Server struct {
 	jobs      *job.Runner
 	scheduler *scheduler.Scheduler
 	gateway   *gateway.Gateway
+	dashboard *dashboard.Dashboard
 }
 
 // New returns a Server that is listening. The caller must call Run.
@@ -88,15 +90,18 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	}
 	s, system := &Server{config: config, listener: listener}, host.NewSystem()
 	watcher := job.NewWatcher(config.Store)
-	s.cache = cache.New(cache.Config{Host: system, Store: watcher, MaxBytes: config.CacheBytes, Registerer: config.Registry, Logger: config.Logger})
-	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: config.Registry})
+	// The dashboard samples the server's own metrics, without the costlier ones of the process.
+	metrics := prometheus.NewRegistry()
+	s.cache = cache.New(cache.Config{Host: system, Store: watcher, MaxBytes: config.CacheBytes, Registerer: metrics, Logger: config.Logger})
+	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: metrics})
 	s.catalog = catalog.New(catalog.Config{
 		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp,
-		LoadBundle: func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
+		BindSystemFunctions: dashboard.BindFunctions,
+		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
 	})
 	s.jobs = job.NewRunner(job.Config{Watcher: watcher, Transactor: transactor, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger})
 	s.scheduler = scheduler.New(scheduler.Config{
-		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger,
+		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Registerer: metrics, Logger: config.Logger,
 	})
 	s.gateway = gateway.New(gateway.Config{
 		Scheduler:      s.scheduler,
@@ -105,9 +110,11 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		OriginPolicy:   originPolicy,
 		CheckReadiness: s.checkReadiness,
 		TLSConfig:      config.TLSConfig,
-		Registerer:     config.Registry,
+		Registerer:     metrics,
 		Logger:         config.Logger,
 	})
+	s.dashboard = dashboard.New(dashboard.Config{Store: config.Store, Catalog: s.catalog, Scheduler: s.scheduler, Metrics: metrics}, s.gateway)
+	config.Registry.MustRegister(metrics)
 	// Until they are registered, the Go functions would look missing.
 	s.gateway.SetAccepting(config.GoApp == nil)
 	s.addRoutes()
@@ -132,6 +139,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { return s.gateway.Serve(s.listener) })
 	tasks.Go(func() error { return s.maintainGoApp(ctx) })
 	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
+	tasks.Go(func() error { return s.dashboard.RecordHistory(ctx) })
 	<-ctx.Done()
 	s.gateway.Shutdown(context.WithoutCancel(ctx), s.config.DrainDuration)
 	return tasks.Wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
@@ -72,6 +74,7 @@ func TestEveryAdminRouteRefusesOtherCallers(t *testing.T) {
 	require.NoError(t, err)
 	for _, path := range []string{
 		server.DeployPath, "/admin/route-that-is-added-later", "/admin/",
+		"/admin/dashboard/overview", "/admin/dashboard/storage", "/admin/dashboard/queries", "/admin/dashboard/app",
 		"/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/goroutine", "/debug/pprof/profile", "/debug/pprof/trace",
 	} {
 		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodOptions} {
@@ -168,4 +171,39 @@ func TestClientsLeaveAServerWhoseGoCodeWasReplaced(t *testing.T) {
 	restarted, err := server.New(t.Context(), restartedConfig)
 	require.NoError(t, err)
 	require.ErrorContains(t, restarted.Run(t.Context()), "--rollback")
+}
+
+// A metric that was renamed would leave its plot at zero.
+func TestDashboardPlotsFollowTheMetrics(t *testing.T) {
+	app := readset.NewApp()
+	app.Version = "1"
+	type counter struct{ ID, Count int }
+	counters := readset.NewTable[counter](app, "counters", "ID")
+	readset.Query(app, "counters:get", func(ctx *readset.QueryContext, _ struct{}) (*counter, error) { return counters.Get(ctx, 0) })
+	readset.Mutation(app, "counters:put", func(ctx *readset.MutationContext, row counter) (bool, error) { return true, counters.Put(ctx, &row) })
+	config := servertest.NewConfig()
+	var err error
+	config.GoApp, err = app.Build()
+	require.NoError(t, err)
+	running := servertest.Start(t, config)
+	connection, err := client.New(client.Options{URLs: []string{running.GetURL()}})
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = connection.Subscribe("counters:get", nil, func(client.Update) {})
+	require.NoError(t, err)
+	count := 0
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		count++
+		_, err := connection.Mutate(t.Context(), "counters:put", counter{Count: count})
+		require.NoError(collect, err)
+		var overview struct{ Samples []map[string]float64 }
+		_, body := sendRequest(t, http.MethodGet, running.GetURL()+"/admin/dashboard/overview", servertest.AdminToken, nil)
+		require.NoError(collect, json.Unmarshal([]byte(body), &overview))
+		require.NotEmpty(collect, overview.Samples)
+		for name, value := range overview.Samples[len(overview.Samples)-1] {
+			require.True(collect, value > 0 || name == "frontierLagSeconds", name)
+		}
+	}, testTimeout, 50*time.Millisecond)
+	_, metrics := sendRequest(t, http.MethodGet, running.GetURL()+"/metrics", "", nil)
+	require.Contains(t, metrics, "\nreadset_frontier_lag_seconds ")
 }

@@ -15,6 +15,7 @@ export const runCommand = promisify(execFile);
 
 interface Manifest {
   nodes: { role: string; pid: number; url?: string }[];
+  adminTokenFile: string;
   jwtSecretFile: string;
 }
 
@@ -50,6 +51,7 @@ export async function startCluster(...commandArguments: string[]) {
   const servers = manifest.nodes.filter((node) => node.role === "server");
   return {
     urls: servers.map((server) => server.url!),
+    adminToken: (await readFile(manifest.adminTokenFile, "utf8")).trim(),
     signalServer: (index: number, signal: NodeJS.Signals) => process.kill(servers[index]!.pid, signal),
     signToken: (subject: string, lifetimeSeconds = 3600) => makeToken(subject, lifetimeSeconds, jwtSecret),
     waitForOutput: (pattern: RegExp) => waitWhileRunning(() => pattern.exec(output)),

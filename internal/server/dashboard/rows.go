@@ -1,0 +1,84 @@
+package dashboard
+
+import (
+	"encoding/json"
+	"strconv"
+
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/table"
+	"github.com/readset/readset/internal/server/value"
+)
+
+const rowPageSize = 50
+
+// BindFunctions returns the functions that the page calls, for catalog.Config.BindSystemFunctions.
+func BindFunctions(tables *schema.Schema) map[string]function.Function {
+	return map[string]function.Function{"_dashboard:listRows": listRowsQuery{tables}}
+}
+
+// listRowsQuery returns one page of any index. It is an ordinary query, so the table browser is
+// live by the same means as any subscription.
+type listRowsQuery struct {
+	tables *schema.Schema
+}
+
+type listRowsArguments struct {
+	Table, Index, Cursor string
+	Equal                []value.Tree
+	Descending           bool
+}
+
+var listRowsValidator = &schema.Validator{Type: schema.TypeObject, Fields: []schema.Field{
+	{Name: "table", Validator: &schema.Validator{Type: schema.TypeString}},
+	{Name: "index", Validator: &schema.Validator{Type: schema.TypeString}},
+	{Name: "cursor", Validator: &schema.Validator{Type: schema.TypeString}},
+	{Name: "equal", Validator: &schema.Validator{Type: schema.TypeArray, Element: &schema.Validator{Type: schema.TypeAny}}},
+	{Name: "descending", Validator: &schema.Validator{Type: schema.TypeBoolean}},
+}}
+
+func (listRowsQuery) Kind() function.Kind { return function.Query }
+func (listRowsQuery) IsInternal() bool    { return true }
+func (q listRowsQuery) Version() uint64   { return q.tables.Hash }
+
+func (listRowsQuery) CanonicalizeArguments(arguments []byte) ([]byte, error) {
+	return listRowsValidator.CanonicalizeArguments(arguments)
+}
+
+func (q listRowsQuery) Run(call *function.Call) (function.Outcome, error) {
+	var arguments listRowsArguments
+	if err := json.Unmarshal(call.Arguments, &arguments); err != nil {
+		return function.Outcome{}, err
+	}
+	session := table.Open(call, function.Query)
+	page, err := q.encodePage(session, arguments)
+	if err == nil || session.Err() != nil {
+		return session.Finish(page, nil)
+	}
+	return session.Finish(nil, function.NewError(function.CodeFunctionError, "%v", err))
+}
+
+func (q listRowsQuery) encodePage(session *table.Session, arguments listRowsArguments) ([]byte, error) {
+	source, err := q.tables.FindTable(arguments.Table)
+	if err != nil {
+		return nil, err
+	}
+	selection := table.Query{Descending: arguments.Descending}
+	if selection.Index, err = source.FindIndex(arguments.Index); err != nil {
+		return nil, err
+	}
+	for _, tree := range arguments.Equal {
+		selection.Equal = append(selection.Equal, value.ConvertTree(tree))
+	}
+	page := []byte(`{"rows":[`)
+	end, err := session.Paginate(&selection, table.PageRequest{ItemCount: rowPageSize, Cursor: arguments.Cursor}, func(row value.Row) (bool, error) {
+		page, err = source.AppendRowJSON(page, row)
+		page = append(page, ',')
+		return true, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	page = value.AppendString(append(value.CloseList(page, ']'), `,"continueCursor":`...), end.ContinueCursor)
+	return append(strconv.AppendBool(append(page, `,"isDone":`...), end.IsDone), '}'), nil
+}

@@ -1,0 +1,144 @@
+// Every string becomes a text node, so rows, keys and error messages are never parsed as HTML.
+
+export type Child = Node | string;
+
+export function createElement<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  properties: Partial<
+    Omit<HTMLElementTagNameMap[Tag], "innerHTML" | "outerHTML">
+  > = {},
+  ...children: Child[]
+): HTMLElementTagNameMap[Tag] {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+export const createBox = (className: string, ...children: Child[]) =>
+  createElement("div", { className }, ...children);
+
+export const createCode = (text: string) => createElement("code", {}, text);
+
+export const createMuted = (...children: Child[]) =>
+  createElement("span", { className: "muted" }, ...children);
+
+export const createBanner = () =>
+  createElement("p", { className: "banner", role: "alert" });
+
+export const createBadge = (
+  text: string,
+  tone: "success" | "warning" | "failure" | "accent" | "neutral",
+) => createElement("span", { className: `badge ${tone}` }, text);
+
+export function createCard(
+  title: string,
+  note: Child,
+  ...children: Child[]
+): HTMLElement {
+  const header = createElement(
+    "header",
+    {},
+    createElement("h2", {}, title),
+    createMuted(note),
+  );
+  return createElement("section", { className: "card" }, header, ...children);
+}
+
+export const createTile = (label: string, value: string, note: string) =>
+  createBox(
+    "card tile",
+    createMuted(label),
+    createElement("strong", {}, value),
+    createMuted(note),
+  );
+
+/** A list of links beside a page, with the current one marked. */
+export function createSidebar(
+  items: { href: string; isCurrent: boolean; content: Child[] }[],
+): HTMLElement {
+  const links = items.map(({ href, isCurrent, content }) =>
+    createElement(
+      "a",
+      { href, ariaCurrent: isCurrent ? "page" : null },
+      ...content,
+    ),
+  );
+  return createElement("nav", { className: "card sidebar" }, ...links);
+}
+
+export interface Column<Row> {
+  title: Child;
+  isNumeric?: boolean;
+  render: (row: Row) => Child;
+}
+
+/** Returns a table and the function that replaces its rows. Its scroll position survives that. */
+export function createTable<Row>(columns: Column<Row>[], emptyText: string) {
+  const createCells = (
+    tag: "th" | "td",
+    getContent: (column: Column<Row>) => Child,
+  ) =>
+    columns.map((column) =>
+      createElement(
+        tag,
+        { className: column.isNumeric ? "numeric" : "" },
+        getContent(column),
+      ),
+    );
+  const createNote = (text: string) =>
+    createElement(
+      "tr",
+      {},
+      createElement(
+        "td",
+        { className: "empty", colSpan: columns.length },
+        text,
+      ),
+    );
+  const head = createElement(
+    "thead",
+    {},
+    createElement("tr", {}, ...createCells("th", (column) => column.title)),
+  );
+  const body = createElement("tbody", {}, createNote("Loading…"));
+  return {
+    element: createBox("scroller", createElement("table", {}, head, body)),
+    setRows(
+      rows: Row[] | null,
+      isHighlighted: (row: Row) => boolean = () => false,
+    ): void {
+      const elements = (rows ?? []).map((row) =>
+        createElement(
+          "tr",
+          { className: isHighlighted(row) ? "changed" : "" },
+          ...createCells("td", (column) => column.render(row)),
+        ),
+      );
+      body.replaceChildren(
+        ...(elements.length > 0 ? elements : [createNote(emptyText)]),
+      );
+    },
+  };
+}
+
+export function createPager(onPrevious: () => void, onNext: () => void) {
+  const previous = createElement(
+    "button",
+    { onclick: onPrevious, disabled: true },
+    "Previous",
+  );
+  const next = createElement(
+    "button",
+    { onclick: onNext, disabled: true },
+    "Next",
+  );
+  const label = createMuted();
+  return {
+    element: createBox("toolbar pager", label, previous, next),
+    setState(text: string, hasPrevious: boolean, hasNext: boolean): void {
+      label.textContent = text;
+      previous.disabled = !hasPrevious;
+      next.disabled = !hasNext;
+    },
+  };
+}

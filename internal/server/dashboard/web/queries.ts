@@ -1,0 +1,161 @@
+import { fetchReport, repeatTask } from "./api.js";
+import {
+  createBadge,
+  createBanner,
+  createBox,
+  createCard,
+  createCode,
+  createElement,
+  createMuted,
+  createTable,
+} from "./dom.js";
+import type { Child, Column } from "./dom.js";
+import {
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatTimestamp,
+} from "./format.js";
+import type { FunctionCost, QueryCost, QueryReport } from "./reports.js";
+
+const costColumns: Column<FunctionCost>[] = [
+  {
+    title: "Runs",
+    isNumeric: true,
+    render: (cost) => formatCount(cost.runCount),
+  },
+  {
+    title: "Mean",
+    isNumeric: true,
+    render: (cost) =>
+      formatDuration(cost.runSeconds / Math.max(cost.runCount, 1)),
+  },
+  {
+    title: "Total",
+    isNumeric: true,
+    render: (cost) => formatDuration(cost.runSeconds),
+  },
+];
+
+function describeQuery(query: QueryCost): Child {
+  const claims = (query.claimsRead ?? []).filter(
+    (name) => !name.startsWith("readset:"),
+  );
+  const badges = claims.map((name) => createBadge(`per ${name}`, "accent"));
+  return createBox(
+    "stack",
+    createBox("badges", createElement("b", {}, query.function), ...badges),
+    createCode(query.arguments),
+  );
+}
+
+function describeLastRerun({ lastChange }: QueryCost): Child {
+  if (!lastChange) return createMuted("No commit has touched what it read.");
+  const { timestamp, key, interval } = lastChange;
+  if (!key)
+    return createMuted(
+      "The change feed was reset, so commits may have been missed.",
+    );
+  const commit = createElement(
+    "span",
+    { title: `timestamp ${timestamp}` },
+    formatTimestamp(timestamp),
+  );
+  let reason: Child[] = [
+    createMuted("in a range that it reads: "),
+    createCode(interval),
+  ];
+  if (interval === key) reason = [createMuted("a row that it reads")];
+  if (!interval)
+    reason = [createMuted("which it read then, and no longer does")];
+  return createBox(
+    "stack",
+    createBox(
+      "",
+      createMuted("The commit at "),
+      commit,
+      createMuted(" wrote "),
+      createCode(key),
+    ),
+    createBox("", ...reason),
+  );
+}
+
+export function renderQueries(signal: AbortSignal): HTMLElement[] {
+  const banner = createBanner();
+  const queries = createTable<QueryCost>(
+    [
+      { title: "Query", render: describeQuery },
+      {
+        title: "Subscribers",
+        isNumeric: true,
+        render: (query) => formatCount(query.subscriberCount),
+      },
+      {
+        title: "Intervals",
+        isNumeric: true,
+        render: (query) => formatCount(query.intervalCount),
+      },
+      {
+        title: "Result",
+        isNumeric: true,
+        render: (query) => formatBytes(query.resultBytes),
+      },
+      ...costColumns,
+      { title: "Why it last re-ran", render: describeLastRerun },
+    ],
+    "This server has no subscriptions.",
+  );
+  const functions = createTable<FunctionCost>(
+    [{ title: "Function", render: (cost) => cost.function }, ...costColumns],
+    "No query has run on this server.",
+  );
+  const keys = createTable<NonNullable<QueryReport["keys"]>[number]>(
+    [
+      { title: "Key", render: ({ key }) => createCode(key) },
+      {
+        title: "Writes",
+        isNumeric: true,
+        render: ({ writeCount }) => formatCount(writeCount),
+      },
+      {
+        title: "Queries hit",
+        isNumeric: true,
+        render: ({ matchCount }) => formatCount(matchCount),
+      },
+      {
+        title: "Last write",
+        isNumeric: true,
+        render: ({ lastTimestamp }) => formatTimestamp(lastTimestamp),
+      },
+    ],
+    "No write has hit a query on this server.",
+  );
+  repeatTask(signal, banner, async () => {
+    const report = await fetchReport("queries", signal);
+    queries.setRows(report.queries);
+    functions.setRows(report.functions);
+    keys.setRows(report.keys);
+  });
+  return [
+    banner,
+    createCard(
+      "Costliest queries",
+      "on this server, by total run time",
+      queries.element,
+    ),
+    createBox(
+      "columns",
+      createCard(
+        "Cost by function",
+        "since this server started",
+        functions.element,
+      ),
+      createCard(
+        "Hottest keys",
+        "among the recent writes that hit a query",
+        keys.element,
+      ),
+    ),
+  ];
+}

@@ -1,0 +1,117 @@
+// The JSON of dashboard.go and history.go. Go writes an empty list as null.
+
+export interface Sample {
+  time: number;
+  pushP50Seconds: number | null;
+  pushP99Seconds: number | null;
+  frontierLagSeconds: number;
+  connectionCount: number;
+  mutationsPerSecond: number;
+  runsPerSecond: number;
+  pushesPerSecond: number;
+}
+
+export interface Overview {
+  subscriptionCount: number;
+  queryCount: number;
+  distinctIntervalCount: number;
+  indexBytes: number;
+  frontierLagSeconds: number;
+  frontierHolder: string;
+  samples: Sample[] | null;
+}
+
+export interface StorageNode {
+  storeId: string;
+  address: string;
+  zone: string;
+  state: string;
+  live: boolean;
+  diskSlow: boolean;
+  silenceMs: number;
+  replicaCount: number;
+  leaderCount: number;
+}
+
+export interface Region {
+  id: number;
+  start: string;
+  leader: string;
+  voters: string[];
+  learners: string[];
+  bytes: number;
+  writesPerSecond: number;
+  changing: boolean;
+}
+
+export interface StorageReport {
+  clusterId: string;
+  problems: string[];
+  oracleLeader: string;
+  replicationFactor: number;
+  regionCount: number;
+  frontierHolders: { description: string; lagMs?: number }[];
+  nodes: StorageNode[];
+  regionPageSize: number;
+  regions: Region[] | null;
+  hottestRegions: Region[] | null;
+}
+
+export interface FunctionCost {
+  function: string;
+  runCount: number;
+  runSeconds: number;
+}
+
+export interface QueryCost extends FunctionCost {
+  arguments: string;
+  claimsRead: string[] | null;
+  subscriberCount: number;
+  intervalCount: number;
+  resultBytes: number;
+  lastChange: { timestamp: number; key: string; interval: string } | null;
+}
+
+export interface QueryReport {
+  functions: FunctionCost[] | null;
+  queries: QueryCost[] | null;
+  keys:
+    | {
+        key: string;
+        writeCount: number;
+        matchCount: number;
+        lastTimestamp: number;
+      }[]
+    | null;
+}
+
+export interface Field {
+  name: string;
+  type: string;
+  optional: boolean;
+}
+
+export interface Table {
+  name: string;
+  fields: Field[];
+  indexes: { name: string; fields: string[] }[];
+}
+
+export interface AppFunction {
+  name: string;
+  kind: "query" | "mutation";
+  internal: boolean;
+  arguments: Field[] | null;
+}
+
+export interface AppReport {
+  tables: Table[] | null;
+  functions: AppFunction[] | null;
+}
+
+export interface Reports {
+  overview: Overview;
+  storage: StorageReport;
+  queries: QueryReport;
+  app: AppReport;
+}
