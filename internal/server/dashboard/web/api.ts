@@ -27,29 +27,20 @@ export async function signIn(token: string): Promise<void> {
   sessionStorage.setItem(tokenKey, token);
 }
 
-async function sendRequest(
-  path: string,
-  options: RequestInit,
-): Promise<Response> {
+async function sendRequest(path: string, options: RequestInit): Promise<Response> {
   const headers = {
     Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`,
   };
-  const response = await fetch(`../${path}`, { ...options, headers }).catch(
-    (cause: unknown) => {
-      throw new Error("The server does not answer.", { cause });
-    },
-  );
+  const response = await fetch(`../${path}`, { ...options, headers }).catch((cause: unknown) => {
+    throw new Error("The server does not answer.", { cause });
+  });
   if (response.status === 401) signOut();
   return response;
 }
 
 async function readFailure(response: Response): Promise<Error> {
   const { error } = (await response.json().catch(() => ({}))) as Reply;
-  return new Error(
-    [error?.message ?? `HTTP status ${response.status}`, error?.detail]
-      .filter(Boolean)
-      .join(": "),
-  );
+  return new Error([error?.message ?? `HTTP status ${response.status}`, error?.detail].filter(Boolean).join(": "));
 }
 
 export async function fetchReport<Name extends keyof Reports>(
@@ -57,21 +48,14 @@ export async function fetchReport<Name extends keyof Reports>(
   signal: AbortSignal,
   parameters: Record<string, string> = {},
 ): Promise<Reports[Name]> {
-  const response = await sendRequest(
-    `admin/dashboard/${name}?${new URLSearchParams(parameters).toString()}`,
-    {
-      signal,
-    },
-  );
+  const response = await sendRequest(`admin/dashboard/${name}?${new URLSearchParams(parameters).toString()}`, {
+    signal,
+  });
   if (!response.ok) throw await readFailure(response);
   return (await response.json()) as Reports[Name];
 }
 
-export async function callFunction(
-  kind: "query" | "mutation",
-  name: string,
-  args: unknown,
-): Promise<Reply> {
+export async function callFunction(kind: "query" | "mutation", name: string, args: unknown): Promise<Reply> {
   const response = await sendRequest(`v1/${kind}`, {
     method: "POST",
     body: JSON.stringify({ function: name, args }),
@@ -96,11 +80,7 @@ export async function readEvents(
   if (!response.ok || !response.body) throw await readFailure(response);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let incomplete = "";
-  for (
-    let chunk = await reader.read();
-    !chunk.done;
-    chunk = await reader.read()
-  ) {
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
     const events = (incomplete + chunk.value).split("\n\n");
     incomplete = events.pop() ?? "";
     for (const event of events) {
@@ -110,15 +90,10 @@ export async function readEvents(
   }
 }
 
-export const describeError = (error: unknown) =>
-  error instanceof Error ? error.message : String(error);
+export const describeError = (error: unknown) => (error instanceof Error ? error.message : String(error));
 
 /** Runs task again after each pause until signal aborts, and shows its last failure in banner. */
-export function repeatTask(
-  signal: AbortSignal,
-  banner: HTMLElement,
-  task: () => Promise<void>,
-): void {
+export function repeatTask(signal: AbortSignal, banner: HTMLElement, task: () => Promise<void>): void {
   void (async () => {
     while (!signal.aborted) {
       // Replacing the page's content would drop what the user has selected.

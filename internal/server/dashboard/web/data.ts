@@ -28,18 +28,14 @@ interface Page {
 function renderCell(value: unknown): Child {
   if (value === undefined) return createMuted("–");
   if (value === null || value === "") return createMuted(JSON.stringify(value));
-  const text = (
-    typeof value === "string" ? value : JSON.stringify(value)
-  ).slice(0, maxCellLength);
+  const text = (typeof value === "string" ? value : JSON.stringify(value)).slice(0, maxCellLength);
   return createElement("div", { className: "cell", title: text }, text);
 }
 
 /** The text of a filter is JSON, unless the field holds strings or the text is not JSON. */
 function parseFilter(field: Field | undefined, text: string): unknown {
   try {
-    return field?.type === "string" || field?.type === "id"
-      ? text
-      : JSON.parse(text);
+    return field?.type === "string" || field?.type === "id" ? text : JSON.parse(text);
   } catch {
     return text;
   }
@@ -62,14 +58,9 @@ function renderBrowser(table: Table, pageSignal: AbortSignal): HTMLElement {
   );
   const rows = createTable<Row>(
     table.fields.map(({ name, type, optional }) => ({
-      title: createBox(
-        "stack",
-        name,
-        createMuted(optional ? `${type}, optional` : type),
-      ),
+      title: createBox("stack", name, createMuted(optional ? `${type}, optional` : type)),
       isNumeric: type === "number" || type === "integer",
-      render: (row) =>
-        renderCell(Object.hasOwn(row, name) ? row[name] : undefined),
+      render: (row) => renderCell(Object.hasOwn(row, name) ? row[name] : undefined),
     })),
     "No rows.",
   );
@@ -87,20 +78,15 @@ function renderBrowser(table: Table, pageSignal: AbortSignal): HTMLElement {
     filters.querySelectorAll("input").forEach((input, position) => {
       input.disabled = position > equal.length;
       const field = table.fields.find(({ name }) => name === input.name);
-      if (!input.disabled && input.value !== "")
-        equal.push(parseFilter(field, input.value));
+      if (!input.disabled && input.value !== "") equal.push(parseFilter(field, input.value));
     });
     return equal;
   }
 
   function showPage(newest: Page): void {
-    const previousRows =
-      page && new Set(page.rows.map((row) => JSON.stringify(row)));
+    const previousRows = page && new Set(page.rows.map((row) => JSON.stringify(row)));
     page = newest;
-    rows.setRows(
-      page.rows,
-      (row) => previousRows?.has(JSON.stringify(row)) === false,
-    );
+    rows.setRows(page.rows, (row) => previousRows?.has(JSON.stringify(row)) === false);
     pager.setState(`Page ${cursors.length}`, cursors.length > 1, !page.isDone);
   }
 
@@ -118,25 +104,14 @@ function renderBrowser(table: Table, pageSignal: AbortSignal): HTMLElement {
       cursor: cursors.at(-1),
     };
     repeatTask(signal, banner, () =>
-      readEvents(
-        "_dashboard:listRows",
-        args,
-        signal,
-        (type, { value, timestamp, error }) => {
-          banner.textContent = error?.message ?? "";
-          if (type === "result") showPage(value as Page);
-          if (type === "error") rows.setRows([]);
-          if (!timestamp)
-            status.replaceChildren(createBadge("stale", "warning"));
-          else
-            status.replaceChildren(
-              `as of ${formatTimestamp(timestamp)}`,
-              createBadge("live", "success"),
-            );
-        },
-      ).finally(() => {
-        if (!signal.aborted)
-          status.replaceChildren(createBadge("reconnecting", "warning"));
+      readEvents("_dashboard:listRows", args, signal, (type, { value, timestamp, error }) => {
+        banner.textContent = error?.message ?? "";
+        if (type === "result") showPage(value as Page);
+        if (type === "error") rows.setRows([]);
+        if (!timestamp) status.replaceChildren(createBadge("stale", "warning"));
+        else status.replaceChildren(`as of ${formatTimestamp(timestamp)}`, createBadge("live", "success"));
+      }).finally(() => {
+        if (!signal.aborted) status.replaceChildren(createBadge("reconnecting", "warning"));
       }),
     );
   }
@@ -158,44 +133,18 @@ function renderBrowser(table: Table, pageSignal: AbortSignal): HTMLElement {
   indexSelect.onchange = selectIndex;
   orderSelect.onchange = filters.oninput = () => subscribeToPage([""]);
   selectIndex();
-  const toolbar = createBox(
-    "toolbar",
-    createMuted("Index"),
-    indexSelect,
-    orderSelect,
-    filters,
-  );
-  return createCard(
-    table.name,
-    status,
-    toolbar,
-    banner,
-    rows.element,
-    pager.element,
-  );
+  const toolbar = createBox("toolbar", createMuted("Index"), indexSelect, orderSelect, filters);
+  return createCard(table.name, status, toolbar, banner, rows.element, pager.element);
 }
 
-export function renderData(
-  app: AppReport,
-  selectedName: string,
-  signal: AbortSignal,
-): HTMLElement {
+export function renderData(app: AppReport, selectedName: string, signal: AbortSignal): HTMLElement {
   const tables = app.tables ?? [];
-  const selected =
-    tables.find(({ name }) => name === selectedName) ?? tables[0];
-  if (!selected)
-    return createBox(
-      "card empty",
-      "There are no tables yet. Deploy an app with a schema.",
-    );
+  const selected = tables.find(({ name }) => name === selectedName) ?? tables[0];
+  if (!selected) return createBox("card empty", "There are no tables yet. Deploy an app with a schema.");
   const links = tables.map(({ name }) => ({
     href: `#data/${encodeURIComponent(name)}`,
     isCurrent: name === selected.name,
     content: [name],
   }));
-  return createBox(
-    "split",
-    createSidebar(links),
-    renderBrowser(selected, signal),
-  );
+  return createBox("split", createSidebar(links), renderBrowser(selected, signal));
 }

@@ -4,9 +4,7 @@ export type Child = Node | string;
 
 export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   tag: Tag,
-  properties: Partial<
-    Omit<HTMLElementTagNameMap[Tag], "innerHTML" | "outerHTML">
-  > = {},
+  properties: Partial<Omit<HTMLElementTagNameMap[Tag], "innerHTML" | "outerHTML">> = {},
   ...children: Child[]
 ): HTMLElementTagNameMap[Tag] {
   const element = Object.assign(document.createElement(tag), properties);
@@ -14,54 +12,29 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   return element;
 }
 
-export const createBox = (className: string, ...children: Child[]) =>
-  createElement("div", { className }, ...children);
+export const createBox = (className: string, ...children: Child[]) => createElement("div", { className }, ...children);
 
 export const createCode = (text: string) => createElement("code", {}, text);
 
-export const createMuted = (...children: Child[]) =>
-  createElement("span", { className: "muted" }, ...children);
+export const createMuted = (...children: Child[]) => createElement("span", { className: "muted" }, ...children);
 
-export const createBanner = () =>
-  createElement("p", { className: "banner", role: "alert" });
+export const createBanner = () => createElement("p", { className: "banner", role: "alert" });
 
-export const createBadge = (
-  text: string,
-  tone: "success" | "warning" | "failure" | "accent" | "neutral",
-) => createElement("span", { className: `badge ${tone}` }, text);
+export const createBadge = (text: string, tone: "success" | "warning" | "failure" | "accent" | "neutral") =>
+  createElement("span", { className: `badge ${tone}` }, text);
 
-export function createCard(
-  title: string,
-  note: Child,
-  ...children: Child[]
-): HTMLElement {
-  const header = createElement(
-    "header",
-    {},
-    createElement("h2", {}, title),
-    createMuted(note),
-  );
+export function createCard(title: string, note: Child, ...children: Child[]): HTMLElement {
+  const header = createElement("header", {}, createElement("h2", {}, title), createMuted(note));
   return createElement("section", { className: "card" }, header, ...children);
 }
 
 export const createTile = (label: string, value: string, note: string) =>
-  createBox(
-    "card tile",
-    createMuted(label),
-    createElement("strong", {}, value),
-    createMuted(note),
-  );
+  createBox("card tile", createMuted(label), createElement("strong", {}, value), createMuted(note));
 
 /** A list of links beside a page, with the current one marked. */
-export function createSidebar(
-  items: { href: string; isCurrent: boolean; content: Child[] }[],
-): HTMLElement {
+export function createSidebar(items: { href: string; isCurrent: boolean; content: Child[] }[]): HTMLElement {
   const links = items.map(({ href, isCurrent, content }) =>
-    createElement(
-      "a",
-      { href, ariaCurrent: isCurrent ? "page" : null },
-      ...content,
-    ),
+    createElement("a", { href, ariaCurrent: isCurrent ? "page" : null }, ...content),
   );
   return createElement("nav", { className: "card sidebar" }, ...links);
 }
@@ -74,39 +47,15 @@ export interface Column<Row> {
 
 /** Returns a table and the function that replaces its rows. Its scroll position survives that. */
 export function createTable<Row>(columns: Column<Row>[], emptyText: string) {
-  const createCells = (
-    tag: "th" | "td",
-    getContent: (column: Column<Row>) => Child,
-  ) =>
-    columns.map((column) =>
-      createElement(
-        tag,
-        { className: column.isNumeric ? "numeric" : "" },
-        getContent(column),
-      ),
-    );
+  const createCells = (tag: "th" | "td", getContent: (column: Column<Row>) => Child) =>
+    columns.map((column) => createElement(tag, { className: column.isNumeric ? "numeric" : "" }, getContent(column)));
   const createNote = (text: string) =>
-    createElement(
-      "tr",
-      {},
-      createElement(
-        "td",
-        { className: "empty", colSpan: columns.length },
-        text,
-      ),
-    );
-  const head = createElement(
-    "thead",
-    {},
-    createElement("tr", {}, ...createCells("th", (column) => column.title)),
-  );
+    createElement("tr", {}, createElement("td", { className: "empty", colSpan: columns.length }, text));
+  const head = createElement("thead", {}, createElement("tr", {}, ...createCells("th", (column) => column.title)));
   const body = createElement("tbody", {}, createNote("Loading…"));
   return {
     element: createBox("scroller", createElement("table", {}, head, body)),
-    setRows(
-      rows: Row[] | null,
-      isHighlighted: (row: Row) => boolean = () => false,
-    ): void {
+    setRows(rows: Row[] | null, isHighlighted: (row: Row) => boolean = () => false): void {
       const elements = (rows ?? []).map((row) =>
         createElement(
           "tr",
@@ -114,24 +63,14 @@ export function createTable<Row>(columns: Column<Row>[], emptyText: string) {
           ...createCells("td", (column) => column.render(row)),
         ),
       );
-      body.replaceChildren(
-        ...(elements.length > 0 ? elements : [createNote(emptyText)]),
-      );
+      body.replaceChildren(...(elements.length > 0 ? elements : [createNote(emptyText)]));
     },
   };
 }
 
 export function createPager(onPrevious: () => void, onNext: () => void) {
-  const previous = createElement(
-    "button",
-    { onclick: onPrevious, disabled: true },
-    "Previous",
-  );
-  const next = createElement(
-    "button",
-    { onclick: onNext, disabled: true },
-    "Next",
-  );
+  const previous = createElement("button", { onclick: onPrevious, disabled: true }, "Previous");
+  const next = createElement("button", { onclick: onNext, disabled: true }, "Next");
   const label = createMuted();
   return {
     element: createBox("toolbar pager", label, previous, next),

@@ -9,23 +9,17 @@ const clockFormat = new Intl.DateTimeFormat("en", {
 
 export const formatCount = (count: number) => integerFormat.format(count);
 
-export const formatRate = (rate: number) =>
-  rate < 100 ? rate.toFixed(1).replace(/\.0$/, "") : formatCount(rate);
+export const formatRate = (rate: number) => (rate < 100 ? rate.toFixed(1).replace(/\.0$/, "") : formatCount(rate));
 
 export function formatDuration(seconds: number): string {
   if (seconds === 0) return "0";
   if (seconds < 1e-4) return `${roundedFormat.format(seconds * 1e6)} µs`;
-  return seconds < 1
-    ? `${roundedFormat.format(seconds * 1e3)} ms`
-    : `${roundedFormat.format(seconds)} s`;
+  return seconds < 1 ? `${roundedFormat.format(seconds * 1e3)} ms` : `${roundedFormat.format(seconds)} s`;
 }
 
 export function formatBytes(byteCount: number): string {
   const units = ["B", "KiB", "MiB", "GiB", "TiB"];
-  const exponent = Math.min(
-    Math.floor(Math.log2(Math.max(byteCount, 1)) / 10),
-    units.length - 1,
-  );
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(byteCount, 1)) / 10), units.length - 1);
   return `${roundedFormat.format(byteCount / 1024 ** exponent)} ${units[exponent]}`;
 }
 

@@ -10,12 +10,7 @@ import {
   createTable,
 } from "./dom.js";
 import type { Child, Column } from "./dom.js";
-import {
-  formatBytes,
-  formatCount,
-  formatDuration,
-  formatTimestamp,
-} from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatTimestamp } from "./format.js";
 import type { FunctionCost, QueryCost, QueryReport } from "./reports.js";
 
 const costColumns: Column<FunctionCost>[] = [
@@ -27,8 +22,7 @@ const costColumns: Column<FunctionCost>[] = [
   {
     title: "Mean",
     isNumeric: true,
-    render: (cost) =>
-      formatDuration(cost.runSeconds / Math.max(cost.runCount, 1)),
+    render: (cost) => formatDuration(cost.runSeconds / Math.max(cost.runCount, 1)),
   },
   {
     title: "Total",
@@ -38,9 +32,7 @@ const costColumns: Column<FunctionCost>[] = [
 ];
 
 function describeQuery(query: QueryCost): Child {
-  const claims = (query.claimsRead ?? []).filter(
-    (name) => !name.startsWith("readset:"),
-  );
+  const claims = (query.claimsRead ?? []).filter((name) => !name.startsWith("readset:"));
   const badges = claims.map((name) => createBadge(`per ${name}`, "accent"));
   return createBox(
     "stack",
@@ -52,31 +44,14 @@ function describeQuery(query: QueryCost): Child {
 function describeLastRerun({ lastChange }: QueryCost): Child {
   if (!lastChange) return createMuted("No commit has touched what it read.");
   const { timestamp, key, interval } = lastChange;
-  if (!key)
-    return createMuted(
-      "The change feed was reset, so commits may have been missed.",
-    );
-  const commit = createElement(
-    "span",
-    { title: `timestamp ${timestamp}` },
-    formatTimestamp(timestamp),
-  );
-  let reason: Child[] = [
-    createMuted("in a range that it reads: "),
-    createCode(interval),
-  ];
+  if (!key) return createMuted("The change feed was reset, so commits may have been missed.");
+  const commit = createElement("span", { title: `timestamp ${timestamp}` }, formatTimestamp(timestamp));
+  let reason: Child[] = [createMuted("in a range that it reads: "), createCode(interval)];
   if (interval === key) reason = [createMuted("a row that it reads")];
-  if (!interval)
-    reason = [createMuted("which it read then, and no longer does")];
+  if (!interval) reason = [createMuted("which it read then, and no longer does")];
   return createBox(
     "stack",
-    createBox(
-      "",
-      createMuted("The commit at "),
-      commit,
-      createMuted(" wrote "),
-      createCode(key),
-    ),
+    createBox("", createMuted("The commit at "), commit, createMuted(" wrote "), createCode(key)),
     createBox("", ...reason),
   );
 }
@@ -139,23 +114,11 @@ export function renderQueries(signal: AbortSignal): HTMLElement[] {
   });
   return [
     banner,
-    createCard(
-      "Costliest queries",
-      "on this server, by total run time",
-      queries.element,
-    ),
+    createCard("Costliest queries", "on this server, by total run time", queries.element),
     createBox(
       "columns",
-      createCard(
-        "Cost by function",
-        "since this server started",
-        functions.element,
-      ),
-      createCard(
-        "Hottest keys",
-        "among the recent writes that hit a query",
-        keys.element,
-      ),
+      createCard("Cost by function", "since this server started", functions.element),
+      createCard("Hottest keys", "among the recent writes that hit a query", keys.element),
     ),
   ];
 }

@@ -10,12 +10,7 @@ import {
   createTable,
 } from "./dom.js";
 import type { Column } from "./dom.js";
-import {
-  formatBytes,
-  formatCount,
-  formatDuration,
-  formatRate,
-} from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatRate } from "./format.js";
 import type { Region, StorageNode } from "./reports.js";
 
 const regionColumns: Column<Region>[] = [
@@ -30,12 +25,8 @@ const regionColumns: Column<Region>[] = [
     render: ({ leader, voters, learners, changing }) =>
       createBox(
         "badges",
-        createMuted(
-          voters.filter((voter) => voter !== leader).join(", ") || "–",
-        ),
-        ...learners.map((learner) =>
-          createBadge(`${learner} is catching up`, "accent"),
-        ),
+        createMuted(voters.filter((voter) => voter !== leader).join(", ") || "–"),
+        ...learners.map((learner) => createBadge(`${learner} is catching up`, "accent")),
         changing ? createBadge("moving", "accent") : "",
       ),
   },
@@ -52,16 +43,9 @@ const regionColumns: Column<Region>[] = [
 ];
 
 function describeNodeState(node: StorageNode): HTMLElement {
-  if (!node.live)
-    return createBadge(
-      `silent for ${formatDuration(node.silenceMs / 1000)}`,
-      "failure",
-    );
+  if (!node.live) return createBadge(`silent for ${formatDuration(node.silenceMs / 1000)}`, "failure");
   if (node.diskSlow) return createBadge("slow disk", "warning");
-  return createBadge(
-    node.state,
-    node.state === "active" ? "success" : "warning",
-  );
+  return createBadge(node.state, node.state === "active" ? "success" : "warning");
 }
 
 export function renderStorage(signal: AbortSignal): HTMLElement[] {
@@ -75,11 +59,7 @@ export function renderStorage(signal: AbortSignal): HTMLElement[] {
       {
         title: "Address",
         render: ({ address }) =>
-          createBox(
-            "badges",
-            address,
-            address === oracleLeader ? createBadge("oracle", "accent") : "",
-          ),
+          createBox("badges", address, address === oracleLeader ? createBadge("oracle", "accent") : ""),
       },
       { title: "State", render: describeNodeState },
       { title: "Zone", render: (node) => node.zone || createMuted("–") },
@@ -97,14 +77,8 @@ export function renderStorage(signal: AbortSignal): HTMLElement[] {
     ],
     "No storage node has joined.",
   );
-  const hottestRegions = createTable(
-    regionColumns,
-    "No region is being written.",
-  );
-  const regions = createTable(
-    regionColumns,
-    "There are no regions on this page.",
-  );
+  const hottestRegions = createTable(regionColumns, "No region is being written.");
+  const regions = createTable(regionColumns, "There are no regions on this page.");
   const turnPage = (direction: number) => {
     regionOffset = Math.max(0, regionOffset + direction * regionPageSize);
     refreshTables().catch(() => undefined); // the next refresh shows the failure
@@ -124,28 +98,16 @@ export function renderStorage(signal: AbortSignal): HTMLElement[] {
     const end = offset + (report.regions?.length ?? 0);
     clusterNote.textContent = `cluster ${report.clusterId}`;
     nodes.setRows(report.nodes);
-    hottestRegions.setRows(
-      (report.hottestRegions ?? []).filter(
-        (region) => region.writesPerSecond >= 0.05,
-      ),
-    );
+    hottestRegions.setRows((report.hottestRegions ?? []).filter((region) => region.writesPerSecond >= 0.05));
     regions.setRows(report.regions);
-    pager.setState(
-      `${offset + 1}–${end} of ${formatCount(report.regionCount)}`,
-      offset > 0,
-      end < report.regionCount,
-    );
+    pager.setState(`${offset + 1}–${end} of ${formatCount(report.regionCount)}`, offset > 0, end < report.regionCount);
   }
 
   repeatTask(signal, banner, refreshTables);
   return [
     banner,
     createCard("Storage nodes", clusterNote, nodes.element),
-    createCard(
-      "Hottest ranges",
-      "regions by their write rate",
-      hottestRegions.element,
-    ),
+    createCard("Hottest ranges", "regions by their write rate", hottestRegions.element),
     createCard("All regions", "in key order", regions.element, pager.element),
   ];
 }
