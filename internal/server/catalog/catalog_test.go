@@ -1,0 +1,313 @@
+package catalog_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/function"
+)
+
+type item struct {
+	ID   int     `json:"id"`
+	Rate float64 `json:"rate"`
+	Note string  `json:"note,omitempty"`
+}
+
+type integerItem struct {
+	ID   int    `json:"id"`
+	Rate int    `json:"rate"`
+	Note string `json:"note,omitempty"`
+}
+
+type itemWithoutNote struct {
+	ID   int     `json:"id"`
+	Rate float64 `json:"rate"`
+}
+
+type itemKey struct {
+	ID int `json:"id"`
+}
+
+// newItemApp returns an app with the table "items", and an index if indexFields are given.
+func newItemApp[Row any](version, keyField string, indexFields ...string) *readset.App {
+	app := readset.NewApp()
+	app.Version = version
+	items := readset.NewTable[Row](app, "items", keyField)
+	readset.Query(app, "items:version", func(*readset.QueryContext, struct{}) (string, error) { return version, nil })
+	readset.Mutation(app, "items:put", func(ctx *readset.MutationContext, arguments struct{ Rows []Row }) (any, error) {
+		for _, row := range arguments.Rows {
+			if err := items.Put(ctx, &row); err != nil {
+				return nil, err
+			}
+		}
+		return true, nil
+	})
+	readset.Mutation(app, "items:delete", func(ctx *readset.MutationContext, key itemKey) (bool, error) {
+		return true, items.Delete(ctx, key.ID)
+	})
+	if len(indexFields) > 0 {
+		index := items.NewIndex("sorted", indexFields...)
+		readset.Query(app, "items:compare", func(ctx *readset.QueryContext, _ struct{}) (string, error) {
+			stored, storedErr := items.Query(ctx).Collect()
+			indexed, indexedErr := index.Query(ctx).Collect()
+			return fmt.Sprint(len(indexed) - len(stored)), errors.Join(storedErr, indexedErr)
+		})
+	}
+	return app
+}
+
+// bundles stands in for TypeScript: a bundle is a name, and any padding after a space.
+var bundles = map[string]*readset.App{
+	"plain":       newItemApp[item]("plain", "id"),
+	"plain2":      newItemApp[item]("plain2", "id"),
+	"indexed":     newItemApp[item]("indexed", "id", "rate"),
+	"integer":     newItemApp[integerItem]("integer", "id", "rate"),
+	"withoutNote": newItemApp[itemWithoutNote]("withoutNote", "id"),
+	"rekeyed":     newItemApp[item]("rekeyed", "rate"),
+	"empty":       {Version: "empty"},
+}
+
+func loadBundle(bundle []byte) (catalog.Code, error) {
+	name, _, _ := strings.Cut(string(bundle), " ")
+	if bundles[name] == nil {
+		return nil, errors.New("syntax error")
+	}
+	return bundles[name].Build()
+}
+
+type cluster struct {
+	*testing.T
+	store *kvtest.Store
+}
+
+func newCluster(t *testing.T) *cluster {
+	t.Parallel()
+	return &cluster{T: t, store: kvtest.NewStore(host.NewSystem())}
+}
+
+func (c *cluster) startNode() *catalogtest.Node {
+	return catalogtest.Start(c, catalog.Config{Store: c.store, LoadBundle: loadBundle})
+}
+
+// startLoadedNode deploys "plain" and writes rowCount items.
+func (c *cluster) startLoadedNode(rowCount int) *catalogtest.Node {
+	node := c.startNode()
+	require.NoError(c, c.deploy(node, "plain"))
+	rows := make([]string, rowCount)
+	for id := range rows {
+		rows[id] = fmt.Sprintf(`{"id":%d,"rate":%d}`, id, id%100)
+	}
+	node.MustCall(c, "items:put", `{"Rows":[`+strings.Join(rows, ",")+`]}`)
+	return node
+}
+
+func (c *cluster) deploy(node *catalogtest.Node, bundle string) error {
+	_, err := node.Deploy(c.Context(), []byte(bundle), nil)
+	return err
+}
+
+func (c *cluster) countKeys(prefix ...byte) (count int) {
+	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
+	require.NoError(c, err)
+	for span := (kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}); span.Start != nil; {
+		results, err := c.store.Read(at, []kv.ReadRange{{Span: span}}, catalogtest.Timeout)
+		require.NoError(c, err)
+		count, span.Start = count+len(results[0].Pairs), results[0].ResumeKey
+	}
+	return count
+}
+
+func (c *cluster) waitUntil(condition func() bool) {
+	require.Eventually(c, condition, catalogtest.Timeout, 10*time.Millisecond)
+}
+
+func TestDeployReachesOtherServersAndOldVersionsAreDeleted(t *testing.T) {
+	c := newCluster(t)
+	first, second := c.startNode(), c.startNode()
+	_, err := second.Call("items:version", "")
+	require.ErrorContains(t, err, "does not exist")
+	for _, name := range []string{"plain", "plain2"} {
+		bundle := []byte(name + strings.Repeat(" ", 2<<20))
+		deployment, err := first.Deploy(t.Context(), bundle, nil)
+		require.NoError(t, err)
+		require.False(t, deployment.IsUnchanged)
+		require.Equal(t, `"`+name+`"`, second.MustCall(t, "items:version", ""))
+		deployment, err = second.Deploy(t.Context(), bundle, nil)
+		require.NoError(t, err)
+		require.True(t, deployment.IsUnchanged)
+	}
+	require.ErrorContains(t, c.deploy(first, "broken"), "syntax error")
+	c.waitUntil(func() bool { return c.countKeys(kv.CatalogPrefix) == 4 }) // a record and three chunks
+	require.Equal(t, `"plain2"`, c.startNode().MustCall(t, "items:version", ""))
+}
+
+func TestIndexIsBackfilledUnderWritersAndDeletedWhenDropped(t *testing.T) {
+	const rowCount = 9000
+	c := newCluster(t)
+	deployer, writer := c.startLoadedNode(rowCount), c.startNode()
+	writer.Close() // the deployer does the backfill, and so reports every batch
+	var (
+		writers sync.WaitGroup
+		isDone  atomic.Bool
+	)
+	for seed := range uint64(4) {
+		writers.Go(func() {
+			for random := rand.New(rand.NewPCG(seed, 0)); !isDone.Load(); time.Sleep(time.Millisecond) {
+				id := random.IntN(rowCount + 100)
+				name, arguments := "items:put", fmt.Sprintf(`{"Rows":[{"id":%d,"rate":%d}]}`, id, random.IntN(100))
+				if random.IntN(3) == 0 {
+					name, arguments = "items:delete", fmt.Sprintf(`{"id":%d}`, id)
+				}
+				_, err := writer.Call(name, arguments)
+				assert.NoError(t, err)
+			}
+		})
+	}
+	var rowCounts []int64
+	_, err := deployer.Deploy(t.Context(), []byte("indexed"), func(progress catalog.Progress) {
+		rowCounts = append(rowCounts, progress.RowCount)
+	})
+	isDone.Store(true)
+	writers.Wait()
+	require.NoError(t, err)
+	require.True(t, slices.IsSorted(rowCounts) && len(rowCounts) > 1, "%v", rowCounts)
+	require.Equal(t, `"0"`, writer.MustCall(t, "items:compare", ""))
+
+	remainingCount := c.countKeys(kv.TablePrefix) / 2
+	require.NoError(t, c.deploy(deployer, "plain"))
+	c.waitUntil(func() bool { return c.countKeys(kv.TablePrefix) == remainingCount })
+}
+
+func TestAnotherServerFinishesTheBackfill(t *testing.T) {
+	c := newCluster(t)
+	deployer, survivor := c.startLoadedNode(9000), c.startNode()
+	deployer.Close()
+	ctx, kill := context.WithCancel(t.Context())
+	_, err := deployer.Deploy(ctx, []byte("indexed"), func(catalog.Progress) { kill() })
+	require.ErrorIs(t, err, context.Canceled)
+	require.Equal(t, `"plain"`, survivor.MustCall(t, "items:version", ""))
+	c.waitUntil(func() bool { return survivor.MustCall(t, "items:version", "") == `"indexed"` })
+	require.Equal(t, `"0"`, survivor.MustCall(t, "items:compare", ""))
+}
+
+func TestViolatedSchemaIsRefusedWithAnExampleRow(t *testing.T) {
+	c := newCluster(t)
+	node := c.startLoadedNode(3000)
+	node.MustCall(t, "items:put", `{"Rows":[{"id":2500,"rate":1.5,"note":"x"}]}`)
+	const example = `; the row with primary key [2500] is {"id":2500,"rate":1.5,"note":"x"}`
+	for bundle, expected := range map[string]string{
+		"integer":     `got another number` + example,
+		"withoutNote": `field "note": no such field is declared` + example,
+		"rekeyed":     `must have no rows; the row with primary key [0]`,
+		"empty":       `must have no rows; the row with primary key [0]`,
+	} {
+		require.ErrorContains(t, c.deploy(node, bundle), expected)
+		require.Equal(t, `"plain"`, node.MustCall(t, "items:version", ""))
+	}
+	c.waitUntil(func() bool { return c.countKeys(kv.TablePrefix) == 3000 }) // without the partial index
+
+	node.MustCall(t, "items:delete", `{"id":2500}`)
+	require.NoError(t, c.deploy(node, "withoutNote"))
+	require.NoError(t, c.deploy(node, "integer"))
+	require.Equal(t, `"0"`, node.MustCall(t, "items:compare", ""))
+}
+
+func TestWriteBehindTheScanRefusesTheSchema(t *testing.T) {
+	c := newCluster(t)
+	node := c.startLoadedNode(5000)
+	node.Close() // only Deploy advances the change
+	_, err := node.Deploy(t.Context(), []byte("integer"), func(catalog.Progress) {
+		node.MustCall(t, "items:put", `{"Rows":[{"id":7,"rate":0.5}]}`)
+	})
+	require.ErrorContains(t, err, `a running mutation wrote a row that violates it: table "items": field "rate"`)
+}
+
+// hookedStore calls beforeActivation ahead of each change of the catalog version.
+type hookedStore struct {
+	kv.Store
+	beforeActivation func()
+}
+
+func (s hookedStore) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
+	s.beforeActivation()
+	return s.Store.ActivateCatalog(expectedVersion, version, timeout)
+}
+
+func TestViolatingWriteAndSchemaNeverBothSucceed(t *testing.T) {
+	for activationIndex := range 3 {
+		t.Run(fmt.Sprint("before activation ", activationIndex), func(t *testing.T) {
+			c := newCluster(t)
+			writer := c.startLoadedNode(10)
+			writer.Close()
+			var writeErr error
+			activationCount := 0
+			deployer := catalogtest.Start(t, catalog.Config{LoadBundle: loadBundle, Store: hookedStore{c.store, func() {
+				if activationCount++; activationCount == activationIndex+1 {
+					_, writeErr = writer.Call("items:put", `{"Rows":[{"id":1,"rate":0.5}]}`)
+				}
+			}}})
+			deployer.Close()
+			deployErr := c.deploy(deployer, "integer")
+			require.Equal(t, activationIndex == 2, writeErr != nil, "%v", writeErr)
+			require.Equal(t, activationIndex == 2, deployErr == nil, "%v", deployErr)
+		})
+	}
+}
+
+func TestGoUpgradeAndRollback(t *testing.T) {
+	c := newCluster(t)
+	startGoNode := func(name string) *catalogtest.Node {
+		goApp, err := bundles[name].Build()
+		require.NoError(t, err)
+		return catalogtest.Start(t, catalog.Config{Store: c.store, GoApp: goApp, LoadBundle: loadBundle})
+	}
+	old := startGoNode("plain")
+	require.Error(t, old.CheckReady())
+	require.NoError(t, old.RegisterGoApp(t.Context(), false))
+	old.MustCall(t, "items:put", `{"Rows":[{"id":1,"rate":1}]}`)
+
+	var starts sync.WaitGroup
+	for range 5 {
+		node := startGoNode("indexed")
+		starts.Go(func() {
+			assert.NoError(t, node.RegisterGoApp(t.Context(), false))
+			assert.NoError(t, node.CheckReady())
+		})
+	}
+	starts.Wait()
+	_, err := old.Call("items:version", "")
+	failure, _ := errors.AsType[*function.Error](err)
+	require.Equal(t, function.CodeUnavailable, failure.Code)
+	require.Error(t, old.CheckReady())
+	require.ErrorContains(t, c.deploy(old, "indexed"), "defined both in Go and in TypeScript")
+
+	restarted := startGoNode("plain")
+	require.ErrorContains(t, restarted.RegisterGoApp(t.Context(), false), "--rollback")
+	require.NoError(t, restarted.RegisterGoApp(t.Context(), true))
+	require.Equal(t, `"plain"`, old.MustCall(t, "items:version", ""))
+}
+
+func TestNewerRecordFormatIsRefused(t *testing.T) {
+	c := newCluster(t)
+	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":2,"active":[]}`)})
+	require.NoError(t, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
+	_, err := c.startNode().Call("items:version", "")
+	require.ErrorContains(t, err, "format version 2")
+}

@@ -1,0 +1,206 @@
+package job_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/job"
+	"github.com/readset/readset/internal/server/table"
+)
+
+type execution struct {
+	Name    string `json:"name"`
+	IsEarly bool   `json:"isEarly"`
+}
+
+type order struct {
+	Name        string `json:"name"`
+	DelayMillis int    `json:"delayMillis,omitempty"`
+	DueMillis   int64  `json:"dueMillis,omitempty"`
+	Count       int    `json:"count,omitempty"` // of copies, beyond the first
+	Fails       string `json:"fails,omitempty"` // the function that returns an error
+}
+
+func newApp() *readset.App {
+	app := readset.NewApp()
+	app.Version = "1"
+	executions := readset.NewTable[execution](app, "executions") // a repeated run adds a row
+	blockers := readset.NewTable[execution](app, "blockers", "name")
+	readset.InternalMutation(app, "jobs:execute", func(ctx *readset.MutationContext, o order) (bool, error) {
+		err := executions.Insert(ctx, &execution{Name: o.Name, IsEarly: ctx.Now().UnixMilli() < o.DueMillis})
+		if o.Name == "blocked" {
+			_, err = blockers.Get(ctx, o.Name)
+		}
+		if o.Fails == "execute" {
+			err = errors.New("failed")
+		}
+		return true, err
+	})
+	readset.Mutation(app, "jobs:schedule", func(ctx *readset.MutationContext, o order) (id string, err error) {
+		delay := time.Duration(o.DelayMillis) * time.Millisecond
+		o.DueMillis = ctx.Now().Add(delay).UnixMilli()
+		for range o.Count + 1 {
+			id, err = ctx.RunAfter(delay, "jobs:execute", o)
+		}
+		if o.Fails == "schedule" {
+			err = errors.New("failed")
+		}
+		return id, err
+	})
+	readset.Mutation(app, "jobs:cancel", func(ctx *readset.MutationContext, o order) (bool, error) { return ctx.Cancel(o.Name) })
+	readset.Mutation(app, "jobs:misspell", func(ctx *readset.MutationContext, o order) (string, error) {
+		return ctx.RunAfter(0, o.Name, map[string]int{"name": 1})
+	})
+	readset.Query(app, "jobs:count", func(ctx *readset.QueryContext, _ struct{}) (map[string]int, error) {
+		rows, err := executions.Query(ctx).Collect()
+		counts := map[string]int{}
+		for _, row := range rows {
+			if counts[row.Name]++; row.IsEarly {
+				counts["early"]++
+			}
+		}
+		return counts, err
+	})
+	return app
+}
+
+type cluster struct {
+	*testing.T
+	*catalogtest.Node
+	store *kvtest.Store
+}
+
+func newCluster(t *testing.T) *cluster {
+	t.Parallel()
+	store := kvtest.NewStore(host.NewSystem())
+	return &cluster{t, catalogtest.StartApp(t, store, newApp()), store}
+}
+
+func (c *cluster) startRunner() (stop func()) {
+	watcher := job.NewWatcher(c.store)
+	node := catalogtest.StartApp(c.T, watcher, newApp())
+	runner := job.NewRunner(job.Config{Watcher: watcher, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
+	ctx, cancel := context.WithCancel(c.Context())
+	var running sync.WaitGroup
+	running.Go(func() { runner.Run(ctx) })
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	c.Cleanup(stop)
+	return stop
+}
+
+func (c *cluster) schedule(arguments string) string {
+	return c.MustCall(c.T, "jobs:schedule", arguments)
+}
+
+// requireCounts waits until pendingCount jobs remain, and then compares the executions.
+func (c *cluster) requireCounts(pendingCount int, expected string) {
+	require.Eventually(c.T, func() bool {
+		results, err := c.store.Read(c.store.GetNewestStamp(), []kv.ReadRange{{Span: table.GetJobSpan()}}, catalogtest.Timeout)
+		return err == nil && len(results[0].Pairs) == pendingCount
+	}, catalogtest.Timeout, 5*time.Millisecond)
+	require.JSONEq(c.T, expected, c.MustCall(c.T, "jobs:count", ""))
+}
+
+func TestJobsRunOnceAndNeverEarly(t *testing.T) {
+	c := newCluster(t)
+	c.schedule(`{"name":"beforeStart","count":599}`)
+	for range 3 {
+		c.startRunner()
+	}
+	c.schedule(`{"name":"distant","delayMillis":86400000}`)
+	c.schedule(`{"name":"delayed","delayMillis":200,"count":49}`)
+	c.schedule(`{"name":"thrown","fails":"execute"}`)
+	_, err := c.Call("jobs:schedule", `{"name":"aborted","fails":"schedule"}`)
+	require.Error(t, err)
+	c.requireCounts(1, `{"beforeStart":600,"delayed":50}`)
+}
+
+func TestSurvivorRunsJobsWhicheverServerStops(t *testing.T) {
+	for stoppedIndex := range 2 {
+		t.Run(fmt.Sprint(stoppedIndex), func(t *testing.T) {
+			c := newCluster(t)
+			stops := []func(){c.startRunner(), c.startRunner()}
+			for range 20 { // one server ends up standing by
+				c.schedule(`{"name":"first","delayMillis":5}`)
+			}
+			c.requireCounts(0, `{"first":20}`)
+			c.schedule(`{"name":"second","delayMillis":100}`)
+			stops[stoppedIndex]()
+			c.requireCounts(0, `{"first":20,"second":1}`)
+		})
+	}
+}
+
+func TestCancel(t *testing.T) {
+	c := newCluster(t)
+	canceledID, executedID := c.schedule(`{"name":"canceled"}`), c.schedule(`{"name":"executed"}`)
+	require.Equal(t, "true", c.MustCall(t, "jobs:cancel", `{"name":`+canceledID+`}`))
+	c.startRunner()
+	c.requireCounts(0, `{"executed":1}`)
+	require.Equal(t, "false", c.MustCall(t, "jobs:cancel", `{"name":`+executedID+`}`))
+}
+
+func TestMistakesAreReportedToTheSchedulingMutation(t *testing.T) {
+	c := newCluster(t)
+	for name, expected := range map[string]string{
+		"jobs:missing": "there is no such mutation",
+		"jobs:count":   "there is no such mutation",
+		"jobs:execute": `field "name": expected a string`,
+	} {
+		_, err := c.Call("jobs:misspell", `{"name":"`+name+`"}`)
+		require.ErrorContains(t, err, expected)
+	}
+	_, err := c.Call("jobs:cancel", `{"name":"x"}`)
+	require.ErrorContains(t, err, "not the id of a scheduled mutation")
+}
+
+func TestJobMissedByTheFeedRunsAfterTheReset(t *testing.T) {
+	c := newCluster(t)
+	c.startRunner()
+	c.schedule(`{"name":"first"}`)
+	c.requireCounts(0, `{"first":1}`)
+	c.store.PauseFeed()
+	c.schedule(`{"name":"missed"}`)
+	c.store.ResetFeed()
+	c.requireCounts(0, `{"first":1,"missed":1}`)
+}
+
+func TestJobOnStalledRegionDelaysNoOther(t *testing.T) {
+	c := newCluster(t)
+	c.startRunner()
+	tables, err := c.GetSchema(c.store.GetNewestStamp())
+	require.NoError(t, err)
+	resume := c.store.StallSpan(tables.Tables[1].Primary.GetSpan())
+	c.schedule(`{"name":"blocked"}`)
+	c.schedule(`{"name":"other"}`)
+	c.requireCounts(1, `{"other":1}`)
+	resume()
+	c.requireCounts(0, `{"other":1,"blocked":1}`)
+}
+
+func TestIdleRunnerReadsNothing(t *testing.T) {
+	c := newCluster(t)
+	c.startRunner()
+	c.schedule(`{"name":"distant","delayMillis":86400000}`)
+	const quietPeriod = 2 * time.Second // longer than any delay of the runner or of catalog maintenance
+	require.Eventually(t, func() bool {
+		readCount := c.store.GetReadCount()
+		time.Sleep(quietPeriod)
+		return c.store.GetReadCount() == readCount
+	}, catalogtest.Timeout, time.Millisecond)
+}
