@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -15,7 +14,6 @@ import (
 
 // Limits of mutations.
 const (
-	MaxConcurrentCount = 8192
 	// MaxReplyBytes bounds the result of a mutation, which is stored with its request record.
 	MaxReplyBytes = 2 << 20
 	// MaxClockSkew is how far the time in a request id may be in the future.
@@ -43,10 +41,9 @@ type Reply struct {
 
 // Executor runs the mutations of clients. It is safe for concurrent use.
 type Executor struct {
-	transactor   *Transactor
-	catalog      function.Catalog
-	admit        func() error
-	runningCount atomic.Int64
+	transactor *Transactor
+	catalog    function.Catalog
+	admit      func() error
 }
 
 // NewExecutor returns an Executor that refuses a mutation if admit returns an error.
@@ -71,13 +68,13 @@ func (e *Executor) Execute(request Request, timeout time.Duration) (Reply, error
 
 func (e *Executor) executeRequest(request *Request, deadline time.Duration) (Reply, error) {
 	t := e.transactor
-	defer e.runningCount.Add(-1)
-	if e.runningCount.Add(1) > MaxConcurrentCount {
-		return Reply{}, function.NewError(function.CodeOverloaded, "server is running its limit of %d mutations", MaxConcurrentCount)
-	}
 	if err := e.admit(); err != nil {
 		return Reply{}, err
 	}
+	if err := t.limiter.acquire(t.host.Now()); err != nil {
+		return Reply{}, err
+	}
+	defer t.limiter.release()
 	identified, err := identifyRequest(request, t.host.WallClock())
 	if err != nil {
 		return Reply{}, err

@@ -1,10 +1,10 @@
 package mutation
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -72,23 +72,27 @@ func newMutation(update func(value string) (newValue, result string)) *functiont
 	}}
 }
 
+func newProgram() functiontest.Program {
+	return functiontest.Program{
+		"increment": newMutation(func(value string) (string, string) {
+			number, _ := strconv.Atoi(value)
+			return strconv.Itoa(number + 1), strconv.Itoa(number + 1)
+		}),
+		"claim": newMutation(func(value string) (string, string) {
+			if value != "" {
+				return "", "throw"
+			}
+			return "claimed", "true"
+		}),
+	}
+}
+
 func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := host.NewSystem()
 		f := &fixture{store: &faultyStore{Store: kvtest.NewStore(h)}}
 		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) { return commit() }
-		f.catalog.SetProgram(0, functiontest.Program{
-			"increment": newMutation(func(value string) (string, string) {
-				number, _ := strconv.Atoi(value)
-				return strconv.Itoa(number + 1), strconv.Itoa(number + 1)
-			}),
-			"claim": newMutation(func(value string) (string, string) {
-				if value != "" {
-					return "", "throw"
-				}
-				return "claimed", "true"
-			}),
-		})
+		f.catalog.SetProgram(0, newProgram())
 		c := cache.New(cache.Config{Host: h, Store: f.store})
 		defer c.Close()
 		synctest.Wait()
@@ -100,7 +104,7 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 
 func newRequest(name, key string) Request {
 	id := uuid.New()
-	id[0], id[1], id[6] = 0, 0, 0x70 // a time in the past, and version 7
+	copy(id[:], binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli())<<16|0x7000)) // version 7, on the test's clock
 	return Request{Function: name, Arguments: fmt.Appendf(nil, "%q", key), ID: id}
 }
 
@@ -118,23 +122,6 @@ func (f *fixture) requireFailure(t *testing.T, request Request, expected functio
 	var failure *function.Error
 	require.ErrorAs(t, err, &failure)
 	require.Equal(t, expected, failure.Code)
-}
-
-func (f *fixture) executeConcurrently(t *testing.T, name string, count int) map[string]int {
-	var group sync.WaitGroup
-	var mutex sync.Mutex
-	countsByValue := map[string]int{}
-	for range count {
-		group.Go(func() {
-			reply, err := f.Execute(newRequest(name, "a"), testTimeout)
-			assert.NoError(t, err)
-			mutex.Lock()
-			defer mutex.Unlock()
-			countsByValue[string(reply.Value)]++
-		})
-	}
-	group.Wait()
-	return countsByValue
 }
 
 func TestRetryReturnsTheStoredReply(t *testing.T) {
@@ -190,14 +177,14 @@ func TestStaleCacheIsCaughtByValidation(t *testing.T) {
 
 func TestConcurrentClaimsHaveOneWinner(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		require.Equal(t, map[string]int{"true": 1, "": 499}, f.executeConcurrently(t, "claim", 500))
+		require.Equal(t, map[string]int{"true": 1, "": 499}, executors{f.Executor}.executeConcurrently(t, 500, "claim", "a"))
 		require.EqualValues(t, 500, f.store.commitCount.Load())
 	})
 }
 
 func TestHotCounterTakesOneAttemptPerIncrement(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		require.Len(t, f.executeConcurrently(t, "increment", 500), 500)
+		require.Len(t, executors{f.Executor}.executeConcurrently(t, 500, "increment", "a"), 500)
 		require.EqualValues(t, 500, f.store.commitCount.Load())
 		f.requireValue(t, newRequest("increment", "a"), "501")
 	})

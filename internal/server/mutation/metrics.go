@@ -11,8 +11,11 @@ type metrics struct {
 	retries, failures *prometheus.CounterVec
 }
 
-func newMetrics(registerer prometheus.Registerer) metrics {
+func newMetrics(registerer prometheus.Registerer, concurrency *limiter) metrics {
 	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "readset_mutation_concurrency_limit", Help: "Mutations that may be in progress. It falls while commits are slow.",
+	}, func() float64 { return float64(concurrency.getLimit()) })
 	return metrics{
 		latency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "readset_mutation_seconds",

@@ -47,6 +47,7 @@ type Transactor struct {
 	cache   *cache.Cache
 	metrics metrics
 	queues  keyQueues
+	limiter limiter
 
 	mutex     sync.Mutex
 	snapshots []*cache.Snapshot // unused ones
@@ -54,13 +55,15 @@ type Transactor struct {
 
 // NewTransactor returns a Transactor.
 func NewTransactor(config Config) *Transactor {
-	return &Transactor{
+	t := &Transactor{
 		host:    config.Host,
 		store:   config.Store,
 		cache:   config.Cache,
-		metrics: newMetrics(config.Registerer),
+		limiter: limiter{limit: MaxConcurrentCount},
 		queues:  keyQueues{host: config.Host, byKey: map[string]*keyQueue{}},
 	}
+	t.metrics = newMetrics(config.Registerer, &t.limiter)
+	return t
 }
 
 // Transact commits the writes that body returns, and returns the commit timestamp. body may run
@@ -169,13 +172,15 @@ func (x *transaction) runAttempt() (kv.CommitResult, error) {
 			return kv.CommitResult{}, errSuperseded
 		}
 	}
-	timeout := x.getTimeout()
-	if timeout <= 0 {
+	startTime := x.host.Now()
+	if startTime >= x.deadline {
 		return kv.CommitResult{}, kv.ErrUnavailable
 	}
 	attempt := x.Transaction
-	result, err := x.store.Commit(&attempt, timeout)
+	result, err := x.store.Commit(&attempt, x.deadline-startTime)
 	if err == nil && !result.IsDuplicate {
+		now := x.host.Now()
+		x.limiter.recordCommit(now, now-startTime)
 		x.ticket.stamp = kv.Stamp{Timestamp: result.Timestamp, CatalogVersion: x.Snapshot.CatalogVersion}
 	}
 	return result, err

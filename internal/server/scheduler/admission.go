@@ -23,7 +23,7 @@ type stampQueue struct {
 }
 
 func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
-	if err := s.admitSubscription(); err != nil {
+	if err := s.checkLoad(refusedSubscription, &maxLoadForSubscriptions); err != nil {
 		return err
 	}
 	s.mutex.Lock()

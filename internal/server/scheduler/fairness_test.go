@@ -11,11 +11,13 @@ import (
 	"github.com/readset/readset/internal/server/function/functiontest"
 )
 
-// subscribeHerd starts distinct queries that read the key "hot" and take 1 ms of virtual time.
+// subscribeHerd starts distinct queries that read the key "hot" and their own number. Once either
+// is set, a run takes 1 ms of virtual time.
 func (f *fixture) subscribeHerd(queryCount int) []*recorder {
 	f.program["herd"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+		own, _ := call.Snapshot.Get(parseKey(call))
 		value, err := call.Snapshot.Get([]byte("hot"))
-		if value != nil {
+		if value != nil || own != nil {
 			time.Sleep(time.Millisecond)
 		}
 		return function.Outcome{Value: value}, err
@@ -44,24 +46,62 @@ func TestHerdDoesNotDelayBystanders(t *testing.T) {
 	})
 }
 
+// getAdmissions reports whether a query and a mutation are admitted.
+func (f *fixture) getAdmissions() [2]bool {
+	subscription, err := f.Subscribe(newRequest("get", "a"), &recorder{t: f.t})
+	if err != nil {
+		require.Equal(f.t, function.CodeOverloaded, toFailure(err).Code)
+	} else {
+		subscription.Close()
+	}
+	return [2]bool{err == nil, f.AdmitMutation() == nil}
+}
+
 func TestOverloadRefusesSubscriptionsThenMutationsAndRecovers(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		f.subscribeHerd(2600)
-		getAdmissions := func() [2]bool {
-			_, _, err := f.Query(newRequest("get", "a"), time.Second)
-			if err != nil {
-				require.Equal(t, function.CodeOverloaded, toFailure(err).Code)
+	for name, isHerd := range map[string]bool{"one commit": true, "many commits": false} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			subscribers := f.subscribeHerd(3600)
+			startTime := time.Now()
+			if isHerd {
+				f.write("hot", "1")
+			} else {
+				for index := range subscribers {
+					f.commit(strconv.Itoa(index), "1")
+				}
 			}
-			return [2]bool{err == nil, f.AdmitMutation() == nil}
+			var states [][2]bool
+			var firstRefusalDelay time.Duration
+			for range 200 {
+				if state := f.getAdmissions(); len(states) == 0 || state != states[len(states)-1] {
+					if states = append(states, state); len(states) == 2 {
+						firstRefusalDelay = time.Since(startTime)
+					}
+				}
+				sleepFor(10 * time.Millisecond)
+			}
+			require.Equal(t, [][2]bool{{true, true}, {false, true}, {false, false}}, states[:3], name)
+			require.Equal(t, [2]bool{true, true}, f.getAdmissions(), name)
+			require.Equal(t, isHerd, firstRefusalDelay > time.Second, name)
+		})
+	}
+}
+
+func TestColdSubscriptionsOnSlowStorageDoNotDelayReruns(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		existing := f.subscribe(newRequest("get", "a"))
+		f.store.readDelay.Store(int64(300 * time.Millisecond))
+		var cold []*recorder
+		for index := range 2 * maxBlockedCount {
+			cold = append(cold, f.subscribe(newRequest("get", strconv.Itoa(index))))
 		}
-		f.write("hot", "1")
-		require.Equal(t, [2]bool{true, true}, getAdmissions())
-		sleepFor(700 * time.Millisecond)
-		require.Equal(t, [2]bool{false, true}, getAdmissions())
-		sleepFor(450 * time.Millisecond)
-		require.Equal(t, [2]bool{false, false}, getAdmissions())
-		sleepFor(time.Second)
-		require.Equal(t, [2]bool{true, true}, getAdmissions())
+		for index := range 30 {
+			timestamp := f.write("a", strconv.Itoa(index))
+			require.GreaterOrEqual(t, existing.getLabel(), timestamp)
+			sleepFor(100 * time.Millisecond)
+		}
+		for _, r := range cold {
+			require.NotZero(t, r.getLabel())
+		}
 	})
 }
 

@@ -26,7 +26,7 @@ import (
 // laggingStore delivers commits at once, and frontiers after a delay.
 type laggingStore struct {
 	*kvtest.Store
-	frontierDelay atomic.Int64 // a time.Duration
+	readDelay, frontierDelay atomic.Int64 // of time.Duration
 	// promptSpan, if set before the first delay, is exempt from it.
 	promptSpan kv.Span
 }
@@ -43,6 +43,11 @@ func (f mixedFrontier) Get(span kv.Span) kv.Timestamp {
 		return f.prompt.Get(span)
 	}
 	return f.Frontier.Get(span)
+}
+
+func (s *laggingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	time.Sleep(time.Duration(s.readDelay.Load()))
+	return s.Store.Read(at, ranges, timeout)
 }
 
 func (s *laggingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {

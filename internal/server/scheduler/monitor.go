@@ -2,13 +2,11 @@ package scheduler
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
-	"github.com/readset/readset/internal/server/function"
 )
 
 const (
@@ -23,40 +21,7 @@ const (
 	staleDelay       = 1500 * time.Millisecond
 	staleCheckPeriod = 250 * time.Millisecond
 	sweepChunkSize   = 1024
-
-	// The queueing delays at which work is refused. Existing subscriptions come first.
-	maxPushDelayForSubscriptions = 500 * time.Millisecond
-	maxPushDelayForMutations     = time.Second
-	maxAdmissionDelay            = time.Second
 )
-
-// load is the last measurement of the worker queues, as durations.
-type load struct {
-	pushDelay, admissionDelay atomic.Int64
-}
-
-// AdmitMutation returns a retryable *function.Error while re-runs are too far behind.
-func (s *Scheduler) AdmitMutation() error {
-	if delay := time.Duration(s.load.pushDelay.Load()); delay > maxPushDelayForMutations {
-		return s.refuse(refusedMutation, "pushes are %v behind; mutations are refused above %v", delay.Round(time.Millisecond), maxPushDelayForMutations)
-	}
-	return nil
-}
-
-func (s *Scheduler) admitSubscription() error {
-	if delay := time.Duration(s.load.pushDelay.Load()); delay > maxPushDelayForSubscriptions {
-		return s.refuse(refusedSubscription, "pushes are %v behind; queries are refused above %v", delay.Round(time.Millisecond), maxPushDelayForSubscriptions)
-	}
-	if delay := time.Duration(s.load.admissionDelay.Load()); delay > maxAdmissionDelay {
-		return s.refuse(refusedSubscription, "new queries wait %v; more are refused above %v", delay.Round(time.Millisecond), maxAdmissionDelay)
-	}
-	return nil
-}
-
-func (s *Scheduler) refuse(kind string, format string, arguments ...any) error {
-	s.metrics.refusals.WithLabelValues(kind).Inc()
-	return function.NewError(function.CodeOverloaded, format, arguments...)
-}
 
 // probeOracle keeps Store.GetNewestStamp advancing on an idle server, which reveals a deploy and
 // gives stalled frontiers something to fall behind.
@@ -79,10 +44,7 @@ func (s *Scheduler) monitorQueues() {
 	var candidate kv.Stamp
 	var candidateTime time.Duration
 	for ; !s.isClosed.Load(); host.Sleep(s.host, monitorPeriod) {
-		pushDelay, admissionDelay := s.pool.measureDelays(&s.admissionCause)
-		s.load.pushDelay.Store(int64(pushDelay))
-		s.load.admissionDelay.Store(int64(admissionDelay))
-
+		s.load.Store(s.pool.measureLoad(&s.admissionCause))
 		now, newest := s.host.Now(), s.store.GetNewestStamp()
 		s.observeCatalog(newest)
 		if s.cache.GetFrontier().GetMinimum() >= candidate.Timestamp || now-candidateTime >= recentStampDelay {

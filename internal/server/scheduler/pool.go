@@ -19,7 +19,10 @@ const (
 	// overrunTime is how long a job may keep its slot.
 	overrunTime = 10 * time.Millisecond
 	// maxBlockedCount bounds the runs that wait for storage without a slot.
-	maxBlockedCount = 256
+	maxBlockedCount = 512
+	// maxBackgroundBlockedCount is the number of blocked runs at which background causes are
+	// suspended, so that a cold start leaves room in storage and here for re-runs.
+	maxBackgroundBlockedCount = 128
 )
 
 type job interface {
@@ -31,11 +34,13 @@ type jobFunc func(w *worker)
 func (f jobFunc) runJob(w *worker) { f(w) }
 
 // cause is the queue of the jobs that one event created, such as a commit or a deploy. It is used
-// with one pool, whose mutex guards jobs.
+// with one pool, whose mutex guards the other fields.
 type cause struct {
 	// isBackground marks work that the push deadline does not depend on.
 	isBackground bool
 	jobs         fifo[queuedJob]
+	isSuspended  bool
+	turnTime     time.Duration // when it began to wait for its next turn
 }
 
 type queuedJob struct {
@@ -54,8 +59,9 @@ type pool struct {
 
 	mutex                      sync.Mutex
 	rotation                   fifo[*cause] // those with jobs
-	jobCount                   int
-	active                     []*worker // hold a slot
+	suspended                  []*cause     // have jobs too
+	jobCount                   int          // of the causes in rotation
+	active                     []*worker    // hold a slot
 	idle                       []*worker
 	blockedCount, overrunCount int
 	isWatching, isClosed       bool
@@ -96,11 +102,41 @@ func (p *pool) submit(reason *cause, added job) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if reason.jobs.getLength() == 0 {
-		p.rotation.push(reason)
+		p.rotateCause(reason, now)
 	}
 	reason.jobs.push(queuedJob{added, now})
-	p.jobCount++
-	p.startWorker(now)
+	if !reason.isSuspended {
+		p.jobCount++
+		p.startWorker(now)
+	}
+}
+
+func (p *pool) rotateCause(reason *cause, now time.Duration) {
+	reason.turnTime = now
+	p.rotation.push(reason)
+}
+
+// chooseCause removes the next cause from the rotation, or returns nil.
+func (p *pool) chooseCause(now time.Duration) *cause {
+	isSuspending := p.blockedCount >= maxBackgroundBlockedCount
+	if !isSuspending && len(p.suspended) > 0 {
+		for _, reason := range p.suspended {
+			reason.isSuspended = false
+			p.jobCount += reason.jobs.getLength()
+			p.rotateCause(reason, now)
+		}
+		p.suspended = nil
+	}
+	for p.rotation.getLength() > 0 {
+		reason := p.rotation.pop()
+		if !isSuspending || !reason.isBackground {
+			return reason
+		}
+		reason.isSuspended = true
+		p.jobCount -= reason.jobs.getLength()
+		p.suspended = append(p.suspended, reason)
+	}
+	return nil
 }
 
 // startWorker gives a free slot to a worker if the backlog justifies it.
@@ -155,17 +191,21 @@ func (p *pool) takeJob(w *worker) (next job, isClosed bool) {
 	if p.isClosed {
 		return nil, true
 	}
-	if !hasSlot || p.jobCount == 0 {
+	var reason *cause
+	if hasSlot {
+		reason = p.chooseCause(now)
+	}
+	if reason == nil {
 		p.removeActive(w)
 		p.idle = append(p.idle, w)
 		return nil, false
 	}
-	reason := p.rotation.pop()
 	next = reason.jobs.pop().job
 	if reason.jobs.getLength() > 0 {
-		p.rotation.push(reason)
+		p.rotateCause(reason, now)
 	}
 	p.jobCount--
+	p.startWorker(now)
 	w.jobStartTime = now
 	p.watchOverruns()
 	return next, false
@@ -224,20 +264,26 @@ func (p *pool) releaseOverruns() {
 	}
 }
 
-// measureDelays returns the age of the oldest queued job of foreground causes, and of one cause.
-func (p *pool) measureDelays(reason *cause) (foreground, ofCause time.Duration) {
+// measureLoad returns the current queueing delays.
+func (p *pool) measureLoad(admissionCause *cause) *load {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	measured := &load{admissionDelay: admissionCause.getAge(now)}
 	for _, waiting := range p.rotation.getElements() {
-		age := now - waiting.jobs.getElements()[0].submitTime
-		if waiting == reason {
-			ofCause = age
-		} else if !waiting.isBackground {
-			foreground = max(foreground, age)
+		measured.turnDelay = max(measured.turnDelay, now-waiting.turnTime)
+		if !waiting.isBackground {
+			measured.pushDelay = max(measured.pushDelay, waiting.getAge(now))
 		}
 	}
-	return foreground, ofCause
+	return measured
+}
+
+func (c *cause) getAge(now time.Duration) time.Duration {
+	if c.jobs.getLength() == 0 {
+		return 0
+	}
+	return now - c.jobs.getElements()[0].submitTime
 }
 
 // runFunction leaves the read set in w.snapshot.

@@ -61,7 +61,7 @@ type Scheduler struct {
 
 	isClosed          atomic.Bool
 	requestedProgress atomic.Uint64 // the highest timestamp passed to Store.RequestProgress
-	load              load
+	load              atomic.Pointer[load]
 
 	// recent trails the newest stamp by enough that frontiers have normally reached it. A run
 	// prefers it to an older stamp, which the cache might no longer answer.
@@ -104,6 +104,7 @@ func New(config Config) *Scheduler {
 	workerCount := cmp.Or(config.WorkerCount, chooseWorkerCount(runtime.GOMAXPROCS(0)))
 	s.pool = newPool(s.host, s.cache, workerCount, workerCount)
 	s.expensivePool = newPool(s.host, s.cache, max(2, workerCount/2), 0)
+	s.load.Store(&load{})
 	s.recent.Store(&kv.Stamp{})
 	s.deployed.Store(&kv.Stamp{})
 	s.stampRequests.signal = s.host.NewSignal()

@@ -104,7 +104,7 @@ func (w *writeSamples) rankKeys() []KeyStatistics {
 func (s *Scheduler) GetSummary() Summary {
 	frontier, newest := s.cache.GetFrontier(), s.store.GetNewestStamp().Timestamp
 	summary := Summary{
-		PushDelaySeconds: time.Duration(s.load.pushDelay.Load()).Seconds(),
+		PushDelaySeconds: s.load.Load().pushDelay.Seconds(),
 		FrontierHolder:   frontier.DescribeHolder(cache.KeySpace),
 	}
 	if minimum := frontier.GetMinimum(); minimum != 0 && minimum < newest {

@@ -1,0 +1,120 @@
+package mutation
+
+import (
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/localcluster"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+const (
+	largeRowCount  = 10_000
+	clusterTimeout = time.Minute
+)
+
+func formatRowKey(index int) string { return fmt.Sprintf("row%05d", index) }
+
+// incrementAll reads a range and writes largeRowCount rows in it.
+func incrementAll(call *function.Call) (function.Outcome, error) {
+	numbers := map[string]int{}
+	err := call.Snapshot.Scan(kv.Span{Start: []byte("row"), End: []byte("rox")}, false, largeRowCount, func(key, value []byte) bool {
+		numbers[string(key)], _ = strconv.Atoi(string(value))
+		return true
+	})
+	outcome := function.Outcome{Value: []byte("null")}
+	for index := range largeRowCount {
+		key := formatRowKey(index)
+		outcome.Writes = append(outcome.Writes, kv.Pair{Key: []byte(key), Value: []byte(strconv.Itoa(numbers[key] + 1))})
+	}
+	return outcome, err
+}
+
+// executors are several servers on three real storage nodes.
+type executors []*Executor
+
+func startExecutors(t *testing.T) executors {
+	cluster, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{DataDirectory: t.TempDir(), StorageNodeCount: 3})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, cluster.Stop()) })
+	catalog, program := &functiontest.Catalog{}, newProgram()
+	program["incrementAll"] = &functiontest.Function{IsMutation: true, Body: incrementAll}
+	catalog.SetProgram(0, program)
+	started := make(executors, 3)
+	for index := range started {
+		client, err := cluster.NewClient(nil)
+		require.NoError(t, err)
+		h := host.NewSystem()
+		c := cache.New(cache.Config{Host: h, Store: client})
+		t.Cleanup(func() { c.Close(); client.Close() })
+		started[index] = NewExecutor(NewTransactor(Config{Host: h, Store: client, Cache: c}), catalog, func() error { return nil })
+	}
+	return started
+}
+
+// execute retries a refusal, as a client does.
+func (e executors) execute(t *testing.T, serverIndex int, name, key string) string {
+	request := newRequest(name, key)
+	for {
+		reply, err := e[serverIndex%len(e)].Execute(request, clusterTimeout)
+		if err == nil || toFailure(err).Code != function.CodeOverloaded {
+			assert.NoError(t, err)
+			return string(reply.Value)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (e executors) executeConcurrently(t *testing.T, count int, name, key string) map[string]int {
+	values := make([]string, count)
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() { values[index] = e.execute(t, index, name, key) })
+	}
+	group.Wait()
+	countsByValue := map[string]int{}
+	for _, value := range values {
+		countsByValue[value]++
+	}
+	return countsByValue
+}
+
+func TestContentionOnRealStorage(t *testing.T) {
+	servers := startExecutors(t)
+	t.Run("500 claims of one row", func(t *testing.T) {
+		require.Equal(t, map[string]int{"true": 1, "": 499}, servers.executeConcurrently(t, 500, "claim", "load"))
+	})
+	t.Run("hot counter", func(t *testing.T) {
+		require.Len(t, servers.executeConcurrently(t, 500, "increment", "counter"), 500)
+	})
+	t.Run("large transaction among small ones", func(t *testing.T) {
+		const writerCount, largeCount = 12, 3
+		var isDone atomic.Bool
+		var group sync.WaitGroup
+		for index := range writerCount {
+			group.Go(func() {
+				key, count := formatRowKey(index*largeRowCount/writerCount), 0
+				for ; !isDone.Load(); count++ {
+					servers.execute(t, index, "increment", key)
+				}
+				assert.Equal(t, strconv.Itoa(count+largeCount+1), servers.execute(t, index, "increment", key))
+			})
+		}
+		for index := range largeCount {
+			servers.execute(t, index, "incrementAll", "")
+		}
+		isDone.Store(true)
+		group.Wait()
+	})
+}

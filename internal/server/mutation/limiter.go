@@ -1,0 +1,89 @@
+package mutation
+
+import (
+	"sync"
+	"time"
+
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	// MaxConcurrentCount limits the mutations in progress on one server while storage keeps up.
+	MaxConcurrentCount = 8192
+	minConcurrentCount = 128
+
+	limiterWindow  = 100 * time.Millisecond
+	slowCommitTime = 200 * time.Millisecond
+	// minSlowWindowCount exceeds the burst of slow commits that follows a leader change.
+	minSlowWindowCount = 3
+)
+
+// limiter bounds the mutations in progress, and so their queueing in storage. A commit holds its
+// keys' frontiers while it waits, so that queueing would also delay pushes.
+//
+// When most commits stay slow, the limit drops to the number that complete in one window, which by
+// Little's law brings their latency to about one window. Otherwise it grows. Only commits that
+// succeed are measured, so a region without a majority does not lower the limit for the others.
+type limiter struct {
+	mutex                sync.Mutex
+	limit, runningCount  int
+	windowStart          time.Duration
+	fastCount, slowCount int // commits in this window
+	slowWindowCount      int // since the last window with mostly fast commits
+}
+
+// acquire returns a retryable *function.Error at the limit. Otherwise the caller must release.
+func (l *limiter) acquire(now time.Duration) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.advanceWindow(now)
+	if l.runningCount >= l.limit {
+		return function.NewError(function.CodeOverloaded, "server is running its current limit of %d mutations", l.limit)
+	}
+	l.runningCount++
+	return nil
+}
+
+func (l *limiter) release() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.runningCount--
+}
+
+func (l *limiter) recordCommit(now, commitTime time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.advanceWindow(now)
+	if commitTime > slowCommitTime {
+		l.slowCount++
+	} else {
+		l.fastCount++
+	}
+}
+
+func (l *limiter) getLimit() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.limit
+}
+
+func (l *limiter) advanceWindow(now time.Duration) {
+	windowCount := (now - l.windowStart) / limiterWindow
+	if windowCount <= 0 {
+		return
+	}
+	isSlow := l.slowCount > l.fastCount
+	if isSlow {
+		l.slowWindowCount++
+	} else if l.fastCount > 0 {
+		l.slowWindowCount = 0
+	}
+	if isSlow && l.slowWindowCount >= minSlowWindowCount && l.runningCount > minConcurrentCount {
+		l.limit = min(l.limit, max(minConcurrentCount, l.fastCount+l.slowCount))
+	} else if !isSlow {
+		for ; windowCount > 0 && l.limit < MaxConcurrentCount; windowCount-- {
+			l.limit = min(l.limit+l.limit/8, MaxConcurrentCount)
+		}
+	}
+	l.windowStart, l.fastCount, l.slowCount = now, 0, 0
+}
