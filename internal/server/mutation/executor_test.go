@@ -190,6 +190,27 @@ func TestHotCounterTakesOneAttemptPerIncrement(t *testing.T) {
 	})
 }
 
+func TestStuckHoldersOfAKeyDelayOthersOnlyBriefly(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const stuckCount = 50
+		f.store.interceptCommit = func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+			if number <= stuckCount {
+				time.Sleep(testTimeout)
+				return kv.CommitResult{}, kv.ErrUnavailable
+			}
+			return commit()
+		}
+		for range stuckCount {
+			go f.requireFailure(t, newRequest("increment", "a"), function.CodeUnavailable)
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		f.requireValue(t, newRequest("increment", "a"), "1")
+		require.Less(t, time.Since(startTime), 3*holdTimeout)
+		time.Sleep(2 * testTimeout)
+	})
+}
+
 func TestRepeatedConflictsLeadToAReservation(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {

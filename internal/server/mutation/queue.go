@@ -12,8 +12,9 @@ import (
 
 const (
 	maxQueuedKeyCount = 16
-	// holdTimeout is how long a queue waits for a holder that makes no progress.
-	holdTimeout = 250 * time.Millisecond
+	// holdTimeout is how long a queue waits for one attempt of its holder, which may be stuck on a
+	// region that the others do not use. It halves with each holder in a row that exceeds it.
+	holdTimeout = 500 * time.Millisecond
 )
 
 // keyQueues lets one transaction at a time update a key from this server. Of n concurrent
@@ -26,10 +27,11 @@ type keyQueues struct {
 }
 
 type keyQueue struct {
-	key      string
-	holder   *ticket
-	holdTime time.Duration
-	waiters  []*ticket
+	key          string
+	holder       *ticket
+	holdTime     time.Duration // when the holder began its last attempt
+	timeoutCount int           // of consecutive holders
+	waiters      []*ticket
 	// stamp is the last holder's. An older snapshot would probably conflict.
 	stamp kv.Stamp
 }
@@ -63,17 +65,22 @@ func (q *keyQueues) acquire(t *ticket, keys [][]byte, timeout time.Duration) {
 	for keptCount < min(len(keys), len(t.held)) && t.held[keptCount].key == string(keys[keptCount]) {
 		keptCount++
 	}
-	if q.releaseFrom(t, keptCount); keptCount == len(keys) {
+	if q.releaseFrom(t, keptCount); len(keys) == 0 {
 		return
 	}
 	now := q.host.Now()
 	deadline := now + timeout
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	for _, queue := range t.held {
+		if queue.holder == t {
+			queue.holdTime = now
+		}
+	}
 	for _, key := range keys[keptCount:] {
 		queue := q.byKey[string(key)]
 		if queue == nil {
-			queue = &keyQueue{key: string(key), holder: t, holdTime: now}
+			queue = &keyQueue{key: string(key), holder: t, holdTime: q.host.Now()}
 			q.byKey[queue.key] = queue
 		} else if !q.awaitTurn(queue, t, deadline) {
 			return
@@ -93,16 +100,41 @@ func (q *keyQueues) awaitTurn(queue *keyQueue, t *ticket, deadline time.Duration
 	}
 	queue.waiters = append(queue.waiters, t)
 	for queue.holder != t {
-		timeout := min(deadline, queue.holdTime+holdTimeout) - q.host.Now()
-		if timeout <= 0 {
-			queue.waiters = slices.DeleteFunc(queue.waiters, func(waiter *ticket) bool { return waiter == t })
-			return false
+		now, wakeTime := q.host.Now(), deadline
+		index := slices.Index(queue.waiters, t)
+		if index < 0 {
+			return false // it became the holder, and timed out before it woke
 		}
-		q.mutex.Unlock()
-		t.signal.Wait(timeout)
-		q.mutex.Lock()
+		if index == 0 {
+			wakeTime = min(deadline, queue.holdTime+holdTimeout>>min(queue.timeoutCount, 10))
+		}
+		switch {
+		case now >= deadline:
+			queue.waiters = slices.Delete(queue.waiters, index, index+1)
+			queue.notifyFirstWaiter()
+			return false
+		case now >= wakeTime:
+			queue.timeoutCount++
+			queue.passToFirstWaiter(now)
+		default:
+			q.mutex.Unlock()
+			t.signal.Wait(wakeTime - now)
+			q.mutex.Lock()
+		}
 	}
 	return true
+}
+
+func (k *keyQueue) passToFirstWaiter(now time.Duration) {
+	k.notifyFirstWaiter()
+	k.holder, k.holdTime, k.waiters = k.waiters[0], now, k.waiters[1:]
+	k.notifyFirstWaiter() // it watches the hold time from now on
+}
+
+func (k *keyQueue) notifyFirstWaiter() {
+	if len(k.waiters) > 0 {
+		k.waiters[0].signal.Notify()
+	}
 }
 
 func (q *keyQueues) release(t *ticket) { q.releaseFrom(t, 0) }
@@ -114,15 +146,19 @@ func (q *keyQueues) releaseFrom(t *ticket, index int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, queue := range t.held[index:] {
+		if queue.holder != t {
+			continue
+		}
 		if len(queue.waiters) == 0 {
+			queue.holder = nil
 			delete(q.byKey, queue.key)
 			continue
 		}
 		if t.stamp.Timestamp > queue.stamp.Timestamp {
 			queue.stamp = t.stamp
 		}
-		queue.holder, queue.holdTime, queue.waiters = queue.waiters[0], q.host.Now(), queue.waiters[1:]
-		queue.holder.signal.Notify()
+		queue.timeoutCount = 0
+		queue.passToFirstWaiter(q.host.Now())
 	}
 	t.held = t.held[:index]
 }
