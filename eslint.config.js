@@ -7,7 +7,7 @@ export default defineConfig(
   globalIgnores(["**/dist/", "**/testdata/", "internal/demo/static/"]),
   js.configs.recommended,
   {
-    files: ["{packages,examples}/**/*.{ts,tsx}"],
+    files: ["**/*.{ts,tsx}"],
     extends: [typescript.configs.recommendedTypeChecked, reactHooks.configs.flat.recommended],
     languageOptions: { parserOptions: { projectService: true } },
     rules: {
@@ -23,6 +23,4 @@ export default defineConfig(
     extends: [typescript.configs.disableTypeChecked],
     rules: { "@typescript-eslint/no-explicit-any": "off", "@typescript-eslint/no-empty-object-type": "off" },
   },
-  // Sources that Go embeds belong to no TypeScript project, so they get the rules that need no types.
-  { files: ["internal/**/*.{ts,tsx}"], extends: [typescript.configs.recommended] },
 );

@@ -20,6 +20,7 @@ import (
 	"github.com/readset/readset/internal/cli"
 	"github.com/readset/readset/internal/localcluster"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/dashboard"
 )
 
 const (
@@ -132,8 +133,9 @@ Open it in two tabs: the page links to a tab on the other server. Then claim a l
   kill -9 %d    # server 1: its tabs resume on server 2
   kill -9 %d    # one of %d storage nodes: the boards stay live
 
+The dashboard is at %s, and its admin token is in %s.
 Data, logs and the app's source are in %s. Press Ctrl-C to stop.
 `, pageURL, district.GetDepotID(0), cluster.Servers[1].URL, cluster.Servers[0].PID, cluster.StorageNodes[0].PID,
-		storageNodeCount, cluster.GetPath(""))
+		storageNodeCount, cluster.Servers[1].URL+dashboard.Path, cluster.GetPath(localcluster.AdminTokenFile), cluster.GetPath(""))
 	return err
 }

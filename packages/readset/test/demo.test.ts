@@ -80,3 +80,13 @@ test("two tabs race for a load, their server is killed, and both resume with the
     assert.equal(load!.endsWith(bookings), toasts[index]!.startsWith("You"));
   }
 });
+
+test("simulated traffic changes the board by itself", async (t) => {
+  const busyCluster = await startCluster("demo");
+  t.after(() => busyCluster.stop());
+  const tab = await browser.newPage();
+  await tab.goto((await busyCluster.waitForOutput(/is live at (\S+)/))[1]!);
+  await tab.locator("[data-load]").first().waitFor();
+  const initial = String(await readBoard(tab));
+  await waitUntil(async () => String(await readBoard(tab)) !== initial);
+});

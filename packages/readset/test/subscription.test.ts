@@ -140,3 +140,16 @@ test("invalid options and arguments are refused before anything is sent", async 
   await connection.send({ type: "heartbeat" });
   assert.deepEqual(connection.unreadLines, []);
 });
+
+test("a server that reports only staleness is left for the next", async (t) => {
+  t.mock.method(Math, "random", () => 0);
+  const [isolated, healthy] = [await startMockServer(t), await startMockServer(t)];
+  const client = createClient(t, { urls: [isolated.url, healthy.url] });
+  const errors: unknown[] = [];
+  client.subscribeConnectionState(({ error }) => error && errors.push(error.message));
+  client.subscribe("m:q", {});
+  const first = await isolated.accept();
+  await first.send({ type: "stale", id: (await first.receive()).id });
+  assert.equal((await (await healthy.accept()).receive()).type, "subscribe");
+  assert.deepEqual(errors, [`${isolated.url} makes no progress`]);
+});
