@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/certs"
@@ -33,24 +34,30 @@ func (f *storageFlags) register(command *cobra.Command) {
 	flags.IPVar(&f.sourceIP, "source-ip", nil, "local address of connections to storage nodes (default: chosen by the system)")
 }
 
-// getTransportOptions also validates --join.
-func (f *storageFlags) getTransportOptions() (options transport.Options, err error) {
+// getTransportOptions also validates --join. registerer may be nil.
+func (f *storageFlags) getTransportOptions(registerer prometheus.Registerer) (options transport.Options, err error) {
 	for _, address := range f.joinAddresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return options, fmt.Errorf("--join takes host:port addresses: %w", err)
 		}
 	}
 	options.SourceIP = f.sourceIP
-	if f.certsDirectory != "" {
-		options.TLS, err = certs.LoadNodeConfig(f.certsDirectory)
+	if f.certsDirectory == "" {
+		return options, nil
 	}
-	return options, err
+	if options.TLS, err = certs.LoadNodeConfig(f.certsDirectory); err != nil {
+		return options, fmt.Errorf("--certs-dir: %w", err)
+	}
+	promauto.With(registerer).NewGauge(prometheus.GaugeOpts{
+		Name: "readset_node_certificate_expiry_timestamp_seconds", Help: "When the node certificate of this process expires.",
+	}).Set(float64(options.TLS.Certificates[0].Leaf.NotAfter.Unix()))
+	return options, nil
 }
 
 // connect returns a client, which the caller closes. It does not wait for a node to answer.
 // registerer may be nil.
 func (f *storageFlags) connect(command *cobra.Command, registerer prometheus.Registerer) (*kvclient.Client, error) {
-	network, err := f.getTransportOptions()
+	network, err := f.getTransportOptions(registerer)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/storage/daemon"
 	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/placement"
 )
 
 // storageCommand holds the flags of "readset storage".
@@ -55,7 +56,7 @@ func newStorageCommand() *cobra.Command {
 	flags.Var(&s.regionSize, "max-region-size", "size above which a region splits (default 512 MiB)")
 	flags.Var(&s.snapshotRate, "snapshot-rate", "bytes per second of the snapshots that repair and balance replicas (default 32 MiB)")
 	flags.DurationVar(&s.node.Tuning.VersionRetention, "version-retention", 0, "how long overwritten versions stay readable (default 5m)")
-	flags.DurationVar(&s.node.Tuning.Placement.RepairDelay, "repair-delay", 0, "how long a node may be silent before its replicas are rebuilt elsewhere")
+	flags.DurationVar(&s.node.Tuning.Placement.RepairDelay, "repair-delay", placement.DefaultRepairDelay, "how long a node may be silent before its replicas are rebuilt elsewhere")
 	flags.DurationVar(&s.node.DrainTimeout, "drain-timeout", 3*time.Second, "how long to spend handing over leaderships at SIGTERM")
 	flags.StringVar(&s.httpAddress, "http-listen", "", "host:port for /metrics, /healthz and /debug/pprof; beyond loopback it is HTTPS and needs --certs-dir")
 	flags.StringVar(&s.adminTokenFile, "admin-token-file", "", "file with the admin token, which /debug/pprof needs (default: READSET_ADMIN_TOKEN)")
@@ -68,7 +69,8 @@ func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err erro
 	if tuning.VersionRetention < 0 || tuning.Placement.RepairDelay < 0 {
 		return errors.New("--version-retention and --repair-delay must not be negative")
 	}
-	if s.node.Network, err = s.getTransportOptions(); err != nil {
+	registry := newProcessRegistry()
+	if s.node.Network, err = s.getTransportOptions(registry); err != nil {
 		return err
 	}
 	s.node.Network.Address, s.node.JoinAddresses = s.advertised, s.joinAddresses
@@ -79,7 +81,7 @@ func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err erro
 	}
 	defer func() { err = errors.Join(err, node.Stop()) }()
 	if s.httpAddress != "" {
-		server, err := s.serveHTTP(ctx, node, logger)
+		server, err := s.serveHTTP(ctx, prometheus.Gatherers{node, registry}, logger)
 		if err != nil {
 			return err
 		}
@@ -93,7 +95,7 @@ func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err erro
 	return nil
 }
 
-func (s *storageCommand) serveHTTP(ctx context.Context, node *daemon.Daemon, logger *slog.Logger) (*http.Server, error) {
+func (s *storageCommand) serveHTTP(ctx context.Context, metrics prometheus.Gatherer, logger *slog.Logger) (*http.Server, error) {
 	adminToken, err := readSecret(s.adminTokenFile, adminTokenVariable)
 	if err != nil {
 		return nil, fmt.Errorf("--admin-token-file: %w", err)
@@ -116,7 +118,7 @@ func (s *storageCommand) serveHTTP(ctx context.Context, node *daemon.Daemon, log
 	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	routes.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{node, newProcessRegistry()}, promhttp.HandlerOpts{}))
+	routes.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	routes.Handle("GET /debug/pprof/", guardHandler(authenticator.CheckAdmin, http.StatusUnauthorized, profiles))
 	server := &http.Server{
 		Handler:           guardHandler(originPolicy.Check, http.StatusForbidden, routes),

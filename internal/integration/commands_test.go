@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -226,5 +228,25 @@ func TestInvalidCommandsFail(t *testing.T) {
 		_, err := runCommand(t, strings.Fields(command)...)
 		require.ErrorContains(t, err, expected, command)
 		require.ErrorContains(t, err, "exit status 1", command)
+	}
+}
+
+func TestAlertRulesUseExportedMetrics(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{StorageNodeCount: 1, ServerCount: 1, HasNodeTLS: true})
+	_, storageMetrics := sendRequest(t, http.MethodGet, c.StorageNodes[0].AdminURL+"/metrics", "")
+	_, serverMetrics := sendRequest(t, http.MethodGet, c.Servers[0].AdminURL+"/metrics", "")
+	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
+	require.NoError(t, err)
+	// These have labels, and appear only with their first event.
+	absentWhenIdle := []string{
+		"readset_overload_refusals_total", "readset_mutation_failures_total",
+		"readset_storage_refusals_total", "readset_storage_frontier_hold_seconds",
+	}
+	names := regexp.MustCompile(`readset_\w+`).FindAllString(string(rules), -1)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		isExported := regexp.MustCompile(`(?m)^` + name + `[{ ]`).MatchString(storageMetrics + serverMetrics)
+		require.True(t, isExported || slices.Contains(absentWhenIdle, name), name)
 	}
 }

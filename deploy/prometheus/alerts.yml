@@ -1,0 +1,128 @@
+# One group for each promise. docs/operations.md says what to do about an alert.
+groups:
+  # An acknowledged commit survives any minority of failures. These show that the margin is shrinking.
+  - name: readset-durability
+    rules:
+      - alert: ReadsetNodeDown
+        expr: up{job=~"readset-(storage|server)"} == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes. Its log says why it stopped."
+      - alert: ReadsetRegionsUnderReplicated
+        expr: sum(readset_storage_under_replicated_regions) > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} regions may lose their majority with one more failure. Repair needs a spare node."
+      - alert: ReadsetSlowDisk
+        expr: histogram_quantile(0.99, rate(readset_storage_sync_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Log syncs on {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99."
+
+  # Results are exact, and labels rise. A process panics rather than send anything else, so a broken
+  # invariant shows as a restart, and a missed commit as a reset.
+  - name: readset-correctness
+    rules:
+      - alert: ReadsetProcessRestarting
+        expr: changes(process_start_time_seconds{job=~"readset-(storage|server)"}[30m]) > 2
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} restarted {{ $value }} times in 30 minutes."
+      - alert: ReadsetFeedResets
+        expr: rate(readset_kv_feed_resets_total[5m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps falling behind the change feed, and re-runs queries from storage."
+
+  # A commit reaches its subscribers within 2 s.
+  - name: readset-freshness
+    rules:
+      - alert: ReadsetPushesLate
+        expr: histogram_quantile(0.999, rate(readset_commit_to_push_seconds_bucket[1m])) > 2
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Pushes of {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99.9."
+      - alert: ReadsetFrontierStalled
+        expr: (readset_frontier_lag_seconds > 2) * on (job, instance) group_left (holder) readset_frontier_holder_info
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A frontier of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind, held by {{ $labels.holder }}."
+      - alert: ReadsetSubscriptionsStale
+        expr: rate(readset_stale_notices_total[1m]) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} tells subscribers that their results cannot advance."
+
+  # Overload causes explicit refusals.
+  - name: readset-overload
+    rules:
+      - alert: ReadsetServerOverloaded
+        expr: rate(readset_overload_refusals_total[1m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} {{ $labels.kind }}s a second. Add servers."
+      - alert: ReadsetStorageOverloaded
+        expr: rate(readset_storage_refusals_total{code="OVERLOADED"}[1m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses transactions. Look for a hot region in `readset region list`."
+
+  # Mutations are serializable and take effect at most once. The price is a conflict or an unknown outcome.
+  - name: readset-mutations
+    rules:
+      - alert: ReadsetMutationsFailing
+        expr: rate(readset_mutation_failures_total{code=~"unavailable|outcome_unknown|conflict|internal"}[1m]) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Mutations on {{ $labels.instance }} end with {{ $labels.code }}."
+      - alert: ReadsetRequestsExpired
+        expr: increase(readset_mutation_failures_total{code="request_expired"}[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Clients of {{ $labels.instance }} send request ids that are too old to deduplicate. Check their clocks."
+
+  # A region without a majority, or a leftover lock, delays only the queries that read it.
+  - name: readset-isolation
+    rules:
+      - alert: ReadsetRegionWithoutMajority
+        expr: readset_storage_leaderless_replicas > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader. `readset status` names their regions."
+      - alert: ReadsetLockHeld
+        expr: readset_storage_frontier_hold_seconds{reason="LOCK"} > 2
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Transaction {{ $labels.transaction }} holds keys of region {{ $labels.region }}: another of its regions is down."
+      - alert: ReadsetStorageNodeUnreachable
+        expr: readset_kv_unreachable_nodes > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach {{ $value }} storage nodes, even through a relay."
+
+  - name: readset-maintenance
+    rules:
+      - alert: ReadsetCertificateExpiring
+        expr: readset_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The node certificate of {{ $labels.instance }} expires within 30 days. Run `readset certs create` again."
+      - alert: ReadsetOutOfFileDescriptors
+        expr: process_open_fds{job=~"readset-(storage|server)"} / process_max_fds > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its file descriptors."
