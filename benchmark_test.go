@@ -76,6 +76,7 @@ func newBoardApp() *readset.App {
 
 // runRepeatedly runs a function on a warm cache, and commits nothing.
 func runRepeatedly(b *testing.B, node *catalogtest.Node, name, arguments string) {
+	node.WaitForFeed(b) // the cache keeps nothing that was read before its feed began
 	callee, at, err := node.Find(name)
 	require.NoError(b, err)
 	node.WaitForFeed(b)

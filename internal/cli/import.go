@@ -62,6 +62,7 @@ func newImportCommand() *cobra.Command {
 	command.Flags().StringVar(&formatName, "format", "", "jsonl or csv (default: by the file's extension, or else its content)")
 	command.Flags().StringVar(&template.Encoding, "encoding", "", "encoding of a file without a byte order mark, such as windows-1252 (default: utf-8)")
 	command.Flags().StringVar(&template.DecimalSeparator, "decimal", "", `decimal separator in CSV, "." or "," (default: the one that the file's numbers show)`)
+	command.Flags().StringArrayVar(&template.IgnoredColumns, "ignore-column", nil, "heading of a CSV column to leave out; may be repeated")
 	command.Flags().BoolVar(&importer.AllowsReplace, "replace", false, "overwrite rows that have the same primary key")
 	command.Flags().BoolVar(&importer.IsDryRun, "dry-run", false, "check the files and write nothing")
 	return command

@@ -31,7 +31,7 @@ func newCSVReader(source *Source) (*csvReader, error) {
 	if r.header, err = findHeader(input, source.table); err != nil {
 		return nil, err
 	}
-	if r.formats, err = r.header.bindColumns(source.table); err != nil {
+	if r.formats, err = r.header.bindColumns(source.table, source.IgnoredColumns); err != nil {
 		return nil, &lineError{r.header.lineNumber, err}
 	}
 	r.records = csv.NewReader(&lineEndReader{input: input, keepsCRLF: !r.header.isCRLF})
@@ -90,7 +90,7 @@ func (r *csvReader) convertCells(cells []string) (fields []value.Value, err erro
 			if fields[format.ID], err = format.parse(cell, r.parseNumber); err != nil {
 				return nil, fmt.Errorf("field %q: %.100q: %w", format.Name, cell, err)
 			}
-		case hasContent(cell):
+		case hasContent(cell) && (position >= len(r.formats) || r.header.cells[position] == ""):
 			return nil, fmt.Errorf("cell %d, %.100q, has no heading; if the cell before it contains %q, put it in quotes",
 				position+1, cell, r.header.delimiter)
 		}

@@ -110,17 +110,18 @@ func foldName(name string) string {
 	}, norm.NFC.String(name))
 }
 
-// bindColumns returns the format of each cell. A cell without a heading has a nil Column.
-func (h *header) bindColumns(table *schema.Table) ([]cellFormat, error) {
+// bindColumns returns the format of each cell. One that is ignored or has no heading has a nil Column.
+func (h *header) bindColumns(table *schema.Table, ignoredNames []string) ([]cellFormat, error) {
 	formats := make([]cellFormat, len(h.cells))
 	isBound := func(column *schema.Column) bool {
 		return slices.ContainsFunc(formats, func(format cellFormat) bool { return format.Column == column })
 	}
 	for position, name := range h.cells {
 		switch column := matchColumn(table, name); {
-		case name == "":
+		case name == "" || slices.ContainsFunc(ignoredNames, func(ignored string) bool { return strings.EqualFold(ignored, name) }):
 		case column == nil:
-			return nil, fmt.Errorf("column %.100q is not a field of table %q, which has %s", name, table.Name, listFields(table))
+			return nil, fmt.Errorf("column %.100q is not a field of table %q, which has %s; rename it, or pass --ignore-column %[1]q",
+				name, table.Name, listFields(table))
 		case isBound(column):
 			return nil, fmt.Errorf("two columns name the field %q", column.Name)
 		default:

@@ -79,14 +79,14 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 		source.table = compileTable(declared)
 		check := importPass{Importer: i, source: source, firstLines: firstLines}
 		if err := check.run(ctx); err != nil {
-			return nil, fmt.Errorf("%s: %w\nNothing was imported", source.Name, err)
+			return nil, fmt.Errorf("%s: %w. Nothing was imported", source.Name, err)
 		}
 		summaries[index] = check.summary
 	}
 	for index := 0; index < len(sources) && !i.IsDryRun; index++ {
 		write := importPass{Importer: i, source: sources[index]}
 		if err := write.run(ctx); err != nil {
-			return nil, fmt.Errorf("%s: %w\nSome rows may have been imported; the same command adds the others", sources[index].Name, err)
+			return nil, fmt.Errorf("%s: %w. Some rows may have been imported; the same command adds the others", sources[index].Name, err)
 		}
 		summaries[index] = write.summary
 	}

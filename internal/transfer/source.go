@@ -50,9 +50,10 @@ type Source struct {
 	Content   *io.SectionReader
 	// ModificationTime and Content determine the generated keys, so repeating an import adds no rows.
 	ModificationTime time.Time
-	Format           Format // if empty, a file that starts with "{" is JSON Lines
-	Encoding         string // if empty, UTF-8; a byte order mark takes precedence
-	DecimalSeparator string // if empty, that which the file's numbers show
+	Format           Format   // if empty, a file that starts with "{" is JSON Lines
+	Encoding         string   // if empty, UTF-8; a byte order mark takes precedence
+	DecimalSeparator string   // if empty, that which the file's numbers show
+	IgnoredColumns   []string // headings of CSV columns to leave out
 
 	table *schema.Table
 }
@@ -132,6 +133,11 @@ func (r *jsonReader) readRow() (fields []value.Value, lineNumber int, err error)
 		}
 		if err != nil {
 			return nil, 0, &lineError{r.lineNumber, err}
+		}
+		for id, field := range fields {
+			if column := &r.table.Columns[id]; field.Kind == value.Null && column.IsOptional && !column.Kinds.Has(value.Null) {
+				fields[id] = value.Value{} // as other databases export a field that is not set
+			}
 		}
 		return fields, r.lineNumber, nil
 	}
