@@ -152,7 +152,8 @@ func (a *attempt) decideOutcome() (result kv.CommitResult, isDecided bool, err e
 			return result, true, nil
 		case state.GetState() == wire.TransactionState_ABORTED && err == nil:
 			err = fmt.Errorf("%w: region %d aborted it during recovery", kv.ErrConflict, member.leader.region.Id)
-		case failure.GetIsFinal() && !isTransient(failure):
+		// An expired request is never refused finally, since kv.ErrRequestExpired leaves its outcome open.
+		case failure.GetIsFinal() && !isTransient(failure), len(a.participants) == 1 && failure.GetCode() == wire.Failure_REQUEST_EXPIRED:
 			err = convertFailure(failure)
 		case failure.GetIsFinal() && err == nil:
 			err = fmt.Errorf("%w: region %d: %s", errMisrouted, member.leader.region.Id, failure.Message)
