@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/peer"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 type syncer struct {
 	startedCount, finishedCount uint64
 	startTime                   time.Duration
+	// startTick measures slowness, so that a pause of the whole process is not blamed on its disk.
+	startTick int
 	// The responses that wait for the sync in flight, and for the one after it.
 	current, next []pendingResponses
 
@@ -82,6 +85,7 @@ func (n *Node) flushDisk() {
 	s.hasUnsyncedRaftState, s.hasUnsavedPositions, s.startTime = false, false, n.now
 	s.current, s.next = s.next, s.current
 	s.startedCount++
+	s.startTick = n.tickCount
 	store := n.disk.Flush()
 	n.startTask(func() func() {
 		err := store.Sync()
@@ -108,7 +112,7 @@ func (n *Node) isSheddingLeaders() bool {
 
 func (n *Node) tickSyncer() {
 	s := &n.syncer
-	if s.startedCount > s.finishedCount && n.now-s.startTime >= slowSyncDuration {
+	if s.startedCount > s.finishedCount && n.tickCount-s.startTick >= int(slowSyncDuration/peer.TickInterval) {
 		if !n.isSheddingLeaders() {
 			n.logger.Warn("disk is slow; handing over leaderships", "syncDuration", n.now-s.startTime)
 		}
