@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/simulation/application"
 	"github.com/readset/readset/internal/simulation/history"
 	"github.com/readset/readset/internal/wire"
@@ -77,14 +76,6 @@ func (w *world) findRegion(key []byte) *wire.RegionReport {
 	return w.status.Regions[slices.IndexFunc(w.status.Regions, func(report *wire.RegionReport) bool {
 		return report.Region.Id != wire.SystemRegionID && report.Region.GetSpan().Contains(key)
 	})]
-}
-
-// getOracleLeader returns the leader of the system region at the last status, or else any node.
-func (w *world) getOracleLeader() *node {
-	if n := w.findNode(kvclient.FindRegion(w.status, wire.SystemRegionID).GetLeaderStoreId()); n != nil {
-		return n
-	}
-	return w.nodes[0]
 }
 
 // drawSplitKey returns a key of the application, a key between two, or one among the request records.

@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/simulation/application"
 	"github.com/readset/readset/internal/simulation/history"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/wire"
@@ -13,6 +16,10 @@ import (
 type fault[Target any] struct {
 	name   string
 	inject func(w *world, target Target) (heal func())
+}
+
+func findFault[Target any](faults []fault[Target], name string) fault[Target] {
+	return faults[slices.IndexFunc(faults, func(f fault[Target]) bool { return f.name == name })]
 }
 
 // nodeFaults may overlap without losing anything that was synced.
@@ -67,8 +74,7 @@ var exclusiveNodeFaults = []fault[*node]{
 		return func() { n.setClockOffset(0) }
 	}},
 	{"empty-disk", func(_ *world, n *node) func() {
-		n.losePower()
-		n.image, n.mayBeBehind = nil, false
+		n.eraseDisk()
 		return n.start
 	}},
 	{"old-disk", func(w *world, n *node) func() {
@@ -80,6 +86,10 @@ var exclusiveNodeFaults = []fault[*node]{
 		}
 		n.losePower()
 		n.image, n.mayBeBehind = image, true
+		return n.start
+	}},
+	{"shutdown", func(_ *world, n *node) func() {
+		n.shutDown()
 		return n.start
 	}},
 	{"drain", func(w *world, n *node) func() {
@@ -101,6 +111,11 @@ var serverFaults = []fault[*server]{
 		s.process.Pause()
 		return s.process.Resume
 	}},
+	{"server-clock-step", func(w *world, s *server) func() {
+		process := s.process
+		process.ClockOffset = w.DrawDuration(-time.Hour, time.Hour)
+		return func() { process.ClockOffset = 0 }
+	}},
 	{"server-partition", func(w *world, s *server) func() { return w.isolate(s.address, choose(w, dropVerdict, holdVerdict)) }},
 }
 
@@ -117,9 +132,16 @@ func (w *world) waitForRandomMoment(address string) {
 	}
 }
 
-// chooseNode prefers the oracle's leader.
+// chooseNode prefers the leader of the oracle, and those of the application's keys.
 func (w *world) chooseNode() *node {
-	return choose(w, w.getOracleLeader(), choose(w, w.nodes...), choose(w, w.nodes...))
+	anyNode := choose(w, w.nodes...)
+	key := choose(w, nil, nil, choose(w, application.ListKeys()...), choose(w, application.ListKeys()...), kv.MaxKey)
+	for _, report := range w.status.Regions {
+		if key == nil && report.Region.Id == wire.SystemRegionID || key != nil && report.Region.GetSpan().Contains(key) {
+			return cmp.Or(w.findNode(report.LeaderStoreId), anyNode)
+		}
+	}
+	return anyNode
 }
 
 func (w *world) runNodeFault(f fault[*node], n *node, duration time.Duration) {
@@ -175,7 +197,16 @@ func (w *world) runOverlappingFaults() {
 			}
 		}))
 	}
-	w.sleep(10 * time.Second)
+	const duration = 10 * time.Second
+	eraseTime := w.DrawDuration(0, duration)
+	w.sleep(eraseTime)
+	if w.DrawBool(0.3) { // a second lost disk could take a region's majority for good
+		n := w.chooseNode()
+		w.logger.Info("erase disk", "node", n.address)
+		n.eraseDisk()
+		n.start()
+	}
+	w.sleep(duration - eraseTime)
 	isStopped = true
 	for _, stop := range stops {
 		stop()

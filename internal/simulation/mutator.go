@@ -15,11 +15,13 @@ import (
 // workload is the state of the clients.
 type workload struct {
 	requests         []*request
+	expiredCount     int // of the repeated requests that were refused as too old
 	suggestedHome    uint64
 	areMutatorsOn    bool
 	mutatorCount     int // still running
 	areSubscribersOn bool
 	subscriberCount  int
+	refusalCount     int // of subscriptions
 }
 
 // request is a mutation and what its client knows about it.
@@ -101,11 +103,14 @@ func (w *world) newRequest(call application.Call) *request {
 // can commit any more.
 func (w *world) completeRequest(r *request) {
 	for {
-		timeout := choose(w, 20*time.Millisecond, 500*time.Millisecond, 2*time.Second, 2*time.Second)
+		timeout := history.MaxMutationDelay + time.Second
+		if w.config.hasShortTimeouts {
+			timeout = choose(w, 20*time.Millisecond, 500*time.Millisecond, timeout, timeout)
+		}
 		if w.DrawBool(0.05) {
 			w.startAttempt(r, w.chooseServer(), timeout) // races with the next
 		}
-		w.startAttempt(r, w.chooseServer(), timeout).Wait(timeout + 100*time.Millisecond)
+		w.startAttempt(r, w.chooseServer(), timeout).Wait(min(timeout, time.Second) + 100*time.Millisecond)
 		if r.isAcknowledged() || r.doubtCount == 0 && w.DrawBool(0.5) {
 			return
 		}
@@ -120,7 +125,9 @@ func (w *world) startAttempt(r *request, s *server, timeout time.Duration) host.
 	s.process.Go(func() {
 		defer done.Notify()
 		w.trace("%s executes %+v", address, r.record.Call)
+		startTime := w.Now()
 		reply, err := executor.Execute(r.Request, timeout)
+		r.record.Attempts = append(r.record.Attempts, history.Attempt{Server: address, StartTime: startTime, EndTime: w.Now()})
 		w.trace("%s answers %+v with %d %s %v", address, r.record.Call, reply.Timestamp, reply.Value, err)
 		failure, isFailure := errors.AsType[*function.Error](err)
 		switch {
@@ -129,6 +136,7 @@ func (w *world) startAttempt(r *request, s *server, timeout time.Duration) host.
 			r.record.Replies = append(r.record.Replies, history.Reply{Time: w.Now(), Timestamp: reply.Timestamp, Result: result})
 			w.suggestedHome = reply.SuggestedHome
 		case failure.Code == function.CodeRequestExpired && r.isAcknowledged():
+			w.expiredCount++
 		case !failure.Code.IsRetryable():
 			w.fail("%s failed the valid mutation %+v: %w (%s)", address, r.record.Call, failure, failure.Detail)
 		case failure.Code != function.CodeOutcomeUnknown:

@@ -29,6 +29,7 @@ func listScenarios() []scenario {
 	}
 	for _, f := range slices.Concat(nodeFaults, exclusiveNodeFaults) {
 		scenarios = append(scenarios, scenario{name: f.name, run: func(w *world) {
+			w.waitUntilReplicated()
 			w.runNodeFault(f, w.chooseNode(), singleFaultDuration)
 			w.waitUntilRecovered()
 		}})

@@ -41,11 +41,23 @@ var scriptedScenarios = []scenario{
 	{"rolling-restart", nil, runRollingRestart},
 	{"decommission", useFixedLayout, runDecommission},
 	{"expired-requests", useSmallLimits, runExpiredRequests},
+	{"herd", useManySubscribers, func(w *world) { w.runNodeFault(choose(w, nodeFaults...), w.chooseNode(), time.Second) }},
+	{"reconnect-storm", useManySubscribers, runReconnectStorm},
+	{"overload", useManySubscribers, runOverload},
+	{"single-node", useSingleNode, runTotalPowerLoss},
 }
 
 func useFixedLayout(w *world) {
 	w.config.nodeCount, w.config.replicationFactor, w.config.splitCount = 5, 3, 0
 	w.config.tuning.MaxRegionBytes, w.config.tuning.MaxRegionWritesPerSecond, w.config.tuning.Placement.RepairDelay = 0, 0, 0
+}
+
+func useSingleNode(w *world) { w.config.nodeCount, w.config.replicationFactor = 1, 1 }
+
+// useManySubscribers exceeds the sizes above which the scheduler divides matching and fan-out.
+func useManySubscribers(w *world) {
+	w.config.serverCount, w.config.subscriberCount, w.config.maxComputeTime = 1, 1000, 20*time.Microsecond
+	w.config.mutatorCount, w.config.maxThinkTime = 2, 200*time.Millisecond
 }
 
 func useSmallLimits(w *world) {
@@ -58,11 +70,13 @@ func useIndependentTables(w *world) {
 	w.config.areTablesIndependent, w.config.mutatorCount = true, 8
 }
 
+// expectNoDelay leaves out the other causes of delays: recovery of abandoned commits and slow tasks.
 func expectNoDelay(w *world) {
 	useFixedLayout(w)
+	w.config.hasShortTimeouts, w.LongDelayProbability = false, 0
 	w.config.check = func(report history.Report) error {
-		if limit := 250 * time.Millisecond; report.MaxPushDelay > limit {
-			return fmt.Errorf("a push took %v; the limit of this scenario is %v", report.MaxPushDelay, limit)
+		if limit := 200 * time.Millisecond; report.MaxPushDelay > limit {
+			return fmt.Errorf("the push at %v took %v; the limit of this scenario is %v", report.MaxPushDelayTime, report.MaxPushDelay, limit)
 		}
 		return nil
 	}
@@ -292,7 +306,7 @@ func runLaggingServer(w *world) {
 }
 
 func runConsumerBehindCollection(w *world) {
-	w.runServerFault(serverFaults[2], w.servers[0], w.config.tuning.VersionRetention+8*time.Second)
+	w.runServerFault(findFault(serverFaults, "server-partition"), w.servers[0], w.config.tuning.VersionRetention+8*time.Second)
 }
 
 // runRecoveryAfterCollection keeps one participant in doubt for longer than outcomes are usually kept.
@@ -376,7 +390,7 @@ func runLostMajority(w *world) {
 	u := w.subscribeUntilPush(w.servers[0], application.Call{Operation: application.Dump, Table: 1})
 	defer u.close()
 	endOutage := w.beginOutage(history.Outage{Span: &lostSpan})
-	f := choose(w, nodeFaults[:3]...)
+	f := findFault(nodeFaults, choose(w, "power-loss", "pause", "partition"))
 	healD, healE := f.inject(w, l.d), f.inject(w, l.e)
 	w.sleep(6 * time.Second)
 	if len(u.record.StaleTimes) == 0 {
@@ -401,11 +415,11 @@ func runTotalPowerLoss(w *world) {
 
 func runRollingRestart(w *world) {
 	for _, n := range w.nodes {
-		w.runNodeFault(nodeFaults[0], n, w.DrawDuration(0, time.Second))
+		w.runNodeFault(choose(w, findFault(nodeFaults, "power-loss"), findFault(exclusiveNodeFaults, "shutdown")), n, w.DrawDuration(0, time.Second))
 		w.waitUntilRecovered()
 	}
 	for _, s := range w.servers {
-		w.runServerFault(serverFaults[0], s, 0)
+		w.runServerFault(findFault(serverFaults, "server-kill"), s, 0)
 	}
 }
 
@@ -430,11 +444,27 @@ func runExpiredRequests(w *world) {
 		s.process.ClockOffset = clockStep
 	}
 	w.startMutators()
-	for range 50 {
-		if w.sleep(100 * time.Millisecond); len(oldRequests) > 0 {
-			if r := choose(w, oldRequests...); r.isAcknowledged() {
-				w.startAttempt(r, w.chooseServer(), time.Second)
-			}
+	w.waitUntil("repeated requests are refused as expired", func() bool {
+		if r := choose(w, oldRequests...); r.isAcknowledged() {
+			w.startAttempt(r, w.chooseServer(), time.Second)
 		}
-	}
+		return w.expiredCount >= 20
+	})
+}
+
+func runReconnectStorm(w *world) {
+	w.runServerFault(findFault(serverFaults, "server-kill"), w.servers[0], 500*time.Millisecond)
+	w.sleep(history.MaxPushDelay + time.Second)
+}
+
+// runOverload slows functions until the server cannot keep up. It must refuse work explicitly, and
+// keep its bounds again afterwards.
+func runOverload(w *world) {
+	endOutage, usualTime := w.beginOutage(history.Outage{}), w.config.maxComputeTime
+	w.config.maxComputeTime = 40 * time.Millisecond
+	w.sleep(singleFaultDuration)
+	w.waitUntil("the server refuses subscriptions", func() bool { return w.refusalCount > 0 })
+	w.config.maxComputeTime = usualTime
+	endOutage()
+	w.sleep(history.MaxPushDelay + time.Second)
 }

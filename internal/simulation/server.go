@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/mesh"
@@ -46,11 +47,23 @@ func (s *server) start() {
 	logger := w.newLogger(s.address)
 	store := &recordingStore{Store: w.newClient(s.process, s.address), world: w, name: s.address}
 	s.cache = cache.New(cache.Config{Host: s.process, Store: store, MaxBytes: w.config.cacheBytes, Logger: logger})
+	process := s.process
+	catalog := application.Catalog{Compute: func() { w.simulateComputation(process) }}
 	s.scheduler = scheduler.New(scheduler.Config{
-		Host: s.process, Store: store, Cache: s.cache, Catalog: application.Catalog{}, WorkerCount: choose(w, 1, 2, 4), Logger: logger,
+		Host: s.process, Store: store, Cache: s.cache, Catalog: catalog, WorkerCount: choose(w, 1, 2, 4), Logger: logger,
 	})
 	transactor := mutation.NewTransactor(mutation.Config{Host: s.process, Store: store, Cache: s.cache})
-	s.executor = mutation.NewExecutor(transactor, application.Catalog{}, s.scheduler.AdmitMutation)
+	s.executor = mutation.NewExecutor(transactor, catalog, s.scheduler.AdmitMutation)
+}
+
+func (w *world) simulateComputation(process *machine.Process) {
+	duration := w.DrawDuration(0, w.config.maxComputeTime)
+	if w.DrawBool(w.LongDelayProbability / 10) {
+		duration = 60 * time.Millisecond // makes the scheduler treat the query as expensive
+	}
+	if duration > 0 {
+		host.Sleep(process, duration)
+	}
 }
 
 func (s *server) isIdle() bool {

@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -21,6 +23,7 @@ import (
 	"github.com/readset/readset/internal/simulation/machine"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/storage/placement"
 	"github.com/readset/readset/internal/wire"
 )
@@ -45,6 +48,7 @@ type Options struct {
 // Result describes a run.
 type Result struct {
 	history.Report
+	Seed      uint64
 	TraceHash uint64
 	Duration  time.Duration // virtual
 }
@@ -76,14 +80,18 @@ type config struct {
 	splitCount                                int // before the workload starts
 	mutatorCount, subscriberCount             int
 	maxThinkTime                              time.Duration // between the mutations of one client
-	areTablesIndependent                      bool
+	maxComputeTime                            time.Duration
+	// hasShortTimeouts makes servers abandon some commits, which storage must then recover.
+	hasShortTimeouts     bool
+	zones                []string // of the nodes, in turn
+	areTablesIndependent bool
 	// check states what a scenario requires beyond the promises; it may be nil.
 	check func(history.Report) error
 }
 
 func (w *world) drawConfig() config {
 	c := config{
-		nodeCount:         choose(w, 3, 3, 4, 5),
+		nodeCount:         choose(w, 3, 3, 3, 4, 4, 5, 5, 7),
 		serverCount:       choose(w, 2, 2, 3),
 		replicationFactor: 3,
 		syncDelay:         choose(w, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
@@ -91,9 +99,12 @@ func (w *world) drawConfig() config {
 		splitCount:        choose(w, 0, 2, 4, 8),
 		mutatorCount:      choose(w, 2, 4, 8),
 		subscriberCount:   choose(w, 4, 10),
-		maxThinkTime:      choose(w, 30*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond),
+		maxComputeTime:    choose(w, 0, 100*time.Microsecond, 2*time.Millisecond),
+		hasShortTimeouts:  w.DrawBool(0.5),
+		zones:             choose(w, []string{""}, []string{"a", "b", "c"}),
 	}
-	if c.nodeCount == 5 && w.DrawBool(0.3) {
+	c.maxThinkTime = time.Duration(c.mutatorCount) * choose(w, 10*time.Millisecond, 30*time.Millisecond, 100*time.Millisecond)
+	if c.nodeCount >= 5 && w.DrawBool(0.3) {
 		c.replicationFactor = 5
 	}
 	if w.DrawBool(0.6) {
@@ -146,7 +157,7 @@ func Run(options Options) (Result, error) {
 		driver.Stop(nil)
 	})
 	err := driver.Run(timeLimit)
-	result := Result{TraceHash: driver.GetTraceHash(), Duration: driver.PeekTime()}
+	result := Result{Seed: options.Seed, TraceHash: driver.GetTraceHash(), Duration: driver.PeekTime()}
 	if err == nil {
 		result.Report, err = w.history.Check()
 	}
@@ -157,8 +168,8 @@ func Run(options Options) (Result, error) {
 }
 
 func (w *world) formCluster() {
-	for range w.config.nodeCount {
-		w.nodes = append(w.nodes, &node{world: w, address: fmt.Sprintf("node%d:1", len(w.nodes))})
+	for index := range w.config.nodeCount {
+		w.nodes = append(w.nodes, &node{world: w, address: fmt.Sprintf("node%d:1", index), zone: w.config.zones[index%len(w.config.zones)]})
 	}
 	for _, n := range w.nodes {
 		n.start()
@@ -190,6 +201,7 @@ func (w *world) checkRecovery() {
 	}
 	w.requireProgress(kv.Span{Start: []byte{0}, End: kv.MaxKey})
 	w.stopSubscribers()
+	w.checkReplicas()
 	w.waitUntil("servers forget closed subscriptions", func() bool {
 		return !slices.ContainsFunc(w.servers, func(s *server) bool { return !s.isIdle() })
 	})
@@ -198,6 +210,36 @@ func (w *world) checkRecovery() {
 			return store.Record.State != wire.StoreRecord_REPLACED && len(store.Report.GetHolds()) > 0
 		})
 	})
+}
+
+// checkReplicas requires that each store comes to hold the keys of its replicas and no others. It
+// adds their contents to the history as reads, which checks the replicas that never led.
+func (w *world) checkReplicas() {
+	stamp, err := w.admin.GetFreshStamp(recoveryTimeout)
+	w.requireSuccess("get a stamp", err)
+	readDisk := func(n *node, span kv.Span) history.Read {
+		read := history.Read{Time: w.Now(), Stamp: stamp, Range: kv.ReadRange{Span: span}}
+		read.Result, err = mvcc.Read(n.engine, stamp.Timestamp, read.Range, math.MaxInt)
+		w.requireSuccess("read a disk", err)
+		return read
+	}
+	var reads []history.Read
+	w.waitUntil("every store holds exactly the data of its replicas", func() bool {
+		w.waitUntilReplicated()
+		reads = nil
+		for _, report := range w.status.Regions[1:] {
+			expected := readDisk(w.findNode(report.LeaderStoreId), report.Region.GetSpan())
+			for _, n := range w.nodes {
+				pairs := readDisk(n, expected.Range.Span).Result.Pairs
+				if isMember := report.Region.FindReplica(w.getStoreID(n)) != nil; isMember && !reflect.DeepEqual(pairs, expected.Result.Pairs) || !isMember && len(pairs) > 0 {
+					return false
+				}
+			}
+			reads = append(reads, expected)
+		}
+		return true
+	})
+	w.history.Reads = append(w.history.Reads, reads...)
 }
 
 // requireProgress requires that every server's frontier of span passes a fresh stamp, unasked.

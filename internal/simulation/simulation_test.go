@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -115,23 +116,26 @@ func TestScenarios(t *testing.T) {
 	logSummary(t, results, failureCount)
 }
 
-func logSummary(t *testing.T, results map[string][]Result, failureCount int) {
+func logSummary(t *testing.T, resultsByScenario map[string][]Result, failureCount int) {
 	passedCount := 0
 	for _, scenario := range ListScenarios() {
+		results := resultsByScenario[scenario]
+		if len(results) == 0 {
+			continue
+		}
 		var total Result
-		for _, result := range results[scenario] {
+		for _, result := range results {
 			total.Duration += result.Duration
 			total.CommitCount += result.CommitCount
 			total.PushCount += result.PushCount
-			total.ResetCount += result.ResetCount
-			total.MaxPushDelay = max(total.MaxPushDelay, result.MaxPushDelay)
 		}
-		if runCount := len(results[scenario]); runCount > 0 {
-			passedCount += runCount
-			t.Logf("%-31s %5d runs %8.0f s %8d commits %9d pushes %6d resets, worst push delay %v", scenario, runCount,
-				total.Duration.Seconds(), total.CommitCount, total.PushCount, total.ResetCount, total.MaxPushDelay.Round(time.Millisecond))
-			require.Positive(t, total.CommitCount, scenario)
-		}
+		worstPush := slices.MaxFunc(results, func(a, b Result) int { return cmp.Compare(a.MaxPushDelay, b.MaxPushDelay) })
+		worstMutation := slices.MaxFunc(results, func(a, b Result) int { return cmp.Compare(a.MaxMutationDelay, b.MaxMutationDelay) })
+		t.Logf("%-31s %5d runs %7.0f s %8d commits %8d pushes; worst push %4d ms (seed %d), mutation %4d ms (seed %d)",
+			scenario, len(results), total.Duration.Seconds(), total.CommitCount, total.PushCount,
+			worstPush.MaxPushDelay.Milliseconds(), worstPush.Seed, worstMutation.MaxMutationDelay.Milliseconds(), worstMutation.Seed)
+		require.Positive(t, total.CommitCount, scenario)
+		passedCount += len(results)
 	}
 	t.Logf("%d runs passed, %d failed", passedCount, failureCount)
 }

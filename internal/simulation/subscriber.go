@@ -53,6 +53,9 @@ func (w *world) runSubscriber() {
 		for w.DrawBool(0.2) {
 			calls = append(calls, w.drawQuery())
 		}
+		if w.DrawBool(0.1) {
+			w.startQuery(w.chooseServer(), calls[0])
+		}
 		functionName := application.QueryName
 		if len(calls) == 1 && w.DrawBool(0.03) {
 			functionName = application.FailingQuery
@@ -71,6 +74,22 @@ func (w *world) runSubscriber() {
 	w.subscriberCount--
 }
 
+func newQueryRequest(functionName string, call application.Call) scheduler.Request {
+	return scheduler.Request{Function: functionName, Arguments: call.EncodeArguments(), Identity: call.GetIdentity()}
+}
+
+// startQuery records a query that succeeds as a subscription that ends with its first push.
+func (w *world) startQuery(s *server, call application.Call) {
+	record, target := &history.Subscription{Server: s.address, Calls: []application.Call{call}, StartTime: w.Now()}, s.scheduler
+	s.process.Go(func() {
+		if result, label, err := target.Query(newQueryRequest(application.QueryName, call), time.Second); err == nil {
+			record.EndTime = w.Now()
+			record.Pushes = []history.Push{{Time: record.EndTime, Label: label, Results: []application.Result{application.DecodeResult(result.Value, result.Thrown)}}}
+			w.history.Subscriptions = append(w.history.Subscriptions, record)
+		}
+	})
+}
+
 func (w *world) subscribe(s *server, functionName string, calls ...application.Call) *subscription {
 	record := &history.Subscription{Server: s.address, Calls: calls, StartTime: w.Now()}
 	u := &subscription{world: w, record: record, process: s.process, isFailing: functionName == application.FailingQuery}
@@ -79,7 +98,7 @@ func (w *world) subscribe(s *server, functionName string, calls ...application.C
 	}
 	var requests []scheduler.Request
 	for _, call := range calls {
-		requests = append(requests, scheduler.Request{Function: functionName, Arguments: call.EncodeArguments(), Identity: call.GetIdentity()})
+		requests = append(requests, newQueryRequest(functionName, call))
 	}
 	target := s.scheduler
 	s.process.Go(func() {
@@ -101,6 +120,7 @@ func (u *subscription) open(target *scheduler.Scheduler, requests []scheduler.Re
 	if err != nil {
 		u.world.trace("%s refuses %+v: %v", u.record.Server, u.record.Calls, err)
 		u.handle = nil
+		u.world.refusalCount++
 		u.close()
 	}
 }

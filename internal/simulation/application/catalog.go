@@ -19,25 +19,32 @@ const (
 
 // Catalog serves the functions. They differ between catalog versions only in the version that
 // their results name.
-type Catalog struct{}
-
-// GetProgram implements function.Catalog.
-func (Catalog) GetProgram(at kv.Stamp) (function.Program, error) {
-	return program(at.CatalogVersion), nil
+type Catalog struct {
+	// Compute is called before and after each run. It stands for the time that a function takes, and
+	// lets other tasks run meanwhile.
+	Compute func()
 }
 
-type program uint64
+// GetProgram implements function.Catalog.
+func (c Catalog) GetProgram(at kv.Stamp) (function.Program, error) {
+	return program{c, at.CatalogVersion}, nil
+}
+
+type program struct {
+	Catalog
+	catalogVersion uint64
+}
 
 func (p program) FindFunction(name string) (function.Function, error) {
 	if !slices.Contains([]string{QueryName, MutationName, FailingQuery}, name) {
 		return nil, function.NewError(function.CodeNotFound, "no function is named %q", name)
 	}
-	return versionedFunction{name: name, catalogVersion: uint64(p)}, nil
+	return versionedFunction{p, name}, nil
 }
 
 type versionedFunction struct {
-	name           string
-	catalogVersion uint64
+	program
+	name string
 }
 
 func (f versionedFunction) Kind() function.Kind {
@@ -62,7 +69,9 @@ func (f versionedFunction) Run(input *function.Call) (function.Outcome, error) {
 	var call Call
 	mustUnmarshal(input.Arguments, &call)
 	call.User = parseNumber([]byte(input.Identity[UserClaim]))
+	f.Compute()
 	execution, err := Execute(call, f.catalogVersion, input.Snapshot)
+	f.Compute()
 	if err != nil {
 		return function.Outcome{}, err
 	}

@@ -16,8 +16,13 @@ import (
 	"github.com/readset/readset/internal/simulation/application"
 )
 
-// MaxPushDelay is the promised time from a commit to its label, while a majority is reachable.
-const MaxPushDelay = 2 * time.Second
+// The bounds that hold while a majority of every region is reachable.
+const (
+	// MaxPushDelay is the time from a commit's acknowledgement to its label.
+	MaxPushDelay = 2 * time.Second
+	// MaxMutationDelay is the time that a server takes to answer a mutation.
+	MaxMutationDelay = 3 * time.Second
+)
 
 // History is the record of one simulation. All times are on one clock, and no two are equal.
 type History struct {
@@ -27,7 +32,7 @@ type History struct {
 	Reads         []Read
 	Feeds         []*Feed
 	Subscriptions []*Subscription
-	Outages       []Outage
+	Outages       []Outage // in order of StartTime
 }
 
 // Mutation is one request, with all its attempts.
@@ -36,7 +41,14 @@ type Mutation struct {
 	StartTime time.Duration // of the first attempt
 	// Replies has one element per successful attempt. If it is empty, every attempt failed with an
 	// error that rules out a commit.
-	Replies []Reply
+	Replies  []Reply
+	Attempts []Attempt // those that ended, with or without a reply
+}
+
+// Attempt is one execution of a request by a server.
+type Attempt struct {
+	Server             string
+	StartTime, EndTime time.Duration
 }
 
 // Reply acknowledges a mutation.
@@ -95,12 +107,12 @@ type Push struct {
 	Results []application.Result
 }
 
-// Outage is a period in which MaxPushDelay is not promised.
+// Outage is a period in which no delay is bounded.
 type Outage struct {
 	StartTime, EndTime time.Duration
-	// Span, if set, limits the outage to the queries on the tables that it overlaps.
+	// Span, if set, limits the outage to the calls on the tables that it overlaps.
 	Span *kv.Span
-	// Server, if set, limits the outage to the subscriptions on that server.
+	// Server, if set, limits the outage to the clients of that server.
 	Server string
 }
 
@@ -109,6 +121,9 @@ type Report struct {
 	CommitCount, PushCount, ReadCount, ResetCount int
 	// MaxPushDelay is the longest delay of a push that no outage excuses.
 	MaxPushDelay time.Duration
+	// MaxPushDelayTime is when that delay ended.
+	MaxPushDelayTime time.Duration
+	MaxMutationDelay time.Duration
 }
 
 // Check returns the first violation that each checker finds.
@@ -127,8 +142,9 @@ func (h *History) Check() (Report, error) {
 			report.ResetCount += len(update.Resets)
 		}
 	}
-	report.MaxPushDelay, err = h.checkPushDelays(m)
-	return report, errors.Join(h.checkRealTimeOrder(), h.checkCatalogVersions(), h.checkReads(m), h.checkFeeds(m), h.checkPushes(m), err)
+	err = errors.Join(h.checkRealTimeOrder(), h.checkCatalogVersions(), h.checkReads(m), h.checkFeeds(m), h.checkPushes(m),
+		h.checkPushDelays(m, &report), h.checkMutationDelays(&report))
+	return report, err
 }
 
 func newViolation(promise string, at time.Duration, format string, arguments ...any) error {

@@ -31,9 +31,8 @@ func (h *History) checkPushes(m *model) error {
 }
 
 // checkPushDelays checks that a push follows the start of a subscription, each commit that touches
-// its read set and each catalog change, and returns the longest delay.
-func (h *History) checkPushDelays(m *model) (maxDelay time.Duration, err error) {
-	outages := slices.SortedFunc(slices.Values(h.Outages), func(a, b Outage) int { return cmp.Compare(a.StartTime, b.StartTime) })
+// its read set and each catalog change, and reports the longest delay.
+func (h *History) checkPushDelays(m *model, report *Report) error {
 	for _, subscription := range h.Subscriptions {
 		for pushCount := range len(subscription.Pushes) + 1 {
 			dueTime, cause, isDue := h.findNextPushCause(m, subscription, pushCount)
@@ -44,14 +43,17 @@ func (h *History) checkPushDelays(m *model) (maxDelay time.Duration, err error) 
 			if pushCount < len(subscription.Pushes) {
 				pushTime = subscription.Pushes[pushCount].Time
 			}
-			delay := getUnexcusedDelay(outages, subscription, dueTime, pushTime)
-			if maxDelay = max(maxDelay, delay); delay > MaxPushDelay {
-				return maxDelay, newViolation("P4, P7 (push delay)", pushTime, "%s pushed nothing for %+v for %v without an outage, after %s at %v",
+			delay := h.getUnexcusedDelay(subscription.Server, subscription.Calls, dueTime, pushTime)
+			if delay > report.MaxPushDelay {
+				report.MaxPushDelay, report.MaxPushDelayTime = delay, pushTime
+			}
+			if delay > MaxPushDelay {
+				return newViolation("P4, P7 (push delay)", pushTime, "%s pushed nothing for %+v for %v without an outage, after %s at %v",
 					subscription.Server, subscription.Calls, delay, cause, dueTime)
 			}
 		}
 	}
-	return maxDelay, nil
+	return nil
 }
 
 // findNextPushCause returns when the subscriber became entitled to more than pushCount pushes.
@@ -76,20 +78,29 @@ func (h *History) findNextPushCause(m *model, subscription *Subscription, pushCo
 	return dueTime, cause, isDue
 }
 
-// getUnexcusedDelay returns the longest part of [dueTime, pushTime] without an outage that affects
-// the subscription. outages is sorted by StartTime.
-func getUnexcusedDelay(outages []Outage, subscription *Subscription, dueTime, pushTime time.Duration) (delay time.Duration) {
-	for _, outage := range outages {
-		if outage.StartTime < pushTime && outage.affects(subscription) {
-			delay, dueTime = max(delay, outage.StartTime-dueTime), max(dueTime, outage.EndTime)
+// checkMutationDelays checks that no mutation starves or waits for a failover for too long.
+func (h *History) checkMutationDelays(report *Report) error {
+	for _, mutation := range h.Mutations {
+		for _, attempt := range mutation.Attempts {
+			delay := h.getUnexcusedDelay(attempt.Server, []application.Call{mutation.Call}, attempt.StartTime, attempt.EndTime)
+			if report.MaxMutationDelay = max(report.MaxMutationDelay, delay); delay > MaxMutationDelay {
+				return newViolation("P7 (mutation delay)", attempt.EndTime, "%s did not answer %+v for %v without an outage", attempt.Server, mutation.Call, delay)
+			}
 		}
 	}
-	return max(delay, pushTime-dueTime)
+	return nil
 }
 
-func (o Outage) affects(subscription *Subscription) bool {
-	isAffected := func(call application.Call) bool {
-		return o.Span == nil || o.Span.Overlaps(application.GetTableSpan(call.Table))
+// getUnexcusedDelay returns the longest part of [startTime, endTime] without an outage that affects
+// calls on server.
+func (h *History) getUnexcusedDelay(server string, calls []application.Call, startTime, endTime time.Duration) (delay time.Duration) {
+	for _, outage := range h.Outages {
+		isAffected := func(call application.Call) bool {
+			return outage.Span == nil || outage.Span.Overlaps(application.GetTableSpan(call.Table))
+		}
+		if outage.StartTime < endTime && cmp.Or(outage.Server, server) == server && slices.ContainsFunc(calls, isAffected) {
+			delay, startTime = max(delay, outage.StartTime-startTime), max(startTime, outage.EndTime)
+		}
 	}
-	return (o.Server == "" || o.Server == subscription.Server) && slices.ContainsFunc(subscription.Calls, isAffected)
+	return max(delay, endTime-startTime)
 }
