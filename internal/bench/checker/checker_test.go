@@ -186,11 +186,11 @@ func TestLostSocketCountsAsResumeTime(t *testing.T) {
 	run := newTestRun()
 	run.getBoard().Pushes = []history.Push{run.getBoard().Pushes[0], *run.getLastBoardPush()}
 	run.getBoard().Connection.LossTimes = []history.Time{time.Second}
-	run.window.StartsWithServerFailure = true
+	run.window.ServerFailureTime = time.Millisecond
 
 	findings := run.check()
 	assert.Empty(t, findings.Violations)
-	assert.Equal(t, run.getLastBoardPush().ReceivedAt, findings.Windows[0].Resume.Max)
+	assert.Equal(t, run.getLastBoardPush().ReceivedAt-time.Millisecond, findings.Windows[0].Resume.Max)
 }
 
 func TestImpairedRangeExcludesOnlyItsReaders(t *testing.T) {

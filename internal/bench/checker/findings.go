@@ -43,9 +43,9 @@ type Window struct {
 	ImpairedRanges []workload.KeyRange
 	// AllowsLateUpdates suspends the time limit of P4, as overload or the loss of a majority does.
 	AllowsLateUpdates bool
-	// StartsWithServerFailure makes resume times run from Start, so that they include the time which
+	// ServerFailureTime, unless it is 0, is the start of resume times, which then include the time that
 	// clients take to notice the failure. Otherwise they run from the loss of each socket.
-	StartsWithServerFailure bool
+	ServerFailureTime history.Time
 }
 
 func (w *Window) contains(time history.Time) bool { return w.Start <= time && time < w.End }

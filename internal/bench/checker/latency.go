@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -120,11 +121,7 @@ func (c *checker) measureSubscription(subscription *history.Subscription) {
 		second := c.findings.getSecond(lostAt)
 		second.MaxResume = max(second.MaxResume, getElapsed(lostAt, receivedAt))
 		c.visitWindows(lostAt, func(index int, statistics *Statistics) {
-			failedAt := lostAt
-			if c.Windows[index].StartsWithServerFailure {
-				failedAt = c.Windows[index].Start
-			}
-			statistics.Resume.Record(getElapsed(failedAt, receivedAt))
+			statistics.Resume.Record(getElapsed(cmp.Or(c.Windows[index].ServerFailureTime, lostAt), receivedAt))
 		})
 	}
 }

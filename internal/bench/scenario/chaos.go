@@ -11,6 +11,7 @@ import (
 
 	"github.com/readset/readset/internal/bench/checker"
 	"github.com/readset/readset/internal/bench/generator"
+	"github.com/readset/readset/internal/bench/history"
 	"github.com/readset/readset/internal/bench/testbed"
 	"github.com/readset/readset/internal/bench/workload"
 )
@@ -22,8 +23,8 @@ const (
 	// recoveryTimeout bounds the wait for full replication after a fault. It covers the minute for
 	// which placement waits before it replaces a dead node.
 	recoveryTimeout = 4 * time.Minute
-	// quietPeriod follows each recovery, so that the restarted replicas catch up before the next fault.
-	quietPeriod = 3 * time.Second
+	// leadTime starts a fault's window early, so that it includes the mutations in flight at the injection.
+	leadTime = time.Second
 
 	chaosStorageNodeCount = 5 // a data region can lose its majority while the oracle keeps its own
 	chaosServerCount      = 3 // claims contend through different servers while one is down
@@ -88,12 +89,13 @@ type chaos struct {
 // injection is one execution of a fault.
 type injection struct {
 	*chaos
-	fault    fault
-	detail   string
-	status   *testbed.Status // just before the fault
-	window   *checker.Window
-	whole    period
-	recovery time.Duration
+	fault     fault
+	detail    string
+	startTime history.Time
+	status    *testbed.Status // just before the fault
+	window    *checker.Window
+	whole     period
+	recovery  time.Duration
 	// isolation is the part of a majority loss after the failovers, and aftermath is the period that
 	// starts 10 s after an overload. Each is nil for other faults.
 	isolation, aftermath *period
@@ -167,7 +169,7 @@ func (c *chaos) injectFaults(ctx context.Context) error {
 
 func (c *chaos) observeExternalFaults(ctx context.Context) (err error) {
 	c.Logger.Info("ready for faults", "duration", c.options.Duration)
-	i := &injection{chaos: c, fault: fault{name: "external"}}
+	i := &injection{chaos: c, fault: fault{name: "external"}, startTime: c.pool.GetTime()}
 	i.whole, err = c.measurePeriod(ctx, func(window *checker.Window) error {
 		window.AllowsLateUpdates = c.options.AllowsLateUpdates
 		return sleep(ctx, c.options.Duration)
@@ -178,13 +180,19 @@ func (c *chaos) observeExternalFaults(ctx context.Context) (err error) {
 
 func (c *chaos) inject(ctx context.Context, fault fault) (err error) {
 	i := &injection{chaos: c, fault: fault}
-	if i.status, err = c.regions.ReadStatus(); err != nil {
-		return err
-	}
 	var faultErr error
 	i.whole, err = c.measurePeriod(ctx, func(window *checker.Window) error {
-		c.Logger.Info("inject", "fault", fault.name, "run_second", int(window.Start.Seconds()))
-		i.window, window.AllowsLateUpdates, window.StartsWithServerFailure = window, fault.allowsLateUpdates, fault.boundsResume
+		if err := sleep(ctx, leadTime); err != nil {
+			return err
+		}
+		if i.status, faultErr = c.regions.ReadStatus(); faultErr != nil {
+			return nil
+		}
+		i.window, i.startTime, window.AllowsLateUpdates = window, c.pool.GetTime(), fault.allowsLateUpdates
+		if fault.boundsResume {
+			window.ServerFailureTime = i.startTime
+		}
+		c.Logger.Info("inject", "fault", fault.name, "run_second", int(i.startTime.Seconds()))
 		if faultErr = fault.perform(i, ctx); faultErr == nil {
 			faultErr = i.waitForRecovery(ctx)
 		}
@@ -195,14 +203,8 @@ func (c *chaos) inject(ctx context.Context, fault fault) (err error) {
 }
 
 func (i *injection) waitForRecovery(ctx context.Context) error {
-	if err := i.timeRecovery(func() error { return i.waitUntilReplicated(ctx) }); err != nil {
-		return err
-	}
-	return sleep(ctx, quietPeriod)
-}
-
-func (i *injection) waitUntilReplicated(ctx context.Context) error {
-	return i.regions.WaitUntilReplicated(ctx, i.cluster.ListStorageNodes(), recoveryTimeout)
+	i.recovery -= testbed.ConfirmationPeriod
+	return i.timeRecovery(func() error { return i.regions.WaitUntilReplicated(ctx, i.cluster.ListStorageNodes(), recoveryTimeout) })
 }
 
 func (i *injection) timeRecovery(wait func() error) error {
@@ -241,7 +243,7 @@ func (c *chaos) makeReport(findings *checker.Findings) *ChaosReport {
 func (i *injection) judge(findings *checker.Findings, report *ChaosReport) FaultReport {
 	statistics := &findings.Windows[i.whole.windowIndex]
 	result := FaultReport{
-		Name: i.fault.name, Detail: i.detail, StartSecond: divide(i.whole.start.at.Seconds(), 1.0), RecoverySeconds: divide(i.recovery.Seconds(), 1.0),
+		Name: i.fault.name, Detail: i.detail, StartSecond: divide(i.startTime.Seconds(), 1.0), RecoverySeconds: divide(i.recovery.Seconds(), 1.0),
 		PushDelay: summarize(statistics.PushDelay), MutationOutage: Milliseconds(statistics.MergeClasses(includeAll).Answer.Max),
 		Resume: summarize(statistics.Resume), RefusalCount: i.whole.end.totals.Retries - i.whole.start.totals.Retries,
 		GeneratorLag: Milliseconds(statistics.GeneratorLag.Max),

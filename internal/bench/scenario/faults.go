@@ -354,7 +354,7 @@ func (i *injection) overload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	aftermath, err := i.measureSteadyPeriod(ctx, quietPeriod)
+	aftermath, err := i.measureSteadyPeriod(ctx, steadyDuration)
 	i.aftermath = &aftermath
 	return err
 }
@@ -366,18 +366,13 @@ func (i *injection) grow(ctx context.Context) error {
 		}
 	}
 	i.addDetail("to %d nodes", len(i.cluster.ListStorageNodes()))
-	return i.timeRecovery(func() error {
-		return errors.Join(i.waitUntilReplicated(ctx), i.regions.WaitUntilBalanced(ctx))
-	})
-}
-
-func (i *injection) destroy(ctx context.Context) error {
-	if err := i.cluster.DestroyNode(i.pickStorageNode()); err != nil {
+	if err := i.waitForRecovery(ctx); err != nil {
 		return err
 	}
-	// Until the status shows the node as down, it shows full replication.
-	return i.timeRecovery(func() error { return sleep(ctx, quietPeriod) })
+	return i.timeRecovery(func() error { return i.regions.WaitUntilBalanced(ctx) })
 }
+
+func (i *injection) destroy(context.Context) error { return i.cluster.DestroyNode(i.pickStorageNode()) }
 
 func (i *injection) decommission(ctx context.Context) error {
 	node := i.pickStorageNode()

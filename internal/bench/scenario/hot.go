@@ -154,7 +154,7 @@ func (r *run) measureHerd(ctx context.Context, options HotOptions, result string
 		m.whole, err = r.measurePeriod(ctx, func(window *checker.Window) error {
 			// More different results than the servers' share of the fleet's are an overload.
 			window.AllowsLateUpdates = hot.deliveryBound > checker.MaxPushDelay
-			window.StartsWithServerFailure = true
+			window.ServerFailureTime = window.Start
 			return r.withProfiles(ctx, result+"-"+name, steadyDuration, func() error { return m.perform(ctx, herd) })
 		})
 		if err != nil {
@@ -198,8 +198,8 @@ func (m *hotMeasurement) perform(ctx context.Context, herd generator.Herd) error
 
 // writeBurst sends count writes, and returns once the whole herd holds a label after the last.
 func (m *hotMeasurement) writeBurst(ctx context.Context, count int) error {
-	const leadTime = 50 * time.Millisecond // for the schedule to reach the worker
-	start := m.pool.GetTime() + leadTime
+	const schedulingDelay = 50 * time.Millisecond // for the schedule to reach the worker
+	start := m.pool.GetTime() + schedulingDelay
 	var last history.Time
 	for index := range count {
 		last = start + time.Duration(index)*repeatedWriteGap

@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// storeDirectory holds the current store. Its siblings are stores that the node has set aside.
+	storeDirectory = "store"
 	tableExtension = ".sst"
 	logExtension   = ".log"
 	logTailBytes   = 6000
@@ -137,7 +139,7 @@ func (n *Node) RestoreDiskImage() error {
 
 // visitFiles skips the files that a running node deletes meanwhile.
 func (n *Node) visitFiles(extension string, visit func(path string, byteCount int64)) {
-	_ = filepath.WalkDir(n.process.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+	_ = filepath.WalkDir(filepath.Join(n.process.DataDirectory, storeDirectory), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() && strings.HasSuffix(path, extension) {
 			if info, err := entry.Info(); err == nil {
 				visit(path, info.Size())

@@ -25,6 +25,9 @@ const (
 	settlePeriod = 2 * time.Second
 )
 
+// ConfirmationPeriod is how long after full replication WaitUntilReplicated returns.
+const ConfirmationPeriod = 3 * time.Second
+
 // Regions arranges and inspects the regions that hold a fleet.
 type Regions struct {
 	client     *kvclient.Client
@@ -87,15 +90,23 @@ func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
 }
 
 // WaitUntilReplicated waits until nodes are live stores, and every region has a leader and all its
-// voters on live stores.
+// voters on live stores. That must hold for ConfirmationPeriod: a status is up to a second old, and
+// shows a node that has just lost its disk as healthy.
 func (r *Regions) WaitUntilReplicated(ctx context.Context, nodes []*Node, timeout time.Duration) error {
+	lastObstacleTime := time.Now()
 	return r.waitForStatus(ctx, timeout, func(status *Status) string {
+		obstacle := status.findReplicationGap()
 		for _, node := range nodes {
 			if !slices.Contains(status.LiveAddresses, node.GetAddress()) {
-				return node.String() + " is not a live store"
+				obstacle = node.String() + " is not a live store"
 			}
 		}
-		return status.findReplicationGap()
+		if obstacle != "" {
+			lastObstacleTime = time.Now()
+		} else if time.Since(lastObstacleTime) < ConfirmationPeriod {
+			obstacle = "full replication is not confirmed yet"
+		}
+		return obstacle
 	})
 }
 
