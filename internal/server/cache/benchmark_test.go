@@ -2,8 +2,11 @@ package cache
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
@@ -51,6 +54,37 @@ func BenchmarkJoin(b *testing.B) {
 						b.Fatal(err)
 					}
 				}
+			}
+		})
+	}
+}
+
+// BenchmarkFindChange checks one range against the writes above a label, at 100,000 writes a second.
+func BenchmarkFindChange(b *testing.B) {
+	h := host.NewSystem()
+	c := New(Config{Host: h, Store: kvtest.NewStore(h)})
+	defer c.Close()
+	for !c.IsReady() {
+		runtime.Gosched()
+	}
+	random, timestamp := rand.New(rand.NewPCG(1, 2)), c.GetFrontier().GetMinimum()
+	formatPrefix := func() []byte { return fmt.Appendf(nil, "checkpoints/%06d/", random.IntN(300_000)) }
+	applyWrite := func() {
+		timestamp += 10
+		write := kv.Pair{Key: append(formatPrefix(), "12345678"...), Value: []byte("row")}
+		c.applyChanges(Changes{Commits: []kv.Commit{{Stamp: kv.Stamp{Timestamp: timestamp}, Writes: []kv.Pair{write}}}})
+	}
+	for _, age := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond} {
+		b.Run(fmt.Sprint("age=", age), func(b *testing.B) {
+			for range 50_000 {
+				applyWrite()
+			}
+			for b.Loop() {
+				for range 10 {
+					applyWrite()
+				}
+				prefix := formatPrefix()
+				c.FindChange(NewReadSet(kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}), timestamp-kv.Timestamp(age.Microseconds()))
 			}
 		})
 	}

@@ -145,7 +145,7 @@ func TestReadLimitVoidsTheRun(t *testing.T) {
 				}
 			}
 		})
-		require.ErrorContains(t, err, "limit of 268435456 bytes")
+		require.ErrorContains(t, err, "limit of 536870912 bytes")
 	})
 }
 

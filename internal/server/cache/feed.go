@@ -82,7 +82,9 @@ func (c *Cache) observeUpdate(update *kv.FeedUpdate) {
 	pending.Frontier = update.Frontier
 	c.backlog.byteCount += len(update.Resets) * writeOverheadBytes
 	for _, commit := range update.Commits {
-		c.backlog.byteCount += getCommitBytes(commit)
+		for _, write := range commit.Writes {
+			c.backlog.byteCount += getWriteBytes(write)
+		}
 	}
 	if c.backlog.byteCount > maxBacklogBytes {
 		pending.Resets, pending.Commits, c.backlog.byteCount = []kv.Span{KeySpace}, nil, 0
@@ -139,10 +141,9 @@ func (c *Cache) applyChanges(changes Changes) {
 		c.removeSpans(changes.Resets)
 	}
 	for _, commit := range changes.Commits {
-		c.log.appendCommit(commit, now)
 		for _, write := range commit.Writes {
 			hash := c.hashKey(write.Key)
-			c.log.recordKey(hash, commit.Stamp.Timestamp)
+			c.log.appendWrite(loggedWrite{write, commit.Stamp}, hash, now)
 			c.writePoint(commit.Stamp, write, hash)
 			c.writeSegment(commit.Stamp, write)
 		}

@@ -15,6 +15,9 @@ const (
 	maxLogBytes        = 64 << 20
 	writeOverheadBytes = 128
 	keyFilterSize      = 1 << 16
+	maxChunkWriteCount = 512
+	maxChunkBytes      = 1 << 20
+	maxChunkAge        = 250 * time.Millisecond
 )
 
 // commitLog buffers recent feed events. It closes the gap between reading a span at a timestamp
@@ -22,41 +25,52 @@ const (
 type commitLog struct {
 	// floor bounds what is missing: the log holds every delivered commit above it.
 	floor     kv.Stamp
-	commits   []loggedCommit // in arrival order
+	chunks    []*logChunk // in arrival order; only the last one grows
 	byteCount int
 	// newestWrites holds, by key hash, an upper bound of the timestamps of logged writes.
 	newestWrites [keyFilterSize]kv.Timestamp
 }
 
-type loggedCommit struct {
-	kv.Commit
-	newestSoFar kv.Timestamp // of this and all earlier commits
-	arrivalTime time.Duration
+// logChunk holds consecutive writes. A full chunk is sorted by key when it is first searched, so
+// checking a span against half a second of the fleet's writes takes a hundred binary searches.
+type logChunk struct {
+	writes    []loggedWrite
+	isSorted  bool
+	newest    kv.Stamp // of this and all earlier chunks
+	byteCount int
+	startTime time.Duration
+}
+
+type loggedWrite struct {
+	kv.Pair
+	stamp kv.Stamp
 }
 
 // beforeFollowing is the floor until the feed starts.
 var beforeFollowing = kv.Stamp{Timestamp: math.MaxUint64}
 
-func getCommitBytes(commit kv.Commit) int {
-	size := 0
-	for _, write := range commit.Writes {
-		size += writeOverheadBytes + len(write.Key) + len(write.Value)
-	}
-	return size
-}
+func getWriteBytes(write kv.Pair) int { return writeOverheadBytes + len(write.Key) + len(write.Value) }
 
-func (l *commitLog) appendCommit(commit kv.Commit, now time.Duration) {
-	newest := commit.Stamp.Timestamp
-	if len(l.commits) > 0 {
-		newest = max(newest, l.commits[len(l.commits)-1].newestSoFar)
+func (l *commitLog) appendWrite(write loggedWrite, hash uint64, now time.Duration) {
+	var last *logChunk
+	if len(l.chunks) > 0 {
+		last = l.chunks[len(l.chunks)-1]
 	}
-	l.commits = append(l.commits, loggedCommit{commit, newest, now})
-	l.byteCount += getCommitBytes(commit)
-}
-
-func (l *commitLog) recordKey(hash uint64, timestamp kv.Timestamp) {
+	if last == nil || len(last.writes) == maxChunkWriteCount || last.byteCount > maxChunkBytes || now-last.startTime > maxChunkAge {
+		added := &logChunk{startTime: now}
+		if last != nil {
+			added.writes, added.newest = make([]loggedWrite, 0, len(last.writes)), last.newest
+		}
+		last, l.chunks = added, append(l.chunks, added)
+	}
+	last.writes = append(last.writes, write)
+	if write.stamp.Timestamp > last.newest.Timestamp {
+		last.newest = write.stamp
+	}
+	last.byteCount += getWriteBytes(write.Pair)
+	l.byteCount += getWriteBytes(write.Pair)
 	newest := &l.newestWrites[hash%keyFilterSize]
-	*newest = max(*newest, timestamp)
+	*newest = max(*newest, write.stamp.Timestamp)
 }
 
 func (l *commitLog) raiseFloor(stamp kv.Stamp) {
@@ -66,11 +80,11 @@ func (l *commitLog) raiseFloor(stamp kv.Stamp) {
 }
 
 func (l *commitLog) discardOldCommits(now time.Duration) {
-	for len(l.commits) > 0 && (l.byteCount > maxLogBytes || now-l.commits[0].arrivalTime > logRetention) {
-		l.raiseFloor(l.commits[0].Stamp)
-		l.byteCount -= getCommitBytes(l.commits[0].Commit)
-		l.commits[0] = loggedCommit{}
-		l.commits = l.commits[1:]
+	for len(l.chunks) > 0 && (l.byteCount > maxLogBytes || now-l.chunks[0].startTime > logRetention) {
+		l.raiseFloor(l.chunks[0].newest)
+		l.byteCount -= l.chunks[0].byteCount
+		l.chunks[0] = nil
+		l.chunks = l.chunks[1:]
 	}
 }
 
@@ -85,17 +99,38 @@ func (l *commitLog) visitWrites(spans []kv.Span, since kv.Timestamp, visit func(
 		return
 	}
 	spans = MergeSpans(spans)
-	for index := len(l.commits) - 1; index >= 0 && l.commits[index].newestSoFar > since; index-- {
-		commit := &l.commits[index]
-		if commit.Stamp.Timestamp <= since {
+	last := len(l.chunks) - 1
+	for index := last; index >= 0 && l.chunks[index].newest.Timestamp > since; index-- {
+		chunk := l.chunks[index]
+		if index == last || len(spans) > len(chunk.writes)/8 {
+			for position := range chunk.writes {
+				if write := &chunk.writes[position]; write.stamp.Timestamp > since && containsKey(spans, write.Key) {
+					visit(write.stamp, write.Pair)
+				}
+			}
 			continue
 		}
-		for _, write := range commit.Writes {
-			if containsKey(spans, write.Key) {
-				visit(commit.Stamp, write)
+		for _, span := range spans {
+			for _, write := range chunk.findWrites(span) {
+				if write.stamp.Timestamp > since {
+					visit(write.stamp, write.Pair)
+				}
 			}
 		}
 	}
+}
+
+func (c *logChunk) findWrites(span kv.Span) []loggedWrite {
+	if !c.isSorted {
+		slices.SortFunc(c.writes, func(a, b loggedWrite) int { return bytes.Compare(a.Key, b.Key) })
+		c.isSorted = true
+	}
+	start := sort.Search(len(c.writes), func(index int) bool { return bytes.Compare(c.writes[index].Key, span.Start) >= 0 })
+	end := start
+	for end < len(c.writes) && span.Contains(c.writes[end].Key) {
+		end++
+	}
+	return c.writes[start:end]
 }
 
 // containsKey requires sorted, disjoint spans.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -184,6 +185,36 @@ func TestSnapshotsMatchStorage(t *testing.T) {
 			}
 			m.checkAccounting(t)
 		}
+	})
+}
+
+func TestLogMatchesLinearScan(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		log := &commitLog{}
+		var writes []loggedWrite
+		for now := time.Duration(0); now < 2*logRetention; now += time.Duration(random.IntN(3000)) * time.Microsecond {
+			timestamp := kv.Timestamp(len(writes) + 1 + random.IntN(100)) // out of order
+			writes = append(writes, loggedWrite{kv.Pair{Key: formatKey(random.IntN(modelKeyCount))}, kv.Stamp{Timestamp: timestamp}})
+			log.appendWrite(writes[len(writes)-1], 0, now)
+			log.discardOldCommits(now)
+			if random.IntN(500) > 0 {
+				continue
+			}
+			spans := []kv.Span{drawRange(t), {Start: drawRange(t).Start}}
+			since := log.floor.Timestamp + kv.Timestamp(random.IntN(2)*random.IntN(1000))
+			var expected, actual []kv.Timestamp
+			for _, write := range writes {
+				if write.stamp.Timestamp > since && (spans[0].Contains(write.Key) || spans[1].Contains(write.Key)) {
+					expected = append(expected, write.stamp.Timestamp)
+				}
+			}
+			log.visitWrites(spans, since, func(stamp kv.Stamp, _ kv.Pair) { actual = append(actual, stamp.Timestamp) })
+			slices.Sort(expected)
+			slices.Sort(actual)
+			require.Equal(t, expected, actual)
+		}
+		require.Positive(t, log.floor.Timestamp)
 	})
 }
 

@@ -10,10 +10,11 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
-// Limits of one run. A row that is read through an index counts as two keys.
 const (
-	MaxReadKeyCount = 1_000_000
-	MaxReadBytes    = 256 << 20
+	// MaxReadKeyCount and MaxReadBytes bound the memory of any run. Functions reach the lower limits
+	// of package table first, which do not count index entries or keys.
+	MaxReadKeyCount = 4_000_000
+	MaxReadBytes    = 512 << 20
 
 	// maxBoundBytes leaves room for the successor of the longest key.
 	maxBoundBytes = kv.MaxKeyBytes + 1
