@@ -33,10 +33,12 @@ const (
 
 var errDraining = errors.New("the server is shutting down")
 
-// getBackoff returns a random delay whose bound doubles with failureCount.
-func getBackoff(failureCount int) time.Duration {
-	return rand.N(min(minBackoff<<min(failureCount, 10), maxBackoff))
+func getMaxBackoff(failureCount int) time.Duration {
+	return min(minBackoff<<min(failureCount, 10), maxBackoff)
 }
+
+// getBackoff returns a random delay whose bound doubles with failureCount.
+func getBackoff(failureCount int) time.Duration { return rand.N(getMaxBackoff(failureCount)) }
 
 // connection is one WebSocket. The Client's goroutine reads it. A second goroutine exists only
 // while there is something to write.

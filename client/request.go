@@ -13,8 +13,11 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
-// maxPendingRequests bounds the queries and mutations that await a reply or a connection.
-const maxPendingRequests = 100_000
+const (
+	// maxPendingRequests bounds the queries and mutations that await a reply or a connection.
+	maxPendingRequests = 100_000
+	retryGrid          = 10 * time.Millisecond
+)
 
 // Result is the reply to a query or mutation.
 type Result struct {
@@ -168,8 +171,14 @@ func (c *Client) retryRequest(pending *request, cause *Error) bool {
 	return true
 }
 
+// getRetryDelay adds no jitter to a delay from the server, which has spread its clients already.
+// It ends such delays on a grid, so that the requests of one refused message return in one message.
 func getRetryDelay(cause *Error, failureCount int) time.Duration {
-	return time.Duration(cause.RetryAfterMillis)*time.Millisecond + getBackoff(failureCount-1)
+	if cause.RetryAfterMillis == 0 {
+		return getBackoff(failureCount - 1)
+	}
+	delay := max(time.Duration(cause.RetryAfterMillis)*time.Millisecond, getMaxBackoff(failureCount-1)/2)
+	return time.Until(time.Now().Add(delay).Truncate(retryGrid).Add(retryGrid))
 }
 
 func (c *Client) abandonRequest(pending *request, cause error) {

@@ -1,15 +1,18 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws/wsutil"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
@@ -110,4 +113,31 @@ func BenchmarkIdleConnection(b *testing.B) {
 		}
 		s.waitForUsage(usage{})
 	}
+}
+
+func BenchmarkDecodeRequest(b *testing.B) {
+	line := []byte(`{"type":"mutation","id":1234,"function":"routes:recordCheckpoint","args":{"truck":"000-T1869","time":1800000049,` +
+		`"latitude":41.8781,"longitude":-87.6298,"speed":61.5,"heading":270},"requestId":"01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071","home":17}`)
+	b.ReportAllocs()
+	for b.Loop() {
+		if failure := decodeObject(line, new(protocol.Request)); failure != nil {
+			b.Fatal(failure)
+		}
+	}
+}
+
+// BenchmarkRefusal sends messages of six subscriptions, as a reconnecting client does, to a full server.
+func BenchmarkRefusal(b *testing.B) {
+	socket := startServer(b, newStore(), func(g *Gateway) { g.limits.quotas.server[resourceSubscriptions] = 0 }).dial()
+	lines := slices.Repeat([]string{formatSubscribe(1, "keys:get", "a")}, 6)
+	startCPUTime := getProcessCPUTime(b)
+	for b.Loop() {
+		socket.send(lines...)
+		for remainingCount := len(lines); remainingCount > 0; {
+			message, err := wsutil.ReadServerText(socket.reader)
+			require.NoError(b, err)
+			remainingCount -= bytes.Count(message, []byte(`"ended"`))
+		}
+	}
+	b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N*len(lines)), "cpu-ns/refusal")
 }

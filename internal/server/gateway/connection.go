@@ -31,6 +31,8 @@ type connection struct {
 	socket       *socket
 	account      account
 	lastReadTime atomic.Int64 // a time.Duration of Gateway.getTime
+	// hasQueuedRefusals belongs to the reading goroutine.
+	hasQueuedRefusals bool
 
 	mutex sync.Mutex
 	// Only the reading goroutine changes principal, so it reads it without the mutex.
@@ -100,8 +102,13 @@ func (c *connection) serve() {
 	g.limits.release(&c.account, usage{resourceConnections: 1})
 }
 
-// Read records that the client is alive.
+// Read writes the refusals of all lines read so far at once, and records that the client is alive.
 func (c *connection) Read(buffer []byte) (int, error) {
+	if c.hasQueuedRefusals {
+		c.hasQueuedRefusals = false
+		c.mutex.Lock()
+		c.flushAndUnlock()
+	}
 	count, err := c.stream.Read(buffer)
 	c.lastReadTime.Store(int64(c.gateway.getTime()))
 	return count, err
@@ -116,8 +123,7 @@ func (c *connection) HandlePing(payload []byte) {
 
 // HandleLine implements protocol.LineHandler. An error closes the connection.
 func (c *connection) HandleLine(line []byte) error {
-	request := new(protocol.Request)
-	failure := decodeObject(line, request)
+	request, failure := decodeRequest(line)
 	isCall := request.Type == protocol.TypeSubscribe || request.Type == protocol.TypeQuery || request.Type == protocol.TypeMutation
 	hasID := request.ID != 0 && request.ID <= protocol.MaxInteger
 	switch {
@@ -165,8 +171,11 @@ func (c *connection) handleCall(request *protocol.Request, failure *function.Err
 	}
 	if failure != nil {
 		response := protocol.Response{Type: protocol.TypeError, ID: request.ID, IsEnded: isSubscription, Error: toClientError(failure, c.principal.IsAdmin)}
-		c.gateway.metrics.countRequest(request.Type, response.Error)
-		c.sendResponse(&response)
+		c.gateway.recordOutcome(request.Type, response.Error)
+		c.mutex.Lock()
+		c.queueResponse(&response)
+		c.mutex.Unlock()
+		c.hasQueuedRefusals = true
 	}
 	return nil
 }
@@ -297,7 +306,7 @@ func (c *connection) unlock() { c.mutex.Unlock() }
 func (c *connection) end(s *subscription, failure *function.Error) {
 	handle := c.removeSubscription(s)
 	response := protocol.Response{Type: protocol.TypeError, ID: s.id, IsEnded: true, Error: toClientError(failure, c.principal.IsAdmin)}
-	c.gateway.metrics.countRequest(protocol.TypeSubscribe, response.Error)
+	c.gateway.recordOutcome(protocol.TypeSubscribe, response.Error)
 	c.queueResponse(&response)
 	c.flushAndUnlock()
 	closeHandles(handle)

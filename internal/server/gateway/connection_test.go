@@ -123,7 +123,7 @@ func TestMalformedCallIsRefusedAlone(t *testing.T) {
 		message string
 	}{
 		{`{"type":"subscribe","id":1}`, function.CodeInvalidRequest, "function is required"},
-		{`{"type":"subscribe","function":5,"id":1}`, function.CodeInvalidRequest, "function must be a string, got number"},
+		{`{"type":"subscribe","function":5,"id":1}`, function.CodeInvalidRequest, "function must be a string"},
 		{`{"type":"subscribe","arguments":{},"id":1}`, function.CodeInvalidRequest, `unknown field "arguments"`},
 		{`{"type":"subscribe","id":1,"function":"keys:get","args":[]}`, function.CodeInvalidRequest, "args must be a JSON object"},
 		{`{"type":"subscribe","id":1,"function":"keys:get","resume":{"timestamp":-1}}`, function.CodeInvalidRequest, "resume.timestamp must be a non-negative integer"},
@@ -134,6 +134,9 @@ func TestMalformedCallIsRefusedAlone(t *testing.T) {
 		{formatSubscribe(1, "keys:get", strings.Repeat("a", maxSubscriptionBytes)), function.CodeLimitExceeded, "65536"},
 		{formatSubscribe(1, strings.Repeat("a", 257), ""), function.CodeLimitExceeded, "function has 257 bytes; the limit is 256"},
 		{"{\"type\":\"query\",\"id\":1,\"function\":\"keys:get\",\"args\":{\"key\":\"\xff\"}}", function.CodeInvalidRequest, "UTF-8"},
+		{`{"args":{"key":"\ud83d"},"type":"query","id":1}`, function.CodeInvalidRequest, "args.key is not valid JSON: invalid surrogate"},
+		{`{"type":"query","id":1,"args":` + strings.Repeat("[", 20_000), function.CodeInvalidRequest, "max depth"},
+		{`{"type":"query","id":1,"function":"a:b","function":"c:d"}`, function.CodeInvalidRequest, "duplicate"},
 		{`{"type":"mutation","id":1,"function":"keys:increment"}`, function.CodeInvalidRequest, "requestId must be a UUIDv7"},
 	} {
 		socket.send(test.line)
@@ -153,7 +156,7 @@ func TestMalformedLineClosesTheConnectionAndSkipsLaterLines(t *testing.T) {
 	}{
 		{`{"type":`, function.CodeInvalidRequest, "not valid JSON"},
 		{`[]`, function.CodeInvalidRequest, "the request must be an object"},
-		{`{"type":"ping"} x`, function.CodeInvalidRequest, "text after its JSON object"},
+		{`{"type":"ping"} x`, function.CodeInvalidRequest, "after top-level value"},
 		{`{"type":"shout"}`, function.CodeInvalidRequest, `got "shout"`},
 		{`{"type":"query","id":"1"}`, function.CodeInvalidRequest, "id must be a non-negative integer"},
 		{`{"type":"query","id":9007199254740992}`, function.CodeInvalidRequest, "id must be an integer from 1"},
@@ -327,10 +330,9 @@ func FuzzDecodeRequest(f *testing.F) {
 	f.Add([]byte(`{"type":"subscribe","id":1,"group":[{"function":"a:b","args":{}}],"resume":{"timestamp":1}}`))
 	f.Add([]byte(`{"type":"mutation","id":1,"function":"a:b","args":null,"home":2}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
-		var request protocol.Request
-		failure := decodeObject(line, &request)
+		request, failure := decodeRequest(line)
 		if failure == nil {
-			_, failure = newSubscription(&request)
+			_, failure = newSubscription(request)
 		}
 		if failure != nil {
 			require.Less(t, len(failure.Message), 1000)

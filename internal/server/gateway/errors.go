@@ -4,17 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
 )
-
-// minRetryAfterMillis is the least retry delay of a refusal. Delays are spread up to four times
-// that, so that refused clients do not return together.
-const minRetryAfterMillis = 250
 
 var statusByCode = map[function.Code]int{
 	function.CodeInvalidRequest:   http.StatusBadRequest,
@@ -48,7 +43,7 @@ func toFunctionError(err error) *function.Error {
 func toClientError(failure *function.Error, isAdmin bool) *protocol.Error {
 	visible := &protocol.Error{Code: failure.Code, Message: failure.Message, IsRetryable: failure.Code.IsRetryable(), Data: normalizeValue(failure.Data)}
 	if failure.Code == function.CodeOverloaded {
-		visible.RetryAfterMillis = minRetryAfterMillis + rand.Int64N(3*minRetryAfterMillis)
+		visible.RetryAfterMillis = minRetryDelay.Milliseconds()
 	}
 	if isAdmin {
 		visible.Detail = failure.Detail

@@ -77,12 +77,13 @@ type Gateway struct {
 	draining   chan struct{} // closed when Shutdown starts
 	closed     chan struct{} // closed when Shutdown ends
 
-	isRefusing       atomic.Bool // see SetAccepting
-	connectionSerial atomic.Uint64
-	shards           [shardCount]shard
-	flushQueue       *flushQueue
-	deferredMutex    sync.Mutex
-	deferred         []*connection // those with a label-only update for the next tick
+	isRefusing                          atomic.Bool // see SetAccepting
+	connectionSerial                    atomic.Uint64
+	shards                              [shardCount]shard
+	subscriptionRetries, requestRetries retryPacer
+	flushQueue                          *flushQueue
+	deferredMutex                       sync.Mutex
+	deferred                            []*connection // those with a label-only update for the next tick
 }
 
 // New returns a Gateway that is not yet serving.

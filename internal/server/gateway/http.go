@@ -129,7 +129,7 @@ func (g *Gateway) serveReadiness(writer http.ResponseWriter, request *http.Reque
 
 func (g *Gateway) serveQuery(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
 	var call protocol.Call
-	if err := ReadJSONBody(writer, request, &call); err != nil {
+	if err := readJSONBody(writer, request, &call); err != nil {
 		WriteError(writer, err, false)
 		return
 	}
@@ -141,7 +141,7 @@ func (g *Gateway) serveMutation(writer http.ResponseWriter, request *http.Reques
 		protocol.Call
 		RequestID *string `json:"requestId"`
 	}
-	if err := ReadJSONBody(writer, request, &body); err != nil {
+	if err := readJSONBody(writer, request, &body); err != nil {
 		WriteError(writer, err, false)
 		return
 	}
@@ -157,7 +157,7 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *protocol.Reques
 	var response protocol.Response
 	if failure := g.limits.acquire(&holder, amount); failure != nil {
 		response.Error = toClientError(failure, false)
-		g.metrics.countRequest(request.Type, response.Error)
+		g.recordOutcome(request.Type, response.Error)
 	} else {
 		defer g.limits.release(&holder, amount)
 		response = g.executeRequest(request, principal)
@@ -183,8 +183,8 @@ func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 	return body, nil
 }
 
-// ReadJSONBody decodes a request's body into target. The error is a *function.Error.
-func ReadJSONBody(writer http.ResponseWriter, request *http.Request, target any) error {
+// readJSONBody decodes a request's body into target. The error is a *function.Error.
+func readJSONBody(writer http.ResponseWriter, request *http.Request, target any) error {
 	body, err := ReadBody(writer, request, protocol.MaxRequestBytes)
 	if err != nil {
 		return err

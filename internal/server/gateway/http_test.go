@@ -38,8 +38,8 @@ func TestHTTPErrors(t *testing.T) {
 		message            string
 	}{
 		{"POST", "/v1/query", ``, 400, "not valid JSON"},
-		{"POST", "/v1/query", `{"function" 1}`, 400, "at byte 13"},
-		{"POST", "/v1/query", `{"function":["a"]}`, 400, "function must be a string, got array"},
+		{"POST", "/v1/query", `{"function" 1}`, 400, "at byte 12"},
+		{"POST", "/v1/query", `{"function":["a"]}`, 400, "function must be a string"},
 		{"POST", "/v1/query", `{"function":"keys:get","arguments":{}}`, 400, `unknown field "arguments"`},
 		{"POST", "/v1/query", `{"function":"keys:get","args":` + strings.Repeat("[", 20_000), 400, "max depth"},
 		{"POST", "/v1/query", `{"function":"keys:missing"}`, 404, "keys:missing"},

@@ -1,14 +1,14 @@
 package gateway
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
-	"io"
+	"fmt"
 	"reflect"
+	"slices"
 	"strings"
-	"unicode/utf8"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/uuid"
 
 	"github.com/readset/readset/internal/protocol"
@@ -24,35 +24,49 @@ const (
 	maxSubscriptionBytes = 64 << 10
 )
 
-var emptyArguments = json.RawMessage("{}")
+var emptyArguments = []byte("{}")
 
-// decodeObject decodes one JSON object into target, with errors that name the field. After an error
-// in one field, the others are still decoded.
+// decodeObject decodes one JSON object into target, with errors that name the field. It refuses
+// unknown and repeated names, and invalid Unicode.
 func decodeObject(text []byte, target any) *function.Error {
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(target)
-	if mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		field := strings.TrimPrefix(mistyped.Field, "Call.")
-		if field == "" {
-			field = "the request"
-		}
-		return newInvalidRequest("%s must be %s, got %.40s", field, describeType(mistyped.Type), mistyped.Value)
+	err := json.Unmarshal(text, target, json.RejectUnknownMembers(true))
+	if err == nil {
+		return nil
 	}
-	if malformed, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return newInvalidRequest("the request is not valid JSON: %v at byte %d", malformed, malformed.Offset)
+	if malformed, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return newInvalidRequest("%s is not valid JSON: %.100v at byte %d", describeField(malformed.JSONPointer), malformed.Err, malformed.ByteOffset)
 	}
+	mistyped, ok := errors.AsType[*json.SemanticError](err)
 	switch {
-	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
-		return newInvalidRequest("the request is not valid JSON: it ends at byte %d, before its object does", len(text))
-	case err != nil:
-		return newInvalidRequest("the request has an %.100s", strings.TrimPrefix(err.Error(), "json: ")) // unknown field
-	case len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0:
-		return newInvalidRequest("the request has text after its JSON object, at byte %d", decoder.InputOffset())
-	case !utf8.Valid(text):
-		return newInvalidRequest("the request is not valid UTF-8")
+	case !ok:
+		return newInvalidRequest("the request is not valid JSON: %.100v", err)
+	case errors.Is(err, json.ErrUnknownName):
+		return newInvalidRequest("the request has an unknown field %q", describeField(mistyped.JSONPointer))
+	default:
+		return newInvalidRequest("%s must be %s", describeField(mistyped.JSONPointer), describeType(mistyped.GoType))
 	}
-	return nil
+}
+
+func describeField(pointer jsontext.Pointer) string {
+	if pointer == "" {
+		return "the request"
+	}
+	return fmt.Sprintf("%.100s", strings.Join(slices.Collect(pointer.Tokens()), "."))
+}
+
+// decodeRequest decodes a line. After an error it still tries to find the type and the id, so that
+// only that request is refused: a client would send it again on its next connection.
+func decodeRequest(line []byte) (*protocol.Request, *function.Error) {
+	request := new(protocol.Request)
+	failure := decodeObject(line, request)
+	if failure != nil && (request.Type == "" || request.ID == 0) {
+		header := struct {
+			Type *string `json:"type"`
+			ID   *uint64 `json:"id"`
+		}{&request.Type, &request.ID}
+		_ = json.Unmarshal(line, &header, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)) // failure is reported
+	}
+	return request, failure
 }
 
 func describeType(target reflect.Type) string {
@@ -126,7 +140,7 @@ func (g *Gateway) executeRequest(request *protocol.Request, principal auth.Princ
 	default:
 		response.Type, response.Value, response.Home = protocol.TypeReply, normalizeValue(reply.Value), reply.SuggestedHome
 	}
-	g.metrics.countRequest(request.Type, response.Error)
+	g.recordOutcome(request.Type, response.Error)
 	return response
 }
 
