@@ -25,10 +25,11 @@ const (
 	// maxStalenessMicroseconds bounds how far a first attempt follows a stalled frontier back.
 	maxStalenessMicroseconds = 500_000
 	// reserveConflictCount is the number of conflicts after which a transaction reserves its spans.
-	reserveConflictCount = 2
-	reserveMargin        = 50 * time.Millisecond
-	minRetryDelay        = time.Millisecond
-	maxRetryDelay        = 100 * time.Millisecond
+	reserveConflictCount    = 2
+	reserveMargin           = 50 * time.Millisecond
+	maxAbandonedReservation = 200 * time.Millisecond
+	minRetryDelay           = time.Millisecond
+	maxRetryDelay           = 100 * time.Millisecond
 )
 
 // Config holds the dependencies of a Transactor. Registerer may be nil.
@@ -101,13 +102,16 @@ type transactionBody func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.
 type transaction struct {
 	*Transactor
 	kv.Transaction
-	body             transactionBody
-	snapshot         *cache.Snapshot
-	deadline         time.Duration
-	attemptCount     int
-	ticket           ticket
-	conflictCount    int
-	isOutcomeUnknown bool // some attempt may have committed
+	body          transactionBody
+	snapshot      *cache.Snapshot
+	deadline      time.Duration
+	attemptCount  int
+	ticket        ticket
+	conflictCount int
+	// shortestAttemptTime sizes reservations. Longer attempts may have waited for a failure to end.
+	shortestAttemptTime time.Duration
+	reservedSpans       []kv.Span // of a reservation that is too long to be left to expire
+	isOutcomeUnknown    bool      // some attempt may have committed
 }
 
 // errSuperseded means that an attempt was certain to conflict, and was not sent to storage.
@@ -116,11 +120,12 @@ var errSuperseded = errors.New("a key that the transaction read has changed")
 // commitWithRetries runs body at stamp first. Once the outcome of an attempt is unknown, it fails
 // only with kv.ErrOutcomeUnknown or kv.ErrRequestExpired.
 func (t *Transactor) commitWithRetries(request kv.Request, stamp kv.Stamp, deadline time.Duration, body transactionBody) (kv.CommitResult, error) {
-	x := transaction{Transactor: t, body: body, snapshot: t.takeSnapshot(), deadline: deadline}
+	x := transaction{Transactor: t, body: body, snapshot: t.takeSnapshot(), deadline: deadline, shortestAttemptTime: host.Forever}
 	x.Snapshot, x.Request = stamp, request
 	x.Priority = kv.Priority{Timestamp: t.store.GetNewestStamp().Timestamp, Nonce: t.host.Uint64()}
 	defer t.returnSnapshot(x.snapshot)
 	defer t.queues.release(&x.ticket)
+	defer x.releaseReservation()
 	for failureCount := 0; ; {
 		startTime := t.host.Now()
 		result, err := x.runAttempt()
@@ -186,6 +191,15 @@ func (x *transaction) runAttempt() (kv.CommitResult, error) {
 	return result, err
 }
 
+// releaseReservation ends the reservations that no attempt has used up: the last attempt may have
+// been a duplicate, have had other keys, or not have been sent.
+func (x *transaction) releaseReservation() {
+	if len(x.reservedSpans) > 0 {
+		store, priority, spans := x.store, x.Priority, cache.MergeSpans(x.reservedSpans)
+		x.host.Go(func() { _ = store.Reserve(priority, spans, 0, time.Second) }) // or else they expire
+	}
+}
+
 // prepareRetry chooses the next snapshot, and reports whether there is time for another attempt.
 func (x *transaction) prepareRetry(reason string, failureCount int, attemptTime time.Duration) bool {
 	if reason == retrySuperseded {
@@ -195,6 +209,7 @@ func (x *transaction) prepareRetry(reason string, failureCount int, attemptTime 
 	}
 	if reason == retryConflict {
 		x.conflictCount++
+		x.shortestAttemptTime = min(x.shortestAttemptTime, attemptTime)
 	} else {
 		x.queues.release(&x.ticket) // this transaction may be stuck on a region that the others do not use
 	}
@@ -203,8 +218,13 @@ func (x *transaction) prepareRetry(reason string, failureCount int, attemptTime 
 		for _, write := range x.Writes {
 			spans = append(spans, kv.Span{Start: write.Key})
 		}
+		spans = cache.MergeSpans(spans)
+		duration := 2*x.shortestAttemptTime + reserveMargin
+		if duration > maxAbandonedReservation {
+			x.reservedSpans = append(x.reservedSpans, spans...)
+		}
 		// A failed reservation only leaves the next attempt unprotected.
-		_ = x.store.Reserve(x.Priority, cache.MergeSpans(spans), 2*attemptTime+reserveMargin, max(0, x.getTimeout()))
+		_ = x.store.Reserve(x.Priority, spans, duration, max(0, x.getTimeout()))
 	}
 	if failureCount > 1 {
 		limit := maxRetryDelay
