@@ -34,7 +34,7 @@ func Create(ctx context.Context, client *kvclient.Client, location Location, opt
 	if c.stamp, err = client.GetFreshStamp(c.getTimeout()); err != nil {
 		return nil, err
 	}
-	if c.stamp.CatalogVersion&restoringFlag != 0 {
+	if c.stamp.CatalogVersion&kv.RestoringFlag != 0 {
 		return nil, errors.New("the cluster holds an unfinished restore")
 	}
 	release, err := client.HoldSnapshot(c.stamp.Timestamp, c.getTimeout())

@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// restoringFlag, with the backup's timestamp, is the catalog version while a restore is unfinished.
-	// No catalog has that version, so servers serve nothing of a partial database, and the final
-	// change of version makes storage refuse any delayed write of the restore.
-	restoringFlag = 1 << 62
-
 	// One transaction of a restore ends at the first of these limits.
 	batchBytes     = 1 << 20
 	batchPairCount = 4000
@@ -51,7 +46,8 @@ func (o Options) visitChunks(
 type restoration struct {
 	Options
 	client *kvclient.Client
-	// version is the cluster's catalog version during the restore.
+	// version is the cluster's catalog version during the restore. The final change of version makes
+	// storage refuse any delayed write of the restore.
 	version uint64
 }
 
@@ -62,7 +58,7 @@ func Restore(ctx context.Context, client *kvclient.Client, location Location, op
 	if err != nil {
 		return nil, err
 	}
-	r := &restoration{Options: options, client: client, version: restoringFlag | manifest.Timestamp}
+	r := &restoration{Options: options, client: client, version: kv.RestoringFlag | manifest.Timestamp}
 	if err := r.checkClusterIsEmpty(); err != nil {
 		return nil, err
 	}
@@ -86,7 +82,7 @@ func (r *restoration) checkClusterIsEmpty() error {
 	switch {
 	case err != nil || stamp.CatalogVersion == r.version:
 		return err
-	case stamp.CatalogVersion&restoringFlag != 0:
+	case stamp.CatalogVersion&kv.RestoringFlag != 0:
 		return errors.New("the cluster holds an unfinished restore of another backup")
 	case stamp.CatalogVersion != 0:
 		return errNotEmpty

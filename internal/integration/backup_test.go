@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -134,6 +135,16 @@ func TestInterruptedRestoreContinuesOnlyWithTheSameBackup(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.Equal(t, map[string]string{"a": "1"}, readValues(t, target.client, ""))
 
+	address, tokenFile := chooseAddresses(t, 1)[0], target.GetPath(localcluster.AdminTokenFile)
+	t.Run("a server cannot change the partial database", func(t *testing.T) {
+		startCommand(t, getCommand(t, "server", "--listen", address, "--join", target.StorageNodes[0].Address, "--admin-token-file", tokenFile)...)
+		waitUntil(t, "the server listens", func() bool {
+			status, _ := sendRequest(t, http.MethodGet, "http://"+address+"/healthz", "")
+			return status == http.StatusOK
+		})
+		_, err := runCommand(t, "deploy", "--app", writeApp(t), "--url", "http://"+address, "--admin-token-file", tokenFile)
+		require.ErrorContains(t, err, "unfinished restore")
+	})
 	_, err = target.runAdminCommand("restore", other)
 	require.ErrorContains(t, err, "unfinished restore of another backup")
 	_, err = target.runAdminCommand("backup", t.TempDir())

@@ -17,6 +17,10 @@ type Stamp struct {
 	CatalogVersion uint64 // opaque to storage; 0 until the first deploy
 }
 
+// RestoringFlag is set in the catalog version of a cluster that holds an unfinished restore. Nothing
+// may be served from such a cluster.
+const RestoringFlag = 1 << 62
+
 // The first byte of a key selects its owner.
 const (
 	// RequestPrefix starts the default anchors of request records. No row is stored under it.

@@ -25,7 +25,8 @@ import (
 )
 
 const (
-	tickInterval = 25 * time.Millisecond
+	tickInterval     = 25 * time.Millisecond
+	slowObserverTime = time.Millisecond
 	// maxPendingStampCount bounds the requests that pile up while the oracle has no majority.
 	maxPendingStampCount = 1 << 18
 )
@@ -59,11 +60,12 @@ type Client struct {
 	nextDiscoveryTime time.Duration
 	discoveryCount    int
 
-	oracle       *oracle.Client
-	follower     *follower
-	needsRoutes  bool
-	observer     func(*kv.FeedUpdate)
-	isDelivering bool
+	oracle          *oracle.Client
+	follower        *follower
+	needsRoutes     bool
+	observer        func(*kv.FeedUpdate)
+	isDelivering    bool
+	wasObserverSlow bool // in its last call
 
 	requests       map[uint64]*request // by request id
 	operations     []*operation        // in progress
@@ -188,13 +190,12 @@ func (c *Client) receiveMessages(from string, messages []*wire.Message) {
 	}
 	c.oracle.Flush(now)
 	c.wakeOnRouteChange()
-	if c.isDelivering {
-		c.unlockAndFlush()
-		return
+	// One update is delivered here, which saves a task switch. The sender's later messages and pings
+	// wait meanwhile, so a backlog, or an update that is likely to be slow, goes to a task of its own.
+	if !c.isDelivering && !c.wasObserverSlow && len(c.follower.pending.Resets) == 0 {
+		c.deliverUpdate()
 	}
-	// The first update is delivered here, which saves a task switch. What other nodes send meanwhile
-	// goes to a new task, so that this node's messages are not kept waiting.
-	if c.deliverUpdate() && c.follower.hasUpdate {
+	if !c.isDelivering && c.follower.isFollowing && c.follower.hasUpdate {
 		c.isDelivering = true
 		c.host.Go(c.deliverBacklog)
 	}
@@ -225,9 +226,10 @@ func (c *Client) deliverUpdate() bool {
 	}
 	c.isDelivering = true
 	c.unlockAndFlush()
+	startTime := c.host.Now()
 	c.observer(update)
 	c.mutex.Lock()
-	c.isDelivering = false
+	c.isDelivering, c.wasObserverSlow = false, c.host.Now()-startTime > slowObserverTime
 	return true
 }
 
@@ -256,7 +258,6 @@ func (c *Client) runTick() {
 }
 
 func (c *Client) checkReachability() {
-	unreachableCount := 0
 	for _, stream := range c.follower.streams {
 		isReachable, pathVersion := c.mesh.IsReachable(stream.address), c.mesh.GetPathVersion(stream.address)
 		if pathVersion != stream.pathVersion {
@@ -267,7 +268,11 @@ func (c *Client) checkReachability() {
 			stream.requestedTimestamp = 0
 			c.follower.haveRoutesChanged = true
 		}
-		if stream.isMember && !isReachable {
+	}
+	unreachableCount := 0
+	for _, store := range c.info.GetStores() {
+		isInService := store.State == wire.StoreRecord_ACTIVE || store.State == wire.StoreRecord_DRAINING
+		if stream := c.follower.streamsByAddress[store.Address]; isInService && stream != nil && !stream.isReachable {
 			unreachableCount++
 		}
 	}

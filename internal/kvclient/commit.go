@@ -17,7 +17,9 @@ const (
 	prepareTimeout = 500 * time.Millisecond
 	// prepareTimePerByte extends prepareTimeout for large transactions.
 	prepareTimePerByte = 250 * time.Nanosecond
-	queryInterval      = 100 * time.Millisecond
+	// maxExtraPrepareTimeout bounds how far a slow node extends it.
+	maxExtraPrepareTimeout = 5 * time.Second
+	queryInterval          = 100 * time.Millisecond
 	// homeSearchTimeout is how long a newly split region may take to be announced.
 	homeSearchTimeout = time.Second
 )
@@ -29,7 +31,10 @@ var errMisrouted = errors.New("transaction was sent to a former leader")
 type attempt struct {
 	*operation
 	plan
-	id *wire.TransactionID
+	id       *wire.TransactionID
+	sendTime time.Duration
+	// doubtTime is when a participant that has not answered is in doubt, if no failure shows sooner.
+	doubtTime time.Duration
 }
 
 // Commit implements kv.Store. It sends nothing until every participant has a leader, so a region
@@ -50,8 +55,9 @@ func (c *Client) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.
 		current := attempt{operation: operation, plan: planTransaction(&c.follower.table, transaction, anchor)}
 		wakeTime := host.Forever
 		if current.problem == "" {
-			current.sendPrepares(transaction)
-			result, err := current.awaitOutcome(operation.now + prepareTimeout + time.Duration(byteCount)*prepareTimePerByte)
+			current.sendPrepares(transaction, prepareTimeout+time.Duration(byteCount)*prepareTimePerByte)
+			result, err := current.awaitOutcome()
+			current.adaptTimeouts()
 			if !errors.Is(err, errMisrouted) {
 				current.recordOutcome(transaction, result, err)
 				return result, err
@@ -90,7 +96,8 @@ func (o *operation) findAnchor(request *kv.Request) ([]byte, error) {
 	return follower.regionStarts[request.Home], nil
 }
 
-func (a *attempt) sendPrepares(transaction *kv.Transaction) {
+func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duration) {
+	a.sendTime = a.now
 	a.id = &wire.TransactionID{SnapshotTimestamp: transaction.Snapshot.Timestamp, Nonce: a.client.host.Uint64()}
 	priority := &wire.Priority{Timestamp: transaction.Priority.Timestamp, Nonce: transaction.Priority.Nonce}
 	participants := a.listParticipants()
@@ -100,22 +107,36 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction) {
 		prepare.CatalogVersion = transaction.Snapshot.CatalogVersion
 		member.request = a.newRequest(&wire.Message{Body: &wire.Message_Prepare{Prepare: prepare}})
 		member.sendToLeader(member.leader)
+		a.doubtTime = max(a.doubtTime, a.now+timeout+member.leader.stream.extraPrepareTimeout)
 	}
 }
 
-// awaitOutcome puts the participants that have not answered in doubt at doubtTime, or sooner if
-// there is a sign of a failure.
-func (a *attempt) awaitOutcome(doubtTime time.Duration) (kv.CommitResult, error) {
+// adaptTimeouts keeps a node that is slower than prepareTimeout from making every outcome unknown,
+// and from getting each transaction twice when it is overloaded.
+func (a *attempt) adaptTimeouts() {
+	elapsed := a.now - a.sendTime
+	for _, member := range a.participants {
+		stream := member.leader.stream
+		switch {
+		case member.answer == nil && a.now >= a.doubtTime:
+			stream.extraPrepareTimeout = min(max(stream.extraPrepareTimeout, 2*elapsed-prepareTimeout), maxExtraPrepareTimeout)
+		case member.answer.GetTransactionState() != nil && 2*elapsed < stream.extraPrepareTimeout:
+			stream.extraPrepareTimeout /= 2
+		}
+	}
+}
+
+func (a *attempt) awaitOutcome() (kv.CommitResult, error) {
 	nextQueryTime := time.Duration(0)
 	for {
 		if result, isDecided, err := a.decideOutcome(); isDecided {
 			return result, err
 		}
-		wakeTime := doubtTime
+		wakeTime := a.doubtTime
 		isQueryDue := a.now >= nextQueryTime
 		for _, member := range a.participants {
 			if member.answer.GetTransactionState().GetState() == wire.TransactionState_PREPARED ||
-				member.answer == nil && a.now < doubtTime && !member.isProbablyLost() {
+				member.answer == nil && a.now < a.doubtTime && !member.isProbablyLost() {
 				continue
 			}
 			if len(a.participants) == 1 || member.answer.GetTransactionState().GetState() == wire.TransactionState_TOO_OLD {

@@ -29,6 +29,8 @@ type stream struct {
 	pathVersion uint64
 	// lossCount rises whenever requests in flight to the node were probably lost.
 	lossCount uint64
+	// extraPrepareTimeout grows while the node answers slowly, and shrinks when it is fast again.
+	extraPrepareTimeout time.Duration
 
 	hasInitialFrame bool
 	bootID          uint64
@@ -170,7 +172,7 @@ func (f *follower) updateHolds(stream *stream, frame *wire.FeedFrame, previousTi
 // sendFollow sends a FollowFeed if the stream needs a restart, progress or a keepalive.
 func (f *follower) sendFollow(stream *stream, now time.Duration) {
 	resolved := f.table.sources[stream.index].timestamp
-	needsRestart := stream.needsRestart && now >= stream.nextRestartTime
+	needsRestart := stream.needsRestart && stream.isReachable && now >= stream.nextRestartTime
 	needsProgress := stream.neededTimestamp > resolved && stream.requestedTimestamp <= resolved
 	if !stream.isMember || !needsRestart && !needsProgress && now < stream.nextFollowTime {
 		return

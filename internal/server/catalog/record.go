@@ -137,6 +137,9 @@ func readRecord(store kv.Store, at kv.Stamp) (*record, error) {
 	if at.CatalogVersion == 0 {
 		return &record{}, nil
 	}
+	if at.CatalogVersion&kv.RestoringFlag != 0 {
+		return nil, function.NewError(function.CodeUnavailable, "the cluster holds an unfinished restore")
+	}
 	encoded, err := readKey(store, at, getRecordKey(at.CatalogVersion))
 	if err == nil && encoded == nil {
 		err = kv.ErrSnapshotTooOld // the version was replaced and its record deleted

@@ -1,0 +1,198 @@
+package kvclient
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/mesh"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	leftRegionID, rightRegionID = 2, 3
+	testTimeout                 = 20 * time.Second
+)
+
+// scriptedNode is a transport with one storage node behind it, which leads two regions that meet at
+// key "m". It answers the messages of transactions as a test tells it to.
+type scriptedNode struct {
+	handler func(string, *wire.Envelope)
+
+	mutex    sync.Mutex
+	answer   func(*wire.Message) *wire.Message // nil for no answer
+	delay    time.Duration                     // of those answers
+	isDown   bool
+	received []*wire.Message // Prepare, QueryTransaction and Resolve
+}
+
+func (n *scriptedNode) Listen(handler func(string, *wire.Envelope)) { n.handler = handler }
+func (*scriptedNode) Reset(string)                                  {}
+func (*scriptedNode) Close() error                                  { return nil }
+
+func (n *scriptedNode) Send(_ string, envelope *wire.Envelope) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isDown {
+		return
+	}
+	time.AfterFunc(time.Millisecond, func() { n.handler("node", &wire.Envelope{Echo: envelope.Sequence}) })
+	for _, message := range envelope.CloneVT().Messages {
+		reply, delay := n.processMessage(message)
+		if reply != nil {
+			reply.RequestId = message.RequestId
+			time.AfterFunc(delay+time.Millisecond, func() { n.handler("node", &wire.Envelope{Messages: []*wire.Message{reply}}) })
+		}
+	}
+}
+
+func (n *scriptedNode) processMessage(message *wire.Message) (*wire.Message, time.Duration) {
+	switch message.Body.(type) {
+	case *wire.Message_ClusterInfoRequest:
+		info := &wire.ClusterInfo{ClusterId: 1, IsFormed: true, Stores: []*wire.StoreRecord{{Id: 1, Address: "node"}}}
+		return &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: info}}, 0
+	case *wire.Message_FollowFeed:
+		return &wire.Message{Body: &wire.Message_FeedFrame{FeedFrame: &wire.FeedFrame{IsInitial: true, Announcements: []*wire.Announcement{
+			{Region: &wire.Region{Id: leftRegionID, Start: KeySpace.Start, End: []byte("m")}},
+			{Region: &wire.Region{Id: rightRegionID, Start: []byte("m"), End: KeySpace.End}},
+		}}}}, 0
+	}
+	if n.received = append(n.received, message); message.GetResolve() != nil {
+		return nil, 0
+	}
+	return n.answer(message), n.delay
+}
+
+// listResolves returns the commit timestamp that each region was told.
+func (n *scriptedNode) listResolves() map[uint64]kv.Timestamp {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	resolves := map[uint64]kv.Timestamp{}
+	for _, message := range n.received {
+		if resolve := message.GetResolve(); resolve != nil {
+			resolves[resolve.RegionId] = resolve.CommitTimestamp
+		}
+	}
+	return resolves
+}
+
+func startScriptedClient(t *testing.T, node *scriptedNode) *Client {
+	system := host.NewSystem()
+	client := New(system, mesh.New(system, node, mesh.Options{Address: "client"}), Options{Seeds: []string{"node"}})
+	t.Cleanup(client.Close)
+	return client
+}
+
+func commitKeys(client *Client, keys ...string) (kv.CommitResult, error) {
+	transaction := &kv.Transaction{}
+	for _, key := range keys {
+		transaction.Writes = append(transaction.Writes, kv.Pair{Key: []byte(key), Value: []byte("v")})
+	}
+	return client.Commit(transaction, testTimeout)
+}
+
+func newState(state wire.TransactionState_State, timestamp kv.Timestamp) *wire.Message {
+	return &wire.Message{Body: &wire.Message_TransactionState{TransactionState: &wire.TransactionState{State: state, Timestamp: timestamp}}}
+}
+
+func newFailure(code wire.Failure_Code, isFinal bool) *wire.Message {
+	return &wire.Message{Body: &wire.Message_Failure{Failure: &wire.Failure{Code: code, IsFinal: isFinal}}}
+}
+
+func TestCoordinatorDecidesOnlyWhatTheAnswersProve(t *testing.T) {
+	type resolves = map[uint64]kv.Timestamp
+	prepared := newState(wire.TransactionState_PREPARED, 20)
+	committed, aborted := resolves{leftRegionID: 20, rightRegionID: 20}, resolves{leftRegionID: 0}
+	// The left region always prepares, at 10. These are the answers of the right one.
+	for name, test := range map[string]struct {
+		toPrepare, toQuery *wire.Message
+		timestamp          kv.Timestamp
+		err                error
+		resolves           resolves
+	}{
+		"both prepare":          {prepared, nil, 20, nil, committed},
+		"final refusal":         {newFailure(wire.Failure_CONFLICT, true), nil, 0, kv.ErrConflict, aborted},
+		"duplicate request":     {newState(wire.TransactionState_DUPLICATE, 5), nil, 5, nil, aborted},
+		"lost answer":           {nil, prepared, 20, nil, committed},
+		"lost prepare":          {nil, newState(wire.TransactionState_ABORTED, 0), 0, kv.ErrConflict, aborted},
+		"deposed leader":        {newFailure(wire.Failure_NOT_LEADER, false), prepared, 20, nil, committed},
+		"refusal that may pass": {newFailure(wire.Failure_OVERLOADED, false), prepared, 20, nil, committed},
+		"already recovered":     {nil, newState(wire.TransactionState_COMMITTED, 20), 20, nil, resolves{leftRegionID: 20}},
+		"record expired":        {nil, newState(wire.TransactionState_TOO_OLD, 0), 0, kv.ErrOutcomeUnknown, resolves{}},
+		"silence":               {nil, nil, 0, kv.ErrOutcomeUnknown, resolves{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				node := &scriptedNode{answer: func(message *wire.Message) *wire.Message {
+					switch message.GetPrepare().GetRegionId() {
+					case leftRegionID:
+						return newState(wire.TransactionState_PREPARED, 10)
+					case rightRegionID:
+						return test.toPrepare.CloneVT()
+					}
+					return test.toQuery.CloneVT()
+				}}
+				result, err := commitKeys(startScriptedClient(t, node), "a", "z")
+				require.ErrorIs(t, err, test.err)
+				require.Equal(t, test.timestamp, result.Timestamp)
+				require.Equal(t, test.resolves, node.listResolves())
+			})
+		})
+	}
+}
+
+func TestMisroutedTransactionIsSentAgainUnderANewID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &scriptedNode{}
+		node.answer = func(*wire.Message) *wire.Message {
+			if len(node.received) == 1 {
+				return newFailure(wire.Failure_WRONG_REGION, true)
+			}
+			return newState(wire.TransactionState_COMMITTED, 7)
+		}
+		result, err := commitKeys(startScriptedClient(t, node), "z")
+		require.NoError(t, err)
+		require.Equal(t, kv.CommitResult{Timestamp: 7, SuggestedHome: rightRegionID}, result)
+		require.Len(t, node.received, 2)
+		require.NotEqual(t, node.received[0].GetPrepare().Id.Nonce, node.received[1].GetPrepare().Id.Nonce)
+	})
+}
+
+func TestDeadLeaderEndsACommitBeforeItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &scriptedNode{}
+		node.answer = func(*wire.Message) *wire.Message {
+			node.isDown = true
+			return nil
+		}
+		client, startTime := startScriptedClient(t, node), time.Now()
+		_, err := commitKeys(client, "a")
+		require.ErrorIs(t, err, kv.ErrOutcomeUnknown)
+		require.Less(t, time.Since(startTime), prepareTimeout)
+
+		// The next transaction is not sent, so its outcome is known.
+		_, err = commitKeys(client, "a")
+		require.ErrorIs(t, err, kv.ErrUnavailable)
+		require.ErrorContains(t, err, "region 2 has no reachable leader")
+	})
+}
+
+func TestPrepareTimeoutAdaptsToASlowLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &scriptedNode{delay: 3 * prepareTimeout}
+		node.answer = func(*wire.Message) *wire.Message { return newState(wire.TransactionState_COMMITTED, 7) }
+		client := startScriptedClient(t, node)
+		for attemptCount := 1; attemptCount <= 10; attemptCount++ {
+			if _, err := commitKeys(client, "a"); attemptCount <= 2 {
+				require.ErrorIs(t, err, kv.ErrOutcomeUnknown)
+			} else {
+				require.NoError(t, err)
+			}
+		}
+	})
+}
