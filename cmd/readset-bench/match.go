@@ -18,8 +18,8 @@ func newMatchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "match",
 		Short: "Match commits against the interval index while read sets change",
-		Long: "Match commits against the interval index on one thread. Each commit causes one re-run, and each read set is\n" +
-			"replaced every 300 s on average. Every answer is checked. 100 million intervals need up to 12 GB of memory.",
+		Long: "Match commits against the interval index on one thread. Each read set is replaced every 300 s on average,\n" +
+			"and every answer is checked. 100 million intervals take minutes to register, and 1.5 to 9 GB by shape.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.Seed == 0 {
@@ -45,6 +45,7 @@ func newMatchCommand() *cobra.Command {
 	flags.StringVar(&options.Shape, "shape", "mixed", "one of "+strings.Join(match.ShapeNames, ", "))
 	flags.IntVar(&options.CommitsPerSecond, "rate", 50_000, "commits per second")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "time over which the commits are scheduled")
+	flags.BoolVar(&options.HasReruns, "reruns", false, "also re-run one query after each commit, which changes one of its intervals")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the read sets and commits (default: random)")
 	flags.BoolVar(&isJSON, "json", false, "print the report as one JSON object")
 	return command

@@ -36,6 +36,8 @@ type Options struct {
 	CommitsPerSecond int
 	Duration         time.Duration
 	Seed             uint64
+	// HasReruns adds to the churn one re-run per commit, which changes one interval of a read set.
+	HasReruns bool
 }
 
 type operationKind int
@@ -156,8 +158,10 @@ func (r *run) produce(ctx context.Context, free <-chan []operation, filled chan<
 			r.history.writes = append(r.history.writes, write{bytes.Clone(key), commit})
 		})]
 		addOperation(commitOperation).writes = r.history.writes[first:]
-		query.revision++
-		register(rerunOperation, query, commit+1)
+		if r.HasReruns {
+			query.revision++
+			register(rerunOperation, query, commit+1)
+		}
 		for ; float64(churnCount) < churnPerCommit*float64(commit+1); churnCount++ {
 			query = r.versions[g.random.IntN(len(r.versions))]
 			query.generation++

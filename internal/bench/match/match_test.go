@@ -10,7 +10,7 @@ import (
 )
 
 func makeOptions(shape string) Options {
-	return Options{Shape: shape, IntervalCount: 100_000, CommitsPerSecond: 50_000, Duration: 40 * time.Millisecond, Seed: 1}
+	return Options{Shape: shape, IntervalCount: 100_000, CommitsPerSecond: 50_000, Duration: 40 * time.Millisecond, Seed: 1, HasReruns: true}
 }
 
 func TestEveryShapeMatchesWithoutViolation(t *testing.T) {

@@ -23,22 +23,26 @@ type Report struct {
 	CommitMatchP999Us          float64 `json:"commitMatchP999Us"`
 	CommitMatchMaxUs           float64 `json:"commitMatchMaxUs"`
 	CommitDelayP99Us           float64 `json:"commitDelayP99Us"`
-	RerunP50Us                 float64 `json:"rerunP50Us"` // Replace after a re-run, once per commit
-	ChurnP50Us                 float64 `json:"churnP50Us"` // Replace with a new subscription's read set
+	RerunP50Us                 float64 `json:"rerunP50Us,omitempty"` // Replace after a re-run
+	ChurnP50Us                 float64 `json:"churnP50Us"`           // Replace with a new subscription's read set
 	ChurnP99Us                 float64 `json:"churnP99Us"`
 }
 
 func (r Report) String() string {
+	var reruns string
+	if r.RerunP50Us > 0 {
+		reruns = fmt.Sprintf("; re-run p50 %.1f us", r.RerunP50Us)
+	}
 	return fmt.Sprintf(`shape       %s, seed %d
 intervals   %d, of which %d distinct, registered in %.1f s
 memory      %.1f B per distinct interval, %.1f B per registered one; a full collection takes %.0f ms
 commits     %.0f per second, %.1f matches each; the thread is %.0f%% busy
 match       p50 %.1f us, p99 %.1f us, p99.9 %.1f us, max %.0f us; p99 with queueing %.0f us
-read sets   re-run p50 %.1f us; replacement p50 %.1f us, p99 %.1f us
+read sets   replacement p50 %.1f us, p99 %.1f us%s
 violations  %d in %d keys
 `, r.Shape, r.Seed, r.IntervalCount, r.DistinctIntervalCount, r.BuildSeconds,
 		r.BytesPerInterval, r.BytesPerRegisteredInterval, r.CollectionMs,
 		r.CommitsPerSecond, r.MatchesPerCommit, 100*r.BusyFraction,
 		r.CommitMatchP50Us, r.CommitMatchP99Us, r.CommitMatchP999Us, r.CommitMatchMaxUs, r.CommitDelayP99Us,
-		r.RerunP50Us, r.ChurnP50Us, r.ChurnP99Us, r.ViolationCount, r.CheckedKeyCount)
+		r.ChurnP50Us, r.ChurnP99Us, reruns, r.ViolationCount, r.CheckedKeyCount)
 }
