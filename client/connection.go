@@ -43,17 +43,15 @@ func getBackoff(failureCount int) time.Duration { return rand.N(getMaxBackoff(fa
 // connection is one WebSocket. The Client's goroutine reads it. A second goroutine exists only
 // while there is something to write.
 type connection struct {
-	client *Client
-	socket net.Conn
-
-	// Only the Client's goroutine uses these fields.
-	serverURL      string
-	silenceTimeout time.Duration
-	isDraining     bool
+	client    *Client
+	socket    net.Conn
+	serverURL string
+	watchdog  watchdog
 
 	// Client.mutex guards these fields.
 	frames       []ws.Frame // not yet written
 	isWriting    bool
+	isDraining   bool // only the Client's goroutine sets it
 	closeCause   error
 	refreshTimer *time.Timer
 }
@@ -110,10 +108,11 @@ func (c *Client) runConnection(urlIndex int) error {
 	if err != nil {
 		return err
 	}
-	current := &connection{client: c, socket: socket, serverURL: c.options.URLs[urlIndex], silenceTimeout: dialTimeout}
-	var source io.Reader = current
+	current := &connection{client: c, socket: socket, serverURL: c.options.URLs[urlIndex]}
+	current.watchdog = watchdog{socket: socket, sendPing: current.sendPing, silenceTimeout: dialTimeout}
+	var source io.Reader = &current.watchdog
 	if buffered != nil {
-		source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), current)
+		source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), source)
 	}
 	c.attachConnection(current, token)
 	err = protocol.ReadLines(bufio.NewReaderSize(source, readBufferBytes), ws.StateClientSide, maxResponseBytes, current)
@@ -203,12 +202,10 @@ func (c *connection) close(cause error) {
 	go func() { _ = c.socket.Close() }()
 }
 
-// Read fails when the server has been silent for too long, as on a black-holed socket.
-func (c *connection) Read(buffer []byte) (int, error) {
-	if err := c.socket.SetReadDeadline(time.Now().Add(c.silenceTimeout)); err != nil {
-		return 0, err
-	}
-	return c.socket.Read(buffer)
+func (c *connection) sendPing() {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	c.send(&protocol.Request{Type: protocol.TypePing})
 }
 
 // send queues a line. The caller holds Client.mutex.
@@ -240,6 +237,9 @@ func (c *connection) writeFrames() {
 		frame := c.frames[0]
 		c.frames = slices.Delete(c.frames, 0, 1)
 		mutex.Unlock()
+		if frame.Header.OpCode == ws.OpText {
+			c.watchdog.recordMessage(len(frame.Payload))
+		}
 		_, err := c.socket.Write(ws.MustCompileFrame(ws.MaskFrameInPlace(frame)))
 		mutex.Lock()
 		if err != nil {
@@ -270,13 +270,15 @@ func (c *connection) HandleLine(line []byte) error {
 	case response.Type == protocol.TypeError:
 		return response.Error
 	case response.Type == protocol.TypeHello:
-		c.silenceTimeout = time.Duration(response.HeartbeatIntervalMillis) * time.Millisecond * 5 / 2
+		c.watchdog.setSilenceTimeout(time.Duration(response.HeartbeatIntervalMillis) * time.Millisecond * 5 / 2)
 		c.client.reportConnectionChange(c.serverURL, nil)
 	case response.Type == protocol.TypeAuthenticated && response.ExpiresInMillis > 0:
 		remaining := time.Duration(response.ExpiresInMillis) * time.Millisecond
 		c.scheduleTokenRefresh(max(remaining-min(remaining/2, time.Minute), minBackoff))
 	case response.Type == protocol.TypeDrain:
+		c.client.mutex.Lock()
 		c.isDraining = true
+		c.client.mutex.Unlock()
 		return c.checkDrained()
 	}
 	return nil

@@ -104,9 +104,10 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 	return nil
 }
 
-// sendRequest starts an attempt unless one is in flight. The caller holds the mutex.
+// sendRequest starts an attempt unless one is in flight, or it must wait for the next connection.
+// The caller holds the mutex.
 func (c *Client) sendRequest(pending *request) {
-	if c.connection != nil && !pending.isInFlight && c.requests[pending.line.ID] == pending {
+	if c.connection != nil && !c.connection.isDraining && !pending.isInFlight && c.requests[pending.line.ID] == pending {
 		pending.isInFlight = true
 		c.connection.send(&pending.line)
 	}

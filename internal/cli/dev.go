@@ -102,6 +102,9 @@ func (d *devCommand) prepareConfig(command *cobra.Command) (config server.Config
 func (d *devCommand) serveApp(ctx context.Context, command *cobra.Command, running *server.Server) error {
 	report := func(message string) { fmt.Fprintln(command.OutOrStdout(), message) }
 	announcement := fmt.Sprintf("Serving %s\n%s", running.GetURL(), describeDashboard(running.GetURL(), d.adminTokenFile))
+	if d.options.GoApp != nil && running.WaitUntilReady(ctx) != nil {
+		return nil // the server has stopped, and reports why
+	}
 	if d.appDirectory == "" {
 		report(announcement)
 		return nil

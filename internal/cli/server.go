@@ -15,6 +15,7 @@ import (
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/dashboard"
+	"github.com/readset/readset/internal/server/gateway"
 )
 
 // serverFlags configure a subscription server.
@@ -37,6 +38,8 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.BoolVar(&config.Auth.IsIdentityRequired, "require-identity", false, "refuse anonymous callers")
 	flags.StringVar(&f.certificateFile, "tls-cert-file", "", "PEM certificate chain; turns on TLS for clients")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
+	flags.DurationVar(&config.HeartbeatInterval, "heartbeat-interval", gateway.DefaultHeartbeatInterval,
+		"longest silence toward a client, which gives up after 2.5 times this; shorter costs more CPU per idle connection")
 	f.cacheSize = 1 << 30
 	flags.Var(&f.cacheSize, "cache-size", "memory for cached rows")
 }
@@ -45,6 +48,9 @@ func (f *serverFlags) register(command *cobra.Command) {
 func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (config server.Config, err error) {
 	config = f.config
 	config.GoApp, config.Logger, config.Registry = options.GoApp, GetLogger(command), newProcessRegistry()
+	if config.HeartbeatInterval < gateway.MinHeartbeatInterval {
+		return config, fmt.Errorf("--heartbeat-interval must be at least %v, got %v", gateway.MinHeartbeatInterval, config.HeartbeatInterval)
+	}
 	config.CacheBytes = int(f.cacheSize)
 	if config.Auth.AdminToken, err = readSecret(f.adminTokenFile, adminTokenVariable); err != nil {
 		return config, fmt.Errorf("--admin-token-file: %w", err)

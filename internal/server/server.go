@@ -45,8 +45,9 @@ type Config struct {
 	TLSConfig         *tls.Config // nil serves plain HTTP
 	Auth              auth.Config
 	AllowedOrigins    []string
-	PublicFiles       fs.FS // served at the paths that are no endpoint, or nil
-	CacheBytes        int   // 0 selects the cache's default
+	PublicFiles       fs.FS         // served at the paths that are no endpoint, or nil
+	CacheBytes        int           // 0 selects the cache's default
+	HeartbeatInterval time.Duration // 0 selects the gateway's default
 	// DrainDuration is the longest time over which clients are moved away at shutdown.
 	DrainDuration time.Duration
 	Registry      *prometheus.Registry
@@ -104,14 +105,15 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Registerer: metrics, Logger: config.Logger,
 	})
 	s.gateway = gateway.New(gateway.Config{
-		Scheduler:      s.scheduler,
-		Executor:       mutation.NewExecutor(transactor, s.catalog, s.scheduler.AdmitMutation),
-		Authenticator:  authenticator,
-		OriginPolicy:   originPolicy,
-		CheckReadiness: s.checkReadiness,
-		TLSConfig:      config.TLSConfig,
-		Registerer:     metrics,
-		Logger:         config.Logger,
+		Scheduler:         s.scheduler,
+		Executor:          mutation.NewExecutor(transactor, s.catalog, s.scheduler.AdmitMutation),
+		Authenticator:     authenticator,
+		OriginPolicy:      originPolicy,
+		CheckReadiness:    s.checkReadiness,
+		HeartbeatInterval: config.HeartbeatInterval,
+		TLSConfig:         config.TLSConfig,
+		Registerer:        metrics,
+		Logger:            config.Logger,
 	})
 	s.dashboard = dashboard.New(dashboard.Config{Store: config.Store, Catalog: s.catalog, Scheduler: s.scheduler, Metrics: metrics}, s.gateway)
 	config.Registry.MustRegister(metrics)
@@ -169,6 +171,14 @@ func (s *Server) maintainGoApp(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// WaitUntilReady returns when the running server answers calls, or ctx ends.
+func (s *Server) WaitUntilReady(ctx context.Context) error {
+	for ctx.Err() == nil && s.gateway.CheckReadiness() != nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return ctx.Err()
 }
 
 func (s *Server) checkReadiness() error {

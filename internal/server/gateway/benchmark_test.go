@@ -64,9 +64,19 @@ func BenchmarkSocketWrite(b *testing.B) {
 // BenchmarkHerd changes one value that every subscription shares. Subscriptions are opened in
 // random order, as they are after churn.
 func BenchmarkHerd(b *testing.B) {
-	for _, subscriptionsPerSocket := range []int{1, 10} {
-		b.Run(fmt.Sprint("subscriptionsPerSocket=", subscriptionsPerSocket), func(b *testing.B) {
-			s := startServer(b, newStore(), func(g *Gateway) { g.timeouts.Heartbeat, g.timeouts.Silence = time.Hour, time.Hour })
+	for _, variant := range []struct {
+		subscriptionsPerSocket int
+		hasTLS                 bool
+	}{{1, false}, {1, true}, {10, false}} {
+		subscriptionsPerSocket := variant.subscriptionsPerSocket
+		b.Run(fmt.Sprintf("subscriptionsPerSocket=%d/TLS=%t", subscriptionsPerSocket, variant.hasTLS), func(b *testing.B) {
+			s := startServer(b, newStore(), func(g *Gateway) {
+				g.timeouts = defaultTimeouts
+				g.timeouts.Heartbeat, g.timeouts.Silence = time.Hour, time.Hour
+				if variant.hasTLS {
+					enableTLS(g)
+				}
+			})
 			s.write("a", formatLongValue(""))
 			sockets := make([]*rawSocket, benchmarkSocketCount)
 			for index := range sockets {

@@ -74,6 +74,7 @@ func TestClientResumesOnAnotherServer(t *testing.T) {
 }
 
 func TestClientRetriesOnceAfterItsReplyIsBlackHoled(t *testing.T) {
+	t.Parallel()
 	s := startServer(t, newStore(), shortenHeartbeat)
 	var network faultyNetwork
 	connection := newClient(t, client.Options{URLs: []string{s.url}, Dial: network.dial})
@@ -83,6 +84,28 @@ func TestClientRetriesOnceAfterItsReplyIsBlackHoled(t *testing.T) {
 		require.Equal(t, strconv.Itoa(expected), string(result.Value))
 		network.current.Load().isBlackHoled.Store(true)
 	}
+}
+
+func TestClientPingsWhenARequestIsUnanswered(t *testing.T) {
+	t.Parallel()
+	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Heartbeat = time.Hour })
+	var network faultyNetwork
+	connection := newClient(t, client.Options{URLs: []string{s.url}, Dial: network.dial})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, err := connection.Query(ctx, "keys:get", nil)
+	require.NoError(t, err)
+	first := network.current.Load()
+
+	// A slow answer from a live server keeps the connection.
+	time.AfterFunc(3500*time.Millisecond, s.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")}))
+	_, err = connection.Query(ctx, "keys:get", keyArguments{"a"})
+	require.NoError(t, err)
+	require.Same(t, first, network.current.Load())
+
+	first.isBlackHoled.Store(true)
+	_, err = connection.Query(ctx, "keys:get", nil)
+	require.NoError(t, err)
 }
 
 func TestClientReportsAnUnknownOutcome(t *testing.T) {
@@ -149,6 +172,7 @@ func TestClientSurvivesAFailingTokenCallback(t *testing.T) {
 }
 
 func TestClientRefreshesItsTokenWithoutReconnecting(t *testing.T) {
+	t.Parallel()
 	s := startServer(t, newStore())
 	var callCount atomic.Int32
 	connection := newClient(t, client.Options{URLs: []string{s.url}, GetToken: func(context.Context) (string, error) {
@@ -161,6 +185,7 @@ func TestClientRefreshesItsTokenWithoutReconnecting(t *testing.T) {
 }
 
 func TestClientReconnectsWhileATokenRefreshHangs(t *testing.T) {
+	t.Parallel()
 	s := startServer(t, newStore())
 	var callCount atomic.Int32
 	connection := newClient(t, client.Options{URLs: []string{s.url}, GetToken: func(context.Context) (string, error) {

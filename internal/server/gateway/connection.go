@@ -31,7 +31,9 @@ type connection struct {
 	socket       *socket
 	account      account
 	lastReadTime atomic.Int64 // a time.Duration of Gateway.getTime
-	// hasQueuedRefusals belongs to the reading goroutine.
+
+	// Only the reading goroutine uses these fields.
+	upload            uploadMeter
 	hasQueuedRefusals bool
 
 	mutex sync.Mutex
@@ -64,7 +66,7 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 		}
 		return
 	}
-	c.stream = stream
+	c.stream, c.upload = stream, uploadMeter{source: stream, limits: g.limits, holder: &c.account}
 	if secure, ok := stream.(*tls.Conn); ok {
 		stream = secure.NetConn()
 	}
@@ -80,6 +82,7 @@ func (c *connection) serve() {
 	c.sendResponse(&protocol.Response{Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.timeouts.Heartbeat.Milliseconds()})
 	shard := g.registerConnection(c)
 	err := protocol.ReadLines(bufio.NewReaderSize(c, readBufferBytes), ws.StateServerSide, protocol.MaxRequestBytes, c)
+	c.upload.reset()
 
 	failure, isFailure := errors.AsType[*function.Error](err)
 	if errors.Is(err, protocol.ErrMessageTooLarge) {
@@ -109,7 +112,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.mutex.Lock()
 		c.flushAndUnlock()
 	}
-	count, err := c.stream.Read(buffer)
+	count, err := c.upload.Read(buffer)
 	c.lastReadTime.Store(int64(c.gateway.getTime()))
 	return count, err
 }
@@ -123,6 +126,7 @@ func (c *connection) HandlePing(payload []byte) {
 
 // HandleLine implements protocol.LineHandler. An error closes the connection.
 func (c *connection) HandleLine(line []byte) error {
+	c.upload.reset()
 	request, failure := decodeRequest(line)
 	isCall := request.Type == protocol.TypeSubscribe || request.Type == protocol.TypeQuery || request.Type == protocol.TypeMutation
 	hasID := request.ID != 0 && request.ID <= protocol.MaxInteger

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/google/uuid"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
@@ -104,6 +105,7 @@ func TestAdvanceIncludesACommitThatTheQueryDidNotRead(t *testing.T) {
 }
 
 func TestStalledSpanIsReportedAndCatchesUp(t *testing.T) {
+	t.Parallel()
 	s := startServer(t, newStore())
 	connection := newClient(t, client.Options{URLs: []string{s.url}})
 	resume := s.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")})
@@ -218,6 +220,7 @@ func TestNoResultCrossesAChangeOfIdentity(t *testing.T) {
 }
 
 func TestExpiredTokenEndsTheConnection(t *testing.T) {
+	t.Parallel()
 	s := startServer(t, newStore())
 	socket := s.dial()
 	socket.send(formatAuthenticate(signToken(t, "alice", 2*time.Second)), formatSubscribe(1, "keys:get", "a"))
@@ -339,4 +342,42 @@ func FuzzDecodeRequest(f *testing.F) {
 			require.Contains(t, statusByCode, failure.Code)
 		}
 	})
+}
+
+func TestIncompleteRequestsShareABudget(t *testing.T) {
+	s := startServer(t, newStore(), func(g *Gateway) { g.limits.quotas.server[resourceUploadBytes] = 1 << 20 })
+	large := `{"function":"keys:get","args":{"padding":"` + strings.Repeat("x", 600<<10) + `"}}`
+	holder := s.dial()
+	require.NoError(t, ws.WriteFrame(holder, ws.MaskFrame(ws.NewFrame(ws.OpText, false, []byte(large)))))
+	waitUntil(t, func() bool { return s.limits.getServerUsage()[resourceUploadBytes] > 530<<10 })
+	require.Contains(t, s.sendHTTP(http.MethodPost, "/v1/query", large).Error.Message, "bytes of incomplete requests")
+	require.Equal(t, http.StatusOK, s.sendHTTP(http.MethodPost, "/v1/query", `{"function":"keys:get"}`).status)
+	require.NoError(t, holder.Close())
+	s.waitForUsage(usage{})
+	require.Equal(t, http.StatusOK, s.sendHTTP(http.MethodPost, "/v1/query", large).status)
+}
+
+func TestFlushQueueDeliversToEverySubscriberOnce(t *testing.T) {
+	const socketCount, subscriptionsPerSocket = 4, 300
+	s := startServer(t, newStore())
+	sockets := make([]*rawSocket, socketCount)
+	for index := range sockets {
+		sockets[index] = s.dial()
+		for id := range subscriptionsPerSocket {
+			sockets[index].send(formatSubscribe(id+1, "keys:get", "a"))
+			sockets[index].expect(protocol.TypeResult)
+		}
+	}
+	for _, value := range []string{"1", "2"} {
+		s.write("a", value)
+		for _, socket := range sockets {
+			updatedIDs := map[uint64]bool{}
+			for range subscriptionsPerSocket {
+				response := socket.expect(protocol.TypeResult)
+				require.Equal(t, value, string(response.Value))
+				updatedIDs[response.ID] = true
+			}
+			require.Len(t, updatedIDs, subscriptionsPerSocket)
+		}
+	}
 }

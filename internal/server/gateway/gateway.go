@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -26,7 +27,7 @@ import (
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
-// Config holds a Gateway's dependencies. Only Registerer and TLSConfig may be nil.
+// Config holds a Gateway's dependencies. Only Registerer, TLSConfig and HeartbeatInterval may be zero.
 type Config struct {
 	Scheduler     *scheduler.Scheduler
 	Executor      *mutation.Executor
@@ -34,12 +35,21 @@ type Config struct {
 	OriginPolicy  *auth.OriginPolicy
 	// CheckReadiness returns why the server cannot answer queries, or nil.
 	CheckReadiness func() error
-	TLSConfig      *tls.Config
-	Registerer     prometheus.Registerer
-	Logger         *slog.Logger
+	// HeartbeatInterval replaces DefaultHeartbeatInterval.
+	HeartbeatInterval time.Duration
+	TLSConfig         *tls.Config
+	Registerer        prometheus.Registerer
+	Logger            *slog.Logger
 }
 
-// timeouts are fixed in production. Tests shorten them.
+// The heartbeat interval sets how soon idle clients notice a server that went silent. Each heartbeat
+// costs a write, as much as a push.
+const (
+	DefaultHeartbeatInterval = 5 * time.Second
+	MinHeartbeatInterval     = time.Second
+)
+
+// timeouts are a struct so that tests can shorten them.
 type timeouts struct {
 	Request    time.Duration // of one query, or one attempt of a mutation
 	Tick       time.Duration // the longest delay of a label-only update
@@ -52,7 +62,7 @@ type timeouts struct {
 var defaultTimeouts = timeouts{
 	Request:    10 * time.Second,
 	Tick:       200 * time.Millisecond,
-	Heartbeat:  5 * time.Second,
+	Heartbeat:  DefaultHeartbeatInterval,
 	Silence:    40 * time.Second,
 	Write:      20 * time.Second,
 	DrainGrace: 2 * time.Second,
@@ -98,6 +108,7 @@ func New(config Config) *Gateway {
 		draining:   make(chan struct{}),
 		closed:     make(chan struct{}),
 	}
+	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	g.metrics = newMetrics(config.Registerer, g.limits)
 	for index := range g.shards {
 		g.shards[index].connections = map[*connection]struct{}{}

@@ -115,21 +115,31 @@ func writeOK(writer http.ResponseWriter, _ *http.Request) {
 	_, _ = io.WriteString(writer, "ok\n") // the client has gone
 }
 
-func (g *Gateway) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+// CheckReadiness returns the error that /readyz reports, or nil.
+func (g *Gateway) CheckReadiness() error {
 	if g.isDraining() {
-		WriteError(writer, errDraining, false)
-	} else if err := g.config.CheckReadiness(); err != nil {
-		WriteError(writer, function.NewError(function.CodeUnavailable, "not ready: %v", err), false)
-	} else if g.isRefusing.Load() {
-		WriteError(writer, errNotAccepting, false)
-	} else {
-		writeOK(writer, request)
+		return errDraining
 	}
+	if err := g.config.CheckReadiness(); err != nil {
+		return function.NewError(function.CodeUnavailable, "not ready: %v", err)
+	}
+	if g.isRefusing.Load() {
+		return errNotAccepting
+	}
+	return nil
+}
+
+func (g *Gateway) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if err := g.CheckReadiness(); err != nil {
+		WriteError(writer, err, false)
+		return
+	}
+	writeOK(writer, request)
 }
 
 func (g *Gateway) serveQuery(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
 	var call protocol.Call
-	if err := readJSONBody(writer, request, &call); err != nil {
+	if err := g.readJSONBody(writer, request, principal, &call); err != nil {
 		WriteError(writer, err, false)
 		return
 	}
@@ -141,7 +151,7 @@ func (g *Gateway) serveMutation(writer http.ResponseWriter, request *http.Reques
 		protocol.Call
 		RequestID *string `json:"requestId"`
 	}
-	if err := readJSONBody(writer, request, &body); err != nil {
+	if err := g.readJSONBody(writer, request, principal, &body); err != nil {
 		WriteError(writer, err, false)
 		return
 	}
@@ -170,11 +180,18 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *protocol.Reques
 
 // ReadBody returns a request's body of at most maxBytes. The error is a *function.Error.
 func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
+	return readAll(writer, request.Body, maxBytes)
+}
+
+func readAll(writer http.ResponseWriter, source io.Reader, maxBytes int64) ([]byte, error) {
 	controller := http.NewResponseController(writer)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // the read reports a closed socket
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
+	body, err := io.ReadAll(http.MaxBytesReader(writer, io.NopCloser(source), maxBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, function.NewError(function.CodeLimitExceeded, "the request body exceeds the limit of %d bytes", maxBytes)
+	}
+	if failure, isRefusal := errors.AsType[*function.Error](err); isRefusal {
+		return nil, failure
 	}
 	if err != nil {
 		return nil, newInvalidRequest("cannot read the request body: %v", err)
@@ -184,8 +201,10 @@ func ReadBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 }
 
 // readJSONBody decodes a request's body into target. The error is a *function.Error.
-func readJSONBody(writer http.ResponseWriter, request *http.Request, target any) error {
-	body, err := ReadBody(writer, request, protocol.MaxRequestBytes)
+func (g *Gateway) readJSONBody(writer http.ResponseWriter, request *http.Request, principal auth.Principal, target any) error {
+	upload := &uploadMeter{source: request.Body, limits: g.limits, holder: &account{key: getIdentityKey(principal)}}
+	defer upload.reset()
+	body, err := readAll(writer, upload, protocol.MaxRequestBytes)
 	if err != nil {
 		return err
 	}

@@ -159,6 +159,7 @@ func TestEventsAndTheirResumeTokens(t *testing.T) {
 }
 
 func TestExpiredTokenEndsEvents(t *testing.T) {
+	t.Parallel()
 	readEvent := startServer(t, newStore()).openEvents("a", "Authorization", "Bearer "+signToken(t, "alice", 2*time.Second))
 	require.Equal(t, protocol.TypeResult, readEvent().Type)
 	last := readEvent()

@@ -15,10 +15,11 @@ const (
 	resourceSubscriptions
 	resourceRequests
 	resourceArgumentBytes // of subscriptions and of requests in flight
+	resourceUploadBytes   // see uploadMeter
 	resourceCount
 )
 
-var resourceNames = [resourceCount]string{"connections", "subscriptions", "requests in flight", "bytes of arguments"}
+var resourceNames = [resourceCount]string{"connections", "subscriptions", "requests in flight", "bytes of arguments", "bytes of incomplete requests"}
 
 // usage is an amount of each resource.
 type usage [resourceCount]int
@@ -29,9 +30,9 @@ type quotas struct {
 }
 
 var defaultQuotas = quotas{
-	connection: usage{1, 20_000, 2_048, 64 << 20},
-	identity:   usage{1_000, 100_000, 8_192, 256 << 20},
-	server:     usage{1_000_000, 10_000_000, 65_536, 2 << 30},
+	connection: usage{1, 20_000, 2_048, 64 << 20, 64 << 20},
+	identity:   usage{1_000, 100_000, 8_192, 256 << 20, 256 << 20},
+	server:     usage{1_000_000, 10_000_000, 65_536, 2 << 30, 1 << 30},
 }
 
 func (u *usage) add(amount usage, sign int) {

@@ -16,7 +16,7 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer, limits *limiter) *metrics {
 	factory := promauto.With(registerer)
-	for index, name := range [resourceCount]string{"connections", "subscriptions", "requests_in_flight", "argument_bytes"} {
+	for index, name := range [resourceCount]string{"connections", "subscriptions", "requests_in_flight", "argument_bytes", "upload_bytes"} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "readset_gateway_" + name, Help: "Current " + resourceNames[index] + "."},
 			func() float64 { return float64(limits.getServerUsage()[index]) })
 	}
