@@ -83,6 +83,45 @@ func TestConcurrentMissesShareOneReadAndRerunsNeedNone(t *testing.T) {
 	})
 }
 
+func TestSerialMissesReadAheadOnlyWhileThatPaysOff(t *testing.T) {
+	const rowCount = 900
+	for stride, maxReadCount := range map[int]int{1: 20, -1: rowCount} {
+		runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+			at := writeRows(store, 0, rowCount/2, "a") // the other half is absent
+			require.NoError(t, c.View(at, time.Minute, func(snapshot function.Snapshot) error {
+				for step := range rowCount {
+					index := (rowCount + stride*step) % rowCount
+					value, err := snapshot.Get(formatKey(index))
+					require.NoError(t, err)
+					require.Equal(t, index < rowCount/2, value != nil)
+				}
+				return nil
+			}))
+			require.LessOrEqual(t, store.GetReadCount(), maxReadCount)
+			require.Less(t, c.segments.byStart.Len(), 20)
+		})
+	}
+}
+
+func TestRerunLoadsEvictedKeysInOneBatch(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		at, snapshot := writeRows(store, 0, 100, "a"), c.NewSnapshot()
+		var previous ReadSet
+		for index := range 100 {
+			previous = previous.appendSpan(kv.Span{Start: formatKey(index)})
+		}
+		snapshot.Begin(Options{At: at, Timeout: time.Minute, IsQuery: true, Previous: previous})
+		startTime := time.Now()
+		for span := range previous.Spans() {
+			value, err := snapshot.Get(span.Start)
+			require.NoError(t, err)
+			require.Equal(t, "a", string(value))
+		}
+		require.Equal(t, time.Millisecond, time.Since(startTime), "one read of slowStore")
+		require.Empty(t, snapshot.GetAddedSpans())
+	})
+}
+
 func TestResetUncachesMissedCommits(t *testing.T) {
 	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
 		before := writeRows(store, 0, 101, "a")

@@ -80,6 +80,7 @@ func (t *segmentTree) replaceRange(span kv.Span, content *draft, level usageLeve
 		return bytes.Compare(candidate.span.Start, span.Start) > 0
 	})
 	for _, old := range overlapping {
+		level = max(level, old.usage.level.Load())
 		t.removeLocked(old)
 		t.insertPart(old, kv.Span{Start: old.span.Start, End: span.Start})
 		t.insertPart(old, kv.Span{Start: span.End, End: old.span.End})
@@ -132,6 +133,7 @@ func findSplitIndex(versions []version) int {
 func (t *segmentTree) updateSegment(target *segment, content *draft) {
 	if findSplitIndex(content.versions) > 0 {
 		// An append-only range would otherwise fill the cache with parts that no query reads.
+		target.usage.level.Store(usedByTransaction)
 		t.replaceRange(target.span, content, usedByTransaction)
 		return
 	}

@@ -33,7 +33,7 @@ type Options struct {
 	// IsQuery selects what a read does while its span's frontier is below At. A query fails with
 	// *UnresolvedError, so that it holds nothing while it waits. Any other run reads storage.
 	IsQuery bool
-	// Previous is the read set of the last run. The first miss also loads its uncached keys.
+	// Previous is the read set of the last run. A miss also loads the keys that follow in it.
 	Previous ReadSet
 	// IsPreviousResolved means that the frontiers of Previous have reached At.
 	IsPreviousResolved bool
@@ -74,6 +74,7 @@ type Snapshot struct {
 	touchSum         byte    // keeps the compiler from removing the loads of touchEntries
 	openScans        ReadSet // the spans of the calls of Scan in progress
 	successor        []byte  // scratch space
+	readAhead        readAhead
 	// fetched holds what this run read from storage, which the cache may refuse or evict.
 	fetched                           map[string][]byte
 	keyCount, byteCount, fetchedBytes int
@@ -114,7 +115,7 @@ func (s *Snapshot) Begin(options Options) {
 // End drops the references to the rows that the run fetched. The read set stays valid.
 func (s *Snapshot) End() {
 	s.clearPrefetched()
-	s.fetched, s.options = nil, Options{}
+	s.fetched, s.readAhead, s.options = nil, readAhead{}, Options{}
 }
 
 func (s *Snapshot) clearPrefetched() {
@@ -160,7 +161,7 @@ func (s *Snapshot) Get(key []byte) ([]byte, error) {
 		s.touchUpcoming()
 	}
 	if !isFound || !isResolved && !s.isResolved(s.prefetchFrontier, span) {
-		value = s.loadValue(key, isResolved || s.isResolved(s.cache.GetFrontier(), span))
+		value = s.loadValue(key, isRepeated, isResolved || s.isResolved(s.cache.GetFrontier(), span))
 	}
 	if !s.countPair(key, value) {
 		return nil, s.err
@@ -190,7 +191,7 @@ func (s *Snapshot) touchUpcoming() {
 	s.touchSum += s.cache.points.touchEntries(hashes)
 }
 
-func (s *Snapshot) loadValue(key []byte, isResolved bool) []byte {
+func (s *Snapshot) loadValue(key []byte, isRepeated, isResolved bool) []byte {
 	if value, isFetched := s.fetched[string(key)]; isFetched {
 		return value
 	}
@@ -202,7 +203,12 @@ func (s *Snapshot) loadValue(key []byte, isResolved bool) []byte {
 		s.err = &UnresolvedError{cloneSpan(kv.Span{Start: key})}
 		return nil
 	}
-	s.loadKeys([][]byte{key})
+	if !isRepeated {
+		if value, isFound := s.findAhead(key); isFound {
+			return value
+		}
+	}
+	s.loadKeys([][]byte{key}, isRepeated)
 	return s.fetched[string(key)]
 }
 
@@ -231,7 +237,7 @@ func (s *Snapshot) Prefetch(keys [][]byte) error {
 		}
 	}
 	if len(missing) > 0 {
-		s.loadKeys(missing)
+		s.loadKeys(missing, false)
 	}
 	return s.err
 }
@@ -250,14 +256,16 @@ func (s *Snapshot) needsFetch(key []byte, isCached bool) bool {
 	return !s.options.IsQuery
 }
 
-// loadKeys fetches keys, and with the first of them the uncached keys of the previous run.
-func (s *Snapshot) loadKeys(keys [][]byte) {
-	for span := range s.options.Previous.Spans() {
-		if span.IsPoint() && s.needsFetch(span.Start, s.findPair(span.Start).Key != nil) {
+// loadKeys fetches keys. At the first miss, and at each miss of a key that the previous run read,
+// it adds the uncached keys that the previous run read next.
+func (s *Snapshot) loadKeys(keys [][]byte, isRepeated bool) {
+	rest := s.unmatched
+	for count := 1; len(rest) > 0 && count < maxBatchKeyCount && (isRepeated || s.fetched == nil); count++ {
+		var span kv.Span
+		if span, rest = rest.SplitFirst(); span.IsPoint() && s.needsFetch(span.Start, s.findPair(span.Start).Key != nil) {
 			keys = append(keys, span.Start)
 		}
 	}
-	s.options.Previous = nil
 	slices.SortFunc(keys, bytes.Compare)
 	s.fetchKeys(slices.CompactFunc(keys, bytes.Equal))
 }
