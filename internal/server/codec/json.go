@@ -1,6 +1,7 @@
 package codec
 
 import (
+	stdjson "encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
@@ -27,6 +28,9 @@ var libraryOptions = json.JoinOptions(
 	json.FormatNilMapAsNull(false),
 	jsontext.EscapeForHTML(false),
 	jsontext.EscapeForJS(false),
+	// The library knows only its own Number type.
+	json.WithMarshalers(json.MarshalFunc(func(number stdjson.Number) ([]byte, error) { return stdjson.Marshal(number) })),
+	json.WithUnmarshalers(json.UnmarshalFunc(func(text []byte, number *stdjson.Number) error { return stdjson.Unmarshal(text, number) })),
 )
 
 // sliceHeader is the memory layout of every slice.

@@ -67,6 +67,9 @@ func IsRoundedInteger(literal string) bool {
 
 func describeParseError(err error) error {
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		if syntax.JSONPointer == "" {
+			return fmt.Errorf("invalid JSON at byte %d: %w", syntax.ByteOffset, syntax.Err)
+		}
 		return fmt.Errorf("invalid JSON at byte %d, in %.*q: %w",
 			syntax.ByteOffset, maxPointerBytes, string(syntax.JSONPointer), syntax.Err)
 	}

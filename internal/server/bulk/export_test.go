@@ -1,0 +1,96 @@
+package bulk_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/bulk"
+	"github.com/readset/readset/internal/server/servertest"
+	"github.com/readset/readset/internal/transfer"
+)
+
+// pagingStore returns one row per read of a range, and calls beforeRead first.
+type pagingStore struct {
+	kv.Store
+	beforeRead func() error
+}
+
+func (s *pagingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	if first := ranges[0]; first.Span.Start[0] == kv.TablePrefix && !first.Span.IsPoint() {
+		ranges[0].Limit = 1
+		if err := s.beforeRead(); err != nil {
+			return nil, err
+		}
+	}
+	return s.Store.Read(at, ranges, timeout)
+}
+
+func TestExportIsOneSnapshotOrFails(t *testing.T) {
+	type account struct {
+		ID      int `json:"id"`
+		Balance int `json:"balance"`
+	}
+	app := readset.NewApp()
+	app.Version = "1"
+	readset.NewTable[account](app, "first", "id")
+	readset.NewTable[account](app, "second", "id")
+	config := servertest.NewConfig()
+	store := &pagingStore{Store: config.Store}
+	var err error
+	config.Store = store
+	config.GoApp, err = app.Build()
+	require.NoError(t, err)
+	url := servertest.Start(t, config).GetURL()
+	send := func(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+		request, err := http.NewRequestWithContext(ctx, method, url+path, body)
+		if err != nil {
+			return nil, err
+		}
+		request.Header.Set("Authorization", "Bearer "+servertest.AdminToken)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return nil, err
+		}
+		return response.Body, nil
+	}
+	writeRows := func(rows string) (isWritten bool) {
+		for _, table := range []string{"first", "second"} {
+			body, err := send(t.Context(), http.MethodPost, bulk.ImportPath+"?replace=true&table="+table, strings.NewReader(rows))
+			if err != nil {
+				return false
+			}
+			reply, _ := io.ReadAll(body)
+			if body.Close() != nil || !bytes.Contains(reply, []byte("insertedCount")) {
+				return false
+			}
+		}
+		return true
+	}
+	const original = `{"id":1,"balance":5}` + "\n" + `{"id":2,"balance":5}` + "\n"
+	require.Eventually(t, func() bool { return writeRows(original) }, time.Minute, 10*time.Millisecond)
+
+	var output bytes.Buffer
+	exporter := transfer.Exporter{Send: send, OpenOutput: func(string) (io.Writer, error) { return &output, nil }}
+	store.beforeRead = func() error {
+		if !writeRows(`{"id":2,"balance":0}` + "\n" + `{"id":3,"balance":5}`) {
+			return io.ErrShortWrite
+		}
+		return nil
+	}
+	_, err = exporter.Export(t.Context(), nil)
+	require.NoError(t, err)
+	require.Equal(t, original+original, output.String())
+
+	store.beforeRead = func() error { return kv.ErrUnavailable }
+	_, err = exporter.Export(t.Context(), nil)
+	require.ErrorContains(t, err, kv.ErrUnavailable.Error())
+}
