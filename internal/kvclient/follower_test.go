@@ -243,6 +243,35 @@ func TestFrontierNamesItsHolder(t *testing.T) {
 	require.Greater(t, h.previous.Get(kv.Span{Start: []byte("e")}), h.previous.Get(kv.Span{Start: []byte("a")}))
 }
 
+func TestDelayedAnnouncementDoesNotDisplaceANewerOne(t *testing.T) {
+	h := newSettledHarness(t)
+	region, deposed := h.cluster.regions[0], h.cluster.nodes[2]
+	h.cluster.moveLeader(region, deposed)
+	delayed := h.cluster.emitFrame(deposed)
+	h.cluster.moveLeader(region, h.cluster.nodes[1])
+	h.follower.receiveFrame("n1", h.cluster.emitFrame(h.cluster.nodes[1]), h.now)
+	h.follower.receiveFrame("n2", delayed, h.now)
+	require.Equal(t, "n1", getIfUsable(h.follower.table.findRoute([]byte("a"))).stream.address)
+}
+
+func TestCatchUpReplyFromBeforeAGapIsIgnored(t *testing.T) {
+	h := newSettledHarness(t)
+	node, key := h.cluster.nodes[2], []byte("a")
+	h.cluster.moveLeader(h.cluster.regions[0], node)
+	h.follower.receiveFrame(node.address, h.cluster.emitFrame(node), h.now)
+	request := h.inFlight[0].message
+	reply := h.cluster.answerCatchUp(request.GetCatchUp(), false)
+
+	// The frame with this commit is lost, and the restart repeats the announcement's id.
+	h.cluster.lockKey(key, kv.Span{Start: key}, 0)
+	h.cluster.commitLock(h.cluster.locks[0])
+	h.follower.receiveFrame(node.address, h.cluster.restateFrame(node, h.cluster.emitFrame(node)), h.now)
+	h.follower.receiveCatchUp(request.RequestId, reply)
+	h.checkUpdate()
+	h.settle()
+	require.True(t, h.accounted[h.cluster.history[0].Stamp.Timestamp])
+}
+
 func TestSegmentsMergeAfterFailovers(t *testing.T) {
 	h := newSettledHarness(t)
 	for round := range 50 {
