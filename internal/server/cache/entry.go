@@ -200,10 +200,19 @@ func (d *draft) isOversized() bool {
 	return len(d.versions) > maxEntryVersionCount || sumSizes(d.versions) > maxEntryBytes
 }
 
-// compactHistory folds old versions into the base. The base never passes resolved, the frontier of
-// the span: a write at or below the base is ignored, so none may still be undelivered.
-func (d *draft) compactHistory(resolved kv.Timestamp, keepsAbsentKeys bool) {
-	horizon := min(resolved, d.chooseHorizon())
+// compactHistory folds old versions of span into the base. The base never passes the frontier: a
+// write at or below the base is ignored, so none may still be undelivered.
+func (d *draft) compactHistory(span kv.Span, frontier kv.Frontier) {
+	limit, horizon := d.chooseHorizon(), kv.Timestamp(0)
+	for index := range d.versions {
+		if timestamp := d.versions[index].timestamp; timestamp <= limit {
+			horizon = max(horizon, timestamp)
+		}
+	}
+	// Frontier.Get visits every lock in span, and a large transaction has one for each of its writes.
+	if horizon > frontier.GetMinimum() {
+		horizon = min(horizon, frontier.Get(span))
+	}
 	kept := d.versions[:0]
 	var foldedKey []byte
 	for _, v := range d.versions {
@@ -215,7 +224,7 @@ func (d *draft) compactHistory(resolved kv.Timestamp, keepsAbsentKeys bool) {
 			continue
 		}
 		foldedKey, d.base, v.timestamp = v.key, max(d.base, v.timestamp), 0
-		if keepsAbsentKeys || len(v.value) > 0 {
+		if span.IsPoint() || len(v.value) > 0 {
 			kept = append(kept, v)
 		}
 	}

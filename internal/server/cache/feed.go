@@ -190,7 +190,7 @@ func (c *Cache) draftWrite(e entry, span kv.Span, stamp kv.Stamp, write kv.Pair)
 	if !c.draft.addVersion(version{write.Key, write.Value, stamp.Timestamp}) {
 		return false
 	}
-	c.draft.compactHistory(c.GetFrontier().Get(span), span.IsPoint())
+	c.draft.compactHistory(span, c.GetFrontier())
 	return true
 }
 
