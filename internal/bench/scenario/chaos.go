@@ -257,6 +257,7 @@ func (i *injection) judge(findings *checker.Findings, report *ChaosReport) Fault
 	}
 	if i.fault.boundsResume {
 		report.requireAtMost(name+"resume p99", result.Resume.P99, resumeBound)
+		report.requireAtMost(name+"push delay of clients that kept their socket", result.PushDelay.Max, resumeBound)
 	}
 	if i.isolation != nil {
 		result.UnaffectedPushDelay = summarize(findings.Windows[i.isolation.windowIndex].UnaffectedPushDelay)

@@ -30,7 +30,7 @@ type fault struct {
 	// reachable from some server, or the cluster is overloaded.
 	allowsLateUpdates bool
 	boundsOutage      bool // mutations must be answered within outageBound
-	boundsResume      bool // clients must resume within resumeBound
+	boundsResume      bool // a server fails, and its clients must be served by another within resumeBound
 	cutsLinks         bool
 	isOperation       bool // changes the cluster for good or takes long, so it runs only when named
 }
@@ -59,7 +59,6 @@ var faults = []fault{
 	{name: "kill-all", perform: (*injection).killAll, allowsLateUpdates: true},
 	{name: "pause-storage", perform: pause(anyStorageNode), boundsOutage: true},
 	{name: "pause-oracle", perform: pause(oracleLeader), boundsOutage: true},
-	// The paused server's own clients cannot reach any majority until they notice the silence.
 	{name: "pause-server", perform: pause(nextServer), allowsLateUpdates: true, boundsResume: true},
 	{name: "pause-all", perform: (*injection).pauseAll, allowsLateUpdates: true},
 	{name: "empty-disk", perform: (*injection).restartOnEmptyDisk, boundsOutage: true},
@@ -68,7 +67,7 @@ var faults = []fault{
 	{name: "full-disk", perform: (*injection).failWrites, boundsOutage: true},
 	{name: "isolate-storage", perform: cutFromAll(anyStorageNode, bothWays), boundsOutage: true, cutsLinks: true},
 	{name: "isolate-oracle", perform: cutFromAll(oracleLeader, bothWays), boundsOutage: true, cutsLinks: true},
-	{name: "isolate-server", perform: cutFromAll(nextServer, bothWays), allowsLateUpdates: true, cutsLinks: true},
+	{name: "isolate-server", perform: cutFromAll(nextServer, bothWays), allowsLateUpdates: true, boundsResume: true, cutsLinks: true},
 	{name: "drop-inbound", perform: cutFromAll(oracleLeader, inbound), boundsOutage: true, cutsLinks: true},
 	{name: "drop-outbound", perform: cutFromAll(anyStorageNode, outbound), boundsOutage: true, cutsLinks: true},
 	{name: "cut-storage-pair", perform: cutPair(oracleLeader, anyStorageNode), boundsOutage: true, cutsLinks: true},
@@ -103,7 +102,13 @@ func findFault(name string) fault {
 	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
 }
 
-func (i *injection) hold(ctx context.Context) error { return sleep(ctx, i.options.Hold) }
+func (i *injection) hold(ctx context.Context) error {
+	if i.fault.boundsResume {
+		// Clients that merely outwait the fault must not meet the bound.
+		return sleep(ctx, max(i.options.Hold, 2*resumeBound))
+	}
+	return sleep(ctx, i.options.Hold)
+}
 
 func (i *injection) addDetail(format string, arguments ...any) {
 	i.detail = strings.TrimPrefix(i.detail+", "+fmt.Sprintf(format, arguments...), ", ")
