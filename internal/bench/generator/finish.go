@@ -65,13 +65,13 @@ func (w *Worker) Drain(hubMutations []*history.Mutation, _ *None) error {
 		getLabel := checker.FindRequiredLabels(w.config.Fleet, log.GetIndex(), log.Mutations)
 		return func() { requiredLabels[log.GetIndex()] = getLabel }
 	})
-	w.waitForLabels(w.users, func(query workload.Query) uint64 { return requiredLabels[query.District](query) })
+	w.waitForLabels(func(query workload.Query) uint64 { return requiredLabels[query.District](query) })
 	return w.ctx.Err()
 }
 
-func (w *Worker) waitForLabels(users []*user, getRequiredLabel func(workload.Query) uint64) {
+func (w *Worker) waitForLabels(getRequiredLabel func(workload.Query) uint64) {
 	deadline := time.Now().Add(w.config.SettleTimeout)
-	for _, user := range users {
+	for _, user := range w.users {
 		w.waitUntil(deadline, func() bool { return user.isUpToDate(getRequiredLabel) })
 	}
 }

@@ -174,14 +174,14 @@ func (p *Pool) WriteHub(ctx context.Context, scheduledAt history.Time) error {
 	return p.broadcast(ctx, "WriteHub", scheduledAt)
 }
 
-// WaitForHerd returns once the herd has received every write to the hub that was sent so far, or
+// WaitForHub returns once every write to the hub so far has been delivered and no subscription is stale, or
 // Config.SettleTimeout has passed.
-func (p *Pool) WaitForHerd(ctx context.Context) error {
+func (p *Pool) WaitForHub(ctx context.Context) error {
 	var timestamp uint64
 	if err := p.callWorker(ctx, 0, "ReadLastHubCommit", None{}, &timestamp); err != nil {
 		return err
 	}
-	return p.broadcast(ctx, "WaitForHerd", timestamp)
+	return p.broadcast(ctx, "WaitForHub", timestamp)
 }
 
 // ReadTotals returns the sum over all workers.

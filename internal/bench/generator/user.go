@@ -29,6 +29,7 @@ type subscription struct {
 	user        *user
 	record      *history.Subscription
 	isSampled   bool
+	isStale     bool
 	value       []byte // at the last label
 	unsubscribe func()
 	onFirst     func() // called once, at the first label or the end of the subscription
@@ -110,6 +111,7 @@ func (s *subscription) handleUpdate(update target.Update) {
 		return
 	}
 	now := s.user.worker.getTime()
+	s.isStale = update.Kind == target.Stale
 	switch update.Kind {
 	case target.Labeled:
 		push := history.Push{Label: update.Label, ReceivedAt: now}
@@ -146,12 +148,13 @@ func (s *subscription) close() {
 	s.unsubscribe()
 }
 
-// isUpToDate reports whether each open subscription holds at least the label that its query requires.
+// isUpToDate reports whether each open subscription holds at least the label that its query requires,
+// and is not stale.
 func (u *user) isUpToDate(getRequiredLabel func(workload.Query) uint64) bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for s := range u.open {
-		if pushes := s.record.Pushes; len(pushes) == 0 || pushes[len(pushes)-1].Label < getRequiredLabel(s.record.Query) {
+		if pushes := s.record.Pushes; s.isStale || len(pushes) == 0 || pushes[len(pushes)-1].Label < getRequiredLabel(s.record.Query) {
 			return false
 		}
 	}

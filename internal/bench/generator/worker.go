@@ -273,9 +273,10 @@ func (w *Worker) ReadLastHubCommit(_ None, timestamp *uint64) error {
 	return w.ctx.Err()
 }
 
-// WaitForHerd waits until each subscription of the herd holds label or a later one.
-func (w *Worker) WaitForHerd(label uint64, _ *None) error {
-	w.waitForLabels(w.herdUsers, func(workload.Query) uint64 { return label })
+// WaitForHub waits until each subscription to the hub holds label or a later one, and no other is stale.
+func (w *Worker) WaitForHub(label uint64, _ *None) error {
+	labels := map[int]uint64{workload.HubDistrict: label}
+	w.waitForLabels(func(query workload.Query) uint64 { return labels[query.District] })
 	return w.ctx.Err()
 }
 

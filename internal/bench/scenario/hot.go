@@ -19,6 +19,7 @@ const (
 	singleWriteCount   = 5
 	repeatedWriteCount = 50
 	repeatedWriteGap   = 100 * time.Millisecond
+	variantGap         = time.Second // lets the mutations in flight finish before the next variant
 	// bystanderPeriod is how long after the last write of a burst bystanders are measured.
 	bystanderPeriod = time.Second
 
@@ -161,6 +162,9 @@ func (r *run) measureHerd(ctx context.Context, options HotOptions, result string
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 		measurements = append(measurements, m)
+		if err := sleep(ctx, variantGap); err != nil {
+			return nil, err
+		}
 	}
 	return measurements, r.pool.CloseHerd(ctx)
 }
@@ -213,7 +217,7 @@ func (m *hotMeasurement) writeBurst(ctx context.Context, count int) error {
 	if err := sleep(ctx, last+bystanderPeriod-m.pool.GetTime()); err != nil {
 		return err
 	}
-	return m.pool.WaitForHerd(ctx)
+	return m.pool.WaitForHub(ctx)
 }
 
 func getBystanderP99(statistics *checker.Statistics) Milliseconds {

@@ -18,7 +18,7 @@ import (
 const (
 	districtsAtFullScale    = 100
 	storageNodesAtFullScale = 60
-	// A process may open 20,000 files. A server must also have room for the clients of a failed one.
+	// A process can usually open 20,000 files.
 	socketsPerServer = 12_000
 	socketsPerWorker = 8_000
 )
