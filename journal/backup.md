@@ -28,8 +28,11 @@ can continue, and the final switch to the real version makes storage refuse any 
 The first test of this passed for the wrong reason: a deploy failed, but only after 30 s of retries, because the catalog
 took the missing record for a collected snapshot. It now recognizes the flag.
 
-## Known gap
+## Retries that cross a restore
 
-Request records live outside the key space and are anchored to region ids, so they are not copied. A retry that crosses a
-restore can run twice. Raising the restored regions' request floor to the backup's time would turn that into "outcome
-unknown", but storage has no command for it.
+Request records live outside the key space and are anchored to region ids, so they cannot be copied to a cluster with
+other regions. The first version only documented that a retry could then run twice. Now the restore raises every region's
+request floor to the backup's time, and such a retry gets "request expired".
+
+The floor is compared with the client's clock. A margin for fast clocks would refuse new requests after a quick restore,
+so there is none: a client whose clock is ahead by d is unprotected for the requests of the last d before the backup.

@@ -104,6 +104,11 @@ func (r *restoration) writeBackup(ctx context.Context, location Location, manife
 	if err := r.client.SkipToTimestamp(manifest.Timestamp, r.getTimeout()); err != nil {
 		return err
 	}
+	// The backup has no request records, so a retry of an earlier request could commit a second time.
+	// Timestamps may be ahead of the clock, but requests from now on must be accepted.
+	if err := r.client.ExpireRequests(min(manifest.Timestamp/1000+1, uint64(time.Now().UnixMilli())), r.getTimeout()); err != nil {
+		return err
+	}
 	if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.client.SplitRegions(manifest.RegionStarts, timeout) }); err != nil {
 		return err
 	}

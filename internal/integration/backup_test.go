@@ -80,6 +80,21 @@ func createSmallBackup(t *testing.T) (*testCluster, string) {
 	return source, directory
 }
 
+func TestRequestFromBeforeTheBackupDoesNotRunAgainAfterTheRestore(t *testing.T) {
+	t.Parallel()
+	request := kv.Request{Hash: [16]byte{1}, TimeMillis: uint64(time.Now().UnixMilli())}
+	_, directory := createSmallBackup(t)
+	target := startCluster(t, localcluster.Options{StorageNodeCount: 1})
+	target.splitRegions("c")
+	target.requireAdminCommand("restore", directory)
+	for _, region := range target.listRegions()[1:] {
+		request.Home = region.ID
+		_, err := target.client.Commit(&kv.Transaction{Snapshot: target.getFreshStamp(), Request: request}, testTimeout)
+		require.ErrorIs(t, err, kv.ErrRequestExpired)
+	}
+	target.putValues(map[string]string{"new": "v"})
+}
+
 func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 	t.Parallel()
 	_, intact := createSmallBackup(t)

@@ -98,6 +98,33 @@ func (c *Client) SkipToTimestamp(timestamp kv.Timestamp, timeout time.Duration) 
 	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SkipToTimestamp{SkipToTimestamp: timestamp}}, timeout)
 }
 
+// ExpireRequests makes every region refuse requests with a time below timeMillis, with
+// kv.ErrRequestExpired.
+func (c *Client) ExpireRequests(timeMillis uint64, timeout time.Duration) error {
+	operation := c.beginOperation(timeout)
+	defer operation.end()
+	c.requireRoutes()
+	for key := KeySpace.Start; KeySpace.Contains(key); operation.forgetRequests() {
+		var sent *request
+		leader := c.findLeader(key)
+		if leader != nil {
+			body := &wire.ExpireRequests{RegionId: leader.region.Id, End: leader.region.End, TimeMillis: timeMillis}
+			sent = operation.newRequest(&wire.Message{Body: &wire.Message_ExpireRequests{ExpireRequests: body}})
+			sent.sendToLeader(leader)
+		}
+		isDone := func() bool { return sent != nil && sent.answer.GetDone() != nil }
+		for repeatTime := operation.now + adminRepeatInterval; !isDone() && operation.now < repeatTime && c.findLeader(key) == leader; {
+			if !operation.waitUntil(repeatTime) {
+				return operation.newTimeoutError(fmt.Sprintf("the region of key %q did not answer", key))
+			}
+		}
+		if isDone() {
+			key = leader.region.End
+		}
+	}
+	return nil
+}
+
 // Bootstrap creates a cluster on the first seed, which the other nodes then join. Every seed must
 // answer first: one that is down might belong to a cluster already. The new cluster serves requests
 // once it has replicationFactor nodes.

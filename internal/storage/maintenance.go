@@ -130,6 +130,17 @@ func (l *leader) proposeCollect(collect *wire.Collect) {
 	l.propose(&wire.Command{Body: &wire.Command_Collect{Collect: collect}}, nil)
 }
 
+// expireRequests raises the request floor, which later splits inherit.
+func (l *leader) expireRequests(to requester, request *wire.ExpireRequests) {
+	collect := &wire.Collect{Floors: &wire.Floors{RequestMillis: request.TimeMillis}}
+	l.propose(&wire.Command{Body: &wire.Command_Collect{Collect: collect}}, func(_ uint64, failure *wire.Failure) {
+		if failure == nil && !bytes.Equal(l.state.Region.End, request.End) {
+			failure = wire.NewFailure(wire.Failure_WRONG_REGION, "region %d has split", l.regionID)
+		}
+		l.node.replyDone(to, 0, failure)
+	})
+}
+
 // collectVersions raises the floors of versions and requests, if enough writes have aged since the
 // last time, and has every replica sweep below them.
 func (l *leader) collectVersions() {

@@ -187,6 +187,10 @@ func (n *Node) receiveRequest(to requester, message *wire.Message) {
 		if l := n.findDataLeader(to, body.Reserve.GetRegionId()); l != nil {
 			l.receiveReserve(to, body.Reserve)
 		}
+	case *wire.Message_ExpireRequests:
+		if l := n.findDataLeader(to, body.ExpireRequests.GetRegionId()); l != nil {
+			l.expireRequests(to, body.ExpireRequests)
+		}
 	case *wire.Message_Read:
 		if l := n.findDataLeader(to, body.Read.GetRegionId()); l != nil {
 			l.receiveRead(to, body.Read)

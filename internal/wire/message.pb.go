@@ -128,6 +128,7 @@ type Message struct {
 	//	*Message_StatusRequest
 	//	*Message_Status
 	//	*Message_RemovalNotice
+	//	*Message_ExpireRequests
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -418,6 +419,15 @@ func (x *Message) GetRemovalNotice() *RemovalNotice {
 	return nil
 }
 
+func (x *Message) GetExpireRequests() *ExpireRequests {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ExpireRequests); ok {
+			return x.ExpireRequests
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -526,6 +536,10 @@ type Message_RemovalNotice struct {
 	RemovalNotice *RemovalNotice `protobuf:"bytes,29,opt,name=removal_notice,json=removalNotice,proto3,oneof"`
 }
 
+type Message_ExpireRequests struct {
+	ExpireRequests *ExpireRequests `protobuf:"bytes,15,opt,name=expire_requests,json=expireRequests,proto3,oneof"`
+}
+
 func (*Message_Done) isMessage_Body() {}
 
 func (*Message_Failure) isMessage_Body() {}
@@ -577,6 +591,8 @@ func (*Message_StatusRequest) isMessage_Body() {}
 func (*Message_Status) isMessage_Body() {}
 
 func (*Message_RemovalNotice) isMessage_Body() {}
+
+func (*Message_ExpireRequests) isMessage_Body() {}
 
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -697,7 +713,7 @@ const file_message_proto_rawDesc = "" +
 	"\rmessage.proto\x12\areadset\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\n" +
 	"feed.proto\x1a\n" +
-	"peer.proto\x1a\x11transaction.proto\"\xf3\v\n" +
+	"peer.proto\x1a\x11transaction.proto\"\xb7\f\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
@@ -735,7 +751,8 @@ const file_message_proto_rawDesc = "" +
 	"\fstore_report\x18\x1a \x01(\v2\x14.readset.StoreReportH\x00R\vstoreReport\x12?\n" +
 	"\x0estatus_request\x18\x1b \x01(\v2\x16.readset.StatusRequestH\x00R\rstatusRequest\x12)\n" +
 	"\x06status\x18\x1c \x01(\v2\x0f.readset.StatusH\x00R\x06status\x12?\n" +
-	"\x0eremoval_notice\x18\x1d \x01(\v2\x16.readset.RemovalNoticeH\x00R\rremovalNoticeB\x06\n" +
+	"\x0eremoval_notice\x18\x1d \x01(\v2\x16.readset.RemovalNoticeH\x00R\rremovalNotice\x12B\n" +
+	"\x0fexpire_requests\x18\x0f \x01(\v2\x17.readset.ExpireRequestsH\x00R\x0eexpireRequestsB\x06\n" +
 	"\x04body\"\x1c\n" +
 	"\x04Done\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"\xcd\x02\n" +
@@ -801,6 +818,7 @@ var file_message_proto_goTypes = []any{
 	(*StatusRequest)(nil),      // 25: readset.StatusRequest
 	(*Status)(nil),             // 26: readset.Status
 	(*RemovalNotice)(nil),      // 27: readset.RemovalNotice
+	(*ExpireRequests)(nil),     // 28: readset.ExpireRequests
 }
 var file_message_proto_depIdxs = []int32{
 	2,  // 0: readset.Message.done:type_name -> readset.Done
@@ -829,12 +847,13 @@ var file_message_proto_depIdxs = []int32{
 	25, // 23: readset.Message.status_request:type_name -> readset.StatusRequest
 	26, // 24: readset.Message.status:type_name -> readset.Status
 	27, // 25: readset.Message.removal_notice:type_name -> readset.RemovalNotice
-	0,  // 26: readset.Failure.code:type_name -> readset.Failure.Code
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	28, // 26: readset.Message.expire_requests:type_name -> readset.ExpireRequests
+	0,  // 27: readset.Failure.code:type_name -> readset.Failure.Code
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -874,6 +893,7 @@ func file_message_proto_init() {
 		(*Message_StatusRequest)(nil),
 		(*Message_Status)(nil),
 		(*Message_RemovalNotice)(nil),
+		(*Message_ExpireRequests)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -665,6 +665,68 @@ func (x *Reserve) GetDurationMillis() uint32 {
 	return 0
 }
 
+// ExpireRequests makes a region refuse requests with a time below time_millis, as if their records had
+// expired. It fails with WRONG_REGION unless the region ends at `end`. Answer: Done.
+type ExpireRequests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	TimeMillis    uint64                 `protobuf:"varint,3,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireRequests) Reset() {
+	*x = ExpireRequests{}
+	mi := &file_transaction_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireRequests) ProtoMessage() {}
+
+func (x *ExpireRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireRequests.ProtoReflect.Descriptor instead.
+func (*ExpireRequests) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExpireRequests) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *ExpireRequests) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ExpireRequests) GetTimeMillis() uint64 {
+	if x != nil {
+		return x.TimeMillis
+	}
+	return 0
+}
+
 var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
@@ -718,7 +780,12 @@ const file_transaction_proto_rawDesc = "" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12-\n" +
 	"\bpriority\x18\x02 \x01(\v2\x11.readset.PriorityR\bpriority\x12#\n" +
 	"\x05spans\x18\x03 \x03(\v2\r.readset.SpanR\x05spans\x12'\n" +
-	"\x0fduration_millis\x18\x04 \x01(\rR\x0edurationMillisB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"\x0fduration_millis\x18\x04 \x01(\rR\x0edurationMillis\"`\n" +
+	"\x0eExpireRequests\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1f\n" +
+	"\vtime_millis\x18\x03 \x01(\x04R\n" +
+	"timeMillisB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_transaction_proto_rawDescOnce sync.Once
@@ -733,7 +800,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_transaction_proto_goTypes = []any{
 	(TransactionState_State)(0), // 0: readset.TransactionState.State
 	(*TransactionID)(nil),       // 1: readset.TransactionID
@@ -745,21 +812,22 @@ var file_transaction_proto_goTypes = []any{
 	(*Resolve)(nil),             // 7: readset.Resolve
 	(*TransactionState)(nil),    // 8: readset.TransactionState
 	(*Reserve)(nil),             // 9: readset.Reserve
-	(*Span)(nil),                // 10: readset.Span
-	(*Pair)(nil),                // 11: readset.Pair
+	(*ExpireRequests)(nil),      // 10: readset.ExpireRequests
+	(*Span)(nil),                // 11: readset.Span
+	(*Pair)(nil),                // 12: readset.Pair
 }
 var file_transaction_proto_depIdxs = []int32{
 	1,  // 0: readset.Prepare.id:type_name -> readset.TransactionID
 	2,  // 1: readset.Prepare.priority:type_name -> readset.Priority
-	10, // 2: readset.Prepare.reads:type_name -> readset.Span
-	11, // 3: readset.Prepare.writes:type_name -> readset.Pair
+	11, // 2: readset.Prepare.reads:type_name -> readset.Span
+	12, // 3: readset.Prepare.writes:type_name -> readset.Pair
 	5,  // 4: readset.Prepare.record:type_name -> readset.RequestRecord
 	4,  // 5: readset.Prepare.participants:type_name -> readset.Participant
 	1,  // 6: readset.QueryTransaction.id:type_name -> readset.TransactionID
 	1,  // 7: readset.Resolve.id:type_name -> readset.TransactionID
 	0,  // 8: readset.TransactionState.state:type_name -> readset.TransactionState.State
 	2,  // 9: readset.Reserve.priority:type_name -> readset.Priority
-	10, // 10: readset.Reserve.spans:type_name -> readset.Span
+	11, // 10: readset.Reserve.spans:type_name -> readset.Span
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -779,7 +847,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
