@@ -1,12 +1,14 @@
 package scheduler
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
 )
@@ -43,6 +45,24 @@ func TestHerdDoesNotDelayBystanders(t *testing.T) {
 			r.requireEvents("", "1")
 		}
 		require.Equal(t, readCount, f.store.GetReadCount())
+	})
+}
+
+func TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const passTime, writeGap = time.Second, 100 * time.Millisecond
+		herd := f.subscribeHerd(2 * int(passTime/time.Millisecond))
+		var timestamps []kv.Timestamp
+		var worstDelay time.Duration
+		for index := range 40 {
+			timestamps = append(timestamps, f.write("hot", strconv.Itoa(index)))
+			sleepFor(writeGap)
+			for _, r := range herd {
+				deliveredCount, _ := slices.BinarySearch(timestamps, r.getLabel()+1)
+				worstDelay = max(worstDelay, time.Duration(len(timestamps)-deliveredCount)*writeGap)
+			}
+		}
+		require.LessOrEqual(t, worstDelay, passTime+writeGap)
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	// maxInlineCount bounds the queries per feed update that the feed task schedules itself, which
 	// saves waking a worker before their frontiers arrive. Workers schedule the rest of a herd.
-	maxInlineCount = 64
+	maxInlineCount = 256
 	// scheduleChunkSize is the number of queries that one job schedules.
 	scheduleChunkSize = 512
 )
@@ -86,16 +86,39 @@ func (l *feedListener) scheduleMarked(marked change, reason *cause) *cause {
 			q.mutex.Unlock()
 		}
 	} else {
-		s, marked, reason := l.Scheduler, change{marked.stamp, bytes.Clone(marked.key)}, reason
+		s, marked, queue := l.Scheduler, change{marked.stamp, bytes.Clone(marked.key)}, l.chooseHerd()
 		for ids := range slices.Chunk(slices.Clone(l.markedIDs), scheduleChunkSize) {
-			s.pool.submit(reason, jobFunc(func(*worker) { s.scheduleChunk(ids, marked, reason) }))
+			s.pool.submit(reason, jobFunc(func(*worker) { s.scheduleChunk(ids, marked, queue) }))
 		}
 	}
 	l.markedIDs = l.markedIDs[:0]
 	return reason
 }
 
-func (s *Scheduler) scheduleChunk(ids []uint32, marked change, reason *cause) {
+// herd is the cause of the re-runs of many queries that one write invalidated.
+type herd struct {
+	cause
+	size int
+}
+
+// chooseHerd returns the herd that the marked queries formed before, if any. Repeated writes then
+// share one queue. With a queue each, the queries that ran first would run again before the last had
+// run once.
+func (l *feedListener) chooseHerd() *herd {
+	size := len(l.markedIDs)
+	for _, index := range []int{0, size / 2, size - 1} {
+		q := l.queries[l.markedIDs[index]]
+		q.mutex.Lock()
+		previous := q.herd
+		q.mutex.Unlock()
+		if previous != nil && previous.size <= 2*size && size <= 2*previous.size {
+			return previous
+		}
+	}
+	return &herd{size: size}
+}
+
+func (s *Scheduler) scheduleChunk(ids []uint32, marked change, queue *herd) {
 	queries := make([]*query, len(ids))
 	s.mutex.Lock()
 	for index, id := range ids {
@@ -106,7 +129,8 @@ func (s *Scheduler) scheduleChunk(ids []uint32, marked change, reason *cause) {
 		// The id may have passed to another query meanwhile.
 		if q != nil && q.cell.changedAt.Load() >= marked.stamp.Timestamp {
 			q.mutex.Lock()
-			s.scheduleChange(q, marked, reason, false)
+			q.herd = queue
+			s.scheduleChange(q, marked, &queue.cause, false)
 			q.mutex.Unlock()
 		}
 	}

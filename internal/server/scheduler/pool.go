@@ -20,6 +20,8 @@ const (
 	overrunTime = 10 * time.Millisecond
 	// maxBlockedCount bounds the runs that wait for storage without a slot.
 	maxBlockedCount = 512
+	// maxRetainedJobCount bounds the memory of an empty queue.
+	maxRetainedJobCount = 1024
 	// maxBackgroundBlockedCount is the number of blocked runs at which background causes are
 	// suspended, so that a cold start leaves room in storage and here for re-runs.
 	maxBackgroundBlockedCount = 128
@@ -310,7 +312,9 @@ func (f *fifo[T]) push(element T)   { f.elements = append(f.elements, element) }
 func (f *fifo[T]) pop() T {
 	element := f.elements[f.head]
 	clear(f.elements[f.head : f.head+1])
-	if f.head++; f.head >= f.getLength() {
+	if f.head++; f.getLength() == 0 && cap(f.elements) > maxRetainedJobCount {
+		*f = fifo[T]{}
+	} else if f.head >= f.getLength() {
 		f.elements, f.head = slices.Delete(f.elements, 0, f.head), 0
 	}
 	return element

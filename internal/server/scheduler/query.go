@@ -136,6 +136,7 @@ type query struct {
 
 	state        queryState
 	cause        *cause
+	herd         *herd         // the last one that the query was part of
 	pendingSince time.Duration // when the query last left the state idle, or got a label
 	// pinned is the lowest stamp of the next label. Unlike target it stays fixed while the query
 	// waits, so that a frontier can reach it under constant writes. It and the next five fields
