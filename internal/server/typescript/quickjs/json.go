@@ -3,6 +3,8 @@ package quickjs
 import (
 	"math"
 	"strconv"
+	"strings"
+	"unicode/utf8"
 
 	engine "modernc.org/libquickjs"
 
@@ -14,8 +16,44 @@ const maxPlainDepth = 64
 
 // ParseJSON is JSON.parse.
 func (vm *VM) ParseJSON(text string) (Value, error) {
+	if parsed, isSimple := vm.parseStrings(text); isSimple {
+		return parsed, nil
+	}
 	source := vm.newCString(text)
 	return vm.check(engine.XJS_ParseJSON(vm.tls, vm.context, source, engine.Tsize_t(len(text)), source+uintptr(len(text))))
+}
+
+// parseStrings handles the commonest documents, a claim and a list of ids: a string or a non-empty
+// array of strings, with no escape and no white space between tokens.
+func (vm *VM) parseStrings(text string) (Value, bool) {
+	list, isArray := strings.CutPrefix(text, "[")
+	if isArray {
+		if list, isArray = strings.CutSuffix(list, "]"); !isArray {
+			return Undefined, false
+		}
+	}
+	elements := vm.elements[:0]
+	for {
+		rest, isString := strings.CutPrefix(list, `"`)
+		length := 0
+		for length < len(rest) && rest[length] >= ' ' && rest[length] < utf8.RuneSelf && rest[length] != '"' && rest[length] != '\\' {
+			length++
+		}
+		if !isString || length == len(rest) || rest[length] != '"' {
+			return Undefined, false
+		}
+		elements, list = append(elements, vm.NewString(rest[:length])), rest[length+1:]
+		switch {
+		case list == "" && isArray:
+			vm.elements = elements
+			return vm.NewArray(elements), true
+		case list == "":
+			return elements[0], true
+		case !isArray || list[0] != ',':
+			return Undefined, false
+		}
+		list = list[1:]
+	}
 }
 
 // AppendPlainJSON appends what JSON.stringify returns for v, without running JavaScript. It

@@ -124,3 +124,22 @@ func TestSerializationStopsAtTheLimit(t *testing.T) {
 		return nil
 	}))
 }
+
+func FuzzParseJSON(f *testing.F) {
+	for _, seed := range []string{`"a"`, `["a","","b"]`, `["a",]`, `["a"`, `"a","b"`, `["a"]]`, `[]`, `["a\"b"]`, `["é"]`, "\"\t\"", `["a"x"b"]`, `"`, ``} {
+		f.Add(seed)
+	}
+	vm, isSame := loadFunction(f, testLimits, `export default (text, parsed) => JSON.stringify(JSON.parse(text)) === JSON.stringify(parsed)`)
+	f.Cleanup(vm.Close)
+	f.Fuzz(func(t *testing.T, text string) {
+		require.NoError(t, vm.Run(func() error {
+			parsed, isSimple := vm.parseStrings(text)
+			if !isSimple {
+				return nil
+			}
+			result, err := vm.Call(isSame, vm.NewString(text), parsed)
+			require.True(t, result.IsTrue())
+			return err
+		}))
+	})
+}

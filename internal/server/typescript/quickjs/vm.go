@@ -57,6 +57,7 @@ type VM struct {
 	promiseShape uintptr
 	asyncState
 	hostFunctions []hostFunction
+	elements      []Value         // scratch for parseStrings
 	textChunk     strings.Builder // backs the results of GetString
 	// rejections holds the rejected promises of this run that had no handler at the time.
 	rejections []Value
