@@ -124,6 +124,12 @@ func (c *Client) removeRequest(pending *request) bool {
 }
 
 func (c *Client) handleReply(pending *request, response *protocol.Response) {
+	if response.Error != nil && (response.Error.Code == function.CodeUnavailable || response.Error.Code == function.CodeInvalidRequest) {
+		// The home may be a region that is down, or that a restored cluster does not have.
+		c.mutex.Lock()
+		delete(c.homes, pending.line.Function)
+		c.mutex.Unlock()
+	}
 	isRetryable := response.Error != nil && response.Error.IsRetryable && response.Timestamp == 0
 	if isRetryable && c.retryRequest(pending, response.Error) {
 		return
