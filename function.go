@@ -135,6 +135,9 @@ func (f *boundFunction) invokeAndRecover(current *run, arguments []byte) (result
 	if err != nil {
 		return nil, convertError(err)
 	}
+	if cap(encoded) > maxPooledBufferBytes {
+		return encoded, nil
+	}
 	current.resultBuffer = encoded
 	return bytes.Clone(encoded), nil
 }

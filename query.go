@@ -174,6 +174,9 @@ func (s *Selection[Row]) take(count, expectedCount int) ([]Row, error) {
 }
 
 func (s *Selection[Row]) appendAccepted(access tableAccess[Row], rows []Row, stored value.Row) ([]Row, error) {
+	if len(rows) == cap(rows) {
+		rows = slices.Grow(rows, len(rows)) // doubles, also where append would not
+	}
 	var zero Row
 	extended := append(rows, zero)
 	row := &extended[len(rows)]

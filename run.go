@@ -48,9 +48,6 @@ func startRun(bound *program, call *function.Call, kind function.Kind) *run {
 func (r *run) release() {
 	r.snapshot.stop()
 	r.program, r.call, r.session = nil, function.Call{}, nil
-	if cap(r.resultBuffer) > maxPooledBufferBytes {
-		r.resultBuffer = nil
-	}
 	runPool.Put(r)
 }
 

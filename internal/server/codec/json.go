@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"unsafe"
 
@@ -17,6 +18,8 @@ import (
 
 // maxEncodeDepth stops a pointer cycle before it overflows the stack, which would end the process.
 const maxEncodeDepth = 1000
+
+const largeBufferBytes = 64 << 10
 
 // libraryOptions is encoding/json, except that names are case-sensitive, nil slices and maps are
 // empty, and HTML is not escaped.
@@ -104,6 +107,9 @@ func (c *Codec) appendJSON(dst []byte, source unsafe.Pointer, depth int) ([]byte
 func (c *Codec) appendSlice(dst []byte, slice *sliceHeader, depth int) (_ []byte, err error) {
 	dst = append(dst, '[')
 	for index := range slice.length {
+		if length := len(dst); length > largeBufferBytes && cap(dst)-length < length/8 {
+			dst = slices.Grow(dst, length) // append would grow it by a quarter, and so copy it five times over
+		}
 		if dst, err = c.element.appendJSON(dst, unsafe.Add(slice.data, uintptr(index)*c.element.size), depth+1); err != nil {
 			return nil, err
 		}
