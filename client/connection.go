@@ -31,7 +31,7 @@ const (
 	stableConnectionAge = 5 * time.Second
 )
 
-var errDraining = errors.New("the server is shutting down")
+var errDraining = errors.New("the server asked its clients to move to another")
 
 func getMaxBackoff(failureCount int) time.Duration {
 	return min(minBackoff<<min(failureCount, 10), maxBackoff)
@@ -270,7 +270,7 @@ func (c *connection) HandleLine(line []byte) error {
 	case response.Type == protocol.TypeError:
 		return response.Error
 	case response.Type == protocol.TypeHello:
-		c.watchdog.setSilenceTimeout(time.Duration(response.HeartbeatIntervalMillis) * time.Millisecond * 5 / 2)
+		c.watchdog.setSilenceTimeout(time.Duration(response.HeartbeatIntervalMillis) * time.Millisecond * 7 / 4)
 		c.client.reportConnectionChange(c.serverURL, nil)
 	case response.Type == protocol.TypeAuthenticated && response.ExpiresInMillis > 0:
 		remaining := time.Duration(response.ExpiresInMillis) * time.Millisecond

@@ -11,8 +11,10 @@ import (
 const (
 	// A server that sends nothing for pingDelay after a request is pinged, and has pongTimeout to
 	// answer. A client with something to send thus finds a dead socket sooner than by heartbeats.
-	pingDelay   = time.Second
+	pingDelay   = 500 * time.Millisecond
 	pongTimeout = 2 * time.Second
+	// recheckTimeout is the time of a last read before giving up.
+	recheckTimeout = 50 * time.Millisecond
 	// maxProbedBytes is the size of a message above which a ping behind it may take any time.
 	maxProbedBytes = 64 << 10
 )
@@ -25,6 +27,7 @@ type watchdog struct {
 
 	mutex          sync.Mutex
 	silenceTimeout time.Duration
+	readStartTime  time.Time
 	isAwaiting     bool // a message was sent after the last byte arrived
 	hasPinged      bool
 	hasSentLarge   bool
@@ -49,11 +52,11 @@ func (w *watchdog) recordMessage(byteCount int) {
 func (w *watchdog) isProbing() bool { return w.isAwaiting && !w.hasSentLarge }
 
 func (w *watchdog) setDeadline() {
-	timeout := w.silenceTimeout
+	timeout := w.silenceTimeout - time.Since(w.readStartTime)
 	if w.isProbing() && w.hasPinged {
-		timeout = pongTimeout
+		timeout = min(timeout, pongTimeout)
 	} else if w.isProbing() {
-		timeout = pingDelay
+		timeout = min(timeout, pingDelay)
 	}
 	_ = w.socket.SetReadDeadline(time.Now().Add(timeout)) // the read reports a closed socket
 }
@@ -61,10 +64,15 @@ func (w *watchdog) setDeadline() {
 func (w *watchdog) Read(buffer []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for {
+	for w.readStartTime = time.Now(); ; {
 		w.setDeadline()
 		w.mutex.Unlock()
 		count, err := w.socket.Read(buffer)
+		if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+			// If this process was the one that stalled, the server's bytes are waiting.
+			_ = w.socket.SetReadDeadline(time.Now().Add(recheckTimeout))
+			count, err = w.socket.Read(buffer)
+		}
 		w.mutex.Lock()
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !w.isProbing() || w.hasPinged {
 			w.isAwaiting, w.hasPinged = false, false

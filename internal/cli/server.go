@@ -39,7 +39,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.certificateFile, "tls-cert-file", "", "PEM certificate chain; turns on TLS for clients")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
 	flags.DurationVar(&config.HeartbeatInterval, "heartbeat-interval", gateway.DefaultHeartbeatInterval,
-		"longest silence toward a client, which gives up after 2.5 times this; shorter costs more CPU per idle connection")
+		"longest silence toward a client, which gives up after about twice this; shorter costs more CPU per idle connection")
 	f.cacheSize = 1 << 30
 	flags.Var(&f.cacheSize, "cache-size", "memory for cached rows")
 }

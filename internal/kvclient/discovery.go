@@ -85,3 +85,10 @@ func getIfUsable(found *route) *route {
 	}
 	return found
 }
+
+// IsIsolated reports whether the client knows the cluster's nodes, and can reach none of them.
+func (c *Client) IsIsolated() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.info != nil && !slices.ContainsFunc(c.listStoreAddresses(), c.mesh.IsReachable)
+}

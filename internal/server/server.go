@@ -31,8 +31,10 @@ import (
 
 const (
 	// storageTimeout bounds the storage round trip of a readiness check or a function look-up.
-	storageTimeout     = 2 * time.Second
-	goAppCheckInterval = 250 * time.Millisecond
+	storageTimeout = 2 * time.Second
+	// maxIsolation is how long a server that reaches no storage node keeps its clients.
+	maxIsolation  = time.Second
+	checkInterval = 250 * time.Millisecond
 )
 
 // Config describes a subscription server.
@@ -141,6 +143,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { return s.gateway.Serve(s.listener) })
 	tasks.Go(func() error { return s.maintainGoApp(ctx) })
 	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
+	tasks.Go(func() error { s.monitorIsolation(ctx); return nil })
 	tasks.Go(func() error { return s.dashboard.RecordHistory(ctx) })
 	<-ctx.Done()
 	s.gateway.Shutdown(context.WithoutCancel(ctx), s.config.DrainDuration)
@@ -150,7 +153,7 @@ func (s *Server) Run(ctx context.Context) error {
 // maintainGoApp makes the compiled-in functions current. Whenever they are not, as after another
 // server has registered a later version, it sends the clients to other servers.
 func (s *Server) maintainGoApp(ctx context.Context) error {
-	ticker := time.NewTicker(goAppCheckInterval)
+	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for isRegistered := false; ctx.Err() == nil; {
 		if !isRegistered {
@@ -165,12 +168,27 @@ func (s *Server) maintainGoApp(ctx context.Context) error {
 		if isRegistered {
 			s.gateway.SetAccepting(s.catalog.CheckReady() == nil)
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-		}
+		waitForTick(ctx, ticker)
 	}
 	return nil
+}
+
+// monitorIsolation sends the clients to other servers while this one is cut off from all storage
+// nodes. Any lesser failure of storage is the same on every server, so moving would not help them.
+func (s *Server) monitorIsolation(ctx context.Context) {
+	store, isRemote := s.config.Store.(interface{ IsIsolated() bool })
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for lastContactTime, wasIsolated := time.Now(), false; isRemote && waitForTick(ctx, ticker); {
+		if !store.IsIsolated() {
+			lastContactTime = time.Now()
+		}
+		if isIsolated := time.Since(lastContactTime) > maxIsolation; isIsolated != wasIsolated {
+			wasIsolated = isIsolated
+			s.gateway.SetIsolated(isIsolated)
+			s.config.Logger.Warn("contact with storage changed", "isolated", isIsolated)
+		}
+	}
 }
 
 // WaitUntilReady returns when the running server answers calls, or ctx ends.
@@ -189,4 +207,14 @@ func (s *Server) checkReadiness() error {
 		return err
 	}
 	return s.catalog.CheckReady()
+}
+
+// waitForTick returns false if ctx ends first.
+func waitForTick(ctx context.Context, ticker *time.Ticker) bool {
+	select {
+	case <-ticker.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

@@ -49,7 +49,7 @@ func (c *faultyConn) Read(buffer []byte) (int, error) {
 	}
 }
 
-func shortenHeartbeat(g *Gateway) { g.timeouts.Heartbeat = 200 * time.Millisecond }
+func shortenHeartbeat(g *Gateway) { g.timeouts.Heartbeat = 400 * time.Millisecond }
 
 func TestClientResumesOnAnotherServer(t *testing.T) {
 	store := newStore()
@@ -98,7 +98,7 @@ func TestClientPingsWhenARequestIsUnanswered(t *testing.T) {
 	first := network.current.Load()
 
 	// A slow answer from a live server keeps the connection.
-	time.AfterFunc(3500*time.Millisecond, s.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")}))
+	time.AfterFunc(3*time.Second, s.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")}))
 	_, err = connection.Query(ctx, "keys:get", keyArguments{"a"})
 	require.NoError(t, err)
 	require.Same(t, first, network.current.Load())
@@ -288,4 +288,18 @@ func TestShutdownMovesClientsToAnotherServer(t *testing.T) {
 	waitUntil(t, func() bool { return second.limits.getServerUsage()[resourceSubscriptions] == clientCount })
 	require.NoError(t, lingering.Close())
 	shutdown.Wait()
+}
+
+func TestClientsLeaveAnIsolatedServerWithARequestInFlight(t *testing.T) {
+	isolated, healthy := startServer(t, newStore()), startServer(t, newStore())
+	healthy.SetIsolated(true) // until the client has chosen the other
+	connection := newClient(t, client.Options{URLs: []string{isolated.url, healthy.url}})
+	defer isolated.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")})()
+	values := make(chan string, 1)
+	connection.MutateAsync(t.Context(), "keys:increment", keyArguments{"a"}, func(result client.Result, _ error) { values <- string(result.Value) })
+	waitUntil(t, func() bool { return isolated.limits.getServerUsage()[resourceRequests] == 1 })
+	healthy.SetIsolated(false)
+	isolated.SetIsolated(true)
+	require.Equal(t, "1", receiveFrom(t, values))
+	require.Equal(t, 1, isolated.limits.getServerUsage()[resourceRequests], "the client waited for the first attempt")
 }

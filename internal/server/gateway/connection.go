@@ -48,6 +48,9 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 	if err == nil && !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
 		err = newInvalidRequest("%s requires a WebSocket upgrade", protocol.SyncPath)
 	}
+	if err == nil && g.isIsolated.Load() {
+		err = errIsolated
+	}
 	if err != nil {
 		WriteError(writer, err, false)
 		return

@@ -21,8 +21,9 @@ type flushQueue struct {
 }
 
 func newFlushQueue() *flushQueue {
-	// One processor is left for the network poller, and for the pushes of other commits.
-	return &flushQueue{maxWriterCount: max(1, runtime.GOMAXPROCS(0)-1)}
+	// Repeated writes to a hot row would keep any number of writers busy. The other processors are
+	// left to the commits and pushes of everyone else, while the herd's updates coalesce.
+	return &flushQueue{maxWriterCount: max(1, runtime.GOMAXPROCS(0)/2)}
 }
 
 func (q *flushQueue) addConnections(connections ...*connection) {

@@ -45,7 +45,7 @@ type Config struct {
 // The heartbeat interval sets how soon idle clients notice a server that went silent. Each heartbeat
 // costs a write, as much as a push.
 const (
-	DefaultHeartbeatInterval = 5 * time.Second
+	DefaultHeartbeatInterval = 2 * time.Second
 	MinHeartbeatInterval     = time.Second
 )
 
@@ -70,6 +70,7 @@ var defaultTimeouts = timeouts{
 
 var (
 	errDraining     = function.NewError(function.CodeUnavailable, "the server is shutting down")
+	errIsolated     = function.NewError(function.CodeUnavailable, "this server cannot reach storage")
 	errNotAccepting = function.NewError(function.CodeUnavailable, "this server cannot run the cluster's current functions")
 )
 
@@ -88,6 +89,7 @@ type Gateway struct {
 	closed     chan struct{} // closed when Shutdown ends
 
 	isRefusing                          atomic.Bool // see SetAccepting
+	isIsolated                          atomic.Bool // see SetIsolated
 	connectionSerial                    atomic.Uint64
 	shards                              [shardCount]shard
 	subscriptionRetries, requestRetries retryPacer
@@ -153,6 +155,10 @@ func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 // SetAccepting with false makes the Gateway refuse all callers as unavailable, and ask connected
 // clients to move to another server.
 func (g *Gateway) SetAccepting(isAccepting bool) { g.isRefusing.Store(!isAccepting) }
+
+// SetIsolated with true makes the Gateway refuse WebSockets, and ask their clients to move to another
+// server. HTTP callers, which know no other server, may still wait for storage to return.
+func (g *Gateway) SetIsolated(isIsolated bool) { g.isIsolated.Store(isIsolated) }
 
 func (g *Gateway) isDraining() bool {
 	select {

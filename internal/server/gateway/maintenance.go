@@ -82,9 +82,10 @@ func (g *Gateway) maintainConnections() {
 func (c *connection) checkLiveness(now time.Duration) {
 	timeouts := &c.gateway.timeouts
 	readSilence := now - time.Duration(c.lastReadTime.Load())
-	isRefusing := c.gateway.isRefusing.Load()
+	isRefusing := c.gateway.isRefusing.Load() || c.gateway.isIsolated.Load()
 	c.mutex.Lock()
-	isHeartbeatDue := now-c.lastWriteTime >= timeouts.Heartbeat-shardCount*timeouts.Tick && !c.isWriting
+	// A heartbeat is due if the next check would be late, by more than the timer's jitter.
+	isHeartbeatDue := now+shardCount*timeouts.Tick-c.lastWriteTime > timeouts.Heartbeat+timeouts.Tick/2 && !c.isWriting
 	isPingDue := min(readSilence, now-c.lastPingTime) >= timeouts.Silence/2
 	if readSilence >= timeouts.Silence {
 		c.abort("silent")
@@ -92,9 +93,12 @@ func (c *connection) checkLiveness(now time.Duration) {
 	if isHeartbeatDue {
 		c.queueResponse(&protocol.Response{Type: protocol.TypeHeartbeat})
 	}
-	if isRefusing {
+	if isRefusing && c.wasRefusing {
+		c.queueClose("unavailable", ws.StatusGoingAway) // the client still waits for a reply
+	} else if isRefusing {
 		c.queueResponse(&protocol.Response{Type: protocol.TypeDrain})
 	}
+	c.wasRefusing = isRefusing
 	if isPingDue {
 		c.lastPingTime = now
 		c.queueControlFrame(ws.NewPingFrame(nil))

@@ -32,6 +32,7 @@ type output struct {
 	queuedUrgency urgency // of the flush that the gateway will make, or 0
 	isWriting     bool    // some goroutine has the right to write, and will see hasUrgent
 	hasUrgent     bool
+	wasRefusing   bool // the last check sent a drain line
 	isClosing     bool // a close frame is queued or written, and nothing may follow it
 }
 
