@@ -3,6 +3,8 @@ package storage
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/wire"
@@ -155,7 +157,8 @@ func (n *Node) newStoreReport() *wire.StoreReport {
 		isLeading := r.leader != nil && r.hasLiveQuorum()
 		isRemoved := r.state != nil && r.findMemberByID(r.id) == nil
 		isLeaderless := !isLeading && r.leaderPeer == nil
-		if !isLeading && (isRemoved || isLeaderless || r.needsAudit || (index+count-n.reporter.auditCursor)%count < auditSampleSize) {
+		// A removed replica that still leads must hand over before it is destroyed.
+		if r.role != raft.StateLeader && (isRemoved || isLeaderless || r.needsAudit || (index+count-n.reporter.auditCursor)%count < auditSampleSize) {
 			r.needsAudit = false
 			report.AuditedReplicas = append(report.AuditedReplicas, &wire.ReplicaName{RegionId: r.regionID, ReplicaId: r.id})
 		}

@@ -122,6 +122,12 @@ func (n *Node) tickReplicas() {
 func (r *replica) tick() bool {
 	if r.role == raft.StateLeader {
 		isBusy := r.leader != nil && r.leader.tick()
+		// A replica can win an election, and then apply its own removal, which its predecessor proposed.
+		// Raft drops its proposals from then on, and followers start no election while its store is alive.
+		if r.findMemberByID(r.id) == nil {
+			r.transferLeadership(func(*member) bool { return true })
+			isBusy = true
+		}
 		if !r.needsHeartbeats() {
 			return isBusy
 		}

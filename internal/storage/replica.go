@@ -171,6 +171,8 @@ func (r *replica) updateMembers() {
 	if r.leader != nil {
 		r.leader.countLeads(1)
 		r.leader.withdraw()
+	}
+	if r.role == raft.StateLeader {
 		r.sendHeartbeats()
 	}
 	n.reporter.isChanged = true
