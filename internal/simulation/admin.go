@@ -119,8 +119,7 @@ func (w *world) activateCatalog() {
 }
 
 // startAdministration splits, moves and deploys at random, whatever else happens, until stop is called.
-func (w *world) startAdministration() (stop func()) {
-	maxInterval := choose(w, 200*time.Millisecond, time.Second, 5*time.Second)
+func (w *world) startAdministration(maxInterval time.Duration) (stop func()) {
 	return w.startLoop(func() {
 		w.sleepBetween(0, maxInterval)
 		if !w.refreshStatus() || len(w.status.Regions) == 0 {

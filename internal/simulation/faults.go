@@ -146,6 +146,10 @@ func (w *world) chooseNode() *node {
 
 func (w *world) runNodeFault(f fault[*node], n *node, duration time.Duration) {
 	w.waitForRandomMoment(n.address)
+	w.applyNodeFault(f, n, duration)
+}
+
+func (w *world) applyNodeFault(f fault[*node], n *node, duration time.Duration) {
 	w.logger.Info("inject", "fault", f.name, "node", n.address, "duration", duration)
 	heal := f.inject(w, n)
 	w.sleep(duration)
@@ -172,7 +176,7 @@ func (w *world) waitUntilRecovered() {
 
 // runMinorityFaults injects one fault at a time, so the bound on push delays holds throughout.
 func (w *world) runMinorityFaults() {
-	defer w.startAdministration()()
+	defer w.startAdministration(choose(w, 200*time.Millisecond, time.Second, 5*time.Second))()
 	for range 3 {
 		if w.DrawBool(0.2) {
 			w.runServerFault(choose(w, serverFaults...), choose(w, w.servers...), w.drawFaultDuration())
@@ -185,7 +189,7 @@ func (w *world) runMinorityFaults() {
 
 // runOverlappingFaults injects any faults at once, so only safety holds until they are healed.
 func (w *world) runOverlappingFaults() {
-	defer w.startAdministration()()
+	defer w.startAdministration(choose(w, 200*time.Millisecond, time.Second, 5*time.Second))()
 	defer w.beginOutage(history.Outage{})()
 	isStopped := false
 	var stops []func()
@@ -211,6 +215,25 @@ func (w *world) runOverlappingFaults() {
 	for _, stop := range stops {
 		stop()
 	}
+}
+
+// runFaultsDuringChanges keeps regions splitting and moving, and hits the nodes in the middle of it.
+func (w *world) runFaultsDuringChanges() {
+	defer w.startAdministration(20 * time.Millisecond)()
+	defer w.beginOutage(history.Outage{})()
+	injectFault := func() {
+		kind := choose(w, membershipChanges, membershipChanges, splitCommands, snapshotChunks, votes)
+		from, to := w.waitForMessage(messageFilter{kind: kind}, time.Second)
+		if index := slices.Index(w.listNodeAddresses(), choose(w, from, from, to)); index >= 0 {
+			w.sleepBetween(0, choose(w, 0, 0, 3*w.config.syncDelay))
+			w.applyNodeFault(choose(w, nodeFaults...), w.nodes[index], choose(w, 0, w.drawFaultDuration()/2))
+		}
+		w.sleepBetween(0, 300*time.Millisecond)
+	}
+	for range choose(w, 1, 2) {
+		defer w.startLoop(injectFault)()
+	}
+	w.sleep(8 * time.Second)
 }
 
 func (w *world) runAnyFault(duration time.Duration) {

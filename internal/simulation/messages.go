@@ -32,6 +32,14 @@ func newRaftKind(name string, types ...raftpb.MessageType) messageKind {
 	}}
 }
 
+func newEntryKind(name string, isMatch func(*wire.LogEntry) bool) messageKind {
+	return messageKind{name, func(message *wire.Message) bool {
+		return slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(raftMessage *wire.RaftMessage) bool {
+			return slices.ContainsFunc(raftMessage.Entries, isMatch)
+		})
+	}}
+}
+
 var (
 	stampRequests     = newBodyKind[*wire.Message_TimestampsRequest]("timestamp requests")
 	stampReplies      = newBodyKind[*wire.Message_Timestamps]("timestamps")
@@ -49,10 +57,16 @@ var (
 	votes             = newRaftKind("votes", raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow)
 	probeReplies      = messageKind{"probe replies", func(message *wire.Message) bool { return len(message.GetPeerBatch().GetProbeReplies()) > 0 }}
 	snapshotChunks    = messageKind{"snapshot chunks", func(message *wire.Message) bool { return len(message.GetPeerBatch().GetSnapshotChunks()) > 0 }}
+	membershipChanges = newEntryKind("membership changes", func(entry *wire.LogEntry) bool { return raftpb.EntryType(entry.Type) == raftpb.EntryConfChange })
+	splitCommands     = newEntryKind("split commands", func(entry *wire.LogEntry) bool {
+		var command wire.Command
+		return raftpb.EntryType(entry.Type) == raftpb.EntryNormal && command.UnmarshalVT(entry.Data) == nil && command.GetSplit() != nil
+	})
 
 	messageKinds = []messageKind{
 		stampRequests, stampReplies, prepares, transactionStates, resolves, recoveryQueries, reads, readReplies,
 		feedFrames, catchUpReplies, peerBatches, appends, appendReplies, votes, probeReplies, snapshotChunks,
+		membershipChanges, splitCommands,
 	}
 )
 
@@ -92,15 +106,18 @@ func (w *world) interceptMessages(filter messageFilter, verdict network.Verdict)
 }
 
 // waitForMessage returns just after a matching packet is sent, and before it arrives, or at timeout.
-func (w *world) waitForMessage(filter messageFilter, timeout time.Duration) {
+// It returns the addresses of that packet.
+func (w *world) waitForMessage(filter messageFilter, timeout time.Duration) (from, to string) {
 	sent := w.process.NewSignal()
 	defer w.network.AddRule(func(packet network.Packet) network.Verdict {
-		if filter.matches(packet) {
+		if from == "" && filter.matches(packet) {
+			from, to = packet.From, packet.To
 			sent.Notify()
 		}
 		return network.Verdict{}
 	})()
 	sent.Wait(timeout)
+	return from, to
 }
 
 // isolate applies verdict to everything that address sends or should receive.

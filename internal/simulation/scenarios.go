@@ -12,10 +12,11 @@ type scenario struct {
 	run       func(*world)
 }
 
-// The names of the two random scenarios.
+// The names of the random scenarios.
 const (
-	MinorityFaults    = "minority-faults"
-	OverlappingFaults = "overlapping-faults"
+	MinorityFaults      = "minority-faults"
+	OverlappingFaults   = "overlapping-faults"
+	FaultsDuringChanges = "faults-during-changes"
 )
 
 // singleFaultDuration outlasts the bound on push delays, so that healing cannot hide a failure to recover.
@@ -26,6 +27,7 @@ func listScenarios() []scenario {
 		{name: "no-faults", run: func(w *world) { w.sleep(3 * time.Second) }},
 		{name: MinorityFaults, run: (*world).runMinorityFaults},
 		{name: OverlappingFaults, run: (*world).runOverlappingFaults},
+		{name: FaultsDuringChanges, run: (*world).runFaultsDuringChanges},
 	}
 	for _, f := range slices.Concat(nodeFaults, exclusiveNodeFaults) {
 		scenarios = append(scenarios, scenario{name: f.name, run: func(w *world) {

@@ -22,7 +22,8 @@ var scriptedScenarios = []scenario{
 	{"parked-write", useFixedLayout, runParkedWrite},
 	{"idle-reelection", useFixedLayout, runIdleReelection},
 	{"frozen-follower", expectNoDelay, runFrozenFollower},
-	{"late-probe-replies", useFixedLayout, runLateProbeReplies},
+	{"deposed-leader", useFixedLayout, func(w *world) { l := w.arrangeRegions(); w.runDeposedLeader(l.a, true) }},
+	{"deposed-oracle", useFixedLayout, func(w *world) { l := w.arrangeRegions(); w.runDeposedLeader(l.c, false) }},
 	{"blocked-first-entry", useFixedLayout, runBlockedFirstEntry},
 	{"removal-with-pending-proposals", useFixedLayout, runRemovalWithPendingProposals},
 	{"leadership-on-slow-disk", useFixedLayout, runLeadershipOnSlowDisk},
@@ -41,6 +42,7 @@ var scriptedScenarios = []scenario{
 	{"rolling-restart", nil, runRollingRestart},
 	{"decommission", useFixedLayout, runDecommission},
 	{"expired-requests", useSmallLimits, runExpiredRequests},
+	{"subscription-churn", useHeavyWrites, func(w *world) { w.sleep(3 * time.Second) }},
 	{"herd", useManySubscribers, func(w *world) { w.runNodeFault(choose(w, nodeFaults...), w.chooseNode(), time.Second) }},
 	{"reconnect-storm", useManySubscribers, runReconnectStorm},
 	{"overload", useManySubscribers, runOverload},
@@ -52,12 +54,19 @@ func useFixedLayout(w *world) {
 	w.config.tuning.MaxRegionBytes, w.config.tuning.MaxRegionWritesPerSecond, w.config.tuning.Placement.RepairDelay = 0, 0, 0
 }
 
+// useHeavyWrites makes commits arrive between a run's snapshot and the registration of its read set.
+func useHeavyWrites(w *world) {
+	w.config.mutatorCount, w.config.maxThinkTime, w.config.syncDelay = 8, 10*time.Millisecond, 100*time.Microsecond
+	w.config.subscriberCount, w.config.advanceProbability, w.config.maxComputeTime = 30, 0.5, time.Millisecond
+	w.config.tuning.ResolveInterval, w.config.tuning.MaxRegionBytes = time.Microsecond, 0
+}
+
 func useSingleNode(w *world) { w.config.nodeCount, w.config.replicationFactor = 1, 1 }
 
 // useManySubscribers exceeds the sizes above which the scheduler divides matching and fan-out.
 func useManySubscribers(w *world) {
 	w.config.serverCount, w.config.subscriberCount, w.config.maxComputeTime = 1, 1000, 20*time.Microsecond
-	w.config.mutatorCount, w.config.maxThinkTime = 2, 200*time.Millisecond
+	w.config.mutatorCount, w.config.maxThinkTime, w.config.advanceProbability = 2, 200*time.Millisecond, 0.01
 }
 
 func useSmallLimits(w *world) {
@@ -112,6 +121,15 @@ func (w *world) arrangeRegions() layout {
 	return l
 }
 
+// separateRegions returns a layout in which d leads the rows. Neither leader has a replica of the
+// other's region then, from which it would learn outcomes without a message.
+func (w *world) separateRegions() layout {
+	l := w.arrangeRegions()
+	defer w.beginOutage(history.Outage{})()
+	w.moveRegion(l.rowRegionID, l.d, l.e, l.a)
+	return l
+}
+
 // newRowRequest returns a mutation that writes both regions of a layout.
 func (w *world) newRowRequest() *request {
 	return w.newRequest(application.Call{Operation: application.Put, Table: 1, Row: application.RowCount - 1})
@@ -135,7 +153,7 @@ func runSplitWithLaggingReplica(w *world) {
 }
 
 func runSplitWithOrphanedLock(w *world) {
-	w.arrangeRegions()
+	w.separateRegions()
 	w.stopMutators()
 	defer w.subscribeUntilPush(w.servers[1], application.Call{Operation: application.Dump, Table: 1}).close()
 	coordinator, r := w.servers[0], w.newRowRequest()
@@ -201,23 +219,24 @@ func runFrozenFollower(w *world) {
 	l.a.process.Resume()
 }
 
-// runLateProbeReplies gives a deposed leader, of data or of the oracle, confirmations from before
-// its successor's writes. It still reaches the servers and the oracle's clients.
-func runLateProbeReplies(w *world) {
-	l := w.arrangeRegions()
-	deposed := choose(w, l.a, l.c)
+// runDeposedLeader replaces a leader without its knowledge, and then gives it confirmations from before
+// its successor's writes. One server hears nothing but that leader, and timestamps if hearsOracle.
+func (w *world) runDeposedLeader(deposed *node, hearsOracle bool) {
 	defer w.beginOutage(history.Outage{})()
 	release := w.interceptMessages(messageFilter{probeReplies, anyAddress, deposed.address}, holdVerdict)
 	w.sleepBetween(0, 150*time.Millisecond)
 	defer w.interceptMessages(messageFilter{peerBatches, deposed.address, anyAddress}, dropVerdict)()
 	defer w.interceptMessages(messageFilter{peerBatches, anyAddress, deposed.address}, dropVerdict)()
-	// One server hears only the deposed leader, and so keeps asking it.
-	partial := w.servers[0].address
 	defer w.addRule(dropVerdict, func(packet network.Packet) bool {
-		return packet.To == partial && (packet.From != deposed.address || packet.Envelope.Source != "") &&
-			(deposed == l.c || !messageFilter{kind: stampReplies}.matches(packet))
+		return packet.To == w.servers[0].address && (packet.From != deposed.address || packet.Envelope.Source != "") &&
+			(!hearsOracle || !messageFilter{kind: stampReplies}.matches(packet))
 	})()
-	w.sleep(2 * time.Second)
+	if w.DrawBool(0.7) { // a paused node does not notice that its peers are silent
+		deposed.process.Pause()
+	}
+	w.sleep(time.Second)
+	deposed.process.Resume()
+	w.sleepBetween(0, 500*time.Millisecond)
 	release()
 	w.sleep(time.Second)
 }
@@ -311,34 +330,42 @@ func runConsumerBehindCollection(w *world) {
 
 // runRecoveryAfterCollection keeps one participant in doubt for longer than outcomes are usually kept.
 func runRecoveryAfterCollection(w *world) {
-	l := w.arrangeRegions()
+	l := w.separateRegions()
 	defer w.beginOutage(history.Outage{})()
-	defer w.interceptMessages(messageFilter{resolves, anyAddress, l.a.address}, dropVerdict)()
-	defer w.interceptMessages(messageFilter{recoveryQueries, l.a.address, anyAddress}, dropVerdict)()
+	defer w.interceptMessages(messageFilter{resolves, anyAddress, l.d.address}, dropVerdict)()
+	defer w.interceptMessages(messageFilter{recoveryQueries, l.d.address, anyAddress}, dropVerdict)()
 	w.sleep(3*w.config.tuning.TransactionRetention + 3*time.Second)
 }
 
 // runHeldLock requires that a lock holds back only its own keys.
 func runHeldLock(w *world) {
-	w.arrangeRegions()
+	w.separateRegions()
 	w.stopMutators()
 	w.requireProgress(application.GetTableSpan(1))
 	defer w.beginOutage(history.Outage{Span: new(application.GetTableSpan(1))})()
 	defer w.interceptMessages(messageFilter{kind: resolves}, dropVerdict)()
 	defer w.interceptMessages(messageFilter{kind: recoveryQueries}, dropVerdict)()
-	w.completeRequest(w.newRowRequest())
+	r := w.newRowRequest()
+	w.waitUntil("a mutation is acknowledged", func() bool {
+		w.completeRequest(r)
+		return r.isAcknowledged()
+	})
 	w.sleep(time.Second)
+	lockedSpan := kv.Span{Start: application.GetRowKey(1, application.RowCount-1)}
+	if frontier := w.servers[1].cache.GetFrontier(); frontier.Get(lockedSpan) >= r.record.Replies[0].Timestamp {
+		w.fail("the scenario holds no lock on %v", lockedSpan)
+	}
 	w.requireProgress(kv.Span{Start: application.GetRowKey(1, 0), End: application.GetRowKey(1, application.RowCount-1)})
 	w.requireQuery(w.servers[1], application.Call{Operation: application.GetRow, Table: 1, Row: 1})
 }
 
 // runCoordinatorKills kills a server at each step of a commit, with only some of its messages sent.
 func runCoordinatorKills(w *world) {
-	l := w.arrangeRegions()
+	l := w.separateRegions()
 	coordinator := w.servers[0]
 	for _, kind := range []messageKind{prepares, transactionStates, resolves, prepares} {
 		endOutage := w.beginOutage(history.Outage{Server: coordinator.address})
-		filter := messageFilter{kind, coordinator.address, choose(w, l.a, l.b).address}
+		filter := messageFilter{kind, coordinator.address, choose(w, l.d, l.b).address}
 		if kind.name == transactionStates.name {
 			filter.from, filter.to = filter.to, filter.from
 		}
@@ -363,7 +390,7 @@ func runCoordinatorKills(w *world) {
 // runLateAndRepeatedRequests delivers prepares after recovery has aborted them, and every commit
 // message again after its transaction has ended or been forgotten.
 func runLateAndRepeatedRequests(w *world) {
-	w.arrangeRegions()
+	choose(w, w.arrangeRegions, w.separateRegions)()
 	endOutage := w.beginOutage(history.Outage{})
 	maxDelay := 2*w.config.tuning.TransactionRetention + time.Second
 	remove := w.network.AddRule(func(packet network.Packet) (verdict network.Verdict) {

@@ -80,6 +80,7 @@ type config struct {
 	splitCount                                int // before the workload starts
 	mutatorCount, subscriberCount             int
 	maxThinkTime                              time.Duration // between the mutations of one client
+	advanceProbability                        float64       // that a subscriber asks for a new label after a push
 	maxComputeTime                            time.Duration
 	// hasShortTimeouts makes servers abandon some commits, which storage must then recover.
 	hasShortTimeouts     bool
@@ -91,17 +92,18 @@ type config struct {
 
 func (w *world) drawConfig() config {
 	c := config{
-		nodeCount:         choose(w, 3, 3, 3, 4, 4, 5, 5, 7),
-		serverCount:       choose(w, 2, 2, 3),
-		replicationFactor: 3,
-		syncDelay:         choose(w, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
-		cacheBytes:        choose(w, 0, 0, 4<<10, 64<<10),
-		splitCount:        choose(w, 0, 2, 4, 8),
-		mutatorCount:      choose(w, 2, 4, 8),
-		subscriberCount:   choose(w, 4, 10),
-		maxComputeTime:    choose(w, 0, 100*time.Microsecond, 2*time.Millisecond),
-		hasShortTimeouts:  w.DrawBool(0.5),
-		zones:             choose(w, []string{""}, []string{"a", "b", "c"}),
+		nodeCount:          choose(w, 3, 3, 3, 4, 4, 5, 5, 7),
+		serverCount:        choose(w, 2, 2, 3),
+		replicationFactor:  3,
+		syncDelay:          choose(w, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
+		cacheBytes:         choose(w, 0, 0, 4<<10, 64<<10),
+		splitCount:         choose(w, 0, 2, 4, 8),
+		mutatorCount:       choose(w, 2, 4, 8),
+		subscriberCount:    choose(w, 4, 10),
+		advanceProbability: choose(w, 0, 0.05, 0.5),
+		maxComputeTime:     choose(w, 0, 100*time.Microsecond, 2*time.Millisecond),
+		hasShortTimeouts:   w.DrawBool(0.5),
+		zones:              choose(w, []string{""}, []string{"a", "b", "c"}),
 	}
 	c.maxThinkTime = time.Duration(c.mutatorCount) * choose(w, 10*time.Millisecond, 30*time.Millisecond, 100*time.Millisecond)
 	if c.nodeCount >= 5 && w.DrawBool(0.3) {

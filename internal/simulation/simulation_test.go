@@ -72,11 +72,11 @@ func listRuns() (scenarios []string) {
 	if *seedCount > 0 {
 		var interleaved []string
 		for _, name := range cycle {
-			interleaved = append(interleaved, name, MinorityFaults, OverlappingFaults)
+			interleaved = append(interleaved, name, MinorityFaults, OverlappingFaults, FaultsDuringChanges)
 		}
 		cycle = interleaved
 	} else {
-		cycle = append(cycle, slices.Repeat([]string{MinorityFaults, OverlappingFaults}, 10)...)
+		cycle = append(cycle, slices.Repeat([]string{MinorityFaults, OverlappingFaults, FaultsDuringChanges}, 6)...)
 	}
 	cycle = slices.DeleteFunc(cycle, func(name string) bool { return !pattern.MatchString(name) })
 	if *seedCount == 0 || len(cycle) == 0 {
@@ -142,7 +142,7 @@ func logSummary(t *testing.T, resultsByScenario map[string][]Result, failureCoun
 
 // TestReplayIsExact also shows that logging does not change a run.
 func TestReplayIsExact(t *testing.T) {
-	for index, scenario := range []string{MinorityFaults, OverlappingFaults, OverlappingFaults} {
+	for index, scenario := range []string{MinorityFaults, OverlappingFaults, FaultsDuringChanges} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
 			first, err := runInProcess(t.Context(), scenario, *firstSeed+uint64(index), "result")

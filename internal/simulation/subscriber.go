@@ -64,9 +64,6 @@ func (w *world) runSubscriber() {
 		endTime := w.Now() + choose(w, 5*time.Millisecond, 300*time.Millisecond, 3*time.Second, 10*time.Second)
 		for w.areSubscribersOn && w.Now() < endTime && !u.isEnded() {
 			w.sleepBetween(0, min(200*time.Millisecond, max(0, endTime-w.Now())))
-			if u.handle != nil && w.DrawBool(0.03) {
-				u.process.Go(u.handle.Advance)
-			}
 		}
 		u.close()
 		w.sleepBetween(0, 50*time.Millisecond)
@@ -153,6 +150,10 @@ func (u *subscription) DeliverResults(results []*scheduler.Result, label kv.Time
 	}
 	u.world.trace("%s pushes %+v: %+v", u.record.Server, u.record.Calls, push)
 	u.record.Pushes = append(u.record.Pushes, push)
+	// A new label exposes a missed commit at once. Otherwise the next commit would soon hide it.
+	if w := u.world; w.DrawBool(w.config.advanceProbability) {
+		u.process.AfterFunc(w.DrawDuration(0, 5*time.Millisecond), u.handle.Advance)
+	}
 }
 
 func (u *subscription) DeliverStale(holder string) {
