@@ -17,8 +17,10 @@ type leader struct {
 	// proposals are the commands of this term that are not applied yet, in log order.
 	proposals []proposal
 
-	// transactions hold or await locks, in order of arrival. There are few, so they are searched linearly.
-	transactions []*transaction
+	// transactions hold or await locks, in order of arrival. There are few, so conflicts are found by
+	// comparing with each.
+	transactions     []*transaction
+	transactionsByID map[txn.ID]*transaction
 	// refusals are the transactions that this term will not accept, which needs no log entry because a
 	// prepare is valid in one term only.
 	refusals    map[txn.ID]*wire.Failure
@@ -42,7 +44,10 @@ type proposal struct {
 
 func (r *replica) startLeader() {
 	n := r.node
-	l := &leader{replica: r, refusals: map[txn.ID]*wire.Failure{}, maintenance: newMaintenance(n), load: loadSample{startTime: n.now}}
+	l := &leader{
+		replica: r, transactionsByID: map[txn.ID]*transaction{}, refusals: map[txn.ID]*wire.Failure{},
+		maintenance: newMaintenance(n), load: loadSample{startTime: n.now},
+	}
 	r.leader, n.replicas.leaders = l, append(n.replicas.leaders, l)
 	r.election = election{}
 	for index := range r.members {

@@ -65,11 +65,15 @@ func (n *Node) flushReads() {
 	n.reads.isChanged = false
 	var batch []*pendingRead
 	n.reads.waiting = slices.DeleteFunc(n.reads.waiting, func(read *pendingRead) bool {
+		isFull := n.reads.taskCount == maxReadTaskCount
+		if isFull && n.now <= read.deadline {
+			return false
+		}
 		if failure := read.check(); failure != nil {
 			n.replyFailure(read.to, failure)
 			return true
 		}
-		if n.reads.taskCount == maxReadTaskCount || !read.clipRanges() {
+		if isFull || !read.clipRanges() {
 			return false
 		}
 		if batch = append(batch, read); len(batch) == maxReadsPerTask {

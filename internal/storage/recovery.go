@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// recoveryDelay is how long a prepare waits for its coordinator, and the period of its queries.
+	// recoveryDelay is how long a prepare waits for its coordinator, and the first period of its queries.
 	recoveryDelay = 150 * time.Millisecond
+	// maxRecoveryBackoff bounds the growth of that period, which keeps queries from adding to an overload.
+	maxRecoveryBackoff = 3
 	// Every broadcastPeriod-th query goes to all stores, in case the participant has moved.
 	broadcastPeriod = 3
 )
@@ -26,7 +28,7 @@ type recovery struct {
 
 func (l *leader) recoverTransaction(t *transaction) {
 	n, id := l.node, t.prepare.Id
-	t.deadline = n.now + recoveryDelay
+	t.deadline = n.now + recoveryDelay*time.Duration(min(1+t.recovery.attemptCount/2, maxRecoveryBackoff))
 	if t.recovery.isResolving {
 		return
 	}

@@ -47,17 +47,13 @@ type transaction struct {
 	recovery   recovery
 }
 
-func (l *leader) findTransaction(id txn.ID) *transaction {
-	for _, t := range l.transactions {
-		if t.prepare != nil && txn.NewID(t.prepare.Id) == id {
-			return t
-		}
-	}
-	return nil
-}
+func (l *leader) findTransaction(id txn.ID) *transaction { return l.transactionsByID[id] }
 
 func (l *leader) addTransaction(t *transaction) {
 	l.transactions = append(l.transactions, t)
+	if t.prepare != nil {
+		l.transactionsByID[txn.NewID(t.prepare.Id)] = t
+	}
 	l.keepTicking()
 }
 
@@ -225,6 +221,9 @@ func (l *leader) refuse(t *transaction, failure *wire.Failure) {
 
 func (l *leader) endTransaction(t *transaction) {
 	t.phase, l.transactions = phaseEnded, removeElement(l.transactions, t)
+	if t.prepare != nil {
+		delete(l.transactionsByID, txn.NewID(t.prepare.Id))
+	}
 	l.node.releaseHold(&t.holdID)
 	l.hasNewRoom = true
 	l.markChanged()
