@@ -58,11 +58,11 @@ func (n *Node) bootstrap(request *wire.Bootstrap) *wire.Failure {
 			Replicas: []*wire.Replica{{Id: 1, StoreId: n.getStoreID()}}, NextReplicaId: 2,
 		}}
 	}
-	system := n.createRegion(newRegion(wire.SystemRegionID, kv.Span{}), 0, &wire.SystemState{
+	system := n.createRegion(newRegion(wire.SystemRegionID, kv.Span{}), nil, &wire.SystemState{
 		ClusterId: n.newRandomID(), ReplicationFactor: request.ReplicationFactor, Version: 1,
 		NextRegionId: wire.SystemRegionID + 2, Stores: []*wire.StoreRecord{n.getOwnRecord()},
 	})
-	n.createRegion(newRegion(wire.SystemRegionID+1, kv.Span{Start: []byte{0}, End: kv.MaxKey}), 0, nil)
+	n.createRegion(newRegion(wire.SystemRegionID+1, kv.Span{Start: []byte{0}, End: kv.MaxKey}), nil, nil)
 	n.receiveClusterInfo(system.newClusterInfo())
 	n.logger.Info("cluster created", "cluster", formatStoreID(n.info.ClusterId), "replicationFactor", request.ReplicationFactor)
 	return nil

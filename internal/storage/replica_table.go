@@ -3,7 +3,6 @@ package storage
 import (
 	"slices"
 
-	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/raftlog"
@@ -78,7 +77,7 @@ func (n *Node) getRecipient(p *peerLink, message *wire.RaftMessage) *replica {
 
 // createRegion gives the local replica of a new region its first state. The replica may have voted
 // already. It returns nil, and deletes the region's rows, if the region has removed it since.
-func (n *Node) createRegion(stored *wire.RegionState, maxCommitTimestamp kv.Timestamp, system *wire.SystemState) *replica {
+func (n *Node) createRegion(stored *wire.RegionState, parent *wire.AppliedState, system *wire.SystemState) *replica {
 	r := n.getReplica(stored.Region.Id, stored.Region.FindReplica(n.getStoreID()).GetId())
 	if r == nil {
 		n.deleteRegionData(stored.Region)
@@ -88,7 +87,7 @@ func (n *Node) createRegion(stored *wire.RegionState, maxCommitTimestamp kv.Time
 	logState := r.log.State
 	logState.Term = max(logState.Term, region.InitialTerm)
 	logState.TruncatedIndex, logState.TruncatedTerm = region.InitialIndex, region.InitialTerm
-	r.setState(raftlog.New(n.disk, r.regionID, logState), region.Create(n.disk, stored, maxCommitTimestamp, system))
+	r.setState(raftlog.New(n.disk, r.regionID, logState), region.Create(n.disk, stored, parent, system))
 	r.log.SaveState()
 	// The replica will acknowledge InitialIndex, which only this write or the parent's log backs.
 	r.requireSync()

@@ -121,7 +121,7 @@ func (r *replica) applySplit(command *wire.SplitCommand) *wire.Failure {
 	}
 	r.updateMembers()
 	for _, stored := range created {
-		part := n.createRegion(stored, r.state.Applied.MaxCommitTimestamp, nil)
+		part := n.createRegion(stored, r.state.Applied, nil)
 		if part == nil {
 			continue
 		}

@@ -125,7 +125,7 @@ func (l *leader) tryLock(t *transaction) {
 		}
 	}
 	// The record comes first: a request that committed must never be told that it did not.
-	if record, stored := t.prepare.Record, (&wire.StoredRequest{}); record != nil && l.node.disk.Load(keys.GetRequest(record), stored) {
+	if stored := l.state.FindRequest(t.prepare.Record); stored != nil {
 		l.answer(t, &wire.TransactionState{State: wire.TransactionState_DUPLICATE, Timestamp: stored.CommitTimestamp, Reply: stored.Reply})
 		l.endTransaction(t)
 		return

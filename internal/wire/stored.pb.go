@@ -285,6 +285,7 @@ type AppliedState struct {
 	Index              uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	MaxCommitTimestamp uint64                 `protobuf:"varint,2,opt,name=max_commit_timestamp,json=maxCommitTimestamp,proto3" json:"max_commit_timestamp,omitempty"`
 	WrittenByteCount   uint64                 `protobuf:"varint,3,opt,name=written_byte_count,json=writtenByteCount,proto3" json:"written_byte_count,omitempty"` // since the region was created; only differences matter
+	MaxRequestMillis   uint64                 `protobuf:"varint,4,opt,name=max_request_millis,json=maxRequestMillis,proto3" json:"max_request_millis,omitempty"` // no request record has a later time
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -336,6 +337,13 @@ func (x *AppliedState) GetMaxCommitTimestamp() uint64 {
 func (x *AppliedState) GetWrittenByteCount() uint64 {
 	if x != nil {
 		return x.WrittenByteCount
+	}
+	return 0
+}
+
+func (x *AppliedState) GetMaxRequestMillis() uint64 {
+	if x != nil {
+		return x.MaxRequestMillis
 	}
 	return 0
 }
@@ -1132,11 +1140,12 @@ const file_stored_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12'\n" +
 	"\x0ftruncated_index\x18\x05 \x01(\x04R\x0etruncatedIndex\x12%\n" +
 	"\x0etruncated_term\x18\x06 \x01(\x04R\rtruncatedTerm\x12!\n" +
-	"\fis_destroyed\x18\a \x01(\bR\visDestroyed\"\x84\x01\n" +
+	"\fis_destroyed\x18\a \x01(\bR\visDestroyed\"\xb2\x01\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
 	"\x14max_commit_timestamp\x18\x02 \x01(\x04R\x12maxCommitTimestamp\x12,\n" +
-	"\x12written_byte_count\x18\x03 \x01(\x04R\x10writtenByteCount\"\xd3\x01\n" +
+	"\x12written_byte_count\x18\x03 \x01(\x04R\x10writtenByteCount\x12,\n" +
+	"\x12max_request_millis\x18\x04 \x01(\x04R\x10maxRequestMillis\"\xd3\x01\n" +
 	"\vRegionState\x12'\n" +
 	"\x06region\x18\x01 \x01(\v2\x0f.readset.RegionR\x06region\x12'\n" +
 	"\x06floors\x18\x02 \x01(\v2\x0f.readset.FloorsR\x06floors\x12.\n" +

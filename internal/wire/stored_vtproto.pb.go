@@ -118,6 +118,7 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.Index = m.Index
 	r.MaxCommitTimestamp = m.MaxCommitTimestamp
 	r.WrittenByteCount = m.WrittenByteCount
+	r.MaxRequestMillis = m.MaxRequestMillis
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -680,6 +681,11 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRequestMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRequestMillis))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.WrittenByteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenByteCount))
@@ -1536,6 +1542,9 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.WrittenByteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenByteCount))
+	}
+	if m.MaxRequestMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRequestMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2457,6 +2466,25 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenByteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRequestMillis", wireType)
+			}
+			m.MaxRequestMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRequestMillis |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/txn"
@@ -38,10 +37,12 @@ func newState(d *disk.Disk) *State {
 	}
 }
 
-// Create writes the first state of a region. system is nil but for the system region.
-func Create(d *disk.Disk, stored *wire.RegionState, maxCommitTimestamp kv.Timestamp, system *wire.SystemState) *State {
+// Create writes the first state of a region. parent is that of the region that split, or nil. system
+// is nil but for the system region.
+func Create(d *disk.Disk, stored *wire.RegionState, parent *wire.AppliedState, system *wire.SystemState) *State {
 	s := newState(d)
-	s.RegionState, s.Applied.MaxCommitTimestamp = stored, maxCommitTimestamp
+	s.RegionState = stored
+	s.Applied.MaxCommitTimestamp, s.Applied.MaxRequestMillis = parent.GetMaxCommitTimestamp(), parent.GetMaxRequestMillis()
 	s.saveRegionState()
 	s.SaveApplied(InitialIndex)
 	if system != nil {

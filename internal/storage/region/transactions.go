@@ -31,6 +31,18 @@ func (s *State) FindTransaction(id txn.ID) *wire.TransactionState {
 	return nil
 }
 
+// FindRequest returns what an earlier attempt of the request stored, or nil. record may be nil. A new
+// request is usually later than every record, which spares the disk read.
+func (s *State) FindRequest(record *wire.RequestRecord) *wire.StoredRequest {
+	if record == nil || record.TimeMillis > s.Applied.MaxRequestMillis {
+		return nil
+	}
+	if stored := (&wire.StoredRequest{}); s.disk.Load(keys.GetRequest(record), stored) {
+		return stored
+	}
+	return nil
+}
+
 // CheckPrepare returns the reason, if any, for which the region's span or floors exclude a prepare.
 func (s *State) CheckPrepare(prepare *wire.Prepare) *wire.Failure {
 	snapshotTimestamp := prepare.Id.GetSnapshotTimestamp()
@@ -109,6 +121,7 @@ func (s *State) writeCommit(prepare *wire.Prepare, timestamp kv.Timestamp) *wire
 		key := keys.GetRequest(record)
 		size := s.disk.Put(key, &wire.StoredRequest{CommitTimestamp: timestamp, Reply: record.Reply})
 		s.Applied.WrittenByteCount += uint64(len(key) + size)
+		s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, record.TimeMillis)
 	}
 	if len(prepare.Writes) == 0 {
 		return nil
