@@ -123,7 +123,7 @@ func (w *world) drawSmallTuning() storage.Tuning {
 		MaxRegionWritesPerSecond: choose[float64](w, 0, 10),
 		MinLogBytes:              choose(w, 1, 4<<10),
 		SnapshotChunkBytes:       choose(w, 0, 1<<10),
-		ResolveInterval:          choose(w, 0, time.Microsecond, 20*time.Millisecond),
+		BatchInterval:            choose(w, 0, time.Microsecond, 20*time.Millisecond),
 		HistoryRetention:         choose(w, time.Millisecond, time.Second),
 		TransactionRetention:     choose(w, time.Second, 2*time.Second),
 		VersionRetention:         choose(w, time.Second, 2*time.Second),

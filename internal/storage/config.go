@@ -56,8 +56,9 @@ type Tuning struct {
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits the snapshots that the node sends.
 	SnapshotBytesPerSecond int
-	// ResolveInterval is the shortest time between two feed frames.
-	ResolveInterval time.Duration
+	// BatchInterval is the shortest time between two feed frames, and between the batches of commits of a
+	// busy node.
+	BatchInterval time.Duration
 	// HistoryRetention and MaxHistoryBytes bound the commits that the node keeps for feed catch-up.
 	HistoryRetention time.Duration
 	MaxHistoryBytes  int
@@ -76,7 +77,7 @@ func (t Tuning) withDefaults() Tuning {
 	t.MinLogBytes = cmp.Or(t.MinLogBytes, 1<<20)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 256<<10)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
-	t.ResolveInterval = cmp.Or(t.ResolveInterval, 4*time.Millisecond)
+	t.BatchInterval = cmp.Or(t.BatchInterval, 4*time.Millisecond)
 	t.HistoryRetention = cmp.Or(t.HistoryRetention, 10*time.Second)
 	t.MaxHistoryBytes = cmp.Or(t.MaxHistoryBytes, 128<<20)
 	t.TransactionRetention = cmp.Or(t.TransactionRetention, 20*time.Second)

@@ -40,7 +40,7 @@ func (n *Node) receiveProbe(p *peerLink, probe *wire.Probe) {
 			r.confirmedPeer, reply.Accepted = p, append(reply.Accepted, claim)
 		}
 	}
-	outbox := n.getUrgentOutbox(p)
+	outbox := p.GetOutbox()
 	outbox.ProbeReplies = append(outbox.ProbeReplies, reply)
 }
 

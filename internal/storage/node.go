@@ -58,6 +58,7 @@ type Node struct {
 	peers    peerTable
 	replicas replicaTable
 	syncer   syncer
+	pacer    pacer
 	rounds   rounds
 	reads    readPool
 	transfer snapshotTransfers
@@ -181,7 +182,7 @@ func (n *Node) runLoop() (err error) {
 			n.tick()
 		}
 		n.flush()
-		n.wakeLoop.Wait(min(n.nextTick, n.getRoundDeadline()) - n.host.Now())
+		n.wakeLoop.Wait(min(n.nextTick, n.getRoundDeadline(), n.getBatchDeadline()) - n.host.Now())
 	}
 }
 
@@ -190,6 +191,7 @@ func (n *Node) tick() {
 	n.tickPeers()
 	n.tickReplicas()
 	n.tickSyncer()
+	n.tickPacer()
 	n.tickRounds()
 	n.retryReads()
 	n.tickSnapshots()
@@ -216,7 +218,7 @@ func (n *Node) flush() {
 			n.system.flush()
 		}
 		n.flushRound()
-		n.oracle.Flush(n.now)
+		n.flushOracle()
 		if !n.deliverLocalMessages() && len(n.replicas.changed) == 0 {
 			break
 		}

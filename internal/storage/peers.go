@@ -83,7 +83,9 @@ func (n *Node) receivePeerBatch(from string, batch *wire.PeerBatch) {
 		n.receiveRaftMessage(p, message)
 	}
 	if batch.Probe != nil {
+		hasEntries := func(message *wire.RaftMessage) bool { return len(message.Entries) > 0 }
 		n.receiveProbe(p, batch.Probe)
+		p.isUrgent = p.isUrgent || !batch.Probe.CanWait || !slices.ContainsFunc(batch.RaftMessages, hasEntries)
 	}
 	for _, reply := range batch.ProbeReplies {
 		n.receiveProbeReply(p, reply)

@@ -20,6 +20,8 @@ const (
 // read, or at a follower's request.
 type rounds struct {
 	isWanted           bool
+	isBatchReady       bool // the pacer has a new batch, whose round starts at once
+	isConfirmed        bool
 	isRunning          bool
 	hasNewConfirmation bool
 	hasLaggingRegion   bool // the last frame held a region back, or could not announce it
@@ -35,12 +37,19 @@ func (n *Node) requestRound(stamp kv.Stamp) {
 	n.rounds.isWanted = n.rounds.isWanted || stamp.Timestamp > n.rounds.stamp.Timestamp
 }
 
+// getRoundDeadline returns when the running round must end, or the next must start.
 func (n *Node) getRoundDeadline() time.Duration {
-	switch {
-	case n.rounds.isRunning:
-		return n.rounds.startTime + roundTimeout
-	case n.rounds.isWanted:
-		return n.rounds.startTime + n.tuning.ResolveInterval
+	switch r := &n.rounds; {
+	case r.isRunning && r.isConfirmed:
+		return r.startTime + n.tuning.BatchInterval
+	case r.isRunning:
+		return r.startTime + roundTimeout
+	case r.isBatchReady:
+		return 0
+	case r.isWanted && n.pacer.isPacing:
+		return r.startTime + roundTimeout // the next batch comes sooner, unless the oracle has stalled
+	case r.isWanted:
+		return r.startTime + n.tuning.BatchInterval
 	}
 	return host.Forever
 }
@@ -62,30 +71,47 @@ func (n *Node) tickRounds() {
 
 func (n *Node) flushRound() {
 	r := &n.rounds
-	if !r.isRunning && n.now >= n.getRoundDeadline() {
-		r.isWanted, r.isRunning, r.hasNewConfirmation, r.startTime = false, true, true, n.now
-		r.stamp = n.newest
-		n.peers.probeSequence++
-		for _, p := range n.peers.all {
-			if p.leadCount > 0 && p.IsLive() && (p.Confirmed.Timestamp < r.stamp.Timestamp || p.HasUnacceptedClaims) {
-				n.sendProbe(p)
-			}
-		}
-	}
 	if r.hasNewConfirmation {
+		r.hasNewConfirmation = false
+		r.isConfirmed = r.isConfirmed || r.isRunning && n.isRoundConfirmed()
 		n.retryReads()
 	}
-	if r.isRunning && (n.now >= n.getRoundDeadline() || r.hasNewConfirmation && n.isRoundConfirmed()) {
-		r.isRunning, r.hasLaggingRegion = false, false
-		for _, l := range n.replicas.leaders {
-			if l.regionID != wire.SystemRegionID {
-				l.prepareFrame(r.stamp.Timestamp)
-			}
-		}
-		n.publisher.Publish(r.stamp, n.now)
-		n.metrics.frameCount.Inc()
+	n.finishRoundIfDue()
+	if !r.isRunning && n.now >= n.getRoundDeadline() {
+		n.startRound()
+		n.finishRoundIfDue()
 	}
-	r.hasNewConfirmation = false
+}
+
+func (n *Node) startRound() {
+	r := &n.rounds
+	r.isWanted, r.isBatchReady, r.isRunning, r.startTime, r.stamp = false, false, true, n.now, n.newest
+	n.peers.probeSequence++
+	for _, p := range n.peers.all {
+		if p.leadCount > 0 && p.IsLive() && (p.Confirmed.Timestamp < r.stamp.Timestamp || p.HasUnacceptedClaims) {
+			canWait := n.pacer.isPacing && p.GetOutbox().Probe == nil
+			n.sendProbe(p)
+			p.GetOutbox().Probe.CanWait = canWait
+		}
+	}
+	r.isConfirmed = n.isRoundConfirmed()
+}
+
+// finishRoundIfDue publishes the frame. That of a batch also waits for the batch's commits.
+func (n *Node) finishRoundIfDue() {
+	r := &n.rounds
+	isComplete := r.isConfirmed && (!n.pacer.isPacing || n.pacer.unappliedCount == 0 || r.isBatchReady)
+	if !r.isRunning || !isComplete && n.now < n.getRoundDeadline() {
+		return
+	}
+	r.isRunning, r.hasLaggingRegion = false, false
+	for _, l := range n.replicas.leaders {
+		if l.regionID != wire.SystemRegionID {
+			l.prepareFrame(r.stamp.Timestamp)
+		}
+	}
+	n.publisher.Publish(r.stamp, n.now)
+	n.metrics.frameCount.Inc()
 }
 
 // isRoundConfirmed ignores the regions that have not even caught up with the last frame, so that a

@@ -143,6 +143,7 @@ func (l *leader) tryLock(t *transaction) {
 	default:
 		t.phase, t.Mode, t.LowerBound = phaseLocked, txn.Held, l.node.newest.Timestamp
 		l.endReservation(t.Priority)
+		l.node.recordLock(txn.NewID(t.prepare.Id))
 		l.node.oracle.Request(func(stamp kv.Stamp) {
 			l.node.observeStamp(stamp)
 			if l.isCurrent() && t.phase == phaseLocked {
@@ -169,7 +170,9 @@ func (l *leader) proposePrepare(t *transaction, stamp kv.Stamp) {
 	}
 	t.phase, t.LowerBound = phaseProposed, stamp.Timestamp-1
 	command := &wire.Command{Body: &wire.Command_Prepare{Prepare: &wire.PreparedTransaction{Prepare: t.prepare, Timestamp: stamp.Timestamp}}}
+	finishProposal := l.node.pacer.recordProposal()
 	l.propose(command, func(_ uint64, failure *wire.Failure) {
+		finishProposal()
 		switch {
 		case !l.isCurrent():
 		case failure != nil:

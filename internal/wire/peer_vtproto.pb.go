@@ -159,6 +159,7 @@ func (m *Probe) CloneVT() *Probe {
 	r := new(Probe)
 	r.Sequence = m.Sequence
 	r.Stamp = m.Stamp.CloneVT()
+	r.CanWait = m.CanWait
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*Leadership, len(rhs))
 		for k, v := range rhs {
@@ -656,6 +657,16 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CanWait {
+		i--
+		if m.CanWait {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Stamp != nil {
 		size, err := m.Stamp.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1112,6 +1123,9 @@ func (m *Probe) SizeVT() (n int) {
 	if m.Stamp != nil {
 		l = m.Stamp.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CanWait {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2234,6 +2248,26 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanWait = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,6 +57,9 @@ func (c *Client) Request(callback func(kv.Stamp)) {
 // GetPendingCount returns the number of callbacks that have no stamp yet, for callers to bound.
 func (c *Client) GetPendingCount() int { return len(c.waiting) + len(c.inFlight) }
 
+// HasRequestInFlight reports whether Flush would hold back the callbacks that are queued.
+func (c *Client) HasRequestInFlight() bool { return len(c.inFlight) > 0 }
+
 // Flush sends the next request, or repeats an unanswered one. Call it after Request and Receive,
 // and every few tens of milliseconds.
 func (c *Client) Flush(now time.Duration) {
