@@ -80,11 +80,18 @@ func (o *operation) findAnchor(request *kv.Request) ([]byte, error) {
 		return []byte{kv.RequestPrefix, request.Hash[0]}, nil
 	}
 	follower := o.client.follower
+	if anchor := follower.regionStarts[request.Home]; anchor != nil {
+		return anchor, nil
+	}
+	// A home exists before its request does, so routes that are resolved at a later stamp include it.
+	// Older routes may only be stale, as while their leader has yet to apply a split.
+	startTimestamp := maxTimestamp
+	o.client.oracle.Request(func(stamp kv.Stamp) { startTimestamp = stamp.Timestamp })
+	o.client.oracle.Flush(o.now)
 	searchEndTime := o.now + homeSearchTimeout
 	for follower.regionStarts[request.Home] == nil {
 		if o.now >= searchEndTime {
-			isLeaderless := func(segment segment) bool { return getIfUsable(segment.route) == nil }
-			if !slices.ContainsFunc(follower.table.segments, isLeaderless) {
+			if follower.table.areRoutesResolved(startTimestamp) {
 				return nil, fmt.Errorf("%w: home %d is not a region of this cluster", kv.ErrInvalid, request.Home)
 			}
 			searchEndTime = o.now + homeSearchTimeout

@@ -63,6 +63,19 @@ func (t *spanTable) findRoute(key []byte) *route {
 	return t.segments[t.findSegment(key)].route
 }
 
+// areRoutesResolved reports whether every key has a leader that has resolved it at timestamp.
+func (t *spanTable) areRoutesResolved(timestamp kv.Timestamp) bool {
+	for index, segment := range t.segments {
+		if getIfUsable(segment.route) == nil {
+			return false
+		}
+		if resolved, _ := t.sources[segment.route.stream.index].getResolved(t.getSegmentSpan(index)); resolved < timestamp {
+			return false
+		}
+	}
+	return true
+}
+
 // unshareSegments must precede every change of the segments.
 func (t *spanTable) unshareSegments() {
 	if t.isShared {
