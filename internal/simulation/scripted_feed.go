@@ -1,0 +1,58 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/simulation/history"
+	"github.com/readset/readset/internal/simulation/network"
+)
+
+func runFailureDuringCatchUp(w *world) {
+	l := w.arrangeRegions()
+	defer w.beginOutage(history.Outage{})()
+	defer w.interceptMessages(messageFilter{catchUpReplies, l.b.address, anyAddress}, holdVerdict)()
+	w.moveRegion(l.rowRegionID, l.b, l.a, l.c)
+	w.sleep(300 * time.Millisecond)
+	l.b.losePower()
+	w.sleep(time.Second)
+	l.b.start()
+}
+
+// runLeadershipAfterSnapshot makes a replica lead that has no history, for a server that is behind.
+func runLeadershipAfterSnapshot(w *world) {
+	l := w.arrangeRegions()
+	defer w.beginOutage(history.Outage{Server: w.servers[0].address})()
+	defer w.interceptMessages(messageFilter{feedFrames, anyAddress, w.servers[0].address}, dropVerdict)()
+	heal := w.isolate(l.b.address, dropVerdict)
+	w.sleep(3 * time.Second)
+	heal()
+	w.moveRegion(l.rowRegionID, l.b, l.a, l.c)
+}
+
+// runLaggingServer has subscribers arrive with labels that the server's feed has not reached.
+func runLaggingServer(w *world) {
+	defer w.beginOutage(history.Outage{Server: w.servers[0].address})()
+	defer w.interceptMessages(messageFilter{feedFrames, anyAddress, w.servers[0].address}, network.Verdict{Delay: w.DrawDuration(0, time.Second)})()
+	w.sleep(singleFaultDuration)
+}
+
+func runConsumerBehindCollection(w *world) {
+	w.runServerFault(findFault(serverFaults, "server-partition"), w.servers[0], w.config.tuning.VersionRetention+8*time.Second)
+}
+
+func runReconnectStorm(w *world) {
+	w.runServerFault(findFault(serverFaults, "server-kill"), w.servers[0], 500*time.Millisecond)
+	w.sleep(history.MaxPushDelay + time.Second)
+}
+
+// runOverload slows functions until the server cannot keep up. It must refuse work explicitly, and
+// keep its bounds again afterwards.
+func runOverload(w *world) {
+	endOutage, usualTime := w.beginOutage(history.Outage{}), w.config.maxComputeTime
+	w.config.maxComputeTime = 40 * time.Millisecond
+	w.sleep(singleFaultDuration)
+	w.waitUntil("the server refuses subscriptions", func() bool { return w.refusalCount > 0 })
+	w.config.maxComputeTime = usualTime
+	endOutage()
+	w.sleep(history.MaxPushDelay + time.Second)
+}
