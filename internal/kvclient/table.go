@@ -195,16 +195,20 @@ func (t *spanTable) publishFrontier() *frontier {
 
 // mergeSegments joins the neighbors of one route whose floors no longer make a difference.
 func (t *spanTable) mergeSegments() {
-	merged := t.segments[:1]
-	for index := 1; index < len(t.segments); index++ {
-		left, right := &merged[len(merged)-1], t.segments[index]
-		canMerge := left.route == right.route && left.floor == right.floor
-		if left.route == right.route && right.sourceIndex != detached {
-			resolved, _ := t.sources[right.sourceIndex].getResolved(kv.Span{Start: left.start, End: t.getSegmentSpan(index).End})
-			canMerge = canMerge || resolved >= max(left.floor, right.floor)
+	getSourceResolved := func(index int) kv.Timestamp {
+		if t.segments[index].sourceIndex == detached {
+			return 0
 		}
-		if !canMerge {
-			merged = append(merged, right)
+		resolved, _ := t.sources[t.segments[index].sourceIndex].getResolved(t.getSegmentSpan(index))
+		return resolved
+	}
+	// leftResolved is carried along, since computing it again visits every held key of the left segment.
+	merged, leftResolved := t.segments[:1], getSourceResolved(0)
+	for index := 1; index < len(t.segments); index++ {
+		left, right, rightResolved := &merged[len(merged)-1], t.segments[index], getSourceResolved(index)
+		leftResolved = min(leftResolved, rightResolved)
+		if left.route != right.route || left.floor != right.floor && leftResolved < max(left.floor, right.floor) {
+			merged, leftResolved = append(merged, right), rightResolved
 		}
 	}
 	t.segments = merged
