@@ -60,6 +60,7 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 	flags.StringSliceVar(&options.URLs, "urls", nil,
 		"servers of a running cluster that serves the dispatch app; needs READSET_ADMIN_TOKEN and READSET_JWT_SECRET")
 	flags.StringSliceVar(&options.StorageAddresses, "join", nil, "with --urls: addresses of storage nodes, to split regions in advance")
+	flags.StringVar(&options.CertsDirectory, "certs-dir", "", "with --join: the nodes' certificates; SSL_CERT_FILE names the authority of https URLs")
 	flags.StringSliceVar(&options.StorageURLs, "storage-urls", nil, "with --urls: HTTP URLs of all storage nodes, to include them in CPU and memory")
 	flags.IntVar(&options.WorkerCount, "workers", 0, "load generator processes (default: one per 8,000 sockets)")
 	flags.StringVar(&options.WorkerAddress, "listen-for-workers", "",

@@ -42,6 +42,7 @@ type Options struct {
 	// A cluster that already serves the app.
 	URLs             []string
 	StorageAddresses []string // for splitting regions; may be empty
+	CertsDirectory   string   // for StorageAddresses, if those nodes use TLS
 	StorageURLs      []string // for the storage nodes' metrics; may be empty
 	Credentials      target.Credentials
 

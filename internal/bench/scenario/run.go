@@ -110,7 +110,7 @@ func (r *run) splitRegions(ctx context.Context) (err error) {
 		r.Logger.Warn("regions are not split in advance, since --join names no storage node")
 		return nil
 	}
-	if r.regions, err = testbed.OpenRegions(ctx, r.StorageAddresses, r.fleet, r.Logger); err != nil {
+	if r.regions, err = testbed.OpenRegions(ctx, r.StorageAddresses, r.CertsDirectory, r.fleet, r.Logger); err != nil {
 		return err
 	}
 	return r.regions.SplitAndBalance(ctx)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/bench/workload"
+	"github.com/readset/readset/internal/certs"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/transport"
@@ -37,8 +38,15 @@ type Regions struct {
 }
 
 // OpenRegions connects to the storage nodes of a cluster to which the dispatch app is deployed.
-func OpenRegions(ctx context.Context, addresses []string, fleet workload.Fleet, logger *slog.Logger) (*Regions, error) {
-	client, err := kvclient.Dial(kvclient.Options{Seeds: addresses}, transport.Options{})
+// certsDirectory is empty if the nodes use no TLS.
+func OpenRegions(ctx context.Context, addresses []string, certsDirectory string, fleet workload.Fleet, logger *slog.Logger) (_ *Regions, err error) {
+	var network transport.Options
+	if certsDirectory != "" {
+		if network.TLS, err = certs.LoadNodeConfig(certsDirectory); err != nil {
+			return nil, fmt.Errorf("--certs-dir: %w", err)
+		}
+	}
+	client, err := kvclient.Dial(kvclient.Options{Seeds: addresses}, network)
 	if err != nil {
 		return nil, err
 	}
