@@ -14,16 +14,13 @@ import (
 // hand-off. TLS runs above a socket, and so gains the same property.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
 
-	mutex         sync.Mutex
+	mutex sync.Mutex
+	// descriptor is that of Conn, or -1 once Close has begun, so that it is never used after the
+	// system has reassigned it. Going through syscall.RawConn would cost three cache misses a write.
+	descriptor    int
 	isNonBlocking bool
 	backlog       []byte
-	// writeOnce is a stored closure over the next three fields, which spares Write an allocation.
-	writeOnce    func(descriptor uintptr) bool
-	source       []byte
-	writtenCount int
-	writeError   error
 }
 
 // socketListener makes a socket of each accepted connection.
@@ -34,21 +31,28 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	accepted := &socket{Conn: conn}
 	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) { accepted.descriptor = int(descriptor) })
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("access accepted socket: %w", err), conn.Close())
 	}
-	return &socket{Conn: conn, raw: raw}, nil
+	return accepted, nil
+}
+
+func (s *socket) Close() error {
+	s.mutex.Lock()
+	s.descriptor = -1
+	s.mutex.Unlock()
+	return s.Conn.Close()
 }
 
 func (s *socket) setNonBlocking() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isNonBlocking = true
-	s.writeOnce = func(descriptor uintptr) bool {
-		s.writtenCount, s.writeError = syscall.Write(int(descriptor), s.source)
-		return true
-	}
 }
 
 // CloseWrite lets net/http finish an error response to a client that is still sending.
@@ -65,16 +69,10 @@ func (s *socket) Write(data []byte) (int, error) {
 	defer s.mutex.Unlock()
 	rest := data
 	if len(s.backlog) == 0 {
-		s.source = data
-		err := s.raw.Write(s.writeOnce)
-		s.source = nil
-		switch {
-		case err != nil:
+		if count, err := syscall.Write(s.descriptor, data); err == nil {
+			rest = data[count:]
+		} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
 			return 0, err
-		case s.writeError == nil:
-			rest = data[s.writtenCount:]
-		case !errors.Is(s.writeError, syscall.EAGAIN) && !errors.Is(s.writeError, syscall.EINTR):
-			return 0, s.writeError
 		}
 	}
 	s.backlog = append(s.backlog, rest...)
