@@ -51,7 +51,7 @@ type Cache struct {
 	frontier    atomic.Pointer[kv.Frontier]
 	listener    atomic.Pointer[Listener]
 	points      pointTable
-	segments    segmentTree
+	segments    *segmentTree
 
 	// mutex serializes all changes of points and segments, and guards the fields below.
 	mutex        sync.Mutex
@@ -72,6 +72,7 @@ func New(config Config) *Cache {
 		maxBytes:    cmp.Or(config.MaxBytes, DefaultMaxBytes),
 		hashSeed:    config.Host.Uint64(),
 		closeSignal: config.Host.NewSignal(),
+		segments:    newSegmentTree(),
 		flights:     map[string]*flight{},
 	}
 	c.log.floor = beforeFollowing

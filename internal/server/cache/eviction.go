@@ -42,7 +42,7 @@ func (u *usage) lower(maxLevel usageLevel) bool {
 // clockHand is the position of a sweep.
 type clockHand struct {
 	shard      uint64
-	segmentKey string
+	segmentKey []byte
 }
 
 func (c *Cache) getMemoryBytes() int { return c.points.getMemoryBytes() + c.segments.byteCount }

@@ -162,7 +162,8 @@ func (m *model) checkAccounting(t *rapid.T) {
 	defer c.mutex.Unlock()
 	require.LessOrEqual(t, c.getMemoryBytes(), c.maxBytes)
 	segmentBytes, previousEnd := 0, []byte(nil)
-	for _, cached := range c.segments.byStart.Values() {
+	for _, item := range c.segments.byStart.Items() {
+		cached := item.segment
 		require.LessOrEqual(t, string(previousEnd), string(cached.span.Start), "segments overlap")
 		segmentBytes, previousEnd = segmentBytes+cached.getMemoryBytes(), cached.span.End
 	}

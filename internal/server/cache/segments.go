@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"encoding/binary"
 	"sync"
 
 	"github.com/tidwall/btree"
@@ -12,7 +13,7 @@ import (
 const (
 	// maxSegmentBytes bounds the bytes that one write copies, unless a single key is larger.
 	maxSegmentBytes      = 4 << 10
-	segmentOverheadBytes = 128
+	segmentOverheadBytes = 144
 )
 
 // segment is a cached key range. Its span never changes.
@@ -23,23 +24,51 @@ type segment struct {
 }
 
 func (s *segment) getMemoryBytes() int {
-	return segmentOverheadBytes + 2*len(s.span.Start) + len(s.span.End) + len(s.entry.load())
+	return segmentOverheadBytes + len(s.span.Start) + len(s.span.End) + len(s.entry.load())
+}
+
+// segmentItem is a segment in the tree, or a search key. The first 16 bytes of start are inline and
+// decide most comparisons, each of which would otherwise be a cache miss.
+type segmentItem struct {
+	high, low uint64
+	start     []byte
+	segment   *segment
+}
+
+func newSegmentItem(start []byte, cached *segment) segmentItem {
+	var prefix [16]byte
+	copy(prefix[:], start)
+	return segmentItem{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), start, cached}
+}
+
+func isItemLess(a, b segmentItem) bool {
+	if a.high != b.high {
+		return a.high < b.high
+	}
+	if a.low != b.low {
+		return a.low < b.low
+	}
+	return bytes.Compare(a.start, b.start) < 0
 }
 
 // segmentTree holds disjoint segments. Writers hold Cache.mutex, and also mutex while they add or
 // remove segments.
 type segmentTree struct {
 	mutex     sync.RWMutex
-	byStart   btree.Map[string, *segment]
+	byStart   *btree.BTreeG[segmentItem]
 	byteCount int
+}
+
+func newSegmentTree() *segmentTree {
+	return &segmentTree{byStart: btree.NewBTreeGOptions(isItemLess, btree.Options{NoLocks: true})}
 }
 
 // findSegment returns the segment that contains key, or nil.
 func (t *segmentTree) findSegment(key []byte) *segment {
 	var found *segment
 	t.mutex.RLock()
-	t.byStart.Descend(string(key), func(_ string, candidate *segment) bool {
-		found = candidate
+	t.byStart.Descend(newSegmentItem(key, nil), func(item segmentItem) bool {
+		found = item.segment
 		return false
 	})
 	t.mutex.RUnlock()
@@ -53,11 +82,11 @@ func (t *segmentTree) findSegment(key []byte) *segment {
 func (t *segmentTree) findSegmentBefore(end []byte) *segment {
 	var found *segment
 	t.mutex.RLock()
-	t.byStart.Descend(string(end), func(start string, candidate *segment) bool {
-		if start == string(end) {
+	t.byStart.Descend(newSegmentItem(end, nil), func(item segmentItem) bool {
+		if bytes.Equal(item.start, end) {
 			return true
 		}
-		found = candidate
+		found = item.segment
 		return false
 	})
 	t.mutex.RUnlock()
@@ -73,11 +102,11 @@ func (t *segmentTree) replaceRange(span kv.Span, content *draft, level usageLeve
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var overlapping []*segment
-	t.byStart.Descend(string(span.End), func(_ string, candidate *segment) bool {
-		if candidate.span.Overlaps(span) {
-			overlapping = append(overlapping, candidate)
+	t.byStart.Descend(newSegmentItem(span.End, nil), func(item segmentItem) bool {
+		if item.segment.span.Overlaps(span) {
+			overlapping = append(overlapping, item.segment)
 		}
-		return bytes.Compare(candidate.span.Start, span.Start) > 0
+		return bytes.Compare(item.start, span.Start) > 0
 	})
 	for _, old := range overlapping {
 		level = max(level, old.usage.level.Load())
@@ -107,7 +136,7 @@ func (t *segmentTree) insertSplit(span kv.Span, base kv.Timestamp, versions []ve
 	added := &segment{span: cloneSpan(span)}
 	added.entry.store(newEntry(base, versions))
 	added.usage.raise(level)
-	t.byStart.Set(string(span.Start), added)
+	t.byStart.Set(newSegmentItem(added.span.Start, added))
 	t.byteCount += added.getMemoryBytes()
 }
 
@@ -143,16 +172,16 @@ func (t *segmentTree) updateSegment(target *segment, content *draft) {
 }
 
 // removeMatching tests up to count segments from the key cursor on, and returns the next cursor.
-func (t *segmentTree) removeMatching(cursor string, count int, isRemoved func(*segment) bool) string {
+func (t *segmentTree) removeMatching(cursor []byte, count int, isRemoved func(*segment) bool) []byte {
 	var removed []*segment
-	next := ""
-	t.byStart.Ascend(cursor, func(start string, candidate *segment) bool {
+	var next []byte
+	t.byStart.Ascend(newSegmentItem(cursor, nil), func(item segmentItem) bool {
 		if count--; count < 0 {
-			next = start
+			next = item.start
 			return false
 		}
-		if isRemoved(candidate) {
-			removed = append(removed, candidate)
+		if isRemoved(item.segment) {
+			removed = append(removed, item.segment)
 		}
 		return true
 	})
@@ -167,7 +196,7 @@ func (t *segmentTree) removeMatching(cursor string, count int, isRemoved func(*s
 }
 
 func (t *segmentTree) removeLocked(old *segment) {
-	t.byStart.Delete(string(old.span.Start))
+	t.byStart.Delete(newSegmentItem(old.span.Start, nil))
 	t.byteCount -= old.getMemoryBytes()
 }
 

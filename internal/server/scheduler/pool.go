@@ -252,13 +252,14 @@ func (p *pool) releaseOverruns() {
 		if now-w.jobStartTime < overrunTime {
 			continue
 		}
-		if running := w.profile.Load(); running != nil {
-			running.isExpensive.Store(true)
-		}
 		if p.overrunCount < p.maxOverrunCount {
 			p.releaseSlot(w, &p.overrunCount)
 		} else {
 			p.startWorker(now)
+		}
+		// Divert the function's new queries before they use up the overruns.
+		if running := w.profile.Load(); running != nil && 2*p.overrunCount >= p.maxOverrunCount {
+			running.isExpensive.Store(true)
 		}
 	}
 	if p.isWatching = false; len(p.active) > 0 && !p.isClosed {

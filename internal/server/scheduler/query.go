@@ -21,12 +21,12 @@ const (
 // profile is what the scheduler has learned about one function.
 type profile struct {
 	name string
-	// isExpensive predicts the cost of a query that has not run yet, from the function's last run.
+	// isExpensive predicts the cost of a query that has not run yet. A fast run clears it.
 	isExpensive atomic.Bool
-	// expensiveCause gives each function one share of the expensive pool.
-	expensiveCause cause
-	runCount       atomic.Uint64
-	runNanoseconds atomic.Int64
+	// The function's shares of the expensive pool. A re-run never queues behind first runs.
+	firstRunCause, rerunCause cause
+	runCount                  atomic.Uint64
+	runNanoseconds            atomic.Int64
 	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by
 	// Scheduler.mutex.
 	claimSets [][]string
@@ -34,7 +34,7 @@ type profile struct {
 
 func (s *Scheduler) getProfile(name string) *profile {
 	if s.profiles[name] == nil {
-		s.profiles[name] = &profile{name: name, claimSets: [][]string{nil}, expensiveCause: cause{isBackground: true}}
+		s.profiles[name] = &profile{name: name, claimSets: [][]string{nil}, firstRunCause: cause{isBackground: true}}
 	}
 	return s.profiles[name]
 }
@@ -152,7 +152,7 @@ type query struct {
 	needsBroadcast bool
 	failureCount   int
 	retryTimer     host.Timer
-	isExpensive    bool
+	slowRunCount   int // consecutive runs above expensiveRunTime
 	runCount       uint64
 	runTime        time.Duration
 }

@@ -16,8 +16,10 @@ import (
 const (
 	// readTimeout bounds all the storage waits of one run.
 	readTimeout = 10 * time.Second
-	// expensiveRunTime is the duration above which a query moves to the expensive pool.
+	// A query moves to the expensive pool after minSlowRunCount runs in a row above expensiveRunTime.
+	// A single one may only have been descheduled.
 	expensiveRunTime  = 50 * time.Millisecond
+	minSlowRunCount   = 2
 	storageRetryDelay = 50 * time.Millisecond
 	minFailureDelay   = 250 * time.Millisecond
 	maxFailureDelay   = 10 * time.Second
@@ -88,7 +90,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		return refresh{}, false
 	}
 	if q.current.result == nil && w.pool == s.pool && q.profile.isExpensive.Load() {
-		s.expensivePool.submit(&q.profile.expensiveCause, q)
+		s.expensivePool.submit(&q.profile.firstRunCause, q)
 		return refresh{}, false
 	}
 	recent := *s.recent.Load()
@@ -221,12 +223,13 @@ func (q *query) recordRunTime(runTime time.Duration, hasBlocked bool) {
 	q.runTime += runTime
 	q.profile.runCount.Add(1)
 	q.profile.runNanoseconds.Add(int64(runTime))
-	// The duration of a run that waited for storage does not show its cost.
-	if isExpensive := runTime > expensiveRunTime; !isExpensive || !hasBlocked {
-		q.isExpensive = isExpensive
-		if q.profile.isExpensive.Load() != isExpensive {
-			q.profile.isExpensive.Store(isExpensive)
+	switch {
+	case runTime <= expensiveRunTime:
+		if q.slowRunCount = 0; q.profile.isExpensive.Load() {
+			q.profile.isExpensive.Store(false)
 		}
+	case !hasBlocked: // the duration of a run that waited for storage does not show its cost
+		q.slowRunCount++
 	}
 }
 
@@ -320,7 +323,9 @@ func (s *Scheduler) failRefresh(r *refresh, err error, wasExpensive bool) {
 	if isReported {
 		delay = min(minFailureDelay<<min(q.failureCount, 16), maxFailureDelay)
 		recipients, q.needsBroadcast = q.members, true
-		q.isExpensive = q.isExpensive || wasExpensive
+		if wasExpensive {
+			q.slowRunCount = minSlowRunCount
+		}
 		q.failureCount++
 	}
 	isFirstFailure := q.failureCount == 1

@@ -73,8 +73,8 @@ func (s *Scheduler) enqueueQuery(q *query) {
 	q.state = queued
 	switch {
 	case q.isRemoved.Load():
-	case q.isExpensive:
-		s.expensivePool.submit(&q.profile.expensiveCause, q)
+	case q.slowRunCount >= minSlowRunCount:
+		s.expensivePool.submit(&q.profile.rerunCause, q)
 	default:
 		s.pool.submit(q.cause, q)
 	}
