@@ -8,9 +8,12 @@ import (
 )
 
 const (
-	// MaxConcurrentCount limits the mutations in progress on one server while storage keeps up.
+	// MaxConcurrentCount limits the mutations in progress on one server.
 	MaxConcurrentCount = 8192
-	minConcurrentCount = 128
+	// restingConcurrentCount is the limit while fewer than half as many run. It bounds a sudden burst,
+	// which arrives before any of its commits can be seen to be slow.
+	restingConcurrentCount = 1024
+	minConcurrentCount     = 128
 
 	limiterWindow  = 100 * time.Millisecond
 	slowCommitTime = 200 * time.Millisecond
@@ -22,7 +25,7 @@ const (
 // keys' frontiers while it waits, so that queueing would also delay pushes.
 //
 // When most commits stay slow, the limit drops to the number that complete in one window, which by
-// Little's law brings their latency to about one window. Otherwise it grows. Only commits that
+// Little's law brings their latency to about one window. Otherwise it grows with demand. Only commits that
 // succeed are measured, so a region without a majority does not lower the limit for the others.
 type limiter struct {
 	mutex                sync.Mutex
@@ -81,9 +84,11 @@ func (l *limiter) advanceWindow(now time.Duration) {
 	if isSlow && l.slowWindowCount >= minSlowWindowCount && l.runningCount > minConcurrentCount {
 		l.limit = min(l.limit, max(minConcurrentCount, l.fastCount+l.slowCount))
 	} else if !isSlow {
-		for ; windowCount > 0 && l.limit < MaxConcurrentCount; windowCount-- {
-			l.limit = min(l.limit+l.limit/8, MaxConcurrentCount)
+		ceiling := min(max(restingConcurrentCount, 2*l.runningCount), MaxConcurrentCount)
+		for ; windowCount > 0 && l.limit < ceiling; windowCount-- {
+			l.limit += l.limit / 16
 		}
+		l.limit = min(l.limit, ceiling)
 	}
 	l.windowStart, l.fastCount, l.slowCount = now, 0, 0
 }

@@ -57,13 +57,13 @@ func TestOverloadedStorageKeepsItsThroughputAndABoundedQueue(t *testing.T) {
 func TestStalledRegionDoesNotLowerTheLimit(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.store.interceptCommit = func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
-			if number <= 500 {
+			if number <= 2000 {
 				time.Sleep(testTimeout)
 				return kv.CommitResult{}, kv.ErrUnavailable
 			}
 			return commit()
 		}
-		commitCount, _ := f.offerLoad(3*time.Second, 2*time.Millisecond, "a")
+		commitCount, _ := f.offerLoad(6*time.Second, 2*time.Millisecond, "a")
 		require.Equal(t, 1000, commitCount)
 	})
 }

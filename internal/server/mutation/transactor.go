@@ -60,7 +60,7 @@ func NewTransactor(config Config) *Transactor {
 		host:    config.Host,
 		store:   config.Store,
 		cache:   config.Cache,
-		limiter: limiter{limit: MaxConcurrentCount},
+		limiter: limiter{limit: restingConcurrentCount},
 		queues:  keyQueues{host: config.Host, byKey: map[string]*keyQueue{}},
 	}
 	t.metrics = newMetrics(config.Registerer, &t.limiter)

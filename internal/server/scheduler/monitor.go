@@ -115,49 +115,44 @@ func (s *Scheduler) monitorStaleness() {
 	}
 }
 
-// checkStaleness notifies the members of q if it cannot advance.
+// checkStaleness notifies the members of q if it cannot advance, and gives them a label once it can
+// again. Asking for that label earlier would let a lagging frontier end and restart the staleness of
+// every subscription in turn.
 func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Frontier, overdue kv.Timestamp) {
 	q.mutex.Lock()
 	label, readSet := q.current.label.Timestamp, q.readSet
 	isLate := q.state != idle && now-q.pendingSince >= staleDelay
-	isReported := q.needsBroadcast && len(q.waiting) == 0
-	if q.needsBroadcast && q.state == idle {
-		s.requestNewLabel(q)
-	}
 	q.mutex.Unlock()
-	if isReported {
-		return
-	}
+	unresolved := readSet.SkipResolved(frontier, overdue+1)
 
-	var holder string
-	switch unresolved := readSet.SkipResolved(frontier, overdue+1); {
-	case len(unresolved) > 0:
-		span, _ := unresolved.SplitFirst()
-		holder = frontier.DescribeHolder(span)
-	case !isLate:
-		return
-	case frontier.GetMinimum() <= overdue:
-		holder = frontier.DescribeHolder(cache.KeySpace)
-	default:
-		holder = "the query is waiting for a worker or for storage"
-	}
 	var recipients []*Subscription
 	q.mutex.Lock()
-	if q.current.label.Timestamp == label {
+	switch {
+	case q.current.label.Timestamp != label || q.isRemoved.Load():
+	case len(unresolved) == 0 && !isLate:
+		if q.needsBroadcast && q.state == idle {
+			s.raiseTarget(q, s.store.GetNewestStamp(), &s.admissionCause)
+		}
+	case q.needsBroadcast:
+		recipients = q.waiting
+	default:
 		recipients, q.needsBroadcast = q.members, true
 		q.cell.isPending.Store(true)
-		s.requestNewLabel(q)
 	}
 	q.mutex.Unlock()
+	if len(recipients) == 0 {
+		return
+	}
+
+	holder := "the query is waiting for a worker or for storage"
+	if len(unresolved) > 0 {
+		span, _ := unresolved.SplitFirst()
+		holder = frontier.DescribeHolder(span)
+	} else if frontier.GetMinimum() <= overdue {
+		holder = frontier.DescribeHolder(cache.KeySpace)
+	}
 	for _, u := range recipients {
 		u.deliverStale(label, holder)
-	}
-}
-
-// requestNewLabel makes a stale query report its recovery. It requires q.mutex.
-func (s *Scheduler) requestNewLabel(q *query) {
-	if newest := s.store.GetNewestStamp(); newest.Timestamp > q.current.label.Timestamp {
-		s.raiseTarget(q, newest, &s.admissionCause)
 	}
 }
 
