@@ -31,16 +31,24 @@ func main() {
 	}
 }
 
+// nodeVariable passes the node subcommand on to the processes that `readset cluster up` starts from
+// this executable.
+const nodeVariable = "READSET_BENCH_NODE_COMMAND"
+
 // runNodeIfAsked turns the process into the readset command line, so that this one executable can
 // start a whole cluster.
 func runNodeIfAsked() {
-	if len(os.Args) < 2 || os.Args[1] != testbed.GoNodeCommand && os.Args[1] != testbed.StockNodeCommand {
-		return
+	if len(os.Args) > 1 && (os.Args[1] == testbed.GoNodeCommand || os.Args[1] == testbed.StockNodeCommand) {
+		os.Args = os.Args[1:]
+		_ = os.Setenv(nodeVariable, os.Args[0]) // fails only for a malformed name
 	}
-	if os.Args = os.Args[1:]; os.Args[0] == testbed.GoNodeCommand {
+	switch os.Getenv(nodeVariable) {
+	case testbed.GoNodeCommand:
 		readset.Main(dispatch.NewApp())
-	} else {
+	case testbed.StockNodeCommand:
 		cli.Main(cli.Options{})
+	default:
+		return
 	}
 	os.Exit(0)
 }
