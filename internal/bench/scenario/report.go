@@ -119,7 +119,10 @@ func (s Setup) writeText(output io.Writer) {
 	printLine(output, "scale %g with %s functions, seed %d: %d sockets, %d workers, %d subscription servers",
 		s.Scale, s.Functions, s.Seed, s.SocketCount, s.WorkerCount, s.ServerCount)
 	if s.RegionCount > 0 {
-		printLine(output, "%d storage nodes, %d regions, data per node %.2f times the block cache", s.StorageNodeCount, s.RegionCount, s.DataToBlockCacheRatio)
+		printLine(output, "%d storage nodes, %d regions", s.StorageNodeCount, s.RegionCount)
+	}
+	if s.DataToBlockCacheRatio > 0 {
+		printLine(output, "data per node: %.2f times the block cache", s.DataToBlockCacheRatio)
 	}
 	printLine(output, "%s\n", s.Hardware)
 }
