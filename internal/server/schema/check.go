@@ -111,6 +111,18 @@ func (f *Field) check(field *value.Value) *Violation {
 	return f.Validator.checkScalar(*field)
 }
 
+// CheckJSON returns an error that names the first part of text that the validator refuses.
+func (v *Validator) CheckJSON(text []byte) error {
+	tree, err := value.ParseTree(text)
+	if err != nil {
+		return err
+	}
+	if violation := v.checkTree(tree); violation != nil {
+		return violation
+	}
+	return nil
+}
+
 func (v *Validator) checkScalar(scalar value.Value) *Violation {
 	switch {
 	case v.acceptsScalar(scalar):

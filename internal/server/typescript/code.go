@@ -45,7 +45,9 @@ type declaration struct {
 	Kind       string          `json:"kind"`
 	Visibility string          `json:"visibility"`
 	Arguments  json.RawMessage `json:"arguments"`
-	validator  *schema.Validator
+	Returns    json.RawMessage `json:"returns"` // nil if the result is not checked
+
+	validator, resultValidator *schema.Validator
 }
 
 // Load checks a result of Build by evaluating each module, under the limits of a run. The output
@@ -110,6 +112,12 @@ func (c *Code) addModule(source bundledModule) error {
 		declared := &loaded.functions[index]
 		if declared.validator, err = schema.ParseValidator(declared.Arguments); err != nil {
 			return fmt.Errorf("args of %s: %w", loaded.getFunctionName(index), err)
+		}
+		if declared.Returns == nil {
+			continue
+		}
+		if declared.resultValidator, err = schema.ParseValidator(declared.Returns); err != nil {
+			return fmt.Errorf("returns of %s: %w", loaded.getFunctionName(index), err)
 		}
 	}
 	if len(loaded.functions) > 0 {

@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	opaqueMessage = "the function failed"
+
 	maxApplicationErrorBytes = 1 << 20 // message and data
 	maxDetailBytes           = 16 << 10
 	maxFrameCount            = 32
@@ -65,7 +67,7 @@ func (i *instance) explainRunError(err error) (*function.Error, error) {
 		return nil, voided
 	}
 	if exception, isThrown := errors.AsType[*quickjs.Exception](err); isThrown {
-		return i.describeException(exception, "the function failed"), nil
+		return i.describeException(exception), nil
 	}
 	if errors.Is(err, quickjs.ErrPending) {
 		return newUsageError("%s %v", i.function.name, err), nil
@@ -77,9 +79,9 @@ func (i *instance) explainRunError(err error) (*function.Error, error) {
 }
 
 // describeException shows the caller only an ApplicationError, a message of the server's own, or
-// else genericMessage.
-func (i *instance) describeException(exception *quickjs.Exception, genericMessage string) *function.Error {
-	result := &function.Error{Code: function.CodeFunctionError, Message: genericMessage}
+// else opaqueMessage.
+func (i *instance) describeException(exception *quickjs.Exception) *function.Error {
+	result := &function.Error{Code: function.CodeFunctionError, Message: opaqueMessage}
 	description, err := i.callRuntime("describeError", exception.Value)
 	if err != nil {
 		result.Detail = "the thrown value could not be converted to a string"
@@ -118,7 +120,7 @@ func (i *instance) explainLoadError(err error) error {
 	if !isThrown {
 		return err
 	}
-	detail := i.describeException(exception, "").Detail
+	detail := i.describeException(exception).Detail
 	position := fmt.Sprintf("module %q", i.module.name)
 	if match := firstFramePattern.FindStringSubmatch(detail); match != nil {
 		position = match[1]

@@ -13,7 +13,12 @@ import (
 )
 
 // defaultLimits apply to each run, and to the evaluation of each module.
-var defaultLimits = quickjs.Limits{MemoryBytes: 512 << 20, StackDepth: 4096, RunTime: 5 * time.Second}
+var defaultLimits = quickjs.Limits{
+	MemoryBytes: 512 << 20,
+	Budget:      &quickjs.MemoryBudget{LimitBytes: 2 << 30},
+	StackDepth:  4096,
+	RunTime:     5 * time.Second,
+}
 
 // maxActiveRunCount bounds the VMs of one program: a run keeps its VM while it waits for storage.
 const maxActiveRunCount = 8192
@@ -81,6 +86,9 @@ func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
 		f.instances.Put(sandbox)
 	} else {
 		sandbox.vm.Close()
+	}
+	if errors.Is(err, quickjs.ErrBudgetExhausted) {
+		err = function.NewError(function.CodeOverloaded, "%s needs memory that other large runs are using", f.name)
 	}
 	if errors.Is(err, quickjs.ErrTimeout) {
 		err = function.NewError(function.CodeFunctionTimeout, "%s ran for more than the limit of %v", f.name, f.program.code.limits.RunTime)

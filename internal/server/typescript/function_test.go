@@ -2,6 +2,7 @@ package typescript
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +13,14 @@ import (
 
 	"github.com/readset/readset/internal/server/function"
 )
+
+// The engine reads the environment once, so the zone that it must ignore is set before any test.
+func TestMain(m *testing.M) {
+	if err := os.Setenv("TZ", "JST-9"); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
+}
 
 func TestDeclarations(t *testing.T) {
 	app := newTestApp(t, `
@@ -28,6 +37,17 @@ func TestDeclarations(t *testing.T) {
 	echo, hidden := app.findFunction("app:echo"), app.findFunction("app:hidden")
 	assert.Equal(t, []any{function.Query, false}, []any{echo.Kind(), echo.IsInternal()})
 	assert.Equal(t, []any{function.Mutation, true}, []any{hidden.Kind(), hidden.IsInternal()})
+}
+
+func TestDeclaredResultsAreChecked(t *testing.T) {
+	app := newTestApp(t, `
+		const returns = v.object({ name: v.string() });
+		export const matching = query({ returns, handler: () => ({ name: "ann" }) });
+		export const leaking = mutation({ returns, handler: (ctx) => (ctx.db.insert("notes", { text: "" }), { name: "ann", password: "" }) });`)
+	assert.JSONEq(t, `{"name":"ann"}`, app.requireValue("app:matching", "{}"))
+	thrown := app.requireThrown("app:leaking")
+	assert.Equal(t, opaqueMessage, thrown.Message)
+	assert.Contains(t, thrown.Detail, "password")
 }
 
 func TestConcurrentRunsShareNoState(t *testing.T) {

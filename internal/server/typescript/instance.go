@@ -123,7 +123,7 @@ func (i *instance) describe(name string, argument quickjs.Value) ([]byte, error)
 	return i.appendJSON(nil, description, false)
 }
 
-// runFunction implements function.Function.Run, except that a timeout is quickjs.ErrTimeout.
+// runFunction implements function.Function.Run, except that it returns the VM's errors as they are.
 func (i *instance) runFunction(f *boundFunction, call *function.Call) (function.Outcome, error) {
 	i.run = run{function: f, call: *call, snapshot: waitingSnapshot{call.Snapshot, i.vm}}
 	i.call.Snapshot = &i.snapshot
@@ -181,6 +181,12 @@ func (i *instance) encodeResult(result quickjs.Value) ([]byte, error) {
 	text, err := i.appendJSON(i.resultText[:0], result, false)
 	if err == nil && !i.operations.isEmpty() {
 		err = newUsageError("a getter or toJSON method of the result used the database")
+	}
+	if validator := i.module.functions[i.function.index].resultValidator; err == nil && validator != nil {
+		if violation := validator.CheckJSON(text); violation != nil {
+			// The name of an undeclared field is as private as the field.
+			err = &function.Error{Code: function.CodeFunctionError, Message: opaqueMessage, Detail: `the result does not match "returns": ` + violation.Error()}
+		}
 	}
 	if err != nil || cap(text) > maxReusedBytes {
 		return text, err

@@ -17,19 +17,19 @@ type arena []byte
 // arenaHeader is a bump allocator with one free list per size class. The engine carves small
 // objects out of 4 KiB blocks by itself, so most requests are for those.
 type arenaHeader struct {
-	vm            *VM
-	functions     engine.TJSMallocFunctions
-	capacityBytes int
-	usedBytes     int
-	freeLists     [sizeClassCount]uintptr
+	vm           *VM
+	functions    engine.TJSMallocFunctions
+	grantedBytes int // usedBytes may grow to this without VM.extendHeap
+	usedBytes    int
+	freeLists    [sizeClassCount]uintptr
 }
 
 const (
 	// Each block is preceded by its capacity in bytes.
 	blockPrefixBytes = 8
 	minBlockBytes    = 64
-	// Four classes per power of two, for blocks of up to 4 GiB.
-	sizeClassCount = 4 * 33
+	maxBlockBytes    = 1 << 32
+	sizeClassCount   = 4 * 32 // four per power of two
 )
 
 func mapArena(sizeBytes int) (arena, error) {
@@ -57,7 +57,7 @@ func (a arena) contains(address uintptr) bool { return address-a.getBase() < uin
 // installAllocator initializes the header and returns the address of its JSMallocFunctions.
 func (a arena) installAllocator(vm *VM) uintptr {
 	header := a.getHeader()
-	header.vm, header.capacityBytes, header.usedBytes = vm, len(a), int(unsafe.Sizeof(*header))
+	header.vm, header.usedBytes = vm, int(unsafe.Sizeof(*header))
 	header.functions = engine.TJSMallocFunctions{
 		Fjs_malloc:             getFunctionPointer(allocateBlock),
 		Fjs_free:               getFunctionPointer(freeBlock),
@@ -67,11 +67,11 @@ func (a arena) installAllocator(vm *VM) uintptr {
 	return uintptr(unsafe.Pointer(&header.functions))
 }
 
-// advance returns a new block of sizeBytes, a multiple of 8. When the arena is full it ends the
+// advance returns a new block of sizeBytes, a multiple of 8. When memory is exhausted it ends the
 // run, so the engine's own out-of-memory paths never execute.
 func (h *arenaHeader) advance(sizeBytes int) uintptr {
-	if sizeBytes > h.capacityBytes-h.usedBytes-blockPrefixBytes {
-		panic(abort{ErrOutOfMemory})
+	if endBytes := h.usedBytes + blockPrefixBytes + sizeBytes; endBytes > h.grantedBytes {
+		h.vm.extendHeap(endBytes)
 	}
 	prefix := uintptr(unsafe.Pointer(h)) + uintptr(h.usedBytes)
 	h.usedBytes += blockPrefixBytes + sizeBytes
@@ -89,7 +89,7 @@ func findSizeClass(sizeBytes int) (class, capacityBytes int) {
 func allocateBlock(_ *libc.TLS, stateAddress uintptr, size engine.Tsize_t) uintptr {
 	state := at[engine.TJSMallocState](stateAddress)
 	header := at[arenaHeader](state.Fopaque)
-	if size > engine.Tsize_t(header.capacityBytes) {
+	if size > maxBlockBytes {
 		panic(abort{ErrOutOfMemory})
 	}
 	class, capacityBytes := findSizeClass(int(size))

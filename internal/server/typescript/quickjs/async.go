@@ -99,10 +99,7 @@ func (vm *VM) stepFunction(index int32) {
 func (vm *VM) await(awaited Value, index int32) {
 	promise := awaited
 	if !vm.isPlainPromise(awaited) {
-		arguments := []Value{awaited}
-		constructor := at[engine.TJSContext](vm.context).Fpromise_ctor
-		promise = fromEngine(callPromiseResolve(vm.tls, vm.context, constructor, 1, vm.pushValues(arguments), 0))
-		vm.popValues(arguments)
+		promise = vm.convertToPromise(awaited)
 		vm.release(awaited)
 		if promise.tag == engine.EJS_TAG_EXCEPTION {
 			vm.Reject(vm.continuations[index].promise, vm.takeException())
@@ -111,6 +108,14 @@ func (vm *VM) await(awaited Value, index int32) {
 	}
 	vm.subscribe(promise, index)
 	vm.release(promise)
+}
+
+// convertToPromise is Promise.resolve.
+func (vm *VM) convertToPromise(v Value) Value {
+	arguments := []Value{v}
+	address := vm.pushValues(arguments)
+	defer vm.popValues(arguments)
+	return fromEngine(callPromiseResolve(vm.tls, vm.context, at[engine.TJSContext](vm.context).Fpromise_ctor, 1, address, 0))
 }
 
 func callPromiseAll(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, _ int32) engine.TJSValue {
@@ -181,8 +186,9 @@ func (vm *VM) enqueue(ready job) {
 		return
 	}
 	arguments := []Value{Undefined, Undefined, newInteger(ready.continuationIndex), NewBoolean(ready.isRejected), ready.value}
-	engine.XJS_EnqueueJob(vm.tls, vm.context, getFunctionPointer(runQueuedJob), jobArgumentCount, vm.pushValues(arguments))
-	vm.popValues(arguments)
+	address := vm.pushValues(arguments)
+	defer vm.popValues(arguments)
+	engine.XJS_EnqueueJob(vm.tls, vm.context, getFunctionPointer(runQueuedJob), jobArgumentCount, address)
 }
 
 func runQueuedJob(_ *libc.TLS, context uintptr, _ int32, address uintptr) engine.TJSValue {

@@ -43,7 +43,8 @@ func (vm *VM) NewArray(elements []Value) Value {
 	return fromEngine(createArray(vm.tls, vm.context, int32(len(elements)), address))
 }
 
-// pushValues copies values to the engine's stack, until popValues.
+// pushValues copies values to the engine's stack, until popValues. That must be deferred, because a
+// run that ends early unwinds the stack of a VM that is used again.
 func (vm *VM) pushValues(values []Value) uintptr {
 	address := vm.tls.Alloc((len(values) + 1) * valueBytes)
 	copy(getSlice[Value](address, len(values)), values)

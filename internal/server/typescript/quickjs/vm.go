@@ -25,22 +25,25 @@ import (
 // Limits bounds one run.
 type Limits struct {
 	MemoryBytes int           // size of the heap
+	Budget      *MemoryBudget // bounds the large heaps of all VMs together
 	StackDepth  int           // a JavaScript call counts 1; a call through a built-in counts up to 9
 	RunTime     time.Duration // excludes the time between BeginWait and EndWait
 }
 
 // Run returns these errors when it stops JavaScript at a limit. JavaScript cannot catch them.
 var (
-	ErrTimeout     = errors.New("run time limit exceeded")
-	ErrOutOfMemory = errors.New("memory limit exceeded")
+	ErrTimeout         = errors.New("run time limit exceeded")
+	ErrOutOfMemory     = errors.New("memory limit exceeded")
+	ErrBudgetExhausted = errors.New("concurrent runs have exhausted the memory budget")
 )
 
 const (
 	// Reference counting frees all garbage but cycles, so a run that allocates less than this
 	// never needs the cycle collector.
 	collectionThresholdBytes = 8 << 20
-	// A VM whose heap grew by more than this is not reused, which returns its pages to the system.
-	maxRetainedBytes = 4 << 20
+	// A heap grows by this much for free. If it grows more, it draws on the MemoryBudget, and the VM
+	// is not reused, which returns its pages to the system.
+	freeGrowthBytes = 4 << 20
 )
 
 // VM is one JavaScript heap. It is not safe for concurrent use.
@@ -65,13 +68,16 @@ type VM struct {
 
 // resources is the memory of a VM that the Go collector does not manage.
 type resources struct {
-	tls   *libc.TLS
-	arena arena
+	tls           *libc.TLS
+	arena         arena
+	budget        *MemoryBudget
+	borrowedBytes int // from budget
 }
 
 func (r *resources) free() {
 	r.tls.Close()
 	r.arena.unmap()
+	r.repayBudget()
 }
 
 // abort is the panic value that unwinds the engine's frames to Run.
@@ -96,10 +102,12 @@ func New(limits Limits) (*VM, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map a JavaScript heap of %d bytes: %w", limits.MemoryBytes, err)
 	}
-	vm := &VM{resources: &resources{tls: libc.NewTLS(), arena: memory}, watchdog: newWatchdog(memory, limits.RunTime)}
+	vm := &VM{resources: &resources{tls: libc.NewTLS(), arena: memory, budget: limits.Budget}, watchdog: newWatchdog(memory, limits.RunTime)}
 	vm.cleanup = runtime.AddCleanup(vm, (*resources).free, vm.resources)
 	err = vm.Run(func() error {
-		vm.runtime = engine.XJS_NewRuntime2(vm.tls, memory.installAllocator(vm), memory.getBase())
+		allocator := memory.installAllocator(vm)
+		vm.grantFreeGrowth()
+		vm.runtime = engine.XJS_NewRuntime2(vm.tls, allocator, memory.getBase())
 		engine.XJS_SetMaxStackSize(vm.tls, vm.runtime, engine.Tsize_t(limits.StackDepth))
 		engine.XJS_SetGCThreshold(vm.tls, vm.runtime, collectionThresholdBytes)
 		engine.XJS_SetStripInfo(vm.tls, vm.runtime, engine.MJS_STRIP_SOURCE)
@@ -125,18 +133,20 @@ func (vm *VM) Close() {
 
 // IsReusable reports whether the VM should run again. If not, close it.
 func (vm *VM) IsReusable() bool {
-	return !vm.isBroken && vm.arena.getHeader().usedBytes <= len(vm.snapshot)+maxRetainedBytes
+	return !vm.isBroken && vm.borrowedBytes == 0
 }
 
 // Snapshot makes the current heap the starting state of every later Run. Values that exist now
 // stay valid for the life of the VM.
 func (vm *VM) Snapshot() {
+	vm.repayBudget()
+	vm.grantFreeGrowth()
 	vm.snapshot = append([]byte(nil), vm.arena[:vm.arena.getHeader().usedBytes]...)
 	vm.continuationLimitBytes = len(vm.snapshot) + continuationHeapBytes
 }
 
 // Run restores the snapshot, if there is one, and calls body under the VM's limits. It returns
-// body's error, ErrTimeout, ErrOutOfMemory or the error of a HostFunction that ended the run.
+// body's error, the error of a limit, or the error of a HostFunction that ended the run.
 func (vm *VM) Run(body func() error) (err error) {
 	if vm.isBroken {
 		panic("quickjs: Run on a VM that is not reusable")
@@ -148,7 +158,8 @@ func (vm *VM) Run(body func() error) (err error) {
 	wasPanicOnFault := debug.SetPanicOnFault(true)
 	vm.watchdog.start()
 	defer func() {
-		vm.isBroken = vm.watchdog.stop()
+		hasTimedOut := vm.watchdog.stop()
+		vm.isBroken = vm.isBroken || hasTimedOut
 		debug.SetPanicOnFault(wasPanicOnFault)
 		vm.pinner.Unpin()
 		if recovered := recover(); recovered != nil {

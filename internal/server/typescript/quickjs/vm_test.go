@@ -13,11 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var testLimits = Limits{MemoryBytes: 64 << 20, StackDepth: 1000, RunTime: time.Minute}
+var testLimits = Limits{MemoryBytes: 64 << 20, Budget: &MemoryBudget{LimitBytes: 1 << 40}, StackDepth: 1000, RunTime: time.Minute}
 
 // loadFunction returns a VM whose snapshot holds the default export of a module.
 func loadFunction(t require.TestingT, limits Limits, source string) (*VM, Value) {
-	vm, err := New(testLimits.withMemoryOf(limits))
+	loadLimits := limits
+	loadLimits.RunTime = testLimits.RunTime
+	vm, err := New(loadLimits)
 	require.NoError(t, err)
 	var function Value
 	require.NoError(t, vm.Run(func() error {
@@ -31,11 +33,6 @@ func loadFunction(t require.TestingT, limits Limits, source string) (*VM, Value)
 	}))
 	vm.watchdog = newWatchdog(vm.arena, limits.RunTime) // loading is not what the test times
 	return vm, function
-}
-
-func (l Limits) withMemoryOf(other Limits) Limits {
-	l.MemoryBytes = other.MemoryBytes
-	return l
 }
 
 // callToString runs function and returns its awaited result, which must be a string.
@@ -164,6 +161,26 @@ func TestMemoryLimitCannotBeCaught(t *testing.T) {
 		assert.ErrorIs(t, err, ErrOutOfMemory, statement)
 		vm.Close()
 	}
+}
+
+func TestLargeHeapsShareABudget(t *testing.T) {
+	limits := testLimits
+	limits.Budget = &MemoryBudget{LimitBytes: 40 << 20}
+	allocate := func(sizeBytes int) (*VM, error) {
+		vm, function := loadFunction(t, limits, fmt.Sprintf(`export default () => void new ArrayBuffer(%d)`, sizeBytes))
+		_, err := callToString(vm, function, nil)
+		return vm, err
+	}
+	holder, err := allocate(30 << 20)
+	require.NoError(t, err)
+	for sizeBytes, expected := range map[int]error{1 << 20: nil, 30 << 20: ErrBudgetExhausted} {
+		vm, err := allocate(sizeBytes)
+		assert.Equal(t, expected, err)
+		assert.Equal(t, expected == nil, vm.IsReusable())
+		vm.Close()
+	}
+	holder.Close()
+	assert.Zero(t, limits.Budget.usedBytes.Load())
 }
 
 func TestGarbageIsReclaimedWithinARun(t *testing.T) {

@@ -2,10 +2,13 @@ import type { MutationCtx, QueryCtx } from "./context.js";
 import type { FunctionKind, RegisteredFunction, Visibility } from "./reference.js";
 import {
   describeFields,
+  describeRequired,
   type FieldDescription,
   type Fields,
   type InferFields,
   type ObjectValidator,
+  type Validator,
+  type ValidatorDescription,
 } from "./validators.js";
 
 /** A function as the runtime finds it among the exports of a module. */
@@ -15,39 +18,63 @@ export interface FunctionDefinition<
 > extends RegisteredFunction<Kind, V> {
   readonly isReadsetFunction: true;
   readonly argumentFields: FieldDescription[];
+  readonly returns: ValidatorDescription | undefined;
   readonly handler: (ctx: never, args: never) => unknown;
 }
 
 /** What a caller receives when a handler returns `T`: JSON has no `undefined`. */
 type Returned<T> = T extends void ? null : T;
 
-export type FunctionBuilder<Kind extends FunctionKind, V extends Visibility, Ctx> = <Result, Args extends Fields = {}>(
+/** TypeScript infers "open" as string in an async handler, so literals are checked only at run time. */
+type Widened<T> = T extends string
+  ? string
+  : T extends number
+    ? number
+    : T extends boolean
+      ? boolean
+      : T extends object
+        ? { [Name in keyof T]: Widened<T[Name]> }
+        : T;
+
+/** A handler may return nothing where `returns` accepts null. */
+type Accepted<T> = Widened<T> | (null extends T ? void : never);
+
+export type FunctionBuilder<Kind extends FunctionKind, V extends Visibility, Ctx> = <
+  Result extends Accepted<Declared> | Promise<Accepted<Declared>>,
+  Args extends Fields = {},
+  Declared = unknown,
+>(
   definition:
     | {
         /** The server refuses a call whose arguments do not match. If omitted, there are none. */
         args?: Args | ObjectValidator<Args>;
+        /** If the result does not match, the function fails instead of revealing it. */
+        returns?: Validator<Declared, false>;
         handler: (ctx: Ctx, args: InferFields<Args>) => Result;
       }
     | ((ctx: Ctx) => Result),
-) => RegisteredFunction<Kind, V, InferFields<Args>, Returned<Awaited<Result>>>;
+) => RegisteredFunction<Kind, V, InferFields<Args>, unknown extends Declared ? Returned<Awaited<Result>> : Declared>;
 
 function createBuilder<Kind extends FunctionKind, V extends Visibility, Ctx>(
   kind: Kind,
   visibility: V,
 ): FunctionBuilder<Kind, V, Ctx> {
   return (definition) => {
-    const {
-      args = {},
-      handler,
-      ...unknownOptions
-    } = typeof definition === "function" ? { handler: definition } : definition;
+    const options = typeof definition === "function" ? { handler: definition } : definition;
+    const { args = {}, returns, handler, ...unknownOptions } = options;
     if (typeof handler !== "function") throw new TypeError(`a ${kind} needs a handler function`);
     const [unknownOption] = Object.keys(unknownOptions);
     if (unknownOption !== undefined) {
-      throw new TypeError(`unknown ${kind} option "${unknownOption}": expected "args" or "handler"`);
+      throw new TypeError(`unknown ${kind} option "${unknownOption}": expected "args", "returns" or "handler"`);
     }
-    const argumentFields = describeFields(args);
-    return { isReadsetFunction: true, kind, visibility, argumentFields, handler } satisfies FunctionDefinition<Kind, V>;
+    return {
+      isReadsetFunction: true,
+      kind,
+      visibility,
+      argumentFields: describeFields(args),
+      returns: returns && describeRequired(returns, '"returns"'),
+      handler,
+    } satisfies FunctionDefinition<Kind, V>;
   };
 }
 

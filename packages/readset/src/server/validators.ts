@@ -52,7 +52,7 @@ function isValidator(candidate: unknown): candidate is Validator {
   return typeof (candidate as Validator | undefined)?.isOptional === "boolean";
 }
 
-function describeRequired(validator: Validator, parameter: string): ValidatorDescription {
+export function describeRequired(validator: Validator, parameter: string): ValidatorDescription {
   if (!isValidator(validator)) throw new TypeError(`${parameter} must be a validator, such as v.string()`);
   if (validator.isOptional) throw new TypeError(`${parameter} cannot be v.optional(): only a field can`);
   return validator.description;

@@ -83,6 +83,14 @@ export const functions = {
   write: query((ctx) => typeof ctx.db.insert),
 };
 
+export const declaredResults = [
+  query({ returns: v.union(v.literal("open"), v.null()), handler: () => "open" }),
+  query({ returns: v.literal("open"), handler: async (ctx) => (await ctx.auth.getUserIdentity(), "open") }),
+  mutation({ returns: v.null(), handler: (ctx) => ctx.db.patch("loads", "l1", {}) }),
+  // @ts-expect-error a result outside `returns`
+  query({ returns: v.number(), handler: (ctx) => ctx.db.get("loads", "l1") }),
+] as const;
+
 export const api = createApi<{ app: typeof functions }>();
 
 export const schedule = mutation(async ({ scheduler }) => {
@@ -93,6 +101,7 @@ export const schedule = mutation(async ({ scheduler }) => {
 });
 
 export type Checks = [
+  Expect<IsEqual<NonNullable<(typeof declaredResults)[1]["types"]>["result"], "open">>,
   Expect<IsEqual<Row<"notes">, { _id: string; tags: Record<string, boolean[]> }>>,
   Expect<IsEqual<Row<"loads">["state"], "open" | "claimed">>,
   Expect<IsEqual<Key<"loads">, string>>,
