@@ -41,7 +41,7 @@ applied by the release build, more server processes, or WebAssembly. Reading new
 ## Promises were the largest cost
 
 The guess was that rows and JSON would dominate. The first profile showed `Promise.all` at 24% and the creation of
-resolving functions at 22% (the two overlap). `Promise.all(rows.map(async (row) => ... await get ...))` makes the engine
+promise capabilities at 22% (the two overlap). `Promise.all(rows.map(async (row) => ... await get ...))` makes the engine
 create seven function objects per element, most with `name` and `length` properties.
 
 - **Making `await` synchronous** at compile time would remove all of it. Rejected unbuilt: batching cold reads needs real
