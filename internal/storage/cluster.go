@@ -167,7 +167,7 @@ func (n *Node) newStoreReport() *wire.StoreReport {
 		}
 		entry := &wire.RegionReport{Region: r.state.Region, Term: r.term, ByteCount: r.state.GetByteCount(), IsPinned: n.now < r.pinnedUntil}
 		if isLeading {
-			entry.LeaderStoreId, entry.WritesPerSecond = n.getStoreID(), float32(r.leader.load.writesPerSecond)
+			entry.LeaderStoreId, entry.WritesPerSecond = n.getStoreID(), float32(r.load.writesPerSecond)
 			entry.IsChanging = r.operation != nil || r.leader.split != nil
 		}
 		report.Regions = append(report.Regions, entry)

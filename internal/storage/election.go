@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/readset/readset/internal/wire"
@@ -133,6 +134,7 @@ func (r *replica) tick() bool {
 		}
 		r.heartbeatTicksLeft = max(0, r.heartbeatTicksLeft-1)
 		r.raft.Tick()
+		r.repeatTransfer()
 		r.markChanged()
 		return true
 	}
@@ -146,6 +148,17 @@ func (r *replica) tick() bool {
 		r.campaign()
 	}
 	return true
+}
+
+// repeatTransfer tells the target of a leadership transfer to campaign again. Raft does so only once,
+// and a target that has yet to apply its own promotion ignores it, while proposals stay blocked.
+func (r *replica) repeatTransfer() {
+	targetID := r.raft.BasicStatus().LeadTransferee
+	r.visitFollowers(func(m *member, progress *tracker.Progress) {
+		if m.Id == targetID && progress.Match == r.log.GetLastIndex() {
+			r.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: &targetID, Term: new(r.term)})
+		}
+	})
 }
 
 // needsHeartbeats reports whether a live follower is behind, or has not accepted the leader's term.

@@ -26,7 +26,6 @@ type leader struct {
 	refusals    map[txn.ID]*wire.Failure
 	hasNewRoom  bool // a lock has ended since the waiting transactions were last tried
 	split       *pendingSplit
-	load        loadSample
 	maintenance maintenance
 
 	closedTimestamp kv.Timestamp // see isClosed
@@ -46,7 +45,7 @@ func (r *replica) startLeader() {
 	n := r.node
 	l := &leader{
 		replica: r, transactionsByID: map[txn.ID]*transaction{}, refusals: map[txn.ID]*wire.Failure{},
-		maintenance: newMaintenance(n), load: loadSample{startTime: n.now},
+		maintenance: newMaintenance(n),
 	}
 	r.leader, n.replicas.leaders = l, append(n.replicas.leaders, l)
 	r.election = election{}

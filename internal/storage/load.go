@@ -40,14 +40,14 @@ func (s *loadSample) record(commit *wire.Commit, h host.Host) {
 // checkLoad splits a busy region at the previous window's median key, if that key also divides this
 // window's commits. It does not for one hot key, nor for sequential inserts, which no split spreads;
 // placement moves such a region's neighbours away instead.
-func (l *leader) checkLoad() {
-	n, s := l.node, &l.load
+func (r *replica) checkLoad() {
+	n, s := r.node, &r.load
 	elapsed := n.now - s.startTime
 	if elapsed < loadWindow {
 		return
 	}
 	next := loadSample{startTime: n.now, writesPerSecond: float64(s.commitCount) / elapsed.Seconds()}
-	if next.writesPerSecond > n.tuning.MaxRegionWritesPerSecond {
+	if l := r.leader; l != nil && next.writesPerSecond > n.tuning.MaxRegionWritesPerSecond {
 		slices.SortFunc(s.keys, bytes.Compare)
 		next.medianKey = s.keys[len(s.keys)/2]
 		if lowerCount, _ := slices.BinarySearchFunc(s.keys, s.medianKey, bytes.Compare); lowerCount >= len(s.keys)/4 && lowerCount <= len(s.keys)*3/4 && s.medianKey != nil {

@@ -61,11 +61,11 @@ func (n *Node) tickMaintenance() {
 			continue
 		}
 		r.history.Trim(n.getTimestampBefore(n.tuning.HistoryRetention), n.scanner.historyLimit)
+		r.checkLoad()
 		if l := r.leader; l != nil {
 			l.collectOutcomes()
 			l.collectVersions()
 			l.checkSize()
-			l.checkLoad()
 		}
 	}
 	n.advanceSweep()

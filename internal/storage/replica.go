@@ -51,6 +51,7 @@ type replica struct {
 	// leader is set once this replica has applied an entry of a term in which it still leads.
 	leader *leader
 
+	load              loadSample // kept by followers too, so that placement sees no change when leadership moves
 	election          election
 	operation         *operation
 	confirmedPeer     *peerLink // whose claim to the current term this replica accepted
@@ -340,6 +341,9 @@ func (n *Node) receiveRaftMessage(p *peerLink, message *wire.RaftMessage) {
 	if r == nil || raft.IsLocalMsg(messageType) || messageType == raftpb.MsgSnap ||
 		messageType == raftpb.MsgPreVote && !r.admitPreVote(message) {
 		return
+	}
+	if messageType == raftpb.MsgTimeoutNow {
+		r.processAllReady() // Raft does not campaign while a membership change awaits apply
 	}
 	converted := toRaftMessage(message, messageType)
 	for offset, entry := range message.Entries {

@@ -39,7 +39,7 @@ func (n *Node) loadReplicas() {
 }
 
 func (n *Node) addReplica(regionID, replicaID uint64) *replica {
-	r := &replica{node: n, regionID: regionID, id: replicaID}
+	r := &replica{node: n, regionID: regionID, id: replicaID, load: loadSample{startTime: n.now}}
 	n.replicas.byRegionID[regionID], n.replicas.all = r, append(n.replicas.all, r)
 	return r
 }

@@ -193,8 +193,8 @@ func (r *replica) publishCommit(commit *wire.Commit) {
 	}
 	r.history.Append(commit)
 	r.node.observeStamp(commit.Stamp.ToKV())
+	r.load.record(commit, r.node.host)
 	if l := r.leader; l != nil {
-		l.load.record(commit, r.node.host)
 		r.node.metrics.commitCount.Inc()
 		if l.announcementID != 0 {
 			r.node.publisher.AddCommit(commit)
