@@ -71,7 +71,9 @@ func buildPebbleOptions(directory string, options PebbleOptions) *pebble.Options
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       2,
+		// Every flush spans all regions, so each compaction of level 0 rewrites the whole next level.
+		// This waits for four overlapping flushes.
+		L0CompactionThreshold: 8,
 		// A write stall would block every region of the node, so it is the last resort.
 		L0StopWritesThreshold: 200,
 		// Reclaims the space of removed replicas on a node without writes.
