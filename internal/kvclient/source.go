@@ -23,7 +23,9 @@ type source struct {
 // holdIndex finds the holds on a span. It is immutable.
 type holdIndex struct {
 	points []heldSpan // by key; a large transaction holds thousands
-	ranges []heldSpan // at most a few per region
+	ranges []heldSpan // by start; a node whose peers are slow holds every region
+	// maxEnds[i] is the highest end of ranges[:i+1].
+	maxEnds [][]byte
 }
 
 type heldSpan struct {
@@ -45,9 +47,18 @@ func newHoldIndex(holds []*wire.Hold) *holdIndex {
 			}
 		}
 	}
-	slices.SortFunc(index.points, func(a, b heldSpan) int {
+	compareSpans := func(a, b heldSpan) int {
 		return cmp.Or(bytes.Compare(a.span.Start, b.span.Start), cmp.Compare(a.hold.Id, b.hold.Id))
-	})
+	}
+	slices.SortFunc(index.points, compareSpans)
+	slices.SortFunc(index.ranges, compareSpans)
+	var maxEnd []byte
+	for _, held := range index.ranges {
+		if bytes.Compare(held.span.End, maxEnd) > 0 {
+			maxEnd = held.span.End
+		}
+		index.maxEnds = append(index.maxEnds, maxEnd)
+	}
 	return index
 }
 
@@ -62,9 +73,12 @@ func (h *holdIndex) visitOverlapping(span kv.Span, visit func(*heldSpan)) {
 	for ; index < len(h.points) && span.Contains(h.points[index].span.Start); index++ {
 		visit(&h.points[index])
 	}
-	for index := range h.ranges {
-		if span.Overlaps(h.ranges[index].span) {
-			visit(&h.ranges[index])
+	index = sort.Search(len(h.ranges), func(index int) bool { return bytes.Compare(h.maxEnds[index], span.Start) > 0 })
+	for ; index < len(h.ranges); index++ {
+		if held := &h.ranges[index]; span.Overlaps(held.span) {
+			visit(held)
+		} else if bytes.Compare(held.span.Start, span.Start) > 0 {
+			break
 		}
 	}
 }
