@@ -91,6 +91,7 @@ func New(h host.Host, network *mesh.Mesh, options Options) *Client {
 		requests:      map[uint64]*request{},
 	}
 	c.oracle = oracle.NewClient(c.queueMessage, c.newRequestID)
+	c.oracle.CanWait = true
 	c.follower = newFollower(c.queueMessage, c.newRequestID, c.metrics)
 	network.Listen(c.receiveMessages)
 	c.runTick()

@@ -56,9 +56,13 @@ type Tuning struct {
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits the snapshots that the node sends.
 	SnapshotBytesPerSecond int
-	// BatchInterval is the shortest time between two feed frames, and between the batches of commits of a
-	// busy node.
+	// ResolveInterval is the shortest time between two feed frames of a node that is not busy.
+	ResolveInterval time.Duration
+	// BatchInterval is the time between the batches of commits, and the frames, of a busy node.
 	BatchInterval time.Duration
+	// MinOverlapCount is how many transactions in 200 ms must arrive during another's commit for the node
+	// to count as busy.
+	MinOverlapCount int
 	// HistoryRetention and MaxHistoryBytes bound the commits that the node keeps for feed catch-up.
 	HistoryRetention time.Duration
 	MaxHistoryBytes  int
@@ -77,7 +81,9 @@ func (t Tuning) withDefaults() Tuning {
 	t.MinLogBytes = cmp.Or(t.MinLogBytes, 1<<20)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 256<<10)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
-	t.BatchInterval = cmp.Or(t.BatchInterval, 4*time.Millisecond)
+	t.ResolveInterval = cmp.Or(t.ResolveInterval, 4*time.Millisecond)
+	t.BatchInterval = cmp.Or(t.BatchInterval, 10*time.Millisecond)
+	t.MinOverlapCount = cmp.Or(t.MinOverlapCount, 30)
 	t.HistoryRetention = cmp.Or(t.HistoryRetention, 10*time.Second)
 	t.MaxHistoryBytes = cmp.Or(t.MaxHistoryBytes, 128<<20)
 	t.TransactionRetention = cmp.Or(t.TransactionRetention, 20*time.Second)

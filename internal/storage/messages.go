@@ -125,6 +125,7 @@ func (n *Node) call(addresses []string, request *wire.Message, onAnswer func(*wi
 }
 
 func (n *Node) receiveAnswer(from string, answer *wire.Message) {
+	n.observeStamp(answer.GetTimestamps().GetNewest().ToKV())
 	if n.oracle.Receive(from, answer) || answer.GetFailure() != nil {
 		return
 	}

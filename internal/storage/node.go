@@ -35,6 +35,7 @@ type Node struct {
 
 	mutex      sync.Mutex
 	inbox      []event
+	deferred   deferredInbox
 	taskCount  int // the loop included
 	isStopping bool
 	wakeLoop   host.Signal
@@ -129,11 +130,14 @@ func (n *Node) requestStop() {
 
 func (n *Node) post(e event) {
 	n.mutex.Lock()
-	if !n.isStopping && (e.complete != nil || len(n.inbox) < maxInboxLength) {
+	isDeferred, mustWake := n.deferred.deferEvent(e)
+	if !isDeferred && !n.isStopping && (e.complete != nil || len(n.inbox) < maxInboxLength) {
 		n.inbox = append(n.inbox, e)
 	}
 	n.mutex.Unlock()
-	n.wakeLoop.Notify()
+	if mustWake {
+		n.wakeLoop.Notify()
+	}
 }
 
 // startTask runs work beside the loop, and then the function that it returns on the loop.
@@ -160,14 +164,14 @@ func (n *Node) runLoop() (err error) {
 	defer n.abortSnapshots()
 	var events []event
 	for {
+		n.now = n.host.Now()
 		n.mutex.Lock()
-		events, n.inbox = n.inbox, events[:0]
+		events, n.inbox = n.takeBatch(n.inbox), events[:0]
 		isStopping := n.isStopping
 		n.mutex.Unlock()
 		if isStopping {
 			return nil
 		}
-		n.now = n.host.Now()
 		for _, e := range events {
 			if e.complete != nil {
 				e.complete()
@@ -182,7 +186,7 @@ func (n *Node) runLoop() (err error) {
 			n.tick()
 		}
 		n.flush()
-		n.wakeLoop.Wait(min(n.nextTick, n.getRoundDeadline(), n.getBatchDeadline()) - n.host.Now())
+		n.wakeLoop.Wait(min(n.nextTick, n.getRoundDeadline(), n.getBatchDeadline(), n.system.getProbeDeadline()) - n.host.Now())
 	}
 }
 

@@ -6,31 +6,96 @@ import (
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/txn"
+	"github.com/readset/readset/internal/wire"
 )
 
 const (
-	// A node paces its commits while minOverlapCount transactions per pacingWindow arrive during
+	// A node paces its commits while Tuning.MinOverlapCount transactions per pacingWindow arrive during
 	// another's commit. A caller that waits for each of its commits never causes that.
-	pacingWindow    = 100 * time.Millisecond
-	minOverlapCount = 25
+	pacingWindow = 200 * time.Millisecond
+	// fullBatchSize is the number of prepares beyond which waiting for more saves little.
+	fullBatchSize = 48
 )
 
-// pacer batches the commits of a busy node. A message or a sync costs far more than the commit that
-// it carries, so the node asks the oracle only once per Tuning.BatchInterval. Everything after that
-// step then happens in batches with no further wait: one envelope takes the appends and the round's
-// probe to each peer, one sync covers them, and one frame takes the commits to each server.
+// pacer batches the commits of a busy node. A message, a sync or a wake-up costs far more than the
+// commit that it carries, so requests wait in the inbox for the next batch, and the node asks the oracle
+// once for all of them. Every later step is then batched with no further wait: one envelope takes the
+// appends and the round's probe to each peer, one sync covers them, and one frame takes the commits to
+// each server.
 //
-// Batches start at multiples of the interval on the wall clock, so nodes with synchronized clocks
-// also share the oracle's probes and each other's syncs. Wrong clocks cost only that sharing.
+// Batches start at multiples of Tuning.BatchInterval on the wall clock, so nodes with synchronized
+// clocks share each other's syncs, and the oracle answers them together. Each then resolves the newest
+// stamp of all their batches, so a server gets a commit and every frontier that it needs for it at the
+// same time. Wrong clocks cost only that sharing.
+//
+// Callers that each wait for their last commit all return right after a batch, and nothing more would
+// come. So a batch starts early if it reaches the usual size in the first half of the interval.
 type pacer struct {
-	isPacing  bool
-	batchTime time.Duration // when the next batch may start
+	isPacing       bool
+	batchStartTime time.Duration
+	nextBatchTime  time.Duration
+	isBatchOpen    bool    // a batch has started in this turn
+	meanBatchSize  float64 // in prepares
 
 	overlapCount int
 	lastID       txn.ID
-	// unappliedCount is the number of prepares proposed since batchNumber last rose and not yet applied.
+	// unappliedCount is the number of commands proposed since batchNumber last rose and not yet applied.
 	batchNumber    uint64
 	unappliedCount int
+}
+
+// deferredInbox holds the messages that wait for the next batch. Node.mutex guards it.
+type deferredInbox struct {
+	isEnabled    bool
+	events       []event
+	prepareCount int
+	// wakeCount is the prepareCount at which the loop is woken, to consider an early batch.
+	wakeCount int
+}
+
+// deferEvent reports whether it has kept all of an event's messages for the next batch, and whether
+// the loop should wake nevertheless.
+func (d *deferredInbox) deferEvent(e event) (isDeferred, mustWake bool) {
+	if !d.isEnabled || len(e.messages) == 0 || len(d.events) >= maxInboxLength {
+		return false, true
+	}
+	prepareCount := d.prepareCount
+	for _, message := range e.messages {
+		switch body := message.Body.(type) {
+		case *wire.Message_Prepare:
+			prepareCount++
+		case *wire.Message_Resolve, *wire.Message_FollowFeed:
+		case *wire.Message_TimestampsRequest:
+			if !body.TimestampsRequest.GetCanWait() {
+				return false, true
+			}
+		default:
+			return false, true
+		}
+	}
+	mustWake = d.prepareCount < d.wakeCount && prepareCount >= d.wakeCount || prepareCount >= fullBatchSize
+	d.events, d.prepareCount = append(d.events, e), prepareCount
+	return true, mustWake
+}
+
+// takeBatch starts a batch if one is due, and appends its events. The caller holds Node.mutex.
+func (n *Node) takeBatch(events []event) []event {
+	p, d, interval := &n.pacer, &n.deferred, n.tuning.BatchInterval
+	isFull := d.prepareCount >= fullBatchSize || d.prepareCount >= d.wakeCount && n.now-p.batchStartTime < interval/2
+	d.isEnabled = p.isPacing
+	if p.isPacing && n.now < p.nextBatchTime && !isFull {
+		return events
+	}
+	events = append(events, d.events...)
+	if p.isPacing {
+		p.meanBatchSize += (float64(d.prepareCount) - p.meanBatchSize) / 8
+		p.isBatchOpen, p.batchStartTime = true, n.now
+		p.nextBatchTime = n.now + interval - time.Duration(uint64(n.host.WallClock().UnixNano())%uint64(interval))
+		p.forgetProposals()
+	}
+	clear(d.events)
+	d.events, d.prepareCount, d.wakeCount = d.events[:0], 0, max(2, int(p.meanBatchSize+0.9))
+	return events
 }
 
 // recordLock notes that a transaction is about to request its timestamp.
@@ -42,7 +107,7 @@ func (n *Node) recordLock(id txn.ID) {
 	p.lastID = id
 }
 
-// recordProposal returns the function to call when the prepare is applied or dropped.
+// recordProposal returns the function to call when the command is applied or dropped.
 func (p *pacer) recordProposal() (finish func()) {
 	batchNumber := p.batchNumber
 	p.unappliedCount++
@@ -53,41 +118,33 @@ func (p *pacer) recordProposal() (finish func()) {
 	}
 }
 
-func (n *Node) tickPacer() {
-	if p := &n.pacer; n.isDue(pacingWindow) {
-		p.isPacing, p.overlapCount = p.overlapCount >= minOverlapCount, 0
-		if !p.isPacing {
-			p.startBatch()
-		}
-	}
-}
-
-// startBatch forgets the prepares in flight, so that a stalled region delays at most one frame.
-func (p *pacer) startBatch() {
+// forgetProposals keeps a stalled region from delaying more than one frame.
+func (p *pacer) forgetProposals() {
 	p.batchNumber++
 	p.unappliedCount = 0
 }
 
+func (n *Node) tickPacer() {
+	if p := &n.pacer; n.isDue(pacingWindow) {
+		if !p.isPacing {
+			p.forgetProposals()
+		}
+		p.isPacing, p.overlapCount = p.overlapCount >= n.tuning.MinOverlapCount, 0
+		n.wakeLoop.Notify() // takeBatch applies the change
+	}
+}
+
 func (n *Node) getBatchDeadline() time.Duration {
-	if !n.pacer.isPacing || n.oracle.HasRequestInFlight() {
+	if !n.pacer.isPacing {
 		return host.Forever
 	}
-	return n.pacer.batchTime
+	return n.pacer.nextBatchTime
 }
 
 func (n *Node) flushOracle() {
-	p, interval := &n.pacer, n.tuning.BatchInterval
-	if p.isPacing && !n.oracle.HasRequestInFlight() {
-		if n.now < p.batchTime {
-			return
-		}
-		p.batchTime = n.now + interval - time.Duration(uint64(n.host.WallClock().UnixNano())%uint64(interval))
-		p.startBatch()
-		// This stamp is the batch's highest, so the round resolves all its commits.
-		n.oracle.Request(func(stamp kv.Stamp) {
-			n.observeStamp(stamp)
-			n.rounds.isBatchReady = true
-		})
+	if n.pacer.isBatchOpen && n.oracle.GetPendingCount() < maxPendingTimestampCount {
+		n.oracle.Request(func(kv.Stamp) { n.rounds.isBatchReady = true })
 	}
+	n.oracle.IsBatch, n.pacer.isBatchOpen = n.pacer.isBatchOpen, false
 	n.oracle.Flush(n.now)
 }

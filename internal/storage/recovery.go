@@ -138,7 +138,9 @@ func (l *leader) proposeVerdict(to requester, wireID *wire.TransactionID, comman
 	if t := l.findTransaction(id); t != nil && t.phase < phaseProposed {
 		l.refuse(t, wire.NewFailure(wire.Failure_CONFLICT, "the transaction was aborted while it waited in region %d", l.regionID))
 	}
+	finishProposal := l.node.pacer.recordProposal()
 	l.propose(command, func(_ uint64, failure *wire.Failure) {
+		finishProposal()
 		t := l.findTransaction(id)
 		if failure != nil {
 			if t != nil {

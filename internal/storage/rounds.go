@@ -41,7 +41,7 @@ func (n *Node) requestRound(stamp kv.Stamp) {
 func (n *Node) getRoundDeadline() time.Duration {
 	switch r := &n.rounds; {
 	case r.isRunning && r.isConfirmed:
-		return r.startTime + n.tuning.BatchInterval
+		return r.startTime + n.tuning.BatchInterval/2
 	case r.isRunning:
 		return r.startTime + roundTimeout
 	case r.isBatchReady:
@@ -49,7 +49,7 @@ func (n *Node) getRoundDeadline() time.Duration {
 	case r.isWanted && n.pacer.isPacing:
 		return r.startTime + roundTimeout // the next batch comes sooner, unless the oracle has stalled
 	case r.isWanted:
-		return r.startTime + n.tuning.BatchInterval
+		return r.startTime + n.tuning.ResolveInterval
 	}
 	return host.Forever
 }

@@ -2,14 +2,20 @@ package storage
 
 import (
 	"slices"
+	"time"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/oracle"
 	"github.com/readset/readset/internal/wire"
 )
 
-// maxTimestampRequestCount bounds the requests that wait at the oracle. Each process has one in flight.
-const maxTimestampRequestCount = 1 << 14
+const (
+	// maxTimestampRequestCount bounds the requests that wait at the oracle. Each process has one in flight.
+	maxTimestampRequestCount = 1 << 14
+	// gatherTimeout is how long the batch of one busy node waits for those of the others.
+	gatherTimeout = 2 * time.Millisecond
+)
 
 // systemService is what the leader of the system region does: it is the oracle, and it keeps the
 // directory from which placement plans.
@@ -24,6 +30,13 @@ type systemService struct {
 	probeSequence    uint64
 	isRaisingCeiling bool
 	announcedVersion uint64
+
+	// probeTime is when the requests that arrived since the last probes get theirs.
+	probeTime     time.Duration
+	gatheredCount int
+	// busyNodes have sent a batch in this pacingWindow; busyNodeCount is their number in the last.
+	busyNodes     map[string]bool
+	busyNodeCount int
 }
 
 type timestampRequest struct {
@@ -34,7 +47,10 @@ type timestampRequest struct {
 }
 
 func newSystemService(l *leader) *systemService {
-	return &systemService{leader: l, directory: newDirectory(l), sequence: oracle.NewSequence(l.state.System.Ceiling)}
+	return &systemService{
+		leader: l, directory: newDirectory(l), sequence: oracle.NewSequence(l.state.System.Ceiling),
+		probeTime: host.Forever, busyNodes: map[string]bool{},
+	}
 }
 
 func (s *systemService) stop(failure *wire.Failure) {
@@ -57,6 +73,7 @@ func (s *systemService) receive(to requester, message *wire.Message) {
 			n.replyFailure(to, wire.NewFailure(wire.Failure_OVERLOADED, "the limit of %d waiting timestamp requests is reached", maxTimestampRequestCount))
 		default:
 			s.requests = append(s.requests, timestampRequest{to, count, n.peers.probeSequence + 1})
+			s.scheduleProbes(to.address, body.TimestampsRequest)
 		}
 	case *wire.Message_SystemRequest:
 		s.proposeRequest(body.SystemRequest, func(value uint64, failure *wire.Failure) { n.replyDone(to, value, failure) })
@@ -67,36 +84,58 @@ func (s *systemService) receive(to requester, message *wire.Message) {
 	}
 }
 
+func (s *systemService) scheduleProbes(from string, request *wire.TimestampsRequest) {
+	if request.IsBatch {
+		s.busyNodes[from] = true
+		s.gatheredCount++
+	}
+	delay := time.Duration(0)
+	if (request.IsBatch || request.CanWait && s.node.pacer.isPacing) && s.gatheredCount < s.busyNodeCount {
+		delay = gatherTimeout
+	}
+	s.probeTime = min(s.probeTime, s.node.now+delay)
+}
+
+// getProbeDeadline returns when flush has probes to send. s may be nil.
+func (s *systemService) getProbeDeadline() time.Duration {
+	if s == nil || s.probeTime == host.Forever || s.getConfirmation().Sequence < s.probeSequence {
+		return host.Forever
+	}
+	return s.probeTime
+}
+
 func (l *leader) proposeRequest(request *wire.SystemRequest, onApplied func(uint64, *wire.Failure)) {
 	l.propose(&wire.Command{Body: &wire.Command_System{System: request}}, onApplied)
 }
 
 func (s *systemService) flush() {
 	s.announceClusterInfo()
+	if s.node.now >= s.getProbeDeadline() {
+		s.sendProbes()
+	}
 	if len(s.requests) == 0 {
 		return
 	}
 	n, system, confirmed, clock := s.node, s.state.System, s.getConfirmation().Sequence, s.getQuorumClock()
 	s.sequence.SkipTo(system.SkippedTo)
+	newest := &wire.Stamp{CatalogVersion: system.CatalogVersion} // shared by the answers, which are sent later
 	for len(s.requests) > 0 && s.requests[0].probeSequence <= confirmed {
 		first, isIssued := s.sequence.Issue(s.requests[0].count, clock, system.Ceiling)
 		if !isIssued {
 			break
 		}
+		newest.Timestamp = s.sequence.GetLast()
 		stamp := &wire.Stamp{Timestamp: first, CatalogVersion: system.CatalogVersion}
-		n.reply(s.requests[0].to, &wire.Message{Body: &wire.Message_Timestamps{Timestamps: &wire.Timestamps{First: stamp}}})
+		n.reply(s.requests[0].to, &wire.Message{Body: &wire.Message_Timestamps{Timestamps: &wire.Timestamps{First: stamp, Newest: newest}}})
 		s.requests = s.requests[1:]
 	}
 	s.raiseCeiling(clock)
-	if len(s.requests) > 0 && confirmed >= s.probeSequence && s.requests[len(s.requests)-1].probeSequence > s.probeSequence {
-		s.sendProbes()
-	}
 }
 
 func (s *systemService) sendProbes() {
 	n := s.node
 	n.peers.probeSequence++
-	s.probeSequence = n.peers.probeSequence
+	s.probeSequence, s.probeTime, s.gatheredCount = n.peers.probeSequence, host.Forever, 0
 	for _, m := range s.members {
 		if m.peer != nil && !m.IsLearner && m.isLive() {
 			n.sendProbe(m.peer)
@@ -144,4 +183,8 @@ func (s *systemService) announceClusterInfo() {
 func (s *systemService) tick() {
 	s.raiseCeiling(s.getQuorumClock())
 	s.directory.tick()
+	if s.node.isDue(pacingWindow) {
+		s.busyNodeCount = len(s.busyNodes)
+		clear(s.busyNodes)
+	}
 }

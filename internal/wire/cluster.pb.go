@@ -77,6 +77,8 @@ func (StoreRecord_State) EnumDescriptor() ([]byte, []int) {
 type TimestampsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	CanWait       bool                   `protobuf:"varint,2,opt,name=can_wait,json=canWait,proto3" json:"can_wait,omitempty"` // for the next batch of a busy node
+	IsBatch       bool                   `protobuf:"varint,3,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"` // the other busy nodes are about to ask too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,9 +120,24 @@ func (x *TimestampsRequest) GetCount() uint32 {
 	return 0
 }
 
+func (x *TimestampsRequest) GetCanWait() bool {
+	if x != nil {
+		return x.CanWait
+	}
+	return false
+}
+
+func (x *TimestampsRequest) GetIsBatch() bool {
+	if x != nil {
+		return x.IsBatch
+	}
+	return false
+}
+
 type Timestamps struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         *Stamp                 `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	Newest        *Stamp                 `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"` // of all that were issued at the same time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +175,13 @@ func (*Timestamps) Descriptor() ([]byte, []int) {
 func (x *Timestamps) GetFirst() *Stamp {
 	if x != nil {
 		return x.First
+	}
+	return nil
+}
+
+func (x *Timestamps) GetNewest() *Stamp {
+	if x != nil {
+		return x.Newest
 	}
 	return nil
 }
@@ -1323,12 +1347,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\areadset\x1a\n" +
 	"data.proto\x1a\n" +
-	"feed.proto\")\n" +
+	"feed.proto\"_\n" +
 	"\x11TimestampsRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\"2\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x19\n" +
+	"\bcan_wait\x18\x02 \x01(\bR\acanWait\x12\x19\n" +
+	"\bis_batch\x18\x03 \x01(\bR\aisBatch\"Z\n" +
 	"\n" +
 	"Timestamps\x12$\n" +
-	"\x05first\x18\x01 \x01(\v2\x0e.readset.StampR\x05first\":\n" +
+	"\x05first\x18\x01 \x01(\v2\x0e.readset.StampR\x05first\x12&\n" +
+	"\x06newest\x18\x02 \x01(\v2\x0e.readset.StampR\x06newest\":\n" +
 	"\tBootstrap\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"\x14\n" +
 	"\x12ClusterInfoRequest\"\x86\x03\n" +
@@ -1462,29 +1489,30 @@ var file_cluster_proto_goTypes = []any{
 }
 var file_cluster_proto_depIdxs = []int32{
 	19, // 0: readset.Timestamps.first:type_name -> readset.Stamp
-	20, // 1: readset.ClusterInfo.system_region:type_name -> readset.Region
-	6,  // 2: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
-	7,  // 3: readset.ClusterInfo.garbage_holds:type_name -> readset.GarbageHold
-	0,  // 4: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
-	6,  // 5: readset.SystemRequest.join:type_name -> readset.StoreRecord
-	6,  // 6: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
-	9,  // 7: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
-	7,  // 8: readset.SystemRequest.hold_garbage:type_name -> readset.GarbageHold
-	15, // 9: readset.StoreReport.regions:type_name -> readset.RegionReport
-	21, // 10: readset.StoreReport.holds:type_name -> readset.Hold
-	13, // 11: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
-	13, // 12: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
-	20, // 13: readset.RegionReport.region:type_name -> readset.Region
-	5,  // 14: readset.Status.info:type_name -> readset.ClusterInfo
-	18, // 15: readset.Status.stores:type_name -> readset.StoreStatus
-	15, // 16: readset.Status.regions:type_name -> readset.RegionReport
-	6,  // 17: readset.StoreStatus.record:type_name -> readset.StoreRecord
-	12, // 18: readset.StoreStatus.report:type_name -> readset.StoreReport
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 1: readset.Timestamps.newest:type_name -> readset.Stamp
+	20, // 2: readset.ClusterInfo.system_region:type_name -> readset.Region
+	6,  // 3: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
+	7,  // 4: readset.ClusterInfo.garbage_holds:type_name -> readset.GarbageHold
+	0,  // 5: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
+	6,  // 6: readset.SystemRequest.join:type_name -> readset.StoreRecord
+	6,  // 7: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
+	9,  // 8: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
+	7,  // 9: readset.SystemRequest.hold_garbage:type_name -> readset.GarbageHold
+	15, // 10: readset.StoreReport.regions:type_name -> readset.RegionReport
+	21, // 11: readset.StoreReport.holds:type_name -> readset.Hold
+	13, // 12: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
+	13, // 13: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
+	20, // 14: readset.RegionReport.region:type_name -> readset.Region
+	5,  // 15: readset.Status.info:type_name -> readset.ClusterInfo
+	18, // 16: readset.Status.stores:type_name -> readset.StoreStatus
+	15, // 17: readset.Status.regions:type_name -> readset.RegionReport
+	6,  // 18: readset.StoreStatus.record:type_name -> readset.StoreRecord
+	12, // 19: readset.StoreStatus.report:type_name -> readset.StoreReport
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

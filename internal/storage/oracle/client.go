@@ -19,6 +19,12 @@ const (
 // a caller never joins a request that was already sent, so every stamp is issued after its caller
 // asked. A Client is not safe for concurrent use, and does no I/O but through send.
 type Client struct {
+	// CanWait lets a busy oracle answer with its next batch. It suits a caller that then waits for
+	// frontiers, which advance with the same batch.
+	CanWait bool
+	// IsBatch lets the oracle wait briefly for the other busy nodes, to answer them together.
+	IsBatch bool
+
 	send          func(address string, message *wire.Message)
 	newRequestID  func() uint64
 	info          *wire.ClusterInfo
@@ -57,9 +63,6 @@ func (c *Client) Request(callback func(kv.Stamp)) {
 // GetPendingCount returns the number of callbacks that have no stamp yet, for callers to bound.
 func (c *Client) GetPendingCount() int { return len(c.waiting) + len(c.inFlight) }
 
-// HasRequestInFlight reports whether Flush would hold back the callbacks that are queued.
-func (c *Client) HasRequestInFlight() bool { return len(c.inFlight) > 0 }
-
 // Flush sends the next request, or repeats an unanswered one. Call it after Request and Receive,
 // and every few tens of milliseconds.
 func (c *Client) Flush(now time.Duration) {
@@ -81,10 +84,11 @@ func (c *Client) Flush(now time.Duration) {
 }
 
 func (c *Client) sendRequest(address string) {
+	request := &wire.TimestampsRequest{Count: uint32(len(c.inFlight)), CanWait: c.CanWait, IsBatch: c.IsBatch}
 	c.send(address, &wire.Message{
 		RequestId: c.requestID,
 		ClusterId: c.info.ClusterId,
-		Body:      &wire.Message_TimestampsRequest{TimestampsRequest: &wire.TimestampsRequest{Count: uint32(len(c.inFlight))}},
+		Body:      &wire.Message_TimestampsRequest{TimestampsRequest: request},
 	})
 }
 
