@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// MaxReadKeyCount and MaxReadBytes bound the memory of any run. Functions reach the lower limits
+	// maxReadKeyCount and maxReadBytes bound the memory of any run. Functions reach the lower limits
 	// of package table first, which do not count index entries or keys.
-	MaxReadKeyCount = 4_000_000
-	MaxReadBytes    = 512 << 20
+	maxReadKeyCount = 4_000_000
+	maxReadBytes    = 512 << 20
 
 	// maxBoundBytes leaves room for the successor of the longest key.
 	maxBoundBytes = kv.MaxKeyBytes + 1
@@ -303,10 +303,10 @@ func (s *Snapshot) countPair(key, value []byte) bool {
 func (s *Snapshot) checkLimits() bool {
 	switch {
 	case s.err != nil:
-	case s.keyCount > MaxReadKeyCount:
-		s.err = function.NewError(function.CodeLimitExceeded, "function read more than the limit of %d rows and index entries", MaxReadKeyCount)
-	case s.byteCount > MaxReadBytes || s.fetchedBytes > MaxReadBytes:
-		s.err = function.NewError(function.CodeLimitExceeded, "function read more than the limit of %d bytes", MaxReadBytes)
+	case s.keyCount > maxReadKeyCount:
+		s.err = function.NewError(function.CodeLimitExceeded, "function read more than the limit of %d rows and index entries", maxReadKeyCount)
+	case s.byteCount > maxReadBytes || s.fetchedBytes > maxReadBytes:
+		s.err = function.NewError(function.CodeLimitExceeded, "function read more than the limit of %d bytes", maxReadBytes)
 	}
 	return s.err == nil
 }

@@ -76,7 +76,8 @@ func (e executors) execute(t *testing.T, serverIndex int, name, key string) stri
 	}
 }
 
-func (e executors) executeConcurrently(t *testing.T, count int, name, key string) map[string]int {
+func (e executors) executeConcurrently(t *testing.T, name, key string) map[string]int {
+	const count = 500
 	values := make([]string, count)
 	var group sync.WaitGroup
 	for index := range count {
@@ -93,10 +94,10 @@ func (e executors) executeConcurrently(t *testing.T, count int, name, key string
 func TestContentionOnRealStorage(t *testing.T) {
 	servers := startExecutors(t)
 	t.Run("500 claims of one row", func(t *testing.T) {
-		require.Equal(t, map[string]int{"true": 1, "": 499}, servers.executeConcurrently(t, 500, "claim", "load"))
+		require.Equal(t, map[string]int{"true": 1, "": 499}, servers.executeConcurrently(t, "claim", "load"))
 	})
 	t.Run("hot counter", func(t *testing.T) {
-		require.Len(t, servers.executeConcurrently(t, 500, "increment", "counter"), 500)
+		require.Len(t, servers.executeConcurrently(t, "increment", "counter"), 500)
 	})
 	t.Run("large transaction among small ones", func(t *testing.T) {
 		const writerCount, largeCount = 12, 3

@@ -177,14 +177,14 @@ func TestStaleCacheIsCaughtByValidation(t *testing.T) {
 
 func TestConcurrentClaimsHaveOneWinner(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		require.Equal(t, map[string]int{"true": 1, "": 499}, executors{f.Executor}.executeConcurrently(t, 500, "claim", "a"))
+		require.Equal(t, map[string]int{"true": 1, "": 499}, executors{f.Executor}.executeConcurrently(t, "claim", "a"))
 		require.EqualValues(t, 500, f.store.commitCount.Load())
 	})
 }
 
 func TestHotCounterTakesOneAttemptPerIncrement(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		require.Len(t, executors{f.Executor}.executeConcurrently(t, 500, "increment", "a"), 500)
+		require.Len(t, executors{f.Executor}.executeConcurrently(t, "increment", "a"), 500)
 		require.EqualValues(t, 500, f.store.commitCount.Load())
 		f.requireValue(t, newRequest("increment", "a"), "501")
 	})

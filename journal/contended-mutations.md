@@ -1,0 +1,39 @@
+# Contended mutations
+
+## Problem
+
+Of n optimistic transactions that update one row, one commits. Retrying them all makes n²/2 attempts.
+
+## Snapshot
+
+A first attempt reads the cache at the lowest frontier, at most 500 ms back, so it needs no round trip before its commit.
+Reading the newest cached version of each key instead would be unsafe: validation looks only above the snapshot, and a commit
+between a key's frontier and that snapshot may not have been delivered. A snapshot that narrows as the run proceeds would be
+fresher, but one miss forces all later reads to storage.
+
+## A queue per key
+
+Transactions on one server that read and write the same key take turns. The next one runs at the commit timestamp of the last,
+with no oracle request. One that finds nothing to write, such as a losing claim, leaves the queue before it commits its request
+record. On an in-memory store, 500 claims and 500 increments each take exactly 500 commit attempts.
+
+A holder may be stuck on a stalled region that the others do not use, so waiting needs a bound. 300 increments of one row on
+three storage nodes, on a busy shared VM, three runs each:
+
+| Policy | Servers | ms per increment | Conflicts per increment |
+|---|---|---|---|
+| Either | 1 | 4.6-4.8 | 0 |
+| All waiters leave when a holder has taken 250 ms | 3 | 9.1, 10.4, 5.7 | 32, 46, 22 |
+| Only the first waiter replaces a holder, and only one stuck in a single attempt | 3 | 5.1, 5.3, 5.1 | 1.2, 1.4, 1.0 |
+
+The first policy looked harmless, but wait-die lets one server's older transactions win for a long time. Another server's holder
+then timed out while it was retrying properly, and its whole queue stormed storage. The timeout now halves with each stuck holder
+in a row, so any number of them delays the next transaction by about a second.
+
+On the same cluster, 500 concurrent claims from three servers took 60-110 ms in all. Three transactions of 10,000 rows among
+twelve writers of those rows took 0.9-1.8 s in all, through `Store.Reserve` after two conflicts.
+
+## Not done
+
+A hot row commits once per read and commit latency. Running the queued mutations of one key as a single transaction would
+multiply that, but needs several request records in one commit.
