@@ -24,6 +24,7 @@ var scriptedScenarios = []scenario{
 	{"deposed-oracle", useFixedLayout, func(w *world) { l := w.arrangeRegions(); w.runDeposedLeader(l.c, false) }},
 	{"blocked-first-entry", useFixedLayout, runBlockedFirstEntry},
 	{"removal-with-pending-proposals", useFixedLayout, runRemovalWithPendingProposals},
+	{"abandoned-leader", useFixedLayout, runAbandonedLeader},
 	{"leadership-on-slow-disk", useFixedLayout, runLeadershipOnSlowDisk},
 	{"oracle-returns", useFixedLayout, runOracleReturns},
 	{"oracle-ceiling", useFixedLayout, runOracleCeiling},
@@ -41,6 +42,7 @@ var scriptedScenarios = []scenario{
 	{"decommission", useFixedLayout, runDecommission},
 	{"expired-requests", useSmallLimits, runExpiredRequests},
 	{"subscription-churn", useHeavyWrites, func(w *world) { w.sleep(3 * time.Second) }},
+	{"faults-while-batching", useBusyNodes, runFaultsWhileBatching},
 	{"herd", useManySubscribers, func(w *world) { w.runNodeFault(choose(w, nodeFaults...), w.chooseNode(), time.Second) }},
 	{"reconnect-storm", useManySubscribers, runReconnectStorm},
 	{"overload", useManySubscribers, runOverload},
@@ -56,7 +58,14 @@ func useFixedLayout(w *world) {
 func useHeavyWrites(w *world) {
 	w.config.mutatorCount, w.config.maxThinkTime, w.config.syncDelay = 8, 10*time.Millisecond, 100*time.Microsecond
 	w.config.subscriberCount, w.config.advanceProbability, w.config.maxComputeTime = 30, 0.5, time.Millisecond
-	w.config.tuning.BatchInterval, w.config.tuning.MaxRegionBytes = time.Microsecond, 0
+	w.config.tuning.BatchInterval, w.config.tuning.MaxRegionBytes = 500*time.Microsecond, 0
+}
+
+// useBusyNodes has enough commits per node that nodes pace them in batches.
+func useBusyNodes(w *world) {
+	w.config.nodeCount, w.config.replicationFactor, w.config.splitCount = 3, 3, choose(w, 0, 3)
+	w.config.mutatorCount, w.config.maxThinkTime, w.config.syncDelay = 12, 10*time.Millisecond, time.Millisecond
+	w.config.tuning.MaxRegionBytes, w.config.tuning.MaxRegionWritesPerSecond = 0, 0
 }
 
 func useSingleNode(w *world) { w.config.nodeCount, w.config.replicationFactor = 1, 1 }

@@ -148,6 +148,18 @@ func runRemovalWithPendingProposals(w *world) {
 	w.moveRegion(l.rowRegionID, l.d, l.e, l.b)
 }
 
+// runAbandonedLeader moves a region off all its stores while its leader is cut off. No replica is left
+// to tell that leader of a higher term.
+func runAbandonedLeader(w *world) {
+	l := w.arrangeRegions()
+	defer w.beginOutage(history.Outage{})()
+	heal := w.isolate(l.a.address, dropVerdict)
+	w.moveRegion(l.rowRegionID, l.d, l.e, l.b)
+	w.moveRegion(l.rowRegionID, l.d, l.e, l.c)
+	w.sleep(2 * time.Second)
+	heal()
+}
+
 func runLeadershipOnSlowDisk(w *world) {
 	l := w.arrangeRegions()
 	l.b.engine.SetSyncDelay(choose(w, 50*time.Millisecond, 450*time.Millisecond))

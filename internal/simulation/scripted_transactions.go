@@ -112,3 +112,12 @@ func runExpiredRequests(w *world) {
 		return w.expiredCount >= 20
 	})
 }
+
+func runFaultsWhileBatching(w *world) {
+	defer w.startAdministration(500 * time.Millisecond)()
+	defer w.beginOutage(history.Outage{})()
+	for range 3 {
+		w.runAnyFault(w.DrawDuration(0, time.Second))
+		w.sleep(300 * time.Millisecond)
+	}
+}
