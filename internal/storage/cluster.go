@@ -15,8 +15,9 @@ const (
 	reportInterval       = 500 * time.Millisecond
 	changeReportInterval = 100 * time.Millisecond
 	// auditSampleSize is how many followers each report asks the system leader to check.
-	auditSampleSize   = 64
-	reportedHoldCount = 8
+	auditSampleSize        = 64
+	reportedHoldCount      = 8
+	abandonedLeaderTimeout = 3 * time.Second
 )
 
 // reporter paces what the node tells the system leader.
@@ -142,6 +143,14 @@ func (n *Node) requestClusterInfo() {
 	}
 }
 
+// isAbandonedLeader reports whether no quorum has followed this leader for long, as when the region has
+// moved to other stores without it. No other leader may be destroyed: its followers would see a live
+// store, and start no election.
+func (r *replica) isAbandonedLeader() bool {
+	return r.role == raft.StateLeader && r.node.now-r.electionTime > abandonedLeaderTimeout &&
+		(r.leader == nil || !r.leader.isClosed(r.node.getTimestampBefore(abandonedLeaderTimeout)))
+}
+
 func (n *Node) newStoreReport() *wire.StoreReport {
 	report := &wire.StoreReport{
 		StoreId: n.getStoreID(), InfoTerm: n.info.SystemTerm, InfoVersion: n.info.Version, IsDiskSlow: n.isSheddingLeaders(),
@@ -157,8 +166,8 @@ func (n *Node) newStoreReport() *wire.StoreReport {
 		isLeading := r.leader != nil && r.hasLiveQuorum()
 		isRemoved := r.state != nil && r.findMemberByID(r.id) == nil
 		isLeaderless := !isLeading && r.leaderPeer == nil
-		// A removed replica that still leads must hand over before it is destroyed.
-		if r.role != raft.StateLeader && (isRemoved || isLeaderless || r.needsAudit || (index+count-n.reporter.auditCursor)%count < auditSampleSize) {
+		isSampled := (index+count-n.reporter.auditCursor)%count < auditSampleSize
+		if r.role != raft.StateLeader && (isRemoved || isLeaderless || r.needsAudit || isSampled) || r.isAbandonedLeader() {
 			r.needsAudit = false
 			report.AuditedReplicas = append(report.AuditedReplicas, &wire.ReplicaName{RegionId: r.regionID, ReplicaId: r.id})
 		}

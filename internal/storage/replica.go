@@ -61,7 +61,8 @@ type replica struct {
 	heartbeatTicksLeft    int
 	isChanged, isTicking  bool
 	isDestroyed           bool
-	needsAudit            bool // it may have been removed
+	needsAudit            bool          // it may have been removed
+	electionTime          time.Duration // when it last became the leader
 	pinnedUntil           time.Duration
 }
 
@@ -239,6 +240,7 @@ func (r *replica) observeRaft() {
 	r.term, r.role, r.leaderID, r.leaderPeer = term, status.RaftState, status.Lead, r.findPeer(status.Lead)
 	switch {
 	case r.role == raft.StateLeader:
+		r.electionTime = r.node.now
 		r.sendHeartbeats()
 	case r.leaderID != raft.None:
 		r.election = election{}
