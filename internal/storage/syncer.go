@@ -14,7 +14,10 @@ const (
 	// slowSyncDuration marks the disk as slow, for slowDiskPenalty. A leader cannot apply an entry
 	// before its own disk has it, so a node with a slow disk hands its leaderships to healthy peers.
 	slowSyncDuration = 300 * time.Millisecond
-	slowDiskPenalty  = 10 * time.Second
+	// So does a run of syncs that each take laggingSyncDuration, once it has lasted laggingRunDuration.
+	laggingSyncDuration = 75 * time.Millisecond
+	laggingRunDuration  = time.Second
+	slowDiskPenalty     = 10 * time.Second
 	// positionSaveInterval is how long a position heard from a peer may stay unsynced on an idle node.
 	positionSaveInterval = 100 * time.Millisecond
 )
@@ -25,7 +28,8 @@ type syncer struct {
 	startedCount, finishedCount uint64
 	startTime                   time.Duration
 	// startTick measures slowness, so that a pause of the whole process is not blamed on its disk.
-	startTick int
+	startTick        int
+	laggingTickCount int // of the current run of lagging syncs
 	// The responses that wait for the sync in flight, and for the one after it.
 	current, next []pendingResponses
 
@@ -97,6 +101,11 @@ func (n *Node) finishSync(err error) {
 	disk.Check(err)
 	s := &n.syncer
 	s.finishedCount++
+	if tickCount := n.tickCount - s.startTick; tickCount >= countTicks(laggingSyncDuration) {
+		s.laggingTickCount += tickCount
+	} else {
+		s.laggingTickCount = 0
+	}
 	n.identity.FinishSync()
 	n.metrics.syncSeconds.Observe((n.now - s.startTime).Seconds())
 	for _, responses := range s.current {
@@ -106,13 +115,15 @@ func (n *Node) finishSync(err error) {
 	s.current = s.current[:0]
 }
 
+func countTicks(duration time.Duration) int { return int(duration / peer.TickInterval) }
+
 func (n *Node) isSheddingLeaders() bool {
 	return n.now < n.syncer.slowUntil || n.syncer.onDrained != nil
 }
 
 func (n *Node) tickSyncer() {
 	s := &n.syncer
-	if s.startedCount > s.finishedCount && n.tickCount-s.startTick >= int(slowSyncDuration/peer.TickInterval) {
+	if s.startedCount > s.finishedCount && (n.tickCount-s.startTick >= countTicks(slowSyncDuration) || s.laggingTickCount >= countTicks(laggingRunDuration)) {
 		if !n.isSheddingLeaders() {
 			n.logger.Warn("disk is slow; handing over leaderships", "syncDuration", n.now-s.startTime)
 		}
