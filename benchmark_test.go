@@ -114,3 +114,22 @@ func BenchmarkInsert(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkArguments(b *testing.B) {
+	app := readset.NewApp()
+	app.Version = "1"
+	readset.Query(app, "loads:ignore", func(*readset.QueryContext, load) (bool, error) { return true, nil })
+	node := catalogtest.StartApp(b, kvtest.NewStore(host.NewSystem()), app)
+	const arguments = `{"id":"load-17","depot":"depot-1","state":"open","rate":1250.75,"shipper":"shipper-3","weight":18000,"description":""}`
+	b.Run("canonicalize", func(b *testing.B) {
+		callee, _, err := node.Find("loads:ignore")
+		require.NoError(b, err)
+		b.ReportAllocs()
+		for b.Loop() {
+			if _, err := callee.CanonicalizeArguments([]byte(arguments)); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	b.Run("run", func(b *testing.B) { runRepeatedly(b, node, "loads:ignore", arguments) })
+}

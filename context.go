@@ -6,6 +6,7 @@ import (
 
 	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/value"
 )
 
 // Context is a *QueryContext or a *MutationContext. It is valid until its function returns, and
@@ -44,6 +45,12 @@ func (c *QueryContext) GetClaim(name string, target any) (exists bool, err error
 	claim, exists := c.getRun().session.GetClaim(name)
 	if !exists {
 		return false, nil
+	}
+	if text, isText := target.(*string); isText {
+		if content, _, isPlain := value.CutPlainString(claim); isPlain {
+			*text = content
+			return true, nil
+		}
 	}
 	if err := codec.Unmarshal([]byte(claim), target); err != nil {
 		return true, fmt.Errorf("claim %q: %w", name, err)

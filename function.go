@@ -73,16 +73,16 @@ func declareFunction[Arguments, Result any](
 	if app.functions[name] != nil {
 		app.recordFailure("function", name, errors.New("it is declared twice"))
 	}
-	validator, err := codec.For[Arguments]().BuildArgumentValidator()
+	argumentCodec, resultCodec := codec.For[Arguments](), codec.For[Result]()
+	validator, err := argumentCodec.BuildArgumentValidator()
 	app.recordFailure("function", name, err)
-	resultCodec := codec.For[Result]()
 	invoke := func(current *run, arguments, dst []byte) (_ []byte, err error) {
 		frame := &struct { // one allocation for all three
 			ctx       MutationContext
 			arguments Arguments
 			result    Result
 		}{}
-		if err := codec.Unmarshal(arguments, &frame.arguments); err != nil {
+		if err := argumentCodec.DecodeArguments(arguments, &frame.arguments); err != nil {
 			return nil, function.NewError(function.CodeInvalidArguments, "args: %v", err)
 		}
 		frame.ctx.run = current

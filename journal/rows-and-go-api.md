@@ -50,6 +50,20 @@ changed result, and emitting stored rows directly when the function did not modi
 Reading the clock on each table call would cost about as much as the call. The time limit therefore counts ticks of a
 timer, and a read only loads the counter.
 
+## Arguments
+
+A server profile of the dispatch workload at scale 0.1 had 5 s of 80 in the JSON library, parsing arguments. Nearly all
+arguments are flat objects of plain strings and numbers, so a small parser takes those and leaves everything else, errors
+included, to the library. Two fuzz tests compare the paths. `BenchmarkArguments`, seven fields, three alternated runs at a
+load average above 100:
+
+| | Before | After |
+|---|---|---|
+| Validate and canonicalize | 3.7, 5.7, 5.7 us; 25 allocations | 0.9, 1.8, 1.9 us; 3 allocations |
+| A whole run of an empty Go function | 1.3, 2.2, 2.2 us; 2 allocations | 1.0, 1.6, 1.7 us; 3 allocations |
+
+The effect on the whole server was not measured.
+
 ## Shapes at ten times the usual size
 
 TypeScript functions through HTTP on `readset dev`, one run each, under the same load.

@@ -87,3 +87,19 @@ func TestTypesLeftToTheLibrary(t *testing.T) {
 	_, err := For[float64]().AppendJSON(nil, new(math.NaN()))
 	require.ErrorContains(t, err, "NaN")
 }
+
+func FuzzDecodeArgumentsMatchesLibrary(f *testing.F) {
+	f.Add(`{"Untagged":-3,"inner":"a","optional":"b","ratio":0.1,"small":7,"text":""}`)
+	f.Add(`{"bytes":"AQI=","small":300}`)
+	f.Add(`{"nested":{"flag":true},"text":"\u00e9"}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		tree, err := value.ParseTree([]byte(text))
+		if err != nil {
+			return
+		}
+		var expected, actual sample
+		canonical := value.AppendTree(nil, tree)
+		require.Equal(t, Unmarshal(canonical, &expected), For[sample]().DecodeArguments(canonical, &actual))
+		require.Equal(t, expected, actual)
+	})
+}

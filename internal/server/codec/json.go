@@ -53,6 +53,26 @@ func (t Typed[T]) AppendJSON(dst []byte, source *T) ([]byte, error) {
 	return t.appendJSON(dst, unsafe.Pointer(source), 0)
 }
 
+// DecodeArguments is Unmarshal for canonical arguments. *target must be zero.
+func (t Typed[T]) DecodeArguments(arguments []byte, target *T) error {
+	if t.kind == reflect.Struct && t.storeFlatObject(string(arguments), unsafe.Pointer(target)) {
+		return nil
+	}
+	*target = *new(T)
+	return Unmarshal(arguments, target)
+}
+
+func (c *Codec) storeFlatObject(text string, target unsafe.Pointer) bool {
+	members, isFlat := value.ParseFlatObject(make([]value.Member, 0, value.MaxFlatMemberCount), text)
+	for _, member := range members {
+		declared := c.findField(member.Name)
+		if declared == nil || declared.codec.store(&member.Value, unsafe.Add(target, declared.offset)) != nil {
+			return false
+		}
+	}
+	return isFlat
+}
+
 // Marshal encodes a value whose type is not known in advance.
 func Marshal(source any) ([]byte, error) { return json.Marshal(source, libraryOptions) }
 

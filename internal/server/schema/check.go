@@ -56,6 +56,39 @@ func (v *Validator) CanonicalizeArguments(arguments []byte) ([]byte, error) {
 	if len(arguments) == 0 {
 		arguments = []byte("{}")
 	}
+	if canonical := v.canonicalizeFlatObject(arguments); canonical != nil {
+		return canonical, nil
+	}
+	return v.canonicalizeObject(arguments)
+}
+
+// canonicalizeFlatObject returns what canonicalizeObject does, or nil to leave the case to it.
+func (v *Validator) canonicalizeFlatObject(arguments []byte) []byte {
+	members, isFlat := value.ParseFlatObject(make([]value.Member, 0, value.MaxFlatMemberCount), string(arguments))
+	if !isFlat || v.Type != TypeObject {
+		return nil
+	}
+	matchCount := 0 // below len(members) if a name is undeclared or repeated
+	for _, field := range v.Fields {
+		position := slices.IndexFunc(members, func(member value.Member) bool { return member.Name == field.Name })
+		if position >= 0 && field.Validator.acceptsScalar(members[position].Value) {
+			matchCount++
+		} else if !field.IsOptional {
+			return nil
+		}
+	}
+	if matchCount < len(members) {
+		return nil
+	}
+	slices.SortFunc(members, func(a, b value.Member) int { return strings.Compare(a.Name, b.Name) })
+	canonical := append(make([]byte, 0, len(arguments)), '{')
+	for _, member := range members {
+		canonical = append(member.Value.AppendJSON(append(value.AppendString(canonical, member.Name), ':')), ',')
+	}
+	return value.CloseList(canonical, '}')
+}
+
+func (v *Validator) canonicalizeObject(arguments []byte) ([]byte, error) {
 	object, err := parseObject(arguments)
 	if err != nil {
 		return nil, function.NewError(function.CodeInvalidArguments, "args: %v", err)

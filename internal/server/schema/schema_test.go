@@ -136,6 +136,25 @@ func FuzzValidator(f *testing.F) {
 	})
 }
 
+func FuzzFlatArgumentsMatchGeneralPath(f *testing.F) {
+	for _, arguments := range []string{
+		`{"state":"open","id":"a","count":3}`, `{"id":"a","id":"b"}`, `{"id":"a","count":1.5}`, `{"id":"a","count":0x1p2}`,
+		`{"id":"a","state":-0}`, `{"id":"a",}`, `{"id":"a"}}`, `{"id":"a\"}`, `{"id":"a","z":true}`, `{}`, `}`,
+	} {
+		f.Add([]byte(arguments))
+	}
+	validator, err := ParseValidator([]byte(argumentsValidator))
+	require.NoError(f, err)
+	require.NotNil(f, validator.canonicalizeFlatObject([]byte(`{"state":0,"id":"a"}`)))
+	f.Fuzz(func(t *testing.T, arguments []byte) {
+		if actual := validator.canonicalizeFlatObject(arguments); actual != nil {
+			expected, err := validator.canonicalizeObject(arguments)
+			require.NoError(t, err)
+			require.Equal(t, string(expected), string(actual))
+		}
+	})
+}
+
 func FuzzDefinition(f *testing.F) {
 	f.Add([]byte(`{"tables":[{"name":"t","fields":[{"name":"a","validator":{"type":"number"}}],"indexes":[{"name":"i","fields":["a"]}]}]}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
