@@ -22,7 +22,7 @@ const (
 )
 
 // maxImmediatePushes is the number of subscribers of one change above which the rest are queued.
-const maxImmediatePushes = 256
+const maxImmediatePushes = 4096
 
 // slot is the send state of one subscription: the newest result, and what the client last got. A
 // newer result overwrites an unsent one, so a slow reader costs two values however far behind it
