@@ -358,7 +358,7 @@ func TestIncompleteRequestsShareABudget(t *testing.T) {
 }
 
 func TestFlushQueueDeliversToEverySubscriberOnce(t *testing.T) {
-	const socketCount, subscriptionsPerSocket = 4, 300
+	const socketCount, subscriptionsPerSocket = 4, maxImmediatePushes / 3
 	s := startServer(t, newStore())
 	sockets := make([]*rawSocket, socketCount)
 	for index := range sockets {

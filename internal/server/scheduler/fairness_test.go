@@ -175,3 +175,24 @@ func TestTimeoutOfOneIdentityDoesNotFailAnother(t *testing.T) {
 		require.Equal(t, "done", other.getEvents()[0])
 	})
 }
+
+func TestWritesToAQueryWithVeryManySubscribersArePaced(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		for range minPacedCount - 1 {
+			_, err := f.Subscribe(newRequest("get", "a"), &recorder{t: t})
+			require.NoError(t, err)
+		}
+		r := f.subscribe(newRequest("get", "a"))
+		sleepFor(time.Second)
+		f.write("a", "first")
+		require.Equal(t, "first", r.getEvents()[1], "a single write is not delayed")
+		for index := range 100 {
+			f.commit("a", strconv.Itoa(index))
+			sleepFor(time.Millisecond)
+		}
+		sleepFor(minPacedCount * pacingPerSubscriber)
+		events := r.getEvents()
+		require.Len(t, events, 2+4) // 100 ms of writes, and a delay of 29 ms
+		require.Equal(t, "99", events[len(events)-1])
+	})
+}

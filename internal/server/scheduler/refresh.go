@@ -25,6 +25,12 @@ const (
 	maxFailureDelay   = 10 * time.Second
 	// fanOutChunkSize is the number of sinks that one job calls.
 	fanOutChunkSize = 64
+	// After a fan-out to minPacedCount subscribers or more, the query's next refresh is delayed by
+	// pacingPerSubscriber for each. Repeated writes to a hot row then coalesce, instead of taking
+	// every processor and queueing results in the clients' sockets. See journal/pushes.md.
+	minPacedCount       = 4096
+	pacingPerSubscriber = 7 * time.Microsecond
+	maxPacingDelay      = 500 * time.Millisecond
 )
 
 // refresh is one attempt to give a query a new label. It holds copies of the query's fields, for
@@ -277,9 +283,29 @@ func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled l
 				u.deliverResult(labeled)
 			}
 			if remainingCount.Add(-int64(len(chunk))) == 0 {
-				s.fanOut(q, nil, labeled, pending)
+				s.endFanOut(q, len(recipients), labeled, pending)
 			}
 		}))
+	}
+}
+
+func (s *Scheduler) endFanOut(q *query, recipientCount int, labeled labeledResult, pending *registration) {
+	if recipientCount < minPacedCount {
+		s.fanOut(q, nil, labeled, pending)
+		return
+	}
+	q.mutex.Lock()
+	s.recordPush(q, labeled.label)
+	q.mutex.Unlock()
+	delay := min(time.Duration(recipientCount)*pacingPerSubscriber, maxPacingDelay)
+	s.host.AfterFunc(delay, func() { s.fanOut(q, nil, labeled, pending) })
+}
+
+// recordPush requires q.mutex.
+func (s *Scheduler) recordPush(q *query, label kv.Stamp) {
+	if q.firstChangedAt != 0 && q.firstChangedAt <= label.Timestamp {
+		s.metrics.recordPush(s.host.WallClock(), q.firstChangedAt)
+		q.firstChangedAt = 0
 	}
 }
 
@@ -292,10 +318,7 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	if q.isRemoved.Load() {
 		return
 	}
-	if q.firstChangedAt != 0 && q.firstChangedAt <= label.Timestamp {
-		s.metrics.recordPush(s.host.WallClock(), q.firstChangedAt)
-		q.firstChangedAt = 0
-	}
+	s.recordPush(q, label)
 	if missed.stamp.Timestamp != 0 {
 		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
 		s.scheduleChange(q, missed, &cause{}, false)
