@@ -29,6 +29,31 @@ test("mutations go one at a time, and each retry repeats the request id and home
   assert.equal((await second).timestamp, 11);
 });
 
+test("a refused home is forgotten, but a request in doubt keeps it", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  const replies = Promise.all([client.mutate("m:m"), client.mutate("m:m"), client.mutate("m:m"), client.mutate("m:m")]);
+  const sendReply = (id: number | undefined, home?: number) =>
+    connection.send({ type: "reply", id, timestamp: 1, home, value: null });
+  await sendReply((await connection.receive()).id, 42);
+
+  const refused = await connection.receive();
+  await connection.send(makeErrorLine(refused.id, "invalid_request"));
+  const replacement = await connection.receive();
+  assert.deepEqual([refused["home"], replacement["home"]], [42, undefined]);
+  assert.notEqual(replacement["requestId"], refused["requestId"]);
+  await sendReply(replacement.id, 43);
+
+  const inDoubt = await connection.receive();
+  for (const code of ["outcome_unknown", "unavailable"]) {
+    await connection.send(makeErrorLine(inDoubt.id, code));
+    assert.deepEqual(await connection.receive(), { ...inDoubt, home: 43 });
+  }
+  await sendReply(inDoubt.id);
+  const last = await connection.receive();
+  assert.equal(last["home"], undefined);
+  await Promise.all([sendReply(last.id), replies]);
+});
+
 test("a refusal after an attempt in doubt is reported as outcome_unknown", async (t) => {
   const { client, connection } = await connectToMock(t);
   for (const [firstCode, expectedCode] of [

@@ -48,7 +48,7 @@ test("a delta may have many splices, and an invalid one is refused", () => {
 });
 
 test("a silent socket is abandoned, and the subscription resumes on the next server", async (t) => {
-  const [silent, healthy] = [await startMockServer(t, { heartbeatIntervalMs: 400 }), await startMockServer(t)];
+  const [silent, healthy] = [await startMockServer(t, { heartbeatIntervalMs: 600 }), await startMockServer(t)];
   const client = createClient(t, { urls: [silent.url, healthy.url] });
   const subscription = client.subscribe(api.logs.read, { id: "a" });
   const first = await silent.accept();

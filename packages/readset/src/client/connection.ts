@@ -9,6 +9,8 @@ const CONNECT_TIMEOUT_MS = 3000;
 const STABLE_CONNECTION_MS = 5000;
 /** A server that reports only failures for this long may be cut off from storage, so the next one is tried. */
 const PROGRESS_TIMEOUT_MS = 10_000;
+/** A socket that is silent for this many heartbeat intervals is dead. */
+const SILENT_INTERVAL_COUNT = 1.75;
 const MAX_TIMEOUT_FACTOR = 16;
 const TOKEN_RETRY_MS = 1000;
 const TOKEN_REFRESH_MARGIN_MS = 60_000;
@@ -160,7 +162,7 @@ export class Connection {
         if (line.version !== PROTOCOL_VERSION) {
           throw new Error(`its version is ${line.version}, and this client supports ${PROTOCOL_VERSION}`);
         }
-        attempt.silenceTimeoutMs = 2.5 * line.heartbeatIntervalMs;
+        attempt.silenceTimeoutMs = SILENT_INTERVAL_COUNT * line.heartbeatIntervalMs;
         if (attempt.token === "") this.#markConnected(attempt);
         break;
       case "authenticated":
@@ -175,7 +177,7 @@ export class Connection {
         this.#timeoutFactor = 1;
         break;
       case "drain":
-        this.#failOver(attempt, new ReadsetError("unavailable", `${this.url} is shutting down`));
+        this.#failOver(attempt, new ReadsetError("unavailable", `${this.url} asked its clients to move`));
         break;
       case "error":
         this.#needsFreshToken = line.error.code === "unauthenticated";

@@ -1,7 +1,7 @@
 import { v7 as createRequestId } from "uuid";
 import { getBackoffMs } from "./backoff.js";
 import type { Connection } from "./connection.js";
-import { ReadsetError, toError } from "./errors.js";
+import { ReadsetError, toError, type ErrorCode } from "./errors.js";
 import { decodeError, type AddressedLine, type ClientLine } from "./protocol.js";
 import type { Reply } from "./types.js";
 
@@ -36,7 +36,7 @@ interface PendingRequest extends RequestOptions {
 
 /**
  * Retries requests until they have an answer. Queries run concurrently. A mutation is sent only when every earlier one
- * has an answer, and all its attempts carry one request id, so mutations take effect once and in order.
+ * has an answer, and attempts that may commit carry one request id, so mutations take effect once and in order.
  */
 export class RequestQueue {
   readonly #requests = new Map<number, PendingRequest>();
@@ -89,7 +89,9 @@ export class RequestQueue {
     const request = this.#requests.get(line.id);
     if (!request || (line.type !== "reply" && line.type !== "error")) return;
     request.isInFlight = false;
-    if (line.type === "reply") {
+    if (line.type === "error" && this.#dropHome(request, line.error.code)) {
+      this.#send(request);
+    } else if (line.type === "reply") {
       if (line.home) this.#homesByFunction.set(request.line.function, line.home);
       this.#settle(request, { value: line.value, timestamp: line.timestamp });
     } else if (line.timestamp !== undefined || line.error.code === "request_expired") {
@@ -110,6 +112,19 @@ export class RequestQueue {
 
   close(): void {
     this.#abandon([...this.#requests.values()], new ReadsetError("closed", "the client is closed"));
+  }
+
+  /**
+   * Forgets a home that may be a region that is down, or that a restored cluster lacks. If no attempt can have
+   * committed, it also turns `request` into a new one without a home, and returns true.
+   */
+  #dropHome({ line, isInDoubt }: PendingRequest, code: ErrorCode): boolean {
+    if (line.home === undefined || (code !== "unavailable" && code !== "invalid_request")) return false;
+    this.#homesByFunction.delete(line.function);
+    if (isInDoubt) return false;
+    delete line.home;
+    line.requestId = createRequestId();
+    return true;
   }
 
   #getFirstMutation(): PendingRequest | undefined {
