@@ -89,13 +89,14 @@ type chaos struct {
 // injection is one execution of a fault.
 type injection struct {
 	*chaos
-	fault     fault
-	detail    string
-	startTime history.Time
-	status    *testbed.Status // just before the fault
-	window    *checker.Window
-	whole     period
-	recovery  time.Duration
+	fault        fault
+	detail       string
+	startTime    history.Time
+	status       *testbed.Status // just before the fault
+	window       *checker.Window
+	whole        period
+	recovery     time.Duration
+	missedBounds []string
 	// isolation is the part of a majority loss after the failovers, and aftermath is the period that
 	// starts 10 s after an overload. Each is nil for other faults.
 	isolation, aftermath *period
@@ -269,7 +270,10 @@ func (i *injection) judge(findings *checker.Findings, report *ChaosReport) Fault
 		report.requireAtMost(name+"p99 delivery 10 s after its end", summarize(delivery).P99, normalLatency)
 	}
 	if count := statistics.UnannouncedDelayCount; count > 0 {
-		report.MissedBounds = append(report.MissedBounds, fmt.Sprintf("%s%d updates were over 4 s late with no notice of staleness", name, count))
+		i.missedBounds = append(i.missedBounds, fmt.Sprintf("%d updates were over 4 s late with no notice of staleness", count))
+	}
+	for _, missed := range i.missedBounds {
+		report.MissedBounds = append(report.MissedBounds, name+missed)
 	}
 	return result
 }

@@ -240,7 +240,9 @@ func (i *injection) failWrites(ctx context.Context) error {
 	if err := errors.Join(node.FailWrites(), i.hold(ctx)); err != nil {
 		return err
 	}
-	i.addDetail("stopped by itself: %t", !node.IsRunning())
+	if node.IsRunning() {
+		i.missedBounds = append(i.missedBounds, node.String()+" kept running although its writes failed")
+	}
 	return i.cluster.CrashAndRestart(ctx, node)
 }
 
