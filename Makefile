@@ -1,0 +1,25 @@
+.PHONY: build test test-go test-typescript lint
+
+GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+build:
+	go build -o bin/ ./cmd/...
+
+test: test-go test-typescript
+
+test-go:
+	go test -timeout 30m ./...
+
+test-typescript: node_modules/.package-lock.json
+	npm test
+
+lint: bin/golangci-lint node_modules/.package-lock.json
+	bin/golangci-lint run
+	npm run lint
+	npm run typecheck
+
+bin/golangci-lint:
+	GOBIN="$(CURDIR)/bin" go install $(GOLANGCI_LINT)
+
+node_modules/.package-lock.json: package.json package-lock.json
+	npm ci --no-audit --no-fund
