@@ -64,7 +64,11 @@ func (d *deferredInbox) deferEvent(e event) (isDeferred, mustWake bool) {
 		switch body := message.Body.(type) {
 		case *wire.Message_Prepare:
 			prepareCount++
-		case *wire.Message_Resolve, *wire.Message_FollowFeed:
+		case *wire.Message_FollowFeed:
+		case *wire.Message_Resolve:
+			if body.Resolve.GetCommitTimestamp() == 0 {
+				return false, true // the transaction that won is probably waiting for these locks
+			}
 		case *wire.Message_TimestampsRequest:
 			if !body.TimestampsRequest.GetCanWait() {
 				return false, true
