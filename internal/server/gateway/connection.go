@@ -188,6 +188,12 @@ func (c *connection) handleCall(request *protocol.Request, failure *function.Err
 }
 
 func (c *connection) startRequest(request *protocol.Request) *function.Error {
+	// Refusing here costs no goroutine, and one write for all the refusals of a message.
+	if request.Type == protocol.TypeMutation {
+		if err := c.gateway.config.Executor.CheckAdmission(); err != nil {
+			return toFunctionError(err)
+		}
+	}
 	amount := usage{resourceRequests: 1, resourceArgumentBytes: len(request.Arguments)}
 	if failure := c.gateway.limits.acquire(&c.account, amount); failure != nil {
 		return failure

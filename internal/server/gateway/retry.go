@@ -11,25 +11,42 @@ import (
 
 const (
 	minRetryDelay = 250 * time.Millisecond
-	maxRetryDelay = 5 * time.Second
-	// retrySpacing lets 20,000 refused requests return each second.
-	retrySpacing = 50 * time.Microsecond
+	// recoveryTime is the interval without a refusal after which an overload is taken to be over.
+	recoveryTime = time.Second
+)
+
+// retryPolicy lets one refused request return every spacing, up to maxDelay ahead.
+type retryPolicy struct {
+	spacing, maxDelay time.Duration
+}
+
+var (
+	// Subscriptions are refused several per message, and there are only as many as there are clients.
+	subscriptionRetryPolicy = retryPolicy{spacing: 50 * time.Microsecond, maxDelay: 5 * time.Second}
+	// Refused mutations accumulate for as long as an overload lasts, and each retry costs a socket
+	// read and write. They return at about the rate at which one server commits.
+	requestRetryPolicy = retryPolicy{spacing: 250 * time.Microsecond, maxDelay: 30 * time.Second}
 )
 
 // retryPacer gives each refused request its own time to return. A refusal costs CPU too: with a
 // fixed delay, enough refused clients would keep the server overloaded by their retries alone.
 type retryPacer struct {
-	mutex    sync.Mutex
-	lastTime time.Duration // the latest that was given out
+	mutex       sync.Mutex
+	lastTime    time.Duration // the latest that was given out
+	refusalTime time.Duration // of the latest refusal
 }
 
-func (p *retryPacer) reserveDelay(now time.Duration) time.Duration {
+func (p *retryPacer) reserveDelay(now time.Duration, policy retryPolicy) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.lastTime+retrySpacing > now+maxRetryDelay {
-		return maxRetryDelay - rand.N(maxRetryDelay/2) // every time is taken
+	if now-p.refusalTime > recoveryTime {
+		p.lastTime = now
 	}
-	p.lastTime = max(p.lastTime+retrySpacing, now+minRetryDelay)
+	p.refusalTime = now
+	if p.lastTime+policy.spacing > now+policy.maxDelay {
+		return policy.maxDelay - rand.N(policy.maxDelay/2) // every time is taken
+	}
+	p.lastTime = max(p.lastTime+policy.spacing, now+minRetryDelay)
 	return p.lastTime - now
 }
 
@@ -40,9 +57,9 @@ func (g *Gateway) recordOutcome(requestType string, failure *protocol.Error) {
 	if failure == nil || failure.Code != function.CodeOverloaded {
 		return
 	}
-	pacer := &g.requestRetries
+	pacer, policy := &g.requestRetries, requestRetryPolicy
 	if requestType == protocol.TypeSubscribe {
-		pacer = &g.subscriptionRetries
+		pacer, policy = &g.subscriptionRetries, subscriptionRetryPolicy
 	}
-	failure.RetryAfterMillis = pacer.reserveDelay(g.getTime()).Milliseconds()
+	failure.RetryAfterMillis = pacer.reserveDelay(g.getTime(), policy).Milliseconds()
 }

@@ -9,13 +9,14 @@ import (
 
 func TestRefusedRequestsReturnAtABoundedRate(t *testing.T) {
 	var pacer retryPacer
+	policy := subscriptionRetryPolicy
 	countsBySecond := map[time.Duration]int{}
 	for range 75_000 {
-		countsBySecond[pacer.reserveDelay(0).Truncate(time.Second)/time.Second]++
+		countsBySecond[pacer.reserveDelay(0, policy).Truncate(time.Second)/time.Second]++
 	}
 	require.Equal(t, map[time.Duration]int{0: 15_000, 1: 20_000, 2: 20_000, 3: 20_000}, countsBySecond)
 	for range 75_000 {
-		require.LessOrEqual(t, pacer.reserveDelay(0), maxRetryDelay)
+		require.LessOrEqual(t, pacer.reserveDelay(0, policy), policy.maxDelay)
 	}
-	require.Equal(t, minRetryDelay, pacer.reserveDelay(maxRetryDelay), "the delay outlasts the overload")
+	require.Equal(t, minRetryDelay, pacer.reserveDelay(2*recoveryTime, policy), "the delay outlasts the overload")
 }

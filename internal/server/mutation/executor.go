@@ -66,12 +66,26 @@ func (e *Executor) Execute(request Request, timeout time.Duration) (Reply, error
 	return reply, nil
 }
 
+// CheckAdmission returns the retryable *function.Error with which Execute would refuse any mutation
+// now, or nil.
+func (e *Executor) CheckAdmission() error {
+	t := e.transactor
+	err := e.admit()
+	if err == nil {
+		err = t.limiter.acquire(t.host.Now(), 0)
+	}
+	if err != nil {
+		t.metrics.failures.WithLabelValues(string(function.CodeOverloaded)).Inc()
+	}
+	return err
+}
+
 func (e *Executor) executeRequest(request *Request, deadline time.Duration) (Reply, error) {
 	t := e.transactor
 	if err := e.admit(); err != nil {
 		return Reply{}, err
 	}
-	if err := t.limiter.acquire(t.host.Now()); err != nil {
+	if err := t.limiter.acquire(t.host.Now(), 1); err != nil {
 		return Reply{}, err
 	}
 	defer t.limiter.release()

@@ -35,15 +35,16 @@ type limiter struct {
 	slowWindowCount      int // since the last window with mostly fast commits
 }
 
-// acquire returns a retryable *function.Error at the limit. Otherwise the caller must release.
-func (l *limiter) acquire(now time.Duration) error {
+// acquire returns a retryable *function.Error at the limit. Otherwise it adds count, which is 0 to
+// only check, or 1 for a mutation that the caller must release.
+func (l *limiter) acquire(now time.Duration, count int) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.advanceWindow(now)
 	if l.runningCount >= l.limit {
 		return function.NewError(function.CodeOverloaded, "server is running its current limit of %d mutations", l.limit)
 	}
-	l.runningCount++
+	l.runningCount += count
 	return nil
 }
 

@@ -166,6 +166,24 @@ func TestLoopingQueriesDoNotDelayHealthyOnes(t *testing.T) {
 	})
 }
 
+func TestLoopsInManyFunctionsDoNotHoldEverySlot(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const functionCount = 12
+		f.addLoopingFunction()
+		for index := range functionCount {
+			f.program[strconv.Itoa(index)] = f.program["looping"]
+		}
+		healthy := f.subscribe(newRequest("get", "a"))
+		for index := range functionCount {
+			f.subscribe(Request{Function: strconv.Itoa(index), Arguments: []byte("0"), Identity: function.Identity{"sub": "looper"}})
+		}
+		sleepFor(100 * time.Millisecond)
+		f.write("a", "1")
+		sleepFor(3 * expensiveRunTime)
+		healthy.requireEvents("", "1")
+	})
+}
+
 func TestTimeoutOfOneIdentityDoesNotFailAnother(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.addLoopingFunction()

@@ -18,6 +18,9 @@ const (
 	jobsPerWorker = 4
 	// overrunTime is how long a job may keep its slot.
 	overrunTime = 10 * time.Millisecond
+	// longOverrunFactor multiplies the limit on overruns for jobs that have lasted expensiveRunTime.
+	// Those may loop for seconds, whereas short overruns are mostly a sign of busy processors.
+	longOverrunFactor = 16
 	// maxBlockedCount bounds the runs that wait for storage without a slot.
 	maxBlockedCount = 512
 	// maxRetainedJobCount bounds the memory of an empty queue.
@@ -252,7 +255,7 @@ func (p *pool) releaseOverruns() {
 		if now-w.jobStartTime < overrunTime {
 			continue
 		}
-		if p.overrunCount < p.maxOverrunCount {
+		if p.overrunCount < p.maxOverrunCount || now-w.jobStartTime >= expensiveRunTime && p.overrunCount < longOverrunFactor*p.maxOverrunCount {
 			p.releaseSlot(w, &p.overrunCount)
 		} else {
 			p.startWorker(now)
