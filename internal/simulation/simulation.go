@@ -236,6 +236,8 @@ func (w *world) checkReplicas() {
 			for _, n := range w.nodes {
 				pairs := readDisk(n, expected.Range.Span).Result.Pairs
 				if isMember := report.Region.FindReplica(w.getStoreID(n)) != nil; isMember && !reflect.DeepEqual(pairs, expected.Result.Pairs) || !isMember && len(pairs) > 0 {
+					w.logger.Debug("disk differs", "node", n.address, "region", report.Region.Id, "is_member", isMember,
+						"pairs", fmt.Sprintf("%q", pairs), "leader_pairs", fmt.Sprintf("%q", expected.Result.Pairs))
 					return false
 				}
 			}
