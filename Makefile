@@ -2,8 +2,9 @@
 
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
+# Without CGO_ENABLED=0, Go links the C library dynamically wherever a C compiler is installed.
 build:
-	go build -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: test-go test-typescript
 

@@ -205,9 +205,10 @@ func TestBackupOutlastsVersionRetention(t *testing.T) {
 // startSeaweedFS returns the host:port of an S3 service with the given credentials.
 func startSeaweedFS(t *testing.T, accessKey, secretKey string) string {
 	executable, err := exec.LookPath("weed")
-	if err != nil {
+	if err != nil && os.Getenv("CI") == "" {
 		t.Skip("SeaweedFS (weed) is not in PATH")
 	}
+	require.NoError(t, err)
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, "s3.json")
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil,

@@ -1,23 +1,12 @@
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { after, before, describe, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { launchBrowser } from "./support/browser";
+import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, runCommand, startCluster, type Cluster } from "./support/cluster";
 import { waitUntil } from "./support/wait";
 
 let cluster: Cluster, browser: Browser, pageUrl: string;
 const pageErrors: Error[] = [];
-
-before(async () => {
-  cluster = await startCluster("demo", "--traffic=false");
-  pageUrl = (await cluster.waitForOutput(/is live at (\S+)/))[1]!;
-  browser = await launchBrowser();
-});
-after(async () => {
-  await cluster.stop();
-  await browser.close();
-  assert.deepEqual(pageErrors, []);
-});
 
 async function openTab(server: number, truck: number): Promise<Page> {
   const tab = await browser.newPage();
@@ -48,45 +37,58 @@ test("the embedded page is built from the current sources", async () => {
   await runCommand("npm", ["run", "build:demo", "--", "--check"], { cwd: REPOSITORY });
 });
 
-test("a claim in one tab leaves the board of a tab on the other server", async () => {
-  const [claimer, watcher] = [await openTab(1, 0), await openTab(2, 1)];
-  const [load] = await readBoard(watcher);
-  await claimer.locator(`[data-load="${load}"] button`).click();
-  await claimer.getByText("You claimed").waitFor();
-  const expected = await queryBoard();
-  assert.deepEqual([expected.length, expected.includes(load!)], [25, false]);
-  for (const tab of [claimer, watcher]) await waitForBoard(tab, expected);
-  assert.ok(load!.endsWith(await claimer.getByRole("list", { name: "Booked loads" }).innerText()));
-});
+describe("the demo", NEEDS_BROWSER, () => {
+  before(async () => {
+    cluster = await startCluster("demo", "--traffic=false");
+    pageUrl = (await cluster.waitForOutput(/is live at (\S+)/))[1]!;
+    browser = await launchBrowser();
+  });
+  after(async () => {
+    await cluster.stop();
+    await browser.close();
+    assert.deepEqual(pageErrors, []);
+  });
 
-test("two tabs race for a load, their server is killed, and both resume with the right board", async () => {
-  const tabs = [await openTab(1, 2), await openTab(1, 3)];
-  const [load] = await readBoard(tabs[0]!);
-  // While the server is paused, neither claim can remove the other tab's button.
-  cluster.signalServer(0, "SIGSTOP");
-  await Promise.all(tabs.map((tab) => tab.locator(`[data-load="${load}"] button`).dispatchEvent("click")));
-  cluster.signalServer(0, "SIGCONT");
-  await new Promise((resolve) => setTimeout(resolve, 2));
-  cluster.signalServer(0, "SIGKILL");
+  test("a claim in one tab leaves the board of a tab on the other server", async () => {
+    const [claimer, watcher] = [await openTab(1, 0), await openTab(2, 1)];
+    const [load] = await readBoard(watcher);
+    await claimer.locator(`[data-load="${load}"] button`).click();
+    await claimer.getByText("You claimed").waitFor();
+    const expected = await queryBoard();
+    assert.deepEqual([expected.length, expected.includes(load!)], [25, false]);
+    for (const tab of [claimer, watcher]) await waitForBoard(tab, expected);
+    assert.ok(load!.endsWith(await claimer.getByRole("list", { name: "Booked loads" }).innerText()));
+  });
 
-  const toasts = await Promise.all(tabs.map((tab) => tab.getByRole("alert").innerText()));
-  assert.deepEqual(toasts.map((toast) => toast.split(" ")[0]).sort(), ["Another", "You"]);
-  const expected = await queryBoard();
-  assert.deepEqual([expected.length, expected.includes(load!)], [25, false]);
-  for (const [index, tab] of tabs.entries()) {
-    await tab.getByText("Live on server 2").waitFor();
-    await waitForBoard(tab, expected);
-    const bookings = await tab.getByRole("list", { name: "Booked loads" }).innerText();
-    assert.equal(load!.endsWith(bookings), toasts[index]!.startsWith("You"));
-  }
-});
+  test("two tabs race for a load, their server is killed, and both resume with the right board", async () => {
+    const tabs = [await openTab(1, 2), await openTab(1, 3)];
+    const [load] = await readBoard(tabs[0]!);
+    // While the server is paused, neither claim can remove the other tab's button.
+    cluster.signalServer(0, "SIGSTOP");
+    await Promise.all(tabs.map((tab) => tab.locator(`[data-load="${load}"] button`).dispatchEvent("click")));
+    cluster.signalServer(0, "SIGCONT");
+    await new Promise((resolve) => setTimeout(resolve, 2));
+    cluster.signalServer(0, "SIGKILL");
 
-test("simulated traffic changes the board by itself", async (t) => {
-  const busyCluster = await startCluster("demo");
-  t.after(() => busyCluster.stop());
-  const tab = await browser.newPage();
-  await tab.goto((await busyCluster.waitForOutput(/is live at (\S+)/))[1]!);
-  await tab.locator("[data-load]").first().waitFor();
-  const initial = String(await readBoard(tab));
-  await waitUntil(async () => String(await readBoard(tab)) !== initial);
+    const toasts = await Promise.all(tabs.map((tab) => tab.getByRole("alert").innerText()));
+    assert.deepEqual(toasts.map((toast) => toast.split(" ")[0]).sort(), ["Another", "You"]);
+    const expected = await queryBoard();
+    assert.deepEqual([expected.length, expected.includes(load!)], [25, false]);
+    for (const [index, tab] of tabs.entries()) {
+      await tab.getByText("Live on server 2").waitFor();
+      await waitForBoard(tab, expected);
+      const bookings = await tab.getByRole("list", { name: "Booked loads" }).innerText();
+      assert.equal(load!.endsWith(bookings), toasts[index]!.startsWith("You"));
+    }
+  });
+
+  test("simulated traffic changes the board by itself", async (t) => {
+    const busyCluster = await startCluster("demo");
+    t.after(() => busyCluster.stop());
+    const tab = await browser.newPage();
+    await tab.goto((await busyCluster.waitForOutput(/is live at (\S+)/))[1]!);
+    await tab.locator("[data-load]").first().waitFor();
+    const initial = String(await readBoard(tab));
+    await waitUntil(async () => String(await readBoard(tab)) !== initial);
+  });
 });

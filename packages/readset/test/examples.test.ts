@@ -11,7 +11,7 @@ import { after, before, test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { ReadsetClient, ReadsetError, type FunctionReference } from "readset/client";
 import { api } from "./api";
-import { launchBrowser } from "./support/browser";
+import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, startTestApp, type Cluster } from "./support/cluster";
 import { createClient } from "./support/mock-server";
 
@@ -105,7 +105,7 @@ async function openPage(t: TestContext, file: string): Promise<Page> {
   return page;
 }
 
-test("React: pages stay live, and an optimistic update shows while the server is paused", async (t) => {
+test("React: pages stay live, and an optimistic update shows while the server is paused", NEEDS_BROWSER, async (t) => {
   const client = createClient(t, { urls });
   await client.mutate(api.tasks.put, { id: "iron", list: "today", rank: 2 });
   for (const rank of [1, 3, 5]) await client.mutate(api.tasks.put, { id: `t${rank}`, list: "archive", rank });
@@ -132,7 +132,7 @@ test("React: pages stay live, and an optimistic update shows while the server is
   });
 });
 
-test("React: useQuery follows its arguments, skips, and throws to an error boundary", async (t) => {
+test("React: useQuery follows its arguments, skips, and throws to an error boundary", NEEDS_BROWSER, async (t) => {
   await createClient(t, { urls }).mutate(api.tasks.put, { id: "counted", list: "single", rank: 1 });
   const page = await openPage(t, "arguments.tsx");
   for (const [list, expected] of [

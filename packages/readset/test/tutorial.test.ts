@@ -6,10 +6,10 @@ import { once } from "node:events";
 import { mkdir, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, before, describe, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import type { Browser } from "playwright-core";
-import { launchBrowser } from "./support/browser";
+import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, runCommand } from "./support/cluster";
 import { waitUntil } from "./support/wait";
 
@@ -110,39 +110,41 @@ async function checkLivePage(): Promise<void> {
   await Promise.all([poster.close(), claimer.close()]);
 }
 
-before(async () => {
-  browser = await launchBrowser();
-  await followSection("Install");
-});
-after(async () => {
-  await stopServer();
-  await browser.close();
-  await rm(root, { recursive: true });
-});
-
-for (const installation of ["From the git URL", "From a package that you build"]) {
-  test(`TypeScript functions, with the client ${installation.replace("F", "f")}`, async () => {
-    environment["PWD"] = await mkdtemp(join(root, "reader-"));
-    await followSection("Start an app");
-    await checkLivePage();
-    assert.match(await followSection("Call functions from a terminal"), /"destination": ?"Denver"/);
-    assert.match(await followSection("Add an index and a query"), /"loadCount": ?0/);
-
-    assert.match(await saveFile("broken.ts", "\nexport const = 1;"), /^broken\.ts:2:14: .*\n.*not deployed/m);
-    assert.match(await runScript("readset run loads:board"), /Denver/);
-    assert.doesNotMatch(await saveFile("broken.ts", ""), /not deployed/);
-
-    await followSection(installation);
-    const race = await followSection("Race two trucks");
-    assert.match(race, /won and has earned 2400/);
-    assert.match(race, /lost and has earned 0/);
-    await followSection("Run it on a cluster");
-    assert.match(await runScript(`readset run trucks:earnings '{"truck": "red"}'`), /"loadCount": ?0/);
+describe("the tutorial", NEEDS_BROWSER, () => {
+  before(async () => {
+    browser = await launchBrowser();
+    await followSection("Install");
   });
-}
+  after(async () => {
+    await stopServer();
+    await browser.close();
+    await rm(root, { recursive: true });
+  });
 
-test("Go functions", async () => {
-  environment["PWD"] = root;
-  await followSection("Use Go functions");
-  await checkLivePage();
+  for (const installation of ["From the git URL", "From a package that you build"]) {
+    test(`TypeScript functions, with the client ${installation.replace("F", "f")}`, async () => {
+      environment["PWD"] = await mkdtemp(join(root, "reader-"));
+      await followSection("Start an app");
+      await checkLivePage();
+      assert.match(await followSection("Call functions from a terminal"), /"destination": ?"Denver"/);
+      assert.match(await followSection("Add an index and a query"), /"loadCount": ?0/);
+
+      assert.match(await saveFile("broken.ts", "\nexport const = 1;"), /^broken\.ts:2:14: .*\n.*not deployed/m);
+      assert.match(await runScript("readset run loads:board"), /Denver/);
+      assert.doesNotMatch(await saveFile("broken.ts", ""), /not deployed/);
+
+      await followSection(installation);
+      const race = await followSection("Race two trucks");
+      assert.match(race, /won and has earned 2400/);
+      assert.match(race, /lost and has earned 0/);
+      await followSection("Run it on a cluster");
+      assert.match(await runScript(`readset run trucks:earnings '{"truck": "red"}'`), /"loadCount": ?0/);
+    });
+  }
+
+  test("Go functions", async () => {
+    environment["PWD"] = root;
+    await followSection("Use Go functions");
+    await checkLivePage();
+  });
 });
