@@ -50,6 +50,7 @@ type Config struct {
 	PublicFiles       fs.FS         // served at the paths that are no endpoint, or nil
 	CacheBytes        int           // 0 selects the cache's default
 	HeartbeatInterval time.Duration // 0 selects the gateway's default
+	BulkWriteRate     int           // see gateway.Config
 	// DrainDuration is the longest time over which clients are moved away at shutdown.
 	DrainDuration time.Duration
 	Registry      *prometheus.Registry
@@ -113,6 +114,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		OriginPolicy:      originPolicy,
 		CheckReadiness:    s.checkReadiness,
 		HeartbeatInterval: config.HeartbeatInterval,
+		BulkWriteRate:     config.BulkWriteRate,
 		TLSConfig:         config.TLSConfig,
 		Registerer:        metrics,
 		Logger:            config.Logger,

@@ -358,8 +358,19 @@ func TestIncompleteRequestsShareABudget(t *testing.T) {
 }
 
 func TestFlushQueueDeliversToEverySubscriberOnce(t *testing.T) {
-	const socketCount, subscriptionsPerSocket = 4, maxImmediatePushes / 3
-	s := startServer(t, newStore())
+	checkFanOut(t, startServer(t, newStore()), 4, maxImmediatePushes/3)
+}
+
+func TestPacedFlushQueueLimitsItsWriteRate(t *testing.T) {
+	const writeRate, queuedCount = 1000, 100
+	s := startServer(t, newStore(), func(g *Gateway) { g.config.BulkWriteRate, g.flushQueue = writeRate, newFlushQueue(writeRate) })
+	// The immediate pushes and the limiter's burst are not delayed.
+	duration := checkFanOut(t, s, 2*pacedBurstSize+queuedCount, 1)
+	require.GreaterOrEqual(t, duration, queuedCount*time.Second/writeRate)
+}
+
+// checkFanOut returns how long two changes took to reach every subscription.
+func checkFanOut(t *testing.T, s *testServer, socketCount, subscriptionsPerSocket int) time.Duration {
 	sockets := make([]*rawSocket, socketCount)
 	for index := range sockets {
 		sockets[index] = s.dial()
@@ -368,6 +379,7 @@ func TestFlushQueueDeliversToEverySubscriberOnce(t *testing.T) {
 			sockets[index].expect(protocol.TypeResult)
 		}
 	}
+	startTime := time.Now()
 	for _, value := range []string{"1", "2"} {
 		s.write("a", value)
 		for _, socket := range sockets {
@@ -380,4 +392,5 @@ func TestFlushQueueDeliversToEverySubscriberOnce(t *testing.T) {
 			require.Len(t, updatedIDs, subscriptionsPerSocket)
 		}
 	}
+	return time.Since(startTime)
 }

@@ -3,27 +3,45 @@ package gateway
 import (
 	"runtime"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
-// flushChunkSize is the number of connections that a goroutine takes from the queue at a time.
-const flushChunkSize = 32
+const (
+	// flushChunkSize is the number of connections that a goroutine takes from the queue at a time.
+	flushChunkSize = 32
+	// maxImmediatePushes is the number of subscribers of one change above which the rest are queued.
+	maxImmediatePushes = 4096
+	// pacedBurstSize replaces it in a paced queue. It is well below the length of a network device's queue.
+	pacedBurstSize = 256
+	// MinBulkWriteRate lets the heartbeats of 20,000 sockets out in time.
+	MinBulkWriteRate = 10_000
+)
 
 // flushQueue writes for many connections at once, on goroutines that exist while it is not empty.
 // Marking a slot is much faster than a write, so a connection that waits here collects all its
 // updates of one commit, and needs one write for them. A connection that is already waiting is
 // not added again.
 type flushQueue struct {
-	maxWriterCount int
+	maxWriterCount     int
+	maxImmediatePushes int32
+	limiter            *rate.Limiter
 
 	mutex       sync.Mutex
 	connections []*connection
 	writerCount int
 }
 
-func newFlushQueue() *flushQueue {
+// newFlushQueue limits the writes per second to writeRate, unless that is 0.
+func newFlushQueue(writeRate int) *flushQueue {
 	// Repeated writes to a hot row would keep any number of writers busy. The other processors are
 	// left to the commits and pushes of everyone else, while the herd's updates coalesce.
-	return &flushQueue{maxWriterCount: max(1, runtime.GOMAXPROCS(0)/2)}
+	q := &flushQueue{maxWriterCount: max(1, runtime.GOMAXPROCS(0)/2), maxImmediatePushes: maxImmediatePushes, limiter: rate.NewLimiter(rate.Inf, 0)}
+	if writeRate > 0 {
+		q.maxImmediatePushes, q.limiter = pacedBurstSize, rate.NewLimiter(rate.Limit(writeRate), pacedBurstSize)
+	}
+	return q
 }
 
 func (q *flushQueue) addConnections(connections ...*connection) {
@@ -50,6 +68,7 @@ func (q *flushQueue) takeChunk() []*connection {
 
 func (q *flushQueue) flushConnections() {
 	for chunk := q.takeChunk(); len(chunk) > 0; chunk = q.takeChunk() {
+		time.Sleep(q.limiter.ReserveN(time.Now(), len(chunk)).Delay())
 		for _, c := range chunk {
 			c.mutex.Lock()
 			c.queuedUrgency = 0

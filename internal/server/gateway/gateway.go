@@ -27,7 +27,7 @@ import (
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
-// Config holds a Gateway's dependencies. Only Registerer, TLSConfig and HeartbeatInterval may be zero.
+// Config holds a Gateway's dependencies. Only Registerer, TLSConfig, HeartbeatInterval and BulkWriteRate may be zero.
 type Config struct {
 	Scheduler     *scheduler.Scheduler
 	Executor      *mutation.Executor
@@ -37,9 +37,13 @@ type Config struct {
 	CheckReadiness func() error
 	// HeartbeatInterval replaces DefaultHeartbeatInterval.
 	HeartbeatInterval time.Duration
-	TLSConfig         *tls.Config
-	Registerer        prometheus.Registerer
-	Logger            *slog.Logger
+	// BulkWriteRate limits the writes per second of large fan-outs, label-only updates and heartbeats.
+	// On a network that drops bursts of packets, it spares all other traffic the retransmission timeouts.
+	// It is off by default, since on any other it only delays the fan-out. See journal/fleet.md.
+	BulkWriteRate int
+	TLSConfig     *tls.Config
+	Registerer    prometheus.Registerer
+	Logger        *slog.Logger
 }
 
 // The heartbeat interval sets how soon idle clients notice a server that went silent. Each heartbeat
@@ -105,7 +109,7 @@ func New(config Config) *Gateway {
 		timeouts:   defaultTimeouts,
 		startTime:  time.Now(),
 		limits:     &limiter{quotas: defaultQuotas, identities: map[identityKey]usage{}},
-		flushQueue: newFlushQueue(),
+		flushQueue: newFlushQueue(config.BulkWriteRate),
 		routes:     http.NewServeMux(),
 		draining:   make(chan struct{}),
 		closed:     make(chan struct{}),

@@ -103,9 +103,12 @@ func (c *connection) checkLiveness(now time.Duration) {
 		c.lastPingTime = now
 		c.queueControlFrame(ws.NewPingFrame(nil))
 	}
-	if isHeartbeatDue || isPingDue || isRefusing || hasExpired(c.principal) {
+	switch {
+	case isRefusing || hasExpired(c.principal):
 		c.flushAndUnlock()
-	} else {
+	case isHeartbeatDue || isPingDue:
+		c.queueFlushAndUnlock(viaFlushQueue)
+	default:
 		c.mutex.Unlock()
 	}
 }

@@ -76,11 +76,20 @@ func (c *connection) notify(s *subscription, when urgency) {
 		s.isDirty = true
 		c.dirty = append(c.dirty, s)
 	}
+	if when == viaFlushQueue && s.latest.pushCount.Load() < c.gateway.flushQueue.maxImmediatePushes {
+		s.latest.pushCount.Add(1)
+		when = immediately
+	}
 	// A lone subscription has no other update to share a write with.
-	if when == immediately || when == viaFlushQueue && len(c.subscriptions) == 1 {
+	if when == immediately || when == viaFlushQueue && len(c.subscriptions) == 1 && c.gateway.config.BulkWriteRate == 0 {
 		c.flushAndUnlock()
 		return
 	}
+	c.queueFlushAndUnlock(when)
+}
+
+// queueFlushAndUnlock leaves the write to the gateway.
+func (c *connection) queueFlushAndUnlock(when urgency) {
 	isQueued := c.queuedUrgency >= when
 	c.queuedUrgency = max(c.queuedUrgency, when)
 	c.mutex.Unlock()

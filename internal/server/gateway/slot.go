@@ -15,14 +15,11 @@ type urgency uint8
 const (
 	// atNextTick is for a label alone.
 	atNextTick urgency = iota + 1
-	// viaFlushQueue is for a change that has very many subscribers.
+	// viaFlushQueue is for a changed value. Its first subscribers get it immediately.
 	viaFlushQueue
 	// immediately is on the goroutine that delivered the update.
 	immediately
 )
-
-// maxImmediatePushes is the number of subscribers of one change above which the rest are queued.
-const maxImmediatePushes = 4096
 
 // slot is the send state of one subscription: the newest result, and what the client last got. A
 // newer result overwrites an unsent one, so a slow reader costs two values however far behind it
@@ -64,9 +61,6 @@ func (s *slot) setResult(value *encodedValue, label kv.Timestamp) (urgency, *fun
 		return immediately, nil
 	case value == s.sent:
 		return atNextTick, nil
-	case value.pushCount.Load() < maxImmediatePushes:
-		value.pushCount.Add(1)
-		return immediately, nil
 	default:
 		return viaFlushQueue, nil
 	}
