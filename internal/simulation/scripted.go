@@ -24,6 +24,7 @@ var scriptedScenarios = []scenario{
 	{"deposed-oracle", useFixedLayout, func(w *world) { l := w.arrangeRegions(); w.runDeposedLeader(l.c, false) }},
 	{"blocked-first-entry", useFixedLayout, runBlockedFirstEntry},
 	{"removal-with-pending-proposals", useFixedLayout, runRemovalWithPendingProposals},
+	{"lost-commit-index", useNoCollection, runLostCommitIndex},
 	{"abandoned-leader", useFixedLayout, runAbandonedLeader},
 	{"leadership-on-slow-disk", useFixedLayout, runLeadershipOnSlowDisk},
 	{"oracle-returns", useFixedLayout, runOracleReturns},
@@ -66,6 +67,12 @@ func useBusyNodes(w *world) {
 	w.config.nodeCount, w.config.replicationFactor, w.config.splitCount = 3, 3, choose(w, 0, 3)
 	w.config.mutatorCount, w.config.maxThinkTime, w.config.syncDelay = 12, 10*time.Millisecond, time.Millisecond
 	w.config.tuning.MaxRegionBytes, w.config.tuning.MaxRegionWritesPerSecond = 0, 0
+}
+
+// useNoCollection keeps an idle region's log from growing.
+func useNoCollection(w *world) {
+	useFixedLayout(w)
+	w.config.tuning.TransactionRetention, w.config.tuning.VersionRetention = time.Hour, time.Hour
 }
 
 func useSingleNode(w *world) { w.config.nodeCount, w.config.replicationFactor = 1, 1 }

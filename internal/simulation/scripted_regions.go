@@ -3,6 +3,8 @@ package simulation
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/readset/readset/internal/simulation/application"
 	"github.com/readset/readset/internal/simulation/history"
 	"github.com/readset/readset/internal/simulation/network"
@@ -146,6 +148,22 @@ func runRemovalWithPendingProposals(w *world) {
 	defer w.beginOutage(history.Outage{})()
 	defer w.interceptMessages(messageFilter{appendReplies, anyAddress, l.a.address}, network.Verdict{Delay: 50 * time.Millisecond})()
 	w.moveRegion(l.rowRegionID, l.d, l.e, l.b)
+}
+
+// runLostCommitIndex lets followers store the last entry before a region goes idle, but not learn that
+// it is committed.
+func runLostCommitIndex(w *world) {
+	l := w.arrangeRegions()
+	w.stopMutators()
+	w.sleep(time.Second)
+	defer w.beginOutage(history.Outage{})()
+	withCommitIndex := newRaftKind("commit indexes", raftpb.MsgApp, raftpb.MsgHeartbeat)
+	withEntries := newEntryKind("entries", func(*wire.LogEntry) bool { return true })
+	defer w.addRule(dropVerdict, func(packet network.Packet) bool {
+		return messageFilter{withCommitIndex, l.a.address, anyAddress}.matches(packet) && !messageFilter{kind: withEntries}.matches(packet)
+	})()
+	w.completeRequest(w.newRowRequest())
+	w.sleep(500 * time.Millisecond)
 }
 
 // runAbandonedLeader moves a region off all its stores while its leader is cut off. No replica is left

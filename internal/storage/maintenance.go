@@ -29,6 +29,8 @@ const (
 
 // maintenance is a leader's progress in collecting and measuring its region.
 type maintenance struct {
+	appliedIndex uint64 // at the previous visit
+
 	collectTime         time.Duration
 	collectAttemptCount int
 	// resolvedIDs are the commits that every participant has confirmed since the last collection.
@@ -63,12 +65,25 @@ func (n *Node) tickMaintenance() {
 		r.history.Trim(n.getTimestampBefore(n.tuning.HistoryRetention), n.scanner.historyLimit)
 		r.checkLoad()
 		if l := r.leader; l != nil {
+			l.repeatCommitIndex()
 			l.collectOutcomes()
 			l.collectVersions()
 			l.checkSize()
 		}
 	}
 	n.advanceSweep()
+}
+
+// repeatCommitIndex wakes a region if a follower has missed its last commit index. An idle region sends
+// nothing else, so that follower would leave entries unapplied, a split perhaps among them.
+func (l *leader) repeatCommitIndex() {
+	isBehind := func(m member) bool {
+		return m.peer != nil && m.isLive() && m.reportedCommit < l.maintenance.appliedIndex
+	}
+	if slices.ContainsFunc(l.members, isBehind) {
+		l.sendHeartbeats()
+	}
+	l.maintenance.appliedIndex = l.getAppliedIndex()
 }
 
 // collectOutcomes drops the records of old transactions. A commit's outcome may go only when no

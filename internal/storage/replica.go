@@ -71,6 +71,8 @@ type member struct {
 	peer *peerLink // nil for the local replica
 	// acceptedGeneration is the peer's generation in which it accepted the local leader's claim.
 	acceptedGeneration uint64
+	// reportedCommit is the highest commit index in the peer's responses.
+	reportedCommit uint64
 }
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.IsLive() }
@@ -159,7 +161,7 @@ func (r *replica) updateMembers() {
 	for index, descriptor := range r.state.Region.Replicas {
 		members[index].Replica = descriptor
 		if old := r.findMemberByID(descriptor.Id); old != nil {
-			members[index].acceptedGeneration = old.acceptedGeneration
+			members[index].acceptedGeneration, members[index].reportedCommit = old.acceptedGeneration, old.reportedCommit
 		}
 		if descriptor.StoreId != n.getStoreID() {
 			members[index].peer = n.getPeer(descriptor.StoreId)
@@ -312,6 +314,9 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
 		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
 	}
+	if isFollowerResponse(message.GetType()) {
+		converted.Commit = r.log.State.Commit // Raft does not use the field in these
+	}
 	for _, entry := range message.Entries {
 		converted.Entries = append(converted.Entries, raftlog.ToWireEntry(entry))
 		p.outboxBytes += len(entry.Data)
@@ -347,6 +352,11 @@ func (n *Node) receiveRaftMessage(p *peerLink, message *wire.RaftMessage) {
 	if messageType == raftpb.MsgTimeoutNow {
 		r.processAllReady() // Raft does not campaign while a membership change awaits apply
 	}
+	if isFollowerResponse(messageType) {
+		if m := r.findMemberByID(message.From); m != nil {
+			m.reportedCommit = max(m.reportedCommit, message.Commit)
+		}
+	}
 	converted := toRaftMessage(message, messageType)
 	for offset, entry := range message.Entries {
 		converted.Entries = append(converted.Entries, raftlog.ToRaftEntry(entry, message.Index+1+uint64(offset)))
@@ -355,6 +365,10 @@ func (n *Node) receiveRaftMessage(p *peerLink, message *wire.RaftMessage) {
 	if messageType == raftpb.MsgVote {
 		r.postponeCampaign()
 	}
+}
+
+func isFollowerResponse(messageType raftpb.MessageType) bool {
+	return messageType == raftpb.MsgAppResp || messageType == raftpb.MsgHeartbeatResp
 }
 
 func toRaftMessage(message *wire.RaftMessage, messageType raftpb.MessageType) *raftpb.Message {
