@@ -32,5 +32,22 @@ entered in the first second, before any was seen to be slow. Nothing new committ
   restarted the staleness of every subscription in turn, at two pushes each.
 
 The worst push delay was then 2.6 s, and delivery was back at its earlier level about two seconds after the overload. These are
-single runs, at load averages of 78 and 133 on 32 cores and with other changes in between, so they show the direction only. The
-2 s bound under overload has not been shown on a quiet machine.
+single runs, at load averages of 78 and 133 on 32 cores and with other changes in between, so they show the direction only.
+
+## Retries were the next overload
+
+At scale 0.2 on one machine, and at 0.3 on separate ones, servers then spent their time refusing. Refused mutations accumulate in an
+open loop, and they were allowed to return at 20,000 a second per server, several times what a server commits. They now return at
+4,000 a second, up to 30 s later, and are refused on the goroutine that read them. `readset-bench dispatch --scale 0.02
+--rate-factor 8`, which offers 8,000 commits a second, one run each at load averages of 158 and 126:
+
+| | Refusals in 15 s | Commits a second | Late updates | Share of server CPU in reading, running and answering requests |
+|---|---|---|---|---|
+| Before | 418,183 | 2,846 | 12,725 | 53% |
+| After | 201,434 | 4,451 | 0 | 35% |
+
+Both runs had `--settle-timeout 10s`, which left about 50,000 mutations unanswered. The checker reported those, and wrong results
+too, as its model lacks any of them that committed. A shorter run with `--settle-timeout 80s` had every answer, no violation and no
+late update.
+
+The limiter cannot tell queueing from packet loss. If most commits take over 200 ms for any reason, it falls to 128.

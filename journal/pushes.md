@@ -74,8 +74,8 @@ of that one query waits for the rest of the delay.
 An overloaded run at scale 0.1 made 822,000 refusals and did not recover. A refusal cost 25-27 us of CPU in server and
 client (`BenchmarkRefusal`), and every refused client returned within seconds, so retries alone could fill several cores.
 The faster decoder brought that to 21-22 us, and one write for all refusals of a message to 13-14 us. `retryAfterMs` now
-comes from a virtual queue that lets 20,000 requests return each second. Its effect on a whole overloaded run was not
-measured by itself.
+comes from a virtual queue that lets 20,000 requests return each second. That was still too many for mutations
+(`admission-control.md`).
 
 ## Finding a dead server
 

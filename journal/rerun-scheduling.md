@@ -54,6 +54,14 @@ A run that blocks, or exceeds 10 ms, gives its slot to another worker, and slow 
 run was enough, and that pool had one queue per function. On a busy machine a descheduled query could then wait behind all the
 first runs of a mass reconnect. It now takes two slow runs, and re-runs have their own queue.
 
+The number of overruns that give up their slot was limited to the number of slots. Loops that began before their function was marked
+as expensive could use that up, and the next ones then held every slot for their whole timeout. A job that has run for 50 ms now
+has 16 times the allowance.
+
+Another worker starts when four jobs per active one are queued. Starting one only at 3 ms of measured backlog was tried, to save
+wake-ups. At scale 0.02, servers used 1.62, 1.73, 1.44 cores against 1.62, 1.64, 1.57, and claim-to-board p99 was 132, 92, 104 ms
+against 81, 82, 81, at load averages near 100. It was not kept.
+
 Workers leave an eighth of the processors idle, since the Go runtime polls the network only every 10 ms while all are busy. Its
 gain was not measured.
 
