@@ -12,6 +12,16 @@ a wrong result or a lost write in unmodified code; simulation.md has the evidenc
 | A region is down while one disk is stalled | `stalled-disk` 283 | Leadership moved to the stalled node, which won with the others' votes. It could not apply its first entry, so it was not in the list of leaders to shed. | Shed by Raft role. |
 | An expired request is retried without end | `expired-requests`, every seed | With one participant the refusal is not final, so it became a retryable unknown outcome. | Return `request_expired`, which already leaves the outcome open. |
 | Writers starve for 3.5 s after an outage has ended | `recovery-after-collection` 44 | A reservation was sized by an attempt that had waited out the outage, and its transaction ended without using it. | Size it by the shortest attempt, and release a long one. |
-| A region is down for good | `overlapping-faults` 2421, 2730, 3030; 3 of 2,500 runs | A replica was elected with its own removal in the log. Raft dropped its proposals, and followers saw a live store and never campaigned. | A removed leader hands over, and is not destroyed before. `faults-during-changes` finds it at seed 4. |
+| A region is down for good | `overlapping-faults` 2421, 2730, 3030; 3 of 2,500 runs | A replica was elected with its own removal in the log. Raft dropped its proposals, and followers saw a live store and never campaigned. | A removed leader hands over, and is not destroyed before. `faults-during-changes` was written for it. It also explains 14 of the 16 failures in the first 10,000 seeds: each reached the new code, and passed. |
 | A valid mutation fails with `invalid_request` | `split-with-lagging-leader` 27 | Its home was a new region. The server saw a leader for every key, one of them from before the split, and concluded that the home does not exist. | Conclude that only from routes resolved at a later stamp. |
 | A paused node sheds its leaderships for 10 s | Seen in the log of `frozen-follower` 457 | The pause counted as the duration of a sync. | Count the node's own ticks. |
+| A store keeps a removed replica, which blocks snapshots | `faults-during-changes` 5555 | A regression from the fix for removed leaders, which exempted all leaders from the audit. This one was cut off while its region moved away, so no replica was left to depose it. | Audit a leader that no quorum has followed for 3 s. Scenario `abandoned-leader` failed 10 of 10 seeds before. |
+| A mutation takes 3.1 s | `slow-disk` 5100 | Syncs of about 150 ms stay below the limit for one sync, and contended commits queue behind them. | Shed leaderships after a second of syncs of 75 ms or more. The worst of 134 runs is then 1.2 s. |
+| A follower's disk lacks a committed write | `overlapping-faults` 6836 | It had the entry in its log, but lost both messages with the commit index, and the region went idle. Nothing was at risk but a split that it might never apply. | Responses report the commit index, and the leader checks it once a second. Checking on every tick would add heartbeats to every sporadic commit. Scenario `lost-commit-index` failed 7 of 8 seeds before. |
+
+## Open
+
+- Followers start no election while their leader's store is alive. Two bugs above came from a leader replica that
+  had stopped leading on a live store. The known causes are fixed, but followers still have no check of their own.
+- `overload` once failed to make the server refuse anything (seed 5583 of the first 10,000). The admission
+  control has been rewritten since, and the cause was not determined.
