@@ -167,7 +167,7 @@ func TestLoopingQueriesDoNotDelayHealthyOnes(t *testing.T) {
 }
 
 func TestLoopsInManyFunctionsDoNotHoldEverySlot(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
 		const functionCount = 12
 		f.addLoopingFunction()
 		for index := range functionCount {
