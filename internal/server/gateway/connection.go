@@ -82,8 +82,17 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 func (c *connection) serve() {
 	g := c.gateway
 	c.lastReadTime.Store(int64(g.getTime()))
-	c.sendResponse(&protocol.Response{Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.timeouts.Heartbeat.Milliseconds()})
+	// Registering before the hello is written means that a client which has it is told of a drain once.
+	c.mutex.Lock()
+	c.queueResponse(&protocol.Response{Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.timeouts.Heartbeat.Milliseconds()})
+	c.mutex.Unlock()
 	shard := g.registerConnection(c)
+	c.mutex.Lock()
+	if g.isDraining() {
+		// The drain began after admission, and may have listed the connections without this one.
+		c.queueResponse(&protocol.Response{Type: protocol.TypeDrain})
+	}
+	c.flushAndUnlock()
 	err := protocol.ReadLines(bufio.NewReaderSize(c, readBufferBytes), ws.StateServerSide, protocol.MaxRequestBytes, c)
 	c.upload.reset()
 
