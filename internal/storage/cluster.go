@@ -65,7 +65,7 @@ func (n *Node) bootstrap(request *wire.Bootstrap) *wire.Failure {
 	})
 	n.createRegion(newRegion(wire.SystemRegionID+1, kv.Span{Start: []byte{0}, End: kv.MaxKey}), nil, nil)
 	n.receiveClusterInfo(system.newClusterInfo())
-	n.logger.Info("cluster created", "cluster", formatStoreID(n.info.ClusterId), "replicationFactor", request.ReplicationFactor)
+	n.logger.Info("cluster created", "cluster", formatStoreID(n.info.ClusterId), "replication_factor", request.ReplicationFactor)
 	return nil
 }
 

@@ -93,7 +93,7 @@ func Start(config Config) (node *Node, err error) {
 	})
 	n.loadClusterInfo()
 	n.loadReplicas()
-	n.logger.Info("storage node started", "store", formatStoreID(n.getStoreID()), "address", config.Address, "replicaCount", len(n.replicas.all))
+	n.logger.Info("storage node started", "store", formatStoreID(n.getStoreID()), "address", config.Address, "replica_count", len(n.replicas.all))
 	config.Mesh.Listen(func(from string, messages []*wire.Message) { n.post(event{from: from, messages: messages}) })
 	n.host.Go(func() {
 		err := n.runLoop()

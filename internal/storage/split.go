@@ -135,7 +135,7 @@ func (r *replica) applySplit(command *wire.SplitCommand) *wire.Failure {
 	r.history = r.history.Restrict(r.state.Region.GetSpan())
 	if r.leader != nil {
 		r.leader.maintenance.nextMeasureTime = 0 // it may still be too large
-		n.logger.Info("region split", "region", r.regionID, "firstNewRegion", command.FirstRegionId, "newRegionCount", len(created))
+		n.logger.Info("region split", "region", r.regionID, "first_new_region", command.FirstRegionId, "new_region_count", len(created))
 	}
 	return nil
 }

@@ -125,7 +125,7 @@ func (n *Node) tickSyncer() {
 	s := &n.syncer
 	if s.startedCount > s.finishedCount && (n.tickCount-s.startTick >= countTicks(slowSyncDuration) || s.laggingTickCount >= countTicks(laggingRunDuration)) {
 		if !n.isSheddingLeaders() {
-			n.logger.Warn("disk is slow; handing over leaderships", "syncDuration", n.now-s.startTime)
+			n.logger.Warn("disk is slow; handing over leaderships", "sync_duration", n.now-s.startTime)
 		}
 		s.slowUntil = n.now + slowDiskPenalty
 	}

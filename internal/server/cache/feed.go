@@ -111,7 +111,7 @@ func (c *Cache) drainBacklog() {
 				return
 			}
 			c.metrics.resets.Inc()
-			c.logger.Info("change feed was reset", "spanCount", len(changes.Resets), "firstSpan", changes.Resets[0].String())
+			c.logger.Info("change feed was reset", "span_count", len(changes.Resets), "first_span", changes.Resets[0].String())
 		}
 		c.applyUpdate(changes, update.Frontier)
 	}

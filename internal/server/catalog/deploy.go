@@ -73,7 +73,7 @@ func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
 	report := func(progress Progress) {
 		if time.Since(lastReportTime) >= time.Second {
 			lastReportTime = time.Now()
-			c.Logger.Info("changing the schema", "table", progress.Table, "rowCount", progress.RowCount)
+			c.Logger.Info("changing the schema", "table", progress.Table, "row_count", progress.RowCount)
 		}
 	}
 	_, err := c.rollOut(ctx, nil, report, func(current *record) (release, error) {

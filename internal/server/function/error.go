@@ -45,6 +45,25 @@ func NewError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// NewUsageError returns the error for a function's incorrect call of the table API or the runtime.
+func NewUsageError(format string, arguments ...any) *Error {
+	return NewError(CodeFunctionError, format, arguments...)
+}
+
+// NewLimitError returns the error for a size or count above its limit.
+func NewLimitError(format string, arguments ...any) *Error {
+	return NewError(CodeLimitExceeded, format, arguments...)
+}
+
+// ToError returns the *Error in err. Any other error was not written for clients, so it becomes the
+// Detail of an internal error.
+func ToError(err error) *Error {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure
+	}
+	return &Error{Code: CodeInternal, Message: "internal error", Detail: err.Error()}
+}
+
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 
 // GetMessage returns the text of err, without the code if it is an *Error.

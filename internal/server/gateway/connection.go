@@ -177,7 +177,7 @@ func (c *connection) handleCall(request *protocol.Request, failure *function.Err
 		return errTokenExpired
 	}
 	if err := c.gateway.config.Authenticator.CheckCaller(c.principal); err != nil {
-		failure = toFunctionError(err)
+		failure = function.ToError(err)
 	}
 	isSubscription := request.Type == protocol.TypeSubscribe
 	if failure == nil && isSubscription {
@@ -200,7 +200,7 @@ func (c *connection) startRequest(request *protocol.Request) *function.Error {
 	// Refusing here costs no goroutine, and one write for all the refusals of a message.
 	if request.Type == protocol.TypeMutation {
 		if err := c.gateway.config.Executor.CheckAdmission(); err != nil {
-			return toFunctionError(err)
+			return function.ToError(err)
 		}
 	}
 	amount := usage{resourceRequests: 1, resourceArgumentBytes: len(request.Arguments)}

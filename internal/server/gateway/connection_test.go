@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/scheduler"
 )
 
 func formatLongValue(suffix string) string { return `"` + strings.Repeat("row ", 100) + suffix + `"` }
@@ -132,7 +133,7 @@ func TestMalformedCallIsRefusedAlone(t *testing.T) {
 		{`{"type":"subscribe","id":1,"function":"keys:missing"}`, function.CodeNotFound, "keys:missing"},
 		{`{"type":"subscribe","id":1,"group":[]}`, function.CodeInvalidRequest, "group is empty"},
 		{`{"type":"subscribe","id":1,"group":[{"function":"keys:get"},{"function":"keys:missing"}]}`, function.CodeNotFound, "keys:missing"},
-		{`{"type":"subscribe","id":1,"group":[` + strings.Repeat("{},", maxGroupMembers) + `{}]}`, function.CodeLimitExceeded, "the limit is 256"},
+		{`{"type":"subscribe","id":1,"group":[` + strings.Repeat("{},", scheduler.MaxGroupSize) + `{}]}`, function.CodeLimitExceeded, "the limit is 256"},
 		{formatSubscribe(1, "keys:get", strings.Repeat("a", maxSubscriptionBytes)), function.CodeLimitExceeded, "65536"},
 		{formatSubscribe(1, strings.Repeat("a", 257), ""), function.CodeLimitExceeded, "function has 257 bytes; the limit is 256"},
 		{"{\"type\":\"query\",\"id\":1,\"function\":\"keys:get\",\"args\":{\"key\":\"\xff\"}}", function.CodeInvalidRequest, "UTF-8"},

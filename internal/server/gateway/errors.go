@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -30,14 +29,6 @@ var statusByCode = map[function.Code]int{
 
 func newInvalidRequest(format string, arguments ...any) *function.Error {
 	return function.NewError(function.CodeInvalidRequest, format, arguments...)
-}
-
-// toFunctionError hides the text of an error that was not written for clients.
-func toFunctionError(err error) *function.Error {
-	if failure, ok := errors.AsType[*function.Error](err); ok {
-		return failure
-	}
-	return &function.Error{Code: function.CodeInternal, Message: "internal error", Detail: err.Error()}
 }
 
 func toClientError(failure *function.Error, isAdmin bool) *protocol.Error {
@@ -75,7 +66,7 @@ func WriteError(writer http.ResponseWriter, err error, isAdmin bool) {
 
 // DescribeError returns what a caller may see of err.
 func DescribeError(err error, isAdmin bool) *protocol.Error {
-	return toClientError(toFunctionError(err), isAdmin)
+	return toClientError(function.ToError(err), isAdmin)
 }
 
 // WriteJSON answers an HTTP request with value.

@@ -15,11 +15,11 @@ import (
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/scheduler"
 )
 
 const (
 	maxFunctionNameBytes = 256
-	maxGroupMembers      = 256
 	// maxSubscriptionBytes bounds the arguments of a subscription, which stay in memory with it.
 	maxSubscriptionBytes = 64 << 10
 )
@@ -107,8 +107,8 @@ func newSubscription(request *protocol.Request) (*subscription, *function.Error)
 		return nil, newInvalidRequest("group excludes function and args")
 	case len(s.calls) == 0:
 		return nil, newInvalidRequest("group is empty")
-	case len(s.calls) > maxGroupMembers:
-		return nil, function.NewError(function.CodeLimitExceeded, "group has %d members; the limit is %d", len(s.calls), maxGroupMembers)
+	case len(s.calls) > scheduler.MaxGroupSize:
+		return nil, function.NewError(function.CodeLimitExceeded, "group has %d members; the limit is %d", len(s.calls), scheduler.MaxGroupSize)
 	}
 	for index := range s.calls {
 		if failure := normalizeCall(&s.calls[index]); failure != nil {
@@ -127,7 +127,7 @@ func (g *Gateway) executeRequest(request *protocol.Request, principal auth.Princ
 	response := protocol.Response{Type: protocol.TypeError, Timestamp: reply.Timestamp}
 	switch {
 	case err != nil:
-		failure := toFunctionError(err)
+		failure := function.ToError(err)
 		if failure.Code == function.CodeInternal {
 			g.config.Logger.Error("request failed", "function", request.Function, "error", failure.Message, "detail", failure.Detail)
 		}

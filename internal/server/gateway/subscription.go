@@ -87,7 +87,7 @@ func (b *binding) start(queries *scheduler.Scheduler, principal auth.Principal) 
 	case !b.lockIfCurrent():
 		closeHandles(handle)
 	case err != nil:
-		b.subscriber.end(b.subscription, toFunctionError(err))
+		b.subscriber.end(b.subscription, function.ToError(err))
 	default:
 		b.handle = handle
 		b.subscriber.unlock()

@@ -216,7 +216,7 @@ func toFailure(err error) *function.Error {
 	if failure, ok := errors.AsType[*function.Error](err); ok {
 		return failure
 	}
-	failure := &function.Error{Code: function.CodeInternal, Message: "internal error", Detail: err.Error()}
+	failure := function.ToError(err)
 	switch {
 	case errors.Is(err, kv.ErrOutcomeUnknown):
 		failure.Code, failure.Message = function.CodeOutcomeUnknown, "the mutation may have committed; retry with the same requestId"

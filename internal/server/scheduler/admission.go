@@ -83,7 +83,7 @@ func (s *Scheduler) serveBatch(admissions, advances []*Subscription) error {
 		if failure != nil {
 			u.deliverError(failure, true)
 		} else if err := s.joinQuery(u, program, stamp); err != nil {
-			u.deliverError(toFailure(err), true)
+			u.deliverError(function.ToError(err), true)
 		}
 	}
 	for _, u := range advances {
@@ -149,12 +149,4 @@ func (s *Scheduler) requireLabel(u *Subscription, stamp kv.Stamp, reason *cause)
 		defer q.mutex.Unlock()
 		s.addWaiter(u, stamp, reason)
 	}
-}
-
-// toFailure returns the form of err that a client may see.
-func toFailure(err error) *function.Error {
-	if failure, ok := errors.AsType[*function.Error](err); ok {
-		return failure
-	}
-	return &function.Error{Code: function.CodeInternal, Message: "internal error", Detail: err.Error()}
 }

@@ -70,7 +70,7 @@ func TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd(t *testing.T) {
 func (f *fixture) getAdmissions() [2]bool {
 	subscription, err := f.Subscribe(newRequest("get", "a"), &recorder{t: f.t})
 	if err != nil {
-		require.Equal(f.t, function.CodeOverloaded, toFailure(err).Code)
+		require.Equal(f.t, function.CodeOverloaded, function.ToError(err).Code)
 	} else {
 		subscription.Close()
 	}

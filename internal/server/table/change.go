@@ -37,7 +37,7 @@ func appendChangeWrites(pairs []kv.Pair, table *schema.Table, oldFields, fields 
 	case err == nil:
 		return extended, nil
 	case table.Change.ViolationKey == nil:
-		return nil, newUsageError("table %q, under the schema that is being deployed: %s", table.Name, function.GetMessage(err))
+		return nil, function.NewUsageError("table %q, under the schema that is being deployed: %s", table.Name, function.GetMessage(err))
 	}
 	report := "a running mutation wrote a row that violates it: " + newRowViolation(table, pairs[0].Value, err).Text
 	return append(pairs, kv.Pair{Key: table.Change.ViolationKey, Value: []byte(report)}), nil

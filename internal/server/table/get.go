@@ -3,6 +3,7 @@ package table
 import (
 	"math"
 
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -38,7 +39,7 @@ func (s *Session) Prefetch() error { return s.prefetchBatch(&s.queued) }
 
 func appendRowKey(dst []byte, table *schema.Table, key []value.Value) ([]byte, error) {
 	if len(key) != len(table.Primary.Columns) {
-		return nil, newUsageError("the primary key of table %q has %d fields, got %d values",
+		return nil, function.NewUsageError("the primary key of table %q has %d fields, got %d values",
 			table.Name, len(table.Primary.Columns), len(key))
 	}
 	return appendKeyPrefix(dst, table.Primary, key)
@@ -61,7 +62,7 @@ func appendKeyPrefix(dst []byte, index *schema.Index, values []value.Value) ([]b
 // which hides the mistake.
 func checkKeyComponent(index *schema.Index, position int, component value.Value) error {
 	if position >= len(index.Columns) {
-		return newUsageError("index %q of table %q has only %d fields, with the primary key",
+		return function.NewUsageError("index %q of table %q has only %d fields, with the primary key",
 			index.Name, index.Table.Name, len(index.Columns))
 	}
 	column := index.Columns[position]
@@ -72,13 +73,13 @@ func checkKeyComponent(index *schema.Index, position int, component value.Value)
 	if column.Kinds.Has(component.Kind) {
 		actual = "NaN"
 	}
-	return newUsageError("index %q of table %q: field %q: expected %v, got %s",
+	return function.NewUsageError("index %q of table %q: field %q: expected %v, got %s",
 		index.Name, index.Table.Name, column.Name, column.Validator, actual)
 }
 
 func checkKeySize(index *schema.Index, key []byte) error {
 	if len(key) > MaxKeyBytes {
-		return newLimitError("index %q of table %q: the key of %d bytes exceeds the limit of %d",
+		return function.NewLimitError("index %q of table %q: the key of %d bytes exceeds the limit of %d",
 			index.Name, index.Table.Name, len(key), MaxKeyBytes)
 	}
 	return nil

@@ -61,16 +61,16 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 	}
 	target, err := program.FindFunction(name)
 	if err != nil || target.Kind() != function.Mutation {
-		return "", newUsageError("cannot schedule %.200q: there is no such mutation", name)
+		return "", function.NewUsageError("cannot schedule %.200q: there is no such mutation", name)
 	}
 	if arguments, err = target.CanonicalizeArguments(arguments); err != nil {
-		return "", newUsageError("cannot schedule %q: %s", name, function.GetMessage(err))
+		return "", function.NewUsageError("cannot schedule %q: %s", name, function.GetMessage(err))
 	}
 	if len(arguments) > MaxRowBytes {
-		return "", newLimitError("cannot schedule %q: args of %d bytes exceed the limit of %d", name, len(arguments), MaxRowBytes)
+		return "", function.NewLimitError("cannot schedule %q: args of %d bytes exceed the limit of %d", name, len(arguments), MaxRowBytes)
 	}
 	if dueTime.Year() > maxDueYear {
-		return "", newLimitError("cannot schedule %q after the year %d", name, maxDueYear)
+		return "", function.NewLimitError("cannot schedule %q after the year %d", name, maxDueYear)
 	}
 	if dueTime.Before(s.call.WallClock) {
 		dueTime = s.call.WallClock // a time in the past must not overtake the backlog
@@ -89,7 +89,7 @@ func (s *Session) Cancel(id string) (bool, error) {
 	}
 	key, err := idEncoding.AppendDecode(jobPrefix[:len(jobPrefix):len(jobPrefix)], []byte(id))
 	if err != nil || len(key) != len(jobPrefix)+jobIDBytes {
-		return false, newUsageError("%.200q is not the id of a scheduled mutation", id)
+		return false, function.NewUsageError("%.200q is not the id of a scheduled mutation", id)
 	}
 	if job, err := s.read(key); err != nil || job == nil {
 		return false, err

@@ -100,7 +100,7 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 		return function.Outcome{}, s.err
 	}
 	if thrown == nil && len(result) > MaxResultBytes {
-		thrown = newLimitError("the result of %d bytes exceeds the limit of %d", len(result), MaxResultBytes)
+		thrown = function.NewLimitError("the result of %d bytes exceeds the limit of %d", len(result), MaxResultBytes)
 	}
 	if thrown != nil {
 		return function.Outcome{Thrown: thrown, ClaimsRead: s.claimsRead}, nil
@@ -148,13 +148,13 @@ func (s *Session) chargeRead(byteCount int) error {
 }
 
 func (s *Session) newReadLimitError() error {
-	return newLimitError("the function read %d rows and %d bytes; the limits are %d rows and %d bytes",
+	return function.NewLimitError("the function read %d rows and %d bytes; the limits are %d rows and %d bytes",
 		s.usage.readCount, s.usage.readBytes, MaxReadCount, MaxReadBytes)
 }
 
 func (s *Session) checkWritable() error {
 	if s.err == nil && s.kind != function.Mutation {
-		return newUsageError("a query cannot write; use a mutation")
+		return function.NewUsageError("a query cannot write; use a mutation")
 	}
 	return s.err
 }
@@ -171,7 +171,7 @@ func (s *Session) write(pairs ...kv.Pair) error {
 		writeBytes += len(pair.Key) + len(pair.Value) - len(replaced.Key) - len(replaced.Value)
 	}
 	if writeCount > MaxWriteCount || writeBytes > MaxWriteBytes {
-		return newLimitError("the mutation wrote %d rows and %d bytes; the limits are %d rows and %d bytes",
+		return function.NewLimitError("the mutation wrote %d rows and %d bytes; the limits are %d rows and %d bytes",
 			writeCount, writeBytes, MaxWriteCount, MaxWriteBytes)
 	}
 	s.usage.writeCount, s.usage.writeBytes = writeCount, writeBytes
@@ -204,14 +204,6 @@ func (b *keyBatch) reset() { b.buffer, b.keys = b.buffer[:0], b.keys[:0] }
 func (b *keyBatch) add(extended []byte) {
 	b.keys = append(b.keys, slices.Clip(extended[len(b.buffer):]))
 	b.buffer = extended
-}
-
-func newUsageError(format string, arguments ...any) *function.Error {
-	return function.NewError(function.CodeFunctionError, format, arguments...)
-}
-
-func newLimitError(format string, arguments ...any) *function.Error {
-	return function.NewError(function.CodeLimitExceeded, format, arguments...)
 }
 
 func newCorruptEntryError(indexName string, key []byte) error {

@@ -109,7 +109,7 @@ func TestThrownOutcomeKeepsClaimsAndDropsWrites(t *testing.T) {
 		session.GetClaim(name)
 	}
 	require.NoError(t, session.Insert(f.loads, newLoad("a", 0, 0)))
-	thrown := newUsageError("thrown")
+	thrown := function.NewUsageError("thrown")
 	outcome, err := session.Finish(nil, thrown)
 	require.NoError(t, err)
 	require.Equal(t, function.Outcome{Thrown: thrown, ClaimsRead: []string{"role", "sub"}}, outcome)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -30,7 +31,7 @@ func (s *Session) Insert(table *schema.Table, fields []value.Value) error {
 			return err
 		}
 		if existing != nil {
-			return newUsageError("table %q already has a row with this primary key", table.Name)
+			return function.NewUsageError("table %q already has a row with this primary key", table.Name)
 		}
 	}
 	return s.writeRow(table, rowKey, nil, fields)
@@ -92,12 +93,12 @@ func (s *Session) update(table *schema.Table, key []value.Value, derive func(old
 		return err
 	}
 	if oldFields == nil {
-		return newUsageError("table %q has no row with this primary key", table.Name)
+		return function.NewUsageError("table %q has no row with this primary key", table.Name)
 	}
 	fields := derive(oldFields)
 	for _, column := range table.Primary.Columns {
 		if fields[column.ID] != oldFields[column.ID] {
-			return newUsageError("table %q: field %q is part of the primary key and cannot change", table.Name, column.Name)
+			return function.NewUsageError("table %q: field %q is part of the primary key and cannot change", table.Name, column.Name)
 		}
 	}
 	if err := checkFields(table, fields); err != nil {
@@ -148,7 +149,7 @@ func (s *Session) prepareFields(table *schema.Table, fields []value.Value) (isNe
 
 func checkFields(table *schema.Table, fields []value.Value) error {
 	if err := table.CheckFields(fields); err != nil {
-		return newUsageError("table %q: %v", table.Name, err)
+		return function.NewUsageError("table %q: %v", table.Name, err)
 	}
 	return nil
 }
@@ -224,6 +225,6 @@ func newRowSizeError(table *schema.Table, fields []value.Value, rowBytes int) er
 			largestID = id
 		}
 	}
-	return newLimitError("table %q: the row of %d bytes exceeds the limit of %d; its largest field is %q",
+	return function.NewLimitError("table %q: the row of %d bytes exceeds the limit of %d; its largest field is %q",
 		table.Name, rowBytes, MaxRowBytes, table.Columns[largestID].Name)
 }

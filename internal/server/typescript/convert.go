@@ -1,6 +1,7 @@
 package typescript
 
 import (
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
@@ -101,7 +102,7 @@ func (i *instance) newKey(primary *schema.Index, fields []value.Value) quickjs.V
 func (i *instance) appendJSON(buffer []byte, v quickjs.Value, isStored bool) ([]byte, error) {
 	text, isPlain := i.vm.AppendPlainJSON(buffer, v, table.MaxResultBytes)
 	if len(text) > table.MaxResultBytes {
-		return nil, newLimitError("the JSON form of a value exceeds the limit of %d bytes", table.MaxResultBytes)
+		return nil, function.NewLimitError("the JSON form of a value exceeds the limit of %d bytes", table.MaxResultBytes)
 	}
 	if isPlain {
 		return text, nil
@@ -117,11 +118,11 @@ func (i *instance) appendJSON(buffer []byte, v quickjs.Value, isStored bool) ([]
 // readString returns the text of v. Its error calls v by name.
 func (i *instance) readString(v quickjs.Value, name string) (string, error) {
 	if v.Kind() != quickjs.KindString {
-		return "", newUsageError("%s must be a string", name)
+		return "", function.NewUsageError("%s must be a string", name)
 	}
 	text, isWellFormed := i.vm.GetString(v)
 	if !isWellFormed {
-		return "", newUsageError("%s is not valid Unicode: it has an unpaired surrogate", name)
+		return "", function.NewUsageError("%s is not valid Unicode: it has an unpaired surrogate", name)
 	}
 	return text, nil
 }
@@ -144,7 +145,7 @@ func (i *instance) readKeyValue(v quickjs.Value) (value.Value, error) {
 	case quickjs.KindObject:
 		return value.Value{Kind: value.Composite}, nil
 	}
-	return value.Value{}, newUsageError("a bigint or a symbol cannot be stored")
+	return value.Value{}, function.NewUsageError("a bigint or a symbol cannot be stored")
 }
 
 // appendKey appends the components of a primary key, given as one value or as an array.
@@ -154,7 +155,7 @@ func (i *instance) appendKey(key []value.Value, v quickjs.Value) ([]value.Value,
 		components = []quickjs.Value{v}
 	}
 	if len(components) > schema.MaxKeyFieldCount {
-		return key, newUsageError("a primary key has at most %d fields, got %d values", schema.MaxKeyFieldCount, len(components))
+		return key, function.NewUsageError("a primary key has at most %d fields, got %d values", schema.MaxKeyFieldCount, len(components))
 	}
 	for _, component := range components {
 		converted, err := i.readKeyValue(component)
@@ -169,14 +170,14 @@ func (i *instance) appendKey(key []value.Value, v quickjs.Value) ([]value.Value,
 // readAssignments converts the properties of an object. An undefined one is Absent.
 func (i *instance) readAssignments(target *schema.Table, object quickjs.Value) (assignments []table.Assignment, err error) {
 	if object.Kind() != quickjs.KindObject {
-		return nil, newUsageError("table %q: the fields of a row must be an object", target.Name)
+		return nil, function.NewUsageError("table %q: the fields of a row must be an object", target.Name)
 	}
 	if !i.vm.IsPlainObject(object) {
 		if object, err = i.callRuntime("copyFields", object); err != nil {
 			return nil, err
 		}
 		if !i.vm.IsPlainObject(object) {
-			return nil, newUsageError("table %q: a field cannot be named toJSON or by a number", target.Name)
+			return nil, function.NewUsageError("table %q: a field cannot be named toJSON or by a number", target.Name)
 		}
 	}
 	// Converting a value may run JavaScript, so the properties are collected first.
@@ -188,7 +189,7 @@ func (i *instance) readAssignments(target *schema.Table, object quickjs.Value) (
 			assignments = append(assignments, table.Assignment{ColumnID: column.ID})
 			properties = append(properties, property.Retain())
 		} else if property != quickjs.Undefined {
-			return nil, newUsageError("table %q has no field %.200q", target.Name, text)
+			return nil, function.NewUsageError("table %q has no field %.200q", target.Name, text)
 		}
 	}
 	for position, property := range properties {
@@ -214,7 +215,7 @@ func (i *instance) readFieldValue(v quickjs.Value) (value.Value, error) {
 	// A toJSON method, such as that of a Date, gave a scalar.
 	tree, err := value.ParseTree(text)
 	if err != nil {
-		return value.Value{}, newUsageError("%v", err)
+		return value.Value{}, function.NewUsageError("%v", err)
 	}
 	return value.ConvertTree(tree), nil
 }

@@ -23,14 +23,6 @@ const (
 	maxFrameCount            = 32
 )
 
-func newUsageError(format string, arguments ...any) *function.Error {
-	return function.NewError(function.CodeFunctionError, format, arguments...)
-}
-
-func newLimitError(format string, arguments ...any) *function.Error {
-	return function.NewError(function.CodeLimitExceeded, format, arguments...)
-}
-
 // prefixError adds context to the message of a *function.Error that is about to be thrown.
 func prefixError(err error, format string, arguments ...any) error {
 	if cause, isCatchable := errors.AsType[*function.Error](err); isCatchable {
@@ -70,7 +62,7 @@ func (i *instance) explainRunError(err error) (*function.Error, error) {
 		return i.describeException(exception), nil
 	}
 	if errors.Is(err, quickjs.ErrPending) {
-		return newUsageError("%s %v", i.function.name, err), nil
+		return function.NewUsageError("%s %v", i.function.name, err), nil
 	}
 	if thrown, isThrown := errors.AsType[*function.Error](err); isThrown {
 		return thrown, nil

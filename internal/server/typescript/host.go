@@ -55,7 +55,7 @@ func (i *instance) scheduleMutation(arguments []quickjs.Value) (quickjs.Value, e
 	const maxDateMilliseconds = 8.64e15
 	milliseconds := arguments[0].GetNumber()
 	if !(math.Abs(milliseconds) <= maxDateMilliseconds) {
-		return quickjs.Undefined, newUsageError("the time of a scheduled mutation must be a valid date, got %v", milliseconds)
+		return quickjs.Undefined, function.NewUsageError("the time of a scheduled mutation must be a valid date, got %v", milliseconds)
 	}
 	name, err := i.readString(arguments[1], "the scheduled function")
 	if err != nil {
@@ -100,9 +100,9 @@ func (i *instance) getClaim(arguments []quickjs.Value) (quickjs.Value, error) {
 func (i *instance) checkImpure(source string) error {
 	switch {
 	case i.function == nil:
-		return newUsageError("top-level code cannot use %s; use it inside a mutation", source)
+		return function.NewUsageError("top-level code cannot use %s; use it inside a mutation", source)
 	case i.function.kind != function.Mutation:
-		return newUsageError("a query cannot use %s, because its result must depend only on the database, "+
+		return function.NewUsageError("a query cannot use %s, because its result must depend only on the database, "+
 			"its arguments and the caller; pass the value as an argument, or store it from a mutation", source)
 	}
 	return nil

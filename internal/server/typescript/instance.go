@@ -143,7 +143,7 @@ func (i *instance) runFunction(f *boundFunction, call *function.Call) (function.
 	})
 	if errors.Is(err, quickjs.ErrOutOfMemory) {
 		// Memory use is a function of the data that was read, so this is a result like any other.
-		thrown = newLimitError("%s used more than the limit of %d MiB of memory", f.name, i.code.limits.MemoryBytes>>20)
+		thrown = function.NewLimitError("%s used more than the limit of %d MiB of memory", f.name, i.code.limits.MemoryBytes>>20)
 	} else if err != nil {
 		_ = i.session.Abort(err) // Finish returns it
 	}
@@ -180,7 +180,7 @@ func (i *instance) encodeResult(result quickjs.Value) ([]byte, error) {
 	const maxReusedBytes = 256 << 10
 	text, err := i.appendJSON(i.resultText[:0], result, false)
 	if err == nil && !i.operations.isEmpty() {
-		err = newUsageError("a getter or toJSON method of the result used the database")
+		err = function.NewUsageError("a getter or toJSON method of the result used the database")
 	}
 	if validator := i.module.functions[i.function.index].resultValidator; err == nil && validator != nil {
 		if violation := validator.CheckJSON(text); violation != nil {

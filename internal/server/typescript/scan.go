@@ -3,6 +3,7 @@ package typescript
 import (
 	"math"
 
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 	"github.com/readset/readset/internal/server/value"
@@ -36,7 +37,7 @@ func (i *instance) newScanner(read func(*selection, []quickjs.Value) (quickjs.Va
 func (i *instance) readSelection(v quickjs.Value) (*selection, error) {
 	parts, _ := v.GetElements()
 	if len(parts) != 5 {
-		return nil, newUsageError("a query method was called on something that is not a query")
+		return nil, function.NewUsageError("a query method was called on something that is not a query")
 	}
 	source, err := i.findTable(parts[0])
 	if err != nil {
@@ -65,10 +66,10 @@ func (i *instance) addCondition(query *table.Query, operatorValue, fieldValue, o
 	field, _ := i.vm.GetString(fieldValue)
 	columns := query.Index.Columns
 	if len(query.Equal) == len(columns) {
-		return newUsageError("%s(%.200q) follows an equality on every field", operator, field)
+		return function.NewUsageError("%s(%.200q) follows an equality on every field", operator, field)
 	}
 	if expected := columns[len(query.Equal)].Name; field != expected {
-		return newUsageError("%s(%.200q) is out of order: the next field is %q", operator, field, expected)
+		return function.NewUsageError("%s(%.200q) is out of order: the next field is %q", operator, field, expected)
 	}
 	operand, err := i.readKeyValue(operandValue)
 	if err != nil {
@@ -78,7 +79,7 @@ func (i *instance) addCondition(query *table.Query, operatorValue, fieldValue, o
 	switch operator {
 	case "eq":
 		if query.Lower.Kind != table.Unbounded || query.Upper.Kind != table.Unbounded {
-			return newUsageError("eq(%q) cannot follow a bound", field)
+			return function.NewUsageError("eq(%q) cannot follow a bound", field)
 		}
 		query.Equal = append(query.Equal, operand)
 		return nil
@@ -90,7 +91,7 @@ func (i *instance) addCondition(query *table.Query, operatorValue, fieldValue, o
 		bound, kind = &query.Upper, table.Inclusive
 	}
 	if bound.Kind != table.Unbounded {
-		return newUsageError("%s(%q) repeats a bound", operator, field)
+		return function.NewUsageError("%s(%q) repeats a bound", operator, field)
 	}
 	*bound = table.Bound{Kind: kind, Value: operand}
 	return nil
@@ -136,7 +137,7 @@ func (i *instance) scanRows(rows *selection, maxCount int) ([]quickjs.Value, err
 func readCount(v quickjs.Value, name string) (int, error) {
 	count := v.GetNumber()
 	if count < 0 || count != math.Trunc(count) {
-		return 0, newUsageError("%s must be a whole number that is not negative, got %v", name, count)
+		return 0, function.NewUsageError("%s must be a whole number that is not negative, got %v", name, count)
 	}
 	return int(min(count, table.MaxReadCount+1)), nil
 }
@@ -166,7 +167,7 @@ func (i *instance) takeUniqueRow(rows *selection, _ []quickjs.Value) (quickjs.Va
 	case 1:
 		return objects[0], err
 	}
-	return quickjs.Undefined, newUsageError("unique() found more than one row in table %q", rows.query.Index.Table.Name)
+	return quickjs.Undefined, function.NewUsageError("unique() found more than one row in table %q", rows.query.Index.Table.Name)
 }
 
 func (i *instance) takePage(rows *selection, arguments []quickjs.Value) (quickjs.Value, error) {
