@@ -47,6 +47,7 @@ func TestHTTPErrors(t *testing.T) {
 		{"POST", "/v1/query", strings.Repeat(" ", protocol.MaxRequestBytes+1), 413, "16777216 bytes"},
 		{"POST", "/v1/mutation", `{"function":"keys:increment","requestId":""}`, 400, "requestId must be a UUIDv7"},
 		{"POST", "/v1/mutation", `{"function":"keys:increment","requestId":"` + uuid.NewString() + `"}`, 400, "requestId must be a UUIDv7"},
+		{"POST", "/v1/mutation", `{"function":"keys:increment","requestId":"016f5e66-e800-7000-8000-000000000000"}`, 410, "2020-01-01T00:00:00Z"},
 		{"POST", "/v1/mutation", `{"function":"keys:increment"}`, 429, "refuses mutations"},
 		{"GET", "/v1/mutation", ``, 405, "requires the method POST"},
 		{"GET", "/v1/sync", ``, 400, "WebSocket"},

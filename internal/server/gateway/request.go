@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -155,9 +156,9 @@ func (g *Gateway) callFunction(request *protocol.Request, principal auth.Princip
 		}
 		return mutation.Reply{Value: result.Value, Thrown: result.Thrown, Timestamp: label}, nil
 	}
-	requestID, err := uuid.Parse(request.RequestID)
-	if err != nil || requestID.Version() != 7 {
-		return mutation.Reply{}, newInvalidRequest("requestId must be a UUIDv7, got %.64q", request.RequestID)
+	requestID, failure := parseRequestID(request.RequestID)
+	if failure != nil {
+		return mutation.Reply{}, failure
 	}
 	return g.config.Executor.Execute(mutation.Request{
 		Function:  request.Function,
@@ -167,4 +168,18 @@ func (g *Gateway) callFunction(request *protocol.Request, principal auth.Princip
 		ID:        requestID,
 		Home:      request.Home,
 	}, g.timeouts.Request)
+}
+
+// parseRequestID refuses an id that is older than any clock error explains. Storage alone decides
+// whether a younger one has expired, but an idle region would accept an id of any age.
+func parseRequestID(text string) (uuid.UUID, *function.Error) {
+	id, err := uuid.Parse(text)
+	if err != nil || id.Version() != 7 {
+		return uuid.Nil, newInvalidRequest("requestId must be a UUIDv7, got %.64q", text)
+	}
+	if created := time.Unix(id.Time().UnixTime()); time.Since(created) > mutation.MaxClockSkew {
+		return uuid.Nil, function.NewError(function.CodeRequestExpired, "the time in requestId, %s, is more than %v ago; "+
+			"it was not run now, and whether it committed earlier is unknown", created.UTC().Format(time.RFC3339), mutation.MaxClockSkew)
+	}
+	return id, nil
 }

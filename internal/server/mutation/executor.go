@@ -16,7 +16,7 @@ import (
 const (
 	// MaxReplyBytes bounds the result of a mutation, which is stored with its request record.
 	MaxReplyBytes = 2 << 20
-	// MaxClockSkew is how far the time in a request id may be in the future.
+	// MaxClockSkew is how far the time in a request id may be from the server's clock.
 	MaxClockSkew = 24 * time.Hour
 )
 
@@ -126,8 +126,9 @@ func identifyRequest(request *Request, now time.Time) (kv.Request, error) {
 		return kv.Request{}, function.NewError(function.CodeInvalidRequest, "requestId must be a UUID of version 7, not %d", version)
 	}
 	timeMillis := binary.BigEndian.Uint64(request.ID[:]) >> 16
-	if ahead := time.UnixMilli(int64(timeMillis)).Sub(now); ahead > MaxClockSkew {
-		return kv.Request{}, function.NewError(function.CodeInvalidRequest, "the time in requestId is %v ahead of the server; the limit is %v", ahead.Round(time.Second), MaxClockSkew)
+	if created := time.UnixMilli(int64(timeMillis)); created.Sub(now) > MaxClockSkew {
+		return kv.Request{}, function.NewError(function.CodeInvalidRequest, "the time in requestId, %s, is more than %v ahead of the server",
+			created.UTC().Format(time.RFC3339), MaxClockSkew)
 	}
 	hash := hashFields(request.ID[:], []byte(request.Identity["iss"]), []byte(request.Identity["sub"]))
 	return kv.Request{Hash: hash, TimeMillis: timeMillis, Home: request.Home}, nil
