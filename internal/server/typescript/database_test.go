@@ -67,6 +67,9 @@ func TestDatabaseResults(t *testing.T) {
 func TestDatabaseMisuseIsExplained(t *testing.T) {
 	for body, expected := range map[string]string{
 		`await db.get("lods", "l1")`:                                               `"lods"`,
+		`await db.get("l1")`:                                                       `the last argument of db.get(table, key) is undefined`,
+		`await db.patch("l1", { rate: 1 })`:                                        `db.patch(table, key, fields)`,
+		`return { loads }`:                                                         `a query is not a value`,
 		`await db.get("loads", 1)`:                                                 `field "id": expected a string, got a number`,
 		`await db.get("loads", { id: "l1" })`:                                      `field "id": expected a string`,
 		`await db.get("bookings", "t")`:                                            `has 2 fields, got 1`,

@@ -3,6 +3,7 @@ package typescript
 import (
 	"errors"
 
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
@@ -18,6 +19,14 @@ const (
 	operationReplace
 	operationDelete
 )
+
+var operationSignatures = [...]string{
+	operationGet:     "get(table, key)",
+	operationInsert:  "insert(table, row)",
+	operationPatch:   "patch(table, key, fields)",
+	operationReplace: "replace(table, key, row)",
+	operationDelete:  "delete(table, key)",
+}
 
 // operation is a call of ctx.db on one row, with its arguments copied out of the VM.
 type operation struct {
@@ -72,6 +81,9 @@ func (i *instance) newEnqueuer(kind operationKind) quickjs.HostFunction {
 }
 
 func (i *instance) readOperation(pending *operation, arguments []quickjs.Value) (err error) {
+	if arguments[len(arguments)-1].Kind() == quickjs.KindUndefined {
+		return function.NewUsageError("the last argument of db.%s is undefined", operationSignatures[pending.kind])
+	}
 	if pending.table, err = i.findTable(arguments[0]); err != nil {
 		return err
 	}

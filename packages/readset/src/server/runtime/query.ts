@@ -88,6 +88,11 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
       return host.paginate(this.selection, numItems, cursor, endCursor);
     }
 
+    /** Otherwise a query that is returned or stored would become the JSON of its selection. */
+    toJSON(): never {
+      throw new TypeError("a query is not a value; is collect(), take(), first(), unique() or paginate() missing?");
+    }
+
     async *[Symbol.asyncIterator]() {
       let cursor: string | null = null;
       for (;;) {
