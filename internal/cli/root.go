@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -43,6 +44,10 @@ func Main(options Options) {
 func NewRootCommand(options Options) *cobra.Command {
 	root := newGroupCommand("readset", "A reactive database on a sharded, replicated, transactional store")
 	root.Long = root.Short + ".\n\nEvery flag can also be set in the environment: --data-dir is READSET_DATA_DIR."
+	root.Version = "(unknown)"
+	if build, isKnown := debug.ReadBuildInfo(); isKnown {
+		root.Version = build.Main.Version
+	}
 	root.SilenceUsage = true
 	root.SilenceErrors = true
 	root.PersistentFlags().String("log-level", "info", "lowest level to log: debug, info, warn or error")
@@ -57,7 +62,24 @@ func NewRootCommand(options Options) *cobra.Command {
 	root.AddCommand(newInitCommand(), newServerCommand(options), newDevCommand(options), newDeployCommand(), newRunCommand(), newWatchCommand())
 	root.AddCommand(newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
 	root.AddCommand(options.ExtraCommands...)
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+// addUsageToArgumentErrors makes an error in the positional arguments of parent's subcommands show
+// the expected ones.
+func addUsageToArgumentErrors(parent *cobra.Command) {
+	for _, command := range parent.Commands() {
+		addUsageToArgumentErrors(command)
+		if check := command.Args; check != nil && !command.HasSubCommands() {
+			command.Args = func(command *cobra.Command, arguments []string) error {
+				if err := check(command, arguments); err != nil {
+					return fmt.Errorf("%w; usage: %s", err, command.UseLine())
+				}
+				return nil
+			}
+		}
+	}
 }
 
 // newGroupCommand returns a command that only holds subcommands, and rejects unknown ones.
@@ -77,7 +99,8 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 	var failures []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := "READSET_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(name); value != "" && !flag.Changed {
+		_, isBuiltIn := flag.Annotations[cobra.FlagSetByCobraAnnotation] // --help and --version
+		if value := os.Getenv(name); value != "" && !flag.Changed && !isBuiltIn {
 			if err := flags.Set(flag.Name, value); err != nil {
 				failures = append(failures, fmt.Errorf("environment variable %s: %w", name, err))
 			}

@@ -30,6 +30,12 @@ func TestFlagsComeFromArgumentsThenTheEnvironment(t *testing.T) {
 	require.ErrorContains(t, err, "environment variable READSET_ROW_COUNT")
 }
 
+func TestArgumentErrorsShowTheUsage(t *testing.T) {
+	root := NewRootCommand(Options{})
+	root.SetArgs([]string{"node", "drain"})
+	require.ErrorContains(t, root.ExecuteContext(t.Context()), "usage: readset node drain ADDRESS|STORE")
+}
+
 // A misspelled variable would be ignored silently.
 func TestSystemdEnvironmentFilesSetExistingFlags(t *testing.T) {
 	for _, name := range []string{"storage", "server", "backup"} {

@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/health"
@@ -51,7 +52,7 @@ func printStatus(session *adminSession, cluster *health.Cluster) error {
 	} else {
 		session.printLine("Cluster %s is degraded:\n  %s", cluster.ClusterID, strings.Join(cluster.Problems, "\n  "))
 	}
-	session.printLine("Regions: %d, with %d replicas each", cluster.RegionCount, cluster.ReplicationFactor)
+	session.printLine("Regions: %d, with %s each", cluster.RegionCount, english.Plural(int(cluster.ReplicationFactor), "replica", ""))
 	session.printLine("Oracle: %s, at timestamp %d", cluster.OracleLeader, cluster.Timestamp)
 	if len(cluster.FrontierHolders) == 0 {
 		session.printLine("Frontiers: none is held")

@@ -57,7 +57,10 @@ func openLayout(directory string) (*layout, error) {
 	}
 	if err := syscall.Flock(int(l.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		l.close()
-		return nil, fmt.Errorf("data directory %s is in use by another cluster: %w", directory, err)
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("data directory %s is in use by another cluster", directory)
+		}
+		return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
 	}
 	if err := l.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		l.close()
