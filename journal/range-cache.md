@@ -83,7 +83,14 @@ the first suspect, wrongly. For each of 10,000 writes into one cached range, the
 visits that same transaction's 10,000 locks. It now asks only when there is history to fold. The slowest of 15 inserts then
 took 320 ms.
 
+## Resets
+
+An overloaded run at scale 0.15 spent 8 of 128 CPU seconds uncaching reset spans. That visits every point, and did so under the lock
+that the storage client's receiving goroutine also needed, so one reset could break the link and cause the next. The receiving
+goroutine now has its own lock, and the scan releases the cache's after each shard. Loading the entries of a shard first took
+`BenchmarkReset`, a million rows, from 424, 460, 453 ms to 209, 254, 237 ms. The effect on a whole run was not measured.
+
 ## Not done
 
 - Misses are batched within a run and shared between runs, but different runs' misses are separate requests.
-- A feed reset scans every point and every read set, while all frontiers wait.
+- A feed reset still scans every point and every read set, while all frontiers wait.

@@ -59,6 +59,22 @@ func BenchmarkJoin(b *testing.B) {
 	}
 }
 
+// BenchmarkReset resets a span that holds none of a million cached rows.
+func BenchmarkReset(b *testing.B) {
+	h := host.NewSystem()
+	c := New(Config{Host: h, Store: kvtest.NewStore(h)})
+	defer c.Close()
+	c.mutex.Lock()
+	for index := range 1_000_000 {
+		key := fmt.Appendf(nil, "rows/district-0001/%07d", index)
+		c.points.putEntry(newEntry(1, []version{{key: key, value: make([]byte, 200)}}), c.hashKey(key), usedByQuery)
+	}
+	c.mutex.Unlock()
+	for b.Loop() {
+		c.applyChanges(Changes{Resets: []kv.Span{{Start: []byte("a"), End: []byte("b")}}})
+	}
+}
+
 // BenchmarkFindChange checks one range against the writes above a label, at 100,000 writes a second.
 func BenchmarkFindChange(b *testing.B) {
 	h := host.NewSystem()

@@ -60,6 +60,10 @@ type Cache struct {
 	evictionHand clockHand
 	draft        draft
 	spans        []kv.Span // scratch space
+	touchSum     byte      // keeps the compiler from removing the loads of touchShard
+
+	// backlogMutex is separate so that the store's feed never waits for a reset to be applied.
+	backlogMutex sync.Mutex
 	backlog      backlog
 }
 

@@ -69,13 +69,13 @@ func (c *Cache) awaitFreshStamp() (kv.Stamp, bool) {
 // observeUpdate applies an update at once, unless it is or follows a reset. A reset is bounded only
 // by a stamp requested after it, and no later frontier may be published before that is known.
 func (c *Cache) observeUpdate(update *kv.FeedUpdate) {
-	c.mutex.Lock()
+	c.backlogMutex.Lock()
 	if !c.backlog.isActive && len(update.Resets) == 0 {
-		c.mutex.Unlock()
+		c.backlogMutex.Unlock()
 		c.applyUpdate(Changes{Commits: update.Commits}, update.Frontier)
 		return
 	}
-	defer c.mutex.Unlock()
+	defer c.backlogMutex.Unlock()
 	pending := &c.backlog.update
 	pending.Resets = append(pending.Resets, update.Resets...)
 	pending.Commits = append(pending.Commits, update.Commits...)
@@ -97,10 +97,10 @@ func (c *Cache) observeUpdate(update *kv.FeedUpdate) {
 
 func (c *Cache) drainBacklog() {
 	for {
-		c.mutex.Lock()
+		c.backlogMutex.Lock()
 		update := c.backlog.update
 		c.backlog = backlog{isActive: update.Frontier != nil}
-		c.mutex.Unlock()
+		c.backlogMutex.Unlock()
 		if update.Frontier == nil {
 			return
 		}
@@ -133,13 +133,12 @@ func (c *Cache) applyUpdate(changes Changes, frontier kv.Frontier) {
 }
 
 func (c *Cache) applyChanges(changes Changes) {
+	if len(changes.Resets) > 0 {
+		c.removeSpans(changes.Resets, changes.ResetStamp)
+	}
 	now := c.host.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(changes.Resets) > 0 {
-		c.log.raiseFloor(changes.ResetStamp)
-		c.removeSpans(changes.Resets)
-	}
 	for _, commit := range changes.Commits {
 		for _, write := range commit.Writes {
 			hash := c.hashKey(write.Key)
@@ -152,13 +151,22 @@ func (c *Cache) applyChanges(changes Changes) {
 	c.enforceMemoryLimit()
 }
 
-// removeSpans uncaches spans, which are sorted and disjoint.
-func (c *Cache) removeSpans(spans []kv.Span) {
-	for shard := range uint64(shardCount) {
-		c.points.removeMatching(shard, func(s *slot) bool { return containsKey(spans, s.entry.load().getKey(0)) })
-	}
+// removeSpans uncaches spans, which are sorted and disjoint. Points are unordered, so it visits all
+// of them, and holds c.mutex for one shard at a time. Raising the floor first keeps a fill from
+// before the reset out of the shards that are done.
+func (c *Cache) removeSpans(spans []kv.Span, resetStamp kv.Stamp) {
+	c.mutex.Lock()
+	c.log.raiseFloor(resetStamp)
 	for _, span := range spans {
 		c.segments.replaceRange(toRange(span), nil, 0)
+	}
+	c.mutex.Unlock()
+	for shard := range uint64(shardCount) {
+		sum := c.points.touchShard(shard)
+		c.mutex.Lock()
+		c.touchSum += sum
+		c.points.removeMatching(shard, func(s *slot) bool { return containsKey(spans, s.entry.load().getKey(0)) })
+		c.mutex.Unlock()
 	}
 }
 

@@ -97,6 +97,25 @@ func (t *pointTable) touchEntries(hashes []uint64) (sum byte) {
 	return sum
 }
 
+// touchShard is touchEntries for the keys of all entries of a shard.
+func (t *pointTable) touchShard(shard uint64) (sum byte) {
+	slots := t.getSlots(shard)
+	var occupied [maxTouchCount]*byte
+	count := 0
+	for index := range slots {
+		if occupied[count] = slots[index].entry.firstByte.Load(); occupied[count] != nil {
+			count++
+		}
+		if count == len(occupied) || index == len(slots)-1 {
+			for _, firstByte := range occupied[:count] {
+				sum += *firstByte
+			}
+			count = 0
+		}
+	}
+	return sum
+}
+
 // putEntry inserts e, or replaces the entry with the same key.
 func (t *pointTable) putEntry(e entry, hash uint64, level usageLevel) {
 	t.byteCount += len(e)
