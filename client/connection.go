@@ -52,6 +52,7 @@ type connection struct {
 	frames       []ws.Frame // not yet written
 	isWriting    bool
 	isDraining   bool // only the Client's goroutine sets it
+	identity     identity
 	closeCause   error
 	refreshTimer *time.Timer
 }
@@ -158,7 +159,7 @@ func (c *Client) attachConnection(current *connection, token string) {
 	}
 	c.connection, c.connectionError = current, nil
 	if token != "" {
-		current.send(&protocol.Request{Type: protocol.TypeAuthenticate, Token: token})
+		current.authenticate(token)
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
 		c.subscriptions[id].sendSubscribe()
@@ -328,5 +329,11 @@ func (c *connection) refreshToken() {
 	}
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
+	c.authenticate(token)
+}
+
+// authenticate makes later lines those of the token's caller. The caller holds Client.mutex.
+func (c *connection) authenticate(token string) {
+	c.identity = parseIdentity(token)
 	c.send(&protocol.Request{Type: protocol.TypeAuthenticate, Token: token})
 }

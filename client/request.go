@@ -33,7 +33,8 @@ type request struct {
 	onDone       func(Result, error)
 	stopWatching func() bool
 	isInFlight   bool
-	isInDoubt    bool // an earlier attempt may have committed
+	isInDoubt    bool     // an earlier attempt may have committed
+	identity     identity // of the last attempt
 	lastError    *Error
 	failureCount int
 }
@@ -107,9 +108,13 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 // sendRequest starts an attempt unless one is in flight, or it must wait for the next connection.
 // The caller holds the mutex.
 func (c *Client) sendRequest(pending *request) {
-	if c.connection != nil && !c.connection.isDraining && !pending.isInFlight && c.requests[pending.line.ID] == pending {
-		pending.isInFlight = true
-		c.connection.send(&pending.line)
+	switch current := c.connection; {
+	case current == nil || current.isDraining || pending.isInFlight || c.requests[pending.line.ID] != pending:
+	case pending.isInDoubt && pending.line.Type == protocol.TypeMutation && pending.identity != current.identity:
+		go c.abandonRequest(pending, errIdentityChanged) // the server would run it as a new request
+	default:
+		pending.isInFlight, pending.identity = true, current.identity
+		current.send(&pending.line)
 	}
 }
 

@@ -127,6 +127,32 @@ func TestClientReportsAnUnknownOutcome(t *testing.T) {
 	require.Equal(t, "1", string(result.Value))
 }
 
+// A request id is scoped to its caller, so the server would run the retry as a new request.
+func TestClientDoesNotRetryAMutationAsAnotherUser(t *testing.T) {
+	s := startServer(t, newStore(), shortenHeartbeat)
+	var network faultyNetwork
+	var callCount atomic.Int32
+	connection := newClient(t, client.Options{URLs: []string{s.url}, Dial: network.dial, GetToken: func(context.Context) (string, error) {
+		count := callCount.Add(1)
+		return signToken(t, []string{"alice", "bob"}[count/3%2], time.Duration(count)*time.Hour), nil
+	}})
+	incrementWithoutReply := func() (client.Result, error) {
+		_, err := connection.Query(t.Context(), "keys:get", nil)
+		require.NoError(t, err)
+		network.current.Load().isBlackHoled.Store(true)
+		return connection.Mutate(t.Context(), "keys:increment", keyArguments{"a"})
+	}
+	result, err := incrementWithoutReply() // retried with another token of alice
+	require.NoError(t, err)
+	require.Equal(t, "1", string(result.Value))
+
+	_, err = incrementWithoutReply()
+	result, queryErr := connection.Query(t.Context(), "keys:get", keyArguments{"a"})
+	require.NoError(t, queryErr)
+	require.Equal(t, "2", string(result.Value))
+	require.ErrorContains(t, err, string(function.CodeOutcomeUnknown))
+}
+
 func TestClientRetriesRefusalsUnlessToldNotTo(t *testing.T) {
 	s := startServer(t, newStore())
 	s.isOverloaded.Store(true)
