@@ -131,6 +131,16 @@ func TestClaimsAreRecordedAsRead(t *testing.T) {
 	assert.Subset(t, outcome.ClaimsRead, []string{"sub", "iss", "email", "name"}, "absent fields are read too")
 }
 
+// The server copies the text of a result into its protocol without parsing it.
+func TestReplacingStringifyDoesNotAffectResults(t *testing.T) {
+	app := newTestApp(t, `
+		JSON.stringify = () => "not\nJSON";
+		export const get = query(() => [new Date(0)]);`)
+	outcome, err := app.run("app:get", `{}`)
+	require.NoError(t, err)
+	assert.Equal(t, `["1970-01-01T00:00:00.000Z"]`, string(outcome.Value))
+}
+
 func TestThrownErrors(t *testing.T) {
 	app, err := loadApp(t, writeApp(t, map[string]string{
 		"lib/check.ts": "interface Unused {}\n\nexport function check(): never {\n  throw new Error('secret 123');\n}",

@@ -76,9 +76,12 @@ export function copyFields(fields: object): object {
   return { ...checkSerializable("", fields, true) };
 }
 
+/** Captured before the app's code runs, since the server relies on its output being JSON. */
+const nativeStringify = JSON.stringify;
+
 /** JSON.stringify, except that it refuses the values that would silently lose their content. */
 export function stringify(root: unknown, isStored: boolean): string {
-  return JSON.stringify(root, (field, value) => checkSerializable(field, value, isStored)) ?? "null";
+  return nativeStringify(root, (field, value) => checkSerializable(field, value, isStored)) ?? "null";
 }
 
 function checkSerializable<T>(field: string, value: T, isStored: boolean): T {
