@@ -18,6 +18,9 @@ type Store interface {
 	Read(at Stamp, ranges []ReadRange, timeout time.Duration) ([]ReadResult, error)
 	// Commit makes one attempt to commit the transaction.
 	Commit(transaction *Transaction, timeout time.Duration) (CommitResult, error)
+	// FindRequest returns the result of the request's commit, with IsDuplicate set, or else the zero
+	// value. It waits for an attempt that has its commit timestamp, and writes nothing.
+	FindRequest(request Request, timeout time.Duration) (CommitResult, error)
 	// Reserve asks the leaders of spans to refuse writes of younger transactions for duration, or
 	// until a transaction of this priority arrives. It prevents starvation; safety never needs it.
 	Reserve(priority Priority, spans []Span, duration, timeout time.Duration) error

@@ -22,6 +22,8 @@ const (
 	queryInterval          = 100 * time.Millisecond
 	// homeSearchTimeout is how long a newly split region may take to be announced.
 	homeSearchTimeout = time.Second
+	// unusedCatalogVersion is never in force: versions are timestamps, perhaps with kv.RestoringFlag.
+	unusedCatalogVersion = 1 << 63
 )
 
 // errMisrouted is the outcome of an attempt that aborted only because a route was out of date.
@@ -69,6 +71,17 @@ func (c *Client) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.
 			return kv.CommitResult{}, operation.newTimeoutError(current.problem)
 		}
 	}
+}
+
+// FindRequest implements kv.Store with a transaction that cannot commit. The leader checks its catalog
+// version last, after it has locked the request and found no record; the zero priority waits for any lock.
+func (c *Client) FindRequest(request kv.Request, timeout time.Duration) (kv.CommitResult, error) {
+	snapshot := kv.Stamp{Timestamp: c.GetNewestStamp().Timestamp, CatalogVersion: unusedCatalogVersion}
+	result, err := c.Commit(&kv.Transaction{Snapshot: snapshot, Request: request}, timeout)
+	if errors.Is(err, kv.ErrCatalogChanged) {
+		return kv.CommitResult{}, nil
+	}
+	return result, err
 }
 
 // findAnchor returns the key under which the request is recorded, or nil if there is no request.

@@ -174,6 +174,13 @@ func (s *Store) Commit(transaction *kv.Transaction, _ time.Duration) (kv.CommitR
 	return kv.CommitResult{Timestamp: timestamp}, nil
 }
 
+// FindRequest implements kv.Store.
+func (s *Store) FindRequest(request kv.Request, _ time.Duration) (kv.CommitResult, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.requests[request.Hash], nil
+}
+
 func (s *Store) isChanged(span kv.Span, since kv.Timestamp) bool {
 	isChanged := false
 	s.visitSpan(span, false, func(_ []byte, versions []version) bool {

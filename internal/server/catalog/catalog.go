@@ -154,10 +154,6 @@ func (c *Catalog) getFreshProgram() (*program, error) {
 }
 
 func (c *Catalog) loadProgram(at kv.Stamp) (*program, error) {
-	// A mutation may pair the newest version with a timestamp from before its record.
-	if newest := c.Store.GetNewestStamp(); newest.CatalogVersion == at.CatalogVersion && newest.Timestamp > at.Timestamp {
-		at = newest
-	}
 	stored, err := readRecord(c.Store, at)
 	if err != nil {
 		return nil, err

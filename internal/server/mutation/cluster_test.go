@@ -96,6 +96,22 @@ func TestContentionOnRealStorage(t *testing.T) {
 	t.Run("500 claims of one row", func(t *testing.T) {
 		require.Equal(t, map[string]int{"true": 1, "": 499}, servers.executeConcurrently(t, "claim", "load"))
 	})
+	t.Run("retry of a function that no longer exists", func(t *testing.T) {
+		request := newRequest("increment", "retried")
+		first, err := servers[0].Execute(request, clusterTimeout)
+		require.NoError(t, err)
+		withoutFunctions := NewExecutor(servers[1].transactor, &functiontest.Catalog{}, servers[1].admit)
+		retried, err := withoutFunctions.Execute(request, clusterTimeout)
+		require.NoError(t, err)
+		require.Equal(t, Reply{Value: first.Value, Timestamp: first.Timestamp}, retried)
+
+		request = newRequest("increment", "retried")
+		_, err = withoutFunctions.Execute(request, clusterTimeout)
+		require.ErrorContains(t, err, string(function.CodeNotFound))
+		second, err := servers[0].Execute(request, clusterTimeout)
+		require.NoError(t, err, "the search for a reply stores none")
+		require.Equal(t, "2", string(second.Value))
+	})
 	t.Run("hot counter", func(t *testing.T) {
 		require.Len(t, servers.executeConcurrently(t, "increment", "counter"), 500)
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/value"
 )
 
 // Limits of mutations.
@@ -19,6 +20,9 @@ const (
 	// MaxClockSkew is how far the time in a request id may be from the server's clock.
 	MaxClockSkew = 24 * time.Hour
 )
+
+// minLookupTimeout is for the search for an earlier reply, after a run that used up its own timeout.
+const minLookupTimeout = time.Second
 
 // Request is one call of a mutation. Every retry must repeat all its fields but Identity, in which
 // only the claims "iss" and "sub" must stay the same.
@@ -103,6 +107,9 @@ func (e *Executor) executeRequest(request *Request, deadline time.Duration) (Rep
 		}
 	}
 	result, err := t.commitWithRetries(identified, stamp, deadline, call.runFunction)
+	if refusal, ok := errors.AsType[*function.Error](err); ok && !refusal.Code.IsRetryable() {
+		return e.findEarlierReply(request, identified, refusal, max(deadline-t.host.Now(), minLookupTimeout))
+	}
 	if err != nil {
 		return Reply{}, err
 	}
@@ -120,6 +127,31 @@ func (e *Executor) executeRequest(request *Request, deadline time.Duration) (Rep
 	return Reply{call.record.value, call.record.thrown, result.Timestamp, result.SuggestedHome}, nil
 }
 
+// findEarlierReply returns the reply of an attempt that committed, as under code that a deploy has
+// replaced since, or else refusal. A final refusal would tell the caller that nothing was written.
+func (e *Executor) findEarlierReply(request *Request, identified kv.Request, refusal *function.Error, timeout time.Duration) (Reply, error) {
+	arguments, err := value.ParseTree(request.Arguments)
+	if err != nil {
+		return Reply{}, refusal // no version of any function accepts them
+	}
+	found, err := e.transactor.store.FindRequest(identified, timeout)
+	if err != nil {
+		return Reply{}, err
+	}
+	if !found.IsDuplicate {
+		return Reply{}, refusal
+	}
+	stored, err := decodeRecord(found.Reply)
+	if err != nil {
+		return Reply{}, err
+	}
+	if stored.fingerprint != hashFields([]byte(request.Function), value.AppendTree(nil, arguments)) {
+		return Reply{}, refusal
+	}
+	e.transactor.metrics.duplicates.Inc()
+	return Reply{Value: stored.value, Thrown: stored.thrown, Timestamp: found.Timestamp}, nil
+}
+
 // identifyRequest scopes the request id to its caller, so that nobody can read another's reply.
 func identifyRequest(request *Request, now time.Time) (kv.Request, error) {
 	if version := request.ID.Version(); version != 7 {
@@ -130,7 +162,11 @@ func identifyRequest(request *Request, now time.Time) (kv.Request, error) {
 		return kv.Request{}, function.NewError(function.CodeInvalidRequest, "the time in requestId, %s, is more than %v ahead of the server",
 			created.UTC().Format(time.RFC3339), MaxClockSkew)
 	}
-	hash := hashFields(request.ID[:], []byte(request.Identity["iss"]), []byte(request.Identity["sub"]))
+	subject := request.Identity["sub"]
+	if request.IsAdmin {
+		subject = "admin" // a claim is JSON, so no user has this subject
+	}
+	hash := hashFields(request.ID[:], []byte(request.Identity["iss"]), []byte(subject))
 	return kv.Request{Hash: hash, TimeMillis: timeMillis, Home: request.Home}, nil
 }
 
@@ -176,11 +212,8 @@ func (i *invocation) resolveFunction(at kv.Stamp) error {
 
 func (i *invocation) runFunction(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
 	t := i.executor.transactor
-	if i.callee == nil || i.catalogVersion != at.CatalogVersion {
-		// at may be a stale snapshot, at which the program of its catalog version was not stored yet.
-		if err := i.resolveFunction(kv.Stamp{Timestamp: max(at.Timestamp, t.store.GetNewestStamp().Timestamp), CatalogVersion: at.CatalogVersion}); err != nil {
-			return nil, nil, err
-		}
+	if err := i.resolveFunction(at); err != nil {
+		return nil, nil, err
 	}
 	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock()}
 	for offset := 0; offset < len(call.Seed); offset += 8 {

@@ -266,6 +266,54 @@ func TestDeployDuringAMutationRunsTheNewCode(t *testing.T) {
 	})
 }
 
+func TestRetryFindsItsReplyAfterADeployThatRefusesTheCall(t *testing.T) {
+	timeOut := func(*function.Call) (function.Outcome, error) {
+		return function.Outcome{}, function.NewError(function.CodeFunctionTimeout, "too slow")
+	}
+	for code, program := range map[function.Code]functiontest.Program{
+		function.CodeNotFound:        {},
+		function.CodeFunctionTimeout: {"increment": {IsMutation: true, Body: timeOut}},
+	} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			request := newRequest("increment", "a")
+			first := f.requireValue(t, request, "1")
+			f.catalog.SetProgram(1, program)
+			require.NoError(t, f.store.ActivateCatalog(0, 1, testTimeout))
+			require.Equal(t, first, f.requireValue(t, request, "1"))
+
+			request.Arguments = []byte(`"b"`)
+			f.requireFailure(t, request, code)
+			f.requireFailure(t, newRequest("increment", "a"), code)
+		})
+	}
+}
+
+func TestAnonymousCallerCannotReadTheAdminsReply(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		request := newRequest("increment", "a")
+		request.IsAdmin = true
+		f.requireValue(t, request, "1")
+		request.IsAdmin = false
+		f.requireValue(t, request, "2")
+	})
+}
+
+// Storage nodes adopt the stamp of a read and publish it, so it may become the label of a query.
+func TestStaleSnapshotNeverPrecedesItsCatalogVersion(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		defer f.store.StallSpan(kv.Span{Start: []byte("x"), End: []byte("y")})()
+		time.Sleep(time.Millisecond)
+		beforeDeploy, err := f.store.GetFreshStamp(testTimeout)
+		require.NoError(t, err)
+		require.NoError(t, f.store.ActivateCatalog(0, 1, testTimeout))
+		for range 2 {
+			stamp := f.transactor.chooseRecentStamp()
+			require.EqualValues(t, 1, stamp.CatalogVersion)
+			require.Greater(t, stamp.Timestamp, beforeDeploy.Timestamp)
+		}
+	})
+}
+
 func TestInvalidRequestsCommitNothing(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.requireFailure(t, newRequest("missing", "a"), function.CodeNotFound)

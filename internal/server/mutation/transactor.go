@@ -11,6 +11,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,6 +50,8 @@ type Transactor struct {
 	metrics metrics
 	queues  keyQueues
 	limiter limiter
+	// firstStamp is the first stamp that chooseRecentStamp saw with its catalog version.
+	firstStamp atomic.Pointer[kv.Stamp]
 
 	mutex     sync.Mutex
 	snapshots []*cache.Snapshot // unused ones
@@ -63,6 +66,7 @@ func NewTransactor(config Config) *Transactor {
 		limiter: limiter{limit: restingConcurrentCount},
 		queues:  keyQueues{host: config.Host, byKey: map[string]*keyQueue{}},
 	}
+	t.firstStamp.Store(&kv.Stamp{})
 	t.metrics = newMetrics(config.Registerer, &t.limiter)
 	return t
 }
@@ -86,12 +90,17 @@ func (t *Transactor) Transact(timeout time.Duration, body func(snapshot function
 	return result.Timestamp, err
 }
 
-// chooseRecentStamp returns a snapshot that the cache can serve without a round trip. Its catalog
-// version is the newest known, which storage checks against the commit timestamp.
+// chooseRecentStamp returns a snapshot that the cache can serve without a round trip. It lies between
+// two stamps of the newest known catalog version, so that version is in force at it.
 func (t *Transactor) chooseRecentStamp() kv.Stamp {
 	minimum := t.cache.GetFrontier().GetMinimum()
 	stamp := t.store.GetNewestStamp()
-	stamp.Timestamp = max(min(minimum, stamp.Timestamp), stamp.Timestamp-min(stamp.Timestamp, maxStalenessMicroseconds))
+	first := t.firstStamp.Load()
+	if first.CatalogVersion != stamp.CatalogVersion {
+		first = new(stamp)
+		t.firstStamp.Store(first)
+	}
+	stamp.Timestamp = max(min(minimum, stamp.Timestamp), stamp.Timestamp-min(stamp.Timestamp, maxStalenessMicroseconds), first.Timestamp)
 	return stamp
 }
 
