@@ -52,7 +52,7 @@ func printStatus(session *adminSession, cluster *health.Cluster) error {
 	} else {
 		session.printLine("Cluster %s is degraded:\n  %s", cluster.ClusterID, strings.Join(cluster.Problems, "\n  "))
 	}
-	session.printLine("Regions: %d, with %s each", cluster.RegionCount, english.Plural(int(cluster.ReplicationFactor), "replica", ""))
+	session.printLine("Regions: %d, with %s each", cluster.RegionCount, english.Plural(cluster.ReplicationFactor, "replica", ""))
 	session.printLine("Oracle: %s, at timestamp %d", cluster.OracleLeader, cluster.Timestamp)
 	if len(cluster.FrontierHolders) == 0 {
 		session.printLine("Frontiers: none is held")
