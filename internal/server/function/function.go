@@ -68,7 +68,8 @@ type Function interface {
 	// equal values. The error is an *Error that names the field.
 	CanonicalizeArguments(arguments []byte) ([]byte, error)
 	// Run executes the function on the calling task. An error is not a result: it is the
-	// Snapshot's error, or an *Error for a timeout or another nondeterministic failure.
+	// Snapshot's error, or an *Error for a timeout or another nondeterministic failure. Beside
+	// an error, only Outcome.ClaimsRead is set.
 	Run(call *Call) (Outcome, error)
 }
 

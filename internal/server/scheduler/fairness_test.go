@@ -131,7 +131,7 @@ func (f *fixture) addLoopingFunction() {
 		value, err := call.Snapshot.Get([]byte("loop"))
 		if value != nil && call.Identity["sub"] == "looper" {
 			time.Sleep(time.Second)
-			return function.Outcome{}, function.NewError(function.CodeFunctionTimeout, "timeout")
+			return function.Outcome{ClaimsRead: []string{"sub"}}, function.NewError(function.CodeFunctionTimeout, "timeout")
 		}
 		return function.Outcome{Value: []byte("done"), ClaimsRead: []string{"sub"}}, err
 	}}
@@ -185,12 +185,32 @@ func TestLoopsInManyFunctionsDoNotHoldEverySlot(t *testing.T) {
 }
 
 func TestTimeoutOfOneIdentityDoesNotFailAnother(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.addLoopingFunction()
-		looper, other := f.subscribeLooping("a", "looper"), f.subscribeLooping("a", "other")
+		loopers := []*recorder{f.subscribeLooping("a", "looper"), f.subscribeLooping("a", "looper")}
+		other := f.subscribeLooping("a", "other")
 		sleepFor(5 * time.Second)
-		looper.requireEvents("function_timeout")
-		require.Equal(t, "done", other.getEvents()[0])
+		for _, looper := range loopers {
+			looper.requireEvents("function_timeout")
+		}
+		other.requireEvents("done")
+	})
+}
+
+// A failed run leaves the last result in place, so it must not widen the audience of that result.
+func TestFailedRunThatReadsNoClaimKeepsIdentitiesApart(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.program["subject"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			return function.Outcome{Value: []byte(call.Identity["sub"]), ClaimsRead: []string{"sub"}}, nil
+		}}
+		subscribeAs := func(subject string) *recorder {
+			return f.subscribe(Request{Function: "subject", Arguments: []byte("0"), Identity: function.Identity{"sub": subject}})
+		}
+		ann := subscribeAs("ann")
+		f.deploy(1, functiontest.Program{})
+		ann.requireEvents("ann", "not_found")
+		f.deploy(2, f.program)
+		subscribeAs("bob").requireEvents("bob")
 	})
 }
 

@@ -113,7 +113,7 @@ type query struct {
 	// Scheduler.mutex too.
 	mutex sync.Mutex
 	// All members agree on the claims in claimNames. These are the claims that the last run read,
-	// or a guess before the first.
+	// or a guess before the first. A failed run adds to them.
 	claimNames []string
 	key        string
 	// members and waiting may include closed subscriptions. Their elements are never overwritten,
@@ -252,14 +252,9 @@ func (q *query) filterMembers(subscriptions []*Subscription) []*Subscription {
 	return kept
 }
 
-// chooseIdentity returns the identity of a member. It is another one after each failure, in case
-// only some identities make the function fail.
+// chooseIdentity returns the identity of a member.
 func (q *query) chooseIdentity() function.Identity {
-	for index := q.failureCount; ; index++ {
-		if u := q.members[index%len(q.members)]; u.query == q {
-			return u.request.Identity
-		}
-	}
+	return q.members[slices.IndexFunc(q.members, func(u *Subscription) bool { return u.query == q })].request.Identity
 }
 
 // regroupMembers handles a run for identity that read other claims than q.claimNames. It returns

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -63,7 +62,7 @@ func (q *query) runJob(w *worker) {
 	}
 	callee, arguments, err := s.resolveFunction(q.invocation, r.stamp)
 	if err != nil {
-		s.failRefresh(&r, err, false)
+		s.failRefresh(&r, err, nil, false)
 		return
 	}
 	if !r.needsRun && callee.Version() == r.functionVersion {
@@ -83,7 +82,7 @@ func (q *query) runJob(w *worker) {
 		r.wasAborted = true
 		s.awaitFrontier(&r, cache.NewReadSet(unresolved.Span))
 	} else if err != nil {
-		s.failRefresh(&r, err, runTime > expensiveRunTime)
+		s.failRefresh(&r, err, outcome.ClaimsRead, runTime > expensiveRunTime)
 	} else {
 		s.publishRun(&r, w, &outcome, runTime)
 	}
@@ -335,17 +334,34 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	}
 }
 
+// regroupAfterFailure returns the members that agree on the claims that a failed run read, and moves
+// the others to their own queries. The query keeps its last result, so its claims may only grow.
+func (s *Scheduler) regroupAfterFailure(r *refresh, claimsRead []string) []*Subscription {
+	q, claimNames := r.query, slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.claimNames, claimsRead))))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isRemoved.Load() || len(claimNames) == len(r.claimNames) {
+		return q.members
+	}
+	return s.regroupMembers(q, claimNames, r.identity, r.stamp)
+}
+
 // failRefresh retries the query after a delay. Storage errors appear to subscribers as staleness.
-func (s *Scheduler) failRefresh(r *refresh, err error, wasExpensive bool) {
+func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string, wasExpensive bool) {
 	q := r.query
 	failure, isReported := errors.AsType[*function.Error](err)
 	isReported = isReported && !failure.Code.IsRetryable()
 	delay := storageRetryDelay
 	var recipients []*Subscription
+	if isReported {
+		recipients = s.regroupAfterFailure(r, claimsRead)
+	}
 	q.mutex.Lock()
 	if isReported {
 		delay = min(minFailureDelay<<min(q.failureCount, 16), maxFailureDelay)
-		recipients, q.needsBroadcast = q.members, true
+		q.needsBroadcast = true
 		if wasExpensive {
 			q.slowRunCount = minSlowRunCount
 		}
@@ -361,11 +377,8 @@ func (s *Scheduler) failRefresh(r *refresh, err error, wasExpensive bool) {
 	} else {
 		s.logger.Debug("query could not read", "function", q.profile.name, "error", err)
 	}
-	// A failed run does not report the claims that it read. Other identities get a second run.
 	for _, u := range recipients {
-		if !isFirstFailure || maps.Equal(u.request.Identity, r.identity) {
-			u.deliverError(failure, false)
-		}
+		u.deliverError(failure, false)
 	}
 
 	q.mutex.Lock()

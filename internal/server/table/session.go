@@ -97,7 +97,7 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 		sessionPool.Put(s)
 	}()
 	if s.err != nil {
-		return function.Outcome{}, s.err
+		return function.Outcome{ClaimsRead: s.claimsRead}, s.err
 	}
 	if thrown == nil && len(result) > MaxResultBytes {
 		thrown = function.NewLimitError("the result of %d bytes exceeds the limit of %d", len(result), MaxResultBytes)

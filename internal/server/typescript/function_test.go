@@ -178,7 +178,7 @@ func TestThrownErrors(t *testing.T) {
 
 func TestLimitsHarmOnlyTheCaller(t *testing.T) {
 	directory := writeApp(t, map[string]string{"app.ts": testImports + `
-		export const spin = query(() => { for (;;) {} });
+		export const spin = query(async (ctx) => { await ctx.auth.getUserIdentity(); for (;;) {} });
 		export const spinOnReads = query(async (ctx) => { for (;;) try { await ctx.db.get("loads", "l") } catch {} });
 		export const grow = mutation((ctx) => { ctx.db.insert("notes", { text: "" }); for (const kept = []; ; ) kept.push(new ArrayBuffer(1e6)) });
 		export const wait = query(async (ctx) => { await ctx.db.get("loads", "a"); return ctx.db.get("loads", "b") });`})
@@ -193,9 +193,10 @@ func TestLimitsHarmOnlyTheCaller(t *testing.T) {
 	limits.RunTime = 300 * time.Millisecond
 	app, err = loadApp(t, directory, limits)
 	require.NoError(t, err)
-	for _, name := range []string{"app:spin", "app:spinOnReads"} {
-		_, err = app.run(name, "{}")
+	for name, expectedClaims := range map[string][]string{"app:spin": {function.AuthenticatedClaim}, "app:spinOnReads": nil} {
+		outcome, err := app.run(name, "{}")
 		requireErrorCode(t, function.CodeFunctionTimeout, err)
+		assert.Equal(t, expectedClaims, outcome.ClaimsRead)
 	}
 	app.snapshot.cachedKeys, app.snapshot.delay = map[string]bool{}, limits.RunTime
 	assert.Equal(t, "null", app.requireValue("app:wait", "{}"))
