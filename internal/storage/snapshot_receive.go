@@ -93,12 +93,11 @@ func (n *Node) startIncomingSnapshot(p *peerLink, first *wire.SnapshotChunk) *in
 	}
 	spans := append(keys.GetReplicatedSpans(replaced), keys.GetLogSpan(r.regionID), keys.GetLogStateSpan(r.regionID))
 	slices.SortFunc(spans, func(a, b kv.Span) int { return bytes.Compare(a.Start, b.Start) })
-	if first.IsLast && r.state == nil {
-		s.ingestion = &batchIngestion{disk: n.disk}
-	} else {
-		var err error
-		s.ingestion, err = n.config.Engine.NewIngestion(spans)
-		disk.Check(err)
+	var err error
+	s.ingestion, err = n.config.Engine.NewIngestion(spans)
+	disk.Check(err)
+	if r.state == nil {
+		s.ingestion = &batchIngestion{disk: n.disk, fallback: s.ingestion, maxBytes: maxBatchChunkCount * n.tuning.SnapshotChunkBytes}
 	}
 	n.transfer.incoming = append(n.transfer.incoming, s)
 	return s
@@ -127,23 +126,40 @@ func (r *replica) installSnapshot(message *raftpb.Message) {
 	r.keepTicking()
 }
 
-// batchIngestion installs a small snapshot into empty spans as an ordinary write, which spares the
-// engine five files and their syncs.
+// maxBatchChunkCount is the size, in full chunks, of the largest snapshot that is an ordinary write.
+const maxBatchChunkCount = 16
+
+// batchIngestion installs a small snapshot into empty spans as an ordinary write. An ingestion would
+// block the loop for five files and their syncs, and make the engine flush its memtable.
 type batchIngestion struct {
-	disk  *disk.Disk
-	pairs []kv.Pair
+	disk                *disk.Disk
+	fallback            engine.Ingestion // takes over once byteCount exceeds maxBytes
+	pairs               []kv.Pair
+	byteCount, maxBytes int
 }
 
 func (b *batchIngestion) Set(key, value []byte) error {
 	b.pairs = append(b.pairs, kv.Pair{Key: key, Value: value})
+	if b.byteCount += len(key) + len(value); b.byteCount <= b.maxBytes {
+		return nil
+	}
+	for _, pair := range b.pairs {
+		if err := b.fallback.Set(pair.Key, pair.Value); err != nil {
+			return err
+		}
+	}
+	b.pairs = b.pairs[:0]
 	return nil
 }
 
 func (b *batchIngestion) Commit() error {
+	if b.byteCount > b.maxBytes {
+		return b.fallback.Commit()
+	}
 	for _, pair := range b.pairs {
 		b.disk.Set(pair.Key, pair.Value)
 	}
 	return nil
 }
 
-func (*batchIngestion) Discard() {}
+func (b *batchIngestion) Discard() { b.fallback.Discard() }
