@@ -58,6 +58,9 @@ func (r *replica) applyCommand(command *wire.Command) (uint64, *wire.Failure) {
 	case *wire.Command_Prepare:
 		commit, failure := r.state.ApplyPrepare(body.Prepare)
 		r.publishCommit(commit)
+		if prepare := body.Prepare.Prepare; len(prepare.Writes) == 0 && prepare.Record != nil {
+			r.load.record(prepare.Record.Anchor, r.node.host) // a record alone reaches no feed, but costs as much
+		}
 		return 0, failure
 	case *wire.Command_Resolve:
 		r.publishCommit(r.state.ApplyResolve(body.Resolve))

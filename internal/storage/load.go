@@ -2,10 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -15,6 +17,10 @@ const (
 	loadSampleSize = 32
 	// splitRetryInterval is how soon an oversized region whose split failed is measured again.
 	splitRetryInterval = 10 * time.Second
+	// defaultAnchorCount is the number of keys at which requests without a home are recorded.
+	defaultAnchorCount = 256
+	// minAnchorSplitStoreCount is the size from which a cluster can commit much more than one region.
+	minAnchorSplitStoreCount = 6
 )
 
 // loadSample describes the commits of a region during one loadWindow.
@@ -28,12 +34,12 @@ type loadSample struct {
 	medianKey       []byte
 }
 
-func (s *loadSample) record(commit *wire.Commit, h host.Host) {
+func (s *loadSample) record(key []byte, h host.Host) {
 	s.commitCount++
 	if len(s.keys) < loadSampleSize {
-		s.keys = append(s.keys, commit.Writes[0].Key)
+		s.keys = append(s.keys, key)
 	} else if index := h.Uint64() % s.commitCount; index < loadSampleSize {
-		s.keys[index] = commit.Writes[0].Key
+		s.keys[index] = key
 	}
 }
 
@@ -55,4 +61,31 @@ func (r *replica) checkLoad() {
 		}
 	}
 	*s = next
+}
+
+// splitDefaultAnchors spreads the default anchors over at least two regions per store. Each client's
+// first requests are recorded there, so after a mass reconnect they carry the whole cluster's commit
+// rate at once, and splitting by load would come too late.
+func (l *leader) splitDefaultAnchors() {
+	span, storeCount := l.state.Region.GetSpan(), 0
+	if !span.Overlaps(kv.Span{Start: []byte{kv.RequestPrefix}, End: []byte{kv.RequestPrefix + 1}}) {
+		return
+	}
+	for _, store := range l.node.info.Stores {
+		if store.State == wire.StoreRecord_ACTIVE {
+			storeCount++
+		}
+	}
+	if storeCount < minAnchorSplitStoreCount {
+		return
+	}
+	// A power of two keeps the earlier boundaries useful as the cluster grows.
+	stride := max(1, defaultAnchorCount>>bits.Len(uint(2*storeCount-1)))
+	var keys [][]byte
+	for index := stride; index < defaultAnchorCount; index += stride {
+		if key := []byte{kv.RequestPrefix, byte(index)}; span.Contains(key) {
+			keys = append(keys, key)
+		}
+	}
+	l.startSplit(requester{}, keys)
 }

@@ -69,6 +69,7 @@ func (n *Node) tickMaintenance() {
 			l.collectOutcomes()
 			l.collectVersions()
 			l.checkSize()
+			l.splitDefaultAnchors()
 		}
 	}
 	n.advanceSweep()

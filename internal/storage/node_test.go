@@ -19,7 +19,7 @@ import (
 func TestReplicasSpreadAndAreRepaired(t *testing.T) {
 	runCluster(t, 6, storage.Tuning{Placement: placement.Options{RepairDelay: 3 * time.Second}}, func(c *testCluster) {
 		c.write("first", "a", "z")
-		c.split(118)
+		c.split(103) // the default anchors add 15 regions
 		host.Sleep(c.host, 10*time.Second)
 		for _, store := range c.getStatus().Stores {
 			require.InDelta(t, 60, store.Report.ReplicaCount, 10, store.Record.Address)
@@ -92,6 +92,39 @@ func TestRegionSplitsByLoadOnlyIfAKeyDividesIt(t *testing.T) {
 			require.Equal(t, expectsSplit, len(c.getStatus().Regions) > 2, "keyCount %d", keyCount)
 		})
 	}
+}
+
+func (c *testCluster) countAnchorSplits() (count int) {
+	for _, report := range c.getStatus().Regions {
+		if start := report.Region.Start; len(start) > 0 && start[0] == kv.RequestPrefix {
+			count++
+		}
+	}
+	return count
+}
+
+func TestRegionOfRequestRecordsSplitsByLoad(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{MaxRegionWritesPerSecond: 20}, func(c *testCluster) {
+		c.split(1)
+		for range 600 {
+			c.write("v", "z")
+			host.Sleep(c.host, 15*time.Millisecond)
+		}
+		require.Positive(t, c.countAnchorSplits())
+	})
+}
+
+func TestDefaultAnchorsSplitWithTheStoreCount(t *testing.T) {
+	runCluster(t, 5, storage.Tuning{}, func(c *testCluster) {
+		for _, step := range []struct{ nodeCount, expectedCount int }{{5, 0}, {6, 15}, {9, 31}} {
+			for len(c.nodes) < step.nodeCount {
+				c.addNode()
+			}
+			host.Sleep(c.host, 10*time.Second)
+			require.Equal(t, step.expectedCount, c.countAnchorSplits(), "nodeCount %d", step.nodeCount)
+			c.write("v", "a")
+		}
+	})
 }
 
 func TestOldVersionsRequestsOutcomesAndLogsAreCollected(t *testing.T) {
