@@ -45,6 +45,8 @@ type checker struct {
 	findings *Findings
 	groups   map[workload.Query]*group // by touch key
 	delayed  []delayedQueries          // by window
+	// windowsBySecond holds the indexes of the windows that overlap each second.
+	windowsBySecond map[time.Duration][]int
 }
 
 // group is the subscriptions that the same commits touch.
@@ -67,6 +69,7 @@ func Check(options Options, part Part) *Findings {
 		Options: options, part: part, model: model.New(options.Fleet.GetDistrict(part.District)),
 		findings: &Findings{Windows: make([]Statistics, len(options.Windows))}, groups: map[workload.Query]*group{},
 	}
+	c.indexWindows()
 	c.findDelayedRanges()
 	for _, subscription := range part.History.Subscriptions {
 		c.checkLabels(subscription)

@@ -60,9 +60,18 @@ func (c *checker) mayBeDelayed(windowIndex int, query workload.Query) bool {
 	return answer
 }
 
+func (c *checker) indexWindows() {
+	c.windowsBySecond = map[time.Duration][]int{}
+	for index, window := range c.Windows {
+		for second := window.Start / time.Second; second <= window.End/time.Second; second++ {
+			c.windowsBySecond[second] = append(c.windowsBySecond[second], index)
+		}
+	}
+}
+
 // visitWindows calls visit for each window that contains a time.
 func (c *checker) visitWindows(at history.Time, visit func(index int, statistics *Statistics)) {
-	for index := range c.Windows {
+	for _, index := range c.windowsBySecond[at/time.Second] {
 		if c.Windows[index].contains(at) {
 			visit(index, &c.findings.Windows[index])
 		}

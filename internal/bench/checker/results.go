@@ -16,6 +16,7 @@ type resultChecker struct {
 }
 
 type sample struct {
+	label        uint64 // of push; a copy here keeps the sort from following millions of pointers
 	subscription *history.Subscription
 	push         *history.Push
 }
@@ -31,18 +32,18 @@ func newResultChecker(c *checker) *resultChecker {
 	for _, subscription := range c.part.History.Subscriptions {
 		for index := range subscription.Pushes {
 			if push := &subscription.Pushes[index]; push.Digest != history.NotSampled {
-				results.samples = append(results.samples, sample{subscription, push})
+				results.samples = append(results.samples, sample{push.Label, subscription, push})
 			}
 		}
 	}
-	slices.SortFunc(results.samples, func(a, b sample) int { return cmp.Compare(a.push.Label, b.push.Label) })
+	slices.SortFunc(results.samples, func(a, b sample) int { return cmp.Compare(a.label, b.label) })
 	return results
 }
 
 // checkThrough checks the samples labeled at most label. The model must hold exactly the commits at
 // or below each of them.
 func (r *resultChecker) checkThrough(label uint64) {
-	for ; len(r.samples) > 0 && r.samples[0].push.Label <= label; r.samples = r.samples[1:] {
+	for ; len(r.samples) > 0 && r.samples[0].label <= label; r.samples = r.samples[1:] {
 		query, push := r.samples[0].subscription.Query, r.samples[0].push
 		r.findings.CheckedResultCount++
 		expected := r.getExpectation(query)

@@ -22,12 +22,13 @@ const (
 	sampleInterval = 2 * time.Second
 	scrapeTimeout  = 2 * time.Second
 
-	cpuMetric      = "process_cpu_seconds_total"
-	memoryMetric   = "process_resident_memory_bytes"
-	runMetric      = "readset_query_runs_total"
-	firstRunMetric = "readset_query_first_runs_total"
-	readMetric     = "readset_storage_reads_total"
-	intervalMetric = "readset_distinct_intervals"
+	cpuMetric          = "process_cpu_seconds_total"
+	memoryMetric       = "process_resident_memory_bytes"
+	runMetric          = "readset_query_runs_total"
+	firstRunMetric     = "readset_query_first_runs_total"
+	readMetric         = "readset_storage_reads_total"
+	subscriptionMetric = "readset_subscriptions"
+	intervalMetric     = "readset_distinct_intervals"
 )
 
 // Endpoint is the HTTP address of one node.
@@ -119,6 +120,19 @@ func (m *Monitor) ReadUsage(ctx context.Context) Usage {
 	return usage
 }
 
+// FindBusiestServer returns the URL of the server that had the most subscriptions at the last scrape.
+func (m *Monitor) FindBusiestServer() (url string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	greatest := -1.0
+	for endpoint, state := range m.nodes {
+		if count := state.values[subscriptionMetric]; !endpoint.IsStorage && count > greatest {
+			url, greatest = endpoint.URL, count
+		}
+	}
+	return url
+}
+
 func (n *node) update(values map[string]float64) {
 	hasRestarted := values[cpuMetric] < n.values[cpuMetric]
 	for _, counter := range []string{cpuMetric, runMetric, firstRunMetric, readMetric} {
@@ -159,7 +173,7 @@ func (m *Monitor) Verify(ctx context.Context) error {
 		}
 		names := []string{cpuMetric, memoryMetric}
 		if !endpoint.IsStorage {
-			names = append(names, runMetric, firstRunMetric, readMetric, intervalMetric)
+			names = append(names, runMetric, firstRunMetric, readMetric, intervalMetric, subscriptionMetric)
 		}
 		for _, name := range names {
 			if _, exists := values[name]; !exists {

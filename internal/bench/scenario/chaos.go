@@ -80,7 +80,6 @@ type chaos struct {
 	*run
 	options     ChaosOptions
 	random      *rand.Rand
-	serverTurn  int
 	injections  []*injection
 	backups     []testbed.Backup
 	steadyIndex int

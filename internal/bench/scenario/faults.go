@@ -43,7 +43,7 @@ type (
 var (
 	anyStorageNode picker = (*injection).pickStorageNode
 	oracleLeader   picker = (*injection).pickOracleLeader
-	nextServer     picker = (*injection).pickServer
+	busiestServer  picker = (*injection).pickServer
 
 	inbound  linkRule = func(victim, other *testbed.Node) []testbed.Link { return []testbed.Link{{From: other, To: victim}} }
 	outbound linkRule = func(victim, other *testbed.Node) []testbed.Link { return inbound(other, victim) }
@@ -55,11 +55,11 @@ var (
 var faults = []fault{
 	{name: "kill-storage", perform: kill(anyStorageNode), boundsOutage: true},
 	{name: "kill-oracle", perform: kill(oracleLeader), boundsOutage: true},
-	{name: "kill-server", perform: kill(nextServer), boundsOutage: true, boundsResume: true},
+	{name: "kill-server", perform: kill(busiestServer), boundsOutage: true, boundsResume: true},
 	{name: "kill-all", perform: (*injection).killAll, allowsLateUpdates: true},
 	{name: "pause-storage", perform: pause(anyStorageNode), boundsOutage: true},
 	{name: "pause-oracle", perform: pause(oracleLeader), boundsOutage: true},
-	{name: "pause-server", perform: pause(nextServer), allowsLateUpdates: true, boundsResume: true},
+	{name: "pause-server", perform: pause(busiestServer), allowsLateUpdates: true, boundsResume: true},
 	{name: "pause-all", perform: (*injection).pauseAll, allowsLateUpdates: true},
 	{name: "empty-disk", perform: (*injection).restartOnEmptyDisk, boundsOutage: true},
 	{name: "old-disk", perform: (*injection).restartOnOldDisk, boundsOutage: true},
@@ -67,11 +67,11 @@ var faults = []fault{
 	{name: "full-disk", perform: (*injection).failWrites, boundsOutage: true},
 	{name: "isolate-storage", perform: cutFromAll(anyStorageNode, bothWays), boundsOutage: true, cutsLinks: true},
 	{name: "isolate-oracle", perform: cutFromAll(oracleLeader, bothWays), boundsOutage: true, cutsLinks: true},
-	{name: "isolate-server", perform: cutFromAll(nextServer, bothWays), allowsLateUpdates: true, boundsResume: true, cutsLinks: true},
+	{name: "isolate-server", perform: cutFromAll(busiestServer, bothWays), allowsLateUpdates: true, boundsResume: true, cutsLinks: true},
 	{name: "drop-inbound", perform: cutFromAll(oracleLeader, inbound), boundsOutage: true, cutsLinks: true},
 	{name: "drop-outbound", perform: cutFromAll(anyStorageNode, outbound), boundsOutage: true, cutsLinks: true},
 	{name: "cut-storage-pair", perform: cutPair(oracleLeader, anyStorageNode), boundsOutage: true, cutsLinks: true},
-	{name: "cut-server-from-oracle", perform: cutPair(oracleLeader, nextServer), boundsOutage: true, cutsLinks: true},
+	{name: "cut-server-from-oracle", perform: cutPair(oracleLeader, busiestServer), boundsOutage: true, cutsLinks: true},
 	{name: "lose-majority", perform: (*injection).loseMajority, allowsLateUpdates: true},
 	{name: "split-and-move", perform: (*injection).splitAndMove, boundsOutage: true},
 	{name: "rolling-restart", perform: (*injection).restartInTurn, boundsOutage: true},
@@ -140,12 +140,10 @@ func (i *injection) pickOracleLeader() *testbed.Node {
 	return node
 }
 
-// pickServer takes turns, since a server that has just failed has no clients.
 func (i *injection) pickServer() *testbed.Node {
-	servers := i.cluster.ListServers()
-	i.serverTurn++
-	i.addDetail("%s", servers[i.serverTurn%len(servers)])
-	return servers[i.serverTurn%len(servers)]
+	server := i.findBusiestServer()
+	i.addDetail("%s", server)
+	return server
 }
 
 func kill(pick picker) func(*injection, context.Context) error {

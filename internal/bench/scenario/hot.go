@@ -11,7 +11,6 @@ import (
 	"github.com/readset/readset/internal/bench/checker"
 	"github.com/readset/readset/internal/bench/generator"
 	"github.com/readset/readset/internal/bench/history"
-	"github.com/readset/readset/internal/bench/testbed"
 	"github.com/readset/readset/internal/bench/workload"
 )
 
@@ -170,7 +169,6 @@ func (r *run) measureHerd(ctx context.Context, options HotOptions, result string
 }
 
 func (m *hotMeasurement) perform(ctx context.Context, herd generator.Herd) error {
-	servers := func() []*testbed.Node { return m.cluster.ListServers() }
 	switch m.Variant {
 	case "subscribe":
 		return m.pool.OpenHerd(ctx, herd)
@@ -188,12 +186,12 @@ func (m *hotMeasurement) perform(ctx context.Context, herd generator.Herd) error
 			return err
 		}
 	case "reconnect":
-		if err := m.cluster.CrashAndRestart(ctx, servers()[len(m.windows)%len(servers())]); err != nil {
+		if err := m.cluster.CrashAndRestart(ctx, m.findBusiestServer()); err != nil {
 			return err
 		}
 	case "cold":
 		// Only a restart empties the cache of a server that has subscribers.
-		if err := m.cluster.CrashAndRestart(ctx, servers()...); err != nil {
+		if err := m.cluster.CrashAndRestart(ctx, m.cluster.ListServers()...); err != nil {
 			return err
 		}
 	}

@@ -146,6 +146,11 @@ func (r *run) warmUp(ctx context.Context) (err error) {
 	return sleep(ctx, r.Warmup)
 }
 
+// findBusiestServer picks the victim of a server's fault, since one that failed earlier may have no clients.
+func (r *run) findBusiestServer() *testbed.Node {
+	return r.cluster.ListServers()[slices.Index(r.URLs, r.monitor.FindBusiestServer())]
+}
+
 func sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):
