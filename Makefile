@@ -8,6 +8,8 @@ build:
 
 test: test-go test-typescript
 
+# The property tests draw new cases with another RAPID_SEED, and random ones with 0.
+test-go: export RAPID_SEED ?= 1
 test-go:
 	go test -timeout 30m ./...
 

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	mathrand "math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -195,13 +194,13 @@ func waitUntil(t *testing.T, description string, isDone func() bool) {
 
 func newValue(byteCount int) string { return string(bytes.Repeat([]byte{'v'}, byteCount)) }
 
-// chooseAddresses returns different loopback addresses that are free now.
+// chooseAddresses returns free loopback addresses, which are reserved until the test ends.
 func chooseAddresses(t *testing.T, count int) (addresses []string) {
 	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		reservation, err := localcluster.ReserveAddress("127.0.0.1")
 		require.NoError(t, err)
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+		t.Cleanup(reservation.Release)
+		addresses = append(addresses, reservation.Address)
 	}
 	return addresses
 }

@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -18,9 +15,6 @@ import (
 const (
 	layoutFile    = "layout.json"
 	layoutVersion = 1
-	// Ports come from below the ephemeral range, so that no outgoing connection takes the port of a
-	// node while it is down.
-	minPort, maxPort = 10000, 32000
 )
 
 // layout is what a data directory remembers of its cluster between runs. Storage nodes know each
@@ -34,9 +28,9 @@ type layout struct {
 	MetricsAddresses []string `json:"metricsAddresses"` // of each storage node
 	ServerAddresses  []string `json:"serverAddresses"`
 
-	directory string
-	lock      *os.File
-	newPorts  map[int]bool
+	directory    string
+	lock         *os.File
+	reservations []*Reservation // of the addresses chosen in this run
 }
 
 // openLayout locks a data directory until close, and creates it if necessary.
@@ -51,7 +45,7 @@ func openLayout(directory string) (*layout, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	l := &layout{Version: layoutVersion, directory: directory, newPorts: map[int]bool{}}
+	l := &layout{Version: layoutVersion, directory: directory}
 	if l.lock, err = os.Open(directory); err != nil {
 		return nil, err
 	}
@@ -98,7 +92,12 @@ func (l *layout) load() error {
 
 func (l *layout) save() error { return writeJSON(l.getPath(layoutFile), l) }
 
-func (l *layout) close() { _ = l.lock.Close() }
+func (l *layout) close() {
+	for _, reservation := range l.reservations {
+		reservation.Release()
+	}
+	_ = l.lock.Close()
+}
 
 func (l *layout) getPath(name string) string { return filepath.Join(l.directory, name) }
 
@@ -146,24 +145,12 @@ func chooseIP(subnet, index int, isDistinct bool) string {
 }
 
 func (l *layout) appendFreeAddress(addresses *[]string, ip string) error {
-	var err error
-	for range 100 {
-		port := minPort + rand.IntN(maxPort-minPort)
-		address := net.JoinHostPort(ip, strconv.Itoa(port))
-		if err = checkAddressIsFree(address); err == nil && !l.newPorts[port] {
-			l.newPorts[port], *addresses = true, append(*addresses, address)
-			return nil
-		}
-	}
-	return fmt.Errorf("found no free port on %s: %w", ip, err)
-}
-
-func checkAddressIsFree(address string) error {
-	listener, err := net.Listen("tcp", address)
+	reservation, err := ReserveAddress(ip)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	l.reservations, *addresses = append(l.reservations, reservation), append(*addresses, reservation.Address)
+	return nil
 }
 
 func writeJSON(path string, value any) error {
