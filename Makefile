@@ -1,4 +1,4 @@
-.PHONY: build test test-go test-typescript lint
+.PHONY: build test test-go test-typescript test-alternatives lint
 
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
@@ -16,8 +16,14 @@ test-go:
 test-typescript: node_modules/.package-lock.json
 	npm test
 
+# A separate module. Its PostgreSQL test needs initdb in PATH.
+test-alternatives:
+	go build -C bench/alternatives -o ../../bin/etcd go.etcd.io/etcd/server/v3
+	PATH="$(CURDIR)/bin:$$PATH" go test -C bench/alternatives ./...
+
 lint: bin/golangci-lint node_modules/.package-lock.json
 	bin/golangci-lint run
+	cd bench/alternatives && ../../bin/golangci-lint run
 	npm run lint
 	npm run typecheck
 
