@@ -140,6 +140,9 @@ func (r *run) warmUp(ctx context.Context) (err error) {
 	if r.setup, err = r.describeSetup(); err != nil {
 		return err
 	}
+	if r.cluster == nil && r.regions != nil {
+		r.regions.Close() // it would receive every commit of the run
+	}
 	if err := r.pool.StartTraffic(ctx); err != nil {
 		return err
 	}

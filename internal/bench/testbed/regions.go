@@ -58,6 +58,9 @@ func OpenRegions(ctx context.Context, addresses []string, certsDirectory string,
 	return r, nil
 }
 
+// Close disconnects before the context of OpenRegions ends.
+func (r *Regions) Close() { r.client.Close() }
+
 // SplitAndBalance starts a region at each partition of the fleet, and waits until placement has spread them.
 func (r *Regions) SplitAndBalance(ctx context.Context) error {
 	var keys [][]byte
