@@ -302,6 +302,19 @@ func TestProgressRequestsAreCoalesced(t *testing.T) {
 	require.Equal(t, h.cluster.clock-1, h.inFlight[0].message.GetFollowFeed().Progress.Timestamp)
 }
 
+func TestProgressIsNotRequestedWhileFramesArePeriodic(t *testing.T) {
+	h := newSettledHarness(t)
+	periodic, last := h.cluster.emitFrame(h.cluster.nodes[1]), h.cluster.emitFrame(h.cluster.nodes[1])
+	periodic.IsPeriodic = true
+	h.follower.receiveFrame("n1", periodic, h.now)
+	h.follower.requestProgress(kv.Span{Start: []byte("e")}, kv.Stamp{Timestamp: h.cluster.clock + 1}, h.now)
+	require.Empty(t, h.inFlight)
+
+	h.follower.receiveFrame("n1", last, h.now)
+	require.Len(t, h.inFlight, 1)
+	require.Equal(t, h.cluster.clock+1, h.inFlight[0].message.GetFollowFeed().Progress.Timestamp)
+}
+
 func TestSlowObserverGetsAResetInsteadOfUnboundedCommits(t *testing.T) {
 	h := newSettledHarness(t)
 	write := &wire.Pair{Key: []byte("a"), Value: make([]byte, kv.MaxValueBytes)}

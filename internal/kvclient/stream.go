@@ -33,6 +33,7 @@ type stream struct {
 	extraPrepareTimeout time.Duration
 
 	hasInitialFrame bool
+	isPeriodic      bool // of the last frame
 	bootID          uint64
 	sequence        uint64
 	earlyFrames     []*wire.FeedFrame
@@ -97,6 +98,7 @@ func (f *follower) applyFrame(stream *stream, frame *wire.FeedFrame, now time.Du
 		f.resetStream(stream)
 	}
 	stream.hasInitialFrame, stream.bootID, stream.sequence = true, frame.BootId, frame.Sequence
+	stream.isPeriodic = frame.IsPeriodic
 	for _, regionID := range frame.WithdrawnRegionIds {
 		f.withdrawRegion(stream, regionID)
 	}
@@ -173,7 +175,7 @@ func (f *follower) updateHolds(stream *stream, frame *wire.FeedFrame, previousTi
 func (f *follower) sendFollow(stream *stream, now time.Duration) {
 	resolved := f.table.sources[stream.index].timestamp
 	needsRestart := stream.needsRestart && stream.isReachable && now >= stream.nextRestartTime
-	needsProgress := stream.neededTimestamp > resolved && stream.requestedTimestamp <= resolved
+	needsProgress := !stream.isPeriodic && stream.neededTimestamp > resolved && stream.requestedTimestamp <= resolved
 	if !stream.isMember || !needsRestart && !needsProgress && now < stream.nextFollowTime {
 		return
 	}

@@ -110,7 +110,7 @@ func (n *Node) finishRoundIfDue() {
 			l.prepareFrame(r.stamp.Timestamp)
 		}
 	}
-	n.publisher.Publish(r.stamp, n.now)
+	n.publisher.Publish(r.stamp, n.pacer.isPacing, n.now)
 	n.metrics.frameCount.Inc()
 }
 

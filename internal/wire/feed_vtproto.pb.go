@@ -47,6 +47,7 @@ func (m *FeedFrame) CloneVT() *FeedFrame {
 	r.Sequence = m.Sequence
 	r.IsInitial = m.IsInitial
 	r.Stamp = m.Stamp.CloneVT()
+	r.IsPeriodic = m.IsPeriodic
 	if rhs := m.WithdrawnRegionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -286,6 +287,16 @@ func (m *FeedFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPeriodic {
+		i--
+		if m.IsPeriodic {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Stamp != nil {
 		size, err := m.Stamp.MarshalToSizedBufferVT(dAtA[:i])
@@ -756,6 +767,9 @@ func (m *FeedFrame) SizeVT() (n int) {
 	if m.Stamp != nil {
 		l = m.Stamp.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsPeriodic {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1349,6 +1363,26 @@ func (m *FeedFrame) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPeriodic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPeriodic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -117,11 +117,11 @@ func (p *Publisher) GetHolds() []*wire.Hold {
 }
 
 // Publish sends the next frame. Every announced key must be resolved at stamp, or held.
-func (p *Publisher) Publish(stamp kv.Stamp, now time.Duration) {
+func (p *Publisher) Publish(stamp kv.Stamp, isPeriodic bool, now time.Duration) {
 	p.sequence++
 	p.stamp = stamp
 	frame := p.next
-	frame.BootId, frame.Sequence, frame.Stamp = p.bootID, p.sequence, wire.NewStamp(stamp)
+	frame.BootId, frame.Sequence, frame.Stamp, frame.IsPeriodic = p.bootID, p.sequence, wire.NewStamp(stamp), isPeriodic
 	p.next = &wire.FeedFrame{}
 	p.followers = slices.DeleteFunc(p.followers, func(f follower) bool { return f.expiry < now })
 	for index, f := range p.followers {
