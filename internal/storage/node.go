@@ -81,7 +81,7 @@ func Start(config Config) (node *Node, err error) {
 	n := &Node{
 		config: config, tuning: config.Tuning.withDefaults(), host: config.Host, logger: config.Logger,
 		metrics: newMetrics(config.Registerer), wakeLoop: config.Host.NewSignal(), tasksEnded: config.Host.NewSignal(),
-		now: config.Host.Now(), disk: disk.New(config.Engine), taskCount: 1,
+		pacer: pacer{sleeper: config.Host.NewSignal()}, now: config.Host.Now(), disk: disk.New(config.Engine), taskCount: 1,
 	}
 	if n.identity, err = peer.OpenIdentity(n.disk, n.newRandomID); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
@@ -186,6 +186,7 @@ func (n *Node) runLoop() (err error) {
 			n.tick()
 		}
 		n.flush()
+		n.pauseAfterTurn()
 		n.wakeLoop.Wait(min(n.nextTick, n.getRoundDeadline(), n.getBatchDeadline(), n.system.getProbeDeadline()) - n.host.Now())
 	}
 }

@@ -15,6 +15,8 @@ const (
 	pacingWindow = 200 * time.Millisecond
 	// fullBatchSize is the number of prepares beyond which waiting for more saves little.
 	fullBatchSize = 48
+	// turnsPerBatch divides the batch interval into the shortest time between two turns of a busy loop.
+	turnsPerBatch = 12
 )
 
 // pacer batches the commits of a busy node. A message, a sync or a wake-up costs far more than the
@@ -32,9 +34,11 @@ const (
 // come. So a batch starts early if it reaches the usual size in the first half of the interval.
 type pacer struct {
 	isPacing       bool
+	sleeper        host.Signal // never notified
 	batchStartTime time.Duration
 	nextBatchTime  time.Duration
 	isBatchOpen    bool    // a batch has started in this turn
+	isEarly        bool    // the last batch started before its time
 	meanBatchSize  float64 // in prepares
 
 	overlapCount int
@@ -93,7 +97,7 @@ func (n *Node) takeBatch(events []event) []event {
 	events = append(events, d.events...)
 	if p.isPacing {
 		p.meanBatchSize += (float64(d.prepareCount) - p.meanBatchSize) / 8
-		p.isBatchOpen, p.batchStartTime = true, n.now
+		p.isBatchOpen, p.batchStartTime, p.isEarly = true, n.now, n.now < p.nextBatchTime
 		p.nextBatchTime = n.now + interval - time.Duration(uint64(n.host.WallClock().UnixNano())%uint64(interval))
 		p.forgetProposals()
 	}
@@ -136,6 +140,16 @@ func (n *Node) tickPacer() {
 		n.rounds.isWanted = n.rounds.isWanted || p.isPacing // followers must learn if frames stop being periodic
 		p.isPacing, p.overlapCount = p.overlapCount >= n.tuning.MinOverlapCount, 0
 		n.wakeLoop.Notify() // takeBatch applies the change
+	}
+}
+
+// pauseAfterTurn lets the appends of all peers, and then their acknowledgements, arrive before the next
+// turn, so that they share its sync and its envelopes. The oracle's exchange, which every node waits for,
+// is not slowed, and neither are callers that start batches early.
+func (n *Node) pauseAfterTurn() {
+	p := &n.pacer
+	if p.isPacing && !p.isEarly && n.oracle.GetPendingCount() == 0 && (n.system == nil || len(n.system.requests) == 0) {
+		p.sleeper.Wait(min(n.now+n.tuning.BatchInterval/turnsPerBatch, p.nextBatchTime) - n.host.Now())
 	}
 }
 
