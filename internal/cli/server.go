@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +19,9 @@ import (
 	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/gateway"
 )
+
+// serverGCPercent halves the collector's work, which is mostly marking long-lived subscriptions.
+const serverGCPercent = 200
 
 // serverFlags configure a subscription server.
 type serverFlags struct {
@@ -108,6 +113,9 @@ func newServerCommand(options Options) *cobra.Command {
 			config, err := flags.loadConfig(command, options)
 			if err != nil {
 				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(serverGCPercent)
 			}
 			store, err := storage.connect(command, config.Registry)
 			if err != nil {
