@@ -48,3 +48,9 @@ and its expensive pool never ran. Functions now take virtual time, and there are
 
 One scenario was wrong. `frozen-follower` bounded push delays at 250 ms, and failed at 339 ms; the trace showed
 recoveries of commits that clients had abandoned after 20 ms. It now has no such timeouts, and a bound of 200 ms.
+
+## Long run
+
+Seeds 10,001 to 20,000 at commit 42845af all passed: 117,428 virtual seconds, 5.3 million commits and 9.3 million
+checked pushes, in 27 minutes with 9 workers on a loaded 32-core machine. In its 2,546 runs of `minority-faults`,
+the worst push delay was 877 ms and the worst mutation delay 1,186 ms, in virtual time.
