@@ -33,7 +33,7 @@ type follower struct {
 	regionStarts      map[uint64][]byte // by region id
 	haveRoutesChanged bool              // cleared by the owner
 
-	isFollowing  bool // commits are wanted, not only routes
+	isFollowing  bool // commits are requested, not only routes
 	catchUps     []*catchUp
 	catchUpsByID map[uint64]*catchUp
 

@@ -68,7 +68,7 @@ func (n *Node) receiveProbeReply(p *peerLink, reply *wire.ProbeReply) {
 		n.sendProbe(p)
 	}
 	n.rounds.hasNewConfirmation = true
-	n.rounds.isWanted = n.rounds.isWanted || !n.rounds.isRunning && n.rounds.hasLaggingRegion
+	n.rounds.isRequested = n.rounds.isRequested || !n.rounds.isRunning && n.rounds.hasLaggingRegion
 }
 
 // getConfirmation returns the newest probe that a quorum of the current voters has answered in the

@@ -59,7 +59,7 @@ func (r *replica) startLeader() {
 	for _, prepared := range prepares {
 		l.restorePrepare(prepared)
 	}
-	n.rounds.isWanted, n.reporter.isChanged = true, true
+	n.rounds.isRequested, n.reporter.isChanged = true, true
 	n.metrics.electionCount.Inc()
 	r.keepTicking()
 	if r.regionID == wire.SystemRegionID {

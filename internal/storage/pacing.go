@@ -137,7 +137,7 @@ func (n *Node) tickPacer() {
 		if !p.isPacing {
 			p.forgetProposals()
 		}
-		n.rounds.isWanted = n.rounds.isWanted || p.isPacing // followers must learn if frames stop being periodic
+		n.rounds.isRequested = n.rounds.isRequested || p.isPacing // followers must learn if frames stop being periodic
 		p.isPacing, p.overlapCount = p.overlapCount >= n.tuning.MinOverlapCount, 0
 		n.wakeLoop.Notify() // takeBatch applies the change
 	}

@@ -19,7 +19,7 @@ const (
 // a frame once every leader is closed at that stamp. Rounds start on demand: after a commit, for a
 // read, or at a follower's request.
 type rounds struct {
-	isWanted           bool
+	isRequested        bool
 	isBatchReady       bool // the pacer has a new batch, whose round starts at once
 	isConfirmed        bool
 	isRunning          bool
@@ -34,7 +34,7 @@ type rounds struct {
 // requestRound ensures that a round at or above stamp runs.
 func (n *Node) requestRound(stamp kv.Stamp) {
 	n.observeStamp(stamp)
-	n.rounds.isWanted = n.rounds.isWanted || stamp.Timestamp > n.rounds.stamp.Timestamp
+	n.rounds.isRequested = n.rounds.isRequested || stamp.Timestamp > n.rounds.stamp.Timestamp
 }
 
 // getRoundDeadline returns when the running round must end, or the next must start.
@@ -46,9 +46,9 @@ func (n *Node) getRoundDeadline() time.Duration {
 		return r.startTime + roundTimeout
 	case r.isBatchReady:
 		return 0
-	case r.isWanted && n.pacer.isPacing:
+	case r.isRequested && n.pacer.isPacing:
 		return r.startTime + roundTimeout // the next batch comes sooner, unless the oracle has stalled
-	case r.isWanted:
+	case r.isRequested:
 		return r.startTime + n.tuning.ResolveInterval
 	}
 	return host.Forever
@@ -59,7 +59,7 @@ func (n *Node) tickRounds() {
 		return
 	}
 	if n.rounds.isAwaitingOracle {
-		n.rounds.isWanted = true // followers take a silent stream for a broken one
+		n.rounds.isRequested = true // followers take a silent stream for a broken one
 		return
 	}
 	n.rounds.isAwaitingOracle, n.rounds.oracleRequestTime = true, n.now
@@ -85,7 +85,7 @@ func (n *Node) flushRound() {
 
 func (n *Node) startRound() {
 	r := &n.rounds
-	r.isWanted, r.isBatchReady, r.isRunning, r.startTime, r.stamp = false, false, true, n.now, n.newest
+	r.isRequested, r.isBatchReady, r.isRunning, r.startTime, r.stamp = false, false, true, n.now, n.newest
 	n.peers.probeSequence++
 	for _, p := range n.peers.all {
 		if p.leadCount > 0 && p.IsLive() && (p.Confirmed.Timestamp < r.stamp.Timestamp || p.HasUnacceptedClaims) {
@@ -164,14 +164,14 @@ func (l *leader) hold(reason wire.Hold_Reason, bound kv.Timestamp, id *wire.Tran
 
 func (n *Node) releaseHold(holdID *uint64) {
 	if n.publisher.Release(holdID) {
-		n.rounds.isWanted = true
+		n.rounds.isRequested = true
 	}
 }
 
 // withdraw removes the region from the feed. While it has a leader, the next round announces it again.
 func (l *leader) withdraw() {
 	n := l.node
-	n.rounds.isWanted = true
+	n.rounds.isRequested = true
 	if l.announcementID == 0 {
 		return
 	}
@@ -198,14 +198,14 @@ func (r *replica) publishCommit(commit *wire.Commit) {
 		r.node.metrics.commitCount.Inc()
 		if l.announcementID != 0 {
 			r.node.publisher.AddCommit(commit)
-			r.node.rounds.isWanted = true
+			r.node.rounds.isRequested = true
 		}
 	}
 }
 
 func (n *Node) receiveFollowFeed(from string, follow *wire.FollowFeed) {
 	if n.publisher.Follow(from, follow.GetRestart(), n.now) {
-		n.rounds.isWanted = true
+		n.rounds.isRequested = true
 		n.sendClusterInfo(from)
 	}
 	n.requestRound(follow.GetProgress().ToKV())

@@ -59,7 +59,7 @@ func (n *Node) tickSnapshots() {
 	for _, s := range slices.Clone(n.transfer.outgoing) {
 		r := s.replica
 		switch {
-		case !s.isWanted() || !s.isAcked && n.now-s.progressTime > snapshotTimeout:
+		case !s.isNeeded() || !s.isAcked && n.now-s.progressTime > snapshotTimeout:
 			n.endOutgoingSnapshot(s, raft.SnapshotFailure)
 		case !s.isAcked && n.now-s.sendTime > chunkResendInterval:
 			n.sendChunk(s)
@@ -75,7 +75,7 @@ func (n *Node) tickSnapshots() {
 	}
 }
 
-func (s *outgoingSnapshot) isWanted() bool {
+func (s *outgoingSnapshot) isNeeded() bool {
 	r := s.replica
 	return !r.isDestroyed && r.role == raft.StateLeader && r.term == s.term && r.findMemberByID(s.replicaID) != nil && s.peer.IsLive()
 }
@@ -87,7 +87,7 @@ func (n *Node) advanceSnapshots() {
 		// The transfer that has waited longest goes first, so that a large one starves no other.
 		var next *outgoingSnapshot
 		for _, s := range running {
-			if s.isAcked && s.isWanted() && (next == nil || s.sendTime < next.sendTime) {
+			if s.isAcked && s.isNeeded() && (next == nil || s.sendTime < next.sendTime) {
 				next = s
 			}
 		}

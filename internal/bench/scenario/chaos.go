@@ -96,9 +96,9 @@ type injection struct {
 	whole        period
 	recovery     time.Duration
 	missedBounds []string
-	// isolation is the part of a majority loss after the failovers, and aftermath is the period that
+	// isolation is the part of a majority loss after the failovers, and afterOverload is the period that
 	// starts 10 s after an overload. Each is nil for other faults.
-	isolation, aftermath *period
+	isolation, afterOverload *period
 }
 
 // RunChaos injects faults under the dispatch load. With Options.URLs it only records and checks, while
@@ -234,13 +234,13 @@ func (c *chaos) makeReport(findings *checker.Findings) *ChaosReport {
 		SteadyDeliveryP99: summarize(steady.MergeClasses(includeAll).Delivery).P99, SteadyPushDelayP99: summarize(steady.PushDelay).P99,
 	}
 	for _, injection := range c.injections {
-		report.Faults = append(report.Faults, injection.judge(findings, report))
+		report.Faults = append(report.Faults, injection.evaluate(findings, report))
 	}
 	return report
 }
 
-// judge adds the injection's missed bounds to report. The checker has applied the time limit of P4.
-func (i *injection) judge(findings *checker.Findings, report *ChaosReport) FaultReport {
+// evaluate adds the injection's missed bounds to report. The checker has applied the time limit of P4.
+func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) FaultReport {
 	statistics := &findings.Windows[i.whole.windowIndex]
 	result := FaultReport{
 		Name: i.fault.name, Detail: i.detail, StartSecond: divide(i.startTime.Seconds(), 1.0), RecoverySeconds: divide(i.recovery.Seconds(), 1.0),
@@ -264,8 +264,8 @@ func (i *injection) judge(findings *checker.Findings, report *ChaosReport) Fault
 		report.requireAtMost(name+"push delay of unaffected queries", result.UnaffectedPushDelay.Max, checker.MaxPushDelay)
 		report.requireAtMost(name+"p99 push delay of unaffected queries", result.UnaffectedPushDelay.P99, 2*time.Duration(report.SteadyPushDelayP99))
 	}
-	if i.aftermath != nil {
-		delivery := findings.Windows[i.aftermath.windowIndex].MergeClasses(includeAll).Delivery
+	if i.afterOverload != nil {
+		delivery := findings.Windows[i.afterOverload.windowIndex].MergeClasses(includeAll).Delivery
 		report.requireAtMost(name+"p99 delivery 10 s after its end", summarize(delivery).P99, normalLatency)
 	}
 	if count := statistics.UnannouncedDelayCount; count > 0 {

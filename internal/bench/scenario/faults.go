@@ -37,7 +37,7 @@ type fault struct {
 
 type (
 	picker   func(*injection) *testbed.Node
-	linkRule func(victim, other *testbed.Node) []testbed.Link
+	linkRule func(target, other *testbed.Node) []testbed.Link
 )
 
 var (
@@ -45,10 +45,10 @@ var (
 	oracleLeader   picker = (*injection).pickOracleLeader
 	busiestServer  picker = (*injection).pickServer
 
-	inbound  linkRule = func(victim, other *testbed.Node) []testbed.Link { return []testbed.Link{{From: other, To: victim}} }
-	outbound linkRule = func(victim, other *testbed.Node) []testbed.Link { return inbound(other, victim) }
-	bothWays linkRule = func(victim, other *testbed.Node) []testbed.Link {
-		return append(inbound(victim, other), outbound(victim, other)...)
+	inbound  linkRule = func(target, other *testbed.Node) []testbed.Link { return []testbed.Link{{From: other, To: target}} }
+	outbound linkRule = func(target, other *testbed.Node) []testbed.Link { return inbound(other, target) }
+	bothWays linkRule = func(target, other *testbed.Node) []testbed.Link {
+		return append(inbound(target, other), outbound(target, other)...)
 	}
 )
 
@@ -246,11 +246,11 @@ func (i *injection) failWrites(ctx context.Context) error {
 
 func cutFromAll(pick picker, rule linkRule) func(*injection, context.Context) error {
 	return func(i *injection, ctx context.Context) error {
-		victim := pick(i)
+		target := pick(i)
 		var links []testbed.Link
 		for _, other := range i.cluster.ListNodes() {
-			if other != victim {
-				links = append(links, rule(victim, other)...)
+			if other != target {
+				links = append(links, rule(target, other)...)
 			}
 		}
 		return i.cutForHold(ctx, links)
@@ -359,8 +359,8 @@ func (i *injection) overload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	aftermath, err := i.measureSteadyPeriod(ctx, steadyDuration)
-	i.aftermath = &aftermath
+	afterOverload, err := i.measureSteadyPeriod(ctx, steadyDuration)
+	i.afterOverload = &afterOverload
 	return err
 }
 

@@ -104,40 +104,40 @@ func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
 // voters on live stores. That must hold for ConfirmationPeriod: a status is up to a second old, and
 // shows a node that has just lost its disk as healthy.
 func (r *Regions) WaitUntilReplicated(ctx context.Context, nodes []*Node, timeout time.Duration) error {
-	lastObstacleTime := time.Now()
+	lastUnmetTime := time.Now()
 	return r.waitForStatus(ctx, timeout, func(status *Status) string {
-		obstacle := status.findReplicationGap()
+		unmetCondition := status.findReplicationGap()
 		for _, node := range nodes {
 			if !slices.Contains(status.LiveAddresses, node.GetAddress()) {
-				obstacle = node.String() + " is not a live store"
+				unmetCondition = node.String() + " is not a live store"
 			}
 		}
-		if obstacle != "" {
-			lastObstacleTime = time.Now()
-		} else if time.Since(lastObstacleTime) < ConfirmationPeriod {
-			obstacle = "full replication is not confirmed yet"
+		if unmetCondition != "" {
+			lastUnmetTime = time.Now()
+		} else if time.Since(lastUnmetTime) < ConfirmationPeriod {
+			unmetCondition = "full replication is not confirmed yet"
 		}
-		return obstacle
+		return unmetCondition
 	})
 }
 
-// waitForStatus polls until findObstacle returns "".
-func (r *Regions) waitForStatus(ctx context.Context, timeout time.Duration, findObstacle func(*Status) string) error {
+// waitForStatus polls until findUnmetCondition returns "".
+func (r *Regions) waitForStatus(ctx context.Context, timeout time.Duration, findUnmetCondition func(*Status) string) error {
 	deadline, nextLogTime := time.Now().Add(timeout), time.Now().Add(10*time.Second)
 	for {
 		status, err := r.ReadStatus()
 		if err != nil {
 			return preferCause(ctx, err)
 		}
-		obstacle := findObstacle(status)
+		unmetCondition := findUnmetCondition(status)
 		switch now := time.Now(); {
-		case obstacle == "":
+		case unmetCondition == "":
 			return nil
 		case now.After(deadline):
-			return fmt.Errorf("after %s, %s", timeout, obstacle)
+			return fmt.Errorf("after %s, %s", timeout, unmetCondition)
 		case now.After(nextLogTime):
 			nextLogTime = now.Add(10 * time.Second)
-			r.logger.Info("still waiting", "reason", obstacle)
+			r.logger.Info("still waiting", "reason", unmetCondition)
 		}
 		time.Sleep(pollInterval)
 	}

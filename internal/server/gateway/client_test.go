@@ -303,16 +303,16 @@ func TestShutdownMovesClientsToAnotherServer(t *testing.T) {
 	for range clientCount {
 		subscribe(t, newClient(t, client.Options{URLs: []string{first.url, second.url}}), "keys:get", "a").expect(client.Changed, "null")
 	}
-	lingering := first.dial()
+	remaining := first.dial()
 	var shutdown sync.WaitGroup
 	shutdown.Go(func() { first.Shutdown(t.Context(), time.Second) })
-	lingering.expect("drain")
+	remaining.expect("drain")
 	require.Equal(t, http.StatusServiceUnavailable, first.sendHTTP(http.MethodGet, "/readyz", "").status)
 	require.Equal(t, http.StatusOK, first.sendHTTP(http.MethodGet, "/healthz", "").status)
-	lingering.send(formatMutation(1, "a"))
-	lingering.expect("reply")
+	remaining.send(formatMutation(1, "a"))
+	remaining.expect("reply")
 	waitUntil(t, func() bool { return second.limits.getServerUsage()[resourceSubscriptions] == clientCount })
-	require.NoError(t, lingering.Close())
+	require.NoError(t, remaining.Close())
 	shutdown.Wait()
 }
 
