@@ -172,6 +172,8 @@ func (a *Authenticator) CheckAdmin(request *http.Request) error {
 		return function.NewError(function.CodeForbidden, "this endpoint requires the admin token, not a JWT")
 	case a.config.AdminToken == "":
 		return newRefusal("admin endpoints are disabled: the server was started without --admin-token-file")
+	case request.Header.Get("Authorization") != "":
+		return newRefusal("this endpoint requires the admin token, and the credential of the request is not that token")
 	default:
 		return newRefusal("this endpoint requires the admin token as a bearer token")
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,6 +38,9 @@ type PebbleOptions struct {
 func OpenPebble(directory string, options PebbleOptions) (Engine, error) {
 	pebbleOptions := buildPebbleOptions(directory, options)
 	db, err := pebble.Open(directory, pebbleOptions)
+	if errors.Is(err, syscall.EAGAIN) { // from the lock file
+		return nil, fmt.Errorf("the database in %s is in use by another process", directory)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open database in %s: %w", directory, err)
 	}
