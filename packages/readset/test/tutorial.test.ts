@@ -17,15 +17,13 @@ const DOCUMENTED_URL = "http://127.0.0.1:7411";
 const SERVER_COMMAND = /^(readset dev|go run \. dev|readset cluster up .*)\n/m;
 
 const tutorial = await readFile(join(REPOSITORY, "docs/tutorial.md"), "utf8");
-const root = await mkdtemp(join(tmpdir(), "readset-tutorial-"));
-let browser: Browser;
+let root: string, browser: Browser;
 
 /** The reader's shell. npm's variables for this repository's own scripts must not reach it. */
 let environment: NodeJS.ProcessEnv = {
   ...Object.fromEntries(Object.entries(process.env).filter(([name]) => !/^(npm_|NODE_TEST|TSX_)/.test(name))),
   REPOSITORY_URL: pathToFileURL(REPOSITORY).href.replace(/\/$/, ""),
   READSET_LISTEN: "127.0.0.1:0",
-  PWD: root,
 };
 let server: { url: string; getOutput(): string; stop(): Promise<void> } | undefined;
 
@@ -112,6 +110,7 @@ async function checkLivePage(): Promise<void> {
 
 describe("the tutorial", NEEDS_BROWSER, () => {
   before(async () => {
+    root = environment["PWD"] = await mkdtemp(join(tmpdir(), "readset-tutorial-"));
     browser = await launchBrowser();
     await followSection("Install");
   });
