@@ -35,6 +35,7 @@ type sample struct {
 	List     []nested          `json:"list,omitempty"`
 	Pair     [2]bool           `json:"pair"`
 	Labels   map[string]uint32 `json:"labels,omitempty"`
+	Names    []string          `json:"names,omitempty"`
 	Bytes    []byte            `json:"bytes,omitempty"`
 }
 
@@ -101,5 +102,18 @@ func FuzzDecodeArgumentsMatchesLibrary(f *testing.F) {
 		canonical := value.AppendTree(nil, tree)
 		require.Equal(t, Unmarshal(canonical, &expected), For[sample]().DecodeArguments(canonical, &actual))
 		require.Equal(t, expected, actual)
+	})
+}
+
+func FuzzStorePlainStringsMatchesLibrary(f *testing.F) {
+	for _, text := range []string{`["a","b,c",""]`, `[]`, `["a\"b"]`, `["a",1]`, `["a"]]`, `{"a":"b"}`} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var expected, actual []string
+		if storePlainStrings(text, &actual) {
+			require.NoError(t, json.Unmarshal([]byte(text), &expected))
+			require.Equal(t, expected, actual)
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"strings"
 	"unsafe"
 
 	"github.com/readset/readset/internal/server/schema"
@@ -109,12 +110,30 @@ func (c *Codec) store(stored *value.Value, target unsafe.Pointer) error {
 		element := reflect.New(c.element.goType).UnsafePointer()
 		*(*unsafe.Pointer)(target) = element
 		return c.element.store(stored, element)
+	case c.kind == reflect.Slice && c.element.kind == reflect.String && stored.Kind == value.Composite &&
+		storePlainStrings(stored.Text, (*[]string)(target)):
 	default:
 		if Unmarshal(stored.AppendJSON(nil), reflect.NewAt(c.goType, target).Interface()) != nil {
 			return fmt.Errorf("the value does not fit the Go type %v", c.goType)
 		}
 	}
 	return nil
+}
+
+// storePlainStrings decodes the usual list of keys, a JSON array of strings without escapes, into
+// substrings of text. It reports false for any other text.
+func storePlainStrings(text string, target *[]string) bool {
+	elements := make([]string, 0, strings.Count(text, ",")+1)
+	for separator := "["; text != "]" || separator == "["; separator = "," {
+		rest, hasSeparator := strings.CutPrefix(text, separator)
+		element, rest, isPlain := value.CutPlainString(rest)
+		if !hasSeparator || !isPlain {
+			return false
+		}
+		elements, text = append(elements, element), rest
+	}
+	*target = elements
+	return true
 }
 
 func (c *Codec) load(source unsafe.Pointer) (value.Value, error) {
