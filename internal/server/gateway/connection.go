@@ -207,12 +207,13 @@ func (c *connection) startRequest(request *protocol.Request) *function.Error {
 	if failure := c.gateway.limits.acquire(&c.account, amount); failure != nil {
 		return failure
 	}
-	go func(principal auth.Principal) {
+	principal := c.principal
+	c.gateway.requestTasks.start(func() {
 		response := c.gateway.executeRequest(request, principal)
 		response.ID = request.ID
 		c.gateway.limits.release(&c.account, amount)
 		c.sendResponse(&response)
-	}(c.principal)
+	})
 	return nil
 }
 

@@ -98,6 +98,7 @@ type Gateway struct {
 	shards                              [shardCount]shard
 	subscriptionRetries, requestRetries retryPacer
 	flushQueue                          *flushQueue
+	requestTasks                        *taskPool
 	deferredMutex                       sync.Mutex
 	deferred                            []*connection // those with a label-only update for the next tick
 }
@@ -114,6 +115,7 @@ func New(config Config) *Gateway {
 		draining:   make(chan struct{}),
 		closed:     make(chan struct{}),
 	}
+	g.requestTasks = newTaskPool(g.closed)
 	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	g.metrics = newMetrics(config.Registerer, g.limits)
 	for index := range g.shards {
