@@ -1,0 +1,101 @@
+# Safety review
+
+A model that wrote none of the code read it against the promises, looking for an execution that breaks one.
+Each defect below got a test that failed before its fix.
+
+## The promises that were checked
+
+| Promise | Kept by |
+|---|---|
+| An acknowledged commit survives a minority's crashes, and every later query sees it | Raft, `syncer`, store identities, the oracle |
+| A result is exact at its label, under the code in force at that label | Rounds and holds, the follower, the cache, stamps |
+| Labels increase, also across servers | A fresh first stamp, `slot`, both clients |
+| A commit that touches a read set produces a label at or above it | Register, then check the log; resets |
+| Overload and partitions delay or refuse, and never falsify | Bounded queues, unlabeled errors |
+| Mutations are strictly serializable, and a request takes effect at most once | Locks, recovery, request records, both clients |
+| A failed region or leftover lock delays only its readers | Frontiers per key |
+| Subscribers share an outcome only if they agree on the claims read | `regroupMembers`, gateway bindings |
+| A scheduled mutation commits once; an index is readable only when complete | `job`, `catalog` |
+| A backup is one snapshot, and a restored cluster repeats no earlier request | `backup`, request floors |
+
+Read: the storage node except `placement`, `load.go` as first written and the in-memory engine; `kvclient`, `mesh` and
+`transport`; the subscription server except `interval`, `schema`'s validators and the QuickJS bindings; `backup`; the Go
+function API; both clients except the React hooks. The interval index has only its own property tests.
+
+## Defects, most serious first
+
+| Defect | Cause | Fix |
+|---|---|---|
+| The Go client ran a mutation twice. | Request ids are scoped to `iss` and `sub`. If `GetToken` changed user while a mutation was in doubt, the retry was a new request. The TypeScript client already handled this. | The client records the identity of each attempt, and ends such a mutation with `outcome_unknown`. |
+| The retry of a committed request got `not_found`, `invalid_arguments` or `function_timeout`. | The record was consulted only by a commit, and these errors come before one. They are final, so an HTTP caller would conclude that nothing was written. | `Store.FindRequest` before any final refusal. |
+| A TypeScript app could put any text into the client protocol. | The runtime called the global `JSON.stringify`, which an app can replace. The gateway panics on invalid JSON with a newline. | The runtime captures the engine's function first. |
+| One user's timeout failed another user's query. | A failed run did not report its claims, so from the second failure on, the error went to every member. The existing test had one failing member, which the rotation of identities happened to handle. | A failed run reports its claims, and the members are regrouped. |
+| A stamp could name the wrong catalog version. | A mutation paired a stale timestamp with the newest version. Storage nodes adopt the stamps of reads and publish them, so a lagging node could have passed it on as a label. Only the false stamp was reproduced, not the label. | The stale timestamp stops at the first stamp seen with that version. Two workarounds for the false stamp went too. |
+| An anonymous caller with the admin's request id and arguments got the admin's reply. | Neither has a `sub`. | The admin has a scope of its own. |
+
+Two fixes had a tempting wrong form:
+
+- Committing a final refusal as the request's record would also find an earlier one. But a caller who corrects the
+  arguments and keeps the id would then be refused for good, and every invalid call would cost a log write. The look-up
+  is a prepare that cannot commit, since its catalog version is never in force. It takes the request's lock, so it also
+  waits for an attempt in progress.
+- Regrouping by the failed run's claims alone would leak. The query keeps its last result, and a failure that read no
+  claim, such as `not_found` after a deploy, would open that result to everyone once the code returns. The claims of a
+  failed run are added to the earlier ones. `TestFailedRunThatReadsNoClaimKeepsIdentitiesApart` guards this.
+
+## Not fixed
+
+These come from reading, and have no test.
+
+- After `function_timeout`, an earlier attempt that is still running on another server may yet commit. It still commits
+  at most once. Both clients report `outcome_unknown` there; an HTTP caller must remember its own unanswered attempt.
+- More than the oracle is needed by everyone in two cases. A server that starts, or sees a deploy, must read the region of
+  the catalog. A mutation without a home needs the region of its default anchor, and below six stores one region holds all
+  of them until load splits it.
+- On a change of identity, a paginated list of the TypeScript client can pass earlier rows of the previous user to its
+  listener once more, in the same call that then clears them.
+
+## Suspicions that proved wrong
+
+| Suspicion | Why it holds |
+|---|---|
+| A lagging follower's `PREPARED` lets recovery commit an aborted transaction | An abort needs one participant that never prepares. |
+| `TOO_OLD` aborts a committed transaction | A commit's outcome stays until every participant has resolved. |
+| A refusal that is only in memory is forgotten, and a copy of the prepare accepted | A prepare names its term, and a refusal is dropped only below the age that is refused anyway. |
+| A probe confirms a leader whose membership is one change old | Quorums of adjacent memberships intersect, and any higher term raises the epoch first. |
+| A crash inside a split keeps the parent's new span without the new regions | Nothing in `applySplit` reads the disk, so it is one batch. |
+| A request record lands on the wrong side of a split | Its time starts with two zero bytes, which sort below an escaped zero. |
+| A delayed initial frame of an earlier boot advances a frontier | Its routes need a catch-up, which names the boot. |
+| A reset that releases the cache's lock per shard lets a stale fill in | The log's floor rises first, and the frontier is published last. |
+| A snapshot of several chunks, written as a batch, lands on old rows | A replica that gained a state or a neighbor meanwhile refuses it. |
+| A deploy changes a request's fingerprint | Canonical arguments do not depend on the validator. |
+| The TypeScript client's new id after `unavailable` repeats a commit | After one unknown attempt the server reports only `outcome_unknown` or `request_expired`, and the client tracks lost connections. |
+| A TypeScript write without `await` fails silently | An unhandled rejection fails the run. |
+| Updating an indexed 0 to -0 leaves a stale entry | Both have one key. |
+| Catalog maintenance deletes a bundle that a deploy is reusing | It reads the newer records in the same transaction. |
+| The job runner misses a job that commits below its cursor | The feed lowers the cursor, and each page uses a later stamp. |
+
+## Data races
+
+The race detector reported nothing in these runs, all on a machine with a load average of 45 to 100 on 32 cores:
+
+| Run of a `-race` build | Result |
+|---|---|
+| `dispatch --scale 0.01 --rate-factor 0.4 --duration 15s` | 40,118 results checked, none wrong |
+| `chaos --scale 0.01 --faults kill-oracle,kill-server,empty-disk,split-and-move` | 384,232 results checked, none wrong. It failed on time: 613 updates over 2 s (worst 2.95 s), and mutation outages of up to 37 s |
+| The tests of `storage`, `kvclient`, `transport`, `server`, `cache`, `scheduler`, `mutation`, `gateway`, `catalog` and `job` | Pass |
+
+That build was overloaded without any fault (steady delivery p99 631 ms), so its times say nothing about a normal one.
+
+## Changes to fault tests
+
+Every commit up to 2de5cd2 that modified the simulation, the history checker or the chaos scenarios was read.
+
+| Commit | Change | Judgement |
+|---|---|---|
+| 76a97af | `frozen-follower` lost its short client timeouts and slow tasks after it failed; its bound went from 250 to 200 ms | Justified. With both back and the old bound, 5 of 300 seeds fail, and 2 of 300 fail with no follower frozen, so the old test measured recoveries. The new bound is below the 400 ms at which a peer is declared down. It no longer covers a frozen follower during a recovery; the `pause` scenario does, at 2 s. |
+| 76a97af | Think time scales with the number of mutators; a single fault waits for full replication | Eight mutators send fewer commits than before. `subscription-churn` and `faults-while-batching` now have heavier loads. The wait is the promise's own condition. |
+| 1b40a4b | The smallest `ResolveInterval` and `BatchInterval` went from 1 to 500 microseconds, with no reason given | A slightly weaker workload, with the same checks. With 1 microsecond forced, 200 seeds of the random scenarios and `subscription-churn` pass. |
+| 3a2be93 | `late-probe-replies` became `deposed-leader` and `deposed-oracle`; `held-lock` checks that it holds one | Stricter. |
+| 8943431, 2536479 | Resume time starts at the server's failure only for faults that have a resume bound; the next fault waits for confirmed replication | As strict. |
+| 5ef5328, 7e68b5d, 2de5cd2 | Longer server faults, more bounds, the busiest server as the target | Stricter. |
