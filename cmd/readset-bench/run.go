@@ -46,6 +46,7 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 	flags.Float64Var(&options.Scale, "scale", options.Scale, "fraction of the fleet; each 0.01 is 20,000 subscriptions and 500 commits/s")
 	flags.StringVar(&options.Functions, "functions", "go", "language of the app's functions: go or typescript")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data, the traffic and the faults (default: a fresh one)")
+	flags.DurationVar(&options.Ramp, "ramp", 0, "time before the warm-up in which the traffic rises from a tenth to its full rate")
 	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "traffic before measuring")
 	flags.IntVar(&options.SocketCount, "sockets", 0, "sockets that carry the subscriptions (default: one per user, 3,400 per 0.01 of scale)")
 	flags.Float64Var(&options.SampleFraction, "sample", options.SampleFraction,

@@ -146,7 +146,25 @@ func (r *run) warmUp(ctx context.Context) (err error) {
 	if err := r.pool.StartTraffic(ctx); err != nil {
 		return err
 	}
+	if r.Ramp > 0 {
+		if err := r.rampUp(ctx); err != nil {
+			return err
+		}
+	}
 	return sleep(ctx, r.Warmup)
+}
+
+// rampUp raises the rates in equal steps, and returns when they are at their full value.
+func (r *run) rampUp(ctx context.Context) error {
+	const stepCount = 10
+	for step := 1; ; step++ {
+		if err := r.pool.SetLoad(ctx, generator.Load{RateFactor: float64(step) / stepCount}); err != nil || step == stepCount {
+			return err
+		}
+		if err := sleep(ctx, r.Ramp/(stepCount-1)); err != nil {
+			return err
+		}
+	}
 }
 
 // findBusiestServer picks the victim of a server's fault, since one that failed earlier may have no clients.
