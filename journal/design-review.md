@@ -1,0 +1,72 @@
+# Design review
+
+A model that wrote none of the code reviewed it once the system was complete. It used the product from the docs alone,
+outside the checkout; ran the tests in fresh clones; and checked the package graph, names, repeated logic and dead code
+with tools, reading the code where they pointed. It did not read every file, and it is no check of the protocols' safety.
+
+## As a user
+
+Tried: every command, `cluster.json` and a restart of all nodes by their `command`, a backup restored into a cluster with
+node TLS, `curl` with `Last-Event-ID`, and malformed or mistyped requests, WebSocket lines, table calls and files.
+
+| Finding | Change |
+|---|---|
+| A function that returned `ctx.db.query(...)` without `collect()` sent the JSON of the query's internal selection as its result | It throws, and names the missing call |
+| `db.get(id)` without a table said that the schema has no table with the id's name | The error shows `db.get(table, key)` |
+| A `requestId` dated 1970 ran. A region raises its request floor only when it has garbage, so an idle one accepts any age. At-most-once held, but the answer depended on the load | The gateway refuses ids older than 24 hours. The protocol page now states the hour for which ids last |
+| No `--version`; "accepts 1 arg(s)" did not say which; a locked store said "resource temporarily unavailable"; a wrong admin token read like a missing one | Each says what is wrong |
+| `go build ./cmd/readset` links the C library dynamically where a C compiler is installed, through `net` and Pebble | `make build` sets `CGO_ENABLED=0` and is static. Forcing the plain build would need a cgo file of our own and a static C library on the user's machine |
+
+The age check was first meant for the mutation executor, beside the check for ids from the future. That would have
+weakened a test: the simulation's `expired-requests` steps all clocks by 1,000 hours, so the executor would have refused
+the ids before storage saw them.
+
+Large requests, in milliseconds, on 3 storage nodes and 2 servers. They are single runs on a 32-core machine at a load
+average above 100, so they show only that no path is out of proportion. Rows have about 100 bytes and one index.
+
+| | TypeScript, HTTP | TypeScript, WebSocket | Go, HTTP | Go, WebSocket |
+|---|---|---|---|---|
+| Write a 1 MiB row | 277 | 162 | 283 | 101 |
+| Insert 10,000 rows (range of 5) | 429-960 | 401-1,221 | 204-575 | 172-315 |
+| Read and patch 10,000 rows | 437 | 244 | 209 | 261 |
+| Read 50,000 rows by primary key | 398 | 623 | 247 | 212 |
+| Read 50,000 rows by index, cold cache | 1,649 | 1,972 | 1,133 | 895 |
+| Push of a one-row change in that result (range of 3; a delta of at most 100 bytes) | | 159-295 | | 79-186 |
+
+## Tests
+
+Two races could fail the start of a local cluster, in tests and for users. Neither had appeared in a run; both were found
+by reading, and `TestReservedAddressesAreDistinctAndFreeWhileOthersFork` now covers them.
+
+- Each cluster drew its ports at random from 22,000, and its nodes bound them later. With 19 parallel tests, two could
+  draw the same one. A port is now reserved by a UDP socket, which other processes see too.
+- The check for a free port listened and closed. A child that another goroutine had forked held the socket until its
+  `exec`, so the next check failed. Without the fix, a `shutdown` before the close, the new test fails 40 runs of 40.
+
+The property tests drew random seeds, so a run could not be repeated; `make` now sets one. Before that they passed 1,500
+random cases each. `make test` failed without Chromium, and skipped the S3 test even in CI. The race detector, on the 16
+packages with the most concurrency, found one race, in a test's own counter.
+
+## Structure
+
+| Check | Result |
+|---|---|
+| Imports | They point one way: nothing in `internal/storage` imports a server package, and no server package imports `internal/storage` |
+| File length | The longest written file has about 400 lines |
+| Dead code | `deadcode -test` finds none. Without `-test` it lists only the public API, the simulation and test support |
+| Repeated logic | Three conversions of an error for clients, two pairs of error constructors and two limits on a group's size are now one each |
+| Names | `victim`, `aftermath`, `obstacle`, `lingering`, `judge` and `isWanted` were replaced. Log keys mixed two cases; they are now snake_case |
+
+Left as it is:
+
+- `cache.MergeSpans` and `interval.mergeSpans` look alike, but only the second turns points into ranges, and the first
+  works in place.
+- Several packages have their own six-line "marshal or panic" or "sleep until canceled". A package of utilities would cost
+  more than they do.
+- The benchmark's model repeats the dispatch app's logic on purpose: a checker that shared it would share its bugs.
+- `internal/storage` is one large package around the node's event loop. Its parts share the loop's state, and what does
+  not need that state already has its own package.
+- The Go client imports `internal/server/function` for the error codes, and the demo imports `internal/bench/workload`
+  for its data. Both cross the layout, but neither package has dependencies beyond `internal/kv`.
+- The TypeScript client allows 64 members in a group and the server 256. Pagination merges pages at that size, since each
+  new page subscribes to the whole group again.
