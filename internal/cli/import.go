@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
@@ -107,9 +108,9 @@ func printImportSummary(output io.Writer, source *transfer.Source, summary trans
 	if isDryRun {
 		verb = "can be imported into"
 	}
-	fmt.Fprintf(output, "%s: %s %s %s: %d new, %d replaced, %d unchanged.\n", source.Name,
+	fmt.Fprintf(output, "%s: %s %s %s: %s new, %s replaced, %s unchanged.\n", source.Name,
 		english.Plural(summary.InsertedCount+summary.ReplacedCount+summary.UnchangedCount, "row", ""), verb, source.TableName,
-		summary.InsertedCount, summary.ReplacedCount, summary.UnchangedCount)
+		humanize.Comma(int64(summary.InsertedCount)), humanize.Comma(int64(summary.ReplacedCount)), humanize.Comma(int64(summary.UnchangedCount)))
 	if summary.TitleLineCount > 0 {
 		fmt.Fprintf(output, "%s: skipped %s above the header.\n", source.Name, english.Plural(summary.TitleLineCount, "line", ""))
 	}

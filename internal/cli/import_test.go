@@ -46,11 +46,11 @@ readset: oversized.csv: line 2502: index "by_depot" of table "loads": the key of
 $ readset import loads.csv moved.csv
 readset: moved.csv: the schema has no table "moved"…
 $ readset import --dry-run loads.csv
-loads.csv: 2,500 rows can be imported into loads: 2500 new, 0 replaced, 0 unchanged.
+loads.csv: 2,500 rows can be imported into loads: 2,500 new, 0 replaced, 0 unchanged.
 $ readset export --output empty
 Exported 0 rows of 2 tables at timestamp …
 $ readset import loads.csv notes.csv
-loads.csv: 2,500 rows imported into loads: 2500 new, 0 replaced, 0 unchanged.
+loads.csv: 2,500 rows imported into loads: 2,500 new, 0 replaced, 0 unchanged.
 notes.csv: 2 rows imported into notes: 2 new, 0 replaced, 0 unchanged.
 $ readset import notes.csv
 notes.csv: 2 rows imported into notes: 0 new, 0 replaced, 2 unchanged.
@@ -69,6 +69,6 @@ readset: not_found: the schema has no table "missing"
 $ readset export --format csv --output all
 Exported 2,504 rows of 2 tables at timestamp …
 $ readset import all/loads.csv all/notes.csv
-all/loads.csv: 2,501 rows imported into loads: 0 new, 0 replaced, 2501 unchanged.
+all/loads.csv: 2,501 rows imported into loads: 0 new, 0 replaced, 2,501 unchanged.
 all/notes.csv: 3 rows imported into notes: 0 new, 0 replaced, 3 unchanged.`)
 }

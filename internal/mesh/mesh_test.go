@@ -186,11 +186,15 @@ func TestPingTrafficIsBounded(t *testing.T) {
 		const nodeCount = 60
 		n := newTestNetwork(t, nodeCount)
 		n.exchangeMessages(time.Second)
-		require.LessOrEqual(t, n.envelopeCount, nodeCount*42, "at most ten pings and pongs a second each way")
+		n.update(func() {
+			require.LessOrEqual(t, n.envelopeCount, nodeCount*42, "at most ten pings and pongs a second each way")
+		})
 
 		n.meshes["n0"].Close()
 		n.exchangeMessages(time.Second)
-		require.LessOrEqual(t, n.relayedCount, 20*relayProbeCount, "the search for a relay grows with the cluster")
+		n.update(func() {
+			require.LessOrEqual(t, n.relayedCount, 20*relayProbeCount, "the search for a relay grows with the cluster")
+		})
 
 		time.Sleep(3 * monitorTicks * tickInterval)
 		synctest.Wait()
@@ -203,7 +207,7 @@ func TestBusyLinkNeedsNoPings(t *testing.T) {
 		n := newTestNetwork(t, 1)
 		for range 50 {
 			n.exchangeMessages(20 * time.Millisecond)
-			require.Equal(t, 2, n.envelopeCount)
+			n.update(func() { require.Equal(t, 2, n.envelopeCount) })
 		}
 	})
 }
