@@ -19,3 +19,9 @@ resolves and two outcome records, where one entry would do. 90% of the dispatch 
    remembers it per function, attaches it to later new requests, and repeats it on every retry. A region id
    keeps its start key forever, so the record is stored under that key and never moves. A request without a
    home uses one of 256 anchors by hash. A wrong suggestion costs one more participant, as before.
+
+## Expiry and wrong clocks
+
+The floor first followed the oracle alone. If a majority of the nodes' clocks ran a day ahead for a few minutes, the floor
+followed, and every new request was refused as expired until real time caught up. The floor now also stays an hour behind
+the latest request that the region has recorded. The last hour of records of a region that goes idle is kept.

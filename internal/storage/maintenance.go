@@ -170,7 +170,10 @@ func (l *leader) collectVersions() {
 		return
 	}
 	m.sweptByteCount = agedByteCount
-	floors := &wire.Floors{Version: n.getTimestampBefore(n.tuning.VersionRetention), RequestMillis: n.getTimestampBefore(n.tuning.RequestRetention) / 1000}
+	// Clients' clocks must have passed the floor too. Timestamps never come back after the nodes' clocks
+	// ran ahead, and every new request would look expired.
+	requestMillis, retentionMillis := min(n.newest.Timestamp/1000, l.state.Applied.MaxRequestMillis), uint64(n.tuning.RequestRetention.Milliseconds())
+	floors := &wire.Floors{Version: n.getTimestampBefore(n.tuning.VersionRetention), RequestMillis: requestMillis - min(requestMillis, retentionMillis)}
 	for _, hold := range n.info.GarbageHolds {
 		if hold.Expiry >= n.newest.Timestamp {
 			floors.Version = min(floors.Version, hold.Timestamp)

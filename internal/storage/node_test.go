@@ -138,10 +138,12 @@ func TestOldVersionsRequestsOutcomesAndLogsAreCollected(t *testing.T) {
 		}
 		require.Greater(t, c.countKeys(0, 'm'), stateCount+500)
 		host.Sleep(c.host, 20*time.Second)
+		c.write(strings.Repeat("v", 10_000), "a") // records expire once a request is that much later
+		host.Sleep(c.host, 40*time.Second)
 
 		for nodeIndex := range c.nodes {
 			require.Equal(t, 2, c.countKeys(nodeIndex, 'd'), "versions")
-			require.Zero(t, c.countKeys(nodeIndex, 'q'), "request records")
+			require.Equal(t, 1, c.countKeys(nodeIndex, 'q'), "request records")
 			require.Equal(t, stateCount, c.countKeys(nodeIndex, 'm'), "outcomes")
 			require.Less(t, c.countKeys(nodeIndex, 'l'), 300, "log entries")
 		}
@@ -161,5 +163,19 @@ func TestGarbageHoldKeepsVersionsReadable(t *testing.T) {
 		results, err := c.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: []byte("a")}}}, timeout)
 		require.NoError(t, err)
 		require.Equal(t, "old", string(results[0].Pairs[0].Value))
+	})
+}
+
+func TestRequestsAreAcceptedAfterAllClocksRanAhead(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{VersionRetention: 2 * time.Second}, func(c *testCluster) {
+		c.write("before", "a")
+		for _, offset := range []time.Duration{24 * time.Hour, 0} {
+			for _, node := range c.nodes {
+				node.ClockOffset = offset
+			}
+			host.Sleep(c.host, 10*time.Second)
+		}
+		c.write("after", "a")
+		require.Equal(t, "after", c.read("a"))
 	})
 }
