@@ -99,3 +99,8 @@ Every commit up to 2de5cd2 that modified the simulation, the history checker or 
 | 3a2be93 | `late-probe-replies` became `deposed-leader` and `deposed-oracle`; `held-lock` checks that it holds one | Stricter. |
 | 8943431, 2536479 | Resume time starts at the server's failure only for faults that have a resume bound; the next fault waits for confirmed replication | As strict. |
 | 5ef5328, 7e68b5d, 2de5cd2 | Longer server faults, more bounds, the busiest server as the target | Stricter. |
+
+Both versions of `frozen-follower` were weak. With confirmation changed to wait for every live voter, which is the defect
+that the scenario exists for, the old one failed 17 of 100 seeds and the new one 13. That defect stalls the oracle too, and
+a push delay starts only at the acknowledgement. The scenario now also bounds a mutation at 300 ms. It then fails 96 of 100
+seeds with the defect, and none of 600 without it (worst mutation 193 ms).

@@ -101,6 +101,10 @@ func expectNoDelay(w *world) {
 		if limit := 200 * time.Millisecond; report.MaxPushDelay > limit {
 			return fmt.Errorf("the push at %v took %v; the limit of this scenario is %v", report.MaxPushDelayTime, report.MaxPushDelay, limit)
 		}
+		// A stall that also delays the acknowledgement does not count as a push delay.
+		if limit := 300 * time.Millisecond; report.MaxMutationDelay > limit {
+			return fmt.Errorf("a mutation took %v; the limit of this scenario is %v", report.MaxMutationDelay, limit)
+		}
 		return nil
 	}
 }
