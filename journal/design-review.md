@@ -43,7 +43,7 @@ by reading, and `TestReservedAddressesAreDistinctAndFreeWhileOthersFork` now cov
 - The check for a free port listened and closed. A child that another goroutine had forked held the socket until its
   `exec`, so the next check failed. Without the fix, a `shutdown` before the close, the new test fails 40 runs of 40.
 
-The property tests drew random seeds, so a run could not be repeated; `make` now sets one. Before that they passed 1,500
+The property tests drew random seeds, so two runs of a commit could differ; `make` now sets one. They also passed 1,500
 random cases each. `make test` failed without Chromium, and skipped the S3 test even in CI. The race detector, on the 16
 packages with the most concurrency, found one race, in a test's own counter.
 
@@ -51,7 +51,7 @@ packages with the most concurrency, found one race, in a test's own counter.
 
 | Check | Result |
 |---|---|
-| Imports | They point one way: nothing in `internal/storage` imports a server package, and no server package imports `internal/storage` |
+| Imports | They point one way: nothing in `internal/storage` imports a server package, and no server package imports a storage package directly |
 | File length | The longest written file has about 400 lines |
 | Dead code | `deadcode -test` finds none. Without `-test` it lists only the public API, the simulation and test support |
 | Repeated logic | Three conversions of an error for clients, two pairs of error constructors and two limits on a group's size are now one each |
