@@ -1,0 +1,51 @@
+# Long runs under faults
+
+## Problem
+
+One round of faults takes five minutes and passes easily. The question is what repeated faults in random order find, and
+whether anything grows over an hour. All runs below are `readset-bench chaos --scale 0.02` with every result checked.
+
+## Runs
+
+No run found a wrong result, a wrong reply, a label out of order, a missed update or a lost commit. Every violation was a
+push later than 2 s.
+
+| Commit | Machine | Length | Results, replies | Late pushes | Missed bounds |
+|---|---|---|---|---|---|
+| `fd394cb` | 8 cores, saturated by the run; steady p99 127 ms | 30 min, 112 faults | 21.5M, 2.18M | 1 | 12 |
+| shortly after `9b9ae78` | 32 cores, shared, load average 40 to 210; steady p99 184 ms | 30 min, 101 faults | 20.6M, 2.15M | 2,780 | 24 |
+| `2de5cd2`, TypeScript | 32 cores, shared, load average 70 to 90 | one round | 4.3M, 419k | 0 | 1 |
+| `402ee44` | 32 cores, shared, load average 35 to 70 | one round | 4.0M, 395k | 0 | 0 |
+
+Neither 30-minute run passed:
+
+- **Rebuilding a disk stalled mutations.** On 8 cores, 9 of 15 empty, old or corrupt disks gave an outage of 3.9 to 7.0 s,
+  with thousands of refusals. On the shared machine one reached 115 s, and the backlog of refused mutations outlasted the next
+  several faults. Since then snapshots, the placement of request records and the pacing of retries have changed. In the two
+  later rounds these faults gave 0.4 to 2.0 s.
+- **After a kill of all processes,** mutations took up to 27 s on 8 cores, of which 5 s were the fault.
+- **One push took 2.48 s** on 8 cores, during a rolling restart. Its cause was not found.
+- **Resuming from a paused server** took 3.7 to 6.7 s at p99, against a bound of 5 s. Clients wait up to 3.5 s before they give
+  up on a silent server, which leaves little for the rest.
+
+A fault that hits nothing passes every bound. One `pause-server` in the first run had no resume sample, since that server had
+lost its clients in an earlier fault. Server faults now pick the busiest server.
+
+A factor of 3 on scale 0.02 does not overload 32 cores, so the `overload` rows of those runs show only headroom.
+
+## Soak
+
+`readset-bench soak --scale 0.01 --duration 1h` at `2536479`, on the shared machine, checked 2.8M results and 2.0M replies with
+no violation. Sizes are sums over a tier:
+
+| Minute | Delivery p99 | Storage memory | Server memory | Disk |
+|---|---|---|---|---|
+| 6 | 48 ms | 522 MiB | 615 MiB | 859 MiB |
+| 15 | 78 ms | 861 MiB | 633 MiB | 1,134 MiB |
+| 30 | 76 ms | 1,035 MiB | 652 MiB | 1,041 MiB |
+| 45 | 63 ms | 1,115 MiB | 660 MiB | 1,242 MiB |
+| 60 | 76 ms | 1,154 MiB | 672 MiB | 1,224 MiB |
+
+Latency followed the machine's other load and had no trend. Memory and disk were still rising slowly. The likely causes are
+the three block caches of 256 MiB filling up, and request records, which are kept for an hour. That is a guess: only a run
+well over an hour can show a plateau.
