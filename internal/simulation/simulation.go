@@ -123,7 +123,7 @@ func (w *world) drawSmallTuning() storage.Tuning {
 		MaxRegionWritesPerSecond: choose[float64](w, 0, 10),
 		MinLogBytes:              choose(w, 1, 4<<10),
 		SnapshotChunkBytes:       choose(w, 0, 1<<10),
-		ResolveInterval:          choose(w, 0, 500*time.Microsecond, 20*time.Millisecond),
+		ResolveInterval:          choose(w, 0, time.Microsecond, 20*time.Millisecond),
 		MinOverlapCount:          choose(w, 0, 1),
 		BatchInterval:            choose(w, 0, time.Millisecond, 20*time.Millisecond),
 		HistoryRetention:         choose(w, time.Millisecond, time.Second),
