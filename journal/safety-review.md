@@ -52,8 +52,9 @@ These come from reading, and have no test.
 - More than the oracle is needed by everyone in two cases. A server that starts, or sees a deploy, must read the region of
   the catalog. A mutation without a home needs the region of its default anchor, and below six stores one region holds all
   of them until load splits it.
-- On a change of identity, a paginated list of the TypeScript client can pass earlier rows of the previous user to its
-  listener once more, in the same call that then clears them.
+
+Fixed afterwards: on a change of identity, a paginated list of the TypeScript client passed earlier rows of the previous
+user to its listener once more, in the same call that then cleared them.
 
 ## Suspicions that proved wrong
 

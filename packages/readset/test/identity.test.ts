@@ -75,3 +75,22 @@ for (const trigger of ["setAuth", "a refresh"]) {
     );
   });
 }
+
+test("a paginated list never shows the old user's rows after setAuth", async (t) => {
+  const { client, connection } = await connectToMock(t, scriptTokens(ada));
+  const shownResults: unknown[] = [];
+  const list = client.subscribePaginated("m:q", {}, { initialNumItems: 1 }, ({ results }) =>
+    shownResults.push(results),
+  );
+  const makePage = (item: string) => ({ value: { page: [item], isDone: false, continueCursor: item } });
+  await connection.receive();
+  await connection.send({ type: "authenticated" });
+  await connection.send({ type: "result", id: (await connection.receive()).id, timestamp: 4, value: [makePage("a")] });
+  list.loadMore(1);
+  const value = [makePage("a"), makePage("b")];
+  await connection.send({ type: "result", id: (await connection.receive()).id, timestamp: 5, value });
+  assert.deepEqual(shownResults.splice(0).at(-1), ["a", "b"]);
+
+  client.setAuth(() => ben);
+  assert.deepEqual(shownResults, [[]]);
+});

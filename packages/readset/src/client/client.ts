@@ -55,7 +55,7 @@ export class ReadsetClient {
   readonly #connection: Connection;
   readonly #registry: SubscriptionRegistry;
   readonly #requests: RequestQueue;
-  readonly #paginators = new Set<{ reset(): void; close(): void }>();
+  readonly #paginators = new Set<{ forgetPreviousGroup(): void; reset(): void; close(): void }>();
   readonly #stateListeners = new Set<(state: ConnectionState) => void>();
   #state: ConnectionState;
   #identity: Identity = {};
@@ -180,6 +180,7 @@ export class ReadsetClient {
 
   #startIdentity(): void {
     this.#identity = {};
+    for (const paginator of this.#paginators) paginator.forgetPreviousGroup();
     this.#registry.clearResults();
     for (const paginator of this.#paginators) paginator.reset();
   }

@@ -84,6 +84,11 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     this.#replaceGroup([...pages, { cursor, numItems }], current);
   }
 
+  /** Keeps the listener from falling back on earlier pages when the current ones are cleared. */
+  forgetPreviousGroup(): void {
+    this.#previous = LOADING_STATE;
+  }
+
   /** Starts again from the first page. */
   reset(): void {
     this.#replaceGroup([{ cursor: null, numItems: this.initialNumItems }], LOADING_STATE);
