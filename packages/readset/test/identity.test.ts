@@ -92,5 +92,5 @@ test("a paginated list never shows the old user's rows after setAuth", async (t)
   assert.deepEqual(shownResults.splice(0).at(-1), ["a", "b"]);
 
   client.setAuth(() => ben);
-  assert.deepEqual(shownResults, [[]]);
+  assert.deepEqual([shownResults.flat(), list.getState().status], [[], "LoadingFirstPage"]);
 });

@@ -155,6 +155,8 @@ export class ReadsetClient {
   /** Signs in, or with `undefined` signs out. Subscriptions drop their results and load again. */
   setAuth(getToken: GetToken | undefined): void {
     this.#checkOpen();
+    // Disconnecting notifies listeners, which must not see the old user's results again.
+    this.#clearResults();
     this.#connection.setGetToken(getToken);
     this.#startIdentity();
   }
@@ -180,9 +182,13 @@ export class ReadsetClient {
 
   #startIdentity(): void {
     this.#identity = {};
+    this.#clearResults();
+    for (const paginator of this.#paginators) paginator.reset();
+  }
+
+  #clearResults(): void {
     for (const paginator of this.#paginators) paginator.forgetPreviousGroup();
     this.#registry.clearResults();
-    for (const paginator of this.#paginators) paginator.reset();
   }
 
   #checkOpen(): void {
