@@ -11,8 +11,10 @@ import (
 
 const (
 	minRetryDelay = 250 * time.Millisecond
-	// recoveryTime is the interval without a refusal after which an overload is taken to be over.
-	recoveryTime = time.Second
+	// An overload is taken to be over after recoveryTime in which the refusals were fewer than the
+	// returns that a policy allows, divided by recoveryDivisor.
+	recoveryTime    = time.Second
+	recoveryDivisor = 10
 )
 
 // retryPolicy lets one refused request return every spacing, up to maxDelay ahead.
@@ -31,18 +33,24 @@ var (
 // retryPacer gives each refused request its own time to return. A refusal costs CPU too: with a
 // fixed delay, enough refused clients would keep the server overloaded by their retries alone.
 type retryPacer struct {
-	mutex       sync.Mutex
-	lastTime    time.Duration // the latest that was given out
-	refusalTime time.Duration // of the latest refusal
+	mutex        sync.Mutex
+	lastTime     time.Duration // the latest that was given out
+	windowStart  time.Duration
+	refusalCount int // since windowStart
 }
 
 func (p *retryPacer) reserveDelay(now time.Duration, policy retryPolicy) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now-p.refusalTime > recoveryTime {
-		p.lastTime = now
+	if elapsed := now - p.windowStart; elapsed >= recoveryTime {
+		// Many of the reserved times belong to clients that gave up. The few requests that are still
+		// refused must not queue behind them.
+		if elapsed >= 2*recoveryTime || p.refusalCount*recoveryDivisor < int(elapsed/policy.spacing) {
+			p.lastTime = now
+		}
+		p.windowStart, p.refusalCount = now, 0
 	}
-	p.refusalTime = now
+	p.refusalCount++
 	if p.lastTime+policy.spacing > now+policy.maxDelay {
 		return policy.maxDelay - rand.N(policy.maxDelay/2) // every time is taken
 	}

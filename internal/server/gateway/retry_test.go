@@ -20,3 +20,16 @@ func TestRefusedRequestsReturnAtABoundedRate(t *testing.T) {
 	}
 	require.Equal(t, minRetryDelay, pacer.reserveDelay(2*recoveryTime, policy), "the delay outlasts the overload")
 }
+
+func TestOccasionalRefusalsAfterAnOverloadGetShortDelays(t *testing.T) {
+	var pacer retryPacer
+	var now, delay time.Duration
+	for ; now < 10*time.Second; now += requestRetryPolicy.spacing / 4 {
+		delay = pacer.reserveDelay(now, requestRetryPolicy)
+	}
+	require.Greater(t, delay, 10*time.Second)
+	for endTime := now + 2*recoveryTime; now <= endTime; now += 100 * time.Millisecond {
+		delay = pacer.reserveDelay(now, requestRetryPolicy)
+	}
+	require.Equal(t, minRetryDelay, delay)
+}
