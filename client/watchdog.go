@@ -11,8 +11,9 @@ import (
 const (
 	// A server that sends nothing for pingDelay after a request is pinged, and has pongTimeout to
 	// answer. A client with something to send thus finds a dead socket sooner than by heartbeats.
-	pingDelay   = 500 * time.Millisecond
-	pongTimeout = 2 * time.Second
+	// Their sum leaves a second to move to another server within a mutation outage of 3 s.
+	pingDelay   = 400 * time.Millisecond
+	pongTimeout = 1500 * time.Millisecond
 	// recheckTimeout is the time of a last read before giving up.
 	recheckTimeout = 50 * time.Millisecond
 	// maxProbedBytes is the size of a message above which a ping behind it may take any time.

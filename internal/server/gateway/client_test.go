@@ -329,3 +329,15 @@ func TestClientsLeaveAnIsolatedServerWithARequestInFlight(t *testing.T) {
 	require.Equal(t, "1", receiveFrom(t, values))
 	require.Equal(t, 1, isolated.limits.getServerUsage()[resourceRequests], "the client waited for the first attempt")
 }
+
+func TestIsolatedServerClosesOnlyWaitingConnectionsAtOnce(t *testing.T) {
+	server := startServer(t, newStore())
+	defer server.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")})()
+	waiting, idle := server.dial(), server.dial()
+	waiting.send(formatMutation(1, "a"))
+	waitUntil(t, func() bool { return server.limits.getServerUsage()[resourceRequests] == 1 })
+	server.closeWaitingConnections()
+	waiting.expectClose()
+	idle.send(formatMutation(2, "b"))
+	idle.expect("reply")
+}

@@ -163,7 +163,8 @@ func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 func (g *Gateway) SetAccepting(isAccepting bool) { g.isRefusing.Store(!isAccepting) }
 
 // SetIsolated with true makes the Gateway refuse WebSockets, and ask their clients to move to another
-// server. HTTP callers, which know no other server, may still wait for storage to return.
+// server; it closes those that await a reply. HTTP callers, which know no other server, may still
+// wait for storage to return.
 func (g *Gateway) SetIsolated(isIsolated bool) { g.isIsolated.Store(isIsolated) }
 
 func (g *Gateway) isDraining() bool {

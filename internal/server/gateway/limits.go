@@ -123,6 +123,12 @@ func (l *limiter) getServerUsage() usage {
 	return l.server
 }
 
+func (l *limiter) getUsage(holder *account) usage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return holder.held
+}
+
 func (l *limiter) checkIdentity(key identityKey, amount usage) *function.Error {
 	if key == (identityKey{}) {
 		return nil

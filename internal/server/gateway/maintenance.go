@@ -76,6 +76,20 @@ func (g *Gateway) maintainConnections() {
 			c.checkLiveness(now)
 		}
 		clear(connections)
+		if g.isIsolated.Load() {
+			g.closeWaitingConnections()
+		}
+	}
+}
+
+// closeWaitingConnections ends those with a request in flight, whose clients would otherwise stay
+// after a drain for a reply that an isolated server cannot give.
+func (g *Gateway) closeWaitingConnections() {
+	for _, c := range g.listConnections() {
+		if g.limits.getUsage(&c.account)[resourceRequests] > 0 {
+			c.mutex.Lock()
+			c.finishAndUnlock("unavailable", ws.StatusGoingAway)
+		}
 	}
 }
 
