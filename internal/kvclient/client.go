@@ -208,7 +208,7 @@ func (c *Client) receiveMessage(from string, message *wire.Message, now time.Dur
 	case *wire.Message_FeedFrame:
 		c.follower.receiveFrame(from, body.FeedFrame, now)
 	case *wire.Message_CatchUpReply:
-		c.follower.receiveCatchUp(message.RequestId, body.CatchUpReply)
+		c.follower.receiveCatchUp(message.RequestId, body.CatchUpReply, now)
 	case *wire.Message_ClusterInfo:
 		c.adoptClusterInfo(from, body.ClusterInfo)
 	}

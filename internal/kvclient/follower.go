@@ -105,7 +105,6 @@ func (f *follower) startFollowing(from kv.Timestamp, now time.Duration) {
 // runTimers repeats what may have been lost.
 func (f *follower) runTimers(now time.Duration) {
 	for _, stream := range f.streams {
-		stream.needsRestart = stream.needsRestart || now-stream.frameTime > silenceTimeout
 		f.sendFollow(stream, now)
 	}
 	f.catchUps = slices.DeleteFunc(f.catchUps, func(pending *catchUp) bool {
@@ -116,7 +115,8 @@ func (f *follower) runTimers(now time.Duration) {
 		return isOver
 	})
 	for _, pending := range f.catchUps {
-		if now >= pending.retryTime {
+		// While a node's replies keep arriving, the missing ones are probably queued behind them.
+		if now >= max(pending.retryTime, pending.route.stream.catchUpTime+minCatchUpRetryDelay) {
 			f.sendCatchUp(pending, now)
 		}
 	}
@@ -169,12 +169,12 @@ func (f *follower) sendCatchUp(pending *catchUp, now time.Duration) {
 
 // receiveCatchUp ignores a reply that comes too late. A Failure needs no handling: the request is
 // repeated until the route is withdrawn.
-func (f *follower) receiveCatchUp(requestID uint64, reply *wire.CatchUpReply) {
+func (f *follower) receiveCatchUp(requestID uint64, reply *wire.CatchUpReply, now time.Duration) {
 	pending := f.catchUpsByID[requestID]
 	if pending == nil || pending.isDone || pending.route.isWithdrawn {
 		return
 	}
-	pending.isDone, f.hasUpdate = true, true
+	pending.isDone, pending.route.stream.catchUpTime, f.hasUpdate = true, now, true
 	if reply.IsReset {
 		f.metrics.feedResets.Inc()
 		f.pending.Resets = append(f.pending.Resets, pending.route.region.GetSpan())

@@ -67,7 +67,7 @@ func (h *feedHarness) deliver(delivered packet, isReset bool) {
 	case *wire.Message_FeedFrame:
 		h.follower.receiveFrame(node.address, body.FeedFrame, h.now)
 	case *wire.Message_CatchUpReply:
-		h.follower.receiveCatchUp(delivered.message.RequestId, body.CatchUpReply)
+		h.follower.receiveCatchUp(delivered.message.RequestId, body.CatchUpReply, h.now)
 	case *wire.Message_FollowFeed:
 		frame := h.cluster.emitFrame(node)
 		h.sendFrame(node, frame)
@@ -266,7 +266,7 @@ func TestCatchUpReplyFromBeforeAGapIsIgnored(t *testing.T) {
 	h.cluster.lockKey(key, kv.Span{Start: key}, 0)
 	h.cluster.commitLock(h.cluster.locks[0])
 	h.follower.receiveFrame(node.address, h.cluster.restateFrame(node, h.cluster.emitFrame(node)), h.now)
-	h.follower.receiveCatchUp(request.RequestId, reply)
+	h.follower.receiveCatchUp(request.RequestId, reply, h.now)
 	h.checkUpdate()
 	h.settle()
 	require.True(t, h.accounted[h.cluster.history[0].Stamp.Timestamp])
@@ -315,6 +315,28 @@ func TestProgressIsNotRequestedWhileFramesArePeriodic(t *testing.T) {
 	require.Equal(t, h.cluster.clock+1, h.inFlight[0].message.GetFollowFeed().Progress.Timestamp)
 }
 
+// countRestarts returns the restarts that the follower requests during duration, if nothing arrives.
+func (h *feedHarness) countRestarts(duration time.Duration) (count int) {
+	for endTime := h.now + duration; h.now < endTime; h.now += tickInterval {
+		h.follower.runTimers(h.now)
+	}
+	for _, sent := range h.inFlight {
+		if sent.message.GetFollowFeed().GetRestart() {
+			count++
+		}
+	}
+	return count
+}
+
+func TestDelayedFramesCauseFewRestarts(t *testing.T) {
+	h := newSettledHarness(t)
+	require.Zero(t, h.countRestarts(3*time.Second), "after silence")
+
+	h.cluster.emitFrame(h.cluster.nodes[1])
+	h.follower.receiveFrame("n1", h.cluster.emitFrame(h.cluster.nodes[1]), h.now)
+	require.Equal(t, 6, h.countRestarts(3*time.Second), "after a gap")
+}
+
 func TestSlowObserverGetsAResetInsteadOfUnboundedCommits(t *testing.T) {
 	h := newSettledHarness(t)
 	write := &wire.Pair{Key: []byte("a"), Value: make([]byte, kv.MaxValueBytes)}
@@ -351,7 +373,7 @@ func newFleetFollower() (*follower, [][]byte) {
 		f.receiveFrame(addresses[index], frame, 0)
 	}
 	for _, id := range requestIDs {
-		f.receiveCatchUp(id, &wire.CatchUpReply{})
+		f.receiveCatchUp(id, &wire.CatchUpReply{}, 0)
 	}
 	return f, keys
 }

@@ -13,8 +13,11 @@ import (
 const (
 	keepaliveInterval = time.Second
 	// silenceTimeout is a few of a node's idle frame intervals.
-	silenceTimeout  = 400 * time.Millisecond
-	restartInterval = 100 * time.Millisecond
+	silenceTimeout = 400 * time.Millisecond
+	// The delay before a restart is requested again doubles until the initial frame arrives. Each request
+	// that was only delayed costs a catch-up of every region of the node.
+	minRestartDelay = 100 * time.Millisecond
+	maxRestartDelay = 800 * time.Millisecond
 	// maxEarlyFrameCount bounds the frames that wait for a delayed predecessor.
 	maxEarlyFrameCount = 64
 )
@@ -42,8 +45,10 @@ type stream struct {
 
 	needsRestart    bool
 	frameTime       time.Duration
+	catchUpTime     time.Duration // of the last reply to a catch-up
+	restartDelay    time.Duration
 	nextRestartTime time.Duration
-	nextFollowTime  time.Duration
+	followTime      time.Duration // of the last FollowFeed
 	// One request for progress is in flight at a time. It ends when a frame reaches requestedTimestamp.
 	requestedTimestamp kv.Timestamp
 	neededTimestamp    kv.Timestamp
@@ -96,6 +101,7 @@ func (f *follower) applyFrame(stream *stream, frame *wire.FeedFrame, now time.Du
 			}
 		}
 		f.resetStream(stream)
+		stream.restartDelay = 0
 	}
 	stream.hasInitialFrame, stream.bootID, stream.sequence = true, frame.BootId, frame.Sequence
 	stream.isPeriodic = frame.IsPeriodic
@@ -176,18 +182,25 @@ func (f *follower) sendFollow(stream *stream, now time.Duration) {
 	resolved := f.table.sources[stream.index].timestamp
 	needsRestart := stream.needsRestart && stream.isReachable && now >= stream.nextRestartTime
 	needsProgress := !stream.isPeriodic && stream.neededTimestamp > resolved && stream.requestedTimestamp <= resolved
-	if !stream.isMember || !needsRestart && !needsProgress && now < stream.nextFollowTime {
+	// Silence asks for no restart, since the frames may only be queued on a slow link. A node that has
+	// forgotten the stream answers a keepalive with an initial frame, and a later frame reveals a gap.
+	interval := keepaliveInterval
+	if stream.isReachable && now-stream.frameTime > silenceTimeout {
+		interval = minRestartDelay
+	}
+	if !stream.isMember || !needsRestart && !needsProgress && now < stream.followTime+interval {
 		return
 	}
 	request := &wire.FollowFeed{Restart: needsRestart}
 	if needsRestart {
-		stream.nextRestartTime = now + restartInterval
+		stream.restartDelay = min(max(2*stream.restartDelay, minRestartDelay), maxRestartDelay)
+		stream.nextRestartTime = now + stream.restartDelay
 	}
 	if needsProgress {
 		// The newest stamp costs the node no more, and also serves the requests that are about to come.
 		newest := *f.newestStamp.Load()
 		request.Progress, stream.requestedTimestamp = wire.NewStamp(newest), newest.Timestamp
 	}
-	stream.nextFollowTime = now + keepaliveInterval
+	stream.followTime = now
 	f.send(stream.address, &wire.Message{Body: &wire.Message_FollowFeed{FollowFeed: request}})
 }
