@@ -23,6 +23,7 @@ func runRecoveryAfterCollection(w *world) {
 func runHeldLock(w *world) {
 	w.separateRegions()
 	w.stopMutators()
+	w.sleep(time.Second) // the last mutation must be resolved before resolves are dropped
 	w.requireProgress(application.GetTableSpan(1))
 	defer w.beginOutage(history.Outage{Span: new(application.GetTableSpan(1))})()
 	defer w.interceptMessages(messageFilter{kind: resolves}, dropVerdict)()
