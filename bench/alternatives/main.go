@@ -54,7 +54,7 @@ func newRootCommand() *cobra.Command {
 
 func newSystemCommand(name string) *cobra.Command {
 	var printsJSON bool
-	options := scenario.DispatchOptions{RateFactor: 1}
+	options := scenario.DispatchOptions{}
 	options.Functions, options.SettleTimeout = "go", time.Minute
 	config := serviceConfig{System: name}
 	command := &cobra.Command{
@@ -80,6 +80,7 @@ func newSystemCommand(name string) *cobra.Command {
 	flags.Float64Var(&options.Scale, "scale", 0.01, "fraction of the fleet; each 0.01 is 20,000 subscriptions and 500 commits/s")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "measured time")
 	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "traffic before measuring")
+	flags.Float64Var(&options.RateFactor, "rate-factor", 1, "multiplies the rates of mutations and churn")
 	flags.IntVar(&options.SocketCount, "sockets", 0, "sockets that carry the subscriptions (default: one per user)")
 	flags.IntVar(&options.CheckpointsPerTruck, "preload", 24, "checkpoints of history per truck")
 	flags.Float64Var(&options.SampleFraction, "sample", systems[name].sampleFraction, "share of subscriptions whose every result is checked")
