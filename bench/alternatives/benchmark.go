@@ -29,8 +29,9 @@ const socketsPerService = 12_000
 type system struct {
 	startCluster func(context.Context, *process.Group) (address string, err error)
 	openStore    func(context.Context, serviceConfig) (service.Store, error)
-	// sampleFraction is the default share of subscriptions whose every result is checked.
-	sampleFraction float64
+	// hasInexactLabels means that a result may include commits above its label. By default, only the
+	// results that remain after the traffic has stopped are then checked.
+	hasInexactLabels bool
 }
 
 var systems = map[string]system{
@@ -39,16 +40,22 @@ var systems = map[string]system{
 		openStore: func(ctx context.Context, config serviceConfig) (service.Store, error) {
 			return postgresql.Open(ctx, config.DatabaseAddress, config.Concurrency)
 		},
-		// A result may include commits above its label, so only the last of each subscription is checked.
-		sampleFraction: 0,
+		hasInexactLabels: true,
 	},
 	"etcd": {
 		startCluster: etcd.StartCluster,
 		openStore: func(ctx context.Context, config serviceConfig) (service.Store, error) {
 			return etcd.Open(ctx, config.DatabaseAddress, config.Index, config.CachesRows)
 		},
-		sampleFraction: 0.125,
 	},
+}
+
+// getDefaultSampleFraction returns the share of subscriptions whose every result is checked.
+func (s system) getDefaultSampleFraction() float64 {
+	if s.hasInexactLabels {
+		return 0
+	}
+	return 0.125
 }
 
 // report is that of readset-bench dispatch. Its storage tier is the database.
@@ -103,6 +110,7 @@ func runBenchmark(ctx context.Context, config serviceConfig, options scenario.Di
 	metrics := serveUsage(database)
 	defer metrics.Close()
 	options.StorageURLs, options.Credentials = []string{metrics.URL}, config.Credentials
+	options.HasInexactLabels = systems[config.System].hasInexactLabels
 
 	measured, err := scenario.RunDispatch(ctx, options)
 	if err != nil {

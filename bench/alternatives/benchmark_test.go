@@ -33,7 +33,7 @@ func TestServiceAgreesWithModel(t *testing.T) {
 				Duration: 3 * time.Second, RateFactor: 0.5,
 				Options: scenario.Options{
 					Scale: 0.01, Functions: "go", Seed: 1, SocketCount: 100, CheckpointsPerTruck: 1, SettleTimeout: time.Minute,
-					SampleFraction: systems[name].sampleFraction, Logger: slog.New(slog.DiscardHandler),
+					SampleFraction: systems[name].getDefaultSampleFraction(), Logger: slog.New(slog.DiscardHandler),
 				},
 			})
 			require.NoError(t, err)

@@ -23,7 +23,7 @@ for run in "$@"; do
   [[ ${words[0]} != readset ]] || command=(readset-bench dispatch "${words[@]:1}")
   "${command[@]}" --json 2>"$log" | jq -r --arg run "$run" '"\($run): claim to board \(.claimToBoard.p50Ms)/\(.claimToBoard.p99Ms) ms, "
     + "any delivery \(.delivery.p50Ms)/\(.delivery.p99Ms) ms, \(.storageCpuCores)+\(.subscriptionServerCpuCores) cores, "
-    + "\(.subscriptionsPerCore | round) subscriptions/core, \(.violationCount) violations"' || {
+    + "\(.subscriptionsPerCore | round) subscriptions/core, \(.violationCount) violations \(.violations // {} | keys | join(", "))"' || {
     status=1
     echo "$run: $(tail -n 1 "$log")"
   }

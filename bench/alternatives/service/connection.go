@@ -126,6 +126,7 @@ func (c *connection) subscribe(request *protocol.Request) error {
 		topic.ID = cmp.Or(arguments.Driver, c.getClaim("sub"))
 	}
 	c.subscriptions[request.ID] = c.service.queries.subscribe(topic, subscriber{c, request.ID})
+	c.service.subscriptionCount.Inc()
 	c.flush()
 	return nil
 }
@@ -133,6 +134,7 @@ func (c *connection) subscribe(request *protocol.Request) error {
 func (c *connection) unsubscribe(id uint64) {
 	if q := c.subscriptions[id]; q != nil {
 		delete(c.subscriptions, id)
+		c.service.subscriptionCount.Dec()
 		c.service.queries.unsubscribe(q, subscriber{c, id})
 	}
 }

@@ -62,6 +62,7 @@ type service struct {
 	connections sync.Map   // the keys are *connection
 
 	runCount, firstRunCount, readCount prometheus.Counter
+	subscriptionCount                  prometheus.Gauge
 }
 
 // Serve accepts clients from listener until ctx ends or the store fails.
@@ -93,6 +94,7 @@ func (s *service) registerMetrics() *prometheus.Registry {
 	s.firstRunCount = factory.NewCounter(prometheus.CounterOpts{Name: "readset_query_first_runs_total"})
 	s.readCount = factory.NewCounter(prometheus.CounterOpts{Name: "readset_storage_reads_total", Help: "Batches of queries."})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "readset_distinct_intervals", Help: "Topics with a subscriber."}, s.queries.countTopics)
+	s.subscriptionCount = factory.NewGauge(prometheus.GaugeOpts{Name: "readset_subscriptions"})
 	return registry
 }
 

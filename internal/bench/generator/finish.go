@@ -141,7 +141,7 @@ func (u *user) readQueries(queries []workload.Query, backupTimestamp uint64) {
 			return // the subscriptions stay open without a result, which the checker reports
 		}
 		for _, subscription := range subscriptions {
-			subscription.close()
+			subscription.close(true)
 			if backupTimestamp != 0 {
 				u.worker.relabelAsBackup(subscription.record, backupTimestamp)
 			}

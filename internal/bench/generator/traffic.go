@@ -79,7 +79,7 @@ func (w *Worker) runChurn(ctx context.Context, district int, subscriptions []*su
 		}
 		slot := &subscriptions[random.IntN(len(subscriptions))]
 		previous := *slot
-		previous.close()
+		previous.close(!w.config.HasInexactLabels)
 		*slot = previous.user.subscribe(w.config.Fleet.PickReplacement(random, previous.record.Query, previous.user.identity), nil)
 	}
 }

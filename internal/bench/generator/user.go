@@ -139,10 +139,12 @@ func (s *subscription) sampleLastValue() {
 	s.value = nil
 }
 
-func (s *subscription) close() {
+func (s *subscription) close(checksLastValue bool) {
 	s.user.mutex.Lock()
 	s.record.ClosedAt = s.user.worker.getTime()
-	s.sampleLastValue()
+	if checksLastValue {
+		s.sampleLastValue()
+	}
 	delete(s.user.open, s)
 	s.user.mutex.Unlock()
 	s.unsubscribe()

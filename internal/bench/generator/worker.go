@@ -36,6 +36,9 @@ type Config struct {
 	// SampleFraction is the share of subscriptions whose every result is checked. The last result of
 	// each subscription is always checked.
 	SampleFraction float64
+	// HasInexactLabels exempts the last result of a subscription that churn closes, for another system
+	// whose results may include commits above their labels while traffic flows.
+	HasInexactLabels bool
 	// SettleTimeout bounds the waits for outstanding answers and updates after traffic stops.
 	SettleTimeout time.Duration
 
@@ -240,7 +243,7 @@ func (w *Worker) OpenHerd(herd Herd, _ *None) (err error) {
 // CloseHerd closes the herd's subscriptions and sockets.
 func (w *Worker) CloseHerd(_ None, _ *None) error {
 	for _, subscription := range w.herd {
-		subscription.close()
+		subscription.close(true)
 	}
 	closeUsers(w.herdUsers)
 	w.herdUsers, w.herd = nil, nil

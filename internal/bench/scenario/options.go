@@ -31,6 +31,7 @@ type Options struct {
 	Ramp, Warmup        time.Duration
 	SocketCount         int
 	SampleFraction      float64
+	HasInexactLabels    bool // see generator.Config
 	CheckpointsPerTruck int
 	SettleTimeout       time.Duration
 	ProfileDirectory    string

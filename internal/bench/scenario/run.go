@@ -129,7 +129,7 @@ func (r *run) startPool(ctx context.Context, variant variant) error {
 	r.addCleanup(r.pool.Close)
 	return r.pool.Configure(ctx, generator.Config{
 		Fleet: r.fleet, Traffic: variant.traffic, URLs: r.URLs, SocketsPerDistrict: r.SocketCount / r.fleet.DistrictCount,
-		SampleFraction: r.SampleFraction, SettleTimeout: r.SettleTimeout,
+		SampleFraction: r.SampleFraction, HasInexactLabels: r.HasInexactLabels, SettleTimeout: r.SettleTimeout,
 	})
 }
 
