@@ -45,6 +45,7 @@ func (s *Scheduler) monitorQueues() {
 	var candidateTime time.Duration
 	for ; !s.isClosed.Load(); host.Sleep(s.host, monitorPeriod) {
 		s.load.Store(s.pool.measureLoad(&s.admissionCause))
+		s.background.adjustLimit()
 		now, newest := s.host.Now(), s.store.GetNewestStamp()
 		s.observeCatalog(newest)
 		if s.cache.GetFrontier().GetMinimum() >= candidate.Timestamp || now-candidateTime >= recentStampDelay {

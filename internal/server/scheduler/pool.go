@@ -25,9 +25,6 @@ const (
 	maxBlockedCount = 512
 	// maxRetainedJobCount bounds the memory of an empty queue.
 	maxRetainedJobCount = 1024
-	// maxBackgroundBlockedCount is the number of blocked runs at which background causes are
-	// suspended, so that a cold start leaves room in storage and here for re-runs.
-	maxBackgroundBlockedCount = 128
 )
 
 type job interface {
@@ -61,6 +58,7 @@ type pool struct {
 	cache           *cache.Cache
 	slotCount       int
 	maxOverrunCount int
+	background      *backgroundLimiter
 
 	mutex                      sync.Mutex
 	rotation                   fifo[*cause] // those with jobs
@@ -88,8 +86,8 @@ type worker struct {
 	releasedTo *int
 }
 
-func newPool(h host.Host, c *cache.Cache, slotCount, maxOverrunCount int) *pool {
-	return &pool{host: h, cache: c, slotCount: slotCount, maxOverrunCount: maxOverrunCount}
+func newPool(h host.Host, c *cache.Cache, background *backgroundLimiter, slotCount, maxOverrunCount int) *pool {
+	return &pool{host: h, cache: c, background: background, slotCount: slotCount, maxOverrunCount: maxOverrunCount}
 }
 
 func (p *pool) close() {
@@ -123,7 +121,7 @@ func (p *pool) rotateCause(reason *cause, now time.Duration) {
 
 // chooseCause removes the next cause from the rotation, or returns nil.
 func (p *pool) chooseCause(now time.Duration) *cause {
-	isSuspending := p.blockedCount >= maxBackgroundBlockedCount
+	isSuspending := p.blockedCount >= p.background.getLimit()
 	if !isSuspending && len(p.suspended) > 0 {
 		for _, reason := range p.suspended {
 			reason.isSuspended = false

@@ -250,7 +250,11 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 			stillWaiting = append(stillWaiting, u)
 		}
 	}
-	q.current, q.waiting, q.pendingSince = labeled, stillWaiting, s.host.Now()
+	now := s.host.Now()
+	if isFromRun && q.current.result != nil && !q.cause.isBackground {
+		s.background.recordRerun(now - q.pendingSince)
+	}
+	q.current, q.waiting, q.pendingSince = labeled, stillWaiting, now
 	q.failureCount, q.wasAborted = 0, false
 	return recipients
 }

@@ -55,6 +55,7 @@ type Scheduler struct {
 	metrics metrics
 	// Queries that are known to be expensive run in expensivePool, and cannot delay the others.
 	pool, expensivePool *pool
+	background          backgroundLimiter // of both pools
 	// admissionCause queues the work for all new subscriptions, so that they get one share together.
 	admissionCause cause
 	registrar      registrar
@@ -102,8 +103,8 @@ func New(config Config) *Scheduler {
 		profiles:       map[string]*profile{},
 	}
 	workerCount := cmp.Or(config.WorkerCount, chooseWorkerCount(runtime.GOMAXPROCS(0)))
-	s.pool = newPool(s.host, s.cache, workerCount, workerCount)
-	s.expensivePool = newPool(s.host, s.cache, max(2, workerCount/2), 0)
+	s.pool = newPool(s.host, s.cache, &s.background, workerCount, workerCount)
+	s.expensivePool = newPool(s.host, s.cache, &s.background, max(2, workerCount/2), 0)
 	s.load.Store(&load{})
 	s.recent.Store(&kv.Stamp{})
 	s.deployed.Store(&kv.Stamp{})
