@@ -51,3 +51,70 @@ too, as its model lacks any of them that committed. A shorter run with `--settle
 late update.
 
 The limiter cannot tell queueing from packet loss. If most commits take over 200 ms for any reason, it falls to 128.
+
+## First runs did not yield to anything
+
+In a 30-minute chaos run on a saturated machine, mutations took up to 21 s after a restart of all nodes, and one push took 2.48 s
+during a rolling restart. One server's metrics, sampled after `kill-all` at scale 0.02, showed an inversion: the mutation limit fell
+to 128 and 5,922 mutations were refused, while no subscription was refused and first runs kept their full concurrency. The worker
+queue was empty, so no admission signal saw them; they queue in storage and for processors.
+
+All runs below shared 32 cores with other work, at load averages of 34 to 86, and were pinned to 8 or 12 of them. The steady p99
+delivery before the fault varied from 44 to 393 ms, which is more than most of the differences.
+
+| Tried | Result |
+|---|---|
+| A fixed limit of 16 blocked first runs instead of 128 | One run: refusals 10,265 against 18,355 and 20,760; outage 11.5 s against 12.6 and 12.5; resume p99 14.7 s against 12.6 and 12.8. Rejected: on distant storage it divides the rate of a cold start by 8 |
+| A limit from read latency, against twice the shortest recent read | One run: 7,151 refusals, outage 12.1 s, resume p99 16.2 s. Rejected: a test showed that it throttles when storage merely becomes slower and nobody is delayed |
+| Halve the limit, down to 16, while most re-runs take over 50 ms | Chosen (`scheduler/background.go`). It measures what it protects. Both pools share it, since busy processors divert first runs to the expensive one |
+
+`readset-bench chaos --scale 0.02 --faults pause-server,isolate-server,kill-all` on 12 cores, old and new alternately. The times of
+`kill-all` include 5 s without any node, and up to 3 s of the clients' reconnect backoff:
+
+| `kill-all` | Mutation outage | Refusals | Resume p99 | Worst push delay |
+|---|---|---|---|---|
+| Before | 17.8, 10.5, 15.5 s | 57,772, 3,294, 30,380 | 16.2, 11.9, 14.1 s | 1.39, 0.85, 1.41 s |
+| After | 12.6, 10.9, 9.9 s | 16,968, 4,169, 78 | 13.8, 12.0, 11.1 s | 0.72, 1.44, 1.04 s |
+
+The steady p99 was lower in the three later runs (71 to 81 ms against 159 to 393), so part of that is the machine.
+
+| `rolling-restart`, 8 cores | Worst push delay | Resume p99 | Steady p99 |
+|---|---|---|---|
+| Before, alternately | 1.52, 0.56, 0.49 s | 5.6, 0.6, 0.7 s | 259, 99, 120 ms |
+| After, alternately | 1.30, 1.23, 0.89 s | 6.0, 5.6, 6.0 s | 165, 161, 189 ms |
+| Before, side by side, 3 storage nodes | 0.38, 0.51 s | 0.55, 0.53 s | 100, 105 ms |
+| After, side by side, 3 storage nodes | 0.27, 0.34 s | 0.37, 0.60 s | 58, 77 ms |
+
+The alternating runs look like a regression, but follow the steady p99 as well; the simultaneous ones show none. Where re-runs are
+slow all the time, the limit stays at 16 and resuming is slower: one `isolate-server` at a steady p99 of 385 ms resumed in 7.5 s, with a
+mutation outage of 4.8 s. The push of 2.48 s did not recur with either version, so its cause is not established.
+
+## Leaving a paused or isolated server
+
+An isolated server sent `drain` within a second and closed a second later, and a client with a request in flight waited for that
+close. It now closes such connections at its next tick. The Go client gives up on a silent server after 2 s instead of 2.6 s.
+Mutation outage in the same three pairs of runs, which include the throttle:
+
+| | `pause-server` | `isolate-server` |
+|---|---|---|
+| Before | 3.12, 4.00, 2.98 s | 3.24, 3.14, 3.46 s |
+| After | 2.21, 2.14, 2.20 s | 2.10, 1.71, 1.67 s |
+
+## Recovery from overload
+
+Clients that give up leave their reserved retry times behind, and one refusal a second kept that horizon of up to 30 s for whoever
+came next. It now ends after a second with under 400 refused mutations. Only a unit test shows this: the chaos run's clients give up
+when refused, so it never waits out a delay. For the same reason it does not show how long a backlog of retrying clients takes to drain.
+
+`taskset -c 4-11 readset-bench chaos --scale 0.01 --faults overload --overload-factor 12 --settle-timeout 60s --warmup 3s` offers 6,000
+commits a second. Here, `dispatch --rate-factor` 2 already had a claim-to-board p99 of 289 ms and 4 had 737 ms, so that is over three
+times the sustainable load. About half committed. No run had a violation.
+
+| Steady p99 delivery | Worst push delay | Worst answer | Until a second's p99 was under 100 ms | Bound of 100 ms, 10 s after the end |
+|---|---|---|---|---|
+| 59 ms | 1.06 s | 2.08 s | under 2 s | missed, 104 ms |
+| 114 ms | 1.14 s | 2.03 s | under 2 s | met |
+| 44 ms | 1.50 s | 2.59 s | under 2 s | met |
+
+The miss came after ten seconds at 29 to 94 ms, so it is probably other work on the machine. One run of the earlier code recovered
+too. The limiter was left alone: 128 mutations at a normal commit latency are far more than this load needs.
