@@ -94,13 +94,34 @@ run says only that 8 cores are too few; idle cost was measured on separate machi
 With the anchors fixed, scale 0.3 still pushed 2 to 3 s late during the first 13 s of traffic, in three of three runs. At
 that moment no client has a home, so each commit has two participants, and no mutation's reads are cached. At scale 1 the
 same step put 9 of 30 servers into overload, twice, and they stayed there until the load ended. No result was wrong.
-`--ramp` separates that transient from the steady state. The transient itself is not fixed.
+`--ramp` separates that transient from the steady state. With a ramp of 36 s, 4 of the 30 servers still fell behind. The
+transient itself is not fixed.
+
+## 6. A slow link multiplied its own traffic
+
+Loading scale 1 writes over 100,000 rows a second, and every server receives them all. Twice the slowest server never caught up.
+One was 80 s behind, and received 180 MB/s while it committed nothing; the other had restarted its streams 6,753 times. A
+server asked for a restart after 400 ms without a frame, and again every 100 ms. Each restart fetched a catch-up of all 135
+regions of that node, which was requested again while it waited in the same queue.
+
+Silence now sends only a keepalive, since a lost frame shows as a gap anyway. Restarts after a gap back off, and a catch-up is not
+repeated while its node's replies keep arriving. **This is not a full cure.** In one of three later loads a slow server again
+refused mutations for over a minute, though with 266 restarts and a lag of 0.3 s when it was stopped. The feed has no flow control.
+
+## 7. Open: a killed server overloads the others
+
+At scale 0.6, with 29 servers, killing one moved 42,000 subscriptions. They resumed with a p99 of 1.3 s. Then the p99 delivery
+rose to 15 s within 7 s, and did not recover in the remaining 11 s of traffic. At scale 0.3 the same fault was over in 4 s. No profile
+was taken. Throttling first runs while re-runs are slow came later, and has not been run here.
 
 ## Mistakes in the method
 
 - The first fault run had servers of two cores. After one lost its clients, the other two were saturated, and 697 pushes
   were late by up to 0.14 s, long after any fault. The run was repeated on servers of eight cores. Its "full disk" never
   filled, either: the engine reuses its log files, so a node needs new space only at its next flush.
+- The first power loss of all storage nodes took 33 s to recover from, with a saturated generator and before the change of
+  section 3. Five updates were then late. The repeat took 13.9 s.
+- Two of 10,000 seeds of the `held-lock` scenario never finished: it dropped the resolve of a transaction from before its start.
 - The benchmark's coordinator kept its storage client open, and so received every commit. At scale 1 that saturated a
   machine that it shared with three workers.
 - An overloaded run with `--settle-timeout 15s` ended with 411,825 mutations unanswered, and the checker reported 898,822
