@@ -57,7 +57,7 @@ learned a home, which made the state permanent. 5,000 a second had just fit.
 
 Two changes: a prepare with only a record counts as load, and from six stores on the anchors are split into 2 to 4 regions
 per store. Splitting by load alone doubles the regions every 10 s at best, which is too slow for a mass reconnect; this
-was argued, not run. Afterwards scale 0.3 committed its 15,000 a second, and scale 1 its 50,000.
+was argued, not run. Afterwards scale 0.3 kept up with its 15,000 a second, and scale 0.6 with 30,000.
 
 ## 3. Small snapshots were ingested on the node's loop
 
