@@ -73,6 +73,9 @@ A snapshot of up to 4 MiB for a new replica is now an ordinary write.
 | Mutation outage in 10 disk replacements, one machine, one run after the other | 1.1-2.1 s | 0.5-0.9 s |
 | Slowest mutation during repair after the full disk, separate machines | 9.7 s | under 0.5 s |
 
+That was not the only cause: a later 30-minute run at scale 0.02 on 8 cores still had outages of 3.8 to 19.3 s in six disk
+replacements, and the same run at scale 0.01 had none above 3 s. They were not investigated.
+
 Larger snapshots are still ingested on the loop. They arrive at 32 MiB/s per sender; their stall was not measured.
 
 ## 4. Messages that grow with storage nodes x servers
