@@ -76,3 +76,7 @@ One contended row on an otherwise busy node commits at most once per batch and s
 Storage costs about 0.9 ms per commit. The largest remaining parts are system calls (25%), the Go scheduler (14%) and
 memtable inserts (10%). Not tried: polling the sockets from the loop itself, a Raft log outside Pebble, and sending
 appends promptly to only one follower.
+
+Two small changes in the servers came last, and were not measured by themselves: decoding lists of plain strings without the JSON library
+(4% of a server's profile) and reusing request goroutines (3%). Scale 0.1 gave 17,500 to 18,000 subscriptions per core with them and with
+other changes, against 16,400 to 19,200 before, so any gain is within the noise.

@@ -49,3 +49,13 @@ no violation. Sizes are sums over a tier:
 Latency followed the machine's other load and had no trend. Memory and disk were still rising slowly. The likely causes are
 the three block caches of 256 MiB filling up, and request records, which are kept for an hour. That is a guess: only a run
 well over an hour can show a plateau.
+
+## After the fixes
+
+Thirty minutes at `95dd022` on 8-core VMs had no violation at scale 0.01 (127 faults, no missed bound) or 0.02 (117 faults). The second
+missed 18 bounds: 8 outages of 3.8 to 19.3 s, 6 resume p99s of 5.3 to 8.0 s and 4 latencies after an overload. That machine has little
+spare CPU at that scale, but the misses were not traced one by one. The later changes to admission control have had only single rounds:
+one at each scale on the same VMs, with one missed bound, and six faults on 32 idle cores, with none.
+
+The scenario `held-lock` failed 2 of 10,000 simulation seeds because it dropped the resolve of an earlier transaction. It now lets that one
+finish first. A second reader confirmed that no check changed.
