@@ -80,3 +80,19 @@ appends promptly to only one follower.
 Two small changes in the servers came last, and were not measured by themselves: decoding lists of plain strings without the JSON library
 (4% of a server's profile) and reusing request goroutines (3%). Scale 0.1 gave 17,500 to 18,000 subscriptions per core with them and with
 other changes, against 16,400 to 19,200 before, so any gain is within the noise.
+
+## Runs above scale 0.1 that failed
+
+One run each, on one 32-core machine:
+
+| Run | What happened | What was found |
+|---|---|---|
+| Scale 0.2, 3 storage nodes | Did not finish | 52 of 150 s of server CPU went to frontier lookups, which scanned every held region. They now use binary search |
+| Scale 0.2, 6 storage nodes, much stolen CPU | Did not finish | 32 of 80 s of server CPU went to reading and refusing requests. Retries are now paced more slowly |
+| Scale 0.15, GOMAXPROCS 5 for servers and 3 for storage | Claim p99 7 s, 5,200 storage reads a second | Feed resets blocked the receiver, which caused further resets. The first reset is unexplained |
+
+None of these was repeated after its fix.
+
+The hot write with 200,000 different results on 12 servers took 1.1 s to its last delivery with GOMAXPROCS 2 per server, and
+bystanders had a p99 of 74 to 92 ms. On a later commit with the default, the repeated writes took 3.5 s, bystanders had 360 to 999 ms,
+and 5 pushes were later than 2 s. The setting and the commit were not varied separately.
