@@ -45,6 +45,24 @@ The last is a gap of this workload, whose queries read the same claims in every 
 Most dropped invalidations show up only as *late*, since the next commit on the same query repairs them. That is why a push
 delay above 2 s counts as a violation in a steady run, and not merely as a bad percentile.
 
+## Runs that end with unanswered mutations
+
+Overloaded runs with a short `--settle-timeout` reported wrong results. The recording of answers stops at that timeout, while the
+clients keep retrying, so later commits were in the results but not in the model. To verify this, a modified worker kept the late
+answers aside and checked the same pushes twice (`dispatch --scale 0.02 --sample 1 --duration 10s --settle-timeout 2s`):
+
+| `--rate-factor` | Results | Unanswered | Wrong results without the late answers | With them |
+|---|---|---|---|---|
+| 12 | 993,952 | 82,639 | 602,116 | 0 |
+| 16 | 1,400,688 | 120,634 | 922,273 | 0 |
+
+No reply was wrong either. The second run then showed 6,227 missed updates, as is expected when answers are recorded for longer
+than pushes.
+
+A mutation commits no earlier than the newest timestamp that was acknowledged before it was sent. Below the least such timestamp
+of a district's unanswered mutations the model is exact, and a disagreement is still a wrong result. From there on it is counted
+as unverifiable. Either way the run fails.
+
 ## Wrong guesses
 
 - **The status said "fully replicated", so the next fault could start.** The status is up to a second old. Right after a

@@ -47,6 +47,9 @@ type checker struct {
 	delayed  []delayedQueries          // by window
 	// windowsBySecond holds the indexes of the windows that overlap each second.
 	windowsBySecond map[time.Duration][]int
+	// unverifiableFrom is the least timestamp at which a mutation of unknown outcome may have committed.
+	// The model lacks such a commit, so it is exact only below that timestamp.
+	unverifiableFrom uint64
 }
 
 // group is the subscriptions that the same commits touch.
@@ -70,6 +73,7 @@ func Check(options Options, part Part) *Findings {
 		findings: &Findings{Windows: make([]Statistics, len(options.Windows))}, groups: map[workload.Query]*group{},
 	}
 	c.indexWindows()
+	c.findUnverifiableTimestamp()
 	c.findDelayedRanges()
 	for _, subscription := range part.History.Subscriptions {
 		c.checkLabels(subscription)
@@ -95,6 +99,23 @@ func Check(options Options, part Part) *Findings {
 	results.checkThrough(math.MaxUint64)
 	c.countIntervals()
 	return c.findings
+}
+
+func (c *checker) findUnverifiableTimestamp() {
+	c.unverifiableFrom = math.MaxUint64
+	for _, mutation := range c.part.History.Mutations {
+		if mutation.Outcome == history.Unknown {
+			c.unverifiableFrom = min(c.unverifiableFrom, c.Acknowledgments.GetNewestBefore(mutation.SentAt-c.ClockError))
+		}
+	}
+}
+
+// selectRule returns the rule that a disagreement with the model at timestamp is reported under.
+func (c *checker) selectRule(rule Rule, timestamp uint64) Rule {
+	if timestamp >= c.unverifiableFrom {
+		return Unverifiable
+	}
+	return rule
 }
 
 // FindRequiredLabels returns a function that gives, for a query of the district, the timestamp of the
@@ -182,7 +203,7 @@ func (c *checker) checkReply(commit *history.Mutation, effect model.Effect) {
 		expected, isCorrect = []byte("a thrown error"), commit.Outcome == history.Thrown
 	}
 	if !isCorrect {
-		c.findings.Report(WrongReply, "%s answered %s; expected %s", c.describeMutation(commit), commit.Reply, expected)
+		c.findings.Report(c.selectRule(WrongReply, commit.Timestamp), "%s answered %s; expected %s", c.describeMutation(commit), commit.Reply, expected)
 	}
 }
 

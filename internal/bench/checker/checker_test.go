@@ -164,6 +164,17 @@ func TestEachDefectBreaksItsRule(t *testing.T) {
 	}
 }
 
+func TestUnknownOutcomeMakesOnlyLaterResultsUnverifiable(t *testing.T) {
+	t.Parallel()
+	run := newTestRun()
+	commit := run.Mutations[run.getLastBoardPush().Label/timestampStep-1]
+	commit.Outcome, commit.Timestamp, commit.AnsweredAt = history.Unknown, 0, history.Never
+	assert.ElementsMatch(t, []Rule{UnknownOutcome, Unverifiable}, slices.Collect(maps.Keys(run.check().Violations)))
+
+	run.getBoard().Pushes[1].Digest = run.getBoard().Pushes[0].Digest
+	assert.EqualValues(t, 1, run.check().Violations[WrongResult].Count)
+}
+
 func TestCoalescedCommitsEachCount(t *testing.T) {
 	t.Parallel()
 	run := newTestRun()

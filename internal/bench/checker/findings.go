@@ -24,6 +24,8 @@ const (
 	WrongReply        Rule = "P6 wrong reply"
 	RealTimeOrder     Rule = "P6 real-time order"
 	UnknownOutcome    Rule = "P6 outcome never known"
+	// Unverifiable is a disagreement with the model that a mutation of unknown outcome may explain.
+	Unverifiable Rule = "P6 unverifiable after an unknown outcome"
 )
 
 // maxExampleCount bounds the examples that are kept for each rule.

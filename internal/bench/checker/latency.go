@@ -174,7 +174,8 @@ func (r *deliveryRecorder) recordDelivery(subscription *history.Subscription, re
 func (r *deliveryRecorder) recordAbsence(subscription *history.Subscription) (mayBeDue bool) {
 	switch closedAt := subscription.ClosedAt; {
 	case closedAt == history.Never:
-		r.report(MissedUpdate, subscription, fmt.Sprintf("stayed at the label %d and never got", subscription.Pushes[len(subscription.Pushes)-1].Label))
+		r.report(r.selectRule(MissedUpdate, r.commit.Timestamp), subscription,
+			fmt.Sprintf("stayed at the label %d and never got", subscription.Pushes[len(subscription.Pushes)-1].Label))
 		r.recordLatency(subscription, Infinite)
 		r.recordPushDelay(subscription, history.Never)
 	case closedAt-r.commit.AnsweredAt > MaxPushDelay:

@@ -59,7 +59,7 @@ func (r *resultChecker) checkThrough(label uint64) {
 		default:
 		}
 		result, _ := r.model.Evaluate(query)
-		r.findings.Report(WrongResult, "%s at the label %d, received at %s, is %s; its last commit is %d; expected %.300s",
+		r.findings.Report(r.selectRule(WrongResult, push.Label), "%s at the label %d, received at %s, is %s; its last commit is %d; expected %.300s",
 			query, push.Label, formatTime(push.ReceivedAt), actual, expected.commit, encodeJSON(result))
 	}
 }
