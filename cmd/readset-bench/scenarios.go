@@ -60,10 +60,10 @@ func newChaosCommand() *cobra.Command {
 }
 
 func newSoakCommand() *cobra.Command {
-	options := scenario.SoakOptions{Options: scenario.Options{Scale: 0.02, SampleFraction: 0.125}}
-	command := newScenarioCommand("soak", "Follow memory, disk and latency through a long run with deletes", &options.Options,
+	options := scenario.SoakOptions{Options: scenario.Options{Scale: 0.01, SampleFraction: 0.125}}
+	command := newScenarioCommand("soak", "Check that memory, disk and latency stay flat through a long run with deletes", &options.Options,
 		func(ctx context.Context) (*scenario.SoakReport, error) { return scenario.RunSoak(ctx, options) })
-	command.Flags().DurationVar(&options.Duration, "duration", time.Hour, "measured time")
-	command.Flags().DurationVar(&options.Interval, "interval", 2*time.Minute, "time covered by one row of the report")
+	command.Flags().DurationVar(&options.Duration, "duration", scenario.RequestWarmup+time.Hour, "measured time, which includes the warm-up of each trend")
+	command.Flags().DurationVar(&options.Interval, "interval", time.Minute, "time covered by one row of the report")
 	return command
 }

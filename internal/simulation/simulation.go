@@ -121,6 +121,7 @@ func (w *world) drawSmallTuning() storage.Tuning {
 	return storage.Tuning{
 		MaxRegionBytes:           choose[uint64](w, 0, 2<<10),
 		MaxRegionWritesPerSecond: choose[float64](w, 0, 10),
+		LogRetention:             time.Second,
 		MinLogBytes:              choose(w, 1, 4<<10),
 		SnapshotChunkBytes:       choose(w, 0, 1<<10),
 		ResolveInterval:          choose(w, 0, time.Microsecond, 20*time.Millisecond),

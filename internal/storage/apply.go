@@ -5,16 +5,12 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/wire"
 )
-
-// maxLogBytes bounds a region's log, however far a replica lags.
-const maxLogBytes = 256 << 20
 
 // apply executes a committed entry. Nothing may read the disk before SaveApplied, since a read
 // commits the batch, and a crash could then keep an entry's writes without its index.
@@ -89,23 +85,4 @@ func (r *replica) applyMembership(entry *raftpb.Entry) {
 		r.observeRaft()
 	}
 	r.state.SaveApplied(entry.GetIndex())
-}
-
-// truncateLog halves a log that has outgrown its region. Each replica decides for itself. A leader
-// keeps what its live followers still need.
-func (r *replica) truncateLog() {
-	byteCount := r.log.GetByteCount()
-	if byteCount < min(maxLogBytes, max(2*r.node.tuning.MinLogBytes, int(r.state.GetByteCount()/8))) {
-		return
-	}
-	halfIndex := (r.log.State.TruncatedIndex + r.log.GetLastIndex() + 1) / 2
-	isNeeded := halfIndex > r.getAppliedIndex()
-	if r.role == raft.StateLeader && byteCount < maxLogBytes {
-		r.visitFollowers(func(m *member, progress *tracker.Progress) {
-			isNeeded = isNeeded || m.isLive() && max(progress.Match, progress.PendingSnapshot) < halfIndex
-		})
-	}
-	if !isNeeded {
-		r.log.Truncate(halfIndex)
-	}
 }

@@ -52,6 +52,8 @@ type Tuning struct {
 	MaxRegionWritesPerSecond float64
 	// MinLogBytes is how much Raft log even the smallest region keeps for lagging replicas.
 	MinLogBytes int
+	// LogRetention is how long applied entries stay in the Raft log while every replica is live.
+	LogRetention time.Duration
 	// SnapshotChunkBytes is the size of one snapshot message.
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits the snapshots that the node sends.
@@ -79,6 +81,7 @@ func (t Tuning) withDefaults() Tuning {
 	t.MaxRegionBytes = cmp.Or(t.MaxRegionBytes, 512<<20)
 	t.MaxRegionWritesPerSecond = cmp.Or(t.MaxRegionWritesPerSecond, 2500)
 	t.MinLogBytes = cmp.Or(t.MinLogBytes, 1<<20)
+	t.LogRetention = cmp.Or(t.LogRetention, time.Minute)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 256<<10)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
 	t.ResolveInterval = cmp.Or(t.ResolveInterval, 4*time.Millisecond)

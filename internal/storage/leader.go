@@ -45,7 +45,7 @@ func (r *replica) startLeader() {
 	n := r.node
 	l := &leader{
 		replica: r, transactionsByID: map[txn.ID]*transaction{}, refusals: map[txn.ID]*wire.Failure{},
-		maintenance: newMaintenance(n),
+		maintenance: newMaintenance(n, r.regionID),
 	}
 	r.leader, n.replicas.leaders = l, append(n.replicas.leaders, l)
 	r.election = election{}

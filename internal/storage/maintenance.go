@@ -42,7 +42,13 @@ type maintenance struct {
 	nextMeasureTime               time.Duration
 }
 
-func newMaintenance(n *Node) maintenance { return maintenance{collectTime: n.now, sweepTime: n.now} }
+// newMaintenance gives each region its own phase in the period of sweeps. Regions get their leaders
+// together after a split or a failover, and would otherwise be swept in one burst.
+func newMaintenance(n *Node, regionID uint64) maintenance {
+	const phaseCount = 61 // a prime, since the ids of successive regions may have a stride
+	phase := n.tuning.VersionRetention / phaseCount * time.Duration(regionID%phaseCount)
+	return maintenance{collectTime: n.now, sweepTime: n.now - phase}
+}
 
 func (n *Node) tickMaintenance() {
 	const stride = int(maintenanceInterval / peer.TickInterval)
@@ -59,7 +65,10 @@ func (n *Node) tickMaintenance() {
 		if r.leaderPeer != nil {
 			n.keepPeer(r.leaderPeer)
 		}
-		if r.state == nil || r.regionID == wire.SystemRegionID {
+		if r.state == nil {
+			continue
+		}
+		if r.expireLog(); r.regionID == wire.SystemRegionID {
 			continue
 		}
 		r.history.Trim(n.getTimestampBefore(n.tuning.HistoryRetention), n.scanner.historyLimit)

@@ -153,6 +153,28 @@ func TestOldVersionsRequestsOutcomesAndLogsAreCollected(t *testing.T) {
 	})
 }
 
+func TestLogEntriesExpireOnlyWhileAllReplicasAreLive(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{LogRetention: 2 * time.Second}, func(c *testCluster) {
+		const writeCount = 100
+		writeAndWait := func() {
+			for range writeCount {
+				c.write("v", "a")
+			}
+			host.Sleep(c.host, 10*time.Second)
+		}
+		writeAndWait()
+		for nodeIndex := range c.nodes {
+			require.Less(t, c.countKeys(nodeIndex, 'l'), writeCount/2)
+		}
+		c.nodes[2].Kill()
+		host.Sleep(c.host, 2*time.Second)
+		writeAndWait()
+		for nodeIndex := range 2 {
+			require.GreaterOrEqual(t, c.countKeys(nodeIndex, 'l'), writeCount)
+		}
+	})
+}
+
 func TestGarbageHoldKeepsVersionsReadable(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{VersionRetention: 2 * time.Second}, func(c *testCluster) {
 		c.write("old", "a")

@@ -52,6 +52,7 @@ type replica struct {
 	leader *leader
 
 	load              loadSample // kept by followers too, so that placement sees no change when leadership moves
+	logAge            logAge
 	election          election
 	operation         *operation
 	confirmedPeer     *peerLink // whose claim to the current term this replica accepted

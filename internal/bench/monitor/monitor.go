@@ -28,6 +28,8 @@ const (
 	firstRunMetric     = "readset_query_first_runs_total"
 	readMetric         = "readset_storage_reads_total"
 	subscriptionMetric = "readset_subscriptions"
+	diskMetric         = "readset_storage_disk_bytes"
+	tableMetric        = "readset_storage_table_bytes"
 	intervalMetric     = "readset_distinct_intervals"
 )
 
@@ -48,6 +50,8 @@ type Usage struct {
 	Storage, Servers     Tier
 	Reruns, StorageReads float64 // since the servers started, across restarts
 	DistinctIntervals    float64
+	// DiskBytes is the size of all stores, and RequestBytes that of the request records in them.
+	DiskBytes, RequestBytes float64
 }
 
 // Monitor samples a cluster.
@@ -114,6 +118,8 @@ func (m *Monitor) ReadUsage(ctx context.Context) Usage {
 		tier.PeakResidentBytes = max(tier.PeakResidentBytes, tier.ResidentBytes)
 		usage.Reruns += state.totals[runMetric] - state.totals[firstRunMetric]
 		usage.StorageReads += state.totals[readMetric]
+		usage.DiskBytes += state.values[diskMetric]
+		usage.RequestBytes += state.values[tableMetric+"/requests"]
 		usage.DistinctIntervals += state.values[intervalMetric]
 	}
 	m.usage = usage
@@ -144,7 +150,8 @@ func (n *node) update(values map[string]float64) {
 	n.values = values
 }
 
-// scrape returns each counter and gauge of a node, summed over its labels.
+// scrape returns each counter and gauge of a node, summed over its labels. Table sizes are also
+// returned by kind, as "name/kind".
 func (m *Monitor) scrape(ctx context.Context, endpoint Endpoint) (map[string]float64, error) {
 	body, err := m.fetch(ctx, endpoint.URL+"/metrics")
 	if err != nil {
@@ -159,6 +166,9 @@ func (m *Monitor) scrape(ctx context.Context, endpoint Endpoint) (map[string]flo
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
 			values[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			if name == tableMetric {
+				values[name+"/"+metric.GetLabel()[0].GetValue()] = metric.GetGauge().GetValue()
+			}
 		}
 	}
 	return values, nil

@@ -20,6 +20,7 @@ type SoakReport struct {
 	Setup
 	Verdict
 	Intervals []SoakInterval `json:"intervals"`
+	Trends    []Trend        `json:"trends"`
 }
 
 // SoakInterval describes one interval. Sizes are those at its end, summed over a tier.
@@ -28,10 +29,12 @@ type SoakInterval struct {
 	CommitsPerSecond float64      `json:"commitsPerSecond"`
 	DeliveryP99      Milliseconds `json:"deliveryP99Ms"`
 	MaxPushDelay     Milliseconds `json:"maxPushDelayMs"`
+	GeneratorLagP99  Milliseconds `json:"generatorLagP99Ms"`
 	ServerCPUCores   float64      `json:"serverCpuCores"`
 	StorageMemory    int64        `json:"storageMemoryMiB"`
 	ServerMemory     int64        `json:"subscriptionServerMemoryMiB"`
-	Disk             int64        `json:"diskMiB,omitempty"` // known only for the run's own cluster
+	Disk             int64        `json:"diskMiB"`
+	RequestRecords   int64        `json:"requestRecordsMiB"` // part of Disk
 }
 
 // RunSoak runs the workload for a long time, deleting checkpoints as fast as it records them.
@@ -48,7 +51,7 @@ func RunSoak(ctx context.Context, options SoakOptions) (*SoakReport, error) {
 			if periods[index], err = r.measureSteadyPeriod(ctx, options.Interval); err != nil {
 				return nil, err
 			}
-			intervals[index] = r.describeInterval(periods[index], periods[0])
+			intervals[index] = describeInterval(periods[index], periods[0])
 			r.Logger.Info("soak", "interval", index+1, "storage_mib", intervals[index].StorageMemory,
 				"servers_mib", intervals[index].ServerMemory, "disk_mib", intervals[index].Disk)
 		}
@@ -61,32 +64,37 @@ func RunSoak(ctx context.Context, options SoakOptions) (*SoakReport, error) {
 			intervals[index].CommitsPerSecond = divide(statistics.Commits, period.getSeconds())
 			intervals[index].DeliveryP99 = summarize(statistics.MergeClasses(includeAll).Delivery).P99
 			intervals[index].MaxPushDelay = Milliseconds(statistics.PushDelay.Max)
+			intervals[index].GeneratorLagP99 = summarize(statistics.GeneratorLag).P99
 		}
-		return &SoakReport{Setup: r.setup, Verdict: r.makeVerdict(findings), Intervals: intervals}, nil
+		report := &SoakReport{Setup: r.setup, Verdict: r.makeVerdict(findings), Intervals: intervals}
+		report.judgeTrends()
+		return report, nil
 	})
 }
 
-func (r *run) describeInterval(current, first period) SoakInterval {
+func describeInterval(current, first period) SoakInterval {
 	before, after := current.start.usage, current.end.usage
 	cpuSeconds := after.Storage.CPUSeconds + after.Servers.CPUSeconds - before.Storage.CPUSeconds - before.Servers.CPUSeconds
-	interval := SoakInterval{
+	return SoakInterval{
 		EndSecond: int64((current.end.at - first.start.at).Seconds()), ServerCPUCores: divide(cpuSeconds, current.getSeconds()),
 		StorageMemory: toMebibytes(after.Storage.ResidentBytes), ServerMemory: toMebibytes(after.Servers.ResidentBytes),
+		Disk: toMebibytes(after.DiskBytes), RequestRecords: toMebibytes(after.RequestBytes),
 	}
-	if r.cluster != nil {
-		interval.Disk = toMebibytes(r.cluster.MeasureDiskBytes())
-	}
-	return interval
 }
 
 // WriteText implements Report.
 func (r *SoakReport) WriteText(output io.Writer) {
 	r.Setup.writeText(output)
-	writeTable(output, "second\tcommits/s\tdelivery p99 ms\tworst push delay ms\tcores\tstorage MiB\tservers MiB\tdisk MiB", func(table io.Writer) {
+	const header = "second\tcommits/s\tdelivery p99 ms\tworst push delay ms\tgenerator lag p99 ms\tcores\tstorage MiB\tservers MiB\tdisk MiB\trequests MiB"
+	writeTable(output, header, func(table io.Writer) {
 		for _, row := range r.Intervals {
-			printLine(table, "%d\t%.0f\t%s\t%s\t%.2f\t%d\t%d\t%d", row.EndSecond, row.CommitsPerSecond, row.DeliveryP99, row.MaxPushDelay,
-				row.ServerCPUCores, row.StorageMemory, row.ServerMemory, row.Disk)
+			printLine(table, "%d\t%.0f\t%s\t%s\t%s\t%.2f\t%d\t%d\t%d\t%d", row.EndSecond, row.CommitsPerSecond, row.DeliveryP99, row.MaxPushDelay,
+				row.GeneratorLagP99, row.ServerCPUCores, row.StorageMemory, row.ServerMemory, row.Disk, row.RequestRecords)
 		}
 	})
+	printLine(output, "")
+	for _, trend := range r.Trends {
+		printLine(output, "%s", trend)
+	}
 	r.Verdict.writeText(output)
 }

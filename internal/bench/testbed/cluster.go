@@ -234,11 +234,3 @@ func (c *Cluster) MeasureSmallestTableBytes() int64 {
 	}
 	return smallest
 }
-
-// MeasureDiskBytes returns the size of all storage nodes' files.
-func (c *Cluster) MeasureDiskBytes() (byteCount int64) {
-	for _, node := range c.ListStorageNodes() {
-		byteCount += node.measureFiles("")
-	}
-	return byteCount
-}

@@ -20,6 +20,7 @@ import (
 	"github.com/readset/readset/internal/mesh"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/transport"
 )
 
@@ -164,13 +165,14 @@ func (d *Daemon) startInstance() (*instance, error) {
 		mesh:     mesh.New(system, carrier, mesh.Options{Address: network.Address, CanRelay: true, Logger: options.Logger}),
 		failures: make(chan error, 1),
 	}
-	running.engine, err = engine.OpenPebble(d.getStoreDirectory(),
-		engine.PebbleOptions{BlockCacheBytes: options.BlockCacheBytes, Logger: options.Logger})
+	registry := prometheus.NewRegistry()
+	running.engine, err = engine.OpenPebble(d.getStoreDirectory(), engine.PebbleOptions{
+		BlockCacheBytes: options.BlockCacheBytes, Logger: options.Logger, Registerer: registry, MeasuredSpans: keys.SpansByKind,
+	})
 	if err != nil {
 		running.mesh.Close()
 		return nil, err
 	}
-	registry := prometheus.NewRegistry()
 	d.registry.Store(registry)
 	running.node, err = storage.Start(storage.Config{
 		Host: system, Mesh: running.mesh, Engine: running.engine, Address: network.Address, Zone: options.Zone,

@@ -14,6 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/readset/readset/internal/kv"
 )
 
 // DefaultBlockCacheBytes is the block cache size if PebbleOptions names none.
@@ -27,6 +30,9 @@ type PebbleOptions struct {
 	// BlockCacheBytes is the cache size for table blocks. Memtables are charged to it as well.
 	BlockCacheBytes int64
 	Logger          *slog.Logger
+	// Registerer, if not nil, gets the sizes of the database and of each of MeasuredSpans.
+	Registerer    prometheus.Registerer
+	MeasuredSpans map[string]kv.Span
 	// FileSystem replaces the operating system's, for tests of disk failures.
 	FileSystem vfs.FS
 }
@@ -48,6 +54,7 @@ func OpenPebble(directory string, options PebbleOptions) (Engine, error) {
 		pebbleReader:     pebbleReader{db},
 		db:               db,
 		options:          pebbleOptions,
+		collector:        &pebbleCollector{directory: directory, fileSystem: pebbleOptions.FS, spans: options.MeasuredSpans, db: db},
 		stagingDirectory: filepath.Join(directory, stagingDirectoryName),
 	}
 	// The directory lock is held, so staged tables can only be left over from a crash.
@@ -55,6 +62,9 @@ func OpenPebble(directory string, options PebbleOptions) (Engine, error) {
 	err = errors.Join(fileSystem.RemoveAll(e.stagingDirectory), fileSystem.MkdirAll(e.stagingDirectory, 0o700))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("reset %s: %w", e.stagingDirectory, err), db.Close())
+	}
+	if options.Registerer != nil {
+		options.Registerer.MustRegister(e.collector)
 	}
 	return e, nil
 }
@@ -134,6 +144,12 @@ type pebbleEngine struct {
 	db               *pebble.DB
 	options          *pebble.Options
 	stagingDirectory string
+	collector        *pebbleCollector
+}
+
+func (e *pebbleEngine) Close() error {
+	e.collector.detach()
+	return e.db.Close()
 }
 
 func (e *pebbleEngine) NewBatch() Batch { return pebbleBatch{e.db.NewBatch()} }

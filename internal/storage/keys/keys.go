@@ -28,6 +28,12 @@ var (
 // LogStates contains the GetLogState key of every replica and tombstone.
 var LogStates = getPrefixSpan([]byte{'r'})
 
+// SpansByKind names the parts of the engine that grow with the load.
+var SpansByKind = map[string]kv.Span{
+	"rows": getPrefixSpan([]byte{'d'}), "raft_log": getPrefixSpan([]byte{'l'}),
+	"region_state": getPrefixSpan([]byte{'m'}), "requests": getPrefixSpan([]byte{'q'}),
+}
+
 // StateKind is the byte after the region id in an m key.
 type StateKind byte
 
