@@ -17,6 +17,7 @@ import (
 
 	"github.com/readset/readset/internal/certs"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/hugepage"
 	"github.com/readset/readset/internal/storage/daemon"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/placement"
@@ -68,6 +69,7 @@ func newStorageCommand() *cobra.Command {
 }
 
 func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err error) {
+	go hugepage.AdviseHeap(ctx)
 	tuning := &s.node.Tuning
 	tuning.MaxRegionBytes, tuning.SnapshotBytesPerSecond = uint64(s.regionSize), int(s.snapshotRate)
 	if tuning.VersionRetention < 0 || tuning.Placement.RepairDelay < 0 {

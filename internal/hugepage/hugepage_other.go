@@ -1,0 +1,8 @@
+//go:build !linux
+
+package hugepage
+
+import "context"
+
+// AdviseHeap does nothing on this system.
+func AdviseHeap(context.Context) {}
