@@ -64,7 +64,7 @@ func (c *Client) maintainConnection() {
 	for attempt := 0; c.lifetime.Err() == nil; attempt++ {
 		urlIndex := order[attempt%len(order)]
 		startTime := time.Now()
-		err := c.runConnection(urlIndex)
+		err := c.runConnection(urlIndex, order[(attempt+1)%len(order)])
 		if c.lifetime.Err() != nil {
 			break
 		}
@@ -99,18 +99,23 @@ func (c *Client) reportConnectionChange(serverURL string, err error) {
 }
 
 // runConnection serves one connection and returns the cause of its end.
-func (c *Client) runConnection(urlIndex int) error {
+func (c *Client) runConnection(urlIndex, nextURLIndex int) error {
 	token, err := c.fetchToken()
 	if err != nil {
 		return err
 	}
-	dialer := ws.Dialer{Timeout: dialTimeout, TLSConfig: c.options.TLSConfig, NetDial: c.options.Dial}
-	socket, buffered, _, err := dialer.Dial(c.lifetime, c.syncURLs[urlIndex])
+	socket, buffered, err := c.dialServer(c.lifetime, urlIndex)
 	if err != nil {
 		return err
 	}
 	current := &connection{client: c, socket: socket, serverURL: c.options.URLs[urlIndex]}
-	current.watchdog = watchdog{socket: socket, sendPing: current.sendPing, silenceTimeout: dialTimeout}
+	current.watchdog = watchdog{socket: socket, sendPing: current.sendPing, probeNextServer: func(ctx context.Context) error {
+		probe, _, err := c.dialServer(ctx, nextURLIndex)
+		if err == nil {
+			_ = probe.Close()
+		}
+		return err
+	}}
 	var source io.Reader = &current.watchdog
 	if buffered != nil {
 		source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), source)
@@ -118,6 +123,13 @@ func (c *Client) runConnection(urlIndex int) error {
 	c.attachConnection(current, token)
 	err = protocol.ReadLines(bufio.NewReaderSize(source, readBufferBytes), ws.StateClientSide, maxResponseBytes, current)
 	return c.detachConnection(current, err)
+}
+
+// dialServer returns a WebSocket, and the bytes that followed its handshake or nil.
+func (c *Client) dialServer(ctx context.Context, urlIndex int) (net.Conn, *bufio.Reader, error) {
+	dialer := ws.Dialer{Timeout: dialTimeout, TLSConfig: c.options.TLSConfig, NetDial: c.options.Dial}
+	socket, buffered, _, err := dialer.Dial(ctx, c.syncURLs[urlIndex])
+	return socket, buffered, err
 }
 
 // fetchToken isolates the Client from a GetToken that panics or ignores its context.
@@ -238,9 +250,6 @@ func (c *connection) writeFrames() {
 		frame := c.frames[0]
 		c.frames = slices.Delete(c.frames, 0, 1)
 		mutex.Unlock()
-		if frame.Header.OpCode == ws.OpText {
-			c.watchdog.recordMessage(len(frame.Payload))
-		}
 		_, err := c.socket.Write(ws.MustCompileFrame(ws.MaskFrameInPlace(frame)))
 		mutex.Lock()
 		if err != nil {
@@ -271,7 +280,7 @@ func (c *connection) HandleLine(line []byte) error {
 	case response.Type == protocol.TypeError:
 		return response.Error
 	case response.Type == protocol.TypeHello:
-		c.watchdog.setSilenceTimeout(time.Duration(response.HeartbeatIntervalMillis) * time.Millisecond * 7 / 4)
+		c.watchdog.heartbeatInterval = time.Duration(response.HeartbeatIntervalMillis) * time.Millisecond
 		c.client.reportConnectionChange(c.serverURL, nil)
 	case response.Type == protocol.TypeAuthenticated && response.ExpiresInMillis > 0:
 		remaining := time.Duration(response.ExpiresInMillis) * time.Millisecond

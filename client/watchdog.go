@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -9,77 +10,71 @@ import (
 )
 
 const (
-	// A server that sends nothing for pingDelay after a request is pinged, and has pongTimeout to
-	// answer. A client with something to send thus finds a dead socket sooner than by heartbeats.
-	// Their sum leaves a second to move to another server within a mutation outage of 3 s.
-	pingDelay   = 400 * time.Millisecond
-	pongTimeout = 1500 * time.Millisecond
-	// recheckTimeout is the time of a last read before giving up.
-	recheckTimeout = 50 * time.Millisecond
-	// maxProbedBytes is the size of a message above which a ping behind it may take any time.
-	maxProbedBytes = 64 << 10
+	// pingDelay is how long a heartbeat may be overdue before the server is pinged.
+	pingDelay = 100 * time.Millisecond
+	// probeDelay is how long the ping may be unanswered before the next server is probed.
+	probeDelay = 150 * time.Millisecond
+	// recheckTimeout is the time of a last read before giving up. If this process was the one that
+	// stalled, the server's bytes are waiting.
+	recheckTimeout = 20 * time.Millisecond
 )
 
 // watchdog reads a socket, and fails when the server has been silent for too long: a black-holed
 // socket, or that of a paused server, reports no error by itself.
+//
+// It fails early only if another server answers while this one stays silent. A short fixed timeout
+// would make clients reconnect whenever the whole cluster or their own network is slow.
 type watchdog struct {
 	socket   net.Conn
 	sendPing func()
-
-	mutex          sync.Mutex
-	silenceTimeout time.Duration
-	readStartTime  time.Time
-	isAwaiting     bool // a message was sent after the last byte arrived
-	hasPinged      bool
-	hasSentLarge   bool
+	// probeNextServer returns nil if the server that the client would move to accepts a connection.
+	probeNextServer func(context.Context) error
+	// heartbeatInterval is 0 until the server's hello. Only the reading goroutine uses it.
+	heartbeatInterval time.Duration
 }
 
-func (w *watchdog) setSilenceTimeout(timeout time.Duration) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.silenceTimeout = timeout
-}
-
-// recordMessage is called before a message is written.
-func (w *watchdog) recordMessage(byteCount int) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if isFirstLarge := byteCount > maxProbedBytes && !w.hasSentLarge; isFirstLarge || !w.isAwaiting {
-		w.isAwaiting, w.hasSentLarge = true, w.hasSentLarge || isFirstLarge
-		w.setDeadline()
+func (w *watchdog) Read(buffer []byte) (count int, err error) {
+	isSilent := func(timeout time.Duration) bool {
+		_ = w.socket.SetReadDeadline(time.Now().Add(timeout)) // the read reports a closed socket
+		count, err = w.socket.Read(buffer)
+		return isTimeout(count, err)
 	}
-}
-
-func (w *watchdog) isProbing() bool { return w.isAwaiting && !w.hasSentLarge }
-
-func (w *watchdog) setDeadline() {
-	timeout := w.silenceTimeout - time.Since(w.readStartTime)
-	if w.isProbing() && w.hasPinged {
-		timeout = min(timeout, pongTimeout)
-	} else if w.isProbing() {
-		timeout = min(timeout, pingDelay)
+	if w.heartbeatInterval == 0 {
+		_ = isSilent(dialTimeout) && isSilent(recheckTimeout)
+		return count, err
 	}
-	_ = w.socket.SetReadDeadline(time.Now().Add(timeout)) // the read reports a closed socket
+	if !isSilent(w.heartbeatInterval + pingDelay) {
+		return count, err
+	}
+	if w.sendPing(); !isSilent(probeDelay) {
+		return count, err
+	}
+	if count, err = w.readWhileProbing(buffer); isTimeout(count, err) {
+		isSilent(recheckTimeout)
+	}
+	return count, err
 }
 
-func (w *watchdog) Read(buffer []byte) (int, error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for w.readStartTime = time.Now(); ; {
-		w.setDeadline()
-		w.mutex.Unlock()
-		count, err := w.socket.Read(buffer)
-		if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
-			// If this process was the one that stalled, the server's bytes are waiting.
-			_ = w.socket.SetReadDeadline(time.Now().Add(recheckTimeout))
-			count, err = w.socket.Read(buffer)
+func isTimeout(count int, err error) bool {
+	return count == 0 && errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// readWhileProbing times out as soon as the next server answers, or else after 1.5 heartbeat intervals.
+func (w *watchdog) readWhileProbing(buffer []byte) (int, error) {
+	_ = w.socket.SetReadDeadline(time.Now().Add(w.heartbeatInterval * 3 / 2))
+	ctx, cancel := context.WithCancel(context.Background())
+	var mutex sync.Mutex // keeps the probe from setting the deadline of a later read
+	go func() {
+		err := w.probeNextServer(ctx)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil && ctx.Err() == nil {
+			_ = w.socket.SetReadDeadline(time.Now())
 		}
-		w.mutex.Lock()
-		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !w.isProbing() || w.hasPinged {
-			w.isAwaiting, w.hasPinged = false, false
-			return count, err
-		}
-		w.hasPinged = true
-		w.sendPing()
-	}
+	}()
+	count, err := w.socket.Read(buffer)
+	mutex.Lock()
+	defer mutex.Unlock()
+	cancel()
+	return count, err
 }

@@ -33,8 +33,8 @@ const (
 	// storageTimeout bounds the storage round trip of a readiness check or a function look-up.
 	storageTimeout = 2 * time.Second
 	// maxIsolation is how long a server that reaches no storage node keeps its clients.
-	maxIsolation  = time.Second
-	checkInterval = 250 * time.Millisecond
+	maxIsolation  = 500 * time.Millisecond
+	checkInterval = 100 * time.Millisecond
 )
 
 // Config describes a subscription server.

@@ -128,6 +128,10 @@ func TestEachDefectBreaksItsRule(t *testing.T) {
 		{"dropped invalidations that churn hides", LateUpdate, func(run *testRun) {
 			run.getBoard().Pushes, run.getBoard().ClosedAt = run.getBoard().Pushes[:1], runDuration
 		}},
+		{"silent server that is left too late", LateUpdate, func(run *testRun) {
+			run.getBoard().Pushes = []history.Push{run.getBoard().Pushes[0], *run.getLastBoardPush()}
+			run.getBoard().Connection.LossTimes = []history.Time{run.getLastBoardPush().ReceivedAt - time.Millisecond}
+		}},
 		{"old value under a new label", WrongResult, func(run *testRun) {
 			run.getBoard().Pushes[2].Digest = run.getBoard().Pushes[1].Digest
 		}},

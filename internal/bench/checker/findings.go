@@ -85,7 +85,7 @@ type Statistics struct {
 	Classes map[Class]*ClassStatistics
 	// ClaimToBoard is the Delivery of claims to the boards of their districts.
 	ClaimToBoard Distribution
-	// PushDelay runs from a commit's acknowledgment to its delivery on a socket that stayed open.
+	// PushDelay runs from a commit's acknowledgment to its delivery, or to the loss of the socket.
 	PushDelay Distribution
 	// UnaffectedPushDelay is PushDelay for queries that read nothing in ImpairedRanges, and nothing
 	// that a slow mutation may have locked.

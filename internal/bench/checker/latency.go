@@ -209,12 +209,16 @@ func (r *deliveryRecorder) recordLatency(subscription *history.Subscription, lat
 }
 
 // recordPushDelay checks the time limit of P4. It runs from the acknowledgment, or from the
-// subscription's first result if that came later. It does not bind a client that lost its socket,
-// whose time to resume is measured instead.
+// subscription's first result if that came later. A client that leaves its server knows that its
+// results are stale, so the delay ends there, and its time to resume is measured instead.
 func (r *deliveryRecorder) recordPushDelay(subscription *history.Subscription, receivedAt history.Time) {
 	dueFrom := max(r.commit.AnsweredAt, subscription.Pushes[0].ReceivedAt)
-	if isWaitingSince(subscription.Connection.LossTimes, subscription, dueFrom, receivedAt) {
+	lossTimes := subscription.Connection.LossTimes
+	if isWaitingSince(lossTimes, subscription, dueFrom, min(dueFrom, receivedAt)) {
 		return
+	}
+	if index, _ := slices.BinarySearch(lossTimes, dueFrom); index < len(lossTimes) {
+		receivedAt = min(receivedAt, lossTimes[index])
 	}
 	delay := getElapsed(dueFrom, receivedAt)
 	r.second.MaxPushDelay = max(r.second.MaxPushDelay, delay)

@@ -62,7 +62,7 @@ type FaultReport struct {
 	StartSecond float64 `json:"startSecond"`
 	// RecoverySeconds runs from the end of the fault to full replication.
 	RecoverySeconds float64 `json:"recoverySeconds"`
-	// PushDelay runs from a commit's acknowledgment to its delivery, on sockets that stayed open.
+	// PushDelay runs from a commit's acknowledgment to its delivery, or to the client leaving its server.
 	PushDelay Latency `json:"pushDelay"`
 	// MutationOutage is the longest time from a mutation's scheduled send to its answer.
 	MutationOutage Milliseconds `json:"mutationOutageMs"`
@@ -257,7 +257,6 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 	}
 	if i.fault.boundsResume {
 		report.requireAtMost(name+"resume p99", result.Resume.P99, resumeBound)
-		report.requireAtMost(name+"push delay of clients that kept their socket", result.PushDelay.Max, resumeBound)
 	}
 	if i.isolation != nil {
 		result.UnaffectedPushDelay = summarize(findings.Windows[i.isolation.windowIndex].UnaffectedPushDelay)

@@ -26,8 +26,8 @@ type fault struct {
 	name    string
 	perform func(*injection, context.Context) error
 
-	// allowsLateUpdates marks a fault outside the condition of P4: some region's majority is not
-	// reachable from some server, or the cluster is overloaded.
+	// allowsLateUpdates marks a fault outside the condition of P4: some region has no reachable
+	// majority, or the cluster is overloaded.
 	allowsLateUpdates bool
 	boundsOutage      bool // mutations must be answered within outageBound
 	boundsResume      bool // a server fails, and its clients must be served by another within resumeBound
@@ -59,7 +59,7 @@ var faults = []fault{
 	{name: "kill-all", perform: (*injection).killAll, allowsLateUpdates: true},
 	{name: "pause-storage", perform: pause(anyStorageNode), boundsOutage: true},
 	{name: "pause-oracle", perform: pause(oracleLeader), boundsOutage: true},
-	{name: "pause-server", perform: pause(busiestServer), allowsLateUpdates: true, boundsResume: true},
+	{name: "pause-server", perform: pause(busiestServer), boundsOutage: true, boundsResume: true},
 	{name: "pause-all", perform: (*injection).pauseAll, allowsLateUpdates: true},
 	{name: "empty-disk", perform: (*injection).restartOnEmptyDisk, boundsOutage: true},
 	{name: "old-disk", perform: (*injection).restartOnOldDisk, boundsOutage: true},
@@ -67,7 +67,7 @@ var faults = []fault{
 	{name: "full-disk", perform: (*injection).failWrites, boundsOutage: true},
 	{name: "isolate-storage", perform: cutFromAll(anyStorageNode, bothWays), boundsOutage: true, cutsLinks: true},
 	{name: "isolate-oracle", perform: cutFromAll(oracleLeader, bothWays), boundsOutage: true, cutsLinks: true},
-	{name: "isolate-server", perform: cutFromAll(busiestServer, bothWays), allowsLateUpdates: true, boundsResume: true, cutsLinks: true},
+	{name: "isolate-server", perform: cutFromAll(busiestServer, bothWays), boundsOutage: true, boundsResume: true, cutsLinks: true},
 	{name: "drop-inbound", perform: cutFromAll(oracleLeader, inbound), boundsOutage: true, cutsLinks: true},
 	{name: "drop-outbound", perform: cutFromAll(anyStorageNode, outbound), boundsOutage: true, cutsLinks: true},
 	{name: "cut-storage-pair", perform: cutPair(oracleLeader, anyStorageNode), boundsOutage: true, cutsLinks: true},

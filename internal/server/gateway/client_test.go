@@ -86,26 +86,19 @@ func TestClientRetriesOnceAfterItsReplyIsBlackHoled(t *testing.T) {
 	}
 }
 
-func TestClientPingsWhenARequestIsUnanswered(t *testing.T) {
+func TestClientKeepsASlowServerThatSendsHeartbeats(t *testing.T) {
 	t.Parallel()
-	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Heartbeat = time.Hour })
-	var network faultyNetwork
-	connection := newClient(t, client.Options{URLs: []string{s.url}, Dial: network.dial})
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	_, err := connection.Query(ctx, "keys:get", nil)
+	s := startServer(t, newStore(), shortenHeartbeat)
+	var lossCount atomic.Int32
+	connection := newClient(t, client.Options{URLs: []string{s.url}, OnConnectionChange: func(_ string, err error) {
+		if err != nil {
+			lossCount.Add(1)
+		}
+	}})
+	time.AfterFunc(2*time.Second, s.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")}))
+	_, err := connection.Query(t.Context(), "keys:get", keyArguments{"a"})
 	require.NoError(t, err)
-	first := network.current.Load()
-
-	// A slow answer from a live server keeps the connection.
-	time.AfterFunc(3*time.Second, s.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")}))
-	_, err = connection.Query(ctx, "keys:get", keyArguments{"a"})
-	require.NoError(t, err)
-	require.Same(t, first, network.current.Load())
-
-	first.isBlackHoled.Store(true)
-	_, err = connection.Query(ctx, "keys:get", nil)
-	require.NoError(t, err)
+	require.Zero(t, lossCount.Load())
 }
 
 func TestClientReportsAnUnknownOutcome(t *testing.T) {
@@ -336,8 +329,7 @@ func TestIsolatedServerClosesOnlyWaitingConnectionsAtOnce(t *testing.T) {
 	waiting, idle := server.dial(), server.dial()
 	waiting.send(formatMutation(1, "a"))
 	waitUntil(t, func() bool { return server.limits.getServerUsage()[resourceRequests] == 1 })
-	server.closeWaitingConnections()
+	server.evictConnections(server.getTime())
 	waiting.expectClose()
-	idle.send(formatMutation(2, "b"))
-	idle.expect("reply")
+	idle.expect("drain")
 }

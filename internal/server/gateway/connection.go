@@ -86,7 +86,7 @@ func (c *connection) serve() {
 	c.mutex.Lock()
 	c.queueResponse(&protocol.Response{Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.timeouts.Heartbeat.Milliseconds()})
 	c.mutex.Unlock()
-	shard := g.registerConnection(c)
+	g.registry.addConnection(c)
 	c.mutex.Lock()
 	if g.isDraining() {
 		// The drain began after admission, and may have listed the connections without this one.
@@ -113,7 +113,7 @@ func (c *connection) serve() {
 		_, _ = io.Copy(io.Discard, c.stream)
 	}
 	_ = c.stream.Close()
-	shard.remove(c)
+	g.registry.removeConnection(c)
 	g.limits.release(&c.account, usage{resourceConnections: 1})
 }
 

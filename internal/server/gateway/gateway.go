@@ -47,9 +47,10 @@ type Config struct {
 }
 
 // The heartbeat interval sets how soon idle clients notice a server that went silent. Each heartbeat
-// costs a write, as much as a push.
+// costs a write, as much as a push. The default is the longest that lets them leave within 2 s; see
+// journal/silent-servers.md.
 const (
-	DefaultHeartbeatInterval = 2 * time.Second
+	DefaultHeartbeatInterval = 1400 * time.Millisecond
 	MinHeartbeatInterval     = time.Second
 )
 
@@ -94,8 +95,7 @@ type Gateway struct {
 
 	isRefusing                          atomic.Bool // see SetAccepting
 	isIsolated                          atomic.Bool // see SetIsolated
-	connectionSerial                    atomic.Uint64
-	shards                              [shardCount]shard
+	registry                            registry
 	subscriptionRetries, requestRetries retryPacer
 	flushQueue                          *flushQueue
 	requestTasks                        *taskPool
@@ -118,9 +118,7 @@ func New(config Config) *Gateway {
 	g.requestTasks = newTaskPool(g.closed)
 	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	g.metrics = newMetrics(config.Registerer, g.limits)
-	for index := range g.shards {
-		g.shards[index].connections = map[*connection]struct{}{}
-	}
+	g.registry.connections = map[*connection]struct{}{}
 	g.httpServer = &http.Server{
 		Handler:           g.newHandler(),
 		ReadHeaderTimeout: 10 * time.Second,
@@ -132,7 +130,8 @@ func New(config Config) *Gateway {
 
 // Serve accepts TCP connections from listener until Shutdown.
 func (g *Gateway) Serve(listener net.Listener) error {
-	go g.maintainConnections()
+	go g.flushDeferred()
+	go g.monitorLiveness()
 	listener = socketListener{listener}
 	if g.config.TLSConfig != nil {
 		listener = tls.NewListener(listener, g.config.TLSConfig)
@@ -150,7 +149,7 @@ func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 	g.httpServer.SetKeepAlivesEnabled(false)
 	g.drainConnections(ctx, drainDuration)
 	_ = g.httpServer.Close() // fails only if the listener is already closed
-	for _, c := range g.listConnections() {
+	for _, c := range g.registry.listConnections() {
 		c.mutex.Lock()
 		c.finishAndUnlock("shutdown", ws.StatusGoingAway)
 		c.closeSubscriptions()

@@ -10,8 +10,8 @@ import (
 type metrics struct {
 	fullUpdates, deltaUpdates, unchangedUpdates, staleUpdates, errorUpdates prometheus.Counter
 
-	writes, writtenBytes     prometheus.Counter
-	requests, disconnections *prometheus.CounterVec
+	writes, writtenBytes, heartbeats prometheus.Counter
+	requests, disconnections         *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer, limits *limiter) *metrics {
@@ -29,6 +29,7 @@ func newMetrics(registerer prometheus.Registerer, limits *limiter) *metrics {
 		errorUpdates:     updates.WithLabelValues(protocol.TypeError),
 		writes:           factory.NewCounter(prometheus.CounterOpts{Name: "readset_gateway_writes_total", Help: "Writes to WebSockets."}),
 		writtenBytes:     factory.NewCounter(prometheus.CounterOpts{Name: "readset_gateway_written_bytes_total", Help: "Bytes written to WebSockets, before TLS."}),
+		heartbeats:       factory.NewCounter(prometheus.CounterOpts{Name: "readset_gateway_heartbeats_total", Help: "Heartbeats sent to WebSockets that were otherwise silent."}),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "readset_gateway_requests_total", Help: "Queries and mutations, and refused subscriptions, by type and error code.",
 		}, []string{"type", "code"}),

@@ -28,11 +28,11 @@ type output struct {
 	dirty         []*subscription // in the order of their first unsent update
 	lastWriteTime time.Duration
 	lastPingTime  time.Duration
+	drainTime     time.Duration // when a refusing server sent its drain line, or 0
 
 	queuedUrgency urgency // of the flush that the gateway will make, or 0
 	isWriting     bool    // some goroutine has the right to write, and will see hasUrgent
 	hasUrgent     bool
-	wasRefusing   bool // the last check sent a drain line
 	isClosing     bool // a close frame is queued or written, and nothing may follow it
 }
 

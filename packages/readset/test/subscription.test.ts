@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
+import { once } from "node:events";
+import { createServer, type AddressInfo } from "node:net";
 import { test } from "node:test";
 import { ReadsetClient } from "readset/client";
 import { applySplices } from "../src/client/protocol";
@@ -55,6 +57,8 @@ test("a silent socket is abandoned, and the subscription resumes on the next ser
   const { id } = await first.receive();
   await first.send({ type: "result", id, timestamp: 7, value: [1] });
 
+  assert.equal((await first.receive()).type, "ping");
+  await healthy.accept(); // the probe
   const second = await healthy.accept();
   const hash = createHash("sha256").update("[1]").digest("hex").slice(0, 32);
   assert.deepEqual((await second.receive())["resume"], { timestamp: 7, hash });
@@ -67,6 +71,18 @@ test("a silent socket is abandoned, and the subscription resumes on the next ser
     error: undefined,
     pendingMutationCount: 0,
   });
+});
+
+test("a silent server that answers while no other does keeps its client", async (t) => {
+  const slow = await startMockServer(t, { heartbeatIntervalMs: 1500 });
+  const next = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
+  await once(next, "listening");
+  t.after(() => next.close());
+  const client = createClient(t, { urls: [slow.url, `http://127.0.0.1:${(next.address() as AddressInfo).port}`] });
+  const connection = await slow.accept();
+  await once(next, "connection");
+  await connection.send({ type: "heartbeat" });
+  assert.deepEqual([client.getConnectionState().status, client.getConnectionState().url], ["connected", slow.url]);
 });
 
 for (const [name, line] of Object.entries({

@@ -9,9 +9,15 @@ const CONNECT_TIMEOUT_MS = 3000;
 const STABLE_CONNECTION_MS = 5000;
 /** A server that reports only failures for this long may be cut off from storage, so the next one is tried. */
 const PROGRESS_TIMEOUT_MS = 10_000;
-/** A socket that is silent for this many heartbeat intervals is dead. */
-const SILENT_INTERVAL_COUNT = 1.75;
-const MAX_TIMEOUT_FACTOR = 16;
+/** How long a heartbeat may be overdue before the server is pinged. */
+const PING_DELAY_MS = 100;
+/** How long the ping may be unanswered before the next server is probed. */
+const PROBE_DELAY_MS = 150;
+/** If the probe gets no answer either, the socket is dead after this many more heartbeat intervals. */
+const PROBE_INTERVAL_COUNT = 1.5;
+/** If this process was the one that stalled, the server's messages are waiting and need no longer than this. */
+const RECHECK_DELAY_MS = 20;
+const MAX_TIMEOUT_FACTOR = 32;
 const TOKEN_RETRY_MS = 1000;
 const TOKEN_REFRESH_MARGIN_MS = 60_000;
 /** A longer delay overflows `setTimeout`, which then fires at once. */
@@ -38,7 +44,9 @@ interface Attempt {
   socket?: InstanceType<typeof WebSocket>;
   token: string;
   connectedAt?: number;
-  silenceTimeoutMs: number;
+  heartbeatIntervalMs: number;
+  /** A connection to the next server, while this one is silent. */
+  probe?: InstanceType<typeof WebSocket> | undefined;
   hasSeenHeartbeat: boolean;
   unsentText: string;
 }
@@ -101,17 +109,15 @@ export class Connection {
     const attempt = this.#attempt;
     this.#attempt = undefined;
     attempt?.lifetime.abort();
-    // In Node, `close` on a dead socket would keep the process alive while it waits for the peer.
-    const socket: { close(): void; terminate?(): void } | undefined = attempt?.socket;
-    socket?.close();
-    socket?.terminate?.();
+    closeSocket(attempt?.socket);
+    closeSocket(attempt?.probe);
   }
 
   async #connect(): Promise<void> {
     const attempt: Attempt = {
       lifetime: new AbortController(),
       token: "",
-      silenceTimeoutMs: CONNECT_TIMEOUT_MS,
+      heartbeatIntervalMs: 0,
       hasSeenHeartbeat: false,
       unsentText: "",
     };
@@ -162,7 +168,7 @@ export class Connection {
         if (line.version !== PROTOCOL_VERSION) {
           throw new Error(`its version is ${line.version}, and this client supports ${PROTOCOL_VERSION}`);
         }
-        attempt.silenceTimeoutMs = SILENT_INTERVAL_COUNT * line.heartbeatIntervalMs;
+        attempt.heartbeatIntervalMs = line.heartbeatIntervalMs;
         if (attempt.token === "") this.#markConnected(attempt);
         break;
       case "authenticated":
@@ -204,14 +210,37 @@ export class Connection {
   }
 
   #restartSilenceTimer(attempt: Attempt): void {
-    const isConnected = attempt.connectedAt !== undefined;
-    const timeoutMs = attempt.silenceTimeoutMs * (isConnected ? this.#timeoutFactor : 1);
-    this.#setTimer("silence", timeoutMs, () => {
-      if (isConnected && !attempt.hasSeenHeartbeat) {
-        this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
-      }
-      this.#failOver(attempt, new Error(`${this.url} sent nothing for ${timeoutMs} ms`));
+    closeSocket(attempt.probe);
+    attempt.probe = undefined;
+    if (attempt.connectedAt === undefined) {
+      this.#setTimer("silence", CONNECT_TIMEOUT_MS, () => {
+        this.#failOver(attempt, new Error(`${this.url} sent nothing for ${CONNECT_TIMEOUT_MS} ms`));
+      });
+      return;
+    }
+    this.#setTimer("silence", this.#timeoutFactor * (attempt.heartbeatIntervalMs + PING_DELAY_MS), () => {
+      this.send({ type: "ping" });
+      this.#setTimer("silence", PROBE_DELAY_MS, () => this.#probeNextServer(attempt));
     });
+  }
+
+  /**
+   * Leaves a silent server early only if another one answers meanwhile. A short fixed timeout would make clients
+   * reconnect whenever the whole cluster or their own network is slow.
+   */
+  #probeNextServer(attempt: Attempt): void {
+    const leaveServer = (): void => {
+      this.#setTimer("silence", RECHECK_DELAY_MS, () => {
+        if (!attempt.hasSeenHeartbeat) this.#timeoutFactor = Math.min(2 * this.#timeoutFactor, MAX_TIMEOUT_FACTOR);
+        this.#failOver(attempt, new Error(`${this.url} sent nothing, and did not answer a ping`));
+      });
+    };
+    this.#setTimer("silence", this.#timeoutFactor * PROBE_INTERVAL_COUNT * attempt.heartbeatIntervalMs, leaveServer);
+    const probe = (attempt.probe = new WebSocket(getSyncUrl(this.#urls[(this.#urlIndex + 1) % this.#urls.length]!)));
+    probe.onerror = () => {}; // the timer decides
+    probe.onopen = () => {
+      if (this.#attempt === attempt && attempt.probe === probe) leaveServer();
+    };
   }
 
   #scheduleTokenRefresh(attempt: Attempt, delayMs: number): void {
@@ -249,6 +278,12 @@ export class Connection {
     clearTimeout(this.#timers.get(name));
     this.#timers.set(name, setTimeout(callback, delayMs));
   }
+}
+
+function closeSocket(socket: { close(): void; terminate?(): void } | undefined): void {
+  socket?.close();
+  // In Node, `close` on a dead socket would keep the process alive while it waits for the peer.
+  socket?.terminate?.();
 }
 
 function flush(attempt: Attempt): void {

@@ -19,6 +19,7 @@ export type ClientLine =
   | { type: "authenticate"; token: string }
   | ({ type: "subscribe"; id: number; resume?: { timestamp: number; hash?: string } } & (Call | { group: Call[] }))
   | { type: "unsubscribe"; id: number }
+  | { type: "ping" }
   | { type: "advance"; id: number; timestamp: number }
   | ({ type: "query" | "mutation"; id: number; requestId?: string; home?: number } & Call);
 

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWatchdogLeavesEarlyOnlyIfAnotherServerAnswers(t *testing.T) {
+	const interval, never = time.Second, time.Hour
+	const pingTime, probeTime = interval + pingDelay, interval + pingDelay + probeDelay
+	tests := []struct {
+		name                         string
+		arrivalTime, probeAnswerTime time.Duration // from the start of the read
+		probeErr, expectedErr        error
+		expectedDuration             time.Duration
+		expectedPingCount            int
+	}{
+		{"heartbeat on time", interval, never, nil, nil, interval, 0},
+		{"answer to the ping", pingTime + time.Millisecond, never, nil, nil, pingTime + time.Millisecond, 1},
+		{"only the next server answers", never, probeTime, nil, os.ErrDeadlineExceeded, probeTime + recheckTimeout, 1},
+		{"both servers stall and resume", 2*interval + time.Millisecond, 2 * interval, nil, nil, 2*interval + time.Millisecond, 1},
+		{"the next server refuses", 2 * interval, probeTime, errors.New("refused"), nil, 2 * interval, 1},
+		{"no server answers", never, never, nil, os.ErrDeadlineExceeded, probeTime + interval*3/2 + recheckTimeout, 1},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				local, remote := net.Pipe()
+				startTime, pingCount := time.Now(), 0
+				defer time.AfterFunc(test.arrivalTime, func() { _, _ = remote.Write([]byte{0}) }).Stop()
+				w := watchdog{socket: local, heartbeatInterval: interval, sendPing: func() { pingCount++ }}
+				w.probeNextServer = func(ctx context.Context) error {
+					select {
+					case <-time.After(test.probeAnswerTime - time.Since(startTime)):
+						return test.probeErr
+					case <-ctx.Done():
+						return ctx.Err()
+					}
+				}
+				_, err := w.Read(make([]byte, 1))
+				require.ErrorIs(t, err, test.expectedErr)
+				require.Equal(t, test.expectedDuration, time.Since(startTime))
+				require.Equal(t, test.expectedPingCount, pingCount)
+			})
+		})
+	}
+}

@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+const (
+	// checksPerTick sets the precision of heartbeats. One that is sent early is often an extra write.
+	checksPerTick = 2
+	// maxUncheckedTicks bounds the time between two checks of a connection, whatever the heartbeat interval.
+	maxUncheckedTicks = 10
+	// drainTicks is how long a connection stays open after a refusing server has sent its drain line.
+	drainTicks = 5
+)
+
+// registry is the set of open connections.
+type registry struct {
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	unscheduled []*connection // added since the last takeUnscheduled
+}
+
+func (r *registry) addConnection(c *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.connections[c] = struct{}{}
+	r.unscheduled = append(r.unscheduled, c)
+}
+
+func (r *registry) removeConnection(c *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.connections, c)
+}
+
+func (r *registry) listConnections() []*connection {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Keys(r.connections))
+}
+
+func (r *registry) takeUnscheduled() (connections []*connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	connections, r.unscheduled = r.unscheduled, nil
+	return connections
+}
+
+// monitorLiveness checks each connection when its next heartbeat may be due, with one timer for all.
+func (g *Gateway) monitorLiveness() {
+	period := g.timeouts.Tick / checksPerTick
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	// The wheel holds each open connection once, at the index of the period in which it is due.
+	var wheel [maxUncheckedTicks*checksPerTick + 1][]*connection
+	for startTime, position := g.getTime(), 0; ; {
+		select {
+		case <-ticker.C:
+		case <-g.closed:
+			return
+		}
+		now, due := g.getTime(), g.registry.takeUnscheduled()
+		for ; position < int((now-startTime+period/2)/period); position++ {
+			slot := &wheel[(position+1)%len(wheel)]
+			due, *slot = append(due, *slot...), nil
+		}
+		for _, c := range due {
+			if remaining, isOpen := c.checkLiveness(now, period); isOpen {
+				slot := &wheel[(position+min(max(int(remaining/period), 1), len(wheel)-1))%len(wheel)]
+				*slot = append(*slot, c)
+			}
+		}
+		if g.isIsolated.Load() {
+			g.evictConnections(now)
+		}
+	}
+}
+
+// evictConnections drains all connections of an isolated server at once. It ends those with a request
+// in flight, whose clients would otherwise stay for a reply that this server cannot give.
+func (g *Gateway) evictConnections(now time.Duration) {
+	for _, c := range g.registry.listConnections() {
+		isWaiting := g.limits.getUsage(&c.account)[resourceRequests] > 0
+		c.mutex.Lock()
+		if isWaiting {
+			c.queueClose("unavailable", ws.StatusGoingAway)
+		} else {
+			c.queueDrain(now)
+		}
+		c.flushAndUnlock()
+	}
+}
+
+// queueDrain asks the client to move, or closes the connection of one that was asked drainTicks ago.
+func (c *connection) queueDrain(now time.Duration) {
+	if c.drainTime == 0 {
+		c.drainTime = now
+		c.queueResponse(&protocol.Response{Type: protocol.TypeDrain})
+	} else if now-c.drainTime >= drainTicks*c.gateway.timeouts.Tick {
+		c.queueClose("unavailable", ws.StatusGoingAway)
+	}
+}
+
+// checkLiveness sends a heartbeat if one is due within period, and returns the time until the next.
+func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Duration, isOpen bool) {
+	timeouts := &c.gateway.timeouts
+	readSilence := now - time.Duration(c.lastReadTime.Load())
+	isRefusing := c.gateway.isRefusing.Load() || c.gateway.isIsolated.Load()
+	c.mutex.Lock()
+	if readSilence >= timeouts.Silence {
+		c.abort("silent")
+	}
+	remaining, isOpen = c.lastWriteTime+timeouts.Heartbeat-now, !c.isClosing
+	isHeartbeatDue := remaining < period && !c.isWriting
+	if isHeartbeatDue {
+		remaining = timeouts.Heartbeat
+		c.gateway.metrics.heartbeats.Inc()
+		c.queueResponse(&protocol.Response{Type: protocol.TypeHeartbeat})
+	}
+	if isRefusing {
+		c.queueDrain(now)
+	} else {
+		c.drainTime = 0
+	}
+	isPingDue := min(readSilence, now-c.lastPingTime) >= timeouts.Silence/2
+	if isPingDue {
+		c.lastPingTime = now
+		c.queueControlFrame(ws.NewPingFrame(nil))
+	}
+	switch {
+	case isRefusing || hasExpired(c.principal):
+		c.flushAndUnlock()
+	case isHeartbeatDue || isPingDue:
+		c.queueFlushAndUnlock(viaFlushQueue)
+	default:
+		c.mutex.Unlock()
+	}
+	return remaining, isOpen
+}
