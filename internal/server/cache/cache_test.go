@@ -174,6 +174,71 @@ func TestEntriesOfTransactionsExpire(t *testing.T) {
 	})
 }
 
+func TestQueueLeavesNoEntriesBehindItsHead(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		const queueLength = 10
+		value, snapshot := string(bytes.Repeat([]byte("x"), 1000)), c.NewSnapshot()
+		writeRows(store, 0, queueLength, value)
+		for head := 1; head < 500; head++ {
+			time.Sleep(time.Second)
+			writeRows(store, head-1, head, "")
+			snapshot.Begin(Options{At: writeRows(store, head+queueLength-1, head+queueLength, value), Timeout: time.Second, IsQuery: true})
+			_, err := snapshot.Get(formatKey(head + 2*queueLength)) // cached as a point, since it is beyond the range
+			require.NoError(t, err)
+			rowCount := 0
+			require.NoError(t, snapshot.Scan(kv.Span{Start: formatKey(0), End: formatKey(head + queueLength)}, false, 0, func(_, _ []byte) bool {
+				rowCount++
+				return true
+			}))
+			require.Equal(t, queueLength, rowCount)
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		assert.LessOrEqual(t, c.segments.byStart.Len(), 2*queueLength)
+		assert.LessOrEqual(t, c.points.count, 2*queueLength+int(2*sweepPeriod/time.Second)+1)
+	})
+}
+
+func TestScansOfAGrowingEmptyRangeLeaveOneSegment(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		for width := 1; width < 50; width++ {
+			require.NoError(t, c.View(writeRows(store, 900, 901, "a"), time.Second, func(snapshot function.Snapshot) error {
+				return snapshot.Scan(kv.Span{Start: formatKey(100 - width), End: formatKey(100 + width)}, width%2 == 0, 0, func(_, _ []byte) bool { return true })
+			}))
+		}
+		require.Equal(t, 1, c.segments.byStart.Len())
+	})
+}
+
+func TestEmptySegmentsDoNotMergeAcrossAnUndeliveredWrite(t *testing.T) {
+	for _, lockedIndex := range []int{5, 25} {
+		h := host.NewSystem()
+		store := &scriptedStore{Store: kvtest.NewStore(h), isFollowed: make(chan struct{}), afterRead: func() {}}
+		c := New(Config{Host: h, Store: store})
+		defer c.Close()
+		<-store.isFollowed
+		countRange := func(start, end int) (rowCount int) {
+			require.NoError(t, c.View(store.GetNewestStamp(), time.Second, func(snapshot function.Snapshot) error {
+				return snapshot.Scan(kv.Span{Start: formatKey(start), End: formatKey(end)}, false, 0, func(_, _ []byte) bool {
+					rowCount++
+					return true
+				})
+			}))
+			return rowCount
+		}
+		c.applyUpdate(Changes{}, lockedFrontier{timestamp: store.GetNewestStamp().Timestamp})
+		require.Zero(t, countRange(lockedIndex-5, lockedIndex+5))
+
+		commits := []kv.Commit{{Writes: []kv.Pair{{Key: formatKey(lockedIndex), Value: []byte("a")}}}}
+		commits[0].Stamp.Timestamp = store.Write(commits[0].Writes...)
+		c.applyUpdate(Changes{}, lockedFrontier{store.GetNewestStamp().Timestamp, commits})
+		require.Zero(t, countRange(10, 20))
+
+		c.applyUpdate(Changes{Commits: commits}, lockedFrontier{timestamp: store.GetNewestStamp().Timestamp})
+		require.Equal(t, 1, countRange(0, 30))
+	}
+}
+
 func TestReadLimitVoidsTheRun(t *testing.T) {
 	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
 		at := writeRows(store, 0, 1, string(bytes.Repeat([]byte("x"), 1<<20)))

@@ -196,6 +196,16 @@ func (d *draft) addVersion(write version) bool {
 	return true
 }
 
+// isEmpty reports whether the newest version of every key is a tombstone.
+func (d *draft) isEmpty() bool {
+	for index, v := range d.versions {
+		if len(v.value) > 0 && (index == 0 || !bytes.Equal(v.key, d.versions[index-1].key)) {
+			return false
+		}
+	}
+	return true
+}
+
 func (d *draft) isOversized() bool {
 	return len(d.versions) > maxEntryVersionCount || sumSizes(d.versions) > maxEntryBytes
 }

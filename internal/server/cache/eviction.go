@@ -30,6 +30,10 @@ func (u *usage) raise(level usageLevel) {
 	}
 }
 
+// expireUnlessRead leaves the entry to the idle sweep after a write. A query that still reads what
+// was written re-runs, and so raises the level again.
+func (u *usage) expireUnlessRead() { u.level.Store(usedByTransaction) }
+
 // lower decrements a level of at most maxLevel, and reports whether the entry is to be evicted.
 func (u *usage) lower(maxLevel usageLevel) bool {
 	level := u.level.Load()

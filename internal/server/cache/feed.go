@@ -177,6 +177,9 @@ func (c *Cache) writePoint(stamp kv.Stamp, write kv.Pair, hash uint64) {
 	case c.draft.isOversized():
 		c.points.removeKey(write.Key, hash)
 	default:
+		if len(write.Value) == 0 {
+			found.usage.expireUnlessRead()
+		}
 		c.points.putEntry(newEntry(c.draft.base, c.draft.versions), hash, 0)
 	}
 }
@@ -187,6 +190,9 @@ func (c *Cache) writeSegment(stamp kv.Stamp, write kv.Pair) {
 	case found == nil || !c.draftWrite(found.entry.load(), found.span, stamp, write):
 	case c.draft.isOversized():
 		c.segments.replaceRange(found.span, nil, 0)
+	case len(write.Value) == 0 && c.draft.isEmpty():
+		found.usage.expireUnlessRead()
+		c.segments.replaceRange(c.mergeEmptyNeighbors(found.span), &c.draft, usedByTransaction)
 	default:
 		c.segments.updateSegment(found, &c.draft)
 	}

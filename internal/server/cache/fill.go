@@ -201,7 +201,7 @@ func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if e != nil && c.log.floor.Timestamp <= own.timestamp && c.draftFill(e, covered) {
-			c.segments.replaceRange(covered, &c.draft, s.level)
+			c.segments.replaceRange(c.mergeEmptyNeighbors(covered), &c.draft, s.level)
 			c.enforceMemoryLimit()
 		}
 		c.finishFlight(own)

@@ -162,7 +162,7 @@ func findSplitIndex(versions []version) int {
 func (t *segmentTree) updateSegment(target *segment, content *draft) {
 	if findSplitIndex(content.versions) > 0 {
 		// An append-only range would otherwise fill the cache with parts that no query reads.
-		target.usage.level.Store(usedByTransaction)
+		target.usage.expireUnlessRead()
 		t.replaceRange(target.span, content, usedByTransaction)
 		return
 	}
