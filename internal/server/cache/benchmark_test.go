@@ -45,7 +45,7 @@ func BenchmarkJoin(b *testing.B) {
 						previous = previous.appendSpan(kv.Span{Start: key})
 					}
 				}
-				snapshot.Begin(Options{At: kv.Stamp{Timestamp: 1}, IsQuery: true, Previous: previous})
+				snapshot.Begin(Options{At: kv.Stamp{Timestamp: 1}, IsQuery: true, Previous: previous, IsPreviousResolved: true})
 				if mode == "prefetch" {
 					_ = snapshot.Prefetch(keys)
 				}

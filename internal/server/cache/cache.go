@@ -60,7 +60,6 @@ type Cache struct {
 	evictionHand clockHand
 	draft        draft
 	spans        []kv.Span // scratch space
-	touchSum     byte      // keeps the compiler from removing the loads of touchShard
 
 	// backlogMutex is separate so that the store's feed never waits for a reset to be applied.
 	backlogMutex sync.Mutex
@@ -148,10 +147,7 @@ func (c *Cache) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, c.hashSee
 func (c *Cache) findPair(key []byte, hash uint64, at kv.Timestamp, level usageLevel) kv.Pair {
 	if found, e := c.points.findSlot(key, hash); found != nil && e.getBase() <= at {
 		found.usage.raise(level)
-		index := 0
-		for e.getTimestamp(index) > at {
-			index++
-		}
+		index := e.findVersion(at)
 		return kv.Pair{Key: e.getKey(index), Value: e.getValue(index)}
 	}
 	if found := c.segments.findSegment(key); found != nil {

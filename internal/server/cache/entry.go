@@ -106,6 +106,15 @@ func (e entry) getValue(index int) []byte {
 	return e[start:end:end]
 }
 
+// findVersion returns the index of the version at the timestamp, in the entry of a point.
+func (e entry) findVersion(at kv.Timestamp) int {
+	index := 0
+	for e.getTimestamp(index) > at {
+		index++
+	}
+	return index
+}
+
 // seekKey returns the index of the first version whose key is at least key.
 func (e entry) seekKey(key []byte) int {
 	return sort.Search(e.getCount(), func(index int) bool { return bytes.Compare(e.getKey(index), key) >= 0 })

@@ -162,9 +162,8 @@ func (c *Cache) removeSpans(spans []kv.Span, resetStamp kv.Stamp) {
 	}
 	c.mutex.Unlock()
 	for shard := range uint64(shardCount) {
-		sum := c.points.touchShard(shard)
+		c.points.prefetchKeys(shard)
 		c.mutex.Lock()
-		c.touchSum += sum
 		c.points.removeMatching(shard, func(s *slot) bool { return containsKey(spans, s.entry.load().getKey(0)) })
 		c.mutex.Unlock()
 	}

@@ -3,27 +3,32 @@ package cache
 import (
 	"bytes"
 	"sync/atomic"
+	"unsafe"
+
+	"github.com/readset/readset/internal/memory"
 )
 
 const (
 	shardCount   = 256
 	minSlotCount = 8
 	slotBytes    = 16
-
-	maxTouchCount      = 32
-	maxTouchProbeCount = 4
-	maxTouchBytes      = 512
-	cacheLineBytes     = 64
 )
 
 // pointTable maps single keys to entries, by linear probing. Readers take no lock; writers hold
 // Cache.mutex. A reader that races with a removal may miss a present key, and repeats the lookup
 // under the mutex before it reads storage. Shards bound the cost of one resize or sweep step.
 type pointTable struct {
-	shards     [shardCount]atomic.Pointer[[]slot]
+	shards     [shardCount]atomicSlots
 	usedCounts [shardCount]int
 	count      int
 	byteCount  int
+}
+
+// atomicSlots is a slice without the cache miss of a separate header. It only grows, and length is
+// stored last and loaded first, so a racing reader may see a prefix of the slots but never more.
+type atomicSlots struct {
+	first  atomic.Pointer[slot]
+	length atomic.Int64
 }
 
 type slot struct {
@@ -36,8 +41,29 @@ type slot struct {
 func getTag(hash uint64) uint32 { return uint32(hash >> 32) }
 
 func (t *pointTable) getSlots(shard uint64) []slot {
-	if slots := t.shards[shard].Load(); slots != nil {
-		return *slots
+	length := t.shards[shard].length.Load()
+	return unsafe.Slice(t.shards[shard].first.Load(), length)
+}
+
+// getHomeSlot returns the first slot that a lookup of hash probes, or nil.
+func (t *pointTable) getHomeSlot(hash uint64) *slot {
+	if slots := t.getSlots(hash % shardCount); len(slots) > 0 {
+		return &slots[int(getTag(hash))&(len(slots)-1)]
+	}
+	return nil
+}
+
+// findTag returns the slot that probably holds the key with this hash, or nil. It reads no entry.
+func (t *pointTable) findTag(hash uint64) *slot {
+	slots, tag := t.getSlots(hash%shardCount), getTag(hash)
+	for probe := range slots {
+		candidate := &slots[(int(tag)+probe)&(len(slots)-1)]
+		if candidate.tag.Load() == tag {
+			return candidate
+		}
+		if candidate.entry.firstByte.Load() == nil {
+			break
+		}
 	}
 	return nil
 }
@@ -60,60 +86,14 @@ func (t *pointTable) findSlot(key []byte, hash uint64) (*slot, entry) {
 	return nil, nil
 }
 
-// touchEntries loads the memory that looking up hashes will need, and returns a value that depends
-// on it. Each loop issues loads that do not depend on each other, so their cache misses overlap.
-// A lookup alone waits for its slot, then for its entry, then for each line of the row.
-func (t *pointTable) touchEntries(hashes []uint64) (sum byte) {
-	var homes [maxTouchCount][]slot
-	for index, hash := range hashes {
-		slots := t.getSlots(hash % shardCount)
-		homes[index] = slots[int(getTag(hash))&max(len(slots)-1, 0):]
-	}
-	for _, home := range homes[:len(hashes)] {
-		if len(home) > 0 {
-			sum += byte(home[0].tag.Load())
-		}
-	}
-	var candidates [maxTouchCount]*byte
-	for index, hash := range hashes {
-		for probe := range min(len(homes[index]), maxTouchProbeCount) {
-			if candidate := &homes[index][probe]; candidate.tag.Load() == getTag(hash) {
-				candidates[index] = candidate.entry.firstByte.Load()
-				break
-			}
-		}
-	}
-	for _, firstByte := range candidates[:len(hashes)] {
-		if firstByte != nil {
-			sum += *firstByte
-		}
-	}
-	for _, firstByte := range candidates[:len(hashes)] {
-		e := expandEntry(firstByte)
-		for offset := min(len(e), maxTouchBytes) - 1; offset > 0; offset -= cacheLineBytes {
-			sum += e[offset]
-		}
-	}
-	return sum
-}
-
-// touchShard is touchEntries for the keys of all entries of a shard.
-func (t *pointTable) touchShard(shard uint64) (sum byte) {
+// prefetchKeys prefetches the keys of all entries of a shard.
+func (t *pointTable) prefetchKeys(shard uint64) {
 	slots := t.getSlots(shard)
-	var occupied [maxTouchCount]*byte
-	count := 0
 	for index := range slots {
-		if occupied[count] = slots[index].entry.firstByte.Load(); occupied[count] != nil {
-			count++
-		}
-		if count == len(occupied) || index == len(slots)-1 {
-			for _, firstByte := range occupied[:count] {
-				sum += *firstByte
-			}
-			count = 0
+		if firstByte := slots[index].entry.firstByte.Load(); firstByte != nil {
+			memory.Prefetch(firstByte)
 		}
 	}
-	return sum
 }
 
 // putEntry inserts e, or replaces the entry with the same key.
@@ -155,7 +135,8 @@ func (t *pointTable) resizeShard(shard uint64, slotCount int) {
 			insertSlot(resized, e, old[index].tag.Load(), old[index].usage.level.Load())
 		}
 	}
-	t.shards[shard].Store(&resized)
+	t.shards[shard].first.Store(&resized[0])
+	t.shards[shard].length.Store(int64(slotCount))
 }
 
 // removeKey removes the entry of key, which must be cached.

@@ -18,10 +18,6 @@ const (
 
 	// maxBoundBytes leaves room for the successor of the longest key.
 	maxBoundBytes = kv.MaxKeyBytes + 1
-	// maxSkippedSpanCount is how far a run looks ahead in the previous read set for a span.
-	maxSkippedSpanCount = 3
-	// minSingleGetCount is the count from which a run is taken not to use Prefetch.
-	minSingleGetCount = 3
 	// maxRetainedBytes bounds the read set buffer that a Snapshot keeps between runs.
 	maxRetainedBytes = 1 << 20
 )
@@ -52,28 +48,31 @@ func (e *UnresolvedError) Error() string {
 
 // Snapshot implements function.Snapshot for one run at a time.
 type Snapshot struct {
-	cache    *Cache
-	signal   host.Signal
+	cache  *Cache
+	signal host.Signal
+	runState
+	replay replay
+
+	readSet ReadSet
+	added   ReadSet // the spans that the replay did not match
+	// prefetched holds the cache hits of the last Prefetch, which Get normally asks for in order.
+	// They were looked up after prefetchFrontier was loaded.
+	prefetched    []kv.Pair
+	prefetchIndex int
+	prefetchKeys  []byte  // backs the keys of prefetched
+	openScans     ReadSet // the spans of the calls of Scan in progress
+	successor     []byte  // scratch space
+}
+
+// runState is the part of a Snapshot that has no memory to reuse.
+type runState struct {
 	options  Options
 	level    usageLevel
 	deadline time.Duration
 	// isFullyResolved caches that the whole key space has reached the snapshot.
-	isFullyResolved bool
-
-	err     error
-	readSet ReadSet
-	// unmatched is the part of Options.Previous after the last span that this run repeated, and
-	// added holds the spans that it did not find there.
-	unmatched, added ReadSet
-	// prefetched holds the cache hits of the last Prefetch, which Get normally asks for in order.
-	// They were looked up after prefetchFrontier was loaded.
-	prefetched       []kv.Pair
-	prefetchIndex    int
+	isFullyResolved  bool
 	prefetchFrontier kv.Frontier
-	singleGetCount   int     // of repeated keys that were not prefetched
-	touchSum         byte    // keeps the compiler from removing the loads of touchEntries
-	openScans        ReadSet // the spans of the calls of Scan in progress
-	successor        []byte  // scratch space
+	err              error
 	readAhead        readAhead
 	// fetched holds what this run read from storage, which the cache may refuse or evict.
 	fetched                           map[string][]byte
@@ -88,21 +87,15 @@ func (c *Cache) NewSnapshot() *Snapshot {
 // Begin starts a run, and invalidates the read set of the last one.
 func (s *Snapshot) Begin(options Options) {
 	if cap(s.readSet) > maxRetainedBytes {
-		s.readSet, s.added = nil, nil
+		s.readSet, s.added, s.prefetchKeys = nil, nil, nil
 	}
-	*s = Snapshot{
-		cache:           s.cache,
-		signal:          s.signal,
+	s.readSet, s.added, s.openScans = s.readSet[:0], s.added[:0], s.openScans[:0]
+	s.clearPrefetched()
+	s.runState = runState{
 		options:         options,
 		level:           usedByTransaction,
 		deadline:        host.Forever,
 		isFullyResolved: s.cache.GetFrontier().GetMinimum() >= options.At.Timestamp,
-		readSet:         s.readSet[:0],
-		openScans:       s.openScans[:0],
-		unmatched:       options.Previous,
-		added:           s.added[:0],
-		prefetched:      s.prefetched[:0],
-		successor:       s.successor,
 	}
 	if options.Timeout != host.Forever {
 		s.deadline = s.cache.host.Now() + options.Timeout
@@ -110,17 +103,20 @@ func (s *Snapshot) Begin(options Options) {
 	if options.IsQuery {
 		s.level = usedByQuery
 	}
+	s.replay.unmatched, s.replay.next, s.replay.count = options.Previous, 0, 0
+	s.predictReads()
 }
 
 // End drops the references to the rows that the run fetched. The read set stays valid.
 func (s *Snapshot) End() {
 	s.clearPrefetched()
+	clear(s.replay.predictions[:s.replay.count])
 	s.fetched, s.readAhead, s.options = nil, readAhead{}, Options{}
 }
 
 func (s *Snapshot) clearPrefetched() {
 	clear(s.prefetched)
-	s.prefetched, s.prefetchIndex = s.prefetched[:0], 0
+	s.prefetched, s.prefetchIndex, s.prefetchKeys = s.prefetched[:0], 0, s.prefetchKeys[:0]
 }
 
 // Err returns the error that voided the run, or nil.
@@ -136,15 +132,10 @@ func (s *Snapshot) GetAddedSpans() ReadSet { return s.added }
 func (s *Snapshot) recordSpan(span kv.Span) bool {
 	offset := len(s.readSet)
 	s.readSet = s.readSet.appendSpan(span)
-	recorded := s.readSet[offset:]
-	for rest, skipCount := s.unmatched, 0; len(rest) > 0 && skipCount <= maxSkippedSpanCount; skipCount++ {
-		if bytes.HasPrefix(rest, recorded) {
-			s.unmatched = rest[len(recorded):]
-			return true
-		}
-		_, rest = rest.SplitFirst()
+	if s.replay.matchSpan(s.readSet[offset:]) {
+		return true
 	}
-	s.added = append(s.added, recorded...)
+	s.added = append(s.added, s.readSet[offset:]...)
 	return false
 }
 
@@ -154,11 +145,12 @@ func (s *Snapshot) Get(key []byte) ([]byte, error) {
 	if !s.checkBounds(span) {
 		return nil, s.err
 	}
+	s.predictReads()
 	isRepeated := s.recordSpan(span)
 	isResolved := isRepeated && s.options.IsPreviousResolved
 	value, isFound := s.takePrefetched(key)
-	if !isFound && isRepeated {
-		s.touchUpcoming()
+	if isResolved && !isFound {
+		value, isFound = s.replay.getPrediction()
 	}
 	if !isFound || !isResolved && !s.isResolved(s.prefetchFrontier, span) {
 		value = s.loadValue(key, isRepeated, isResolved || s.isResolved(s.cache.GetFrontier(), span))
@@ -175,20 +167,6 @@ func (s *Snapshot) takePrefetched(key []byte) ([]byte, bool) {
 	}
 	s.prefetchIndex++
 	return s.prefetched[s.prefetchIndex-1].Value, true
-}
-
-// touchUpcoming overlaps the cache misses of a re-run that reads its keys one by one.
-func (s *Snapshot) touchUpcoming() {
-	if s.singleGetCount++; s.singleGetCount%maxTouchCount != minSingleGetCount {
-		return
-	}
-	hashes := make([]uint64, 0, maxTouchCount)
-	for span := range s.unmatched.Spans() {
-		if hashes = append(hashes, s.cache.hashKey(span.Start)); len(hashes) == maxTouchCount {
-			break
-		}
-	}
-	s.touchSum += s.cache.points.touchEntries(hashes)
 }
 
 func (s *Snapshot) loadValue(key []byte, isRepeated, isResolved bool) []byte {
@@ -216,22 +194,23 @@ func (s *Snapshot) loadValue(key []byte, isRepeated, isResolved bool) []byte {
 func (s *Snapshot) Prefetch(keys [][]byte) error {
 	s.clearPrefetched()
 	s.prefetchFrontier = s.cache.GetFrontier()
+	s.predictReads()
 	var missing [][]byte
-	var hashes [maxTouchCount]uint64
-	for batch := range slices.Chunk(keys, maxTouchCount) {
+	for batch := range slices.Chunk(keys[s.replay.countPredicted(keys):], maxLookupCount) {
+		var lookups [maxLookupCount]lookup
 		for index, key := range batch {
 			if !s.checkBounds(kv.Span{Start: key}) {
 				return s.err
 			}
-			hashes[index] = s.cache.hashKey(key)
+			lookups[index].key = key
 		}
-		s.touchSum += s.cache.points.touchEntries(hashes[:len(batch)])
+		s.lookUpKeys(lookups[:len(batch)])
 		for index, key := range batch {
-			pair := s.cache.findPair(key, hashes[index], s.options.At.Timestamp, s.level)
-			if pair.Key != nil {
-				s.prefetched = append(s.prefetched, pair)
+			if lookups[index].isHit {
+				s.prefetchKeys = append(s.prefetchKeys, key...)
+				s.prefetched = append(s.prefetched, kv.Pair{Key: s.prefetchKeys[len(s.prefetchKeys)-len(key):], Value: lookups[index].value})
 			}
-			if s.needsFetch(key, pair.Key != nil) {
+			if s.needsFetch(key, lookups[index].isHit) {
 				missing = append(missing, key)
 			}
 		}
@@ -259,7 +238,7 @@ func (s *Snapshot) needsFetch(key []byte, isCached bool) bool {
 // loadKeys fetches keys. At the first miss, and at each miss of a key that the previous run read,
 // it adds the uncached keys that the previous run read next.
 func (s *Snapshot) loadKeys(keys [][]byte, isRepeated bool) {
-	rest := s.unmatched
+	rest := s.replay.unmatched
 	for count := 1; len(rest) > 0 && count < maxBatchKeyCount && (isRepeated || s.fetched == nil); count++ {
 		var span kv.Span
 		if span, rest = rest.SplitFirst(); span.IsPoint() && s.needsFetch(span.Start, s.findPair(span.Start).Key != nil) {

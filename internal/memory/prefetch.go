@@ -1,0 +1,19 @@
+// Package memory asks the processor to load memory before it is used. A cache miss costs as much as
+// a thousand instructions, but dozens of them can be in flight at once.
+package memory
+
+import "unsafe"
+
+// Prefetch starts loading *target, which may be nil.
+func Prefetch[T any](target *T) { prefetchLines(unsafe.Pointer(target), unsafe.Sizeof(*target)) }
+
+// PrefetchBytes starts loading byteCount bytes from first on. They need not belong to one object,
+// nor exist.
+func PrefetchBytes(first *byte, byteCount int) {
+	prefetchLines(unsafe.Pointer(first), uintptr(byteCount))
+}
+
+// PrefetchSlice starts loading the first maxByteCount bytes of elements.
+func PrefetchSlice[T any](elements []T, maxByteCount uintptr) {
+	prefetchLines(unsafe.Pointer(unsafe.SliceData(elements)), min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), maxByteCount))
+}
