@@ -135,7 +135,8 @@ func (s Selection[Row]) takeSingle(count int) (row *Row, err error) {
 	case 1:
 		row = &rows[0]
 	case 2:
-		err = s.index.table.open(s.ctx).describeError(errors.New("more than one row matches Unique"))
+		access := s.index.table.open(s.ctx)
+		err = access.describeError(errors.New("more than one row matches Unique"))
 	}
 	return row, err
 }
@@ -166,14 +167,14 @@ func (s *Selection[Row]) take(count, expectedCount int) ([]Row, error) {
 		if stored == nil {
 			break
 		}
-		if rows, err = s.appendAccepted(access, rows, stored); err != nil {
+		if rows, err = s.appendAccepted(&access, rows, stored); err != nil {
 			return nil, err
 		}
 	}
 	return rows, nil
 }
 
-func (s *Selection[Row]) appendAccepted(access tableAccess[Row], rows []Row, stored value.Row) ([]Row, error) {
+func (s *Selection[Row]) appendAccepted(access *tableAccess[Row], rows []Row, stored value.Row) ([]Row, error) {
 	if len(rows) == cap(rows) {
 		rows = slices.Grow(rows, len(rows)) // doubles, also where append would not
 	}
@@ -223,7 +224,7 @@ func (s Selection[Row]) Paginate(options PaginationOptions) (Page[Row], error) {
 	var rows []Row
 	end, err := access.session.Paginate(&s.query, request, func(stored value.Row) (isAccepted bool, err error) {
 		rowCount := len(rows)
-		rows, err = s.appendAccepted(access, rows, stored)
+		rows, err = s.appendAccepted(&access, rows, stored)
 		return len(rows) > rowCount, err
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/value"
 )
 
@@ -110,53 +111,49 @@ func Join[Row, Source, K any](ctx Context, table *Table[Row], sources []Source, 
 	keys := access.borrowJoinKeys() // getKey may call Join
 	defer access.returnJoinKeys(keys)
 	for index := range sources {
-		if err := keys.add(getKey(&sources[index])); err != nil {
+		key, err := access.convertJoinKey(getKey(&sources[index]))
+		if err != nil {
 			return nil, err
 		}
-	}
-	for _, key := range keys.all {
-		if err := access.session.AddPrefetch(access.table, key); err != nil {
+		if len(key) == 1 && key[0].Kind == value.Absent {
+			continue
+		}
+		if err := keys.batch.AddKey(access.table, key); err != nil {
 			return nil, err
 		}
+		keys.sourceIndexes = append(keys.sourceIndexes, index)
 	}
-	err := access.session.Prefetch()
+	rows, decoded := make([]*Row, len(sources)), make([]Row, len(keys.sourceIndexes))
+	position := -1
+	err := access.session.GetBatch(&keys.batch, func(stored value.Row) error {
+		if position++; stored == nil {
+			return nil
+		}
+		rows[keys.sourceIndexes[position]] = &decoded[position]
+		return access.decode(stored, &decoded[position])
+	})
 	if err != nil {
 		return nil, err
-	}
-	rows := make([]*Row, len(sources))
-	for index, key := range keys.all {
-		if rows[index], err = access.get(key); err != nil {
-			return nil, err
-		}
 	}
 	return rows, nil
 }
 
-// joinKeys packs the keys of one Join.
+// joinKeys holds the keys of one Join, except those that are a nil pointer.
 type joinKeys struct {
-	components []value.Value
-	ends       []int // of each key in components
+	batch         table.KeyBatch
+	sourceIndexes []int
 }
 
-func (k *joinKeys) add(key any) (err error) {
-	components, isComposite := key.(Key)
-	if !isComposite {
-		components = Key{key}
-	}
-	k.components, err = appendKey(k.components, components)
-	k.ends = append(k.ends, len(k.components))
-	return err
-}
-
-// all yields the keys by position, except those that are a nil pointer.
-func (k *joinKeys) all(yield func(int, []value.Value) bool) {
-	start := 0
-	for position, end := range k.ends {
-		key := k.components[start:end]
-		if isNil := len(key) == 1 && key[0].Kind == value.Absent; !isNil && !yield(position, key) {
-			return
-		}
-		start = end
+// convertJoinKey is convertKey for a single value or a Key.
+func (r *run) convertJoinKey(key any) ([]value.Value, error) {
+	switch typed := key.(type) {
+	case string:
+		r.key = append(r.key[:0], value.NewString(typed))
+		return r.key, nil
+	case Key:
+		return r.convertKey(typed)
+	default:
+		return r.convertKey(Key{key})
 	}
 }
 
@@ -169,11 +166,11 @@ func (r *run) borrowJoinKeys() *joinKeys {
 }
 
 func (r *run) returnJoinKeys(keys *joinKeys) {
-	clear(keys.components)
-	keys.components, keys.ends, r.idleJoinKeys = keys.components[:0], keys.ends[:0], keys
+	keys.batch.Reset()
+	keys.sourceIndexes, r.idleJoinKeys = keys.sourceIndexes[:0], keys
 }
 
-func (a tableAccess[Row]) get(key []value.Value) (row *Row, err error) {
+func (a *tableAccess[Row]) get(key []value.Value) (row *Row, err error) {
 	stored, err := a.session.Get(a.table, key)
 	if stored != nil && err == nil {
 		row = a.allocateRow()
@@ -186,7 +183,7 @@ func (a tableAccess[Row]) get(key []value.Value) (row *Row, err error) {
 
 // allocateRow takes a zero Row from a block, which is one allocation for many rows. No row is
 // handed out twice.
-func (a tableAccess[Row]) allocateRow() *Row {
+func (a *tableAccess[Row]) allocateRow() *Row {
 	const blockSize = 16
 	for len(a.rowBlocks) <= a.position {
 		a.rowBlocks = append(a.rowBlocks, nil)
@@ -205,14 +202,14 @@ func (a tableAccess[Row]) allocateRow() *Row {
 }
 
 // getFields returns a buffer with one field per column, which is valid until the next call.
-func (a tableAccess[Row]) getFields() []value.Value {
+func (a *tableAccess[Row]) getFields() []value.Value {
 	if len(a.fields) < len(a.table.Columns) {
 		a.fields = make([]value.Value, len(a.table.Columns))
 	}
 	return a.fields[:len(a.table.Columns)]
 }
 
-func (a tableAccess[Row]) decode(stored value.Row, target *Row) error {
+func (a *tableAccess[Row]) decode(stored value.Row, target *Row) error {
 	fields := a.getFields()
 	if err := stored.Decode(fields); err != nil {
 		return a.session.AbortCorrupt(err)
@@ -220,7 +217,7 @@ func (a tableAccess[Row]) decode(stored value.Row, target *Row) error {
 	return a.describeError(a.codec.Decode(fields, target))
 }
 
-func (a tableAccess[Row]) describeError(err error) error {
+func (a *tableAccess[Row]) describeError(err error) error {
 	if err == nil {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
+	"unicode/utf8"
 	"unsafe"
 
 	"github.com/readset/readset/internal/server/schema"
@@ -123,17 +124,27 @@ func (c *Codec) store(stored *value.Value, target unsafe.Pointer) error {
 // storePlainStrings decodes the usual list of keys, a JSON array of strings without escapes, into
 // substrings of text. It reports false for any other text.
 func storePlainStrings(text string, target *[]string) bool {
-	elements := make([]string, 0, strings.Count(text, ",")+1)
-	for separator := "["; text != "]" || separator == "["; separator = "," {
-		rest, hasSeparator := strings.CutPrefix(text, separator)
-		element, rest, isPlain := value.CutPlainString(rest)
-		if !hasSeparator || !isPlain {
+	text, hasStart := strings.CutPrefix(text, `["`)
+	if !hasStart || strings.IndexByte(text, '\\') >= 0 || !utf8.ValidString(text) {
+		return false
+	}
+	// Without escapes, each quote starts or ends a string.
+	elements := make([]string, 0, strings.Count(text, `"`)/2+1)
+	for {
+		end := strings.IndexByte(text, '"')
+		if end < 0 {
 			return false
 		}
-		elements, text = append(elements, element), rest
+		elements, text = append(elements, text[:end]), text[end+1:]
+		if len(text) < 2 || text[:2] != `,"` {
+			break
+		}
+		text = text[2:]
 	}
-	*target = elements
-	return true
+	if text == "]" {
+		*target = elements
+	}
+	return text == "]"
 }
 
 func (c *Codec) load(source unsafe.Pointer) (value.Value, error) {

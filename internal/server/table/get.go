@@ -2,6 +2,7 @@ package table
 
 import (
 	"math"
+	"slices"
 
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
@@ -21,21 +22,73 @@ func (s *Session) Get(table *schema.Table, key []value.Value) (value.Row, error)
 	return s.read(rowKey)
 }
 
-// AddPrefetch checks a primary key as Get does, and queues its row for Prefetch.
-func (s *Session) AddPrefetch(table *schema.Table, key []value.Value) error {
-	extended, err := appendRowKey(s.queued.buffer, table, key)
-	if err != nil {
-		return err
+// KeyBatch packs encoded row keys into one reusable buffer. The zero value is empty.
+type KeyBatch struct {
+	buffer []byte
+	keys   [][]byte
+}
+
+// AddKey checks a primary key as Session.Get does, and appends it.
+func (b *KeyBatch) AddKey(table *schema.Table, key []value.Value) error {
+	extended, err := appendRowKey(b.buffer, table, key)
+	if err == nil {
+		b.add(extended)
 	}
-	s.queued.add(extended)
-	if len(s.queued.keys) == maxBatchSize {
-		return s.Prefetch()
+	return err
+}
+
+// add takes the result of appending one key to b.buffer.
+func (b *KeyBatch) add(extended []byte) {
+	b.keys = append(b.keys, slices.Clip(extended[len(b.buffer):]))
+	b.buffer = extended
+}
+
+// Reset empties the batch.
+func (b *KeyBatch) Reset() { b.buffer, b.keys = b.buffer[:0], b.keys[:0] }
+
+// GetBatch calls visit with the row of each key, or nil, in order. It reads the uncached rows in few
+// storage round trips.
+func (s *Session) GetBatch(batch *KeyBatch, visit func(value.Row) error) error {
+	for keys := range slices.Chunk(batch.keys, maxBatchSize) {
+		if err := s.prefetchKeys(keys); err != nil {
+			return err
+		}
+		for _, key := range keys {
+			row, err := s.read(key)
+			if err == nil {
+				err = visit(row)
+			}
+			if err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
+// AddPrefetch checks a primary key as Get does, and queues its row for Prefetch.
+func (s *Session) AddPrefetch(table *schema.Table, key []value.Value) error {
+	if err := s.queued.AddKey(table, key); err != nil || len(s.queued.keys) < maxBatchSize {
+		return err
+	}
+	return s.Prefetch()
+}
+
 // Prefetch loads the queued rows in one storage round trip, so that Get finds them cached.
-func (s *Session) Prefetch() error { return s.prefetchBatch(&s.queued) }
+func (s *Session) Prefetch() error {
+	defer s.queued.Reset()
+	return s.prefetchKeys(s.queued.keys)
+}
+
+// prefetchKeys loads keys if one round trip can replace several.
+func (s *Session) prefetchKeys(keys [][]byte) error {
+	if s.err == nil && len(keys) > 1 {
+		if err := s.call.Snapshot.Prefetch(keys); err != nil {
+			return s.Abort(err)
+		}
+	}
+	return s.err
+}
 
 func appendRowKey(dst []byte, table *schema.Table, key []value.Value) ([]byte, error) {
 	if len(key) != len(table.Primary.Columns) {
@@ -50,25 +103,26 @@ func appendKeyPrefix(dst []byte, index *schema.Index, values []value.Value) ([]b
 	start := len(dst)
 	dst = append(dst, index.Prefix...)
 	for position, component := range values {
-		if err := checkKeyComponent(index, position, component); err != nil {
-			return nil, err
+		if !isValidComponent(index, position, component) {
+			return nil, newComponentError(index, position, component)
 		}
 		dst = component.AppendKey(dst)
 	}
 	return dst, checkKeySize(index, dst[start:])
 }
 
-// checkKeyComponent refuses a value of a type that the field cannot hold. It would match no row,
+// isValidComponent refuses a value of a type that the field cannot hold. It would match no row,
 // which hides the mistake.
-func checkKeyComponent(index *schema.Index, position int, component value.Value) error {
+func isValidComponent(index *schema.Index, position int, component value.Value) bool {
+	return position < len(index.Columns) && index.Columns[position].Kinds.Has(component.Kind) && !math.IsNaN(component.Number)
+}
+
+func newComponentError(index *schema.Index, position int, component value.Value) error {
 	if position >= len(index.Columns) {
 		return function.NewUsageError("index %q of table %q has only %d fields, with the primary key",
 			index.Name, index.Table.Name, len(index.Columns))
 	}
 	column := index.Columns[position]
-	if column.Kinds.Has(component.Kind) && !math.IsNaN(component.Number) {
-		return nil
-	}
 	actual := component.Kind.String()
 	if column.Kinds.Has(component.Kind) {
 		actual = "NaN"
@@ -79,8 +133,12 @@ func checkKeyComponent(index *schema.Index, position int, component value.Value)
 
 func checkKeySize(index *schema.Index, key []byte) error {
 	if len(key) > MaxKeyBytes {
-		return function.NewLimitError("index %q of table %q: the key of %d bytes exceeds the limit of %d",
-			index.Name, index.Table.Name, len(key), MaxKeyBytes)
+		return newKeySizeError(index, key)
 	}
 	return nil
+}
+
+func newKeySizeError(index *schema.Index, key []byte) error {
+	return function.NewLimitError("index %q of table %q: the key of %d bytes exceeds the limit of %d",
+		index.Name, index.Table.Name, len(key), MaxKeyBytes)
 }

@@ -89,8 +89,8 @@ func (q *Query) appendBoundary(dst []byte, bound Bound, isAfter bool) ([]byte, e
 		return nil, err
 	}
 	if bound.Kind != Unbounded {
-		if err := checkKeyComponent(q.Index, len(q.Equal), bound.Value); err != nil {
-			return nil, err
+		if !isValidComponent(q.Index, len(q.Equal), bound.Value) {
+			return nil, newComponentError(q.Index, len(q.Equal), bound.Value)
 		}
 		dst = bound.Value.AppendKey(dst)
 	}
@@ -237,6 +237,7 @@ func (it *Iterator) fetchBatch() error {
 	if it.index.IsPrimary() {
 		return nil
 	}
+	session.referenced.Reset()
 	for _, entry := range it.entries {
 		extended, err := appendReferencedKey(session.referenced.buffer, it.index, entry)
 		if err != nil {
@@ -244,7 +245,7 @@ func (it *Iterator) fetchBatch() error {
 		}
 		session.referenced.add(extended)
 	}
-	return session.prefetchBatch(&session.referenced)
+	return session.prefetchKeys(session.referenced.keys)
 }
 
 func (it *Iterator) appendEntry(key, stored []byte) bool {

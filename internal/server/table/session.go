@@ -53,8 +53,8 @@ type usage struct {
 // scratch is memory that later sessions reuse.
 type scratch struct {
 	key           []byte
-	queued        keyBatch // by AddPrefetch
-	referenced    keyBatch // by a batch of index entries
+	queued        KeyBatch // by AddPrefetch
+	referenced    KeyBatch // by a batch of index entries
 	idleIterators []*Iterator
 }
 
@@ -91,8 +91,7 @@ func (s *Session) AbortCorrupt(cause error) error {
 // or threw. The session and its iterators must not be used afterwards.
 func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcome, error) {
 	defer func() {
-		s.queued.reset()
-		s.referenced.reset()
+		s.queued.Reset()
 		*s = Session{scratch: s.scratch}
 		sessionPool.Put(s)
 	}()
@@ -179,31 +178,6 @@ func (s *Session) write(pairs ...kv.Pair) error {
 		s.writes.Set(pair)
 	}
 	return nil
-}
-
-// prefetchBatch empties batch, and loads its keys if one round trip can replace several.
-func (s *Session) prefetchBatch(batch *keyBatch) error {
-	defer batch.reset()
-	if s.err == nil && len(batch.keys) > 1 {
-		if err := s.call.Snapshot.Prefetch(batch.keys); err != nil {
-			return s.Abort(err)
-		}
-	}
-	return s.err
-}
-
-// keyBatch packs keys into one reusable buffer.
-type keyBatch struct {
-	buffer []byte
-	keys   [][]byte
-}
-
-func (b *keyBatch) reset() { b.buffer, b.keys = b.buffer[:0], b.keys[:0] }
-
-// add takes the result of appending one key to b.buffer.
-func (b *keyBatch) add(extended []byte) {
-	b.keys = append(b.keys, slices.Clip(extended[len(b.buffer):]))
-	b.buffer = extended
 }
 
 func newCorruptEntryError(indexName string, key []byte) error {

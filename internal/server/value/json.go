@@ -179,9 +179,13 @@ func appendPlainString(dst []byte, text string) []byte {
 
 // isPlain reports whether text is ASCII that JSON writes without an escape sequence.
 func isPlain(text string) bool {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
 	if len(text) < 8 {
-		return !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > 0x7f || r == '"' || r == '\\' })
+		for index := range len(text) {
+			if character := text[index]; character < ' ' || character > 0x7f || character == '"' || character == '\\' {
+				return false
+			}
+		}
+		return true
 	}
 	// A byte's high bit is set if it is not ASCII, or by the borrow if it is below the space, a
 	// quote or a backslash. The last word overlaps the one before it.
@@ -194,6 +198,9 @@ func isPlain(text string) bool {
 	}
 	return flags&highBits == 0
 }
+
+// Masks of the lowest and the highest bit of each byte of a word.
+const ones, highBits = 0x0101010101010101, 0x8080808080808080
 
 func loadWord(text string) uint64 {
 	_ = text[7]

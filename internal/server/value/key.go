@@ -45,13 +45,27 @@ func (v Value) AppendKey(dst []byte) []byte {
 // appendTerminated appends text and 0x00, with 0x00 escaped as 0x01 0x01 and 0x01 as 0x01 0x02.
 func appendTerminated(dst []byte, text string) []byte {
 	start := 0
-	for index := range len(text) {
+	for index := countUnescaped(text); index < len(text); index++ {
 		if text[index] <= 1 {
 			dst = append(append(dst, text[start:index]...), 1, text[index]+1)
 			start = index + 1
 		}
 	}
 	return append(append(dst, text[start:]...), 0)
+}
+
+// countUnescaped returns the length of a prefix of text that has no 0x00 or 0x01.
+func countUnescaped(text string) int {
+	for count := 0; len(text) >= 8; count += 8 {
+		// The last word overlaps the one before it.
+		if word := loadWord(text[min(count, len(text)-8):]); (word-2*ones)&^word&highBits != 0 {
+			return count
+		}
+		if count+8 >= len(text) {
+			return len(text)
+		}
+	}
+	return 0
 }
 
 // CutKey decodes the first component of key, and reports whether it is complete.

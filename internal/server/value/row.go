@@ -145,7 +145,10 @@ func (r Row) Decode(fields []Value) error {
 		if id == len(fields) {
 			return ErrCorruptRow
 		}
-		if offset = r.readField(offset, &fields[id]); offset == 0 {
+		// The commonest case of readField, without its call.
+		if end := offset + 1 + int(r[offset]) - tagShortString; offset < end && end <= len(r) {
+			fields[id], offset = NewString(viewAsString(r[offset+1:end])), end
+		} else if offset = r.readField(offset, &fields[id]); offset == 0 {
 			return ErrCorruptRow
 		}
 	}
