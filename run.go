@@ -76,6 +76,7 @@ type timedSnapshot struct {
 	inner          function.Snapshot
 	timer          *time.Timer
 	isRunning      atomic.Bool
+	isArmed        atomic.Bool // the timer outlives a run, since arming it costs as much as several reads
 	tickCount      atomic.Int64
 	unchargedCount int64
 }
@@ -86,26 +87,31 @@ func (s *timedSnapshot) start(inner function.Snapshot) {
 		s.timer = time.AfterFunc(time.Hour, s.countTick) // must not fire before the assignment
 	}
 	s.isRunning.Store(true)
-	s.timer.Reset(tickInterval)
+	s.armTimer()
+}
+
+func (s *timedSnapshot) armTimer() {
+	if s.isArmed.CompareAndSwap(false, true) {
+		s.timer.Reset(tickInterval)
+	}
 }
 
 func (s *timedSnapshot) stop() {
 	s.isRunning.Store(false)
-	s.timer.Stop()
 	s.inner = nil
 }
 
 func (s *timedSnapshot) countTick() {
-	if s.isRunning.Load() {
+	if s.isArmed.Store(false); s.isRunning.Load() {
 		s.tickCount.Add(1)
-		s.timer.Reset(tickInterval)
+		s.armTimer()
 	}
 }
 
 // beginRead returns the number of charged ticks, for endRead.
 func (s *timedSnapshot) beginRead() (chargedCount int64, err error) {
 	chargedCount = s.tickCount.Load() - s.unchargedCount
-	if chargedCount >= int64(timeLimit/tickInterval) {
+	if chargedCount > int64(timeLimit/tickInterval) { // the first tick may come at once
 		err = errTimeLimit
 	}
 	return chargedCount, err
@@ -122,8 +128,9 @@ func (s *timedSnapshot) Get(key []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer s.endRead(chargedCount)
-	return s.inner.Get(key)
+	stored, err := s.inner.Get(key)
+	s.endRead(chargedCount)
+	return stored, err
 }
 
 func (s *timedSnapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error {
