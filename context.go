@@ -10,7 +10,8 @@ import (
 )
 
 // Context is a *QueryContext or a *MutationContext. It is valid until its function returns, and
-// must be used by one goroutine at a time.
+// must be used by one goroutine at a time. So are the rows that a query reads: later runs reuse their
+// memory. A copy of a row stays valid.
 type Context interface {
 	// IsAuthenticated reports whether the caller sent a valid token.
 	IsAuthenticated() bool

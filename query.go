@@ -158,7 +158,7 @@ func (s *Selection[Row]) take(count, expectedCount int) ([]Row, error) {
 		return nil, err
 	}
 	defer iterator.Close()
-	rows := make([]Row, 0, min(expectedCount, maxPreallocatedCount))
+	rows := access.allocateRows(min(expectedCount, maxPreallocatedCount))[:0]
 	for len(rows) < count {
 		stored, err := iterator.Next()
 		if err != nil {
@@ -176,7 +176,7 @@ func (s *Selection[Row]) take(count, expectedCount int) ([]Row, error) {
 
 func (s *Selection[Row]) appendAccepted(access *tableAccess[Row], rows []Row, stored value.Row) ([]Row, error) {
 	if len(rows) == cap(rows) {
-		rows = slices.Grow(rows, len(rows)) // doubles, also where append would not
+		rows = append(access.allocateRows(max(2*len(rows), 1))[:0], rows...)
 	}
 	var zero Row
 	extended := append(rows, zero)

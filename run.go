@@ -23,6 +23,7 @@ const (
 // run is the state of one run of a function. Runs are pooled for the sake of their buffers.
 type run struct {
 	program  *program
+	kind     function.Kind
 	call     function.Call
 	session  *table.Session
 	snapshot timedSnapshot
@@ -31,14 +32,15 @@ type run struct {
 	fields       []value.Value
 	resultBuffer []byte
 	idleJoinKeys *joinKeys
-	rowBlocks    []any // a *[]Row of unused rows for each table position
+	arenas       []resetter // by table position
+	usedArenas   []resetter
 }
 
 var runPool = sync.Pool{New: func() any { return new(run) }}
 
 func startRun(bound *program, call *function.Call, kind function.Kind) *run {
 	current := runPool.Get().(*run)
-	current.program, current.call = bound, *call
+	current.program, current.kind, current.call = bound, kind, *call
 	current.snapshot.start(call.Snapshot)
 	current.call.Snapshot = &current.snapshot
 	current.session = table.Open(&current.call, kind)
@@ -47,6 +49,10 @@ func startRun(bound *program, call *function.Call, kind function.Kind) *run {
 
 func (r *run) release() {
 	r.snapshot.stop()
+	for _, used := range r.usedArenas {
+		used.reset()
+	}
+	r.usedArenas = r.usedArenas[:0]
 	r.program, r.call, r.session = nil, function.Call{}, nil
 	runPool.Put(r)
 }

@@ -123,7 +123,7 @@ func Join[Row, Source, K any](ctx Context, table *Table[Row], sources []Source, 
 		}
 		keys.sourceIndexes = append(keys.sourceIndexes, index)
 	}
-	rows, decoded := make([]*Row, len(sources)), make([]Row, len(keys.sourceIndexes))
+	rows, decoded := access.allocatePointers(len(sources)), access.allocateRows(len(keys.sourceIndexes))
 	position := -1
 	err := access.session.GetBatch(&keys.batch, func(stored value.Row) error {
 		if position++; stored == nil {
@@ -173,32 +173,12 @@ func (r *run) returnJoinKeys(keys *joinKeys) {
 func (a *tableAccess[Row]) get(key []value.Value) (row *Row, err error) {
 	stored, err := a.session.Get(a.table, key)
 	if stored != nil && err == nil {
-		row = a.allocateRow()
+		row = &a.allocateRows(1)[0]
 		if err := a.decode(stored, row); err != nil {
 			return nil, err
 		}
 	}
 	return row, err
-}
-
-// allocateRow takes a zero Row from a block, which is one allocation for many rows. No row is
-// handed out twice.
-func (a *tableAccess[Row]) allocateRow() *Row {
-	const blockSize = 16
-	for len(a.rowBlocks) <= a.position {
-		a.rowBlocks = append(a.rowBlocks, nil)
-	}
-	block, exists := a.rowBlocks[a.position].(*[]Row)
-	if !exists {
-		block = new([]Row)
-		a.rowBlocks[a.position] = block
-	}
-	if len(*block) == 0 {
-		*block = make([]Row, blockSize)
-	}
-	row := &(*block)[0]
-	*block = (*block)[1:]
-	return row
 }
 
 // getFields returns a buffer with one field per column, which is valid until the next call.
