@@ -109,14 +109,14 @@ func BenchmarkFindChange(b *testing.B) {
 // BenchmarkFindSegment looks up random ranges among 500,000.
 func BenchmarkFindSegment(b *testing.B) {
 	const segmentCount = 500_000
-	tree := newSegmentTree()
+	tree := &segmentTree{}
 	random := rand.New(rand.NewPCG(1, 2))
 	formatPrefix := func(index int) []byte { return fmt.Appendf(nil, "\x03\x07\x06D%02d-T%04d\x00", index/5000, index%5000) }
 	for _, index := range random.Perm(segmentCount) {
 		tree.replaceRange(kv.Span{Start: formatPrefix(index), End: kv.GetPrefixEnd(formatPrefix(index))}, &draft{}, usedByQuery)
 	}
 	for b.Loop() {
-		if tree.findSegment(formatPrefix(random.IntN(segmentCount))) == nil {
+		if tree.findSegment(formatPrefix(random.IntN(segmentCount)), false) == nil {
 			b.Fatal("segment not found")
 		}
 	}

@@ -75,7 +75,7 @@ func New(config Config) *Cache {
 		maxBytes:    cmp.Or(config.MaxBytes, DefaultMaxBytes),
 		hashSeed:    config.Host.Uint64(),
 		closeSignal: config.Host.NewSignal(),
-		segments:    newSegmentTree(),
+		segments:    &segmentTree{},
 		flights:     map[string]*flight{},
 	}
 	c.log.floor = beforeFollowing
@@ -150,7 +150,7 @@ func (c *Cache) findPair(key []byte, hash uint64, at kv.Timestamp, level usageLe
 		index := e.findVersion(at)
 		return kv.Pair{Key: e.getKey(index), Value: e.getValue(index)}
 	}
-	if found := c.segments.findSegment(key); found != nil {
+	if found := c.segments.findSegment(key, false); found != nil {
 		if e := found.entry.load(); e.getBase() <= at {
 			found.usage.raise(level)
 			return e.findPair(key, at)

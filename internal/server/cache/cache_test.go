@@ -98,7 +98,7 @@ func TestSerialMissesReadAheadOnlyWhileThatPaysOff(t *testing.T) {
 				return nil
 			}))
 			require.LessOrEqual(t, store.GetReadCount(), maxReadCount)
-			require.Less(t, c.segments.byStart.Len(), 20)
+			require.Less(t, c.segments.count, 20)
 		})
 	}
 }
@@ -194,7 +194,7 @@ func TestQueueLeavesNoEntriesBehindItsHead(t *testing.T) {
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		assert.LessOrEqual(t, c.segments.byStart.Len(), 2*queueLength)
+		assert.LessOrEqual(t, c.segments.count, 2*queueLength)
 		assert.LessOrEqual(t, c.points.count, 2*queueLength+int(2*sweepPeriod/time.Second)+1)
 	})
 }
@@ -206,7 +206,7 @@ func TestScansOfAGrowingEmptyRangeLeaveOneSegment(t *testing.T) {
 				return snapshot.Scan(kv.Span{Start: formatKey(100 - width), End: formatKey(100 + width)}, width%2 == 0, 0, func(_, _ []byte) bool { return true })
 			}))
 		}
-		require.Equal(t, 1, c.segments.byStart.Len())
+		require.Equal(t, 1, c.segments.count)
 	})
 }
 

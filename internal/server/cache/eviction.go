@@ -53,11 +53,11 @@ func (c *Cache) getMemoryBytes() int { return c.points.getMemoryBytes() + c.segm
 
 // enforceMemoryLimit requires c.mutex.
 func (c *Cache) enforceMemoryLimit() {
-	before := c.points.count + c.segments.byStart.Len()
+	before := c.points.count + c.segments.count
 	for c.getMemoryBytes() > c.maxBytes {
 		c.advanceHand(&c.evictionHand, usedByQuery)
 	}
-	if evictedCount := before - c.points.count - c.segments.byStart.Len(); evictedCount > 0 {
+	if evictedCount := before - c.points.count - c.segments.count; evictedCount > 0 {
 		c.metrics.evictions.Add(float64(evictedCount))
 	}
 }
@@ -66,7 +66,7 @@ func (c *Cache) enforceMemoryLimit() {
 func (c *Cache) advanceHand(hand *clockHand, maxLevel usageLevel) {
 	c.points.removeMatching(hand.shard, func(s *slot) bool { return s.usage.lower(maxLevel) })
 	// The shares of one pass sum to the segment count, also when that is below shardCount.
-	share := (c.segments.byStart.Len() + int(hand.shard)) / shardCount
+	share := (c.segments.count + int(hand.shard)) / shardCount
 	hand.segmentKey = c.segments.removeMatching(hand.segmentKey, share, func(s *segment) bool { return s.usage.lower(maxLevel) })
 	hand.shard = (hand.shard + 1) % shardCount
 }

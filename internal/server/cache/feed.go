@@ -184,7 +184,7 @@ func (c *Cache) writePoint(stamp kv.Stamp, write kv.Pair, hash uint64) {
 }
 
 func (c *Cache) writeSegment(stamp kv.Stamp, write kv.Pair) {
-	found := c.segments.findSegment(write.Key)
+	found := c.segments.findSegment(write.Key, false)
 	switch {
 	case found == nil || !c.draftWrite(found.entry.load(), found.span, stamp, write):
 	case c.draft.isOversized():

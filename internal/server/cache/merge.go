@@ -15,9 +15,9 @@ func (c *Cache) mergeEmptyNeighbors(span kv.Span) kv.Span {
 		return span
 	}
 	for {
-		if before := c.segments.findSegmentBefore(span.Start); before != nil && bytes.Equal(before.span.End, span.Start) && c.mergeEmptySegment(before, span, 0) {
+		if before := c.segments.findSegment(span.Start, true); before != nil && bytes.Equal(before.span.End, span.Start) && c.mergeEmptySegment(before, span, 0) {
 			span.Start = before.span.Start
-		} else if after := c.segments.findSegment(span.End); after != nil && bytes.Equal(after.span.Start, span.End) && c.mergeEmptySegment(after, span, len(c.draft.versions)) {
+		} else if after := c.segments.findSegment(span.End, false); after != nil && bytes.Equal(after.span.Start, span.End) && c.mergeEmptySegment(after, span, len(c.draft.versions)) {
 			span.End = after.span.End
 		} else {
 			return span

@@ -161,11 +161,10 @@ func (m *model) checkAccounting(t *rapid.T) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	require.LessOrEqual(t, c.getMemoryBytes(), c.maxBytes)
-	segmentBytes, previousEnd := 0, []byte(nil)
-	for _, item := range c.segments.byStart.Items() {
-		cached := item.segment
-		require.LessOrEqual(t, string(previousEnd), string(cached.span.Start), "segments overlap")
-		segmentBytes, previousEnd = segmentBytes+cached.getMemoryBytes(), cached.span.End
+	segmentBytes, nextStart := 0, kv.MaxKey
+	for cached := c.segments.root.findLast(nextStart, false); cached != nil; cached = c.segments.root.findLast(nextStart, false) {
+		require.LessOrEqual(t, string(cached.span.End), string(nextStart), "segments overlap")
+		segmentBytes, nextStart = segmentBytes+cached.getMemoryBytes(), cached.span.Start
 	}
 	require.Equal(t, segmentBytes, c.segments.byteCount)
 }

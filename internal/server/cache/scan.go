@@ -105,9 +105,9 @@ func (s *Snapshot) loadLeadingPart(progress *scan) (kv.Span, entry) {
 func (s *Snapshot) findSegment(span kv.Span, reverse bool) (kv.Span, entry) {
 	var found *segment
 	if reverse {
-		found = s.cache.segments.findSegmentBefore(span.End)
+		found = s.cache.segments.findSegment(span.End, true)
 	} else {
-		found = s.cache.segments.findSegment(span.Start)
+		found = s.cache.segments.findSegment(span.Start, false)
 	}
 	if found == nil {
 		return kv.Span{}, nil

@@ -2,12 +2,10 @@ package cache
 
 import (
 	"bytes"
-	"encoding/binary"
 	"sync"
 
-	"github.com/tidwall/btree"
-
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/memory"
 )
 
 const (
@@ -27,72 +25,29 @@ func (s *segment) getMemoryBytes() int {
 	return segmentOverheadBytes + len(s.span.Start) + len(s.span.End) + len(s.entry.load())
 }
 
-// segmentItem is a segment in the tree, or a search key. The first 16 bytes of start are inline and
-// decide most comparisons, each of which would otherwise be a cache miss.
-type segmentItem struct {
-	high, low uint64
-	start     []byte
-	segment   *segment
-}
-
-func newSegmentItem(start []byte, cached *segment) segmentItem {
-	var prefix [16]byte
-	copy(prefix[:], start)
-	return segmentItem{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), start, cached}
-}
-
-func isItemLess(a, b segmentItem) bool {
-	if a.high != b.high {
-		return a.high < b.high
-	}
-	if a.low != b.low {
-		return a.low < b.low
-	}
-	return bytes.Compare(a.start, b.start) < 0
-}
-
 // segmentTree holds disjoint segments. Writers hold Cache.mutex, and also mutex while they add or
 // remove segments.
 type segmentTree struct {
 	mutex     sync.RWMutex
-	byStart   *btree.BTreeG[segmentItem]
+	root      *node
+	count     int
 	byteCount int
 }
 
-func newSegmentTree() *segmentTree {
-	return &segmentTree{byStart: btree.NewBTreeGOptions(isItemLess, btree.Options{NoLocks: true})}
-}
-
-// findSegment returns the segment that contains key, or nil.
-func (t *segmentTree) findSegment(key []byte) *segment {
-	var found *segment
+// findSegment returns the segment that contains key or, if isBefore, the keys immediately below it.
+// It returns nil if there is none.
+func (t *segmentTree) findSegment(key []byte, isBefore bool) *segment {
 	t.mutex.RLock()
-	t.byStart.Descend(newSegmentItem(key, nil), func(item segmentItem) bool {
-		found = item.segment
-		return false
-	})
+	found := t.root.findLast(key, !isBefore)
 	t.mutex.RUnlock()
-	if found == nil || bytes.Compare(key, found.span.End) >= 0 {
+	if found == nil {
 		return nil
 	}
-	return found
-}
-
-// findSegmentBefore returns the segment that contains the keys immediately below end, or nil.
-func (t *segmentTree) findSegmentBefore(end []byte) *segment {
-	var found *segment
-	t.mutex.RLock()
-	t.byStart.Descend(newSegmentItem(end, nil), func(item segmentItem) bool {
-		if bytes.Equal(item.start, end) {
-			return true
-		}
-		found = item.segment
-		return false
-	})
-	t.mutex.RUnlock()
-	if found == nil || bytes.Compare(end, found.span.End) > 0 {
+	memory.PrefetchBytes(found.entry.firstByte.Load(), typicalEntryBytes)
+	if order := bytes.Compare(key, found.span.End); order > 0 || order == 0 && !isBefore {
 		return nil
 	}
+	memory.PrefetchSlice(found.entry.load(), maxSegmentBytes)
 	return found
 }
 
@@ -102,12 +57,9 @@ func (t *segmentTree) replaceRange(span kv.Span, content *draft, level usageLeve
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var overlapping []*segment
-	t.byStart.Descend(newSegmentItem(span.End, nil), func(item segmentItem) bool {
-		if item.segment.span.Overlaps(span) {
-			overlapping = append(overlapping, item.segment)
-		}
-		return bytes.Compare(item.start, span.Start) > 0
-	})
+	for old := t.root.findLast(span.End, false); old != nil && old.span.Overlaps(span); old = t.root.findLast(old.span.Start, false) {
+		overlapping = append(overlapping, old)
+	}
 	for _, old := range overlapping {
 		level = max(level, old.usage.level.Load())
 		t.removeLocked(old)
@@ -136,7 +88,8 @@ func (t *segmentTree) insertSplit(span kv.Span, base kv.Timestamp, versions []ve
 	added := &segment{span: cloneSpan(span)}
 	added.entry.store(newEntry(base, versions))
 	added.usage.raise(level)
-	t.byStart.Set(newSegmentItem(added.span.Start, added))
+	t.root = updateRoot(t.root, added.span.Start, added)
+	t.count++
 	t.byteCount += added.getMemoryBytes()
 }
 
@@ -171,32 +124,26 @@ func (t *segmentTree) updateSegment(target *segment, content *draft) {
 	target.entry.store(updated)
 }
 
-// removeMatching tests up to count segments from the key cursor on, and returns the next cursor.
+// removeMatching tests up to count segments below the key cursor, wrapping around, and returns the
+// next cursor.
 func (t *segmentTree) removeMatching(cursor []byte, count int, isRemoved func(*segment) bool) []byte {
-	var removed []*segment
-	var next []byte
-	t.byStart.Ascend(newSegmentItem(cursor, nil), func(item segmentItem) bool {
-		if count--; count < 0 {
-			next = item.start
-			return false
+	for range min(count, t.count) {
+		current := t.root.findLast(cursor, false)
+		if current == nil {
+			current = t.root.findLast(kv.MaxKey, true)
 		}
-		if isRemoved(item.segment) {
-			removed = append(removed, item.segment)
-		}
-		return true
-	})
-	if len(removed) > 0 {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		for _, old := range removed {
-			t.removeLocked(old)
+		if cursor = current.span.Start; isRemoved(current) {
+			t.mutex.Lock()
+			t.removeLocked(current)
+			t.mutex.Unlock()
 		}
 	}
-	return next
+	return cursor
 }
 
 func (t *segmentTree) removeLocked(old *segment) {
-	t.byStart.Delete(newSegmentItem(old.span.Start, nil))
+	t.root = updateRoot(t.root, old.span.Start, nil)
+	t.count--
 	t.byteCount -= old.getMemoryBytes()
 }
 
