@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 
@@ -39,6 +40,26 @@ func (r ReadSet) Spans() iter.Seq[kv.Span] {
 			}
 		}
 	}
+}
+
+// IsNarrowingOf reports whether each span of r is the span of wider at the same position, or a range
+// within it.
+func (r ReadSet) IsNarrowingOf(wider ReadSet) bool {
+	for len(r) > 0 && len(wider) > 0 {
+		span, rest := r.SplitFirst()
+		other, otherRest := wider.SplitFirst()
+		if span.IsPoint() || other.IsPoint() {
+			if !bytes.HasPrefix(wider, r[:len(r)-len(rest)]) {
+				return false
+			}
+		} else if !other.Covers(span) {
+			return false
+		} else if bytes.Equal(rest, otherRest) {
+			return true
+		}
+		r, wider = rest, otherRest
+	}
+	return len(r) == len(wider)
 }
 
 // SkipResolved returns the read set from its first span whose frontier is below timestamp. The

@@ -125,7 +125,8 @@ type query struct {
 	// current.result is nil before the first run.
 	current         labeledResult
 	functionVersion uint64
-	readSet         cache.ReadSet // immutable; it is in the index by the end of the refresh
+	readSet         cache.ReadSet // immutable; the index covers it by the end of the refresh
+	isIndexWider    bool          // some of the ranges in the index exceed those of readSet
 	intervalCount   int
 
 	lastChange Change // without its Interval

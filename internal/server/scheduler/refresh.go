@@ -39,6 +39,7 @@ type refresh struct {
 	identity        function.Identity
 	stamp           kv.Stamp
 	readSet         cache.ReadSet
+	isIndexWider    bool
 	previous        labeledResult
 	functionVersion uint64
 	needsRun        bool
@@ -104,6 +105,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		identity:        q.chooseIdentity(),
 		stamp:           q.pinned,
 		readSet:         q.readSet,
+		isIndexWider:    q.isIndexWider,
 		previous:        q.current,
 		functionVersion: q.functionVersion,
 		needsRun:        q.needsRun(),
@@ -199,8 +201,7 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	s.metrics.recordRun(runTime, r.previous.result == nil)
 
 	var pending *registration
-	if !bytes.Equal(r.readSet, w.snapshot.GetReadSet()) {
-		r.readSet = slices.Clone(w.snapshot.GetReadSet())
+	if r.adoptReadSet(w.snapshot.GetReadSet(), labeled.result != r.previous.result) {
 		pending = s.registrar.newRegistration(q, r.stamp, w.snapshot)
 	}
 	var recipients []*Subscription
@@ -216,11 +217,25 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 		}
 		s.mutex.Unlock()
 	}
-	q.functionVersion, q.readSet = r.functionVersion, r.readSet
+	q.functionVersion, q.readSet, q.isIndexWider = r.functionVersion, r.readSet, r.isIndexWider
 	q.recordRunTime(runTime, w.hasBlocked)
 	q.mutex.Unlock()
 
 	s.fanOut(q, recipients, labeled, pending)
+}
+
+// adoptReadSet replaces r.readSet, and reports whether it has to be registered. A query for the newest
+// rows of a range narrows that range with each insert. The index keeps the wider one, until a run
+// leaves the result unchanged and so may have been caused by the difference.
+func (r *refresh) adoptReadSet(readSet cache.ReadSet, hasResultChanged bool) bool {
+	needsRegistration := false
+	if !bytes.Equal(readSet, r.readSet) {
+		needsRegistration = !readSet.IsNarrowingOf(r.readSet)
+		r.readSet, r.isIndexWider = slices.Clone(readSet), true
+	}
+	needsRegistration = needsRegistration || r.isIndexWider && !hasResultChanged
+	r.isIndexWider = r.isIndexWider && !needsRegistration
+	return needsRegistration
 }
 
 func (q *query) recordRunTime(runTime time.Duration, hasBlocked bool) {

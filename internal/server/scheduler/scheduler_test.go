@@ -294,3 +294,21 @@ func TestStatisticsExplainARerun(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestWritesBeyondANarrowedRangeCauseAtMostOneRun(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.write("k3", "3", "k5", "5", "k7", "7")
+		r := f.subscribe(newRequest("list", "k"))
+		f.write("k2", "2")
+		f.write("k1", "1")
+		runCount := f.program["list"].RunCount.Load()
+		for index := range 5 {
+			f.write("k6", strconv.Itoa(index))
+		}
+		require.Equal(t, runCount+1, f.program["list"].RunCount.Load())
+		f.write("k0", "0")
+		f.write("k0", "", "k1", "")
+		f.write("k4", "4")
+		r.requireEvents("3,5,7", "2,3,5", "1,2,3", "1,2,3", "0,1,2", "2,3,5", "2,3,4")
+	})
+}
