@@ -5,6 +5,7 @@ import (
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/memory"
 )
 
 const (
@@ -139,6 +140,13 @@ func (c *Cache) applyChanges(changes Changes) {
 	now := c.host.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, commit := range changes.Commits {
+		for _, write := range commit.Writes[:min(len(commit.Writes), maxLookupCount)] {
+			hash := c.hashKey(write.Key)
+			memory.Prefetch(c.points.getHomeSlot(hash))
+			memory.Prefetch(&c.log.newestWrites[hash%keyFilterSize])
+		}
+	}
 	for _, commit := range changes.Commits {
 		for _, write := range commit.Writes {
 			hash := c.hashKey(write.Key)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/server/cache"
 )
 
@@ -36,9 +37,16 @@ type change struct {
 // feedListener is the cache.Listener of a Scheduler. Its own fields are scratch space.
 type feedListener struct {
 	*Scheduler
-	markedIDs   []uint32
-	ready       []*query
-	inlineCount int
+	markedIDs []uint32
+	ready     []*query
+	inline    []markedQuery
+}
+
+// markedQuery is a query that the feed task schedules itself.
+type markedQuery struct {
+	id     uint32
+	marked change
+	reason *cause
 }
 
 // ObserveChanges marks every matching query before it returns, and so before the frontier moves.
@@ -51,7 +59,7 @@ func (l *feedListener) ObserveChanges(changes cache.Changes) {
 		}
 	}
 	l.mutex.Lock()
-	l.inlineCount, stamp = 0, changes.ResetStamp
+	stamp = changes.ResetStamp
 	l.index.MatchSpans(changes.Resets, markQuery)
 	l.scheduleMarked(change{stamp: stamp}, nil)
 	for _, commit := range changes.Commits {
@@ -65,6 +73,7 @@ func (l *feedListener) ObserveChanges(changes cache.Changes) {
 			}
 		}
 	}
+	l.scheduleInline()
 	l.mutex.Unlock()
 	l.requestProgress(newestMarked)
 }
@@ -77,13 +86,10 @@ func (l *feedListener) scheduleMarked(marked change, reason *cause) *cause {
 	if reason == nil {
 		reason = &cause{}
 	}
-	if l.inlineCount+len(l.markedIDs) <= maxInlineCount {
-		l.inlineCount += len(l.markedIDs)
+	if len(l.inline)+len(l.markedIDs) <= maxInlineCount {
 		for _, id := range l.markedIDs {
-			q := l.queries[id]
-			q.mutex.Lock()
-			l.scheduleChange(q, marked, reason, true)
-			q.mutex.Unlock()
+			memory.Prefetch(&l.queries[id])
+			l.inline = append(l.inline, markedQuery{id, marked, reason})
 		}
 	} else {
 		s, marked, queue := l.Scheduler, change{marked.stamp, bytes.Clone(marked.key)}, l.chooseHerd()
@@ -93,6 +99,28 @@ func (l *feedListener) scheduleMarked(marked change, reason *cause) *cause {
 	}
 	l.markedIDs = l.markedIDs[:0]
 	return reason
+}
+
+// scheduleInline consumes l.inline. Its first loops overlap the cache misses of all the queries.
+func (l *feedListener) scheduleInline() {
+	for _, next := range l.inline {
+		memory.Prefetch(l.queries[next.id])
+	}
+	for _, next := range l.inline {
+		q := l.queries[next.id]
+		q.mutex.Lock()
+		memory.PrefetchSlice(q.readSet, 1)
+		memory.PrefetchSlice(q.lastChange.Key, 1)
+		q.mutex.Unlock()
+	}
+	for _, next := range l.inline {
+		q := l.queries[next.id]
+		q.mutex.Lock()
+		l.scheduleChange(q, next.marked, next.reason, true)
+		q.mutex.Unlock()
+	}
+	clear(l.inline)
+	l.inline = l.inline[:0]
 }
 
 // herd is the cause of the re-runs of many queries that one write invalidated.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -16,6 +17,8 @@ import (
 const (
 	maxClaimSetCount = 4
 	cellPageSize     = 1 << 12
+	// maxPrefetchBytes bounds the part of a read set or a result that is prefetched.
+	maxPrefetchBytes = 4 << 10
 )
 
 // profile is what the scheduler has learned about one function.
@@ -120,7 +123,9 @@ type query struct {
 	// so a copy of the slice may be read without the mutex.
 	members     []*Subscription
 	memberCount int
-	waiting     []*Subscription // members that need a label even if the result does not change
+	caller      *Subscription     // a member, or nil until one is chosen
+	identity    function.Identity // of caller
+	waiting     []*Subscription   // members that need a label even if the result does not change
 
 	// current.result is nil before the first run.
 	current         labeledResult
@@ -160,6 +165,16 @@ type query struct {
 
 func (q *query) needsRun() bool {
 	return q.current.result == nil || q.cell.changedAt.Load() > q.current.label.Timestamp
+}
+
+// prefetchInputs starts loading what a refresh will read, so that it waits for memory once.
+func (q *query) prefetchInputs() {
+	memory.PrefetchSlice(q.readSet, maxPrefetchBytes)
+	memory.PrefetchSlice(q.arguments, maxPrefetchBytes)
+	memory.Prefetch(q.current.result)
+	memory.Prefetch(q.caller)
+	memory.PrefetchSlice(q.members, 1)
+	memory.Prefetch(q.cell)
 }
 
 // The methods of Scheduler below require Scheduler.mutex. Those that take a query require its mutex
@@ -207,6 +222,9 @@ func (s *Scheduler) removeQuery(q *query) {
 }
 
 func (s *Scheduler) resizeQuery(q *query, memberCount, intervalCount int) {
+	if memberCount < q.memberCount {
+		q.caller, q.identity = nil, nil
+	}
 	s.subscriptionIntervalCount += memberCount*intervalCount - q.memberCount*q.intervalCount
 	q.memberCount, q.intervalCount = memberCount, intervalCount
 }
@@ -255,7 +273,11 @@ func (q *query) filterMembers(subscriptions []*Subscription) []*Subscription {
 
 // chooseIdentity returns the identity of a member.
 func (q *query) chooseIdentity() function.Identity {
-	return q.members[slices.IndexFunc(q.members, func(u *Subscription) bool { return u.query == q })].request.Identity
+	if q.caller == nil {
+		q.caller = q.members[slices.IndexFunc(q.members, func(u *Subscription) bool { return u.query == q })]
+		q.identity = q.caller.request.Identity
+	}
+	return q.identity
 }
 
 // regroupMembers handles a run for identity that read other claims than q.claimNames. It returns

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -52,6 +53,7 @@ type refresh struct {
 
 // runJob refreshes the query, by running it or by relabeling its result.
 func (q *query) runJob(w *worker) {
+	memory.Prefetch(q)
 	s := q.scheduler
 	r, ok := s.beginRefresh(q, w)
 	if !ok {
@@ -71,6 +73,9 @@ func (q *query) runJob(w *worker) {
 		return
 	}
 	r.functionVersion = callee.Version()
+	if previous := r.previous.result; previous != nil {
+		memory.PrefetchSlice(previous.Value, maxPrefetchBytes)
+	}
 	w.profile.Store(q.profile)
 	startTime := s.host.Now()
 	outcome, err := w.runFunction(callee, arguments, r.identity, cache.Options{
@@ -99,6 +104,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		s.expensivePool.submit(&q.profile.firstRunCause, q)
 		return refresh{}, false
 	}
+	q.prefetchInputs()
 	recent := *s.recent.Load()
 	r := refresh{
 		query:           q,
