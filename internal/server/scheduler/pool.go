@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// jobsPerWorker is the backlog at which another worker starts. Waking one costs about as much as
-	// a short run.
-	jobsPerWorker = 4
+	// backlogPerWorker is the queued work at which another worker starts. Its processor has cold caches
+	// and must be woken, which makes the same jobs cost more.
+	backlogPerWorker = 4 * time.Millisecond
+	// jobTimeWindow is the number of jobs that pool.jobTime averages.
+	jobTimeWindow = 16
 	// overrunTime is how long a job may keep its slot.
 	overrunTime = 10 * time.Millisecond
 	// longOverrunFactor multiplies the limit on overruns for jobs that have lasted expensiveRunTime.
@@ -67,7 +69,9 @@ type pool struct {
 	active                     []*worker    // hold a slot
 	idle                       []*worker
 	blockedCount, overrunCount int
-	isWatching, isClosed       bool
+	jobTime                    time.Duration // a moving average of the jobs that did not block
+	overrunTimer               host.Timer    // nil while no worker is active
+	isClosed                   bool
 }
 
 // worker is a task of a pool, with the memory that its runs reuse.
@@ -81,6 +85,7 @@ type worker struct {
 	profile    atomic.Pointer[profile] // of the function that is running, if any
 
 	// Guarded by pool.mutex.
+	hasJob       bool
 	jobStartTime time.Duration
 	// releasedTo is the counter that the worker is charged to while its job has no slot.
 	releasedTo *int
@@ -144,11 +149,11 @@ func (p *pool) chooseCause(now time.Duration) *cause {
 
 // startWorker gives a free slot to a worker if the backlog justifies it.
 func (p *pool) startWorker(now time.Duration) {
-	backlogLimit := jobsPerWorker * len(p.active)
-	if p.maxOverrunCount == 0 {
-		backlogLimit = 0 // nothing would take the slot of a long job
+	if p.jobCount == 0 || len(p.active) >= p.slotCount || p.isClosed {
+		return
 	}
-	if p.jobCount <= backlogLimit || len(p.active) >= p.slotCount || p.isClosed {
+	// Without overruns, nothing would take the slot of a long job.
+	if p.maxOverrunCount > 0 && time.Duration(p.jobCount)*p.jobTime < time.Duration(len(p.active))*backlogPerWorker {
 		return
 	}
 	var w *worker
@@ -184,7 +189,10 @@ func (p *pool) takeJob(w *worker) (next job, isClosed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	hasSlot := w.releasedTo == nil
-	if !hasSlot {
+	if hasSlot && w.hasJob {
+		p.jobTime += (now - w.jobStartTime - p.jobTime) / jobTimeWindow
+	}
+	if w.hasJob = false; !hasSlot {
 		*w.releasedTo--
 		w.releasedTo = nil
 		if hasSlot = len(p.active) < p.slotCount; hasSlot {
@@ -201,6 +209,9 @@ func (p *pool) takeJob(w *worker) (next job, isClosed bool) {
 	if reason == nil {
 		p.removeActive(w)
 		p.idle = append(p.idle, w)
+		if len(p.active) == 0 && p.overrunTimer != nil && p.overrunTimer.Stop() {
+			p.overrunTimer = nil
+		}
 		return nil, false
 	}
 	next = reason.jobs.pop().job
@@ -209,15 +220,14 @@ func (p *pool) takeJob(w *worker) (next job, isClosed bool) {
 	}
 	p.jobCount--
 	p.startWorker(now)
-	w.jobStartTime = now
+	w.hasJob, w.jobStartTime = true, now
 	p.watchOverruns()
 	return next, false
 }
 
 func (p *pool) watchOverruns() {
-	if !p.isWatching && p.maxOverrunCount > 0 {
-		p.isWatching = true
-		p.host.AfterFunc(overrunTime, p.releaseOverruns)
+	if p.overrunTimer == nil && p.maxOverrunCount > 0 {
+		p.overrunTimer = p.host.AfterFunc(overrunTime, p.releaseOverruns)
 	}
 }
 
@@ -253,6 +263,7 @@ func (p *pool) releaseOverruns() {
 		if now-w.jobStartTime < overrunTime {
 			continue
 		}
+		p.jobTime = max(p.jobTime, overrunTime)
 		if p.overrunCount < p.maxOverrunCount || now-w.jobStartTime >= expensiveRunTime && p.overrunCount < longOverrunFactor*p.maxOverrunCount {
 			p.releaseSlot(w, &p.overrunCount)
 		} else {
@@ -263,7 +274,7 @@ func (p *pool) releaseOverruns() {
 			running.isExpensive.Store(true)
 		}
 	}
-	if p.isWatching = false; len(p.active) > 0 && !p.isClosed {
+	if p.overrunTimer = nil; len(p.active) > 0 && !p.isClosed {
 		p.watchOverruns()
 	}
 }
