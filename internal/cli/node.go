@@ -18,10 +18,11 @@ func newNodeCommand() *cobra.Command {
 	return newGroupCommand("node", "List, drain and remove storage nodes",
 		newReportCommand("list", "List the storage nodes", func(cluster *health.Cluster) any { return cluster.Nodes }, printNodes),
 		newNodeStateCommand(nodeStateChange{
-			name: "drain", summary: "Move leadership off a node, so that it can be stopped without a pause",
+			name: "drain", summary: "Move leadership off a node, and wait until it can be stopped without a pause",
 			state: wire.StoreRecord_DRAINING, timeout: 5 * time.Minute,
-			remainingNoun: "regions to hand over", countRemaining: func(node health.Node) int { return node.LeaderCount },
-			outcome: "is drained; run \"readset node undrain\" when it is back",
+			remainingNoun:  "regions that need it as their leader or for their majority",
+			countRemaining: func(node health.Node) int { return max(node.LeaderCount, node.CriticalRegionCount) },
+			outcome:        "is drained; run \"readset node undrain\" when it is back",
 		}),
 		newNodeStateCommand(nodeStateChange{
 			name: "undrain", summary: "Return a drained or decommissioning node to service",

@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/certs"
-	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/hugepage"
+	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/storage/daemon"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/placement"

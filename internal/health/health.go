@@ -55,9 +55,12 @@ type Node struct {
 	State         string `json:"state"`
 	IsLive        bool   `json:"live"`
 	IsDiskSlow    bool   `json:"diskSlow"`
+	IsDiskFull    bool   `json:"diskFull"`
 	SilenceMillis uint64 `json:"silenceMs"`
 	ReplicaCount  int    `json:"replicaCount"`
 	LeaderCount   int    `json:"leaderCount"`
+	// CriticalRegionCount is the number of regions that would lose their live majority if the node stopped.
+	CriticalRegionCount int `json:"criticalRegionCount"`
 }
 
 // Region is a region and the addresses of its replicas.
@@ -92,7 +95,7 @@ func Assess(status *wire.Status) *Cluster {
 		health.Nodes[index] = Node{
 			StoreID: FormatStoreID(record.Id), Address: record.Address, Zone: record.Zone, State: strings.ToLower(record.State.String()),
 			IsLive:     store.SilenceMillis <= maxLiveSilenceMillis && record.State != wire.StoreRecord_REPLACED,
-			IsDiskSlow: store.Report.GetIsDiskSlow(), SilenceMillis: store.SilenceMillis,
+			IsDiskSlow: store.Report.GetIsDiskSlow(), IsDiskFull: store.Report.GetIsDiskFull(), SilenceMillis: store.SilenceMillis,
 		}
 		nodesByID[record.Id] = &health.Nodes[index]
 	}
@@ -132,7 +135,7 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 		ByteCount: report.ByteCount, WritesPerSecond: report.WritesPerSecond, IsChanging: report.IsChanging,
 		Voters: []string{}, Learners: []string{}, Start: report.Region.Start,
 	}
-	liveVoterCount := 0
+	var liveVoters []*Node
 	for _, replica := range report.Region.Replicas {
 		node := cmp.Or(nodesByID[replica.StoreId], &Node{Address: FormatStoreID(replica.StoreId)})
 		node.ReplicaCount++
@@ -142,7 +145,13 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 		}
 		region.Voters = append(region.Voters, node.Address)
 		if node.IsLive {
-			liveVoterCount++
+			liveVoters = append(liveVoters, node)
+		}
+	}
+	liveVoterCount := len(liveVoters)
+	if liveVoterCount == len(region.Voters)/2+1 {
+		for _, node := range liveVoters {
+			node.CriticalRegionCount++
 		}
 	}
 	if leader := nodesByID[report.LeaderStoreId]; leader != nil && leader.IsLive {
@@ -172,6 +181,8 @@ func (h *Cluster) assessNode(node *Node, store *wire.StoreStatus) {
 		return
 	case node.IsDiskSlow:
 		h.addProblem("node %s has a slow disk", node.Address)
+	case node.IsDiskFull:
+		h.addProblem("node %s has a nearly full disk, and receives no replicas", node.Address)
 	}
 	// A hold is compared with its own report, which is older than the status.
 	resolved := store.Report.GetResolvedTimestamp()

@@ -61,3 +61,16 @@ func TestNodeIsNotDecommissionedWhileARegionIsUnreported(t *testing.T) {
 		require.False(t, Assess(partial).IsHealthy)
 	}
 }
+
+func TestAssessCountsTheRegionsThatNeedANode(t *testing.T) {
+	status := newStatus()
+	for _, node := range Assess(status).Nodes {
+		require.Zero(t, node.CriticalRegionCount)
+	}
+	status.Stores[2].SilenceMillis = 10_000
+	var counts []int
+	for _, node := range Assess(status).Nodes {
+		counts = append(counts, node.CriticalRegionCount)
+	}
+	require.Equal(t, []int{3, 3, 0, 0}, counts)
+}

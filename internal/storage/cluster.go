@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -24,6 +25,7 @@ const (
 type reporter struct {
 	isChanged   bool
 	auditCursor int
+	isDiskFull  atomic.Bool
 }
 
 func (n *Node) loadClusterInfo() {
@@ -108,6 +110,9 @@ func (n *Node) callSystem(request *wire.SystemRequest, onDone func(value uint64)
 	})
 }
 
+// SetDiskFull tells placement whether the store lacks the space for more replicas. Any task may call it.
+func (n *Node) SetDiskFull(isFull bool) { n.reporter.isDiskFull.Store(isFull) }
+
 func (n *Node) tickReporter() {
 	if !n.isDue(changeReportInterval) {
 		return
@@ -154,7 +159,7 @@ func (r *replica) isAbandonedLeader() bool {
 func (n *Node) newStoreReport() *wire.StoreReport {
 	report := &wire.StoreReport{
 		StoreId: n.getStoreID(), InfoTerm: n.info.SystemTerm, InfoVersion: n.info.Version, IsDiskSlow: n.isSheddingLeaders(),
-		ResolvedTimestamp: n.publisher.GetStamp().Timestamp, ReplicaCount: uint32(len(n.replicas.all)),
+		ResolvedTimestamp: n.publisher.GetStamp().Timestamp, ReplicaCount: uint32(len(n.replicas.all)), IsDiskFull: n.reporter.isDiskFull.Load(),
 	}
 	holds := n.publisher.GetHolds()
 	for _, hold := range holds[:min(len(holds), reportedHoldCount)] {

@@ -105,7 +105,11 @@ func (d *directory) tick() {
 	d.settledRegions = d.regions
 	view := placement.View{Now: n.now, ReplicationFactor: int(system.ReplicationFactor), Regions: d.mergeReports()}
 	for _, store := range system.Stores {
-		view.Stores = append(view.Stores, placement.Store{Record: store, Silence: d.getSilence(store.Id), IsDiskSlow: d.reports[store.Id].GetIsDiskSlow()})
+		report := d.reports[store.Id]
+		view.Stores = append(view.Stores, placement.Store{
+			Record: store, Silence: d.getSilence(store.Id), IsDiskSlow: report.GetIsDiskSlow(),
+			IsDiskFull: report.GetIsDiskFull() && system.IsFormed, // the first regions are empty
+		})
 	}
 	for _, operation := range d.planner.Plan(view) {
 		address := n.info.FindStore(d.regions[operation.RegionId].GetLeaderStoreId()).GetAddress()
@@ -126,7 +130,7 @@ func (d *directory) getStatus(timestamp kv.Timestamp) *wire.Status {
 		entry := &wire.StoreStatus{Record: store, SilenceMillis: uint64(d.getSilence(store.Id).Milliseconds())}
 		if report := d.reports[store.Id].StoreReport; report != nil {
 			entry.Report = &wire.StoreReport{
-				StoreId: store.Id, IsDiskSlow: report.IsDiskSlow, Holds: report.Holds,
+				StoreId: store.Id, IsDiskSlow: report.IsDiskSlow, IsDiskFull: report.IsDiskFull, Holds: report.Holds,
 				ResolvedTimestamp: report.ResolvedTimestamp, ReplicaCount: report.ReplicaCount,
 			}
 		}

@@ -890,6 +890,7 @@ type StoreReport struct {
 	ResolvedTimestamp uint64                 `protobuf:"varint,7,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"` // of its latest frame
 	ReplicaCount      uint32                 `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	AuditedReplicas   []*ReplicaName         `protobuf:"bytes,9,rep,name=audited_replicas,json=auditedReplicas,proto3" json:"audited_replicas,omitempty"` // a rotating sample of its followers
+	IsDiskFull        bool                   `protobuf:"varint,10,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`            // too full to receive replicas
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -985,6 +986,13 @@ func (x *StoreReport) GetAuditedReplicas() []*ReplicaName {
 		return x.AuditedReplicas
 	}
 	return nil
+}
+
+func (x *StoreReport) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
 }
 
 type ReplicaName struct {
@@ -1410,7 +1418,7 @@ const file_cluster_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x0fvoter_store_ids\x18\x03 \x03(\x06R\rvoterStoreIds\x12&\n" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12\x1b\n" +
-	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\xf5\x02\n" +
+	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\x97\x03\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +
@@ -1421,7 +1429,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05holds\x18\x06 \x03(\v2\r.readset.HoldR\x05holds\x12-\n" +
 	"\x12resolved_timestamp\x18\a \x01(\x04R\x11resolvedTimestamp\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12?\n" +
-	"\x10audited_replicas\x18\t \x03(\v2\x14.readset.ReplicaNameR\x0fauditedReplicas\"I\n" +
+	"\x10audited_replicas\x18\t \x03(\v2\x14.readset.ReplicaNameR\x0fauditedReplicas\x12 \n" +
+	"\fis_disk_full\x18\n" +
+	" \x01(\bR\n" +
+	"isDiskFull\"I\n" +
 	"\vReplicaName\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1d\n" +
 	"\n" +

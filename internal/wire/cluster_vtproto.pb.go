@@ -338,6 +338,7 @@ func (m *StoreReport) CloneVT() *StoreReport {
 	r.IsDiskSlow = m.IsDiskSlow
 	r.ResolvedTimestamp = m.ResolvedTimestamp
 	r.ReplicaCount = m.ReplicaCount
+	r.IsDiskFull = m.IsDiskFull
 	if rhs := m.Regions; rhs != nil {
 		tmpContainer := make([]*RegionReport, len(rhs))
 		for k, v := range rhs {
@@ -1270,6 +1271,16 @@ func (m *StoreReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiskFull {
+		i--
+		if m.IsDiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.AuditedReplicas) > 0 {
 		for iNdEx := len(m.AuditedReplicas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.AuditedReplicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2035,6 +2046,9 @@ func (m *StoreReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsDiskFull {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3930,6 +3944,26 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
@@ -24,8 +25,14 @@ import (
 	"github.com/readset/readset/internal/transport"
 )
 
-// storeDirectoryName is the subdirectory of the data directory that holds the current store.
-const storeDirectoryName = "store"
+const (
+	// storeDirectoryName is the subdirectory of the data directory that holds the current store.
+	storeDirectoryName = "store"
+	// A store with less free space receives no replicas, so that the repair of one full disk does not fill
+	// the next. It covers the two largest regions that can arrive at once, and their compaction.
+	diskReserveBytes  = 2 << 30
+	diskCheckInterval = time.Second
+)
 
 // Options describes a storage node.
 type Options struct {
@@ -114,8 +121,12 @@ func (d *Daemon) Stop() error {
 func (d *Daemon) Gather() ([]*dto.MetricFamily, error) { return d.registry.Load().Gather() }
 
 func (d *Daemon) supervise(ctx context.Context, running *instance) error {
-	for {
+	for ticks := time.Tick(diskCheckInterval); ; {
+		if usage, err := vfs.Default.GetDiskUsage(d.options.DataDirectory); err == nil {
+			running.node.SetDiskFull(usage.AvailBytes < min(usage.TotalBytes/10, diskReserveBytes))
+		}
 		select {
+		case <-ticks:
 		case <-ctx.Done():
 			running.node.Drain(d.options.DrainTimeout)
 			return running.stop()

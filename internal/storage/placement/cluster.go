@@ -39,12 +39,16 @@ type store struct {
 	isUsable   bool // may receive replicas and leaders now
 	isStable   bool // has been usable for Options.RecoveryDelay
 	mustVacate bool
+	isDead     bool // must vacate, and has lost its replicas or does not answer
+	isDiskFull bool // may lead, but receives no replicas
 
 	replicaLoad, leaderLoad float64
 	sendCost, receiveCost   float64 // of the copies in progress
 	transferCount           int     // of leaderships that are leaving
 	copysetCount            int     // of the well-formed copysets that contain it
 }
+
+func (s *store) canReceive() bool { return s.isUsable && !s.isDiskFull }
 
 func compareStoreIDs(a, b *store) int     { return cmp.Compare(a.id, b.id) }
 func compareReplicaLoads(a, b *store) int { return cmp.Compare(a.replicaLoad, b.replicaLoad) }
@@ -137,7 +141,7 @@ func (c *cluster) chargeCopy(r *region, destination *store) {
 // canCopy reports whether the idle region r may start copies to the members of target that lack it.
 func (r *region) canCopy(target *copyset) bool {
 	return !slices.ContainsFunc(target.stores, func(s *store) bool {
-		return !r.hasVoter(s) && (s.receiveCost >= maxCopyCost || r.leader.sendCost >= maxCopyCost)
+		return !r.hasVoter(s) && (s.isDiskFull || s.receiveCost >= maxCopyCost || r.leader.sendCost >= maxCopyCost)
 	})
 }
 

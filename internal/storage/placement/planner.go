@@ -52,6 +52,7 @@ type Store struct {
 	Record     *wire.StoreRecord
 	Silence    time.Duration // since it was last heard
 	IsDiskSlow bool
+	IsDiskFull bool // more replicas could use up its free space
 }
 
 // Planner turns views into operations. It is not safe for concurrent use.
@@ -101,8 +102,8 @@ func (p *Planner) loadStores(c *cluster, stores []Store) {
 		}
 		s := &store{id: id, zone: input.Record.Zone, isUsable: isHealthy && state == wire.StoreRecord_ACTIVE}
 		s.isStable = s.isUsable && c.now >= p.recoveryTimes[id]
-		s.mustVacate = input.Silence >= p.options.RepairDelay ||
-			state == wire.StoreRecord_DECOMMISSIONING || state == wire.StoreRecord_REPLACED
+		s.isDead = input.Silence >= p.options.RepairDelay || state == wire.StoreRecord_REPLACED
+		s.mustVacate, s.isDiskFull = s.isDead || state == wire.StoreRecord_DECOMMISSIONING, input.IsDiskFull
 		c.stores = append(c.stores, s)
 		c.storesByID[id] = s
 	}

@@ -83,6 +83,31 @@ func TestKeepsVoterWithoutReplacement(t *testing.T) {
 	require.Equal(t, 30, m.copyCount)
 }
 
+func TestOnlySpareStoreReplacesTheDeadVoter(t *testing.T) {
+	for _, indexes := range [][2]int{{0, 1}, {1, 0}} {
+		m := newSettledModel(t, threeZones, 3, 30)
+		m.addStore("a")
+		leaving, dead := &m.view.Stores[indexes[0]], &m.view.Stores[indexes[1]]
+		leaving.Record.State, dead.Silence = wire.StoreRecord_DECOMMISSIONING, DefaultRepairDelay
+		m.settle()
+		require.NotContains(t, m.countReplicas(), dead.Record.Id)
+		require.EqualValues(t, 30, m.countReplicas()[leaving.Record.Id])
+	}
+}
+
+func TestFullDiskReceivesNoReplicas(t *testing.T) {
+	m := newSettledModel(t, oneZone, 6, 120)
+	full, failed := &m.view.Stores[0], &m.view.Stores[1]
+	full.IsDiskFull, failed.Silence = true, DefaultRepairDelay
+	for previousCount := m.countReplicas()[full.Record.Id]; m.view.Now < 3*time.Minute; m.step() {
+		count := m.countReplicas()[full.Record.Id]
+		require.LessOrEqual(t, count, previousCount)
+		previousCount = count
+	}
+	require.NotContains(t, m.countReplicas(), failed.Record.Id)
+	m.requirePlaced(1)
+}
+
 func TestPeerCountStaysSmallUnderReplacement(t *testing.T) {
 	m := newSettledModel(t, threeZones, 30, 1500)
 	for index := range 30 {

@@ -30,7 +30,7 @@ func (c *cluster) repairRegions() {
 }
 
 // chooseRepairTarget keeps as many voters as it can. A voter that must vacate stays until a store
-// can replace it, since it may still return.
+// can replace it, since it may still return. Dead ones are replaced first.
 func (c *cluster) chooseRepairTarget(r *region) *copyset {
 	voters := slices.DeleteFunc(slices.Clone(r.copyset.stores), func(s *store) bool { return s.mustVacate })
 	for len(voters) > c.replicationFactor {
@@ -42,13 +42,14 @@ func (c *cluster) chooseRepairTarget(r *region) *copyset {
 	if set := c.findExtension(voters); set != nil {
 		return set
 	}
-	voters = c.extendVoters(voters, func(s *store) bool { return s.isUsable }, func(a, b *store) int {
+	voters = c.extendVoters(voters, (*store).canReceive, func(a, b *store) int {
 		return cmp.Or(a.copysetCount-b.copysetCount, compareReplicaLoads(a, b))
 	})
+	voters = c.extendVoters(voters, func(s *store) bool { return r.copyset.contains(s) && !s.isDead }, compareStoreIDs)
 	return c.getCopyset(c.extendVoters(voters, r.copyset.contains, compareStoreIDs))
 }
 
-// findExtension returns the least loaded well-formed copyset that adds only usable stores to voters.
+// findExtension returns the least loaded well-formed copyset that adds to voters only stores that can receive.
 func (c *cluster) findExtension(voters []*store) (best *copyset) {
 	var bestLoad float64
 	for _, set := range c.copysets {
@@ -57,7 +58,7 @@ func (c *cluster) findExtension(voters []*store) (best *copyset) {
 			if slices.Contains(voters, s) {
 				keptCount++
 			} else {
-				isUsable, load = isUsable && s.isUsable, load+s.replicaLoad
+				isUsable, load = isUsable && s.canReceive(), load+s.replicaLoad
 			}
 		}
 		if isUsable && keptCount == len(voters) && (best == nil || load < bestLoad) {

@@ -28,6 +28,7 @@ export interface StorageNode {
   state: string;
   live: boolean;
   diskSlow: boolean;
+  diskFull: boolean;
   silenceMs: number;
   replicaCount: number;
   leaderCount: number;

@@ -44,6 +44,7 @@ const regionColumns: Column<Region>[] = [
 
 function describeNodeState(node: StorageNode): HTMLElement {
   if (!node.live) return createBadge(`silent for ${formatDuration(node.silenceMs / 1000)}`, "failure");
+  if (node.diskFull) return createBadge("disk nearly full", "warning");
   if (node.diskSlow) return createBadge("slow disk", "warning");
   return createBadge(node.state, node.state === "active" ? "success" : "warning");
 }
