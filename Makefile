@@ -1,4 +1,4 @@
-.PHONY: build test test-go test-typescript test-alternatives lint
+.PHONY: build test test-go test-typescript test-alternatives test-alerts lint
 
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
@@ -20,6 +20,10 @@ test-typescript: node_modules/.package-lock.json
 test-alternatives:
 	go build -C bench/alternatives -o ../../bin/etcd go.etcd.io/etcd/server/v3
 	PATH="$(CURDIR)/bin:$$PATH" go test -C bench/alternatives ./...
+
+# Needs promtool, from Prometheus.
+test-alerts:
+	promtool test rules deploy/prometheus/alerts_test.yml
 
 lint: bin/golangci-lint node_modules/.package-lock.json
 	bin/golangci-lint run

@@ -15,6 +15,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} regions may lose their majority with one more failure. Repair needs a spare node."
+      - alert: ReadsetDiskFilling
+        expr: readset_storage_filesystem_available_bytes / readset_storage_filesystem_size_bytes < 0.2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the disk of {{ $labels.instance }} is free. The node stops when it is full."
+      - alert: ReadsetCompactionsBehind
+        expr: readset_storage_level0_sublevels > 40
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} overlapping tables in level 0. Its writes stall at 200."
       - alert: ReadsetSlowDisk
         expr: histogram_quantile(0.99, rate(readset_storage_sync_seconds_bucket[5m])) > 0.1
         for: 5m
@@ -48,11 +60,14 @@ groups:
         annotations:
           summary: "Pushes of {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99.9."
       - alert: ReadsetFrontierStalled
-        expr: (readset_frontier_lag_seconds > 2) * on (job, instance) group_left (holder) readset_frontier_holder_info
+        # The holder is not a label of the alert, since each change of it would restart the 30 s.
+        expr: readset_frontier_lag_seconds > 2
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "A frontier of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind, held by {{ $labels.holder }}."
+          summary: >-
+            A frontier of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind, held by
+            {{ range printf "readset_frontier_holder_info{instance='%s'}" $labels.instance | query }}{{ .Labels.holder }}{{ end }}.
       - alert: ReadsetSubscriptionsStale
         expr: rate(readset_stale_notices_total[1m]) > 0
         for: 2m
@@ -86,7 +101,10 @@ groups:
         annotations:
           summary: "Mutations on {{ $labels.instance }} end with {{ $labels.code }}."
       - alert: ReadsetRequestsExpired
-        expr: increase(readset_mutation_failures_total{code="request_expired"}[15m]) > 0
+        # The series appears with its first event, which increase() does not count.
+        expr: >-
+          increase(readset_mutation_failures_total{code="request_expired"}[15m]) > 0
+          or (readset_mutation_failures_total{code="request_expired"} unless readset_mutation_failures_total offset 15m)
         labels: { severity: warning }
         annotations:
           summary: "Clients of {{ $labels.instance }} send request ids that are too old to deduplicate. Check their clocks."

@@ -1,0 +1,104 @@
+# Run with `promtool test rules alerts_test.yml`. Each alert must fire for the instance "bad" and not for "good".
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+
+tests:
+  - name: gauges
+    interval: 10s
+    input_series:
+      - { series: 'up{job="readset-storage", instance="bad"}', values: 0x200 }
+      - { series: 'up{job="readset-server", instance="good"}', values: 1x117 0 0 1x80 }
+      - { series: 'readset_storage_under_replicated_regions{instance="bad"}', values: 3x200 }
+      - { series: 'readset_storage_filesystem_available_bytes{instance="bad"}', values: 10x200 }
+      - { series: 'readset_storage_filesystem_available_bytes{instance="good"}', values: 40x200 }
+      - { series: 'readset_storage_filesystem_size_bytes{instance="bad"}', values: 100x200 }
+      - { series: 'readset_storage_filesystem_size_bytes{instance="good"}', values: 100x200 }
+      - { series: 'readset_storage_level0_sublevels{instance="bad"}', values: 90x200 }
+      - { series: 'readset_storage_level0_sublevels{instance="good"}', values: 8x200 }
+      - { series: 'process_start_time_seconds{job="readset-server", instance="bad"}', values: 1x20 2x20 3x20 4x140 }
+      - { series: 'process_start_time_seconds{job="readset-server", instance="good"}', values: 1x20 2x180 }
+      - { series: 'readset_storage_leaderless_replicas{instance="bad"}', values: 2x200 }
+      - { series: 'readset_storage_leaderless_replicas{instance="good"}', values: 0x118 2 2 0x80 }
+      - { series: 'readset_storage_frontier_hold_seconds{instance="bad", reason="LOCK"}', values: 0+10x200 }
+      - { series: 'readset_storage_frontier_hold_seconds{instance="good", reason="LOCK"}', values: 0.5x200 }
+      - { series: 'readset_kv_unreachable_nodes{instance="bad"}', values: 1x200 }
+      - { series: 'readset_kv_unreachable_nodes{instance="good"}', values: 0x200 }
+      - { series: 'readset_node_certificate_expiry_timestamp_seconds{instance="bad"}', values: 2000000x200 }
+      - { series: 'readset_node_certificate_expiry_timestamp_seconds{instance="good"}', values: 3000000x200 }
+      - { series: 'process_open_fds{job="readset-server", instance="bad"}', values: 900x200 }
+      - { series: 'process_open_fds{job="readset-server", instance="good"}', values: 500x200 }
+      - { series: 'process_max_fds{job="readset-server", instance="bad"}', values: 1000x200 }
+      - { series: 'process_max_fds{job="readset-server", instance="good"}', values: 1000x200 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="ReadsetNodeDown", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetRegionsUnderReplicated"}', value: 1 }
+          - { labels: '{alertname="ReadsetDiskFilling", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetCompactionsBehind", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetProcessRestarting", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetRegionWithoutMajority", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetLockHeld", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetStorageNodeUnreachable", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetCertificateExpiring", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetOutOfFileDescriptors", instance="bad"}', value: 1 }
+
+  - name: counters and histograms
+    interval: 10s
+    input_series:
+      - { series: 'readset_storage_sync_seconds_bucket{instance="bad", le="0.128"}', values: 0+90x200 }
+      - { series: 'readset_storage_sync_seconds_bucket{instance="bad", le="+Inf"}', values: 0+100x200 }
+      - { series: 'readset_storage_sync_seconds_bucket{instance="good", le="0.004"}', values: 0+100x200 }
+      - { series: 'readset_storage_sync_seconds_bucket{instance="good", le="+Inf"}', values: 0+100x200 }
+      - { series: 'readset_commit_to_push_seconds_bucket{instance="bad", le="4"}', values: 0+99x200 }
+      - { series: 'readset_commit_to_push_seconds_bucket{instance="bad", le="+Inf"}', values: 0+100x200 }
+      - { series: 'readset_commit_to_push_seconds_bucket{instance="good", le="0.064"}', values: 0+100x200 }
+      - { series: 'readset_commit_to_push_seconds_bucket{instance="good", le="+Inf"}', values: 0+100x200 }
+      - { series: 'readset_kv_feed_resets_total{instance="bad"}', values: 0+1x200 }
+      - { series: 'readset_kv_feed_resets_total{instance="good"}', values: 0x100 1x100 }
+      - { series: 'readset_stale_notices_total{instance="bad"}', values: 0+1x200 }
+      - { series: 'readset_stale_notices_total{instance="good"}', values: 0x116 50x80 }
+      - { series: 'readset_overload_refusals_total{instance="bad", kind="mutation"}', values: 0+5x200 }
+      - { series: 'readset_overload_refusals_total{instance="good", kind="mutation"}', values: 0x116 50x80 }
+      - { series: 'readset_storage_refusals_total{instance="bad", code="OVERLOADED"}', values: 0+5x200 }
+      - { series: 'readset_storage_refusals_total{instance="good", code="CONFLICT"}', values: 0+5x200 }
+      - { series: 'readset_mutation_failures_total{instance="bad", code="unavailable"}', values: 0+5x200 }
+      - { series: 'readset_mutation_failures_total{instance="good", code="invalid_arguments"}', values: 0+5x200 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="ReadsetSlowDisk", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetPushesLate", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetFeedResets", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetSubscriptionsStale", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetServerOverloaded", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetStorageOverloaded", instance="bad"}', value: 1 }
+          - { labels: '{alertname="ReadsetMutationsFailing", instance="bad"}', value: 1 }
+
+  - name: the first expired request of a process
+    interval: 10s
+    input_series:
+      - { series: 'readset_mutation_failures_total{instance="bad", code="request_expired"}', values: _x110 1x90 }
+      - { series: 'readset_mutation_failures_total{instance="good", code="request_expired"}', values: 1x200 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="ReadsetRequestsExpired", instance="bad"}', value: 1 }
+
+  - name: a frontier whose holder changes
+    interval: 10s
+    input_series:
+      - { series: 'readset_frontier_lag_seconds{instance="bad"}', values: 5x6 }
+      - { series: 'readset_frontier_lag_seconds{instance="good"}', values: 0.02x6 }
+      - { series: 'readset_frontier_holder_info{instance="bad", holder="region 7"}', values: 1 1 stale _ 1 1 stale }
+      - { series: 'readset_frontier_holder_info{instance="bad", holder="region 9"}', values: _ _ 1 1 stale _ 1 }
+      - { series: 'readset_frontier_holder_info{instance="good", holder="none"}', values: 1x6 }
+    alert_rule_test:
+      - alertname: ReadsetFrontierStalled
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: critical }
+            exp_annotations: { summary: "A frontier of bad is 5s behind, held by region 9." }
