@@ -1,28 +1,32 @@
 // Package certs creates and loads the certificates of a cluster.
 //
-// All members of a cluster present the node certificate to each other, and trust only the cluster's
-// own authority. The HTTPS certificate identifies hosts to clients, and is not accepted as a node.
+// The members of a cluster present node certificates to each other, and accept those that the cluster's
+// own authority has signed and not revoked. An HTTPS certificate identifies hosts to clients, and is not
+// accepted as a node.
 package certs
 
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 )
 
-// The files of a certificate directory. Only Create reads AuthorityKeyFile.
+// The files of a certificate directory. Only the authority's own has AuthorityKeyFile and IssuedFile.
 const (
 	AuthorityCertificateFile = "ca.crt"
 	AuthorityKeyFile         = "ca.key"
+	IssuedFile               = "issued.crt"
+	RevocationFile           = "ca.crl"
 	NodeCertificateFile      = "node.crt"
 	NodeKeyFile              = "node.key"
 	HTTPSCertificateFile     = "https.crt"
 	HTTPSKeyFile             = "https.key"
 )
 
-// nodeName is the only name in the node certificate, so nodes can change address without a new one.
+// nodeName is the only DNS name in every node certificate, so nodes can change address without a new one.
 const nodeName = "node.readset.invalid"
 
 // LoadNodeConfig returns the mutual TLS configuration of both ends of a node connection.
@@ -40,8 +44,13 @@ func LoadNodeConfig(directory string) (*tls.Config, error) {
 	if !authorities.AppendCertsFromPEM(authorityPEM) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", authorityPath)
 	}
-	// An expired or foreign certificate is reported here, and not by every peer.
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: nodeName, Roots: authorities}); err != nil {
+	revoked, err := loadRevocationList(directory)
+	if err != nil {
+		return nil, err
+	}
+	// An expired, foreign or revoked certificate is reported here, and not by every peer.
+	_, err = certificate.Leaf.Verify(x509.VerifyOptions{DNSName: nodeName, Roots: authorities})
+	if err = errors.Join(err, checkNotRevoked(certificate.Leaf, revoked)); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, NodeCertificateFile), err)
 	}
 	return &tls.Config{
@@ -51,6 +60,8 @@ func LoadNodeConfig(directory string) (*tls.Config, error) {
 		RootCAs:      authorities,
 		ClientCAs:    authorities,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
+		// Unlike VerifyPeerCertificate, this also runs for a resumed session.
+		VerifyConnection: func(state tls.ConnectionState) error { return checkNotRevoked(state.PeerCertificates[0], revoked) },
 		// Peers read whole frames, so small first records would only add system calls.
 		DynamicRecordSizingDisabled: true,
 	}, nil

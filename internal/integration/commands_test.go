@@ -146,7 +146,7 @@ func TestClusterInitWithMutualTLS(t *testing.T) {
 	t.Parallel()
 	certsDirectory, foreignDirectory, addresses := t.TempDir(), t.TempDir(), chooseAddresses(t, 3)
 	for _, directory := range []string{certsDirectory, foreignDirectory} {
-		_, err := runCommand(t, "certs", "create", directory)
+		_, err := runCommand(t, "certs", "create", directory, "a.example.com", "b.example.com")
 		require.NoError(t, err)
 	}
 	connection := []string{"--join", strings.Join(addresses, ","), "--certs-dir", certsDirectory}
@@ -154,17 +154,19 @@ func TestClusterInitWithMutualTLS(t *testing.T) {
 		_, err := runCommand(t, append(arguments, connection...)...)
 		return err
 	}
-	startNode := func(address string) {
-		startCommand(t, append(getCommand(t, "storage", "--listen", address, "--data-dir", t.TempDir()), connection...)...)
+	startNode := func(address, machine string) {
+		startCommand(t, getCommand(t, "storage", "--listen", address, "--data-dir", t.TempDir(),
+			"--join", strings.Join(addresses, ","), "--certs-dir", filepath.Join(certsDirectory, machine))...)
+		require.NoFileExists(t, filepath.Join(certsDirectory, machine, "ca.key"))
 	}
-	startNode(addresses[0])
-	startNode(addresses[1])
+	startNode(addresses[0], "a.example.com")
+	startNode(addresses[1], "b.example.com")
 	require.ErrorContains(t, runAdmin("cluster", "init", "--timeout", "1s"), "did not answer")
 	require.ErrorContains(t, runAdmin("status", "--timeout", "300ms"), "no member of an initialized cluster answered")
 
-	_, err := runCommand(t, "certs", "create", certsDirectory) // renewed certificates work with the old ones
+	_, err := runCommand(t, "certs", "create", certsDirectory, "c.example.com") // later certificates work with the earlier ones
 	require.NoError(t, err)
-	startNode(addresses[2])
+	startNode(addresses[2], "c.example.com")
 	require.NoError(t, runAdmin("cluster", "init"))
 	require.ErrorContains(t, runAdmin("cluster", "init"), "already initialized")
 	require.NoError(t, runAdmin("status"))
@@ -216,6 +218,8 @@ func TestInvalidCommandsFail(t *testing.T) {
 		"region split 2 --key 03 --join " + address:    "give one of",
 		"backup s3://bucket/prefix --join " + address:  "needs --s3-endpoint",
 		"certs create " + directory + " --hosts a.b:1": "without a scheme or port",
+		"certs create " + directory + " ../other":      "must be a DNS name",
+		"certs revoke " + directory + "/absent a":      "load ca.crt and ca.key",
 
 		"cluster up --storage-nodes 0 --data-dir " + directory: "--storage-nodes must be at least 1",
 

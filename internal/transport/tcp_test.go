@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -216,6 +217,37 @@ func TestNodePortRefusesCallersWithoutTheNodeCertificate(t *testing.T) {
 	}
 	startProcess(t, Options{TLS: config}).Send(node.GetAddress(), newEnvelope(7, 1))
 	require.EqualValues(t, 7, node.receive(t).envelope.Sequence)
+}
+
+func TestRevokedCertificateIsRefusedInBothDirections(t *testing.T) {
+	directory := t.TempDir()
+	createMachine := func(name string) *tls.Config {
+		require.NoError(t, certs.CreateForMachine(directory, name, nil, time.Hour))
+		config, err := certs.LoadNodeConfig(filepath.Join(directory, name))
+		require.NoError(t, err)
+		return config
+	}
+	createMachine("good")
+	revokedConfigs := []*tls.Config{createMachine("leaked"), createMachine("leaked")} // before and after a renewal
+	count, err := certs.Revoke(directory, "leaked")
+	require.NoError(t, err)
+	require.Equal(t, 2, count)
+	_, err = certs.LoadNodeConfig(filepath.Join(directory, "leaked"))
+	require.ErrorContains(t, err, "the node certificate of leaked is revoked")
+
+	config, err := certs.LoadNodeConfig(filepath.Join(directory, "good"))
+	require.NoError(t, err)
+	node := startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0"), TLS: config})
+	for _, revokedConfig := range revokedConfigs {
+		peer := startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0"), TLS: revokedConfig})
+		peer.sendUntil(t, node.GetAddress(), func() bool { return peer.GetDialError(node.GetAddress()) != nil })
+		node.sendUntil(t, peer.GetAddress(), func() bool { return node.GetDialError(peer.GetAddress()) != nil })
+		require.ErrorContains(t, node.GetDialError(peer.GetAddress()), "is revoked")
+		require.Empty(t, node.deliveries)
+		require.Empty(t, peer.deliveries)
+	}
+	startProcess(t, Options{TLS: createMachine("leaked")}).Send(node.GetAddress(), newEnvelope(7, 1))
+	require.EqualValues(t, 7, node.receive(t).envelope.Sequence, "a later certificate of the same machine")
 }
 
 func FuzzReadConnection(f *testing.F) {
