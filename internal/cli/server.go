@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
-	"github.com/readset/readset/internal/hugepage"
+	"github.com/readset/readset/internal/process"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/dashboard"
@@ -118,7 +118,7 @@ func newServerCommand(options Options) *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(serverGCPercent)
 			}
-			go hugepage.AdviseHeap(command.Context())
+			process.Tune(command.Context())
 			store, err := storage.connect(command, config.Registry)
 			if err != nil {
 				return err

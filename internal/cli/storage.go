@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/certs"
-	"github.com/readset/readset/internal/hugepage"
+	"github.com/readset/readset/internal/process"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/storage/daemon"
 	"github.com/readset/readset/internal/storage/engine"
@@ -61,7 +61,7 @@ func newStorageCommand() *cobra.Command {
 	flags.Var(&s.snapshotRate, "snapshot-rate", "bytes per second of the snapshots that repair and balance replicas (default 32 MiB)")
 	flags.DurationVar(&s.node.Tuning.VersionRetention, "version-retention", 0, "how long overwritten versions stay readable (default 5m)")
 	flags.DurationVar(&s.node.Tuning.Placement.RepairDelay, "repair-delay", placement.DefaultRepairDelay, "how long a node may be silent before its replicas are rebuilt elsewhere")
-	flags.DurationVar(&s.node.Tuning.BatchInterval, "batch-interval", 0, "how often a busy node commits; shorter lowers latency and costs CPU (default 10ms)")
+	flags.DurationVar(&s.node.Tuning.BatchInterval, "batch-interval", 0, "how often a busy node commits; shorter lowers latency and costs CPU (default 20ms)")
 	flags.DurationVar(&s.node.DrainTimeout, "drain-timeout", 3*time.Second, "how long to spend handing over leaderships at SIGTERM")
 	flags.StringVar(&s.httpAddress, "http-listen", "", "host:port for /metrics, /healthz and /debug/pprof; beyond loopback it is HTTPS and needs --certs-dir")
 	flags.StringVar(&s.adminTokenFile, "admin-token-file", "", "file with the admin token, which /debug/pprof needs (default: READSET_ADMIN_TOKEN)")
@@ -69,7 +69,7 @@ func newStorageCommand() *cobra.Command {
 }
 
 func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err error) {
-	go hugepage.AdviseHeap(ctx)
+	process.Tune(ctx)
 	tuning := &s.node.Tuning
 	tuning.MaxRegionBytes, tuning.SnapshotBytesPerSecond = uint64(s.regionSize), int(s.snapshotRate)
 	if tuning.VersionRetention < 0 || tuning.Placement.RepairDelay < 0 {

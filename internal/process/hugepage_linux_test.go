@@ -1,4 +1,4 @@
-package hugepage
+package process
 
 import (
 	"fmt"
@@ -16,7 +16,7 @@ func TestAdviceFollowsTheGrowingHeap(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no transparent huge pages")
 	}
-	go AdviseHeap(t.Context())
+	go adviseHeap(t.Context())
 	for range 2 {
 		block := make([]byte, 3*arenaBytes)
 		address := reflect.ValueOf(&block[len(block)/2]).Pointer()

@@ -1,4 +1,4 @@
-package hugepage
+package process
 
 import (
 	"context"
@@ -19,9 +19,11 @@ const (
 // heapAnchor is allocated during initialization, so it lies in the first arena. Later ones follow it.
 var heapAnchor = new(int64)
 
-// AdviseHeap asks for huge pages for the heap as it grows, until ctx ends. The advice changes no
-// contents, so it is harmless where it fails or covers other memory.
-func AdviseHeap(ctx context.Context) {
+// adviseHeap asks for transparent huge pages for the heap as it grows, until ctx ends. With small pages
+// each cache miss in a large heap is also a page walk, which a hypervisor makes several times longer, and
+// the kernel's common setting "madvise" gives huge pages only to a process that asks. The advice changes
+// no contents, so it is harmless where it covers other memory.
+func adviseHeap(ctx context.Context) {
 	start := reflect.ValueOf(heapAnchor).Pointer() &^ (arenaBytes - 1)
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()

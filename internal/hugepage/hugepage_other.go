@@ -1,8 +1,0 @@
-//go:build !linux
-
-package hugepage
-
-import "context"
-
-// AdviseHeap does nothing on this system.
-func AdviseHeap(context.Context) {}
