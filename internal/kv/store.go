@@ -33,6 +33,9 @@ type Store interface {
 	// a request, an idle span advances a few times per second. It does not block, and repeated
 	// calls are coalesced.
 	RequestProgress(span Span, to Stamp)
+	// GetBatchDelay returns how long from now commits and requests for stamps next leave for storage, or 0
+	// while they leave at once. Starting one earlier does not make it finish sooner.
+	GetBatchDelay() time.Duration
 }
 
 // Errors of Store. After every error of Commit but ErrOutcomeUnknown and ErrRequestExpired, the

@@ -55,6 +55,7 @@ type Client struct {
 	timer         host.Timer
 	lastRequestID uint64
 	outbox        []outgoingMessage
+	batch         batch
 
 	info              *wire.ClusterInfo // nil until a member of a cluster has answered
 	nextDiscoveryTime time.Duration
@@ -122,7 +123,7 @@ func (c *Client) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 		c.follower.observeStamp(issued)
 		signal.Notify()
 	})
-	c.oracle.Flush(operation.now)
+	c.flushOracle(operation.now)
 	for stamp.Timestamp == 0 {
 		if !operation.waitUntil(host.Forever) {
 			return kv.Stamp{}, operation.newTimeoutError("the timestamp oracle did not answer")
@@ -164,7 +165,9 @@ func (c *Client) queueMessage(address string, message *wire.Message) {
 	if clusterID := c.info.GetClusterId(); message.ClusterId != clusterID {
 		message = &wire.Message{RequestId: message.RequestId, ClusterId: clusterID, Body: message.Body}
 	}
-	c.outbox = append(c.outbox, outgoingMessage{address: address, message: message})
+	if outgoing := (outgoingMessage{address: address, message: message}); !c.deferMessage(outgoing) {
+		c.outbox = append(c.outbox, outgoing)
+	}
 }
 
 // unlockAndFlush releases the mutex, and sends the queued messages.
@@ -189,7 +192,7 @@ func (c *Client) receiveMessages(from string, messages []*wire.Message) {
 	for _, message := range messages {
 		c.receiveMessage(from, message, now)
 	}
-	c.oracle.Flush(now)
+	c.flushOracle(now)
 	c.wakeOnRouteChange()
 	// One update is delivered here, which saves a task switch. The sender's later messages and pings
 	// wait meanwhile, so a backlog, or an update that is likely to be slow, goes to a task of its own.
@@ -206,6 +209,7 @@ func (c *Client) receiveMessages(from string, messages []*wire.Message) {
 func (c *Client) receiveMessage(from string, message *wire.Message, now time.Duration) {
 	switch body := message.Body.(type) {
 	case *wire.Message_FeedFrame:
+		c.batch.observeFrame(body.FeedFrame, now)
 		c.follower.receiveFrame(from, body.FeedFrame, now)
 	case *wire.Message_CatchUpReply:
 		c.follower.receiveCatchUp(message.RequestId, body.CatchUpReply, now)
@@ -254,7 +258,7 @@ func (c *Client) runTick() {
 	c.discoverCluster(now)
 	c.checkReachability()
 	c.follower.runTimers(now)
-	c.oracle.Flush(now)
+	c.flushOracle(now)
 	c.wakeOnRouteChange()
 }
 

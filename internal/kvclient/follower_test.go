@@ -305,7 +305,7 @@ func TestProgressRequestsAreCoalesced(t *testing.T) {
 func TestProgressIsNotRequestedWhileFramesArePeriodic(t *testing.T) {
 	h := newSettledHarness(t)
 	periodic, last := h.cluster.emitFrame(h.cluster.nodes[1]), h.cluster.emitFrame(h.cluster.nodes[1])
-	periodic.IsPeriodic = true
+	periodic.BatchIntervalMicros = 10_000
 	h.follower.receiveFrame("n1", periodic, h.now)
 	h.follower.requestProgress(kv.Span{Start: []byte("e")}, kv.Stamp{Timestamp: h.cluster.clock + 1}, h.now)
 	require.Empty(t, h.inFlight)

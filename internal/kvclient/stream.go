@@ -104,7 +104,7 @@ func (f *follower) applyFrame(stream *stream, frame *wire.FeedFrame, now time.Du
 		stream.restartDelay = 0
 	}
 	stream.hasInitialFrame, stream.bootID, stream.sequence = true, frame.BootId, frame.Sequence
-	stream.isPeriodic = frame.IsPeriodic
+	stream.isPeriodic = frame.BatchIntervalMicros > 0
 	for _, regionID := range frame.WithdrawnRegionIds {
 		f.withdrawRegion(stream, regionID)
 	}

@@ -38,6 +38,7 @@ type Mesh struct {
 	peersByAddress map[string]*peer
 	sequence       uint64
 	tickCount      uint64
+	roundTrip      roundTrip
 	timer          host.Timer
 	isClosed       bool
 }
@@ -180,6 +181,8 @@ func (m *Mesh) processEnvelope(hop *peer, envelope *wire.Envelope) transmission 
 		return m.addressEnvelope(sender, relay, &wire.Envelope{Kind: wire.Envelope_PONG})
 	case envelope.Kind == wire.Envelope_PONG && relay != nil:
 		sender.confirmRelay(relay)
+	case envelope.Kind == wire.Envelope_PONG:
+		m.roundTrip.receivePong(hop, envelope.Echo, m.host.Now())
 	}
 	return transmission{}
 }

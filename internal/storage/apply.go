@@ -12,16 +12,19 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// apply executes a committed entry. Nothing may read the disk before SaveApplied, since a read
-// commits the batch, and a crash could then keep an entry's writes without its index.
+// apply executes a committed entry. A read of the disk commits the batch, so none may come between an
+// entry's writes and SaveApplied, or a crash could keep them without the index. Applying a transaction
+// reads nothing, so a follower saves the index once for a run of them.
 func (r *replica) apply(entry *raftpb.Entry) {
 	switch {
 	case entry.GetType() == raftpb.EntryConfChange:
+		r.state.SaveApplied()
 		r.applyMembership(entry)
 	case len(entry.Data) > 0:
 		r.applyProposal(entry)
 	default:
-		r.state.SaveApplied(entry.GetIndex())
+		r.state.SetApplied(entry.GetIndex())
+		r.state.SaveApplied()
 	}
 	if r.role == raft.StateLeader && r.leader == nil && entry.GetTerm() == r.term {
 		r.startLeader()
@@ -39,8 +42,14 @@ func (r *replica) applyProposal(entry *raftpb.Entry) {
 	if own.command.Term != entry.GetTerm() {
 		panic(fmt.Sprintf("region %d: entry %d has term %d, but was evaluated in term %d", r.regionID, entry.GetIndex(), entry.GetTerm(), own.command.Term))
 	}
+	mayRead := own.onApplied != nil || own.command.GetPrepare() == nil && own.command.GetResolve() == nil
+	if mayRead {
+		r.state.SaveApplied()
+	}
 	value, failure := r.applyCommand(own.command)
-	r.state.SaveApplied(entry.GetIndex())
+	if r.state.SetApplied(entry.GetIndex()); mayRead {
+		r.state.SaveApplied()
+	}
 	if own.command.GetCollect().GetSweep() {
 		r.node.queueSweep(r)
 	}
@@ -84,5 +93,6 @@ func (r *replica) applyMembership(entry *raftpb.Entry) {
 		r.raft.ApplyConfChange(change)
 		r.observeRaft()
 	}
-	r.state.SaveApplied(entry.GetIndex())
+	r.state.SetApplied(entry.GetIndex())
+	r.state.SaveApplied()
 }

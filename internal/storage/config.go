@@ -85,7 +85,7 @@ func (t Tuning) withDefaults() Tuning {
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 256<<10)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
 	t.ResolveInterval = cmp.Or(t.ResolveInterval, 4*time.Millisecond)
-	t.BatchInterval = cmp.Or(t.BatchInterval, 10*time.Millisecond)
+	t.BatchInterval = cmp.Or(t.BatchInterval, 20*time.Millisecond)
 	t.MinOverlapCount = cmp.Or(t.MinOverlapCount, 30)
 	t.HistoryRetention = cmp.Or(t.HistoryRetention, 10*time.Second)
 	t.MaxHistoryBytes = cmp.Or(t.MaxHistoryBytes, 128<<20)

@@ -15,7 +15,8 @@ import (
 type leader struct {
 	*replica
 	// proposals are the commands of this term that are not applied yet, in log order.
-	proposals []proposal
+	proposals       []proposal
+	publishedCommit publishedCommit
 
 	// transactions hold or await locks, in order of arrival. There are few, so conflicts are found by
 	// comparing with each.
@@ -126,6 +127,7 @@ func (l *leader) propose(command *wire.Command, onApplied func(uint64, *wire.Fai
 		return
 	}
 	l.proposals = append(l.proposals, proposal{command, onApplied})
+	l.publishedCommit.withheldBytes += len(data) + withheldEntryBytes
 	l.markChanged()
 	l.keepTicking()
 }

@@ -29,8 +29,6 @@ const (
 
 // maintenance is a leader's progress in collecting and measuring its region.
 type maintenance struct {
-	appliedIndex uint64 // at the previous visit
-
 	collectTime         time.Duration
 	collectAttemptCount int
 	// resolvedIDs are the commits that every participant has confirmed since the last collection.
@@ -82,18 +80,6 @@ func (n *Node) tickMaintenance() {
 		}
 	}
 	n.advanceSweep()
-}
-
-// repeatCommitIndex wakes a region if a follower has missed its last commit index. An idle region sends
-// nothing else, so that follower would leave entries unapplied, a split perhaps among them.
-func (l *leader) repeatCommitIndex() {
-	isBehind := func(m member) bool {
-		return m.peer != nil && m.isLive() && m.reportedCommit < l.maintenance.appliedIndex
-	}
-	if slices.ContainsFunc(l.members, isBehind) {
-		l.sendHeartbeats()
-	}
-	l.maintenance.appliedIndex = l.getAppliedIndex()
 }
 
 // collectOutcomes drops the records of old transactions. A commit's outcome may go only when no

@@ -125,7 +125,10 @@ func (n *Node) call(addresses []string, request *wire.Message, onAnswer func(*wi
 }
 
 func (n *Node) receiveAnswer(from string, answer *wire.Message) {
-	n.observeStamp(answer.GetTimestamps().GetNewest().ToKV())
+	if timestamps := answer.GetTimestamps(); timestamps != nil {
+		n.observeStamp(timestamps.Newest.ToKV())
+		n.pacer.schedule.ObserveClock(timestamps.ClockMicros, n.now)
+	}
 	if n.oracle.Receive(from, answer) || answer.GetFailure() != nil {
 		return
 	}

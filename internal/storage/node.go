@@ -83,6 +83,7 @@ func Start(config Config) (node *Node, err error) {
 		metrics: newMetrics(config.Registerer), wakeLoop: config.Host.NewSignal(), tasksEnded: config.Host.NewSignal(),
 		pacer: pacer{sleeper: config.Host.NewSignal()}, now: config.Host.Now(), disk: disk.New(config.Engine), taskCount: 1,
 	}
+	n.pacer.schedule.Interval = n.tuning.BatchInterval
 	if n.identity, err = peer.OpenIdentity(n.disk, n.newRandomID); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}

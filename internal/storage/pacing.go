@@ -3,6 +3,7 @@ package storage
 import (
 	"time"
 
+	"github.com/readset/readset/internal/batching"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/txn"
@@ -13,8 +14,6 @@ const (
 	// A node paces its commits while Tuning.MinOverlapCount transactions per pacingWindow arrive during
 	// another's commit. A caller that waits for each of its commits never causes that.
 	pacingWindow = 200 * time.Millisecond
-	// fullBatchSize is the number of prepares beyond which waiting for more saves little.
-	fullBatchSize = 48
 	// turnsPerBatch divides the batch interval into the shortest time between two turns of a busy loop.
 	turnsPerBatch = 12
 )
@@ -25,27 +24,32 @@ const (
 // appends and the round's probe to each peer, one sync covers them, and one frame takes the commits to
 // each server.
 //
-// Batches start at multiples of Tuning.BatchInterval on the wall clock, so nodes with synchronized
-// clocks share each other's syncs, and the oracle answers them together. Each then resolves the newest
-// stamp of all their batches, so a server gets a commit and every frontier that it needs for it at the
-// same time. Wrong clocks cost only that sharing.
-//
-// Callers that each wait for their last commit all return right after a batch, and nothing more would
-// come. So a batch starts early if it reaches the usual size in the first half of the interval.
+// All nodes start their batches together, so they share each other's syncs, and the oracle answers them
+// together. Each then resolves the newest stamp of all their batches, so a server gets a commit and
+// every frontier that it needs for it at the same time.
 type pacer struct {
-	isPacing       bool
-	sleeper        host.Signal // never notified
-	batchStartTime time.Duration
-	nextBatchTime  time.Duration
-	isBatchOpen    bool    // a batch has started in this turn
-	isEarly        bool    // the last batch started before its time
-	meanBatchSize  float64 // in prepares
+	isPacing    bool
+	schedule    batching.Schedule
+	sleeper     host.Signal // never notified
+	isBatchOpen bool        // a batch has started in this turn
+	isEarly     bool        // the last batch started before its time
+
+	// resolves wait for the timestamps of their batch, to share its appends and its sync.
+	resolves    []waitingResolve
+	resolveTime time.Duration // of the first
+	// syncTime delays the sync of a batch's own entries until those of the peers have arrived.
+	syncTime time.Duration
 
 	overlapCount int
 	lastID       txn.ID
 	// unappliedCount is the number of commands proposed since batchNumber last rose and not yet applied.
 	batchNumber    uint64
 	unappliedCount int
+}
+
+type waitingResolve struct {
+	to      requester
+	resolve *wire.Resolve
 }
 
 // deferredInbox holds the messages that wait for the next batch. Node.mutex guards it.
@@ -81,29 +85,36 @@ func (d *deferredInbox) deferEvent(e event) (isDeferred, mustWake bool) {
 			return false, true
 		}
 	}
-	mustWake = d.prepareCount < d.wakeCount && prepareCount >= d.wakeCount || prepareCount >= fullBatchSize
+	mustWake = prepareCount >= d.wakeCount
 	d.events, d.prepareCount = append(d.events, e), prepareCount
 	return true, mustWake
 }
 
 // takeBatch starts a batch if one is due, and appends its events. The caller holds Node.mutex.
 func (n *Node) takeBatch(events []event) []event {
-	p, d, interval := &n.pacer, &n.deferred, n.tuning.BatchInterval
-	isFull := d.prepareCount >= fullBatchSize || d.prepareCount >= d.wakeCount && n.now-p.batchStartTime < interval/2
+	p, d := &n.pacer, &n.deferred
+	isEarly := n.now < p.schedule.GetNextTime()
 	d.isEnabled = p.isPacing
-	if p.isPacing && n.now < p.nextBatchTime && !isFull {
-		return events
+	if !p.isPacing || !isEarly || d.prepareCount >= p.schedule.GetEarlySize(n.now) {
+		events = append(events, d.events...)
+		if p.isPacing {
+			p.schedule.Start(d.prepareCount, n.now)
+			p.isBatchOpen, p.isEarly = true, isEarly
+			p.forgetProposals()
+		}
+		clear(d.events)
+		d.events, d.prepareCount = d.events[:0], 0
 	}
-	events = append(events, d.events...)
-	if p.isPacing {
-		p.meanBatchSize += (float64(d.prepareCount) - p.meanBatchSize) / 8
-		p.isBatchOpen, p.batchStartTime, p.isEarly = true, n.now, n.now < p.nextBatchTime
-		p.nextBatchTime = n.now + interval - time.Duration(uint64(n.host.WallClock().UnixNano())%uint64(interval))
-		p.forgetProposals()
-	}
-	clear(d.events)
-	d.events, d.prepareCount, d.wakeCount = d.events[:0], 0, max(2, int(p.meanBatchSize+0.9))
+	d.wakeCount = p.schedule.GetEarlySize(n.now)
 	return events
+}
+
+// getSchedule returns nil while the node commits each transaction as it arrives.
+func (p *pacer) getSchedule() *batching.Schedule {
+	if !p.isPacing {
+		return nil
+	}
+	return &p.schedule
 }
 
 // recordLock notes that a transaction is about to request its timestamp.
@@ -133,6 +144,9 @@ func (p *pacer) forgetProposals() {
 }
 
 func (n *Node) tickPacer() {
+	if n.now-n.pacer.resolveTime > n.tuning.BatchInterval {
+		n.releaseResolves() // the oracle has stalled
+	}
 	if p := &n.pacer; n.isDue(pacingWindow) {
 		if !p.isPacing {
 			p.forgetProposals()
@@ -149,20 +163,49 @@ func (n *Node) tickPacer() {
 func (n *Node) pauseAfterTurn() {
 	p := &n.pacer
 	if p.isPacing && !p.isEarly && n.oracle.GetPendingCount() == 0 && (n.system == nil || len(n.system.requests) == 0) {
-		p.sleeper.Wait(min(n.now+n.tuning.BatchInterval/turnsPerBatch, p.nextBatchTime) - n.host.Now())
+		p.sleeper.Wait(min(n.now+n.tuning.BatchInterval/turnsPerBatch, p.schedule.GetNextTime()) - n.host.Now())
 	}
 }
 
+func (n *Node) releaseResolves() {
+	for _, waiting := range n.pacer.resolves {
+		n.executeResolve(waiting.to, waiting.resolve)
+	}
+	clear(n.pacer.resolves)
+	n.pacer.resolves = n.pacer.resolves[:0]
+}
+
 func (n *Node) getBatchDeadline() time.Duration {
-	if !n.pacer.isPacing {
+	switch {
+	case n.now < n.pacer.syncTime:
+		return n.pacer.syncTime
+	case !n.pacer.isPacing:
 		return host.Forever
 	}
-	return n.pacer.nextBatchTime
+	return n.pacer.schedule.GetNextTime()
+}
+
+// deferResolve reports whether it has kept a resolve until the batch has its timestamps.
+func (n *Node) deferResolve(to requester, resolve *wire.Resolve) bool {
+	if !n.pacer.isBatchOpen || resolve.GetCommitTimestamp() == 0 {
+		return false
+	}
+	if len(n.pacer.resolves) == 0 {
+		n.pacer.resolveTime = n.now
+	}
+	n.pacer.resolves = append(n.pacer.resolves, waitingResolve{to, resolve})
+	return true
 }
 
 func (n *Node) flushOracle() {
 	if n.pacer.isBatchOpen && n.oracle.GetPendingCount() < maxPendingTimestampCount {
-		n.oracle.Request(func(kv.Stamp) { n.rounds.isBatchReady = true })
+		n.oracle.Request(func(kv.Stamp) {
+			n.rounds.isBatchReady = true
+			n.releaseResolves()
+			if !n.pacer.isEarly {
+				n.pacer.syncTime = n.now + n.tuning.BatchInterval/turnsPerBatch
+			}
+		})
 	}
 	n.oracle.IsBatch, n.pacer.isBatchOpen = n.pacer.isBatchOpen, false
 	n.oracle.Flush(n.now)

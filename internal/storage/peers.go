@@ -32,9 +32,11 @@ type peerLink struct {
 	heartbeatExpiry time.Duration
 	lastProbeTick   int
 	leadCount       int // local leaders that have a voter on the peer
-	// isUrgent sends the outbox in this turn. Otherwise it waits for the next tick or urgent message.
+	// isUrgent sends the outbox in this turn. Otherwise it waits for an urgent message, or for a tick
+	// at which no batch is about to bring one.
 	isUrgent    bool
 	outboxBytes int
+	flushTime   time.Duration
 }
 
 func (n *Node) getPeer(storeID uint64) *peerLink {
@@ -116,7 +118,7 @@ func (n *Node) tickPeers() {
 		if n.now < p.heartbeatExpiry && (n.tickCount-p.lastProbeTick >= peer.HeartbeatTicks || !n.checkVouched()) {
 			n.sendProbe(p)
 		}
-		p.isUrgent = p.isUrgent || p.HasOutbox()
+		p.isUrgent = p.isUrgent || p.HasOutbox() && (!n.pacer.isPacing || n.now-p.flushTime > n.tuning.BatchInterval)
 	}
 }
 
@@ -129,6 +131,6 @@ func (n *Node) flushPeers() {
 }
 
 func (n *Node) flushPeer(p *peerLink) {
-	p.isUrgent, p.outboxBytes = false, 0
+	p.isUrgent, p.outboxBytes, p.flushTime = false, 0, n.now
 	n.send(p.Address, &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: p.TakeOutbox(n.isSheddingLeaders())}})
 }

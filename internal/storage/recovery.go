@@ -115,6 +115,12 @@ func (n *Node) receiveQueryTransaction(to requester, query *wire.QueryTransactio
 }
 
 func (n *Node) receiveResolve(to requester, resolve *wire.Resolve) {
+	if !n.deferResolve(to, resolve) {
+		n.executeResolve(to, resolve)
+	}
+}
+
+func (n *Node) executeResolve(to requester, resolve *wire.Resolve) {
 	if state := n.findAppliedTransaction(resolve.GetRegionId(), resolve.GetId()); state != nil && state.State != wire.TransactionState_PREPARED {
 		n.replyState(to, state)
 	} else if l := n.findDataLeader(to, resolve.GetRegionId()); l != nil {

@@ -74,6 +74,8 @@ type member struct {
 	acceptedGeneration uint64
 	// reportedCommit is the highest commit index in the peer's responses.
 	reportedCommit uint64
+	// offeredCommit is the commit index in Raft's last append to the peer.
+	offeredCommit uint64
 }
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.IsLive() }
@@ -220,7 +222,25 @@ func (r *replica) hasLiveQuorum() bool { return r.state != nil && r.countLiveVot
 // step passes a message to Raft. Raft fails it only if its sender is no longer a member.
 func (r *replica) step(message *raftpb.Message) {
 	_ = r.raft.Step(message)
-	r.observeRaft()
+	if r.isRoutine(message) {
+		r.markChanged()
+	} else {
+		r.observeRaft()
+	}
+}
+
+// isRoutine reports whether a message leaves Raft's term, role and leader as they are. Reading them allocates.
+func (r *replica) isRoutine(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgStorageApplyResp:
+		return true
+	case raftpb.MsgAppResp, raftpb.MsgStorageAppendResp:
+		return message.GetTerm() == r.term
+	case raftpb.MsgApp:
+		return message.GetTerm() == r.term && message.GetFrom() == r.leaderID
+	default:
+		return false
+	}
 }
 
 // observeRaft follows every call that may change Raft's term or role, before any resulting message
@@ -292,6 +312,7 @@ func (r *replica) processReady() {
 			for _, entry := range message.Entries {
 				r.apply(entry)
 			}
+			r.state.SaveApplied()
 			r.log.ReleaseApplied(r.getAppliedIndex())
 			r.truncateLog()
 			for _, response := range message.Responses {
@@ -322,6 +343,9 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		converted.Entries = append(converted.Entries, raftlog.ToWireEntry(entry))
 		p.outboxBytes += len(entry.Data)
 	}
+	if message.GetType() == raftpb.MsgApp && r.leader != nil && r.leader.withholdCommitIndex(converted) {
+		return
+	}
 	outbox := p.GetOutbox()
 	outbox.RaftMessages = append(outbox.RaftMessages, converted)
 	p.isUrgent = r.isUrgent(message) || p.isUrgent
@@ -330,11 +354,15 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	}
 }
 
-// isUrgent is false for the two messages that only spread the commit index, which no client waits for.
+// isUrgent is false for the messages that only spread the commit index, which no client waits for.
 func (r *replica) isUrgent(message *raftpb.Message) bool {
 	switch {
 	case message.GetType() == raftpb.MsgApp:
 		return len(message.Entries) > 0 || r.heartbeatTicksLeft > 0
+	case message.GetType() == raftpb.MsgHeartbeat:
+		return r.heartbeatTicksLeft > 0
+	case message.GetType() == raftpb.MsgHeartbeatResp:
+		return !r.node.pacer.isPacing
 	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
 		isNew := message.GetIndex() > r.lastAcknowledgedIndex
 		r.lastAcknowledgedIndex = max(r.lastAcknowledgedIndex, message.GetIndex())

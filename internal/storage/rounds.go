@@ -47,7 +47,7 @@ func (n *Node) getRoundDeadline() time.Duration {
 	case r.isBatchReady:
 		return 0
 	case r.isRequested && n.pacer.isPacing:
-		return r.startTime + roundTimeout // the next batch comes sooner, unless the oracle has stalled
+		return r.startTime + n.tuning.BatchInterval + roundTimeout // the next batch comes sooner, unless the oracle has stalled
 	case r.isRequested:
 		return r.startTime + n.tuning.ResolveInterval
 	}
@@ -55,7 +55,7 @@ func (n *Node) getRoundDeadline() time.Duration {
 }
 
 func (n *Node) tickRounds() {
-	if !n.isDue(idleRoundInterval) {
+	if !n.isDue(idleRoundInterval) || n.pacer.isPacing && n.now-n.rounds.startTime < idleRoundInterval {
 		return
 	}
 	if n.rounds.isAwaitingOracle {
@@ -110,7 +110,7 @@ func (n *Node) finishRoundIfDue() {
 			l.prepareFrame(r.stamp.Timestamp)
 		}
 	}
-	n.publisher.Publish(r.stamp, n.pacer.isPacing, n.now)
+	n.publisher.Publish(r.stamp, n.pacer.getSchedule(), n.now)
 	n.metrics.frameCount.Inc()
 }
 

@@ -81,8 +81,11 @@ func (p pendingResponses) deliver() {
 func (n *Node) flushDisk() {
 	s := &n.syncer
 	isPositionSaveDue := s.hasUnsavedPositions && n.now-s.startTime >= positionSaveInterval
-	if s.startedCount > s.finishedCount || !s.hasUnsyncedRaftState && !isPositionSaveDue {
-		n.disk.Flush()
+	if s.startedCount > s.finishedCount || !s.hasUnsyncedRaftState && !isPositionSaveDue || n.now < n.pacer.syncTime {
+		// A busy node leaves its writes for the next sync or read: they cost less in one batch.
+		if !n.pacer.isPacing {
+			n.disk.Flush()
+		}
 		return
 	}
 	n.identity.BeginSync(s.hasUnsyncedRaftState)

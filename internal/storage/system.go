@@ -126,7 +126,7 @@ func (s *systemService) flush() {
 		}
 		newest.Timestamp = s.sequence.GetLast()
 		stamp := &wire.Stamp{Timestamp: first, CatalogVersion: system.CatalogVersion}
-		n.reply(s.requests[0].to, &wire.Message{Body: &wire.Message_Timestamps{Timestamps: &wire.Timestamps{First: stamp, Newest: newest}}})
+		n.reply(s.requests[0].to, &wire.Message{Body: &wire.Message_Timestamps{Timestamps: &wire.Timestamps{First: stamp, Newest: newest, ClockMicros: n.getWallClock()}}})
 		s.requests = s.requests[1:]
 	}
 	s.raiseCeiling(clock)

@@ -22,6 +22,8 @@ const (
 	lockWaitTimeout = 2 * time.Second
 	// maxReservationDuration bounds how long a vanished coordinator's reservation blocks writers.
 	maxReservationDuration = 10 * time.Second
+	// writesPerSeek is how many recent writes can be validated in memory for the cost of one seek on disk.
+	writesPerSeek = 128
 )
 
 // phase is how far a transaction has come at one leader. The order is what makes timestamps
@@ -157,6 +159,10 @@ func (l *leader) hasStaleRead(t *transaction) bool {
 	snapshotTimestamp := t.prepare.Id.GetSnapshotTimestamp()
 	if len(t.Reads) == 0 || l.state.Applied.MaxCommitTimestamp <= snapshotTimestamp {
 		return false
+	}
+	isRead := func(key []byte) bool { return len(t.Reads.FindOverlap(kv.Span{Start: key})) > 0 }
+	if isStale, isKnown := l.history.FindWriteAfter(snapshotTimestamp, writesPerSeek*len(t.Reads), isRead); isKnown {
+		return isStale
 	}
 	isStale, err := mvcc.HasVersionAfter(l.node.disk.Flush(), t.Reads, snapshotTimestamp)
 	disk.Check(err)

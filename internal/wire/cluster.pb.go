@@ -137,7 +137,8 @@ func (x *TimestampsRequest) GetIsBatch() bool {
 type Timestamps struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         *Stamp                 `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
-	Newest        *Stamp                 `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"` // of all that were issued at the same time
+	Newest        *Stamp                 `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`                               // of all that were issued at the same time
+	ClockMicros   uint64                 `protobuf:"varint,3,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"` // the oracle's time of day, by which busy nodes align their batches
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +185,13 @@ func (x *Timestamps) GetNewest() *Stamp {
 		return x.Newest
 	}
 	return nil
+}
+
+func (x *Timestamps) GetClockMicros() uint64 {
+	if x != nil {
+		return x.ClockMicros
+	}
+	return 0
 }
 
 // Bootstrap makes a store that belongs to no cluster the first of a new one, and fails with INVALID
@@ -1359,11 +1367,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11TimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x19\n" +
 	"\bcan_wait\x18\x02 \x01(\bR\acanWait\x12\x19\n" +
-	"\bis_batch\x18\x03 \x01(\bR\aisBatch\"Z\n" +
+	"\bis_batch\x18\x03 \x01(\bR\aisBatch\"}\n" +
 	"\n" +
 	"Timestamps\x12$\n" +
 	"\x05first\x18\x01 \x01(\v2\x0e.readset.StampR\x05first\x12&\n" +
-	"\x06newest\x18\x02 \x01(\v2\x0e.readset.StampR\x06newest\":\n" +
+	"\x06newest\x18\x02 \x01(\v2\x0e.readset.StampR\x06newest\x12!\n" +
+	"\fclock_micros\x18\x03 \x01(\x04R\vclockMicros\":\n" +
 	"\tBootstrap\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"\x14\n" +
 	"\x12ClusterInfoRequest\"\x86\x03\n" +

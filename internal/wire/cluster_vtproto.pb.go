@@ -47,6 +47,7 @@ func (m *Timestamps) CloneVT() *Timestamps {
 	r := new(Timestamps)
 	r.First = m.First.CloneVT()
 	r.Newest = m.Newest.CloneVT()
+	r.ClockMicros = m.ClockMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -589,6 +590,11 @@ func (m *Timestamps) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMicros))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Newest != nil {
 		size, err := m.Newest.MarshalToSizedBufferVT(dAtA[:i])
@@ -1725,6 +1731,9 @@ func (m *Timestamps) SizeVT() (n int) {
 		l = m.Newest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ClockMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2389,6 +2398,25 @@ func (m *Timestamps) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMicros", wireType)
+			}
+			m.ClockMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

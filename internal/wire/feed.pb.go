@@ -145,10 +145,12 @@ type FeedFrame struct {
 	ReleasedHoldIds    []uint64        `protobuf:"varint,7,rep,packed,name=released_hold_ids,json=releasedHoldIds,proto3" json:"released_hold_ids,omitempty"`
 	Holds              []*Hold         `protobuf:"bytes,8,rep,name=holds,proto3" json:"holds,omitempty"`
 	Stamp              *Stamp          `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"` // never falls within a boot; its timestamp is 0 before the node has seen one
-	// The node sends a frame with a fresh stamp for every batch, so a request for progress gains nothing.
-	IsPeriodic    bool `protobuf:"varint,10,opt,name=is_periodic,json=isPeriodic,proto3" json:"is_periodic,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set while the node commits in batches. It then sends a frame with a fresh stamp for each, so a
+	// request for progress gains nothing.
+	BatchIntervalMicros uint32 `protobuf:"varint,11,opt,name=batch_interval_micros,json=batchIntervalMicros,proto3" json:"batch_interval_micros,omitempty"`
+	OracleClockMicros   uint64 `protobuf:"varint,12,opt,name=oracle_clock_micros,json=oracleClockMicros,proto3" json:"oracle_clock_micros,omitempty"` // the node's estimate; batches start at multiples of their interval
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FeedFrame) Reset() {
@@ -244,11 +246,18 @@ func (x *FeedFrame) GetStamp() *Stamp {
 	return nil
 }
 
-func (x *FeedFrame) GetIsPeriodic() bool {
+func (x *FeedFrame) GetBatchIntervalMicros() uint32 {
 	if x != nil {
-		return x.IsPeriodic
+		return x.BatchIntervalMicros
 	}
-	return false
+	return 0
+}
+
+func (x *FeedFrame) GetOracleClockMicros() uint64 {
+	if x != nil {
+		return x.OracleClockMicros
+	}
+	return 0
 }
 
 // Announcement says that this node leads a region, and that later frames carry all its commits.
@@ -584,7 +593,7 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"FollowFeed\x12\x18\n" +
 	"\arestart\x18\x01 \x01(\bR\arestart\x12*\n" +
-	"\bprogress\x18\x02 \x01(\v2\x0e.readset.StampR\bprogress\"\x91\x03\n" +
+	"\bprogress\x18\x02 \x01(\v2\x0e.readset.StampR\bprogress\"\xd4\x03\n" +
 	"\tFeedFrame\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -595,10 +604,9 @@ const file_feed_proto_rawDesc = "" +
 	"\acommits\x18\x06 \x03(\v2\x0f.readset.CommitR\acommits\x12*\n" +
 	"\x11released_hold_ids\x18\a \x03(\x04R\x0freleasedHoldIds\x12#\n" +
 	"\x05holds\x18\b \x03(\v2\r.readset.HoldR\x05holds\x12$\n" +
-	"\x05stamp\x18\t \x01(\v2\x0e.readset.StampR\x05stamp\x12\x1f\n" +
-	"\vis_periodic\x18\n" +
-	" \x01(\bR\n" +
-	"isPeriodic\"[\n" +
+	"\x05stamp\x18\t \x01(\v2\x0e.readset.StampR\x05stamp\x122\n" +
+	"\x15batch_interval_micros\x18\v \x01(\rR\x13batchIntervalMicros\x12.\n" +
+	"\x13oracle_clock_micros\x18\f \x01(\x04R\x11oracleClockMicros\"[\n" +
 	"\fAnnouncement\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x06region\x18\x02 \x01(\v2\x0f.readset.RegionR\x06region\x12\x12\n" +

@@ -47,7 +47,8 @@ func (m *FeedFrame) CloneVT() *FeedFrame {
 	r.Sequence = m.Sequence
 	r.IsInitial = m.IsInitial
 	r.Stamp = m.Stamp.CloneVT()
-	r.IsPeriodic = m.IsPeriodic
+	r.BatchIntervalMicros = m.BatchIntervalMicros
+	r.OracleClockMicros = m.OracleClockMicros
 	if rhs := m.WithdrawnRegionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -288,15 +289,15 @@ func (m *FeedFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsPeriodic {
+	if m.OracleClockMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OracleClockMicros))
 		i--
-		if m.IsPeriodic {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+		dAtA[i] = 0x60
+	}
+	if m.BatchIntervalMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchIntervalMicros))
 		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x58
 	}
 	if m.Stamp != nil {
 		size, err := m.Stamp.MarshalToSizedBufferVT(dAtA[:i])
@@ -768,8 +769,11 @@ func (m *FeedFrame) SizeVT() (n int) {
 		l = m.Stamp.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsPeriodic {
-		n += 2
+	if m.BatchIntervalMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchIntervalMicros))
+	}
+	if m.OracleClockMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OracleClockMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1363,11 +1367,11 @@ func (m *FeedFrame) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
+		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPeriodic", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchIntervalMicros", wireType)
 			}
-			var v int
+			m.BatchIntervalMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1377,12 +1381,30 @@ func (m *FeedFrame) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.BatchIntervalMicros |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsPeriodic = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OracleClockMicros", wireType)
+			}
+			m.OracleClockMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OracleClockMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

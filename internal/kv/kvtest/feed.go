@@ -2,6 +2,7 @@ package kvtest
 
 import (
 	"slices"
+	"time"
 
 	"github.com/readset/readset/internal/kv"
 )
@@ -54,6 +55,9 @@ func (s *Store) RequestProgress(_ kv.Span, _ kv.Stamp) {
 	defer s.mutex.Unlock()
 	s.publishUpdate(&kv.FeedUpdate{})
 }
+
+// GetBatchDelay implements kv.Store.
+func (*Store) GetBatchDelay() time.Duration { return 0 }
 
 // StallSpan acts like a region without a majority until resume is called: the frontier of span
 // stops, reads of it block and commits that touch it fail. Do not Write to it meanwhile.

@@ -16,9 +16,11 @@ const commitOverhead = 128
 // History holds the recent commits of one replica, in log order.
 type History struct {
 	// floor is at or above every commit of the region that is not in commits.
-	floor     kv.Timestamp
-	commits   []*wire.Commit
-	byteCount int
+	floor   kv.Timestamp
+	commits []*wire.Commit
+	// maxTimestamps holds, for each commit, the highest timestamp up to it in the log.
+	maxTimestamps []kv.Timestamp
+	byteCount     int
 }
 
 // NewHistory starts the history of a replica whose state includes commits up to maxCommitTimestamp.
@@ -36,7 +38,11 @@ func getMemorySize(commit *wire.Commit) int {
 
 // Append records an applied commit.
 func (h *History) Append(commit *wire.Commit) {
-	h.commits = append(h.commits, commit)
+	maxTimestamp := commit.Stamp.Timestamp
+	if count := len(h.commits); count > 0 {
+		maxTimestamp = max(maxTimestamp, h.maxTimestamps[count-1])
+	}
+	h.commits, h.maxTimestamps = append(h.commits, commit), append(h.maxTimestamps, maxTimestamp)
 	h.byteCount += getMemorySize(commit)
 }
 
@@ -48,7 +54,7 @@ func (h *History) Trim(timestamp kv.Timestamp, maxBytes int) {
 	for len(h.commits) > 0 && (h.commits[0].Stamp.Timestamp < timestamp || h.byteCount > maxBytes) {
 		h.floor = max(h.floor, h.commits[0].Stamp.Timestamp)
 		h.byteCount -= getMemorySize(h.commits[0])
-		h.commits[0], h.commits = nil, h.commits[1:]
+		h.commits[0], h.commits, h.maxTimestamps = nil, h.commits[1:], h.maxTimestamps[1:]
 	}
 }
 
@@ -61,6 +67,21 @@ func (h *History) CatchUp(from kv.Timestamp) *wire.CatchUpReply {
 		}
 	}
 	return reply
+}
+
+// FindWriteAfter reports whether a commit above timestamp wrote a key that isMatch accepts. isKnown is
+// false if the history does not reach back that far, or has more than maxWriteCount such writes to check.
+func (h *History) FindWriteAfter(timestamp kv.Timestamp, maxWriteCount int, isMatch func(key []byte) bool) (isFound, isKnown bool) {
+	for index := len(h.commits) - 1; index >= 0 && h.maxTimestamps[index] > timestamp; index-- {
+		commit := h.commits[index]
+		if maxWriteCount -= len(commit.Writes); maxWriteCount < 0 {
+			return false, false
+		}
+		if commit.Stamp.Timestamp > timestamp && slices.ContainsFunc(commit.Writes, func(write *wire.Pair) bool { return isMatch(write.Key) }) {
+			return true, true
+		}
+	}
+	return false, timestamp >= h.floor
 }
 
 // Restrict returns the history of a part of the region, for a split.

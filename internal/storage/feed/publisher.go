@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/batching"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/wire"
 )
@@ -116,12 +117,16 @@ func (p *Publisher) GetHolds() []*wire.Hold {
 	return slices.SortedFunc(maps.Values(p.holds), func(a, b *wire.Hold) int { return cmp.Compare(a.Id, b.Id) })
 }
 
-// Publish sends the next frame. Every announced key must be resolved at stamp, or held.
-func (p *Publisher) Publish(stamp kv.Stamp, isPeriodic bool, now time.Duration) {
+// Publish sends the next frame. Every announced key must be resolved at stamp, or held. batches
+// is nil unless the node commits in batches.
+func (p *Publisher) Publish(stamp kv.Stamp, batches *batching.Schedule, now time.Duration) {
 	p.sequence++
 	p.stamp = stamp
 	frame := p.next
-	frame.BootId, frame.Sequence, frame.Stamp, frame.IsPeriodic = p.bootID, p.sequence, wire.NewStamp(stamp), isPeriodic
+	frame.BootId, frame.Sequence, frame.Stamp = p.bootID, p.sequence, wire.NewStamp(stamp)
+	if batches != nil {
+		frame.BatchIntervalMicros, frame.OracleClockMicros = uint32(batches.Interval.Microseconds()), batches.ReadClock(now)
+	}
 	p.next = &wire.FeedFrame{}
 	p.followers = slices.DeleteFunc(p.followers, func(f follower) bool { return f.expiry < now })
 	for index, f := range p.followers {

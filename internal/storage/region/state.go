@@ -28,6 +28,8 @@ type State struct {
 	System   *wire.SystemState // of the system region only
 	Prepares map[txn.ID]*wire.PreparedTransaction
 	Outcomes map[txn.ID]*wire.TransactionOutcome
+
+	isAppliedUnsaved bool
 }
 
 func newState(d *disk.Disk) *State {
@@ -44,7 +46,8 @@ func Create(d *disk.Disk, stored *wire.RegionState, parent *wire.AppliedState, s
 	s.RegionState = stored
 	s.Applied.MaxCommitTimestamp, s.Applied.MaxRequestMillis = parent.GetMaxCommitTimestamp(), parent.GetMaxRequestMillis()
 	s.saveRegionState()
-	s.SaveApplied(InitialIndex)
+	s.SetApplied(InitialIndex)
+	s.SaveApplied()
 	if system != nil {
 		s.saveSystem(system)
 	}
@@ -82,11 +85,16 @@ func Load(d *disk.Disk, regionID uint64) *State {
 	return s
 }
 
-// SaveApplied records that the entries up to index are applied. Call it before the disk commits
+// SetApplied notes that the entries up to index are applied. Call SaveApplied before the disk commits
 // their writes.
-func (s *State) SaveApplied(index uint64) {
-	s.Applied.Index = index
-	s.disk.Put(keys.GetState(s.Region.Id, keys.AppliedState), s.Applied)
+func (s *State) SetApplied(index uint64) { s.Applied.Index, s.isAppliedUnsaved = index, true }
+
+// SaveApplied writes Applied, if it has changed.
+func (s *State) SaveApplied() {
+	if s.isAppliedUnsaved {
+		s.isAppliedUnsaved = false
+		s.disk.Put(keys.GetState(s.Region.Id, keys.AppliedState), s.Applied)
+	}
 }
 
 func (s *State) saveRegionState() {
