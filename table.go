@@ -1,6 +1,7 @@
 package readset
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/readset/readset/internal/server/codec"
@@ -190,11 +191,11 @@ func (a *tableAccess[Row]) getFields() []value.Value {
 }
 
 func (a *tableAccess[Row]) decode(stored value.Row, target *Row) error {
-	fields := a.getFields()
-	if err := stored.Decode(fields); err != nil {
+	err := a.codec.Decode(stored, target)
+	if err != nil && errors.Is(err, value.ErrCorruptRow) {
 		return a.session.AbortCorrupt(err)
 	}
-	return a.describeError(a.codec.Decode(fields, target))
+	return a.describeError(err)
 }
 
 func (a *tableAccess[Row]) describeError(err error) error {

@@ -62,7 +62,7 @@ func TestCodecMatchesStandardLibraryAndRoundTripsRows(t *testing.T) {
 		require.NoError(t, rows.Encode(&source, stored))
 		require.NoError(t, table.CheckFields(stored))
 		var decoded sample
-		require.NoError(t, rows.Decode(stored, &decoded))
+		require.NoError(t, rows.Decode(value.AppendRow(nil, stored), &decoded))
 		expected, _ := json.Marshal(source)
 		actual, _ := json.Marshal(decoded)
 		require.JSONEq(t, string(expected), string(actual))

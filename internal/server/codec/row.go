@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
-	"unicode/utf8"
 	"unsafe"
 
 	"github.com/readset/readset/internal/server/schema"
@@ -15,17 +15,24 @@ import (
 // RowCodec converts between the struct T and the fields of one table, which are indexed by column id.
 type RowCodec[T any] struct {
 	columns []rowColumn
+	targets []target // by column id
+}
+
+// target is where Decode stores a column. Its codec is nil if T has no such field.
+type target struct {
+	offset uintptr
+	kind   reflect.Kind // of codec, which saves a load per field
+	codec  *Codec
 }
 
 type rowColumn struct {
 	field
-	id   int
-	kind reflect.Kind // of field.codec, which saves a load per field
+	id int
 }
 
 // BindTable matches the fields of T to columns by name.
 func (t Typed[T]) BindTable(table *schema.Table) (*RowCodec[T], error) {
-	bound := &RowCodec[T]{}
+	bound := &RowCodec[T]{targets: make([]target, len(table.Columns))}
 	for _, member := range t.fields {
 		column := table.FindColumn(member.name)
 		if column == nil {
@@ -33,25 +40,38 @@ func (t Typed[T]) BindTable(table *schema.Table) (*RowCodec[T], error) {
 		}
 		// An empty generated key asks for a new one.
 		member.isOmitEmpty = member.isOmitEmpty || member.name == schema.GeneratedKeyField
-		bound.columns = append(bound.columns, rowColumn{field: member, id: column.ID, kind: member.codec.kind})
+		bound.columns = append(bound.columns, rowColumn{field: member, id: column.ID})
+		bound.targets[column.ID] = target{member.offset, member.codec.kind, member.codec}
 	}
 	return bound, nil
 }
 
-// Decode sets the fields of *target, which must be zero.
-func (r *RowCodec[T]) Decode(fields []value.Value, target *T) error {
-	for index := range r.columns {
-		column := &r.columns[index]
-		stored, address := &fields[column.id], unsafe.Add(unsafe.Pointer(target), column.offset)
-		switch {
-		case column.kind == reflect.String && stored.Kind == value.String:
-			*(*string)(address) = stored.Text
-		case column.kind == reflect.Float64 && stored.Kind == value.Number:
-			*(*float64)(address) = stored.Number
-		case stored.Kind != value.Absent:
-			if err := column.codec.store(stored, address); err != nil {
-				return fmt.Errorf("field %q: %w", column.name, err)
-			}
+// Decode sets the fields of *decoded, which must be zero. The error is a value.ErrCorruptRow, or names
+// a field that does not fit its Go type.
+func (r *RowCodec[T]) Decode(row value.Row, decoded *T) error {
+	if err := row.CheckVersion(); err != nil {
+		return err
+	}
+	for id, offset := 0, value.FirstFieldOffset; offset < len(row); id++ {
+		if id == len(r.targets) {
+			return value.ErrCorruptRow
+		}
+		column := &r.targets[id]
+		address := unsafe.Add(unsafe.Pointer(decoded), column.offset)
+		if text, next := row.ReadShortString(offset); next != 0 && column.kind == reflect.String {
+			*(*string)(address), offset = text, next
+			continue
+		}
+		var stored value.Value
+		if offset = row.ReadField(offset, &stored); offset == 0 {
+			return value.ErrCorruptRow
+		}
+		if column.codec == nil || stored.Kind == value.Absent {
+			continue
+		}
+		if err := column.codec.store(&stored, address); err != nil {
+			index := slices.IndexFunc(r.columns, func(other rowColumn) bool { return other.id == id })
+			return fmt.Errorf("field %q: %w", r.columns[index].name, err)
 		}
 	}
 	return nil
@@ -124,27 +144,19 @@ func (c *Codec) store(stored *value.Value, target unsafe.Pointer) error {
 // storePlainStrings decodes the usual list of keys, a JSON array of strings without escapes, into
 // substrings of text. It reports false for any other text.
 func storePlainStrings(text string, target *[]string) bool {
-	text, hasStart := strings.CutPrefix(text, `["`)
-	if !hasStart || strings.IndexByte(text, '\\') >= 0 || !utf8.ValidString(text) {
-		return false
-	}
-	// Without escapes, each quote starts or ends a string.
-	elements := make([]string, 0, strings.Count(text, `"`)/2+1)
-	for {
-		end := strings.IndexByte(text, '"')
-		if end < 0 {
+	elements := make([]string, 0, strings.Count(text, ",")+1)
+	for separator := byte('['); text != "]" || separator == '['; separator = ',' {
+		if len(text) == 0 || text[0] != separator {
 			return false
 		}
-		elements, text = append(elements, text[:end]), text[end+1:]
-		if len(text) < 2 || text[:2] != `,"` {
-			break
+		element, rest, isPlain := value.CutPlainString(text[1:])
+		if !isPlain {
+			return false
 		}
-		text = text[2:]
+		elements, text = append(elements, element), rest
 	}
-	if text == "]" {
-		*target = elements
-	}
-	return text == "]"
+	*target = elements
+	return true
 }
 
 func (c *Codec) load(source unsafe.Pointer) (value.Value, error) {

@@ -40,10 +40,14 @@ func ParseFlatObject(dst []Member, text string) (_ []Member, ok bool) {
 
 // CutPlainString removes a leading JSON string from text, if it is ASCII without escapes.
 func CutPlainString(text string) (content, rest string, ok bool) {
-	if text, ok = strings.CutPrefix(text, `"`); ok {
-		content, rest, ok = strings.Cut(text, `"`)
+	if len(text) == 0 || text[0] != '"' {
+		return "", "", false
 	}
-	return content, rest, ok && isPlain(content)
+	end := 1 + countPlain(text[1:])
+	if end == len(text) || text[end] != '"' {
+		return "", "", false
+	}
+	return text[1:end], text[end+1:], true
 }
 
 func cutScalar(text string) (scalar Value, rest string, ok bool) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -178,25 +179,30 @@ func appendPlainString(dst []byte, text string) []byte {
 }
 
 // isPlain reports whether text is ASCII that JSON writes without an escape sequence.
-func isPlain(text string) bool {
+func isPlain(text string) bool { return countPlain(text) == len(text) }
+
+// countPlain returns the length of the longest prefix of text that is plain.
+func countPlain(text string) int {
 	if len(text) < 8 {
 		for index := range len(text) {
 			if character := text[index]; character < ' ' || character > 0x7f || character == '"' || character == '\\' {
-				return false
+				return index
 			}
 		}
-		return true
+		return len(text)
 	}
-	// A byte's high bit is set if it is not ASCII, or by the borrow if it is below the space, a
-	// quote or a backslash. The last word overlaps the one before it.
-	flag := func(word uint64) uint64 {
-		return word | (word - ones*' ') | (word ^ ones*'"' - ones) | (word ^ ones*'\\' - ones)
+	// The last word overlaps the one before it.
+	for offset, last := 0, len(text)-8; ; offset = min(offset+8, last) {
+		// A byte's high bit is set if it is not ASCII, or by the borrow if it is below the space, a
+		// quote or a backslash. A borrow can mark later bytes wrongly, but not the first.
+		word := loadWord(text[offset:])
+		if flags := (word | (word - ones*' ') | (word ^ ones*'"' - ones) | (word ^ ones*'\\' - ones)) & highBits; flags != 0 {
+			return offset + bits.TrailingZeros64(flags)/8
+		}
+		if offset == last {
+			return len(text)
+		}
 	}
-	flags := flag(loadWord(text[len(text)-8:]))
-	for ; len(text) > 8; text = text[8:] {
-		flags |= flag(loadWord(text))
-	}
-	return flags&highBits == 0
 }
 
 // Masks of the lowest and the highest bit of each byte of a word.

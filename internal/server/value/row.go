@@ -69,16 +69,33 @@ func appendField(dst []byte, field Value) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(field.Text))), field.Text...)
 }
 
-func (r Row) checkVersion() error {
+// FirstFieldOffset is where the fields of a Row start.
+const FirstFieldOffset = 1
+
+// CheckVersion returns an ErrCorruptRow unless the row has the format that this package reads.
+func (r Row) CheckVersion() error {
 	if len(r) > 0 && r[0] == rowFormatVersion {
 		return nil
 	}
+	return r.newVersionError()
+}
+
+func (r Row) newVersionError() error {
 	return fmt.Errorf("%w: format version %x, but this server reads only version %d",
 		ErrCorruptRow, []byte(r[:min(len(r), 1)]), rowFormatVersion)
 }
 
-// readField decodes the field at offset and returns the next offset, or 0 if the row is corrupt.
-func (r Row) readField(offset int, field *Value) int {
+// ReadShortString is the commonest case of ReadField, small enough to be inlined. It returns the next
+// offset, or 0 for any other field.
+func (r Row) ReadShortString(offset int) (text string, next int) {
+	if next = offset + 1 + int(r[offset]) - tagShortString; offset < next && next <= len(r) {
+		return viewAsString(r[offset+1 : next]), next
+	}
+	return "", 0
+}
+
+// ReadField decodes the field at offset and returns the next offset, or 0 if the row is corrupt.
+func (r Row) ReadField(offset int, field *Value) int {
 	tag, payload := r[offset], r[offset+1:]
 	size := 0
 	switch {
@@ -120,12 +137,12 @@ func (r Row) readField(offset int, field *Value) int {
 
 // Get returns one field. It skips the fields before it without copying them.
 func (r Row) Get(columnID int) (Value, error) {
-	if err := r.checkVersion(); err != nil {
+	if err := r.CheckVersion(); err != nil {
 		return Value{}, err
 	}
 	var field Value
-	for id, offset := 0, 1; offset < len(r); id++ {
-		if offset = r.readField(offset, &field); offset == 0 {
+	for id, offset := 0, FirstFieldOffset; offset < len(r); id++ {
+		if offset = r.ReadField(offset, &field); offset == 0 {
 			return Value{}, ErrCorruptRow
 		}
 		if id == columnID {
@@ -137,18 +154,15 @@ func (r Row) Get(columnID int) (Value, error) {
 
 // Decode sets every element of fields, which has one element per column of the table.
 func (r Row) Decode(fields []Value) error {
-	if err := r.checkVersion(); err != nil {
+	if err := r.CheckVersion(); err != nil {
 		return err
 	}
 	id := 0
-	for offset := 1; offset < len(r); id++ {
+	for offset := FirstFieldOffset; offset < len(r); id++ {
 		if id == len(fields) {
 			return ErrCorruptRow
 		}
-		// The commonest case of readField, without its call.
-		if end := offset + 1 + int(r[offset]) - tagShortString; offset < end && end <= len(r) {
-			fields[id], offset = NewString(viewAsString(r[offset+1:end])), end
-		} else if offset = r.readField(offset, &fields[id]); offset == 0 {
+		if offset = r.ReadField(offset, &fields[id]); offset == 0 {
 			return ErrCorruptRow
 		}
 	}
@@ -158,14 +172,14 @@ func (r Row) Decode(fields []Value) error {
 
 // AppendJSON appends the row as an object. labels holds `"name":` for each column id.
 func (r Row) AppendJSON(dst []byte, labels []string) ([]byte, error) {
-	if err := r.checkVersion(); err != nil {
+	if err := r.CheckVersion(); err != nil {
 		return nil, err
 	}
 	dst = append(dst, '{')
 	var field Value
-	for id, offset := 0, 1; offset < len(r); id++ {
+	for id, offset := 0, FirstFieldOffset; offset < len(r); id++ {
 		tag := r[offset]
-		if offset = r.readField(offset, &field); offset == 0 || id == len(labels) {
+		if offset = r.ReadField(offset, &field); offset == 0 || id == len(labels) {
 			return nil, ErrCorruptRow
 		}
 		switch {
