@@ -156,6 +156,46 @@ func (m *model) read(t *rapid.T) {
 	require.Equal(t, NewReadSet(visited), snapshot.GetReadSet())
 }
 
+// replayRun reads points with a previous read set that mostly, but not quite, predicts them.
+func (m *model) replayRun(t *rapid.T) {
+	m.store.afterRead = func() {}
+	at := m.stamps[max(0, len(m.stamps)-1-rapid.IntRange(0, 5).Draw(t, "age"))]
+	random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+	var previous, expected ReadSet
+	var keys [][]byte
+	for range random.IntN(3 * maxLookupCount) {
+		key, choice := formatKey(random.IntN(modelKeyCount)), random.IntN(40)
+		if choice != 0 {
+			previous = previous.appendSpan(kv.Span{Start: key})
+		}
+		if choice != 1 {
+			keys, expected = append(keys, key), expected.appendSpan(kv.Span{Start: key})
+		}
+		if choice == 2 {
+			previous = previous.appendSpan(kv.Span{Start: key, End: kv.GetSuccessor(key)})
+		}
+	}
+	snapshot := m.cache.NewSnapshot()
+	isResolved := len(previous.SkipResolved(m.cache.GetFrontier(), at.Timestamp)) == 0
+	snapshot.Begin(Options{At: at, Timeout: time.Second, Previous: previous, IsPreviousResolved: isResolved})
+	for index, key := range keys {
+		if random.IntN(20) == 0 {
+			require.NoError(t, snapshot.Prefetch(keys[index:index+random.IntN(len(keys)-index)]))
+		}
+		value, err := snapshot.Get(key)
+		require.NoError(t, err)
+		stored, err := m.store.Store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: key}}}, time.Second)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(append(stored[0].Pairs, kv.Pair{})[0].Value, value), "key %s", key)
+	}
+	snapshot.End()
+	require.Equal(t, string(expected), string(snapshot.GetReadSet()))
+	known := slices.AppendSeq(slices.Collect(previous.Spans()), snapshot.GetAddedSpans().Spans())
+	for _, key := range keys {
+		require.True(t, slices.ContainsFunc(known, func(span kv.Span) bool { return span.Contains(key) }), "key %s is neither old nor added", key)
+	}
+}
+
 func (m *model) checkAccounting(t *rapid.T) {
 	c := m.cache
 	c.mutex.Lock()
@@ -182,6 +222,9 @@ func TestSnapshotsMatchStorage(t *testing.T) {
 			actions[rapid.IntRange(0, len(actions)-1).Draw(t, "action")](t)
 			if rapid.IntRange(0, 50).Draw(t, "reset") == 25 {
 				m.reset(t)
+			}
+			if rapid.IntRange(0, 50).Draw(t, "replay") == 25 {
+				m.replayRun(t)
 			}
 			m.checkAccounting(t)
 		}

@@ -17,13 +17,38 @@ type replay struct {
 	// predictions[next:count] belong to the leading spans of unmatched.
 	predictions [maxLookupCount]lookup
 	next, count int
+	// unrecorded is a suffix of the previous read set. The run has repeated its part before unmatched,
+	// which is appended to the new read set in one piece.
+	unrecorded ReadSet
+}
+
+// takeNext advances past the next span, if that is the point key and was a cache hit.
+func (r *replay) takeNext(key []byte) (value []byte, isTaken bool) {
+	if r.next >= r.count {
+		return nil, false
+	}
+	predicted := &r.predictions[r.next]
+	if !predicted.isHit || !bytes.Equal(predicted.key, key) {
+		return nil, false
+	}
+	r.unmatched, r.next = r.unmatched[spanHeaderBytes+len(key):], r.next+1
+	return predicted.value, true
+}
+
+// appendTaken appends the spans that takeNext has passed since the last call.
+func (r *replay) appendTaken(readSet ReadSet) ReadSet {
+	readSet = append(readSet, r.unrecorded[:len(r.unrecorded)-len(r.unmatched)]...)
+	r.unrecorded = r.unmatched
+	return readSet
 }
 
 // matchSpan advances past the span in encoded, if that is among the next ones, and reports whether it is.
+// It follows a call of appendTaken.
 func (r *replay) matchSpan(encoded ReadSet) bool {
 	for rest, skipCount := r.unmatched, 0; len(rest) > 0 && skipCount <= maxSkippedSpanCount; skipCount++ {
 		if bytes.HasPrefix(rest, encoded) {
 			r.unmatched, r.next = rest[len(encoded):], r.next+skipCount+1
+			r.unrecorded = r.unmatched
 			return true
 		}
 		_, rest = rest.SplitFirst()

@@ -103,7 +103,7 @@ func (s *Snapshot) Begin(options Options) {
 	if options.IsQuery {
 		s.level = usedByQuery
 	}
-	s.replay.unmatched, s.replay.next, s.replay.count = options.Previous, 0, 0
+	s.replay.unmatched, s.replay.unrecorded, s.replay.next, s.replay.count = options.Previous, options.Previous, 0, 0
 	s.predictReads()
 }
 
@@ -111,6 +111,7 @@ func (s *Snapshot) Begin(options Options) {
 func (s *Snapshot) End() {
 	s.clearPrefetched()
 	clear(s.replay.predictions[:s.replay.count])
+	s.replay.count = 0
 	s.fetched, s.readAhead, s.options = nil, readAhead{}, Options{}
 }
 
@@ -123,14 +124,17 @@ func (s *Snapshot) clearPrefetched() {
 func (s *Snapshot) Err() error { return s.err }
 
 // GetReadSet returns the spans read so far. It is valid until the next Begin.
-func (s *Snapshot) GetReadSet() ReadSet { return s.readSet }
+func (s *Snapshot) GetReadSet() ReadSet {
+	s.readSet = s.replay.appendTaken(s.readSet)
+	return s.readSet
+}
 
 // GetAddedSpans returns the spans read that are not in Options.Previous, and perhaps some that are.
 func (s *Snapshot) GetAddedSpans() ReadSet { return s.added }
 
 // recordSpan reports whether span is known to be in Options.Previous.
 func (s *Snapshot) recordSpan(span kv.Span) bool {
-	offset := len(s.readSet)
+	offset := len(s.GetReadSet())
 	s.readSet = s.readSet.appendSpan(span)
 	if s.replay.matchSpan(s.readSet[offset:]) {
 		return true
@@ -141,9 +145,23 @@ func (s *Snapshot) recordSpan(span kv.Span) bool {
 
 // Get implements function.Snapshot.
 func (s *Snapshot) Get(key []byte) ([]byte, error) {
+	value, isTaken := s.replay.takeNext(key)
+	if isTaken {
+		s.takePrefetched(key)
+	} else {
+		value = s.findValue(key)
+	}
+	if !s.countPair(key, value) {
+		return nil, s.err
+	}
+	return value, nil
+}
+
+// findValue records key and returns its value, unless it fails the snapshot.
+func (s *Snapshot) findValue(key []byte) []byte {
 	span := kv.Span{Start: key}
 	if !s.checkBounds(span) {
-		return nil, s.err
+		return nil
 	}
 	s.predictReads()
 	isRepeated := s.recordSpan(span)
@@ -155,10 +173,7 @@ func (s *Snapshot) Get(key []byte) ([]byte, error) {
 	if !isFound || !isResolved && !s.isResolved(s.prefetchFrontier, span) {
 		value = s.loadValue(key, isRepeated, isResolved || s.isResolved(s.cache.GetFrontier(), span))
 	}
-	if !s.countPair(key, value) {
-		return nil, s.err
-	}
-	return value, nil
+	return value
 }
 
 func (s *Snapshot) takePrefetched(key []byte) ([]byte, bool) {
@@ -276,7 +291,7 @@ func (s *Snapshot) checkBounds(span kv.Span) bool {
 func (s *Snapshot) countPair(key, value []byte) bool {
 	s.keyCount++
 	s.byteCount += len(key) + len(value)
-	return s.checkLimits()
+	return s.err == nil && (s.keyCount <= maxReadKeyCount && s.byteCount <= maxReadBytes || s.checkLimits())
 }
 
 func (s *Snapshot) checkLimits() bool {
