@@ -41,17 +41,27 @@ func Open(ctx context.Context, urls string, serviceIndex int, cachesRows bool) (
 	if err != nil {
 		return nil, err
 	}
-	response, err := client.Get(ctx, "readiness")
+	s := &Store{client: client, cache: map[string]map[string]cachedRow{}}
+	position, err := s.ReadMinimumPosition(ctx)
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{client: client, startRevision: response.Header.Revision, revision: response.Header.Revision, cache: map[string]map[string]cachedRow{}}
+	s.startRevision, s.revision = int64(position), int64(position)
 	for _, table := range cachedTables {
 		if cachesRows {
 			s.cache[table] = map[string]cachedRow{}
 		}
 	}
 	return s, nil
+}
+
+// ReadMinimumPosition implements service.Store, by a linearizable read.
+func (s *Store) ReadMinimumPosition(ctx context.Context) (uint64, error) {
+	response, err := s.client.Get(ctx, "readiness")
+	if err != nil {
+		return 0, err
+	}
+	return uint64(response.Header.Revision), nil
 }
 
 // FollowChanges implements service.Store. etcd never divides a revision between two responses.

@@ -122,6 +122,9 @@ var mutationStatements = map[string]string{
 	app.LeaveQueue:   "select leave_queue($1)",
 }
 
+// ReadMinimumPosition implements service.Store. Evaluate reads the newest snapshot at any position.
+func (*Store) ReadMinimumPosition(context.Context) (uint64, error) { return 0, nil }
+
 // CanBatch implements service.Store. Each of these functions locks at most one key, of one truck.
 func (*Store) CanBatch(function string) bool {
 	return function == app.RecordCheckpoint || function == app.SetStatus || function == app.CompleteStop

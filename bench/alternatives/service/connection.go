@@ -23,7 +23,7 @@ import (
 
 const (
 	readBufferBytes        = 512
-	heartbeatCheckInterval = 250 * time.Millisecond
+	heartbeatCheckInterval = 100 * time.Millisecond
 	// writeTimeout is how long a client that does not read can delay the writes behind its own.
 	writeTimeout = 5 * time.Second
 	// flushChunkSize is the number of sockets that one goroutine writes in a fan-out.
@@ -46,6 +46,10 @@ type connection struct {
 }
 
 func (s *service) acceptConnection(writer http.ResponseWriter, request *http.Request) {
+	if err := s.waitForEarlierCommits(request.Context()); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	socket, _, _, err := ws.UpgradeHTTP(request, writer)
 	if err != nil {
 		s.Logger.Warn("WebSocket upgrade failed", "error", err)

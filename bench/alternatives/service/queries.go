@@ -2,9 +2,11 @@ package service
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,6 +51,12 @@ func (t *queryTable) countTopics() float64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return float64(len(t.queries) + len(t.dependents))
+}
+
+func (t *queryTable) getPosition() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.position
 }
 
 // subscribe queues the query's last result, if it has one.
@@ -141,6 +149,16 @@ func (t *queryTable) finishRun(q *query, position uint64, value []byte, dependen
 		}
 	}
 	return pending
+}
+
+// waitForEarlierCommits returns when every later run sees the commits acknowledged before the call. The
+// change stream can lag a bulk load, and no rule invalidates a run that missed rows of a constant table.
+func (s *service) waitForEarlierCommits(ctx context.Context) error {
+	position, err := s.Store.ReadMinimumPosition(ctx)
+	for ; err == nil && s.queries.getPosition() < position; err = ctx.Err() {
+		time.Sleep(s.RoundInterval)
+	}
+	return err
 }
 
 func (s *service) newQueryRound() func() error {

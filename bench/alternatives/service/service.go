@@ -33,6 +33,8 @@ type Store interface {
 	// TakeChanges returns a position up to which all commits are visible to Evaluate, and the topics
 	// that were invalidated between the position of the last call and this one.
 	TakeChanges(ctx context.Context) (position uint64, topics []app.Topic, err error)
+	// ReadMinimumPosition returns a position from which Evaluate sees every commit acknowledged so far.
+	ReadMinimumPosition(ctx context.Context) (uint64, error)
 	// Evaluate adds the rows of results, which are all of one Kind, as of position or later.
 	Evaluate(ctx context.Context, position uint64, results []app.Result) error
 	// CanBatch reports whether calls of a mutation function may share a transaction.
