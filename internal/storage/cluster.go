@@ -188,3 +188,13 @@ func (n *Node) newStoreReport() *wire.StoreReport {
 	}
 	return report
 }
+
+func (n *Node) countActiveStores() int {
+	count := 0
+	for _, store := range n.info.Stores {
+		if store.State == wire.StoreRecord_ACTIVE {
+			count++
+		}
+	}
+	return count
+}

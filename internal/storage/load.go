@@ -8,7 +8,6 @@ import (
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (
@@ -67,14 +66,9 @@ func (r *replica) checkLoad() {
 // first requests are recorded there, so after a mass reconnect they carry the whole cluster's commit
 // rate at once, and splitting by load would come too late.
 func (l *leader) splitDefaultAnchors() {
-	span, storeCount := l.state.Region.GetSpan(), 0
+	span, storeCount := l.state.Region.GetSpan(), l.node.countActiveStores()
 	if !span.Overlaps(kv.Span{Start: []byte{kv.RequestPrefix}, End: []byte{kv.RequestPrefix + 1}}) {
 		return
-	}
-	for _, store := range l.node.info.Stores {
-		if store.State == wire.StoreRecord_ACTIVE {
-			storeCount++
-		}
 	}
 	if storeCount < minAnchorSplitStoreCount {
 		return

@@ -128,6 +128,7 @@ func (n *Node) receiveAnswer(from string, answer *wire.Message) {
 	if timestamps := answer.GetTimestamps(); timestamps != nil {
 		n.observeStamp(timestamps.Newest.ToKV())
 		n.pacer.schedule.ObserveClock(timestamps.ClockMicros, n.now)
+		n.pacer.isClusterBusy = timestamps.IsClusterBusy
 	}
 	if n.oracle.Receive(from, answer) || answer.GetFailure() != nil {
 		return

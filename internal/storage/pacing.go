@@ -12,7 +12,8 @@ import (
 
 const (
 	// A node paces its commits while Tuning.MinOverlapCount transactions per pacingWindow arrive during
-	// another's commit. A caller that waits for each of its commits never causes that.
+	// another's commit. A caller that waits for each of its commits never causes that. If half the nodes do, the
+	// others follow, since each of their unbatched commits would cost a busy node a sync and an oracle round.
 	pacingWindow = 200 * time.Millisecond
 	// turnsPerBatch divides the batch interval into the shortest time between two turns of a busy loop.
 	turnsPerBatch = 12
@@ -40,8 +41,9 @@ type pacer struct {
 	// syncTime delays the sync of a batch's own entries until those of the peers have arrived.
 	syncTime time.Duration
 
-	overlapCount int
-	lastID       txn.ID
+	isClusterBusy bool
+	overlapCount  int
+	lastID        txn.ID
 	// unappliedCount is the number of commands proposed since batchNumber last rose and not yet applied.
 	batchNumber    uint64
 	unappliedCount int
@@ -152,7 +154,8 @@ func (n *Node) tickPacer() {
 			p.forgetProposals()
 		}
 		n.rounds.isRequested = n.rounds.isRequested || p.isPacing // followers must learn if frames stop being periodic
-		p.isPacing, p.overlapCount = p.overlapCount >= n.tuning.MinOverlapCount, 0
+		n.oracle.IsBusy, p.overlapCount = p.overlapCount >= n.tuning.MinOverlapCount, 0
+		p.isPacing = n.oracle.IsBusy || p.isClusterBusy
 		n.wakeLoop.Notify() // takeBatch applies the change
 	}
 }

@@ -34,9 +34,11 @@ type systemService struct {
 	// probeTime is when the requests that arrived since the last probes get theirs.
 	probeTime     time.Duration
 	gatheredCount int
-	// busyNodes have sent a batch in this pacingWindow; busyNodeCount is their number in the last.
-	busyNodes     map[string]bool
-	busyNodeCount int
+	// batchingNodes have sent a batch in this pacingWindow, and map to whether they are busy themselves.
+	batchingNodes map[string]bool
+	// Of the last pacingWindow:
+	batchingNodeCount int
+	isClusterBusy     bool
 }
 
 type timestampRequest struct {
@@ -49,7 +51,7 @@ type timestampRequest struct {
 func newSystemService(l *leader) *systemService {
 	return &systemService{
 		leader: l, directory: newDirectory(l), sequence: oracle.NewSequence(l.state.System.Ceiling),
-		probeTime: host.Forever, busyNodes: map[string]bool{},
+		probeTime: host.Forever, batchingNodes: map[string]bool{},
 	}
 }
 
@@ -86,11 +88,11 @@ func (s *systemService) receive(to requester, message *wire.Message) {
 
 func (s *systemService) scheduleProbes(from string, request *wire.TimestampsRequest) {
 	if request.IsBatch {
-		s.busyNodes[from] = true
+		s.batchingNodes[from] = request.IsBusy
 		s.gatheredCount++
 	}
 	delay := time.Duration(0)
-	if (request.IsBatch || request.CanWait && s.node.pacer.isPacing) && s.gatheredCount < s.busyNodeCount {
+	if (request.IsBatch || request.CanWait && s.node.pacer.isPacing) && s.gatheredCount < s.batchingNodeCount {
 		delay = gatherTimeout
 	}
 	s.probeTime = min(s.probeTime, s.node.now+delay)
@@ -126,7 +128,8 @@ func (s *systemService) flush() {
 		}
 		newest.Timestamp = s.sequence.GetLast()
 		stamp := &wire.Stamp{Timestamp: first, CatalogVersion: system.CatalogVersion}
-		n.reply(s.requests[0].to, &wire.Message{Body: &wire.Message_Timestamps{Timestamps: &wire.Timestamps{First: stamp, Newest: newest, ClockMicros: n.getWallClock()}}})
+		answer := &wire.Timestamps{First: stamp, Newest: newest, ClockMicros: n.getWallClock(), IsClusterBusy: s.isClusterBusy}
+		n.reply(s.requests[0].to, &wire.Message{Body: &wire.Message_Timestamps{Timestamps: answer}})
 		s.requests = s.requests[1:]
 	}
 	s.raiseCeiling(clock)
@@ -184,7 +187,13 @@ func (s *systemService) tick() {
 	s.raiseCeiling(s.getQuorumClock())
 	s.directory.tick()
 	if s.node.isDue(pacingWindow) {
-		s.busyNodeCount = len(s.busyNodes)
-		clear(s.busyNodes)
+		busyCount := 0
+		for _, isBusy := range s.batchingNodes {
+			if isBusy {
+				busyCount++
+			}
+		}
+		s.batchingNodeCount, s.isClusterBusy = len(s.batchingNodes), busyCount > 0 && 2*busyCount >= s.node.countActiveStores()
+		clear(s.batchingNodes)
 	}
 }

@@ -79,6 +79,7 @@ type TimestampsRequest struct {
 	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	CanWait       bool                   `protobuf:"varint,2,opt,name=can_wait,json=canWait,proto3" json:"can_wait,omitempty"` // for the next batch of a busy node
 	IsBatch       bool                   `protobuf:"varint,3,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"` // the other busy nodes are about to ask too
+	IsBusy        bool                   `protobuf:"varint,4,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`    // the sender's own load calls for batches
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,11 +135,19 @@ func (x *TimestampsRequest) GetIsBatch() bool {
 	return false
 }
 
+func (x *TimestampsRequest) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
 type Timestamps struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         *Stamp                 `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
-	Newest        *Stamp                 `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`                               // of all that were issued at the same time
-	ClockMicros   uint64                 `protobuf:"varint,3,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"` // the oracle's time of day, by which busy nodes align their batches
+	Newest        *Stamp                 `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`                                       // of all that were issued at the same time
+	ClockMicros   uint64                 `protobuf:"varint,3,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`         // the oracle's time of day, by which busy nodes align their batches
+	IsClusterBusy bool                   `protobuf:"varint,4,opt,name=is_cluster_busy,json=isClusterBusy,proto3" json:"is_cluster_busy,omitempty"` // at least half the stores are busy, so all should commit in batches
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +201,13 @@ func (x *Timestamps) GetClockMicros() uint64 {
 		return x.ClockMicros
 	}
 	return 0
+}
+
+func (x *Timestamps) GetIsClusterBusy() bool {
+	if x != nil {
+		return x.IsClusterBusy
+	}
+	return false
 }
 
 // Bootstrap makes a store that belongs to no cluster the first of a new one, and fails with INVALID
@@ -1363,16 +1379,18 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\areadset\x1a\n" +
 	"data.proto\x1a\n" +
-	"feed.proto\"_\n" +
+	"feed.proto\"x\n" +
 	"\x11TimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x19\n" +
 	"\bcan_wait\x18\x02 \x01(\bR\acanWait\x12\x19\n" +
-	"\bis_batch\x18\x03 \x01(\bR\aisBatch\"}\n" +
+	"\bis_batch\x18\x03 \x01(\bR\aisBatch\x12\x17\n" +
+	"\ais_busy\x18\x04 \x01(\bR\x06isBusy\"\xa5\x01\n" +
 	"\n" +
 	"Timestamps\x12$\n" +
 	"\x05first\x18\x01 \x01(\v2\x0e.readset.StampR\x05first\x12&\n" +
 	"\x06newest\x18\x02 \x01(\v2\x0e.readset.StampR\x06newest\x12!\n" +
-	"\fclock_micros\x18\x03 \x01(\x04R\vclockMicros\":\n" +
+	"\fclock_micros\x18\x03 \x01(\x04R\vclockMicros\x12&\n" +
+	"\x0fis_cluster_busy\x18\x04 \x01(\bR\risClusterBusy\":\n" +
 	"\tBootstrap\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"\x14\n" +
 	"\x12ClusterInfoRequest\"\x86\x03\n" +

@@ -29,6 +29,7 @@ func (m *TimestampsRequest) CloneVT() *TimestampsRequest {
 	r.Count = m.Count
 	r.CanWait = m.CanWait
 	r.IsBatch = m.IsBatch
+	r.IsBusy = m.IsBusy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -48,6 +49,7 @@ func (m *Timestamps) CloneVT() *Timestamps {
 	r.First = m.First.CloneVT()
 	r.Newest = m.Newest.CloneVT()
 	r.ClockMicros = m.ClockMicros
+	r.IsClusterBusy = m.IsClusterBusy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -533,6 +535,16 @@ func (m *TimestampsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBusy {
+		i--
+		if m.IsBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsBatch {
 		i--
 		if m.IsBatch {
@@ -590,6 +602,16 @@ func (m *Timestamps) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsClusterBusy {
+		i--
+		if m.IsClusterBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ClockMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMicros))
@@ -1713,6 +1735,9 @@ func (m *TimestampsRequest) SizeVT() (n int) {
 	if m.IsBatch {
 		n += 2
 	}
+	if m.IsBusy {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1733,6 +1758,9 @@ func (m *Timestamps) SizeVT() (n int) {
 	}
 	if m.ClockMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockMicros))
+	}
+	if m.IsClusterBusy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2275,6 +2303,26 @@ func (m *TimestampsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBatch = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2417,6 +2465,26 @@ func (m *Timestamps) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClusterBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClusterBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,8 @@ type Client struct {
 	CanWait bool
 	// IsBatch lets the oracle wait briefly for the other busy nodes, to answer them together.
 	IsBatch bool
+	// IsBusy tells the oracle that the node would commit in batches even if no other did.
+	IsBusy bool
 
 	send          func(address string, message *wire.Message)
 	newRequestID  func() uint64
@@ -84,7 +86,7 @@ func (c *Client) Flush(now time.Duration) {
 }
 
 func (c *Client) sendRequest(address string) {
-	request := &wire.TimestampsRequest{Count: uint32(len(c.inFlight)), CanWait: c.CanWait, IsBatch: c.IsBatch}
+	request := &wire.TimestampsRequest{Count: uint32(len(c.inFlight)), CanWait: c.CanWait, IsBatch: c.IsBatch, IsBusy: c.IsBusy}
 	c.send(address, &wire.Message{
 		RequestId: c.requestID,
 		ClusterId: c.info.ClusterId,
