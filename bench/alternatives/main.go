@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"os"
@@ -28,11 +27,6 @@ func main() {
 	}
 }
 
-// readCredentials returns the secrets that a run passes to its child processes.
-func readCredentials() target.Credentials {
-	return target.Credentials{AdminToken: os.Getenv("READSET_ADMIN_TOKEN"), JWTSecret: os.Getenv("READSET_JWT_SECRET")}
-}
-
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use: "alternatives", Short: "Run the dispatch benchmark against a hand-built service", SilenceUsage: true, SilenceErrors: true,
@@ -43,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(&cobra.Command{
 		Use: scenario.WorkerCommand, Hidden: true,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return scenario.RunWorker(command.Context(), "", readCredentials().Open)
+			return scenario.RunWorker(command.Context(), "", target.ReadCredentials().Open)
 		},
 	}, &cobra.Command{
 		Use: serviceCommand, Hidden: true,
@@ -67,12 +61,7 @@ func newSystemCommand(name string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if !printsJSON {
-				report.WriteText(command.OutOrStdout())
-			} else if err := json.NewEncoder(command.OutOrStdout()).Encode(report); err != nil {
-				return err
-			}
-			return report.GetFailure()
+			return scenario.PrintReport(command.OutOrStdout(), report, printsJSON)
 		},
 	}
 	flags := command.Flags()

@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,11 +10,6 @@ import (
 	"github.com/readset/readset/internal/bench/scenario"
 	"github.com/readset/readset/internal/bench/target"
 )
-
-// readCredentials takes the secrets from the environment, which other users cannot read.
-func readCredentials() target.Credentials {
-	return target.Credentials{AdminToken: os.Getenv("READSET_ADMIN_TOKEN"), JWTSecret: os.Getenv("READSET_JWT_SECRET")}
-}
 
 // newScenarioCommand returns a command with the flags that all scenarios share. The fields of options
 // hold the defaults that differ between scenarios.
@@ -28,17 +21,12 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 		Long:  summary + ".\n\nThe exit status is 1 if the run breaks a promise or misses a bound. docs/benchmarks.md describes the method.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			options.Credentials, options.Logger = readCredentials(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			options.Credentials, options.Logger = target.ReadCredentials(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			report, err := run(command.Context())
 			if err != nil {
 				return err
 			}
-			if !printsJSON {
-				report.WriteText(command.OutOrStdout())
-			} else if err := json.NewEncoder(command.OutOrStdout()).Encode(report); err != nil {
-				return err
-			}
-			return report.GetFailure()
+			return scenario.PrintReport(command.OutOrStdout(), report, printsJSON)
 		},
 	}
 	flags := command.Flags()
@@ -79,7 +67,7 @@ func newWorkerCommand() *cobra.Command {
 		Short: "Generate part of the load of a run that has --listen-for-workers",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return scenario.RunWorker(command.Context(), coordinatorAddress, readCredentials().Open)
+			return scenario.RunWorker(command.Context(), coordinatorAddress, target.ReadCredentials().Open)
 		},
 	}
 	command.Flags().StringVar(&coordinatorAddress, "coordinator", "", "the run's --listen-for-workers address (default: a parent process on standard input)")

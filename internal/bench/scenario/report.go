@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -24,6 +25,16 @@ type Report interface {
 	WriteText(output io.Writer)
 	// GetFailure returns an error if the run broke a promise or missed a bound.
 	GetFailure() error
+}
+
+// PrintReport writes report as text or as one JSON object, and returns its failure.
+func PrintReport(output io.Writer, report Report, isJSON bool) error {
+	if !isJSON {
+		report.WriteText(output)
+	} else if err := json.NewEncoder(output).Encode(report); err != nil {
+		return err
+	}
+	return report.GetFailure()
 }
 
 // Milliseconds is a duration in a report. JSON has no infinity, so checker.Infinite is the string "Infinity".

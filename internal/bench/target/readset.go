@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,11 @@ const tokenLifetime = 24 * time.Hour
 type Credentials struct {
 	AdminToken string
 	JWTSecret  string // signs the users' tokens with HS256
+}
+
+// ReadCredentials takes the secrets from the environment, which other users cannot read.
+func ReadCredentials() Credentials {
+	return Credentials{AdminToken: os.Getenv("READSET_ADMIN_TOKEN"), JWTSecret: os.Getenv("READSET_JWT_SECRET")}
 }
 
 // readsetSystem reaches readset through its public Go client.

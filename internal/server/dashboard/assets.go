@@ -14,7 +14,7 @@ import (
 	"github.com/readset/readset/internal/server/gateway"
 )
 
-//go:embed web/index.html web/icon.svg web/style.css web/*.ts
+//go:embed web/index.html web/icon.svg web/*.css web/*.ts
 var sources embed.FS
 
 // contentSecurityPolicy lets the page, which holds the admin token, run only its own scripts and
