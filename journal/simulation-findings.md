@@ -23,5 +23,17 @@ a wrong result or a lost write in unmodified code; simulation.md has the evidenc
 
 - Followers start no election while their leader's store is alive. Two bugs above came from a leader replica that
   had stopped leading on a live store. The known causes are fixed, but followers still have no check of their own.
-- `overload` once failed to make the server refuse anything (seed 5583 of the first 10,000). The admission
-  control has been rewritten since, and the cause was not determined.
+
+## An overload that was none
+
+`overload` once failed to make the server refuse anything (seed 5583 at `fd394cb`). A replay that printed the scheduler's load
+showed why. The seed drew four workers, each of which may overrun, and its 1,000 subscribers shared about 90 queries. The oldest
+new subscription waited 935 ms at most, against a refusal threshold of 1 s, and re-runs 398 ms. So the server was right not to refuse.
+One of 200 seeds at `ef8aa18` failed with the same message. The scenario now draws one or two workers; its checks are unchanged.
+
+## The mutation bound of `frozen-follower`
+
+The scenario requires pushes within 200 ms, and was later given a bound of 300 ms for mutations. A second reading found that it only
+adds a check, and that it is below the 400 ms after which a leader gives up on a silent follower. Attempts are not cut short, since the
+scenario has no short timeouts. With the breakage `wait-for-every-follower`, 91 of 100 seeds fail, 74 of them only on that bound. Without
+it, the slowest mutation of 200 seeds took 237 ms.

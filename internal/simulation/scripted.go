@@ -46,7 +46,7 @@ var scriptedScenarios = []scenario{
 	{"faults-while-batching", useBusyNodes, runFaultsWhileBatching},
 	{"herd", useManySubscribers, func(w *world) { w.runNodeFault(choose(w, nodeFaults...), w.chooseNode(), time.Second) }},
 	{"reconnect-storm", useManySubscribers, runReconnectStorm},
-	{"overload", useManySubscribers, runOverload},
+	{"overload", useFewWorkers, runOverload},
 	{"single-node", useSingleNode, runTotalPowerLoss},
 }
 
@@ -81,6 +81,13 @@ func useSingleNode(w *world) { w.config.nodeCount, w.config.replicationFactor = 
 func useManySubscribers(w *world) {
 	w.config.serverCount, w.config.subscriberCount, w.config.maxComputeTime = 1, 1000, 20*time.Microsecond
 	w.config.mutatorCount, w.config.maxThinkTime, w.config.advanceProbability = 2, 200*time.Millisecond, 0.01
+}
+
+// useFewWorkers lets slow queries overload the server. Its subscribers share about 90 queries, and four
+// workers with their overruns can work off that many before any has waited long enough for a refusal.
+func useFewWorkers(w *world) {
+	useManySubscribers(w)
+	w.config.maxWorkerCount = 2
 }
 
 func useSmallLimits(w *world) {

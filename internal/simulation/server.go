@@ -50,7 +50,7 @@ func (s *server) start() {
 	process := s.process
 	catalog := application.Catalog{Compute: func() { w.simulateComputation(process) }}
 	s.scheduler = scheduler.New(scheduler.Config{
-		Host: s.process, Store: store, Cache: s.cache, Catalog: catalog, WorkerCount: choose(w, 1, 2, 4), Logger: logger,
+		Host: s.process, Store: store, Cache: s.cache, Catalog: catalog, WorkerCount: min(choose(w, 1, 2, 4), w.config.maxWorkerCount), Logger: logger,
 	})
 	transactor := mutation.NewTransactor(mutation.Config{Host: s.process, Store: store, Cache: s.cache})
 	s.executor = mutation.NewExecutor(transactor, catalog, s.scheduler.AdmitMutation)

@@ -82,6 +82,7 @@ type config struct {
 	maxThinkTime                              time.Duration // between the mutations of one client
 	advanceProbability                        float64       // that a subscriber asks for a new label after a push
 	maxComputeTime                            time.Duration
+	maxWorkerCount                            int // of each server's scheduler
 	// hasShortTimeouts makes servers abandon some commits, which storage must then recover.
 	hasShortTimeouts     bool
 	zones                []string // of the nodes, in turn
@@ -102,6 +103,7 @@ func (w *world) drawConfig() config {
 		subscriberCount:    choose(w, 4, 10),
 		advanceProbability: choose(w, 0, 0.05, 0.5),
 		maxComputeTime:     choose(w, 0, 100*time.Microsecond, 2*time.Millisecond),
+		maxWorkerCount:     4,
 		hasShortTimeouts:   w.DrawBool(0.5),
 		zones:              choose(w, []string{""}, []string{"a", "b", "c"}),
 	}
