@@ -23,7 +23,6 @@ const (
 	tokenTimeout     = 10 * time.Second
 	minBackoff       = 50 * time.Millisecond
 	maxBackoff       = 3 * time.Second
-	readBufferBytes  = 2 << 10
 	maxResponseBytes = 1 << 30
 	// maxBatchBytes bounds a message that holds several lines.
 	maxBatchBytes = 256 << 10
@@ -121,7 +120,7 @@ func (c *Client) runConnection(urlIndex, nextURLIndex int) error {
 		source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), source)
 	}
 	c.attachConnection(current, token)
-	err = protocol.ReadLines(bufio.NewReaderSize(source, readBufferBytes), ws.StateClientSide, maxResponseBytes, current)
+	err = protocol.ReadLines(source, ws.StateClientSide, maxResponseBytes, current)
 	return c.detachConnection(current, err)
 }
 

@@ -18,6 +18,9 @@ type Store interface {
 	Read(at Stamp, ranges []ReadRange, timeout time.Duration) ([]ReadResult, error)
 	// Commit makes one attempt to commit the transaction.
 	Commit(transaction *Transaction, timeout time.Duration) (CommitResult, error)
+	// StartCommit is Commit without blocking. It calls done once, perhaps before it returns or on a task
+	// that receives from the network, so done must not block.
+	StartCommit(transaction *Transaction, timeout time.Duration, done func(CommitResult, error))
 	// FindRequest returns the result of the request's commit, with IsDuplicate set, or else the zero
 	// value. It waits for an attempt that has its commit timestamp, and writes nothing.
 	FindRequest(request Request, timeout time.Duration) (CommitResult, error)

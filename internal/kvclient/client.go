@@ -68,9 +68,10 @@ type Client struct {
 	isDelivering    bool
 	wasObserverSlow bool // in its last call
 
-	requests       map[uint64]*request // by request id
-	operations     []*operation        // in progress
-	idleOperations []*operation
+	requests        map[uint64]*request // by request id
+	operations      []*operation        // in progress
+	idleOperations  []*operation
+	finishedCommits []*startedCommit // their callers are told once the mutex is released
 }
 
 var _ kv.Store = (*Client)(nil)
@@ -170,10 +171,10 @@ func (c *Client) queueMessage(address string, message *wire.Message) {
 	}
 }
 
-// unlockAndFlush releases the mutex, and sends the queued messages.
+// unlockAndFlush releases the mutex, sends the queued messages, and reports the finished commits.
 func (c *Client) unlockAndFlush() {
-	outbox := c.outbox
-	c.outbox = nil
+	outbox, finishedCommits := c.outbox, c.finishedCommits
+	c.outbox, c.finishedCommits = nil, nil
 	c.mutex.Unlock()
 	slices.SortStableFunc(outbox, func(a, b outgoingMessage) int { return cmp.Compare(a.address, b.address) })
 	var messages []*wire.Message
@@ -183,6 +184,9 @@ func (c *Client) unlockAndFlush() {
 			c.mesh.Send(outgoing.address, messages...)
 			messages = messages[:0]
 		}
+	}
+	for _, finished := range finishedCommits {
+		finished.done(finished.result, nil)
 	}
 }
 
@@ -259,6 +263,7 @@ func (c *Client) runTick() {
 	c.checkReachability()
 	c.follower.runTimers(now)
 	c.flushOracle(now)
+	c.continueLateCommits(now)
 	c.wakeOnRouteChange()
 }
 

@@ -39,6 +39,15 @@ type attempt struct {
 	doubtTime time.Duration
 }
 
+// commit is one call of Commit or StartCommit.
+type commit struct {
+	attempt     // the current one
+	transaction *kv.Transaction
+	byteCount   int
+	anchor      []byte // see findAnchor
+	isSent      bool   // the attempt awaits its outcome
+}
+
 // Commit implements kv.Store. It sends nothing until every participant has a leader, so a region
 // that is down leaves no locks in the others.
 func (c *Client) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
@@ -49,26 +58,39 @@ func (c *Client) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.
 	operation := c.beginOperation(timeout)
 	defer operation.end()
 	c.requireRoutes()
-	anchor, err := operation.findAnchor(&transaction.Request)
-	if err != nil {
-		return kv.CommitResult{}, err
+	current := commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount}
+	return current.run()
+}
+
+func (m *commit) startAttempt() {
+	m.attempt = attempt{operation: m.operation, plan: planTransaction(&m.client.follower.table, m.transaction, m.anchor)}
+	if m.isSent = m.problem == ""; m.isSent {
+		m.sendPrepares(m.transaction, prepareTimeout+time.Duration(m.byteCount)*prepareTimePerByte)
 	}
-	for {
-		current := attempt{operation: operation, plan: planTransaction(&c.follower.table, transaction, anchor)}
+}
+
+// run blocks until the commit has an outcome. Its first attempt may have been sent already.
+func (m *commit) run() (_ kv.CommitResult, err error) {
+	if !m.isSent {
+		if m.anchor, err = m.findAnchor(&m.transaction.Request); err != nil {
+			return kv.CommitResult{}, err
+		}
+		m.startAttempt()
+	}
+	for ; ; m.startAttempt() {
 		wakeTime := host.Forever
-		if current.problem == "" {
-			current.sendPrepares(transaction, prepareTimeout+time.Duration(byteCount)*prepareTimePerByte)
-			result, err := current.awaitOutcome()
-			current.adaptTimeouts()
+		if m.isSent {
+			result, err := m.awaitOutcome()
+			m.adaptTimeouts()
 			if !errors.Is(err, errMisrouted) {
-				current.recordOutcome(transaction, result, err)
+				m.recordOutcome(m.transaction, result, err)
 				return result, err
 			}
-			operation.forgetRequests()
-			current.problem, wakeTime = err.Error(), operation.getRetryTime()
+			m.forgetRequests()
+			m.problem, wakeTime = err.Error(), m.getRetryTime()
 		}
-		if !operation.waitUntil(wakeTime) || operation.now >= operation.deadline {
-			return kv.CommitResult{}, operation.newTimeoutError(current.problem)
+		if !m.waitUntil(wakeTime) || m.now >= m.deadline {
+			return kv.CommitResult{}, m.newTimeoutError(m.problem)
 		}
 	}
 }
@@ -84,18 +106,23 @@ func (c *Client) FindRequest(request kv.Request, timeout time.Duration) (kv.Comm
 	return result, err
 }
 
+// getAnchor is findAnchor without waiting: it also returns nil if the request's home is not known.
+func (c *Client) getAnchor(request *kv.Request) []byte {
+	switch {
+	case request.Hash == [16]byte{}:
+		return nil
+	case request.Home == 0:
+		return []byte{kv.RequestPrefix, request.Hash[0]}
+	}
+	return c.follower.regionStarts[request.Home]
+}
+
 // findAnchor returns the key under which the request is recorded, or nil if there is no request.
 func (o *operation) findAnchor(request *kv.Request) ([]byte, error) {
-	if request.Hash == [16]byte{} {
-		return nil, nil
-	}
-	if request.Home == 0 {
-		return []byte{kv.RequestPrefix, request.Hash[0]}, nil
-	}
-	follower := o.client.follower
-	if anchor := follower.regionStarts[request.Home]; anchor != nil {
+	if anchor := o.client.getAnchor(request); anchor != nil || request.Hash == [16]byte{} {
 		return anchor, nil
 	}
+	follower := o.client.follower
 	// A home exists before its request does, so routes that are resolved at a later stamp include it.
 	// Older routes may only be stale, as while their leader has yet to apply a split.
 	startTimestamp := maxTimestamp

@@ -20,7 +20,8 @@ const (
 type operation struct {
 	client   *Client
 	signal   host.Signal
-	index    int // in Client.operations
+	started  *startedCommit // set while no task runs the operation
+	index    int            // in Client.operations
 	timeout  time.Duration
 	deadline time.Duration
 	now      time.Duration // as of the last wait
@@ -57,18 +58,30 @@ func (c *Client) beginOperation(timeout time.Duration) *operation {
 }
 
 func (o *operation) end() {
+	o.release()
+	o.client.unlockAndFlush()
+}
+
+func (o *operation) release() {
 	c := o.client
 	o.forgetRequests()
 	last := c.operations[len(c.operations)-1]
 	c.operations[o.index], last.index = last, o.index
 	c.operations = c.operations[:len(c.operations)-1]
 	c.idleOperations = append(c.idleOperations, o)
-	c.unlockAndFlush()
+}
+
+func (o *operation) wake() {
+	if o.started != nil {
+		o.started.continueOnTask()
+	} else {
+		o.signal.Notify()
+	}
 }
 
 func (c *Client) wakeOperations() {
 	for _, waiting := range c.operations {
-		waiting.signal.Notify()
+		waiting.wake()
 	}
 }
 
@@ -182,8 +195,11 @@ func (r *request) receiveAnswer(answer *wire.Message) {
 	r.answer = answer
 	state := answer.GetTransactionState().GetState()
 	isExpected := answer.GetFailure() == nil && state != wire.TransactionState_ABORTED && state != wire.TransactionState_DUPLICATE
-	if r.operation.unansweredCount == 0 || !isExpected || !isFirst {
-		r.operation.signal.Notify()
+	switch o := r.operation; {
+	case isExpected && o.unansweredCount == 0 && o.started != nil:
+		o.started.finishIfCommitted()
+	case o.unansweredCount == 0 || !isExpected || !isFirst:
+		o.wake()
 	}
 }
 

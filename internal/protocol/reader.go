@@ -1,76 +1,145 @@
 package protocol
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"io"
-	"sync"
+	"slices"
 
 	"github.com/gobwas/ws"
-	"github.com/gobwas/ws/wsutil"
 )
 
-// Errors of ReadLines.
+// Errors of a LineReader.
 var (
-	ErrMessageTooLarge = wsutil.ErrMessageTooLarge
+	ErrMessageTooLarge = errors.New("the WebSocket message is too large")
 	ErrClosedByPeer    = errors.New("the peer closed the WebSocket")
 )
 
-// maxPooledBytes keeps the buffer of an unusually large message out of the pool.
-const maxPooledBytes = 1 << 20
-
-var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+// readBufferBytes holds a typical update.
+const readBufferBytes = 2 << 10
 
 // LineHandler receives what a peer sends. Arguments are valid only during the call.
 type LineHandler interface {
-	// HandleLine receives one non-empty line. An error ends ReadLines.
+	// HandleLine receives one non-empty line. An error ends the reading.
 	HandleLine(line []byte) error
 	// HandlePing receives the payload that a pong must repeat.
 	HandlePing(payload []byte)
 }
 
-// ReadLines reads WebSocket messages until an error. side is the
-// caller's own side. While it waits, it holds no buffer but that of source.
-func ReadLines(source *bufio.Reader, side ws.State, maxMessageBytes int64, handler LineHandler) error {
-	handleControlFrame := func(header ws.Header, frame io.Reader) error {
-		payload, err := io.ReadAll(frame)
-		if header.OpCode == ws.OpClose {
-			return ErrClosedByPeer
-		}
-		if err == nil && header.OpCode == ws.OpPing {
-			handler.HandlePing(payload)
-		}
-		return err
-	}
-	reader := &wsutil.Reader{Source: source, State: side, MaxMessageSize: maxMessageBytes, OnIntermediate: handleControlFrame}
+// ReadLines reads WebSocket messages from a blocking source until an error. side is the caller's own.
+func ReadLines(source io.Reader, side ws.State, maxMessageBytes int64, handler LineHandler) error {
+	reader, buffer := LineReader{Side: side, MaxMessageBytes: maxMessageBytes}, make([]byte, readBufferBytes)
 	for {
-		header, err := reader.NextFrame()
-		switch {
-		case err != nil:
-		case header.OpCode.IsControl():
-			err = handleControlFrame(header, reader)
-		default:
-			err = readMessage(reader, handler)
-		}
-		if err != nil {
+		if _, err := reader.ReadOnce(source, buffer, handler); err != nil {
 			return err
 		}
 	}
 }
 
-func readMessage(message io.Reader, handler LineHandler) error {
-	buffer := messageBuffers.Get().(*bytes.Buffer)
-	defer func() {
-		if buffer.Cap() <= maxPooledBytes {
-			buffer.Reset()
-			messageBuffers.Put(buffer)
+// LineReader decodes WebSocket messages that arrive in arbitrary pieces. Between messages it holds
+// no buffer.
+type LineReader struct {
+	Side            ws.State // the caller's own
+	MaxMessageBytes int64
+
+	isFragmented bool
+	fragments    []byte // the payloads of the complete frames of an incomplete message
+	partialFrame []byte
+
+	// These are fields so that reading a header does not allocate.
+	headerSource bytes.Reader
+	headerBuffer [ws.MaxHeaderSize]byte
+}
+
+// GetBufferedBytes returns how much of an incomplete message r holds.
+func (r *LineReader) GetBufferedBytes() int { return len(r.fragments) + len(r.partialFrame) }
+
+// ReadOnce makes one read from source, and passes the messages that it completes to handler. buffer is
+// scratch space. After an error of source the caller may try again; any other error is final.
+func (r *LineReader) ReadOnce(source io.Reader, buffer []byte, handler LineHandler) (byteCount int, err error) {
+	data := buffer[:0:len(buffer)]
+	if len(r.partialFrame) > 0 {
+		if len(r.partialFrame) == cap(r.partialFrame) {
+			r.partialFrame = slices.Grow(r.partialFrame, max(len(r.partialFrame), 2*readBufferBytes))
 		}
-	}()
-	if _, err := buffer.ReadFrom(message); err != nil {
-		return err
+		data = r.partialFrame
 	}
-	for line := range bytes.Lines(buffer.Bytes()) {
+	byteCount, readError := source.Read(data[len(data):cap(data)])
+	data = data[:len(data)+byteCount]
+	rest, err := r.decodeFrames(data, handler)
+	switch {
+	case err != nil || len(rest) == 0:
+		r.partialFrame = nil
+	case len(r.partialFrame) > 0 && len(rest) == len(data):
+		r.partialFrame = data
+	default:
+		r.partialFrame = bytes.Clone(rest)
+	}
+	if err != nil {
+		r.fragments = nil
+		return byteCount, err
+	}
+	return byteCount, readError
+}
+
+// decodeFrames returns the incomplete frame at the end of data.
+func (r *LineReader) decodeFrames(data []byte, handler LineHandler) (rest []byte, err error) {
+	for len(data) > 0 {
+		header, payload, err := r.decodeHeader(data)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || err == nil && int64(len(payload)) < header.Length {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		payload, data = payload[:header.Length], payload[header.Length:]
+		if header.Masked {
+			ws.Cipher(payload, header.Mask, 0)
+		}
+		if err := r.handleFrame(header, payload, handler); err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// decodeHeader checks the header at the start of data, and returns the bytes after it.
+func (r *LineReader) decodeHeader(data []byte) (header ws.Header, rest []byte, err error) {
+	r.headerSource.Reset(data)
+	header, err = ws.ReadHeaderBuffer(&r.headerSource, r.headerBuffer[:])
+	rest = data[len(data)-r.headerSource.Len():]
+	r.headerSource.Reset(nil)
+	state := r.Side
+	if r.isFragmented {
+		state = state.Set(ws.StateFragmented)
+	}
+	if err == nil {
+		err = ws.CheckHeader(header, state)
+	}
+	if err == nil && !header.OpCode.IsControl() && header.Length > r.MaxMessageBytes-int64(len(r.fragments)) {
+		err = ErrMessageTooLarge
+	}
+	return header, rest, err
+}
+
+func (r *LineReader) handleFrame(header ws.Header, payload []byte, handler LineHandler) error {
+	switch header.OpCode {
+	case ws.OpClose:
+		return ErrClosedByPeer
+	case ws.OpPing:
+		handler.HandlePing(payload)
+		return nil
+	case ws.OpPong:
+		return nil
+	}
+	if r.isFragmented || !header.Fin {
+		payload = append(r.fragments, payload...)
+	}
+	if r.isFragmented, r.fragments = !header.Fin, nil; r.isFragmented {
+		r.fragments = payload
+		return nil
+	}
+	for line := range bytes.Lines(payload) {
 		if line = bytes.TrimSpace(line); len(line) > 0 {
 			if err := handler.HandleLine(line); err != nil {
 				return err

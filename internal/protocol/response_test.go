@@ -1,10 +1,10 @@
 package protocol
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/json"
 	"testing"
+	"testing/iotest"
 
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
@@ -67,7 +67,7 @@ func compileFrames(frames ...ws.Frame) (stream []byte) {
 
 func readStream(stream []byte, maxMessageBytes int64) (*recordingHandler, error) {
 	handler := &recordingHandler{}
-	return handler, ReadLines(bufio.NewReader(bytes.NewReader(stream)), ws.StateServerSide, maxMessageBytes, handler)
+	return handler, ReadLines(bytes.NewReader(stream), ws.StateServerSide, maxMessageBytes, handler)
 }
 
 var fragmentedStream = compileFrames(
@@ -111,6 +111,9 @@ func FuzzReadLines(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		handler, err := readStream(stream, 64)
 		require.Error(t, err)
+		byteByByte := &recordingHandler{}
+		require.Equal(t, err, ReadLines(iotest.OneByteReader(bytes.NewReader(stream)), ws.StateServerSide, 64, byteByByte))
+		require.Equal(t, handler, byteByByte)
 		for _, line := range handler.lines {
 			require.LessOrEqual(t, len(line), 64)
 		}

@@ -113,6 +113,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Authenticator:     authenticator,
 		OriginPolicy:      originPolicy,
 		CheckReadiness:    s.checkReadiness,
+		GetBatchDelay:     config.Store.GetBatchDelay,
 		HeartbeatInterval: config.HeartbeatInterval,
 		BulkWriteRate:     config.BulkWriteRate,
 		TLSConfig:         config.TLSConfig,

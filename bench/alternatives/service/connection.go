@@ -1,7 +1,6 @@
 package service
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"fmt"
@@ -22,7 +21,6 @@ import (
 )
 
 const (
-	readBufferBytes        = 512
 	heartbeatCheckInterval = 100 * time.Millisecond
 	// writeTimeout is how long a client that does not read can delay the writes behind its own.
 	writeTimeout = 5 * time.Second
@@ -64,7 +62,7 @@ func (c *connection) serve() {
 	})
 	c.service.connections.Store(c, nil)
 	defer c.service.connections.Delete(c)
-	_ = protocol.ReadLines(bufio.NewReaderSize(c.socket, readBufferBytes), ws.StateServerSide, protocol.MaxRequestBytes, c)
+	_ = protocol.ReadLines(c.socket, ws.StateServerSide, protocol.MaxRequestBytes, c)
 	for id := range c.subscriptions {
 		c.unsubscribe(id)
 	}

@@ -174,6 +174,11 @@ func (s *Store) Commit(transaction *kv.Transaction, _ time.Duration) (kv.CommitR
 	return kv.CommitResult{Timestamp: timestamp}, nil
 }
 
+// StartCommit implements kv.Store.
+func (s *Store) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+	s.host.Go(func() { done(s.Commit(transaction, timeout)) })
+}
+
 // FindRequest implements kv.Store.
 func (s *Store) FindRequest(request kv.Request, _ time.Duration) (kv.CommitResult, error) {
 	s.mutex.Lock()

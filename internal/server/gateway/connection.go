@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"bufio"
 	"crypto/tls"
-	"errors"
-	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -20,27 +17,22 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
-// readBufferBytes holds a typical mutation. Longer messages are read into pooled buffers.
-const readBufferBytes = 512
-
-// connection is one WebSocket. One goroutine reads it. It has no goroutine for writing: see
-// flushAndUnlock.
+// connection is one WebSocket. It has no goroutine of its own: see RunJob and flushAndUnlock.
 type connection struct {
-	gateway      *Gateway
-	stream       net.Conn // socket, or TLS above it
-	socket       *socket
-	account      account
-	lastReadTime atomic.Int64 // a time.Duration of Gateway.getTime
-
-	// Only the reading goroutine uses these fields.
-	upload            uploadMeter
-	hasQueuedRefusals bool
+	gateway *Gateway
+	stream  net.Conn // socket, or TLS above it
+	socket  *socket
 
 	mutex sync.Mutex
-	// Only the reading goroutine changes principal, so it reads it without the mutex.
+	output
+	// Only the connection's job changes principal, so it reads it without the mutex.
 	principal     auth.Principal
 	subscriptions map[uint64]*subscription
-	output
+
+	lastReadTime atomic.Int64 // a time.Duration of Gateway.getTime
+	eventCount   atomic.Int64 // see recordEvent
+	account      account
+	input
 }
 
 func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
@@ -69,19 +61,29 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 		}
 		return
 	}
-	c.stream, c.upload = stream, uploadMeter{source: stream, limits: g.limits, holder: &c.account}
+	if err := c.open(stream); err != nil {
+		g.config.Logger.Warn("cannot serve a WebSocket", "error", err)
+		g.limits.release(&c.account, usage{resourceConnections: 1})
+		_ = stream.Close()
+	}
+}
+
+func (c *connection) open(stream net.Conn) error {
+	g := c.gateway
+	c.stream, c.upload = stream, uploadMeter{limits: g.limits, holder: &c.account}
+	c.reader = protocol.LineReader{Side: ws.StateServerSide, MaxMessageBytes: protocol.MaxRequestBytes}
 	if secure, ok := stream.(*tls.Conn); ok {
 		stream = secure.NetConn()
 	}
 	c.socket = stream.(*socket)
-	c.socket.setNonBlocking()
-	// A new goroutine lets net/http free the request's buffers and its grown stack.
-	go c.serve()
-}
-
-func (c *connection) serve() {
-	g := c.gateway
+	if err := c.socket.detach(); err != nil {
+		return err
+	}
 	c.lastReadTime.Store(int64(g.getTime()))
+	c.recordEvent() // holds the job back until the connection is complete
+	if err := g.rounds.addConnection(c); err != nil {
+		return err
+	}
 	// Registering before the hello is written means that a client which has it is told of a drain once.
 	c.mutex.Lock()
 	c.queueResponse(&protocol.Response{Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.timeouts.Heartbeat.Milliseconds()})
@@ -93,40 +95,19 @@ func (c *connection) serve() {
 		c.queueResponse(&protocol.Response{Type: protocol.TypeDrain})
 	}
 	c.flushAndUnlock()
-	err := protocol.ReadLines(bufio.NewReaderSize(c, readBufferBytes), ws.StateServerSide, protocol.MaxRequestBytes, c)
-	c.upload.reset()
+	g.rounds.eventQueue.Add(c)
+	return nil
+}
 
-	failure, isFailure := errors.AsType[*function.Error](err)
-	if errors.Is(err, protocol.ErrMessageTooLarge) {
-		failure, isFailure = function.NewError(function.CodeLimitExceeded, "the message exceeds the limit of %d bytes", protocol.MaxRequestBytes), true
-	}
-	c.mutex.Lock()
-	if isFailure {
-		c.failAndUnlock(failure)
-	} else {
-		c.finishAndUnlock("closed", ws.StatusNormalClosure)
-	}
+// release frees everything that a closing connection holds.
+func (c *connection) release() {
+	g := c.gateway
 	c.closeSubscriptions()
-	if isFailure {
-		// Closing with unread input resets the connection, which may destroy the error line.
-		_ = c.stream.SetReadDeadline(time.Now().Add(closeTimeout))
-		_, _ = io.Copy(io.Discard, c.stream)
-	}
+	c.upload.reset()
+	g.rounds.removeConnection(c)
 	_ = c.stream.Close()
 	g.registry.removeConnection(c)
 	g.limits.release(&c.account, usage{resourceConnections: 1})
-}
-
-// Read writes the refusals of all lines read so far at once, and records that the client is alive.
-func (c *connection) Read(buffer []byte) (int, error) {
-	if c.hasQueuedRefusals {
-		c.hasQueuedRefusals = false
-		c.mutex.Lock()
-		c.flushAndUnlock()
-	}
-	count, err := c.upload.Read(buffer)
-	c.lastReadTime.Store(int64(c.gateway.getTime()))
-	return count, err
 }
 
 // HandlePing implements protocol.LineHandler.
@@ -138,7 +119,6 @@ func (c *connection) HandlePing(payload []byte) {
 
 // HandleLine implements protocol.LineHandler. An error closes the connection.
 func (c *connection) HandleLine(line []byte) error {
-	c.upload.reset()
 	request, failure := decodeRequest(line)
 	isCall := request.Type == protocol.TypeSubscribe || request.Type == protocol.TypeQuery || request.Type == protocol.TypeMutation
 	hasID := request.ID != 0 && request.ID <= protocol.MaxInteger
@@ -190,29 +170,22 @@ func (c *connection) handleCall(request *protocol.Request, failure *function.Err
 		c.gateway.recordOutcome(request.Type, response.Error)
 		c.mutex.Lock()
 		c.queueResponse(&response)
-		c.mutex.Unlock()
-		c.hasQueuedRefusals = true
+		c.queueFlushAndUnlock(inNextRound)
 	}
 	return nil
 }
 
 func (c *connection) startRequest(request *protocol.Request) *function.Error {
-	// Refusing here costs no goroutine, and one write for all the refusals of a message.
-	if request.Type == protocol.TypeMutation {
-		if err := c.gateway.config.Executor.CheckAdmission(); err != nil {
-			return function.ToError(err)
-		}
-	}
 	amount := usage{resourceRequests: 1, resourceArgumentBytes: len(request.Arguments)}
 	if failure := c.gateway.limits.acquire(&c.account, amount); failure != nil {
 		return failure
 	}
-	principal := c.principal
-	c.gateway.requestTasks.start(func() {
-		response := c.gateway.executeRequest(request, principal)
-		response.ID = request.ID
+	c.gateway.rounds.recordRequest(c.gateway.getTime() - time.Duration(c.lastReadTime.Load()))
+	c.gateway.startRequest(request, c.principal, func(response protocol.Response) {
 		c.gateway.limits.release(&c.account, amount)
-		c.sendResponse(&response)
+		c.mutex.Lock()
+		c.queueResponse(&response)
+		c.queueFlushAndUnlock(inNextRound)
 	})
 	return nil
 }
@@ -270,7 +243,7 @@ func (c *connection) advance(id, label uint64) {
 	}
 	s.awaitLabel(label)
 	handle, isBehind := s.binding.handle, s.latestLabel < label
-	c.notify(s, immediately)
+	c.notify(s, inNextRound)
 	if isBehind {
 		handle.Advance()
 	}
@@ -285,6 +258,7 @@ func hasExpired(principal auth.Principal) bool {
 // authenticate moves every subscription to the token's identity. A failure closes the connection,
 // so that requests sent behind a bad token never run under another identity.
 func (c *connection) authenticate(token string) error {
+	c.worker.Release() // an identity provider may have to be asked for its keys
 	principal, err := c.gateway.config.Authenticator.Authenticate(token)
 	if err != nil {
 		return err

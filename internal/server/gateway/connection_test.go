@@ -294,21 +294,19 @@ func fillSocket(t *testing.T, s *testServer, roundCount int) {
 }
 
 func TestSlowReaderSkipsToTheNewestValue(t *testing.T) {
-	for name, adjust := range map[string]func(*Gateway){"plain": func(*Gateway) {}, "TLS": enableTLS} {
-		t.Run(name, func(t *testing.T) {
-			const roundCount = 100
-			s := startServer(t, newStore(), adjust)
-			slow := s.dial()
-			slow.send(formatSubscribe(1, "keys:get", "a"))
-			slow.expect(protocol.TypeResult)
-			fillSocket(t, s, roundCount)
-			resultCount := 1
-			for string(slow.expect(protocol.TypeResult).Value) != formatLargeValue(roundCount-1) {
-				resultCount++
-			}
-			require.Less(t, resultCount, roundCount/2)
-		})
-	}
+	forEachTransport(t, func(t *testing.T, adjust func(*Gateway)) {
+		const roundCount = 100
+		s := startServer(t, newStore(), adjust)
+		slow := s.dial()
+		slow.send(formatSubscribe(1, "keys:get", "a"))
+		slow.expect(protocol.TypeResult)
+		fillSocket(t, s, roundCount)
+		resultCount := 1
+		for string(slow.expect(protocol.TypeResult).Value) != formatLargeValue(roundCount-1) {
+			resultCount++
+		}
+		require.Less(t, resultCount, roundCount/2)
+	})
 }
 
 func TestClientThatStopsReadingIsDropped(t *testing.T) {

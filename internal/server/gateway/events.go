@@ -43,7 +43,7 @@ func (e *eventStream) notify(*subscription, urgency) {
 func (e *eventStream) end(s *subscription, failure *function.Error) {
 	e.finalFailure = failure
 	handle := s.unbind()
-	e.notify(s, immediately)
+	e.notify(s, inNextRound)
 	closeHandles(handle)
 }
 

@@ -115,6 +115,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 	})
 	s.Gateway = New(Config{
 		Scheduler: queries, Executor: executor, Authenticator: authenticator, OriginPolicy: origins,
+		GetBatchDelay:  func() time.Duration { return 0 },
 		CheckReadiness: func() error { return nil }, Registerer: registry, Logger: logger,
 	})
 	s.timeouts.Tick = 10 * time.Millisecond

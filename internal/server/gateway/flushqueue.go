@@ -25,6 +25,7 @@ const (
 // not added again.
 type flushQueue struct {
 	maxWriterCount     int
+	backlogPerWriter   int // the number of waiting connections that justifies one more writer
 	maxImmediatePushes int32
 	limiter            *rate.Limiter
 
@@ -37,7 +38,7 @@ type flushQueue struct {
 func newFlushQueue(writeRate int) *flushQueue {
 	// Repeated writes to a hot row would keep any number of writers busy. The other processors are
 	// left to the commits and pushes of everyone else, while the herd's updates coalesce.
-	q := &flushQueue{maxWriterCount: max(1, runtime.GOMAXPROCS(0)/2), maxImmediatePushes: maxImmediatePushes, limiter: rate.NewLimiter(rate.Inf, 0)}
+	q := &flushQueue{maxWriterCount: max(1, runtime.GOMAXPROCS(0)/2), backlogPerWriter: 256, maxImmediatePushes: maxImmediatePushes, limiter: rate.NewLimiter(rate.Inf, 0)}
 	if writeRate > 0 {
 		q.maxImmediatePushes, q.limiter = pacedBurstSize, rate.NewLimiter(rate.Limit(writeRate), pacedBurstSize)
 	}
@@ -48,7 +49,7 @@ func (q *flushQueue) addConnections(connections ...*connection) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.connections = append(q.connections, connections...)
-	for q.writerCount*flushChunkSize < len(q.connections) && q.writerCount < q.maxWriterCount {
+	for q.writerCount*q.backlogPerWriter < len(q.connections) && q.writerCount < q.maxWriterCount {
 		q.writerCount++
 		go q.flushConnections()
 	}
@@ -74,6 +75,5 @@ func (q *flushQueue) flushConnections() {
 			c.queuedUrgency = 0
 			c.flushAndUnlock()
 		}
-		runtime.Gosched()
 	}
 }

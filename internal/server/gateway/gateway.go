@@ -1,9 +1,9 @@
 // Package gateway serves the client protocol of docs/protocol.md: it turns WebSocket lines and HTTP
 // requests into calls of the scheduler and the mutation executor, and pushes results back.
 //
-// A push runs on the scheduler's goroutine: it overwrites the subscription's slot, encodes the
-// connection's dirty slots into a pooled buffer and makes one non-blocking write. Only a connection
-// whose socket is full gets a goroutine to write for it.
+// The scheduler only overwrites a subscription's slot. A flush later encodes the connection's dirty
+// slots into a pooled buffer, and makes one non-blocking write. No WebSocket has a goroutine: type
+// rounds decides when they are read and written.
 package gateway
 
 import (
@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,10 +22,12 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
+	"github.com/readset/readset/internal/server/workqueue"
 )
 
 // Config holds a Gateway's dependencies. Only Registerer, TLSConfig, HeartbeatInterval and BulkWriteRate may be zero.
@@ -35,6 +38,8 @@ type Config struct {
 	OriginPolicy  *auth.OriginPolicy
 	// CheckReadiness returns why the server cannot answer queries, or nil.
 	CheckReadiness func() error
+	// GetBatchDelay returns the time until commits next leave for storage, or 0 while they leave at once.
+	GetBatchDelay func() time.Duration
 	// HeartbeatInterval replaces DefaultHeartbeatInterval.
 	HeartbeatInterval time.Duration
 	// BulkWriteRate limits the writes per second of large fan-outs, label-only updates and heartbeats.
@@ -98,7 +103,7 @@ type Gateway struct {
 	registry                            registry
 	subscriptionRetries, requestRetries retryPacer
 	flushQueue                          *flushQueue
-	requestTasks                        *taskPool
+	rounds                              rounds
 	deferredMutex                       sync.Mutex
 	deferred                            []*connection // those with a label-only update for the next tick
 }
@@ -115,7 +120,8 @@ func New(config Config) *Gateway {
 		draining:   make(chan struct{}),
 		closed:     make(chan struct{}),
 	}
-	g.requestTasks = newTaskPool(g.closed)
+	g.rounds.getBatchDelay, g.rounds.flushQueue = config.GetBatchDelay, newFlushQueue(0)
+	g.rounds.eventQueue = workqueue.New(host.NewSystem(), runtime.GOMAXPROCS(0))
 	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	g.metrics = newMetrics(config.Registerer, g.limits)
 	g.registry.connections = map[*connection]struct{}{}
@@ -130,6 +136,9 @@ func New(config Config) *Gateway {
 
 // Serve accepts TCP connections from listener until Shutdown.
 func (g *Gateway) Serve(listener net.Listener) error {
+	if err := g.rounds.start(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	go g.flushDeferred()
 	go g.monitorLiveness()
 	listener = socketListener{listener}
@@ -154,6 +163,7 @@ func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 		c.finishAndUnlock("shutdown", ws.StatusGoingAway)
 		c.closeSubscriptions()
 	}
+	g.rounds.stop()
 	close(g.closed)
 }
 

@@ -170,7 +170,9 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *protocol.Reques
 		g.recordOutcome(request.Type, response.Error)
 	} else {
 		defer g.limits.release(&holder, amount)
-		response = g.executeRequest(request, principal)
+		responses := make(chan protocol.Response, 1)
+		g.startRequest(request, principal, func(finished protocol.Response) { responses <- finished })
+		response = <-responses
 	}
 	if response.Error != nil && response.Error.IsRetryable {
 		response.Error.RequestID = request.RequestID

@@ -117,8 +117,9 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 	if readSilence >= timeouts.Silence {
 		c.abort("silent")
 	}
+	c.checkWriteTimeout(now)
 	remaining, isOpen = c.lastWriteTime+timeouts.Heartbeat-now, !c.isClosing
-	isHeartbeatDue := remaining < period && !c.isWriting
+	isHeartbeatDue := remaining < period && !c.isBlocked
 	if isHeartbeatDue {
 		remaining = timeouts.Heartbeat
 		c.gateway.metrics.heartbeats.Inc()

@@ -30,10 +30,14 @@ type output struct {
 	lastPingTime  time.Duration
 	drainTime     time.Duration // when a refusing server sent its drain line, or 0
 
+	// blockTime is when the client last accepted bytes of the socket's backlog, or when that began.
+	blockTime time.Duration
+
 	queuedUrgency urgency // of the flush that the gateway will make, or 0
-	isWriting     bool    // some goroutine has the right to write, and will see hasUrgent
-	hasUrgent     bool
-	isClosing     bool // a close frame is queued or written, and nothing may follow it
+	isBlocked     bool    // the socket has a backlog, so nothing more is encoded
+	hasRemainder  bool    // a flush has left output, which the connection's job will write
+	isClosing     bool    // a close frame is queued or written, and nothing may follow it
+	isAborted     bool    // the connection's job must release it
 }
 
 func (c *connection) sendResponse(response *protocol.Response) {
@@ -78,12 +82,7 @@ func (c *connection) notify(s *subscription, when urgency) {
 	}
 	if when == viaFlushQueue && s.latest.pushCount.Load() < c.gateway.flushQueue.maxImmediatePushes {
 		s.latest.pushCount.Add(1)
-		when = immediately
-	}
-	// A lone subscription has no other update to share a write with.
-	if when == immediately || when == viaFlushQueue && len(c.subscriptions) == 1 && c.gateway.config.BulkWriteRate == 0 {
-		c.flushAndUnlock()
-		return
+		when = inNextRound
 	}
 	c.queueFlushAndUnlock(when)
 }
@@ -95,6 +94,8 @@ func (c *connection) queueFlushAndUnlock(when urgency) {
 	c.mutex.Unlock()
 	switch {
 	case isQueued:
+	case when == inNextRound:
+		c.gateway.rounds.requestFlush(c)
 	case when == viaFlushQueue:
 		c.gateway.flushQueue.addConnections(c)
 	default:
@@ -102,45 +103,37 @@ func (c *connection) queueFlushAndUnlock(when urgency) {
 	}
 }
 
-// flushAndUnlock writes what is pending, and never blocks. The calling goroutine makes one write
-// itself, which is all that a client that keeps up needs. Anything more is left to a goroutine that
-// exists until the connection has caught up.
+// flushAndUnlock writes what is pending, and never blocks. The calling goroutine makes one write, which
+// is all that a client that keeps up needs. Anything more is left to the connection's job, which an
+// event of the socket starts if that is full.
 func (c *connection) flushAndUnlock() {
-	c.hasUrgent = true
-	if !c.isWriting {
-		c.isWriting = true
+	if c.hasRemainder = true; !c.isBlocked {
 		c.writeBatch()
-		if c.hasUrgent || c.socket.hasBacklog() {
-			go c.writeRemainder()
-		} else {
-			c.isWriting = false
-		}
 	}
+	needsJob := c.hasRemainder && !c.isBlocked
 	c.mutex.Unlock()
-}
-
-func (c *connection) writeRemainder() {
-	for {
-		err := c.socket.writeBacklog(c.gateway.timeouts.Write)
-		c.mutex.Lock()
-		if err != nil {
-			// isWriting stays set, so nothing more is encoded.
-			c.abort("slow_reader")
-			c.mutex.Unlock()
-			return
-		}
-		if !c.hasUrgent {
-			c.isWriting = false
-			c.mutex.Unlock()
-			return
-		}
-		c.writeBatch()
-		c.mutex.Unlock()
+	if needsJob {
+		c.requestJob()
 	}
 }
 
-// writeBatch makes one write. The caller has set isWriting and holds the mutex, which is released
-// during the write.
+func (c *connection) writeBacklog() {
+	count, err := c.socket.writeBacklog()
+	if err != nil {
+		c.abort("closed")
+	}
+	if c.isBlocked = c.socket.hasBacklog(); count > 0 {
+		c.blockTime = c.gateway.getTime()
+	}
+}
+
+// checkWriteTimeout drops a client that accepts no bytes.
+func (c *connection) checkWriteTimeout(now time.Duration) {
+	if c.isBlocked && now-c.blockTime >= c.gateway.timeouts.Write {
+		c.abort("slow_reader")
+	}
+}
+
 func (c *connection) writeBatch() {
 	if hasExpired(c.principal) {
 		c.queueFailure(errTokenExpired)
@@ -149,7 +142,7 @@ func (c *connection) writeBatch() {
 	if buffer == nil {
 		buffer = newMessageBuffer()
 	}
-	c.lines, c.hasUrgent = nil, false
+	c.lines, c.hasRemainder = nil, false
 	if !c.isClosing {
 		*buffer = c.appendUpdates(*buffer)
 	}
@@ -161,14 +154,14 @@ func (c *connection) writeBatch() {
 	*buffer = append(*buffer, c.controlFrames...)
 	c.controlFrames = nil
 	if frames := (*buffer)[start:]; len(frames) > 0 {
-		c.mutex.Unlock()
-		_, err := c.stream.Write(frames)
-		c.gateway.metrics.writes.Inc()
-		c.gateway.metrics.writtenBytes.Add(float64(len(frames)))
-		c.mutex.Lock()
-		if err != nil {
+		if _, err := c.stream.Write(frames); err != nil {
 			c.abort("closed")
 		}
+		if c.isBlocked = c.socket.hasBacklog(); c.isBlocked {
+			c.blockTime = c.gateway.getTime()
+		}
+		c.gateway.metrics.writes.Inc()
+		c.gateway.metrics.writtenBytes.Add(float64(len(frames)))
 	}
 	putBuffer(buffer)
 }
@@ -186,7 +179,7 @@ func (c *connection) appendUpdates(buffer []byte) []byte {
 		}
 	}
 	clear(c.dirty[:count])
-	if c.hasUrgent = count < len(c.dirty); c.hasUrgent {
+	if c.hasRemainder = count < len(c.dirty); c.hasRemainder {
 		c.dirty = c.dirty[count:]
 	} else {
 		c.dirty = c.dirty[:0]
@@ -230,20 +223,23 @@ func (c *connection) queueFailure(failure *function.Error) {
 	}
 }
 
-// queueClose starts the closing handshake. The reading goroutine ends within closeTimeout.
+// queueClose starts the closing handshake. The connection ends within closeTimeout.
 func (c *connection) queueClose(reason string, status ws.StatusCode) {
 	c.queueControlFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(status, reason)))
 	if c.markClosing(reason) {
-		_ = c.socket.SetReadDeadline(time.Now().Add(closeTimeout)) // fails only on a closed socket
+		time.AfterFunc(closeTimeout, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.abort(reason)
+		})
 	}
 }
 
-// abort ends the connection without a handshake. Unlike Close, a deadline does not wait for the
-// goroutines that use the socket.
+// abort ends the connection without a handshake.
 func (c *connection) abort(reason string) {
 	c.markClosing(reason)
-	c.lines, c.controlFrames = nil, nil
-	_ = c.socket.SetDeadline(time.Now()) // fails only on a closed socket
+	c.lines, c.controlFrames, c.isAborted = nil, nil, true
+	c.requestJob()
 }
 
 func (c *connection) markClosing(reason string) (isFirst bool) {

@@ -122,52 +122,60 @@ func newSubscription(request *protocol.Request) (*subscription, *function.Error)
 	return s, nil
 }
 
-// executeRequest runs a query or mutation, and returns a reply or an error without an id.
-func (g *Gateway) executeRequest(request *protocol.Request, principal auth.Principal) protocol.Response {
-	reply, err := g.callFunction(request, principal)
-	response := protocol.Response{Type: protocol.TypeError, Timestamp: reply.Timestamp}
-	switch {
-	case err != nil:
-		failure := function.ToError(err)
-		if failure.Code == function.CodeInternal {
-			g.config.Logger.Error("request failed", "function", request.Function, "error", failure.Message, "detail", failure.Detail)
-		}
-		response.Timestamp, response.Error = 0, toClientError(failure, principal.IsAdmin)
-	case reply.Thrown != nil:
-		if request.Type == protocol.TypeMutation { // the scheduler logs queries
-			g.thrownLog.Write(g.config.Logger, request.Function, reply.Thrown)
-		}
-		response.Error = toClientError(reply.Thrown, principal.IsAdmin)
-	default:
-		response.Type, response.Value, response.Home = protocol.TypeReply, normalizeValue(reply.Value), reply.SuggestedHome
-	}
-	g.recordOutcome(request.Type, response.Error)
-	return response
-}
-
-func (g *Gateway) callFunction(request *protocol.Request, principal auth.Principal) (mutation.Reply, error) {
+// startRequest runs a query or mutation without blocking, and passes done a reply or an error. done
+// must not block.
+func (g *Gateway) startRequest(request *protocol.Request, principal auth.Principal, done func(protocol.Response)) {
+	finish := func(reply mutation.Reply, err error) { done(g.makeResponse(request, principal.IsAdmin, reply, err)) }
 	if failure := normalizeCall(&request.Call); failure != nil {
-		return mutation.Reply{}, failure
+		finish(mutation.Reply{}, failure)
+		return
 	}
 	if request.Type == protocol.TypeQuery {
-		result, label, err := g.config.Scheduler.Query(newQueryRequest(request.Call, principal), g.timeouts.Request)
-		if err != nil {
-			return mutation.Reply{}, err
-		}
-		return mutation.Reply{Value: result.Value, Thrown: result.Thrown, Timestamp: label}, nil
+		go func() { finish(g.runQuery(request.Call, principal)) }()
+		return
 	}
 	requestID, failure := parseRequestID(request.RequestID)
 	if failure != nil {
-		return mutation.Reply{}, failure
+		finish(mutation.Reply{}, failure)
+		return
 	}
-	return g.config.Executor.Execute(mutation.Request{
+	g.config.Executor.Start(mutation.Request{
 		Function:  request.Function,
 		Arguments: request.Arguments,
 		Identity:  principal.Identity,
 		IsAdmin:   principal.IsAdmin,
 		ID:        requestID,
 		Home:      request.Home,
-	}, g.timeouts.Request)
+	}, g.timeouts.Request, finish)
+}
+
+func (g *Gateway) runQuery(call protocol.Call, principal auth.Principal) (mutation.Reply, error) {
+	result, label, err := g.config.Scheduler.Query(newQueryRequest(call, principal), g.timeouts.Request)
+	if err != nil {
+		return mutation.Reply{}, err
+	}
+	return mutation.Reply{Value: result.Value, Thrown: result.Thrown, Timestamp: label}, nil
+}
+
+func (g *Gateway) makeResponse(request *protocol.Request, isAdmin bool, reply mutation.Reply, err error) protocol.Response {
+	response := protocol.Response{Type: protocol.TypeError, ID: request.ID, Timestamp: reply.Timestamp}
+	switch {
+	case err != nil:
+		failure := function.ToError(err)
+		if failure.Code == function.CodeInternal {
+			g.config.Logger.Error("request failed", "function", request.Function, "error", failure.Message, "detail", failure.Detail)
+		}
+		response.Timestamp, response.Error = 0, toClientError(failure, isAdmin)
+	case reply.Thrown != nil:
+		if request.Type == protocol.TypeMutation { // the scheduler logs queries
+			g.thrownLog.Write(g.config.Logger, request.Function, reply.Thrown)
+		}
+		response.Error = toClientError(reply.Thrown, isAdmin)
+	default:
+		response.Type, response.Value, response.Home = protocol.TypeReply, normalizeValue(reply.Value), reply.SuggestedHome
+	}
+	g.recordOutcome(request.Type, response.Error)
+	return response
 }
 
 // parseRequestID refuses an id that is older than any clock error explains. Storage alone decides

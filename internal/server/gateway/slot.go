@@ -15,10 +15,10 @@ type urgency uint8
 const (
 	// atNextTick is for a label alone.
 	atNextTick urgency = iota + 1
-	// viaFlushQueue is for a changed value. Its first subscribers get it immediately.
+	// viaFlushQueue is for bulk writes, and for a changed value but for its first subscribers.
 	viaFlushQueue
-	// immediately is on the goroutine that delivered the update.
-	immediately
+	// inNextRound is for what a client waits for.
+	inNextRound
 )
 
 // slot is the send state of one subscription: the newest result, and what the client last got. A
@@ -58,7 +58,7 @@ func (s *slot) setResult(value *encodedValue, label kv.Timestamp) (urgency, *fun
 	s.latest, s.latestLabel, s.failure, s.isStale = value, label, nil, false
 	switch {
 	case s.sent == nil || s.isStaleSent || s.sentLabel < s.awaitedLabel:
-		return immediately, nil
+		return inNextRound, nil
 	case value == s.sent:
 		return atNextTick, nil
 	default:

@@ -3,24 +3,35 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
-	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/readset/readset/internal/server/poller"
 )
 
-// socket is a TCP connection whose Write can be made never to block: what the kernel does not
-// accept goes to a backlog. A push is then written by the goroutine that computed it, with no
-// hand-off. TLS runs above a socket, and so gains the same property.
+// errWouldBlock is a temporary net.Error, so TLS above a socket keeps its state and can read again.
+var errWouldBlock error = syscall.EAGAIN
+
+// socket is a TCP connection that can be detached from the runtime's poller, and then never blocks:
+// Read returns errWouldBlock, and what the kernel does not accept of a Write goes to a backlog. TLS
+// runs above a socket, and so gains the same property.
 type socket struct {
 	net.Conn
+	isDetached bool // set before the socket is shared
+
+	// One goroutine at a time reads a detached socket, and only that one closes it.
+	isDrained bool // a read would block, unless there was an event since
+	isHungUp  atomic.Bool
 
 	mutex sync.Mutex
-	// descriptor is that of Conn, or -1 once Close has begun, so that it is never used after the
-	// system has reassigned it. Going through syscall.RawConn would cost three cache misses a write.
-	descriptor    int
-	isNonBlocking bool
-	backlog       []byte
+	// descriptor is -1 after Close, so that it is never used after the system has reassigned it.
+	descriptor int
+	backlog    []byte
 }
 
 // socketListener makes a socket of each accepted connection.
@@ -31,28 +42,32 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	accepted := &socket{Conn: conn}
-	raw, err := conn.(syscall.Conn).SyscallConn()
-	if err == nil {
-		err = raw.Control(func(descriptor uintptr) { accepted.descriptor = int(descriptor) })
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("access accepted socket: %w", err), conn.Close())
-	}
-	return accepted, nil
+	return &socket{Conn: conn}, nil
 }
 
-func (s *socket) Close() error {
-	s.mutex.Lock()
-	s.descriptor = -1
-	s.mutex.Unlock()
+// detach replaces Conn with a duplicate of its descriptor, which the runtime does not know.
+func (s *socket) detach() error {
+	raw, err := s.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return fmt.Errorf("access the socket: %w", err)
+	}
+	controlError := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(controlError, err); err != nil {
+		return fmt.Errorf("duplicate the socket: %w", err)
+	}
+	s.isDetached = true
 	return s.Conn.Close()
 }
 
-func (s *socket) setNonBlocking() {
+func (s *socket) Close() error {
+	if !s.isDetached {
+		return s.Conn.Close()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isNonBlocking = true
+	descriptor := s.descriptor
+	s.descriptor, s.backlog = -1, nil
+	return unix.Close(descriptor)
 }
 
 // CloseWrite lets net/http finish an error response to a client that is still sending.
@@ -60,23 +75,50 @@ func (s *socket) CloseWrite() error {
 	return s.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }
 
+func (s *socket) Read(buffer []byte) (int, error) {
+	switch {
+	case !s.isDetached:
+		return s.Conn.Read(buffer)
+	case s.isDrained:
+		return 0, errWouldBlock
+	}
+	count, err := poller.Receive(s.descriptor, buffer)
+	if count == 0 && err == nil {
+		return 0, io.EOF
+	}
+	s.isDrained = count < len(buffer) && !s.isHungUp.Load()
+	return count, err
+}
+
 func (s *socket) Write(data []byte) (int, error) {
-	s.mutex.Lock()
-	if !s.isNonBlocking {
-		s.mutex.Unlock()
+	if !s.isDetached {
 		return s.Conn.Write(data)
 	}
+	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	rest := data
 	if len(s.backlog) == 0 {
-		if count, err := syscall.Write(s.descriptor, data); err == nil {
-			rest = data[count:]
-		} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
+		count, err := s.send(data)
+		if err != nil {
 			return 0, err
 		}
+		rest = data[count:]
 	}
 	s.backlog = append(s.backlog, rest...)
 	return len(data), nil
+}
+
+// send writes until the socket is full, so that the poller will report when it no longer is.
+func (s *socket) send(data []byte) (sentCount int, err error) {
+	for sentCount < len(data) && err == nil {
+		var count int
+		count, err = poller.Send(s.descriptor, data[sentCount:])
+		sentCount += count
+	}
+	if errors.Is(err, errWouldBlock) {
+		return sentCount, nil
+	}
+	return sentCount, err
 }
 
 func (s *socket) hasBacklog() bool {
@@ -85,22 +127,13 @@ func (s *socket) hasBacklog() bool {
 	return len(s.backlog) > 0
 }
 
-// writeBacklog blocks until the backlog is empty, or the peer has accepted no byte for timeout.
-func (s *socket) writeBacklog(timeout time.Duration) error {
+// writeBacklog returns how many bytes the kernel accepted.
+func (s *socket) writeBacklog() (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for len(s.backlog) > 0 {
-		// Write only appends while the backlog is not empty, so the order of bytes is kept.
-		pending := s.backlog
-		s.mutex.Unlock()
-		_ = s.SetWriteDeadline(time.Now().Add(timeout)) // the write reports a closed socket
-		count, err := s.Conn.Write(pending)
-		s.mutex.Lock()
-		if count == 0 {
-			return err
-		}
-		s.backlog = s.backlog[count:]
+	count, err := s.send(s.backlog)
+	if s.backlog = s.backlog[count:]; len(s.backlog) == 0 {
+		s.backlog = nil
 	}
-	s.backlog = nil
-	return s.SetWriteDeadline(time.Time{})
+	return count, err
 }

@@ -148,7 +148,7 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 func (b *binding) DeliverStale(string) {
 	if b.lockIfCurrent() {
 		b.subscription.isStale = true
-		b.subscriber.notify(b.subscription, immediately)
+		b.subscriber.notify(b.subscription, inNextRound)
 	}
 }
 
@@ -160,6 +160,6 @@ func (b *binding) DeliverError(failure *function.Error, isFinal bool) {
 		b.subscriber.end(b.subscription, failure)
 	default:
 		b.subscription.failure = failure
-		b.subscriber.notify(b.subscription, immediately)
+		b.subscriber.notify(b.subscription, inNextRound)
 	}
 }

@@ -4,13 +4,16 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"runtime"
 	"time"
 
 	"github.com/google/uuid"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
+	"github.com/readset/readset/internal/server/workqueue"
 )
 
 // Limits of mutations.
@@ -48,83 +51,41 @@ type Executor struct {
 	transactor *Transactor
 	catalog    function.Catalog
 	admit      func() error
+	queue      *workqueue.Queue // of first attempts
 }
 
 // NewExecutor returns an Executor that refuses a mutation if admit returns an error.
 func NewExecutor(transactor *Transactor, catalog function.Catalog, admit func() error) *Executor {
-	return &Executor{transactor: transactor, catalog: catalog, admit: admit}
+	return &Executor{transactor: transactor, catalog: catalog, admit: admit, queue: workqueue.New(transactor.host, runtime.GOMAXPROCS(0))}
 }
 
 // Execute runs the mutation at most once across all calls with the same request, on any server, and
 // returns the reply of that run. An error is a *function.Error.
-func (e *Executor) Execute(request Request, timeout time.Duration) (Reply, error) {
-	t := e.transactor
-	startTime := t.host.Now()
-	reply, err := e.executeRequest(&request, startTime+timeout)
-	if err != nil {
-		failure := toFailure(err)
-		t.metrics.failures.WithLabelValues(string(failure.Code)).Inc()
-		return Reply{}, failure
-	}
-	t.metrics.latency.Observe((t.host.Now() - startTime).Seconds())
-	return reply, nil
+func (e *Executor) Execute(request Request, timeout time.Duration) (reply Reply, err error) {
+	signal := e.transactor.host.NewSignal()
+	e.Start(request, timeout, func(doneReply Reply, doneError error) {
+		reply, err = doneReply, doneError
+		signal.Notify()
+	})
+	signal.Wait(host.Forever)
+	return reply, err
 }
 
-// CheckAdmission returns the retryable *function.Error with which Execute would refuse any mutation
-// now, or nil.
-func (e *Executor) CheckAdmission() error {
+// Start is Execute without blocking. It calls done once, and done must not block. A refusal for
+// overload is reported before Start returns.
+func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply, error)) {
 	t := e.transactor
-	err := e.admit()
+	now, err := t.host.Now(), e.admit()
 	if err == nil {
-		err = t.limiter.acquire(t.host.Now(), 0)
+		err = t.limiter.acquire(now, 1)
 	}
 	if err != nil {
-		t.metrics.failures.WithLabelValues(string(function.CodeOverloaded)).Inc()
+		done(Reply{}, t.recordFailure(err))
+		return
 	}
-	return err
-}
-
-func (e *Executor) executeRequest(request *Request, deadline time.Duration) (Reply, error) {
-	t := e.transactor
-	if err := e.admit(); err != nil {
-		return Reply{}, err
-	}
-	if err := t.limiter.acquire(t.host.Now(), 1); err != nil {
-		return Reply{}, err
-	}
-	defer t.limiter.release()
-	identified, err := identifyRequest(request, t.host.WallClock())
-	if err != nil {
-		return Reply{}, err
-	}
-
-	// The newest stamp may precede a deploy that the caller has seen, so only a fresh one can refuse.
-	stamp := t.chooseRecentStamp()
-	call := invocation{executor: e, request: request}
-	if !t.cache.IsReady() || call.resolveFunction(t.store.GetNewestStamp()) != nil {
-		if stamp, err = t.store.GetFreshStamp(deadline - t.host.Now()); err != nil {
-			return Reply{}, err
-		}
-	}
-	result, err := t.commitWithRetries(identified, stamp, deadline, call.runFunction)
-	if refusal, ok := errors.AsType[*function.Error](err); ok && !refusal.Code.IsRetryable() {
-		return e.findEarlierReply(request, identified, refusal, max(deadline-t.host.Now(), minLookupTimeout))
-	}
-	if err != nil {
-		return Reply{}, err
-	}
-	if result.IsDuplicate {
-		t.metrics.duplicates.Inc()
-		stored, err := decodeRecord(result.Reply)
-		if err != nil {
-			return Reply{}, err
-		}
-		if stored.fingerprint != call.record.fingerprint {
-			return Reply{}, function.NewError(function.CodeInvalidRequest, "requestId %s was already used with another function or other arguments", request.ID)
-		}
-		call.record = stored
-	}
-	return Reply{call.record.value, call.record.thrown, result.Timestamp, result.SuggestedHome}, nil
+	e.queue.Add(&execution{
+		invocation: invocation{executor: e, request: request}, transaction: transaction{deadline: now + timeout}, startTime: now, done: done,
+	})
 }
 
 // findEarlierReply returns the reply of an attempt that committed, as under code that a deploy has
@@ -134,6 +95,7 @@ func (e *Executor) findEarlierReply(request *Request, identified kv.Request, ref
 	if err != nil {
 		return Reply{}, refusal // no version of any function accepts them
 	}
+	identified.Reply = nil
 	found, err := e.transactor.store.FindRequest(identified, timeout)
 	if err != nil {
 		return Reply{}, err
@@ -182,7 +144,7 @@ func hashFields(fields ...[]byte) [16]byte {
 // invocation is a request bound to the function of one catalog version.
 type invocation struct {
 	executor       *Executor
-	request        *Request
+	request        Request
 	catalogVersion uint64
 	callee         function.Function // nil until resolved
 	arguments      []byte
@@ -243,6 +205,13 @@ func checkLimits(transaction *kv.Transaction) error {
 		return function.NewError(function.CodeLimitExceeded, "the writes and the keys read total %d bytes; the limit of a transaction is %d bytes", size, kv.MaxTransactionBytes)
 	}
 	return nil
+}
+
+// recordFailure counts err, and returns toFailure(err).
+func (t *Transactor) recordFailure(err error) *function.Error {
+	failure := toFailure(err)
+	t.metrics.failures.WithLabelValues(string(failure.Code)).Inc()
+	return failure
 }
 
 // toFailure returns the form of err that a client may see.

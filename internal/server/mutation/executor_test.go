@@ -37,6 +37,10 @@ func (s *faultyStore) Commit(transaction *kv.Transaction, timeout time.Duration)
 	return s.interceptCommit(s.commitCount.Add(1), func() (kv.CommitResult, error) { return s.Store.Commit(transaction, timeout) })
 }
 
+func (s *faultyStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+	go func() { done(s.Commit(transaction, timeout)) }()
+}
+
 func (s *faultyStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 	s.stampCount.Add(1)
 	return s.Store.GetFreshStamp(timeout)

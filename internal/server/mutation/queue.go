@@ -38,8 +38,9 @@ type keyQueue struct {
 
 // ticket is one transaction's membership in the queues.
 type ticket struct {
-	held   []*keyQueue
-	signal host.Signal
+	held    []*keyQueue
+	signal  host.Signal
+	onBlock func() // if set, it is called before the transaction waits
 	// stamp is the snapshot of the attempt, or a later commit on the held keys.
 	stamp kv.Stamp
 }
@@ -95,6 +96,9 @@ func (q *keyQueues) acquire(t *ticket, keys [][]byte, timeout time.Duration) {
 
 // awaitTurn reports whether t became the holder. It releases q.mutex while it waits.
 func (q *keyQueues) awaitTurn(queue *keyQueue, t *ticket, deadline time.Duration) bool {
+	if t.onBlock != nil {
+		t.onBlock()
+	}
 	if t.signal == nil {
 		t.signal = q.host.NewSignal()
 	}

@@ -83,10 +83,11 @@ func (t *Transactor) Transact(timeout time.Duration, body func(snapshot function
 	request := kv.Request{TimeMillis: stamp.Timestamp / 1000}
 	binary.LittleEndian.PutUint64(request.Hash[:], t.host.Uint64())
 	binary.LittleEndian.PutUint64(request.Hash[8:], t.host.Uint64())
-	result, err := t.commitWithRetries(request, stamp, deadline, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
+	x := t.newTransaction(request, stamp, deadline, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
 		writes, err := body(snapshot, at)
 		return writes, nil, err
 	})
+	result, err := x.retryUntilDone(x.runAttempt())
 	return result.Timestamp, err
 }
 
@@ -111,12 +112,13 @@ type transactionBody func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.
 type transaction struct {
 	*Transactor
 	kv.Transaction
-	body          transactionBody
-	snapshot      *cache.Snapshot
-	deadline      time.Duration
-	attemptCount  int
-	ticket        ticket
-	conflictCount int
+	body         transactionBody
+	deadline     time.Duration
+	attemptCount int
+	// When the last attempt began, and when it was sent to storage.
+	attemptStartTime, commitStartTime time.Duration
+	ticket                            ticket
+	conflictCount                     int
 	// shortestAttemptTime sizes reservations. Longer attempts may have waited for a failure to end.
 	shortestAttemptTime time.Duration
 	reservedSpans       []kv.Span // of a reservation that is too long to be left to expire
@@ -126,28 +128,30 @@ type transaction struct {
 // errSuperseded means that an attempt was certain to conflict, and was not sent to storage.
 var errSuperseded = errors.New("a key that the transaction read has changed")
 
-// commitWithRetries runs body at stamp first. Once the outcome of an attempt is unknown, it fails
-// only with kv.ErrOutcomeUnknown or kv.ErrRequestExpired.
-func (t *Transactor) commitWithRetries(request kv.Request, stamp kv.Stamp, deadline time.Duration, body transactionBody) (kv.CommitResult, error) {
-	x := transaction{Transactor: t, body: body, snapshot: t.takeSnapshot(), deadline: deadline, shortestAttemptTime: host.Forever}
+// newTransaction returns a transaction whose first attempt runs body at stamp.
+func (t *Transactor) newTransaction(request kv.Request, stamp kv.Stamp, deadline time.Duration, body transactionBody) transaction {
+	x := transaction{Transactor: t, body: body, deadline: deadline, shortestAttemptTime: host.Forever}
 	x.Snapshot, x.Request = stamp, request
 	x.Priority = kv.Priority{Timestamp: t.store.GetNewestStamp().Timestamp, Nonce: t.host.Uint64()}
-	defer t.returnSnapshot(x.snapshot)
-	defer t.queues.release(&x.ticket)
+	return x
+}
+
+// retryUntilDone takes the outcome of the first attempt, and ends the transaction. Once the outcome of
+// an attempt is unknown, it fails only with kv.ErrOutcomeUnknown or kv.ErrRequestExpired.
+func (x *transaction) retryUntilDone(result kv.CommitResult, err error) (kv.CommitResult, error) {
+	defer x.queues.release(&x.ticket)
 	defer x.releaseReservation()
-	for failureCount := 0; ; {
-		startTime := t.host.Now()
-		result, err := x.runAttempt()
+	for failureCount := 0; ; result, err = x.runAttempt() {
 		if err == nil {
 			return result, nil
 		}
 		x.isOutcomeUnknown = x.isOutcomeUnknown || errors.Is(err, kv.ErrOutcomeUnknown)
 		if reason := classifyRetry(err); reason != "" {
-			t.metrics.retries.WithLabelValues(reason).Inc()
+			x.metrics.retries.WithLabelValues(reason).Inc()
 			if reason != retrySuperseded {
 				failureCount++
 			}
-			if x.prepareRetry(reason, failureCount, t.host.Now()-startTime) {
+			if x.prepareRetry(reason, failureCount, x.host.Now()-x.attemptStartTime) {
 				continue
 			}
 		}
@@ -164,40 +168,63 @@ func (t *Transactor) commitWithRetries(request kv.Request, stamp kv.Stamp, deadl
 func (x *transaction) getTimeout() time.Duration { return x.deadline - x.host.Now() }
 
 func (x *transaction) runAttempt() (kv.CommitResult, error) {
-	x.snapshot.Begin(cache.Options{At: x.Snapshot, Timeout: x.getTimeout()})
-	writes, reply, err := x.body(x.snapshot, x.Snapshot)
-	if err = cmp.Or(x.snapshot.Err(), err); err != nil {
+	attempt, err := x.prepareAttempt()
+	if err != nil {
 		return kv.CommitResult{}, err
 	}
-	// Storage may still hold an earlier attempt's slices, so nothing is reused.
-	readSet := slices.Clone(x.snapshot.GetReadSet())
-	x.Reads, x.Writes, x.Request.Reply = cache.MergeSpans(slices.Collect(readSet.Spans())), writes, reply
-	if err := checkLimits(&x.Transaction); err != nil {
-		return kv.CommitResult{}, err
+	result, err := x.store.Commit(attempt, x.deadline-x.commitStartTime)
+	x.recordAttempt(result, err)
+	return result, err
+}
+
+// prepareAttempt runs the body, and returns what to commit.
+func (x *transaction) prepareAttempt() (*kv.Transaction, error) {
+	x.attemptStartTime = x.host.Now()
+	readSet, err := x.runBody()
+	if err == nil {
+		err = checkLimits(&x.Transaction)
+	}
+	if err != nil {
+		return nil, err
 	}
 	x.ticket.stamp = x.Snapshot
-	if x.queues.acquire(&x.ticket, findUpdatedKeys(x.Reads, writes), x.getTimeout()); x.ticket.stamp.Timestamp > x.Snapshot.Timestamp {
-		return kv.CommitResult{}, errSuperseded
+	if x.queues.acquire(&x.ticket, findUpdatedKeys(x.Reads, x.Writes), x.getTimeout()); x.ticket.stamp.Timestamp > x.Snapshot.Timestamp {
+		return nil, errSuperseded
 	}
 	// Later attempts go to storage in any case, so that their conflicts lead to a reservation.
 	if x.attemptCount++; x.attemptCount == 1 {
 		if stamp, key := x.cache.FindChange(readSet, x.Snapshot.Timestamp); key != nil {
 			x.ticket.stamp = stamp
-			return kv.CommitResult{}, errSuperseded
+			return nil, errSuperseded
 		}
 	}
-	startTime := x.host.Now()
-	if startTime >= x.deadline {
-		return kv.CommitResult{}, kv.ErrUnavailable
+	if x.commitStartTime = x.host.Now(); x.commitStartTime >= x.deadline {
+		return nil, kv.ErrUnavailable
 	}
-	attempt := x.Transaction
-	result, err := x.store.Commit(&attempt, x.deadline-startTime)
+	return new(x.Transaction), nil
+}
+
+// runBody sets the reads, the writes and the reply of the transaction.
+func (x *transaction) runBody() (cache.ReadSet, error) {
+	snapshot := x.takeSnapshot()
+	defer x.returnSnapshot(snapshot)
+	snapshot.Begin(cache.Options{At: x.Snapshot, Timeout: x.deadline - x.attemptStartTime, OnBlock: x.ticket.onBlock})
+	writes, reply, err := x.body(snapshot, x.Snapshot)
+	if err = cmp.Or(snapshot.Err(), err); err != nil {
+		return nil, err
+	}
+	// Storage may still hold an earlier attempt's slices, so nothing is reused.
+	readSet := slices.Clone(snapshot.GetReadSet())
+	x.Reads, x.Writes, x.Request.Reply = cache.MergeSpans(slices.Collect(readSet.Spans())), writes, reply
+	return readSet, nil
+}
+
+func (x *transaction) recordAttempt(result kv.CommitResult, err error) {
 	if err == nil && !result.IsDuplicate {
 		now := x.host.Now()
-		x.limiter.recordCommit(now, now-startTime)
+		x.limiter.recordCommit(now, now-x.commitStartTime)
 		x.ticket.stamp = kv.Stamp{Timestamp: result.Timestamp, CatalogVersion: x.Snapshot.CatalogVersion}
 	}
-	return result, err
 }
 
 // releaseReservation ends the reservations that no attempt has used up: the last attempt may have

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/gobwas/ws"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/workqueue"
+)
+
+const (
+	readBufferBytes = 16 << 10
+	// maxTurnBytes is how much of one connection's input is handled before the others get their turn.
+	maxTurnBytes = 16 << 10
+)
+
+var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
+
+// input is the state of a connection's reading. Only its job uses it.
+type input struct {
+	worker *workqueue.Worker // the one that runs the job
+	reader protocol.LineReader
+	upload uploadMeter
+	// isDiscarding follows a failure. Closing with unread input would reset the connection, which may
+	// destroy the error line.
+	isDiscarding bool
+}
+
+// recordEvent reports whether the caller must add the connection's job to the event queue. The job is
+// queued or running while eventCount is above 0, so it never runs twice at a time.
+func (c *connection) recordEvent() bool { return c.eventCount.Add(1) == 1 }
+
+// requestJob makes the connection's job run, although the socket may have no event.
+func (c *connection) requestJob() {
+	if c.recordEvent() {
+		c.gateway.rounds.eventQueue.Add(c)
+	}
+}
+
+// RunJob implements workqueue.Job. It gives the connection one turn to read, and to write what a flush
+// has left.
+func (c *connection) RunJob(w *workqueue.Worker) {
+	eventCount := c.eventCount.Load()
+	c.worker, c.socket.isDrained = w, false
+	err := c.readInput()
+	c.mutex.Lock()
+	hasMore := err == nil
+	if failure := describeInputFailure(err); failure != nil {
+		c.isDiscarding, hasMore = true, true
+		c.failAndUnlock(failure)
+		c.closeSubscriptions()
+		c.mutex.Lock()
+	} else if c.isAborted || err != nil && !errors.Is(err, errWouldBlock) {
+		c.finishAndUnlock("closed", ws.StatusNormalClosure)
+		c.release() // eventCount stays above 0, so the job never runs again
+		return
+	}
+	if c.isBlocked {
+		c.writeBacklog()
+	}
+	if c.hasRemainder {
+		c.flushAndUnlock()
+	} else {
+		c.mutex.Unlock()
+	}
+	if hasMore || c.eventCount.Add(-eventCount) > 0 {
+		c.gateway.rounds.eventQueue.Add(c)
+	}
+}
+
+// readInput returns nil if the turn ends before the input does.
+func (c *connection) readInput() (err error) {
+	buffer := readBuffers.Get().(*[readBufferBytes]byte)
+	defer readBuffers.Put(buffer)
+	turnBytes := 0
+	for turnBytes < maxTurnBytes && err == nil {
+		var count int
+		if c.isDiscarding {
+			count, err = c.stream.Read(buffer[:])
+		} else {
+			count, err = c.reader.ReadOnce(c.stream, buffer[:], c)
+		}
+		turnBytes += count
+	}
+	if turnBytes > 0 {
+		c.lastReadTime.Store(int64(c.gateway.getTime()))
+	}
+	if failure := c.upload.setByteCount(c.reader.GetBufferedBytes()); failure != nil {
+		c.reader = protocol.LineReader{}
+		return failure
+	}
+	return err
+}
+
+// describeInputFailure returns what to tell the client of err, or nil if that is nothing.
+func describeInputFailure(err error) *function.Error {
+	if errors.Is(err, protocol.ErrMessageTooLarge) {
+		return function.NewError(function.CodeLimitExceeded, "the message exceeds the limit of %d bytes", protocol.MaxRequestBytes)
+	}
+	failure, _ := errors.AsType[*function.Error](err)
+	return failure
+}

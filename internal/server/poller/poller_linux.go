@@ -1,0 +1,89 @@
+package poller
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Poller is a set of sockets. One goroutine at a time may call Poll or Wait.
+type Poller struct {
+	sockets int // an epoll instance
+	// gate is an epoll instance that holds sockets, and that the runtime polls. It is armed only
+	// during Wait, so that events wake no thread at other times.
+	gate    *os.File
+	rawGate syscall.RawConn
+	events  [maxEventCount]unix.EpollEvent
+}
+
+// New returns an empty Poller.
+func New() (*Poller, error) {
+	sockets, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create an epoll instance: %w", err)
+	}
+	gate, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create an epoll instance: %w", err), unix.Close(sockets))
+	}
+	err = errors.Join(unix.SetNonblock(gate, true), unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{}))
+	p := &Poller{sockets: sockets, gate: os.NewFile(uintptr(gate), "epoll")}
+	if err == nil {
+		p.rawGate, err = p.gate.SyscallConn()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("nest epoll instances: %w", err), p.Close())
+	}
+	return p, nil
+}
+
+// Add watches a socket until it is closed. Its first Event follows at once.
+func (p *Poller) Add(descriptor int) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
+	return unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, descriptor, &event)
+}
+
+// Poll appends the pending events to events. It does not block.
+func (p *Poller) Poll(events []Event) ([]Event, error) {
+	for {
+		count, err := unix.EpollWait(p.sockets, p.events[:], 0)
+		if err != nil {
+			return events, fmt.Errorf("poll sockets: %w", err)
+		}
+		for _, event := range p.events[:count] {
+			events = append(events, Event{int(event.Fd), event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0})
+		}
+		if count < len(p.events) {
+			return events, nil
+		}
+	}
+}
+
+// Wait is Poll, but first blocks until there may be an event, or Interrupt has been called.
+func (p *Poller) Wait(events []Event) ([]Event, error) {
+	var gateError error
+	err := p.rawGate.Read(func(gate uintptr) (isDone bool) {
+		var count int
+		// Collecting the gate's event disarms it.
+		if count, gateError = unix.EpollWait(int(gate), p.events[:1], 0); count == 0 {
+			gateError = unix.EpollCtl(int(gate), unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+		}
+		return count > 0 || gateError != nil
+	})
+	if err = errors.Join(err, gateError); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return events, fmt.Errorf("wait for sockets: %w", err)
+	}
+	return p.Poll(events)
+}
+
+// Interrupt ends the current and every later Wait.
+func (p *Poller) Interrupt() {
+	_ = p.gate.SetReadDeadline(time.Now()) // fails only after Close
+}
+
+// Close must not run concurrently with another method but Interrupt.
+func (p *Poller) Close() error { return errors.Join(p.gate.Close(), unix.Close(p.sockets)) }
