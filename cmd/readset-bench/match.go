@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/bench/match"
+	"github.com/readset/readset/internal/process"
 )
 
 func newMatchCommand() *cobra.Command {
@@ -25,6 +26,7 @@ func newMatchCommand() *cobra.Command {
 			if options.Seed == 0 {
 				options.Seed = uint64(rand.Uint32())
 			}
+			process.Tune(command.Context()) // as a server does
 			report, err := match.Run(command.Context(), options)
 			if err != nil {
 				return err

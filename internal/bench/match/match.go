@@ -181,10 +181,10 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	durations := [operationKindCount]*hdrhistogram.Histogram{newHistogram(), newHistogram(), newHistogram()}
 	delays := newHistogram()
 	checksums := make([]uint64, 0, 4*r.commitCount)
-	var checksum uint64
+	var keys [][]byte
 	var matchCount int
-	visit := func(queryID uint32) { checksum, matchCount = checksum+hashQueryID(queryID), matchCount+1 }
 
+	r.history.writes = make([]write, 0, 4*r.commitCount) // growing it would stall the generator
 	go r.produce(ctx, free, filled)
 	var start time.Time
 	var busyTime time.Duration
@@ -201,10 +201,17 @@ func (r *run) drive(ctx context.Context, report *Report) {
 				for began < due && ctx.Err() == nil { // spin: a sleep overshoots by more than the commit period
 					began = time.Since(start)
 				}
+				keys = keys[:0]
 				for _, w := range op.writes {
-					checksum = 0
-					r.index.Match(w.key, visit)
-					checksums = append(checksums, checksum)
+					keys, checksums = append(keys, w.key), append(checksums, 0)
+				}
+				for keyIndex, queryIDs := range r.index.MatchKeys(keys) {
+					var checksum uint64
+					for _, queryID := range queryIDs {
+						checksum += hashQueryID(queryID)
+					}
+					checksums[len(checksums)-len(keys)+keyIndex] = checksum
+					matchCount += len(queryIDs)
 				}
 			} else {
 				r.index.Replace(op.queryID, &op.readSet)

@@ -5,25 +5,26 @@ import (
 	"math/bits"
 	"slices"
 	"unsafe"
+
+	"github.com/readset/readset/internal/memory"
 )
 
 // address locates a block in an arena: the page number, then the word offset. No block has address 0.
 type address = uint32
 
 const (
-	wordBytes      = 4
-	cacheLineWords = 16
-	offsetBits     = 14
-	pageWords      = 1 << offsetBits
+	wordBytes  = 4
+	offsetBits = 14
+	pageWords  = 1 << offsetBits
 	// maxSmallWords is the size of the largest block that shares a page with others.
 	maxSmallWords = pageWords / 2
 	// sizeClassCount covers 16 exact sizes, then 8 sizes per doubling up to maxSmallWords.
 	sizeClassCount = 16 + 8*9 + 1
 
-	hugePageBytes = 2 << 20
-	// A chunk adds a sixteenth to the arena, in whole huge pages.
-	minChunkedBytes = 16 * hugePageBytes
-	maxChunkBytes   = 32 << 20
+	// An arena grows by chunks once that adds less than a sixteenth to it.
+	chunkWords      = 2 << 20 / wordBytes
+	chunkPageCount  = chunkWords / pageWords
+	minChunkedBytes = 16 * chunkWords * wordBytes
 )
 
 // arena allocates blocks of 32-bit words from pointer-free pages of 64 KiB. A page holds blocks of
@@ -31,26 +32,31 @@ const (
 // have no header: the caller passes a block's size to free and resize. A block never moves unless
 // it is resized, and its initial contents are arbitrary.
 type arena struct {
-	pages        [][]uint32
-	states       []pageState
-	spareMemory  [][]uint32 // page-sized slices that no page uses
-	unusedPages  []uint32
+	pages  [][]uint32
+	states []pageState
+	// chunks[i], unless nil, is the memory of the pages from i*chunkPageCount on. Unlike pages, this
+	// table stays in the CPU's cache in an arena of gigabytes.
+	chunks       []*[chunkWords]uint32
+	emptyPages   []uint32                 // have pageWords of memory
+	unusedPages  []uint32                 // have no memory
 	partialPages [sizeClassCount][]uint32 // the pages of each class that have a free block
 	maxPageCount int
 	byteCount    int
-	prefetched   uint32 // keeps the compiler from dropping the loads of prefetch
 }
 
 type pageState struct {
 	freeList     address // first freed block; the first word of each holds the next
 	unusedOffset uint32  // no block at or above this offset was ever allocated
-	liveCount    uint32
+	liveCount    uint16
+	blockCount   uint16
 	partialIndex uint32 // position in partialPages, while the page has a free block
 }
 
 // newArena returns an arena whose addresses fit in addressBits bits.
 func newArena(addressBits int) *arena {
-	return &arena{pages: make([][]uint32, 1), states: make([]pageState, 1), maxPageCount: 1 << (addressBits - offsetBits)}
+	a := &arena{maxPageCount: 1 << (addressBits - offsetBits)}
+	a.appendPage(nil)
+	return a
 }
 
 // getSizeClass rounds wordCount up by less than an eighth.
@@ -60,30 +66,29 @@ func getSizeClass(wordCount int) (class, classWords int) {
 	return shift*8 + steps, steps << shift
 }
 
-// getWords returns the words from block to the end of its page.
+// getWords returns the words from block to at least the end of its page.
 func (a *arena) getWords(block address) []uint32 {
+	if chunk := a.chunks[block/chunkWords]; chunk != nil {
+		return chunk[block%chunkWords:]
+	}
 	return a.pages[block>>offsetBits][block%pageWords:]
 }
 
-// prefetch loads the first word of each block. The loads are independent, so their cache misses
-// overlap; in a large index those misses are most of the cost of every operation.
-func (a *arena) prefetch(blocks []address) {
-	var sum uint32
-	for _, block := range blocks {
-		sum += a.pages[block>>offsetBits][block%pageWords]
-	}
-	a.prefetched = sum
+// prefetch starts to load wordCount words from block on. In a large index, cache misses are most of
+// the cost of every operation. A prefetch that misses the TLB does not retire until its page walk
+// ends, so only the prefetches of a tight loop overlap; do no other work between them.
+func (a *arena) prefetch(block address, wordCount int) {
+	memory.PrefetchBytes((*byte)(unsafe.Pointer(unsafe.SliceData(a.getWords(block)))), wordCount*wordBytes)
 }
 
-// prefetchBlock loads each cache line of one block.
-func (a *arena) prefetchBlock(block address, wordCount int) {
-	words := a.getWords(block)[:wordCount]
-	sum := words[wordCount-1]
-	for offset := 0; offset < wordCount; offset += cacheLineWords {
-		sum += words[offset]
+func (a *arena) prefetchAll(blocks []address, wordCount int) {
+	for _, block := range blocks {
+		a.prefetch(block, wordCount)
 	}
-	a.prefetched = sum
 }
+
+// prefetchForFree starts to load what freeing block will touch, apart from the block.
+func (a *arena) prefetchForFree(block address) { memory.Prefetch(&a.states[block>>offsetBits]) }
 
 func asBytes(words []uint32) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), len(words)*wordBytes)
@@ -97,7 +102,9 @@ func (a *arena) allocate(wordCount int) address {
 		return a.addPage(classWords) << offsetBits
 	}
 	if len(a.partialPages[class]) == 0 {
-		a.listPartialPage(class, a.addPage(pageWords-pageWords%classWords))
+		page := a.addPage(pageWords)
+		a.states[page].blockCount = uint16(pageWords / classWords)
+		a.listPartialPage(class, page)
 	}
 	page := a.partialPages[class][len(a.partialPages[class])-1]
 	state := &a.states[page]
@@ -159,52 +166,65 @@ func (a *arena) resize(block address, oldCount, newCount int) address {
 }
 
 func (a *arena) isFull(page uint32) bool {
-	return a.states[page].freeList == 0 && int(a.states[page].unusedOffset) == len(a.pages[page])
+	return a.states[page].liveCount == a.states[page].blockCount
 }
 
+// addPage returns a page that has no blocks and at least wordCount words.
 func (a *arena) addPage(wordCount int) uint32 {
-	page := uint32(len(a.pages))
-	if last := len(a.unusedPages) - 1; last >= 0 {
-		page, a.unusedPages = a.unusedPages[last], a.unusedPages[:last]
-	} else {
-		if len(a.pages) == a.maxPageCount {
-			panic(fmt.Sprintf("interval index: arena exceeds maxPageCount %d", a.maxPageCount))
-		}
-		a.pages, a.states = append(a.pages, nil), append(a.states, pageState{})
+	if wordCount <= pageWords && len(a.emptyPages) == 0 && a.byteCount >= minChunkedBytes {
+		a.addChunk()
 	}
-	a.pages[page], a.states[page] = a.takeMemory(wordCount), pageState{}
+	if wordCount <= pageWords && len(a.emptyPages) > 0 {
+		return removeLast(&a.emptyPages)
+	}
+	if len(a.unusedPages) == 0 {
+		a.unusedPages = append(a.unusedPages, a.appendPage(nil))
+	}
+	page := removeLast(&a.unusedPages)
+	a.pages[page] = make([]uint32, max(wordCount, pageWords))
+	a.byteCount += len(a.pages[page]) * wordBytes
 	return page
 }
 
-// takeMemory returns a page's words. A small arena grows a page at a time. A large one grows by
-// chunks in huge pages, since its random accesses would otherwise each miss the TLB too.
-func (a *arena) takeMemory(wordCount int) []uint32 {
-	if wordCount > pageWords || len(a.spareMemory) == 0 && a.byteCount < minChunkedBytes {
-		words := make([]uint32, wordCount, max(wordCount, pageWords))
-		a.byteCount += cap(words) * wordBytes
-		return words
+func (a *arena) addChunk() {
+	for len(a.pages)%chunkPageCount != 0 {
+		a.unusedPages = append(a.unusedPages, a.appendPage(nil))
 	}
-	if len(a.spareMemory) == 0 {
-		chunk := make([]uint32, min(a.byteCount/16, maxChunkBytes)/hugePageBytes*hugePageBytes/wordBytes)
-		adviseHugePages(asBytes(chunk))
-		a.byteCount += len(chunk) * wordBytes
-		a.spareMemory = slices.AppendSeq(a.spareMemory, slices.Chunk(chunk, pageWords))
-		slices.Reverse(a.spareMemory)
+	chunk := new([chunkWords]uint32)
+	a.byteCount += chunkWords * wordBytes
+	for words := range slices.Chunk(chunk[:], pageWords) {
+		a.emptyPages = append(a.emptyPages, a.appendPage(words))
 	}
-	last := len(a.spareMemory) - 1
-	words := a.spareMemory[last][:wordCount]
-	a.spareMemory = a.spareMemory[:last]
-	return words
+	a.chunks[len(a.chunks)-1] = chunk
+}
+
+func (a *arena) appendPage(words []uint32) uint32 {
+	page := len(a.pages)
+	if page == a.maxPageCount {
+		panic(fmt.Sprintf("interval index: arena exceeds maxPageCount %d", a.maxPageCount))
+	}
+	if page%chunkPageCount == 0 {
+		a.chunks = append(a.chunks, nil)
+	}
+	a.pages, a.states = append(a.pages, words), append(a.states, pageState{})
+	return uint32(page)
 }
 
 func (a *arena) releasePage(page uint32) {
-	if words := a.pages[page]; cap(words) == pageWords {
-		a.spareMemory = append(a.spareMemory, words)
-	} else {
-		a.byteCount -= cap(words) * wordBytes
+	if a.states[page] = (pageState{}); len(a.pages[page]) == pageWords {
+		a.emptyPages = append(a.emptyPages, page)
+		return
 	}
+	a.byteCount -= len(a.pages[page]) * wordBytes
 	a.pages[page] = nil
 	a.unusedPages = append(a.unusedPages, page)
+}
+
+func removeLast(pages *[]uint32) uint32 {
+	last := len(*pages) - 1
+	page := (*pages)[last]
+	*pages = (*pages)[:last]
+	return page
 }
 
 func (a *arena) listPartialPage(class int, page uint32) {

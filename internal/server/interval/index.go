@@ -33,17 +33,21 @@ type Statistics struct {
 // keeps them dense by reusing those of removed queries. It is not safe for concurrent use, and no
 // callback or iterator body may call its methods.
 type Index struct {
-	records    recordStore
+	records    *recordStore
 	readers    readerStore
 	blocks     *arena // record lists, hash buckets and tree nodes
 	queries    segmentedArray[recordList]
-	points     pointTable
-	ranges     rangeTree
+	points     *pointTable
+	ranges     [rangeTreeCount]rangeTree
 	statistics Statistics
 
 	keyBuffer                                   []byte
 	hashBuffer                                  []uint64
 	recordBuffer, droppedBuffer, prefetchBuffer []address
+	positionBuffers                             [rangeTreeCount][]int
+	unreadBuffers                               [rangeTreeCount][]address
+	match                                       matchBuffers
+	rangeBuffer                                 rangeBatch
 }
 
 // recordList holds the records of one query, in the order of its ReadSet.
@@ -54,16 +58,16 @@ type recordList struct {
 
 // New returns an empty index.
 func New() *Index {
-	records, blocks := recordStore{newArena(32)}, newArena(32)
-	index := &Index{
+	blocks := newArena(32)
+	records := newRecordStore(newArena(32), blocks)
+	emptyTree := rangeTree{records: records, nodes: nodeStore{blocks}}
+	return &Index{
 		records: records,
 		readers: readerStore{newArena(31)},
 		blocks:  blocks,
-		points:  pointTable{records: records, blocks: blocks, bucketCount: 1},
-		ranges:  rangeTree{records: records, blocks: blocks},
+		points:  newPointTable(records, blocks),
+		ranges:  [...]rangeTree{emptyTree, emptyTree},
 	}
-	index.ranges.root = index.ranges.newNode(0)
-	return index
 }
 
 func (x *Index) getRecords(queryID uint32) []address {
@@ -84,7 +88,7 @@ func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
 	newRecords := append(x.recordBuffer[:0], make([]address, readSet.Len())...)
 	x.recordBuffer = newRecords
 
-	x.records.prefetch(oldRecords)
+	x.records.prefetchRecords(oldRecords)
 
 	// A re-run mostly reads the same spans in the same order, so try the position after the last
 	// retained span before hashing.
@@ -103,14 +107,8 @@ func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
 	}
 	x.droppedBuffer = dropped
 	x.prefetchChanges(dropped, newRecords, readSet, queryID)
-	for _, record := range dropped {
-		x.releaseRecord(record, queryID)
-	}
-	for position, record := range newRecords {
-		if record == 0 {
-			newRecords[position] = x.acquireRecord(readSet.getSpan(position), readSet.entries[position].hash, queryID)
-		}
-	}
+	x.releaseRecords(dropped, queryID)
+	x.acquireRecords(newRecords, readSet, queryID)
 
 	x.statistics.QueryCount += min(len(newRecords), 1) - min(len(oldRecords), 1)
 	x.statistics.IntervalCount += len(newRecords) - len(oldRecords)
@@ -122,87 +120,128 @@ func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
 // prefetchChanges prefetches what releasing dropped and filling the gaps of newRecords will touch.
 func (x *Index) prefetchChanges(dropped, newRecords []address, readSet *ReadSet, queryID uint32) {
 	hashes := x.hashBuffer[:0]
-	for _, record := range dropped {
-		if span := x.records.getSpan(record); *x.records.getReaders(record) == queryID && !span.isRange() {
-			hashes = append(hashes, span.trim().hash())
-		}
-	}
 	for position, record := range newRecords {
 		if record == 0 && !readSet.getSpan(position).isRange() {
 			hashes = append(hashes, readSet.entries[position].hash)
 		}
 	}
-	records := x.points.prefetch(hashes, append(x.prefetchBuffer[:0], dropped...))
-	x.prefetchReaders(records)
-	x.hashBuffer, x.prefetchBuffer = hashes, records
-}
-
-// prefetchReaders prefetches the reader lists of records, and overwrites records.
-func (x *Index) prefetchReaders(records []address) {
-	lists := records[:0]
-	for _, record := range records {
-		if readers := *x.records.getReaders(record); readers&listFlag != 0 {
-			lists = append(lists, readers&^listFlag)
+	addedCount := len(hashes)
+	x.points.prefetchDirectory(hashes)
+	for _, record := range dropped {
+		x.readers.prefetchReaders(*x.records.getReaders(record))
+		x.records.prefetchForFree(record)
+	}
+	for _, record := range dropped {
+		if span := x.records.getSpan(record); *x.records.getReaders(record) == queryID && !span.isRange() {
+			hashes = append(hashes, span.trim().hash())
 		}
 	}
-	x.readers.prefetch(lists)
-	for _, list := range lists {
-		x.readers.prefetchBlock(list, 1+min(len(x.readers.getElements(list)), maxListLength))
+	x.points.prefetchDirectory(hashes[addedCount:])
+	x.points.prefetchBuckets(hashes)
+	found := x.points.prefetchRecords(hashes[:addedCount], x.prefetchBuffer)
+	for _, record := range dropped {
+		x.readers.prefetchUpdate(*x.records.getReaders(record))
 	}
+	for _, record := range found {
+		x.readers.prefetchReaders(*x.records.getReaders(record))
+	}
+	for _, record := range found {
+		x.readers.prefetchUpdate(*x.records.getReaders(record))
+	}
+	x.hashBuffer, x.prefetchBuffer = hashes, found
 }
 
 // Remove drops the read set of queryID, if it has one.
 func (x *Index) Remove(queryID uint32) { x.Replace(queryID, &ReadSet{}) }
 
-// acquireRecord adds queryID to the readers of span and returns its record.
-func (x *Index) acquireRecord(span encodedSpan, hash uint64, queryID uint32) address {
-	var record address
-	if span.isRange() {
-		record = x.ranges.find(span)
-	} else {
+// acquireRecords adds queryID to the readers of each span of readSet whose element of records is 0,
+// and sets that element.
+func (x *Index) acquireRecords(records []address, readSet *ReadSet, queryID uint32) {
+	for position, record := range records {
+		if record != 0 {
+			continue
+		}
+		span, hash := readSet.getSpan(position), readSet.entries[position].hash
+		if span.isRange() {
+			tree := chooseTree(span)
+			x.positionBuffers[tree] = append(x.positionBuffers[tree], position)
+			continue
+		}
 		record = x.points.find(span, hash)
+		if records[position] = x.addReader(record, span, queryID); record == 0 {
+			x.points.insert(records[position], hash)
+		}
 	}
-	if record != 0 {
-		readers := x.records.getReaders(record)
-		*readers = x.readers.addReader(*readers, queryID)
-		return record
+	for tree, positions := range x.positionBuffers {
+		for batch := range slices.Chunk(positions, rangeBatchLength) {
+			x.acquireRanges(&x.ranges[tree], batch, records, readSet, queryID)
+		}
+		x.positionBuffers[tree] = positions[:0]
 	}
-	record = x.records.addRecord(span, queryID)
-	if span.isRange() {
-		x.ranges.insert(record, span)
-	} else {
-		x.points.insert(record, hash)
+}
+
+// acquireRanges is acquireRecords for the spans at positions, which are ranges that belong in tree.
+func (x *Index) acquireRanges(tree *rangeTree, positions []int, records []address, readSet *ReadSet, queryID uint32) {
+	updates := x.rangeBuffer.updates[:0]
+	for _, position := range positions {
+		updates = append(updates, makeRangeUpdate(readSet.getSpan(position), readSet.entries[position].hash, 0))
 	}
-	x.statistics.DistinctIntervalCount++
+	tree.find(updates)
+	for index := range updates {
+		if record := updates[index].record; record != 0 {
+			x.readers.prefetchReaders(*x.records.getReaders(record))
+		}
+	}
+	added := updates[:0]
+	for index := range updates {
+		update := &updates[index]
+		isNew := update.record == 0
+		update.record = x.addReader(update.record, update.span, queryID)
+		if records[positions[index]] = update.record; isNew {
+			update.soleReader = queryID
+			added = append(added, *update)
+		}
+	}
+	tree.insert(added)
+	x.rangeBuffer.updates = updates
+}
+
+// addReader adds queryID to the readers of record, or to those of a new record for span if record
+// is 0. It returns that record.
+func (x *Index) addReader(record address, span encodedSpan, queryID uint32) address {
+	if record == 0 {
+		x.statistics.DistinctIntervalCount++
+		return x.records.addRecord(span, queryID)
+	}
+	readers := x.records.getReaders(record)
+	*readers = x.readers.addReader(*readers, queryID)
 	return record
 }
 
-// releaseRecord removes queryID from the readers of record, and frees a record that has no other.
-func (x *Index) releaseRecord(record address, queryID uint32) {
-	if readers := x.records.getReaders(record); *readers != queryID {
-		*readers = x.readers.removeReader(*readers, queryID)
-		return
+// releaseRecords removes queryID from the readers of records, and frees those that have no other.
+func (x *Index) releaseRecords(records []address, queryID uint32) {
+	for _, record := range records {
+		if readers := x.records.getReaders(record); *readers != queryID {
+			*readers = x.readers.removeReader(*readers, queryID)
+			continue
+		}
+		x.statistics.DistinctIntervalCount--
+		if span := x.records.getSpan(record); span.isRange() {
+			tree := chooseTree(span)
+			x.unreadBuffers[tree] = append(x.unreadBuffers[tree], record)
+		} else {
+			x.points.remove(record, span.trim().hash())
+			x.records.removeRecord(record)
+		}
 	}
-	if span := x.records.getSpan(record).trim(); span.isRange() {
-		x.ranges.remove(record, span)
-	} else {
-		x.points.remove(record, span.hash())
-	}
-	x.records.removeRecord(record)
-	x.statistics.DistinctIntervalCount--
-}
-
-// Match calls visit for every query that read key, once for each of its distinct intervals that
-// contains key. The order depends only on the sequence of calls made to the index.
-func (x *Index) Match(key []byte, visit func(queryID uint32)) {
-	x.keyBuffer = appendSpan(x.keyBuffer[:0], kv.Span{Start: key})
-	records := x.recordBuffer[:0]
-	if record := x.points.find(x.keyBuffer, encodedSpan(x.keyBuffer).hash()); record != 0 {
-		records = append(records, record)
-	}
-	x.recordBuffer = x.ranges.appendContaining(records, x.ranges.root, x.ranges.height, key, false)
-	for _, record := range x.recordBuffer {
-		x.readers.visitReaders(*x.records.getReaders(record), visit)
+	for tree, unread := range x.unreadBuffers {
+		for batch := range slices.Chunk(unread, rangeBatchLength) {
+			x.ranges[tree].remove(x.rangeBuffer.load(x.records, batch))
+			for _, record := range batch {
+				x.records.removeRecord(record)
+			}
+		}
+		x.unreadBuffers[tree] = unread[:0]
 	}
 }
 
@@ -220,7 +259,7 @@ func (x *Index) MatchSpans(spans []kv.Span, visit func(queryID uint32)) {
 	}
 	for queryID := range x.queries.getLength() {
 		records := x.getRecords(queryID)
-		if x.records.prefetch(records); slices.ContainsFunc(records, isOverlapping) {
+		if x.records.prefetchRecords(records); slices.ContainsFunc(records, isOverlapping) {
 			visit(queryID)
 		}
 	}
@@ -272,6 +311,6 @@ func (x *Index) FindSpan(queryID uint32, key []byte) (kv.Span, bool) {
 func (x *Index) GetStatistics() Statistics {
 	statistics := x.statistics
 	statistics.MemoryBytes = x.records.byteCount + x.readers.byteCount + x.blocks.byteCount +
-		x.queries.getByteCount() + x.points.buckets.getByteCount()
+		x.queries.getByteCount() + x.points.buckets.getByteCount() + x.records.prefixes.buckets.getByteCount()
 	return statistics
 }

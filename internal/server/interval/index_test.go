@@ -44,21 +44,27 @@ func (c *checkedIndex) replace(queryID int, spans []kv.Span) {
 	}
 }
 
-func (c *checkedIndex) checkKey(key []byte) {
-	var expected, actual []uint32
-	for queryID, spans := range c.expected {
-		for _, span := range spans {
-			if span.Contains(key) {
-				expected = append(expected, uint32(queryID))
+func (c *checkedIndex) checkKeys(keys ...[]byte) {
+	actual, previousIndex := make([][]uint32, len(keys)), -1
+	for keyIndex, queryIDs := range c.index.MatchKeys(keys) {
+		require.Greater(c.t, keyIndex, previousIndex)
+		require.NotEmpty(c.t, queryIDs)
+		actual[keyIndex], previousIndex = slices.Sorted(slices.Values(queryIDs)), keyIndex
+	}
+	for keyIndex, key := range keys {
+		var expected []uint32
+		for queryID, spans := range c.expected {
+			for _, span := range spans {
+				if span.Contains(key) {
+					expected = append(expected, uint32(queryID))
+				}
 			}
 		}
-	}
-	c.index.Match(key, func(queryID uint32) { actual = append(actual, queryID) })
-	slices.Sort(actual)
-	require.Equal(c.t, expected, actual, "readers of %q", key)
-	for _, queryID := range expected[:min(len(expected), 3)] {
-		span, isFound := c.index.FindSpan(queryID, key)
-		require.True(c.t, isFound && span.Contains(key))
+		require.Equal(c.t, expected, actual[keyIndex], "readers of %q", key)
+		for _, queryID := range expected[:min(len(expected), 3)] {
+			span, isFound := c.index.FindSpan(queryID, key)
+			require.True(c.t, isFound && span.Contains(key))
+		}
 	}
 }
 
@@ -95,7 +101,7 @@ func (c *checkedIndex) checkContents() {
 	require.Equal(c.t, expected, actual)
 }
 
-// checkNoLeak removes every query, after which only the root of the range tree may stay allocated.
+// checkNoLeak removes every query, after which no block may stay allocated.
 func (c *checkedIndex) checkNoLeak() {
 	for queryID := range c.expected {
 		c.replace(queryID, nil)
@@ -105,10 +111,10 @@ func (c *checkedIndex) checkNoLeak() {
 	for _, a := range []*arena{c.index.records.arena, c.index.readers.arena, c.index.blocks} {
 		for page, words := range a.pages {
 			require.LessOrEqual(c.t, len(words), pageWords)
-			liveCount += a.states[page].liveCount
+			liveCount += uint32(a.states[page].liveCount)
 		}
 	}
-	require.EqualValues(c.t, 1, liveCount)
+	require.Zero(c.t, liveCount)
 }
 
 func TestIndexMatchesLinearScan(t *testing.T) {
@@ -122,7 +128,7 @@ func TestIndexMatchesLinearScan(t *testing.T) {
 			"replace": func(t *rapid.T) {
 				checked.replace(rapid.IntRange(0, 7).Draw(t, "queryID"), rapid.SliceOf(spans).Draw(t, "spans"))
 			},
-			"match":      func(t *rapid.T) { checked.checkKey(keys.Draw(t, "key")) },
+			"match":      func(t *rapid.T) { checked.checkKeys(rapid.SliceOfN(keys, 0, 2*keyBatchLength).Draw(t, "keys")...) },
 			"matchSpans": func(t *rapid.T) { checked.checkSpans(rapid.SliceOfN(spans, 0, 3).Draw(t, "spans")...) },
 			"":           func(*rapid.T) { checked.checkContents() },
 		})
@@ -133,18 +139,23 @@ func TestIndexMatchesLinearScan(t *testing.T) {
 // TestLargeIndexMatchesLinearScan grows and shrinks an index far enough to split and merge hash
 // buckets, reader lists and three levels of tree nodes.
 func TestLargeIndexMatchesLinearScan(t *testing.T) {
-	for name, test := range map[string]struct{ queryCount, spanCount, keyCount, maxWidth, prefixLength int }{
-		"unshared":        {400, 50, 1 << 20, 300, 0},
-		"overlapping":     {400, 50, 1 << 16, 1 << 16, 3},
-		"shared":          {4000, 4, 4, 2, 0},
-		"long keys":       {10, 10, 300, 20, kv.MaxKeyBytes - 4},
-		"large read sets": {2, 20000, 1 << 20, 100, 0},
+	for name, test := range map[string]struct{ queryCount, spanCount, keyCount, maxWidth, prefixLength, gapLength int }{
+		"unshared":        {400, 50, 1 << 20, 300, 0, 0},
+		"overlapping":     {400, 50, 1 << 16, 1 << 16, 3, 0},
+		"shared":          {4000, 4, 4, 2, 0, 0},
+		"shared ranges":   {400, 50, 1 << 12, 3, 3, 0},
+		"equal heads":     {400, 50, 1 << 14, 600, 3, 12},
+		"long keys":       {10, 50, 3000, 20, kv.MaxKeyBytes - 4, 0},
+		"varied prefixes": {100, 50, 1 << 14, 600, 3, minLongKeyBytes - 30},
+		"large read sets": {2, 20000, 1 << 20, 100, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(1, 2))
 			makeKey := func(number int) []byte {
-				return binary.BigEndian.AppendUint32(bytes.Repeat([]byte{7}, test.prefixLength), uint32(number))
+				// A gap of a length that depends on the bytes before it precedes the last byte.
+				key := binary.BigEndian.AppendUint32(bytes.Repeat([]byte{7}, test.prefixLength), uint32(number))
+				return slices.Insert(key, len(key)-1, make([]byte, test.gapLength*(number>>8%4))...)
 			}
 			makeSpan := func() kv.Span {
 				start := random.IntN(test.keyCount)
@@ -167,13 +178,14 @@ func TestLargeIndexMatchesLinearScan(t *testing.T) {
 					}
 					checked.replace(queryID, spans)
 					for _, span := range spans[:min(len(spans), 40/test.queryCount+queryID%50/49)] {
-						checked.checkKey(span.Start)
-						checked.checkKey(span.End)
+						checked.checkKeys(span.Start, span.End)
 					}
 				}
-				for range 50 {
-					checked.checkKey(makeKey(random.IntN(test.keyCount)))
+				keys := make([][]byte, 50)
+				for index := range keys {
+					keys[index] = makeKey(random.IntN(test.keyCount))
 				}
+				checked.checkKeys(keys...)
 				checked.checkSpans(makeSpan(), makeSpan())
 				checked.checkContents()
 			}
@@ -194,26 +206,45 @@ func TestRerunDoesNotAllocate(t *testing.T) {
 		}
 		readSet.Add(kv.Span{Start: key, End: kv.MaxKey})
 		index.Replace(3, &readSet)
-		index.Match(key, func(uint32) { matchCount++ })
+		for _, queryIDs := range index.MatchKeys([][]byte{key}) {
+			matchCount += len(queryIDs)
+		}
 		runCount++
 	}
 	require.Zero(t, testing.AllocsPerRun(100, rerun))
 	require.Equal(t, 2*runCount, matchCount)
 }
 
-// FuzzSpanEncoding checks the round trip, and that encoded end keys compare like plain ones.
+func TestLongKeysShareTheirPrefix(t *testing.T) {
+	const keyCount = 2000
+	index, key := New(), make([]byte, kv.MaxKeyBytes)
+	var readSet ReadSet
+	for number := range uint32(keyCount) {
+		binary.BigEndian.PutUint32(key[len(key)-4:], number)
+		readSet.Add(kv.Span{Start: key})
+	}
+	index.Replace(0, &readSet)
+	require.Less(t, index.GetStatistics().MemoryBytes, keyCount*len(key)/10)
+}
+
+// FuzzSpanEncoding checks the round trip through a record, and that its bounds compare like plain keys.
 func FuzzSpanEncoding(f *testing.F) {
-	f.Add([]byte("ab"), []byte("ac"), []byte("a"), []byte("abc"))
-	f.Add(bytes.Repeat([]byte{1}, 200), []byte{}, []byte{}, []byte{2})
-	f.Fuzz(func(t *testing.T, start, end, otherStart, otherEnd []byte) {
+	long := bytes.Repeat([]byte{1}, 200)
+	f.Add([]byte("ab"), []byte("ac"), []byte("abc"))
+	f.Add(long, []byte{}, []byte{2})
+	f.Add(long, append(long[:100:100], 2), long[:99])
+	f.Add(long, append(long[:190:190], 2), long[:195])
+	f.Fuzz(func(t *testing.T, start, end, key []byte) {
 		span := kv.Span{Start: start, End: end}
 		encoded := encodedSpan(appendSpan(nil, span))
-		require.Equal(t, encoded, append(slices.Clone(encoded), otherStart...).trim())
+		require.Equal(t, encoded, append(slices.Clone(encoded), key...).trim())
 		require.Equal(t, span.String(), encoded.decode(new([]byte)).String())
-		if len(end) > 0 && len(otherEnd) > 0 {
-			first, _ := encoded.getEnd()
-			second, _ := encodedSpan(appendSpan(nil, kv.Span{Start: otherStart, End: otherEnd})).getEnd()
-			require.Equal(t, bytes.Compare(end, otherEnd), compareSplitKeys(first, second))
+		records := newRecordStore(newArena(32), newArena(32))
+		record := records.addRecord(encoded, 0)
+		require.Equal(t, encoded, records.getSpan(record).trim())
+		require.Equal(t, bytes.Compare(start, key), records.compareStart(record, key))
+		if len(end) > 0 {
+			require.Equal(t, bytes.Compare(end, key), records.compareEnd(record, key))
 		}
 	})
 }

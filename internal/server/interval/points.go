@@ -4,19 +4,19 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+
+	"github.com/readset/readset/internal/memory"
 )
 
 // meanBucketLength trades directory size against false tag matches, each of which costs a cache miss.
 const meanBucketLength = 16
 
-const prefetchBatchLength = 32
-
 // pointTable finds the record of a single key. It uses linear hashing: the table grows by splitting
 // one bucket at a time, so no insertion pays for more than a few dozen records. A bucket is an
-// arena block of exactly its length: one tag byte per record (the top of its hash), then the
-// record addresses. The directory never shrinks; it costs half a byte per point at the peak.
+// arena block with room for a multiple of 4 records: one tag byte per record (the top of its hash),
+// then the record addresses. The directory never shrinks; it costs half a byte per point at the peak.
 type pointTable struct {
-	records     recordStore
+	records     *recordStore
 	blocks      *arena
 	buckets     segmentedArray[bucket]
 	bucketCount uint32
@@ -29,7 +29,11 @@ type bucket struct {
 	length uint32
 }
 
-func countBucketWords(length uint32) int { return countWords(int(length)) + int(length) }
+func newPointTable(records *recordStore, blocks *arena) *pointTable {
+	return &pointTable{records: records, blocks: blocks, bucketCount: 1}
+}
+
+func countBucketWords(length uint32) int { return countWords(int(length)) * (1 + wordBytes) }
 
 func getTag(hash uint64) byte { return byte(hash >> 56) }
 
@@ -50,32 +54,33 @@ func (t *pointTable) getContents(b bucket) (tags []byte, records []address) {
 	return asBytes(words)[:b.length], words[countWords(int(b.length)):][:b.length]
 }
 
-// prefetch overlaps the cache misses of finding each of hashes: first on the directory, then on the
-// buckets, then on the records that match by tag, which it appends to candidates.
-func (t *pointTable) prefetch(hashes []uint64, candidates []address) []address {
-	first := len(candidates)
-	for batch := range slices.Chunk(hashes, prefetchBatchLength) {
-		var buckets [prefetchBatchLength]bucket
-		for index, hash := range batch {
-			buckets[index] = *t.getBucket(hash)
-		}
-		var buffer [2 * prefetchBatchLength]address
-		blocks := buffer[:0]
-		for _, b := range buckets[:len(batch)] {
-			if b.length > 0 {
-				blocks = append(blocks, b.block, b.block+b.length)
-			}
-		}
-		t.blocks.prefetch(blocks)
-		for index, hash := range batch {
-			tags, records := t.getContents(buckets[index])
-			if position := bytes.IndexByte(tags, getTag(hash)); position >= 0 {
-				candidates = append(candidates, records[position])
-			}
+// prefetchDirectory, prefetchBuckets and prefetchRecords start to load what finding each of hashes
+// will read. Each waits for the loads of the one before.
+func (t *pointTable) prefetchDirectory(hashes []uint64) {
+	for _, hash := range hashes {
+		memory.Prefetch(t.getBucket(hash))
+	}
+}
+
+func (t *pointTable) prefetchBuckets(hashes []uint64) {
+	for _, hash := range hashes {
+		if b := t.getBucket(hash); b.length > 0 {
+			t.blocks.prefetch(b.block, countBucketWords(b.length))
 		}
 	}
-	t.records.prefetch(candidates[first:])
-	return candidates
+}
+
+// prefetchRecords returns the records that it prefetches, in buffer.
+func (t *pointTable) prefetchRecords(hashes []uint64, buffer []address) []address {
+	records := buffer[:0]
+	for _, hash := range hashes {
+		tags, candidates := t.getContents(*t.getBucket(hash))
+		if position := bytes.IndexByte(tags, getTag(hash)); position >= 0 {
+			records = append(records, candidates[position])
+		}
+	}
+	t.records.prefetchRecords(records)
+	return records
 }
 
 // find returns the record of point, or 0.
@@ -101,28 +106,34 @@ func (t *pointTable) insert(record address, hash uint64) {
 
 func (t *pointTable) appendRecord(record address, hash uint64) {
 	b := t.getBucket(hash)
-	b.block = t.blocks.resize(b.block, countBucketWords(b.length), countBucketWords(b.length+1))
-	_, oldRecords := t.getContents(*b)
-	b.length++
+	t.resizeBucket(b, b.length+1)
 	tags, records := t.getContents(*b)
-	if len(oldRecords)%wordBytes == 0 { // the tags need another word
-		copy(records, oldRecords)
-	}
 	tags[b.length-1], records[b.length-1] = getTag(hash), record
 }
 
 func (t *pointTable) remove(record address, hash uint64) {
 	b := t.getBucket(hash)
-	tags, oldRecords := t.getContents(*b)
-	index := slices.Index(oldRecords, record)
-	b.length--
-	tags[index], oldRecords[index] = tags[b.length], oldRecords[b.length]
-	if b.length%wordBytes == 0 { // the tags need one word less
-		_, records := t.getContents(*b)
-		copy(records, oldRecords)
-	}
-	b.block = t.blocks.resize(b.block, countBucketWords(b.length+1), countBucketWords(b.length))
+	tags, records := t.getContents(*b)
+	index := slices.Index(records, record)
+	tags[index], records[index] = tags[b.length-1], records[b.length-1]
+	t.resizeBucket(b, b.length-1)
 	t.pointCount--
+}
+
+// resizeBucket changes the length of b by one, and keeps its first records.
+func (t *pointTable) resizeBucket(b *bucket, length uint32) {
+	oldWords, newWords := countBucketWords(b.length), countBucketWords(length)
+	if oldWords == newWords {
+		b.length = length
+		return
+	}
+	resized := bucket{t.blocks.resize(0, 0, newWords), length}
+	oldTags, oldRecords := t.getContents(*b)
+	tags, records := t.getContents(resized)
+	copy(tags, oldTags)
+	copy(records, oldRecords)
+	t.blocks.resize(b.block, oldWords, 0)
+	*b = resized
 }
 
 // splitBucket adds a bucket, and moves to it about half the records of the bucket whose index
@@ -133,7 +144,7 @@ func (t *pointTable) splitBucket() {
 	t.splitBuffer = append(t.splitBuffer[:0], records...)
 	*source = bucket{block: t.blocks.resize(source.block, countBucketWords(source.length), 0)}
 	t.bucketCount++
-	t.records.prefetch(t.splitBuffer)
+	t.records.prefetchRecords(t.splitBuffer)
 	for _, record := range t.splitBuffer {
 		t.appendRecord(record, t.records.getSpan(record).trim().hash())
 	}

@@ -3,285 +3,284 @@ package interval
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sort"
+
+	"github.com/readset/readset/internal/memory"
 )
 
+// rangeBatchLength bounds the ranges that descend together, so that their nodes stay in the L1 and
+// L2 caches until they are used.
+const rangeBatchLength = 64
+
+// maxUncachedHeight is the highest level of a large tree that does not fit the L2 cache.
+const maxUncachedHeight = 2
+
+// An Index has two trees. A wide range covers a table's index from some key to its end, or more; its
+// bounds share less than minNarrowSharedBytes. Scattered among many narrow ranges, each wide one
+// would cost a search a descent of its own.
 const (
-	nodeCapacity      = 64
-	searchGroupLength = 8
-	// maxMergedLength leaves a merged node room to grow before it splits again.
-	maxMergedLength = nodeCapacity * 3 / 4
+	narrowTree = iota
+	wideTree
+	rangeTreeCount
+
+	minNarrowSharedBytes = 3
 )
 
-// rangeTree finds the ranges that contain a key. It is a B+tree ordered by start key, in which
-// every node also lists its entries by descending end key. A search takes the entries that start at
-// or before the key in that second order, and stops at the first that ends too early. So it reads
-// one record per match and O(log n) others, however the ranges nest or overlap.
+func chooseTree(span encodedSpan) int {
+	if end, _ := span.getEnd(); len(end.head) < minNarrowSharedBytes {
+		return wideTree
+	}
+	return narrowTree
+}
+
+// rangeTree finds the ranges that contain a key. It is a B+tree ordered by compareRanges, in which
+// every inner node also lists its subtrees by descending end key. A search takes the subtrees that
+// start at or before the key in that second order, and stops at the first that ends too early. So
+// every node that it visits off the key's path holds a match, however the ranges nest or overlap.
+//
+// In a large tree the lowest two levels and the records are in no CPU cache. Searches and updates
+// therefore go level by level, and prefetch all the nodes of a level together.
 type rangeTree struct {
-	records recordStore
-	blocks  *arena
-	root    address
-	height  int // 0 if root is a leaf
+	records *recordStore
+	nodes   nodeStore
+	root    address // an inner node, or 0 if there are no ranges
+	height  int     // of root; a leaf has height 0
+
+	recordBuffer          []address
+	visitBuffers          [2][]nodeVisit
+	endBuffer, spanBuffer []byte
+	rebuildBuffer         rangeBatch
 }
 
-// node is a view of an arena block. Entry i of an inner node describes the subtree children[i]:
-// firsts[i] is its first record, and farthest[i] is its record with the greatest end key. In a
-// leaf, firsts and farthest are the same array and children is nil.
-type node struct {
-	length                     *uint32
-	endOrder                   []byte // entry positions, by descending end key of farthest
-	firsts, farthest, children []address
+// rangeUpdate is a range to find, insert or remove.
+type rangeUpdate struct {
+	span       encodedSpan // trimmed
+	start      []byte
+	tag        byte
+	record     address
+	soleReader readerSet // see leafEntry
+
+	// Set by locate, and valid until an inner node changes.
+	parent   *innerNode
+	position int // in parent; -1 if span precedes all ranges
+	leaf     *leafNode
 }
 
-type nodeEntry struct{ first, farthest, child address }
-
-const nodeHeaderWords = 1 + nodeCapacity/wordBytes
-
-func countNodeWords(height int) int {
-	if height == 0 {
-		return nodeHeaderWords + nodeCapacity
-	}
-	return nodeHeaderWords + 3*nodeCapacity
-}
-
-func (t *rangeTree) newNode(height int) address {
-	block := t.blocks.allocate(countNodeWords(height))
-	t.blocks.getWords(block)[0] = 0
-	return block
-}
-
-func (t *rangeTree) getNode(block address, height int) node {
-	t.blocks.prefetchBlock(block, countNodeWords(height))
-	words := t.blocks.getWords(block)
-	arrays := words[nodeHeaderWords:]
-	n := node{length: &words[0], endOrder: asBytes(words[1:nodeHeaderWords]), firsts: arrays, farthest: arrays}
-	if height > 0 {
-		n.farthest, n.children = arrays[nodeCapacity:], arrays[2*nodeCapacity:]
-	}
-	return n
-}
-
-func (n *node) getEntry(position int) nodeEntry {
-	entry := nodeEntry{first: n.firsts[position], farthest: n.farthest[position]}
-	if n.children != nil {
-		entry.child = n.children[position]
-	}
-	return entry
-}
-
-// summarize returns the entry by which a parent refers to a non-empty node.
-func (t *rangeTree) summarize(block address, height int) nodeEntry {
-	n := t.getNode(block, height)
-	return nodeEntry{first: n.firsts[0], farthest: n.farthest[n.endOrder[0]], child: block}
-}
-
-func (t *rangeTree) getEnd(record address) splitKey {
-	end, _ := t.records.getSpan(record).getEnd()
-	return end
-}
-
-// searchRecords is sort.Search over the records of a node. It prefetches every eighth record, then
-// the group that holds the answer, so it waits for two cache misses instead of six.
-func (t *rangeTree) searchRecords(records []address, isAfter func(record address) bool) int {
-	var pivots [nodeCapacity / searchGroupLength]address
-	pivotCount := len(records) / searchGroupLength
-	for index := range pivotCount {
-		pivots[index] = records[(index+1)*searchGroupLength-1]
-	}
-	search := func(records []address) int {
-		t.records.prefetch(records)
-		return sort.Search(len(records), func(index int) bool { return isAfter(records[index]) })
-	}
-	first := search(pivots[:pivotCount]) * searchGroupLength
-	return first + search(records[first:min(first+searchGroupLength-1, len(records))])
-}
-
-func (t *rangeTree) insertEntry(n *node, position int, entry nodeEntry) {
-	end, endOrder := t.getEnd(entry.farthest), n.endOrder[:*n.length]
-	var byEnd [nodeCapacity]address
-	for index, other := range endOrder {
-		byEnd[index] = n.farthest[other]
-		endOrder[index] += byte(uint(position-1-int(other)) >> 63) // 1 if other >= position
-	}
-	rank := t.searchRecords(byEnd[:len(endOrder)], func(record address) bool {
-		return compareSplitKeys(t.getEnd(record), end) <= 0
-	})
-	*n.length++
-	insertAt(n.endOrder[:*n.length], rank, byte(position))
-	insertAt(n.firsts[:*n.length], position, entry.first)
-	if n.children != nil {
-		insertAt(n.farthest[:*n.length], position, entry.farthest)
-		insertAt(n.children[:*n.length], position, entry.child)
-	}
-}
-
-func (n *node) removeEntry(position int) {
-	endOrder := n.endOrder[:*n.length]
-	removeAt(endOrder, bytes.IndexByte(endOrder, byte(position)))
-	for index, other := range endOrder {
-		endOrder[index] -= byte(uint(position-int(other)) >> 63) // 1 if other > position
-	}
-	removeAt(n.firsts[:*n.length], position)
-	if n.children != nil {
-		removeAt(n.farthest[:*n.length], position)
-		removeAt(n.children[:*n.length], position)
-	}
-	*n.length--
-}
-
-// refreshEntry updates the entry of an inner node after its child changed.
-func (t *rangeTree) refreshEntry(n *node, position, height int) {
-	entry := t.summarize(n.children[position], height-1)
-	if entry.farthest == n.farthest[position] {
-		n.firsts[position] = entry.first
-		return
-	}
-	n.removeEntry(position)
-	t.insertEntry(n, position, entry)
-}
-
-// findPosition returns the last entry whose first record is not ordered after span, or -1. Ranges
-// with equal start keys are ordered by their encoding.
-func (t *rangeTree) findPosition(n *node, span encodedSpan) int {
+func makeRangeUpdate(span encodedSpan, hash uint64, record address) rangeUpdate {
 	start, _ := span.getStart()
-	return t.searchRecords(n.firsts[:*n.length], func(record address) bool {
-		other := t.records.getSpan(record)
-		otherStart, _ := other.getStart()
-		if order := bytes.Compare(otherStart, start); order != 0 {
+	return rangeUpdate{span: span, start: start, tag: getTag(hash), record: record}
+}
+
+// rangeBatch holds updates together with copies of their spans.
+type rangeBatch struct {
+	updates []rangeUpdate
+	data    []byte
+}
+
+// load replaces the contents of b by the ranges of records.
+func (b *rangeBatch) load(store *recordStore, records []address) []rangeUpdate {
+	b.updates, b.data = b.updates[:0], b.data[:0]
+	for _, record := range records {
+		offset := len(b.data)
+		b.data = append(b.data, store.getSpan(record).trim()...)
+		span := encodedSpan(b.data[offset:])
+		b.updates = append(b.updates, makeRangeUpdate(span, span.hash(), record))
+	}
+	return b.updates
+}
+
+// compareRanges orders ranges by start key, then by encoding. Only b must be trimmed.
+func compareRanges(a encodedSpan, b *rangeUpdate) int {
+	start, _ := a.getStart()
+	if order := bytes.Compare(start, b.start); order != 0 {
+		return order
+	}
+	return bytes.Compare(a.trim(), b.span)
+}
+
+// countSubtrees returns the number of subtrees of n whose first range is not after key. isAfter
+// decides for those whose start has the same head.
+func (t *rangeTree) countSubtrees(n *innerNode, head uint64, isAfter func(first address) bool) int {
+	group := n.findGroup(head)
+	below := group + countBelow((*[groupLength]uint64)(n.startHeads[group:]), head)
+	equalCount := 0
+	for below+equalCount < int(n.length) && n.startHeads[below+equalCount] == head {
+		equalCount++
+	}
+	if equalCount == 0 {
+		return below
+	}
+	return below + sort.Search(equalCount, func(index int) bool { return isAfter(n.bounds[below+index].first) })
+}
+
+// findPosition returns the last subtree of n whose first range is not after that of update, or -1.
+// head is that of update.start.
+func (t *rangeTree) findPosition(n *innerNode, update *rangeUpdate, head uint64) int {
+	return t.countSubtrees(n, head, func(first address) bool {
+		if order := t.records.compareStart(first, update.start); order != 0 {
 			return order > 0
 		}
-		return bytes.Compare(other.trim(), span) > 0
+		return compareRanges(t.records.getSpan(first), update) > 0
 	}) - 1
 }
 
-// find returns the record of span, or 0.
-func (t *rangeTree) find(span encodedSpan) address {
-	block := t.root
-	for height := t.height; ; height-- {
-		n := t.getNode(block, height)
-		position := t.findPosition(&n, span)
-		switch {
-		case position >= 0 && t.records.hasSpan(n.firsts[position], span):
-			return n.firsts[position]
-		case position < 0 || height == 0:
-			return 0
+// compareFarthest compares the greatest end key in a subtree of n with key, whose head in n is head.
+func (t *rangeTree) compareFarthest(n *innerNode, position int, key []byte, head uint64) int {
+	switch endHead := n.endHeads[position]; {
+	case endHead < head:
+		return -1
+	case endHead > head:
+		return 1
+	}
+	return t.records.compareEnd(n.bounds[position].farthest, key)
+}
+
+// locate finds the leaf of each update, and starts to prefetch its tags. It requires a root.
+func (t *rangeTree) locate(updates []rangeUpdate) {
+	var nodes [rangeBatchLength]address
+	for index := range updates {
+		nodes[index] = t.root
+	}
+	var heads [rangeBatchLength]uint64
+	for height := t.height; height > 0; height-- {
+		isUncached := height <= maxUncachedHeight
+		if isUncached {
+			t.nodes.prefetchAll(nodes[:len(updates)], pivotWords)
 		}
-		block = n.children[position]
-	}
-}
-
-func (t *rangeTree) insert(record address, span encodedSpan) {
-	sibling := t.insertBelow(t.root, t.height, record, span)
-	if sibling == 0 {
-		return
-	}
-	block := t.newNode(t.height + 1)
-	root := t.getNode(block, t.height+1)
-	t.insertEntry(&root, 0, t.summarize(t.root, t.height))
-	t.insertEntry(&root, 1, t.summarize(sibling, t.height))
-	t.root, t.height = block, t.height+1
-}
-
-// insertBelow adds record to the subtree at block. If block splits, it returns the upper half.
-func (t *rangeTree) insertBelow(block address, height int, record address, span encodedSpan) address {
-	n := t.getNode(block, height)
-	position := t.findPosition(&n, span)
-	if height == 0 {
-		t.insertEntry(&n, position+1, nodeEntry{first: record, farthest: record})
-	} else {
-		position = max(position, 0)
-		sibling := t.insertBelow(n.children[position], height-1, record, span)
-		t.refreshEntry(&n, position, height)
-		if sibling != 0 {
-			t.insertEntry(&n, position+1, t.summarize(sibling, height-1))
+		for index := range updates {
+			n := t.nodes.getInner(nodes[index])
+			if heads[index] = t.nodes.getHead(&n.nodeHeader, updates[index].start); isUncached {
+				group := n.findGroup(heads[index])
+				memory.Prefetch(&n.startHeads[group])
+				memory.PrefetchSlice(n.children[max(group-1, 0):], (groupLength+1)*wordBytes)
+			}
+		}
+		for index := range updates {
+			update := &updates[index]
+			update.parent = t.nodes.getInner(nodes[index])
+			update.position = t.findPosition(update.parent, update, heads[index])
+			nodes[index] = update.parent.children[max(update.position, 0)]
 		}
 	}
-	if *n.length < nodeCapacity {
-		return 0
+	t.nodes.prefetchAll(nodes[:len(updates)], tagWords)
+	for index := range updates {
+		updates[index].leaf = t.nodes.getLeaf(nodes[index])
 	}
-	sibling := t.newNode(height)
-	upper := t.getNode(sibling, height)
-	t.moveEntries(&n, nodeCapacity/2, &upper)
-	return sibling
 }
 
-// moveEntries appends the entries of source from position on to target.
-func (t *rangeTree) moveEntries(source *node, position int, target *node) {
-	for index := position; index < int(*source.length); index++ {
-		t.insertEntry(target, int(*target.length), source.getEntry(index))
+// prefetchEntry starts to load the first entry of the leaf of u that has its tag.
+func (u *rangeUpdate) prefetchEntry() {
+	if position := u.leaf.findTag(u.tag, 0); position >= 0 {
+		memory.Prefetch(&u.leaf.entries[position])
 	}
-	isMoved := func(other byte) bool { return int(other) >= position }
-	*source.length = uint32(len(slices.DeleteFunc(source.endOrder[:*source.length], isMoved)))
 }
 
-func (t *rangeTree) remove(record address, span encodedSpan) {
-	t.removeBelow(t.root, t.height, record, span)
-	for t.height > 0 {
-		root := t.getNode(t.root, t.height)
-		if *root.length > 1 {
-			return
+// find sets the record of each update whose range is in the tree, and so is about to have another
+// reader. It prepares the other updates for insert.
+func (t *rangeTree) find(updates []rangeUpdate) {
+	if t.root == 0 {
+		return
+	}
+	t.locate(updates)
+	for index := range updates {
+		update := &updates[index]
+		update.prefetchEntry()
+		memory.Prefetch(&update.leaf.entries[update.leaf.length])
+		memory.Prefetch(&update.parent.endHeads[max(update.position, 0)])
+	}
+	records := t.recordBuffer[:0]
+	for index := range updates {
+		update := &updates[index]
+		if position := update.leaf.findTag(update.tag, 0); position >= 0 {
+			records = append(records, update.leaf.entries[position].record)
 		}
-		child := root.children[0]
-		t.blocks.free(t.root, countNodeWords(t.height))
-		t.root, t.height = child, t.height-1
 	}
-}
-
-func (t *rangeTree) removeBelow(block address, height int, record address, span encodedSpan) {
-	n := t.getNode(block, height)
-	position := t.findPosition(&n, span)
-	if height == 0 {
-		if n.firsts[position] != record {
-			panic(fmt.Sprintf("interval index: range record %d is not in its leaf", record))
+	t.records.prefetchRecords(records)
+	t.recordBuffer = records
+	for index := range updates {
+		update := &updates[index]
+		n := update.leaf
+		for position := n.findTag(update.tag, 0); position >= 0; position = n.findTag(update.tag, position+1) {
+			if record := n.entries[position].record; t.records.hasSpan(record, update.span) {
+				update.record, n.entries[position].soleReader = record, listFlag
+				break
+			}
 		}
-		n.removeEntry(position)
-		return
-	}
-	t.removeBelow(n.children[position], height-1, record, span)
-	if *t.getNode(n.children[position], height-1).length == 0 {
-		t.removeChild(&n, position, height)
-		return
-	}
-	t.refreshEntry(&n, position, height)
-	if *n.length == 1 {
-		return
-	}
-	position = max(position-1, 0)
-	lower, upper := t.getNode(n.children[position], height-1), t.getNode(n.children[position+1], height-1)
-	if *lower.length+*upper.length <= maxMergedLength {
-		t.moveEntries(&upper, 0, &lower)
-		t.removeChild(&n, position+1, height)
-		t.refreshEntry(&n, position, height)
 	}
 }
 
-func (t *rangeTree) removeChild(n *node, position, height int) {
-	t.blocks.free(n.children[position], countNodeWords(height-1))
+// insert adds ranges that the last call, which was find, did not find. It overwrites updates.
+func (t *rangeTree) insert(updates []rangeUpdate) {
+	// Most updates change only their leaf. They go first, since the others invalidate locations.
+	deferred := updates[:0]
+	for index := range updates {
+		update := &updates[index]
+		if n := update.parent; n != nil && update.position >= 0 && update.leaf.length < nodeCapacity-1 {
+			end := update.span.decode(&t.endBuffer).End
+			if t.compareFarthest(n, update.position, end, t.nodes.getHead(&n.nodeHeader, end)) >= 0 {
+				t.addToLeaf(update.leaf, update, end)
+				continue
+			}
+		}
+		deferred = append(deferred, *update)
+	}
+	t.prefetchLocations(deferred)
+	for index := range deferred {
+		t.insertFromRoot(&deferred[index])
+	}
+}
+
+// remove drops ranges, whose records must stay allocated until it returns. It overwrites updates.
+func (t *rangeTree) remove(updates []rangeUpdate) {
+	t.locate(updates)
+	for index := range updates {
+		update := &updates[index]
+		update.prefetchEntry()
+		memory.Prefetch(&update.leaf.entries[update.leaf.length-1])
+		memory.Prefetch(&update.parent.bounds[update.position])
+	}
+	deferred := updates[:0]
+	for index := range updates {
+		update := &updates[index]
+		child := update.parent.getSubtree(update.position)
+		if update.record != child.first && update.record != child.farthest && update.leaf.length > maxMergedLength/2 {
+			update.leaf.removeRange(update)
+		} else {
+			deferred = append(deferred, *update)
+		}
+	}
+	t.prefetchLocations(deferred)
+	for index := range deferred {
+		t.removeFromRoot(&deferred[index])
+	}
+}
+
+// prefetchLocations starts to load each leaf, its parent and the records that bound it.
+func (t *rangeTree) prefetchLocations(updates []rangeUpdate) {
+	for index := range updates {
+		memory.Prefetch(updates[index].leaf)
+		memory.Prefetch(updates[index].parent)
+	}
+	for index := range updates {
+		if n := updates[index].parent; n != nil {
+			bounds := n.bounds[max(updates[index].position, 0)]
+			t.records.prefetchRecord(bounds.first)
+			t.records.prefetchRecord(bounds.farthest)
+		}
+	}
+}
+
+func (t *rangeTree) addToLeaf(n *leafNode, update *rangeUpdate, end []byte) {
+	n.appendEntry(update.tag, leafEntry{t.nodes.getLeafHead(n, update.start), t.nodes.getLeafHead(n, end), update.record, update.soleReader})
+}
+
+func (n *leafNode) removeRange(update *rangeUpdate) {
+	position := n.findTag(update.tag, 0)
+	for position >= 0 && n.entries[position].record != update.record {
+		position = n.findTag(update.tag, position+1)
+	}
+	if position < 0 {
+		panic(fmt.Sprintf("interval index: range record %d is not in its leaf", update.record))
+	}
 	n.removeEntry(position)
-}
-
-// appendContaining appends to matches the record of every range below block that contains key.
-// hasStarted says that all those ranges start at or before key, as in any subtree left of key's path.
-func (t *rangeTree) appendContaining(matches []address, block address, height int, key []byte, hasStarted bool) []address {
-	n := t.getNode(block, height)
-	startedCount := int(*n.length)
-	if !hasStarted {
-		startedCount = t.searchRecords(n.firsts[:*n.length], func(record address) bool {
-			start, _ := t.records.getSpan(record).getStart()
-			return bytes.Compare(start, key) > 0
-		})
-	}
-	for _, position := range n.endOrder[:*n.length] {
-		switch {
-		case int(position) >= startedCount:
-		case compareSplitKeys(splitKey{tail: key}, t.getEnd(n.farthest[position])) >= 0:
-			return matches
-		case height == 0:
-			matches = append(matches, n.firsts[position])
-		default:
-			matches = t.appendContaining(matches, n.children[position], height-1, key, hasStarted || int(position) < startedCount-1)
-		}
-	}
-	return matches
 }

@@ -15,9 +15,10 @@ import (
 type readerSet = uint32
 
 const (
-	listFlag      = 1 << 31
-	directoryFlag = 1 << 31
-	maxListLength = 512
+	listFlag       = 1 << 31
+	directoryFlag  = 1 << 31
+	maxListLength  = 512
+	usualListWords = 8
 )
 
 // readerStore holds the lists of all reader sets.
@@ -131,19 +132,32 @@ func (r readerStore) removeFromList(list address, queryID uint32) address {
 	return r.removeElement(list, index)
 }
 
-// visitReaders calls visit for each member in ascending order.
-func (r readerStore) visitReaders(readers readerSet, visit func(queryID uint32)) {
+// appendReaders appends the members in ascending order.
+func (r readerStore) appendReaders(queryIDs []uint32, readers readerSet) []uint32 {
 	if readers&listFlag == 0 {
-		visit(readers)
-		return
+		return append(queryIDs, readers)
 	}
-	lists := []address{readers &^ listFlag}
-	if r.isDirectory(lists[0]) {
-		lists = r.getElements(lists[0])
+	root := readers &^ listFlag
+	if !r.isDirectory(root) {
+		return append(queryIDs, r.getElements(root)...)
 	}
-	for _, list := range lists {
-		for _, queryID := range r.getElements(list) {
-			visit(queryID)
-		}
+	for _, list := range r.getElements(root) {
+		queryIDs = append(queryIDs, r.getElements(list)...)
+	}
+	return queryIDs
+}
+
+// prefetchReaders starts to load the header and the first elements of the list of readers, if any.
+func (r readerStore) prefetchReaders(readers readerSet) {
+	if readers&listFlag != 0 {
+		r.prefetch(readers&^listFlag, usualListWords)
+	}
+}
+
+// prefetchUpdate starts to load the rest of what changing readers will touch. It waits for prefetchReaders.
+func (r readerStore) prefetchUpdate(readers readerSet) {
+	if list := readers &^ listFlag; readers&listFlag != 0 {
+		r.prefetch(list, 1+min(len(r.getElements(list)), maxListLength))
+		r.prefetchForFree(list)
 	}
 }

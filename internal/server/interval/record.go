@@ -3,121 +3,163 @@ package interval
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/maphash"
-
-	"github.com/readset/readset/internal/kv"
 )
 
-// encodedSpan is the canonical, self-delimiting form of a span. It may be followed by other bytes.
-//
-//	point: uvarint(len(Start)<<1)     Start
-//	range: uvarint(len(Start)<<1 | 1) Start uvarint(shared) uvarint(len(End)-shared) End[shared:]
-//
-// where shared is the length of the common prefix of Start and End.
-type encodedSpan []byte
+const (
+	// usualRecordWords holds a range within a table's index whose start key has about 24 bytes.
+	usualRecordWords = 10
 
-func appendSpan(buffer []byte, span kv.Span) []byte {
-	if span.IsPoint() {
-		return append(binary.AppendUvarint(buffer, uint64(len(span.Start))<<1), span.Start...)
-	}
-	shared := 0
-	for shared < min(len(span.Start), len(span.End)) && span.Start[shared] == span.End[shared] {
-		shared++
-	}
-	buffer = append(binary.AppendUvarint(buffer, uint64(len(span.Start))<<1|1), span.Start...)
-	buffer = binary.AppendUvarint(buffer, uint64(shared))
-	return append(binary.AppendUvarint(buffer, uint64(len(span.End)-shared)), span.End[shared:]...)
-}
-
-func readLength(buffer []byte) (length int, rest []byte) {
-	if buffer[0] < 0x80 {
-		return int(buffer[0]), buffer[1:]
-	}
-	value, size := binary.Uvarint(buffer)
-	return int(value), buffer[size:]
-}
-
-func (e encodedSpan) isRange() bool { return e[0]&1 != 0 }
-
-func (e encodedSpan) getStart() (start, rest []byte) {
-	header, rest := readLength(e)
-	return rest[:header>>1], rest[header>>1:]
-}
-
-// getEnd requires a range.
-func (e encodedSpan) getEnd() (end splitKey, rest []byte) {
-	start, rest := e.getStart()
-	shared, rest := readLength(rest)
-	length, rest := readLength(rest)
-	return splitKey{start[:shared], rest[:length]}, rest[length:]
-}
-
-// trim removes the bytes that follow the span.
-func (e encodedSpan) trim() encodedSpan {
-	_, rest := e.getStart()
-	if e.isRange() {
-		_, rest = e.getEnd()
-	}
-	return e[:len(e)-len(rest)]
-}
-
-// decode returns a span that aliases e and *endBuffer.
-func (e encodedSpan) decode(endBuffer *[]byte) kv.Span {
-	start, _ := e.getStart()
-	span := kv.Span{Start: start[:len(start):len(start)]}
-	if e.isRange() {
-		end, _ := e.getEnd()
-		*endBuffer = append(append((*endBuffer)[:0], end.head...), end.tail...)
-		span.End = *endBuffer
-	}
-	return span
-}
-
-// hashSeed is random so that clients cannot choose colliding keys. No order that a caller can
-// observe depends on it.
-var hashSeed = maphash.MakeSeed()
-
-// hash requires a trimmed span.
-func (e encodedSpan) hash() uint64 { return maphash.Bytes(hashSeed, e) }
-
-// splitKey is the key head + tail.
-type splitKey struct{ head, tail []byte }
-
-func compareSplitKeys(a, b splitKey) int {
-	if len(a.head) > len(b.head) {
-		return -compareSplitKeys(b, a)
-	}
-	if order := bytes.Compare(a.head, b.head[:len(a.head)]); order != 0 {
-		return order
-	}
-	middle := b.head[len(a.head):]
-	if order := bytes.Compare(a.tail[:min(len(a.tail), len(middle))], middle); order != 0 {
-		return order
-	}
-	return bytes.Compare(a.tail[len(middle):], b.tail)
-}
+	// The interned prefix of a long span is a multiple of prefixStepBytes, so that keys of similar
+	// lengths share it, and ends at least minSuffixBytes before the end of the start key.
+	minLongKeyBytes = 2*prefixStepBytes + minSuffixBytes
+	prefixStepBytes = 64
+	minSuffixBytes  = 32
+)
 
 // recordStore holds one record per distinct interval: a readerSet word, then the encodedSpan.
 // A record's address identifies its interval for as long as any query reads it.
-type recordStore struct{ *arena }
+//
+// Long keys, such as paths and URLs, often differ only near their end. So in a start key of at least
+// minLongKeyBytes, the address of an interned prefix stands for that prefix. A prefix that no other
+// key shares costs about 16 bytes more than it would in place.
+type recordStore struct {
+	*arena
+	// prefixes holds each interned prefix as a point, with a reference count in place of the readers.
+	// It is nil in the store of the prefixes themselves.
+	prefixes                     *pointTable
+	expandedBuffer, prefixBuffer []byte
+}
 
-func (r recordStore) addRecord(span encodedSpan, readers readerSet) address {
-	record := r.allocate(1 + countWords(len(span)))
+func newRecordStore(records, blocks *arena) *recordStore {
+	return &recordStore{arena: records, prefixes: newPointTable(&recordStore{arena: records}, blocks)}
+}
+
+// getPrefixBounds returns the offsets in an encodedSpan of the bytes that its record does not hold.
+// They are equal unless the span is long. Only the span's header is read.
+func (r *recordStore) getPrefixBounds(span []byte) (start, end int) {
+	header, rest := readLength(span)
+	if header>>1 < minLongKeyBytes || r.prefixes == nil {
+		return 0, 0
+	}
+	start = len(span) - len(rest)
+	return start, start + (header>>1-minSuffixBytes)/prefixStepBytes*prefixStepBytes
+}
+
+func (r *recordStore) addRecord(span encodedSpan, readers readerSet) address {
+	start, end := r.getPrefixBounds(span)
+	record := r.allocate(countRecordWords(len(span), end-start))
 	*r.getReaders(record) = readers
-	copy(r.getSpan(record), span)
+	stored := append(r.getStored(record)[:0], span[:start]...)
+	if end > start {
+		stored = binary.LittleEndian.AppendUint32(stored, r.acquirePrefix(span[start:end]))
+	}
+	copy(stored[len(stored):cap(stored)], span[end:])
 	return record
 }
 
-func (r recordStore) removeRecord(record address) {
-	r.free(record, 1+countWords(len(r.getSpan(record).trim())))
+func (r *recordStore) removeRecord(record address) {
+	stored, spanLength := r.getStored(record), len(r.getSpan(record).trim())
+	start, end := r.getPrefixBounds(stored)
+	if end > start {
+		r.releasePrefix(binary.LittleEndian.Uint32(stored[start:]))
+	}
+	r.free(record, countRecordWords(spanLength, end-start))
 }
 
-func (r recordStore) getReaders(record address) *readerSet { return &r.getWords(record)[0] }
+func countRecordWords(spanLength, prefixLength int) int {
+	return 1 + toInteger(prefixLength > 0) + countWords(spanLength-prefixLength)
+}
 
-// getSpan returns the record's span, untrimmed.
-func (r recordStore) getSpan(record address) encodedSpan { return asBytes(r.getWords(record)[1:]) }
+func (r *recordStore) acquirePrefix(prefix []byte) address {
+	r.prefixBuffer = appendPoint(r.prefixBuffer[:0], prefix)
+	point := encodedSpan(r.prefixBuffer)
+	hash := point.hash()
+	record := r.prefixes.find(point, hash)
+	if record == 0 {
+		record = r.prefixes.records.addRecord(point, 0)
+		r.prefixes.insert(record, hash)
+	}
+	*r.getReaders(record)++
+	return record
+}
+
+func (r *recordStore) releasePrefix(record address) {
+	referenceCount := r.getReaders(record)
+	if *referenceCount--; *referenceCount == 0 {
+		r.prefixes.remove(record, r.getStored(record).trim().hash())
+		r.prefixes.records.removeRecord(record)
+	}
+}
+
+func (r *recordStore) prefetchRecord(record address) { r.prefetch(record, usualRecordWords) }
+
+func (r *recordStore) prefetchRecords(records []address) { r.prefetchAll(records, usualRecordWords) }
+
+func (r *recordStore) getReaders(record address) *readerSet { return &r.getWords(record)[0] }
+
+func (r *recordStore) getStored(record address) encodedSpan { return asBytes(r.getWords(record)[1:]) }
+
+// getSpan returns the record's span, untrimmed. It is valid until the next call of a method of r.
+func (r *recordStore) getSpan(record address) encodedSpan {
+	stored := r.getStored(record)
+	if stored[0] < 0x80 { // a one-byte header, so a short key
+		return stored
+	}
+	return r.expand(stored)
+}
+
+func (r *recordStore) expand(stored encodedSpan) encodedSpan {
+	start, rest := r.getStart(stored)
+	if len(start.head) == 0 {
+		return stored
+	}
+	headerLength, _ := r.getPrefixBounds(stored)
+	if stored.isRange() {
+		_, _, rest = readEnd(rest)
+	}
+	suffix := stored[headerLength+wordBytes : len(stored)-len(rest)]
+	r.expandedBuffer = append(append(append(r.expandedBuffer[:0], stored[:headerLength]...), start.head...), suffix...)
+	return r.expandedBuffer
+}
+
+// getStart returns the start key of a stored span, whose head is the interned prefix if there is one.
+func (r *recordStore) getStart(stored []byte) (start splitKey, rest []byte) {
+	header, rest := readLength(stored)
+	if first, end := r.getPrefixBounds(stored); end > first {
+		start.head, _ = r.getStored(binary.LittleEndian.Uint32(rest)).getStart()
+		rest = rest[wordBytes:]
+	}
+	start.tail = rest[:header>>1-len(start.head)]
+	return start, rest[len(start.tail):]
+}
+
+// compareStart compares the start key of record with key.
+func (r *recordStore) compareStart(record address, key []byte) int {
+	stored := r.getStored(record)
+	if stored[0] < 0x80 {
+		return bytes.Compare(stored[1:1+stored[0]>>1], key)
+	}
+	start, _ := r.getStart(stored)
+	return start.compare(key)
+}
+
+// compareEnd compares the end key of record, which is a range, with key.
+func (r *recordStore) compareEnd(record address, key []byte) int {
+	stored := r.getStored(record)
+	if stored[0] < 0x80 {
+		end, _ := stored.getEnd()
+		return end.compare(key)
+	}
+	start, rest := r.getStart(stored)
+	shared, tail, _ := readEnd(rest)
+	prefix := start.head[:min(shared, len(start.head))]
+	if order := bytes.Compare(prefix, key[:min(len(key), len(prefix))]); order != 0 {
+		return order
+	}
+	return splitKey{start.tail[:shared-len(prefix)], tail}.compare(key[len(prefix):])
+}
 
 // hasSpan requires a trimmed span.
-func (r recordStore) hasSpan(record address, span encodedSpan) bool {
+func (r *recordStore) hasSpan(record address, span encodedSpan) bool {
 	return bytes.HasPrefix(r.getSpan(record), span)
 }

@@ -37,9 +37,11 @@ type change struct {
 // feedListener is the cache.Listener of a Scheduler. Its own fields are scratch space.
 type feedListener struct {
 	*Scheduler
-	markedIDs []uint32
-	ready     []*query
-	inline    []markedQuery
+	keys          [][]byte
+	commitIndexes []int // by index in keys
+	markedIDs     []uint32
+	ready         []*query
+	inline        []markedQuery
 }
 
 // markedQuery is a query that the feed task schedules itself.
@@ -52,9 +54,8 @@ type markedQuery struct {
 // ObserveChanges marks every matching query before it returns, and so before the frontier moves.
 func (l *feedListener) ObserveChanges(changes cache.Changes) {
 	var stamp, newestMarked kv.Stamp
-	matchCount := 0
 	markQuery := func(id uint32) {
-		if matchCount++; raiseTimestamp(&l.cells.getCell(id).changedAt, stamp.Timestamp) {
+		if raiseTimestamp(&l.cells.getCell(id).changedAt, stamp.Timestamp) {
 			l.markedIDs, newestMarked = append(l.markedIDs, id), chooseNewer(newestMarked, stamp)
 		}
 	}
@@ -62,17 +63,26 @@ func (l *feedListener) ObserveChanges(changes cache.Changes) {
 	stamp = changes.ResetStamp
 	l.index.MatchSpans(changes.Resets, markQuery)
 	l.scheduleMarked(change{stamp: stamp}, nil)
-	for _, commit := range changes.Commits {
-		stamp = commit.Stamp
-		var reason *cause
-		for _, write := range commit.Writes {
-			matchCount = 0
-			if l.index.Match(write.Key, markQuery); matchCount > 0 {
-				l.recentWrites.add(write.Key, stamp.Timestamp, matchCount)
-				reason = l.scheduleMarked(change{stamp, write.Key}, reason)
-			}
+	for index := range changes.Commits {
+		for _, write := range changes.Commits[index].Writes {
+			l.keys, l.commitIndexes = append(l.keys, write.Key), append(l.commitIndexes, index)
 		}
 	}
+	var reason *cause
+	commitIndex := -1
+	for keyIndex, ids := range l.index.MatchKeys(l.keys) {
+		if commitIndex != l.commitIndexes[keyIndex] {
+			commitIndex, reason = l.commitIndexes[keyIndex], nil
+			stamp = changes.Commits[commitIndex].Stamp
+		}
+		for _, id := range ids {
+			markQuery(id)
+		}
+		l.recentWrites.add(l.keys[keyIndex], stamp.Timestamp, len(ids))
+		reason = l.scheduleMarked(change{stamp, l.keys[keyIndex]}, reason)
+	}
+	clear(l.keys)
+	l.keys, l.commitIndexes = l.keys[:0], l.commitIndexes[:0]
 	l.scheduleInline()
 	l.mutex.Unlock()
 	l.requestProgress(newestMarked)

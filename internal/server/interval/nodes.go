@@ -1,0 +1,226 @@
+package interval
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"unsafe"
+)
+
+const (
+	nodeCapacity      = 64
+	inlinePrefixBytes = 52
+	// groupLength is the number of heads in a cache line.
+	groupLength = 8
+
+	leafWords  = int(unsafe.Sizeof(leafNode{}) / wordBytes)
+	innerWords = int(unsafe.Sizeof(innerNode{}) / wordBytes)
+	// The first pivotWords of an inner node lead to a group of its subtrees, and the first
+	// searchWords to all those that contain a key, unless heads are equal.
+	pivotWords  = int(unsafe.Offsetof(innerNode{}.startHeads) / wordBytes)
+	searchWords = int(unsafe.Offsetof(innerNode{}.bounds) / wordBytes)
+	tagWords    = int(unsafe.Offsetof(leafNode{}.entries) / wordBytes)
+)
+
+// nodeHeader starts every node of a rangeTree.
+//
+// A node represents each key by its head: the bytes that follow the node's prefix, as an integer.
+// Keys that sort before or after all keys with the prefix have the least or the greatest head. So
+// unequal heads order their keys, and only equal heads require reading a record. That holds for any
+// prefix; a badly chosen one only makes more heads equal.
+type nodeHeader struct {
+	length       uint32
+	prefixLength uint32
+	prefixBlock  address // holds a prefix that does not fit inlinePrefix
+	inlinePrefix [inlinePrefixBytes]byte
+}
+
+// leafNode holds ranges in no particular order, so adding or removing one compares no keys.
+type leafNode struct {
+	nodeHeader
+	tags    [nodeCapacity]byte // see getTag
+	entries [nodeCapacity]leafEntry
+}
+
+// leafEntry has the upper halves of the heads of a range's bounds.
+type leafEntry struct {
+	startHead, endHead uint32
+	record             address
+	// soleReader saves a search the cache miss on the record. It is listFlag once the range has had
+	// a second reader.
+	soleReader readerSet
+}
+
+// innerNode holds subtrees in the order of their ranges.
+type innerNode struct {
+	nodeHeader
+	pivots     [nodeCapacity / groupLength]uint64 // the last of each group of startHeads
+	startHeads [nodeCapacity]uint64               // of the start of first; the greatest head beyond length
+	children   [nodeCapacity]address
+	endOrder   [nodeCapacity]byte   // positions, by descending end key of farthest
+	endHeads   [nodeCapacity]uint64 // of the end of farthest
+	bounds     [nodeCapacity]subtreeBounds
+}
+
+// subtreeBounds has the first record of a subtree, and the one with the greatest end key.
+type subtreeBounds struct{ first, farthest address }
+
+// subtree is one entry of an innerNode.
+type subtree struct {
+	root address
+	subtreeBounds
+}
+
+// nodeStore holds the nodes of a rangeTree.
+type nodeStore struct{ *arena }
+
+func (s nodeStore) getHeader(node address) *nodeHeader {
+	return (*nodeHeader)(unsafe.Pointer(&s.getWords(node)[0]))
+}
+
+func (s nodeStore) getLeaf(node address) *leafNode {
+	return (*leafNode)(unsafe.Pointer(s.getHeader(node)))
+}
+
+func (s nodeStore) getInner(node address) *innerNode {
+	return (*innerNode)(unsafe.Pointer(s.getHeader(node)))
+}
+
+func countNodeWords(height int) int {
+	if height == 0 {
+		return leafWords
+	}
+	return innerWords
+}
+
+func (s nodeStore) newNode(height int) address {
+	node := s.allocate(countNodeWords(height))
+	*s.getHeader(node) = nodeHeader{}
+	return node
+}
+
+func (s nodeStore) freeNode(node address, height int) {
+	s.setPrefix(s.getHeader(node), nil)
+	s.free(node, countNodeWords(height))
+}
+
+func (s nodeStore) getPrefix(n *nodeHeader) []byte {
+	if n.prefixLength <= inlinePrefixBytes {
+		return n.inlinePrefix[:n.prefixLength]
+	}
+	return asBytes(s.getWords(n.prefixBlock))[:n.prefixLength]
+}
+
+// setPrefix invalidates the heads of n.
+func (s nodeStore) setPrefix(n *nodeHeader, prefix []byte) {
+	if n.prefixLength > inlinePrefixBytes {
+		s.free(n.prefixBlock, countWords(int(n.prefixLength)))
+	}
+	if n.prefixLength = uint32(len(prefix)); n.prefixLength > inlinePrefixBytes {
+		n.prefixBlock = s.allocate(countWords(len(prefix)))
+	}
+	copy(s.getPrefix(n), prefix)
+}
+
+func (s nodeStore) getHead(n *nodeHeader, key []byte) uint64 {
+	prefix := s.getPrefix(n)
+	switch bytes.Compare(key[:min(len(key), len(prefix))], prefix) {
+	case -1:
+		return 0
+	case 1:
+		return math.MaxUint64
+	}
+	rest := key[len(prefix):]
+	if len(rest) >= 8 {
+		return binary.BigEndian.Uint64(rest)
+	}
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key[len(key)-8:]) << (8 * (8 - len(rest)))
+	}
+	var padded [8]byte
+	copy(padded[:], rest)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+func (s nodeStore) getLeafHead(n *leafNode, key []byte) uint32 {
+	return uint32(s.getHead(&n.nodeHeader, key) >> 32)
+}
+
+// findGroup returns the position of the first group of startHeads that is not all below head.
+func (n *innerNode) findGroup(head uint64) int {
+	return groupLength * min(countBelow(&n.pivots, head), len(n.pivots)-1)
+}
+
+// countBelow has no branch to mispredict.
+func countBelow(heads *[groupLength]uint64, head uint64) int {
+	return toInteger(heads[0] < head) + toInteger(heads[1] < head) + toInteger(heads[2] < head) + toInteger(heads[3] < head) +
+		toInteger(heads[4] < head) + toInteger(heads[5] < head) + toInteger(heads[6] < head) + toInteger(heads[7] < head)
+}
+
+// updatePivots pads startHeads, and derives pivots from it.
+func (n *innerNode) updatePivots() {
+	for position := n.length; position < nodeCapacity; position++ {
+		n.startHeads[position] = math.MaxUint64
+	}
+	for group := range n.pivots {
+		n.pivots[group] = n.startHeads[(group+1)*groupLength-1]
+	}
+}
+
+func toInteger(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (n *innerNode) getSubtree(position int) subtree {
+	return subtree{n.children[position], n.bounds[position]}
+}
+
+// insertSubtree gives child the index position among the subtrees, and the index rank in endOrder.
+func (n *innerNode) insertSubtree(position, rank int, child subtree, startHead, endHead uint64) {
+	for index, other := range n.endOrder[:n.length] {
+		n.endOrder[index] += byte(toInteger(int(other) >= position))
+	}
+	n.length++
+	insertAt(n.endOrder[:n.length], rank, byte(position))
+	insertAt(n.children[:n.length], position, child.root)
+	insertAt(n.bounds[:n.length], position, child.subtreeBounds)
+	insertAt(n.startHeads[:n.length], position, startHead)
+	insertAt(n.endHeads[:n.length], position, endHead)
+	n.updatePivots()
+}
+
+func (n *innerNode) removeSubtree(position int) {
+	removeAt(n.endOrder[:n.length], bytes.IndexByte(n.endOrder[:n.length], byte(position)))
+	removeAt(n.children[:n.length], position)
+	removeAt(n.bounds[:n.length], position)
+	removeAt(n.startHeads[:n.length], position)
+	removeAt(n.endHeads[:n.length], position)
+	n.length--
+	for index, other := range n.endOrder[:n.length] {
+		n.endOrder[index] -= byte(toInteger(int(other) > position))
+	}
+	n.updatePivots()
+}
+
+func (n *leafNode) appendEntry(tag byte, entry leafEntry) {
+	n.tags[n.length], n.entries[n.length] = tag, entry
+	n.length++
+}
+
+// removeEntry moves the last entry to position.
+func (n *leafNode) removeEntry(position int) {
+	n.length--
+	n.tags[position], n.entries[position] = n.tags[n.length], n.entries[n.length]
+}
+
+// findTag returns the first position from start on that has tag, or -1.
+func (n *leafNode) findTag(tag byte, start int) int {
+	distance := bytes.IndexByte(n.tags[start:n.length], tag)
+	if distance < 0 {
+		return -1
+	}
+	return start + distance
+}

@@ -1,0 +1,312 @@
+package interval
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sort"
+)
+
+// This file has the updates of a rangeTree that change inner nodes: those that split or merge
+// nodes, or change the first or the farthest range of a leaf.
+
+// maxMergedLength leaves a merged node room to grow before it splits again.
+const maxMergedLength = nodeCapacity * 3 / 4
+
+// minSplitLength is the least that a split leaves in either half.
+const minSplitLength = nodeCapacity * 3 / 8
+
+func (t *rangeTree) insertFromRoot(update *rangeUpdate) {
+	if t.root == 0 {
+		t.root = t.nodes.newNode(0)
+	}
+	sibling := t.insertBelow(t.root, t.height, update)
+	if sibling == 0 && t.height > 0 {
+		return
+	}
+	children := []subtree{t.summarize(t.root, t.height)}
+	if sibling != 0 {
+		children = append(children, t.summarize(sibling, t.height))
+	}
+	t.height++
+	t.root = t.nodes.newNode(t.height)
+	t.fillInner(t.nodes.getInner(t.root), children)
+}
+
+// insertBelow adds a range to the subtree at node. If node splits, it returns the upper half.
+func (t *rangeTree) insertBelow(node address, height int, update *rangeUpdate) address {
+	if height == 0 {
+		t.addToLeaf(t.nodes.getLeaf(node), update, update.span.decode(&t.endBuffer).End)
+	} else {
+		n := t.nodes.getInner(node)
+		position := max(t.findPosition(n, update, t.nodes.getHead(&n.nodeHeader, update.start)), 0)
+		sibling := t.insertBelow(n.children[position], height-1, update)
+		if sibling != 0 {
+			t.replaceSubtree(n, position, t.summarize(n.children[position], height-1))
+			t.addSubtree(n, position+1, t.summarize(sibling, height-1))
+		} else {
+			t.replaceSubtree(n, position, t.summarizeInsertion(n.getSubtree(position), height-1, update.record))
+		}
+	}
+	if t.nodes.getHeader(node).length < nodeCapacity {
+		return 0
+	}
+	sibling := t.nodes.newNode(height)
+	if height > 0 || !t.splitByHeads(t.nodes.getLeaf(node), t.nodes.getLeaf(sibling)) {
+		t.redistribute(node, sibling, height, nodeCapacity/2)
+	}
+	return sibling
+}
+
+func (t *rangeTree) removeFromRoot(update *rangeUpdate) {
+	t.removeBelow(t.root, t.height, update)
+	for t.root != 0 {
+		root, height := t.root, t.height
+		switch n := t.nodes.getInner(root); {
+		case n.length == 0:
+			t.root, t.height = 0, 0
+		case n.length == 1 && height > 1:
+			t.root, t.height = n.children[0], height-1
+		default:
+			return
+		}
+		t.nodes.freeNode(root, height)
+	}
+}
+
+func (t *rangeTree) removeBelow(node address, height int, update *rangeUpdate) {
+	if height == 0 {
+		t.nodes.getLeaf(node).removeRange(update)
+		return
+	}
+	n := t.nodes.getInner(node)
+	position := t.findPosition(n, update, t.nodes.getHead(&n.nodeHeader, update.start))
+	t.removeBelow(n.children[position], height-1, update)
+	length := t.nodes.getHeader(n.children[position]).length
+	if length == 0 {
+		t.removeChild(n, position, height)
+		return
+	}
+	t.replaceSubtree(n, position, t.summarizeRemoval(n.getSubtree(position), height-1, update.record))
+	if n.length == 1 || length > maxMergedLength/2 {
+		return
+	}
+	position = max(position-1, 0)
+	lower, upper := n.children[position], n.children[position+1]
+	if length = t.nodes.getHeader(lower).length + t.nodes.getHeader(upper).length; length <= maxMergedLength {
+		if height > 1 || !t.mergeByHeads(t.nodes.getLeaf(lower), t.nodes.getLeaf(upper)) {
+			t.redistribute(lower, upper, height-1, int(length))
+		}
+		t.removeChild(n, position+1, height)
+		t.replaceSubtree(n, position, t.summarize(lower, height-1))
+	}
+}
+
+func (t *rangeTree) removeChild(n *innerNode, position, height int) {
+	t.nodes.freeNode(n.children[position], height-1)
+	n.removeSubtree(position)
+}
+
+// splitByHeads moves the upper half of a full leaf to an empty one without reading any record. It
+// does nothing and returns false if the heads cannot divide the leaf evenly, or if another prefix
+// would suit a half better.
+func (t *rangeTree) splitByHeads(lower, upper *leafNode) bool {
+	var heads [nodeCapacity]uint32
+	for position := range heads {
+		heads[position] = lower.entries[position].startHead
+	}
+	slices.Sort(heads[:])
+	lowerLength := 0
+	for length := minSplitLength; length <= nodeCapacity-minSplitLength; length++ {
+		if heads[length-1] != heads[length] && (lowerLength == 0 || length+lowerLength < nodeCapacity) {
+			lowerLength = length // the closest to the middle so far
+		}
+	}
+	isWellSpread := func(heads []uint32) bool {
+		return heads[0]>>16 != heads[len(heads)-1]>>16 && heads[0] != 0 && heads[len(heads)-1] != math.MaxUint32
+	}
+	if lowerLength == 0 || !isWellSpread(heads[:lowerLength]) || !isWellSpread(heads[lowerLength:]) {
+		return false
+	}
+	t.nodes.setPrefix(&upper.nodeHeader, t.nodes.getPrefix(&lower.nodeHeader))
+	for position := nodeCapacity - 1; position >= 0; position-- {
+		if entry := lower.entries[position]; entry.startHead >= heads[lowerLength] {
+			upper.appendEntry(lower.tags[position], entry)
+			lower.removeEntry(position)
+		}
+	}
+	return true
+}
+
+// mergeByHeads appends the entries of upper to lower if they have the same prefix, and reports that.
+func (t *rangeTree) mergeByHeads(lower, upper *leafNode) bool {
+	if !bytes.Equal(t.nodes.getPrefix(&lower.nodeHeader), t.nodes.getPrefix(&upper.nodeHeader)) {
+		return false
+	}
+	for position, entry := range upper.entries[:upper.length] {
+		lower.appendEntry(upper.tags[position], entry)
+	}
+	return true
+}
+
+// redistribute leaves the first lowerLength entries of two adjacent nodes in lower and the others in
+// upper, and chooses new prefixes. Together they have at most nodeCapacity entries.
+func (t *rangeTree) redistribute(lower, upper address, height, lowerLength int) {
+	if height > 0 {
+		var buffer [nodeCapacity]subtree
+		children := appendSubtrees(appendSubtrees(buffer[:0], t.nodes.getInner(lower)), t.nodes.getInner(upper))
+		t.fillInner(t.nodes.getInner(lower), children[:lowerLength])
+		t.fillInner(t.nodes.getInner(upper), children[lowerLength:])
+		return
+	}
+	leaves := [2]*leafNode{t.nodes.getLeaf(lower), t.nodes.getLeaf(upper)}
+	var recordBuffer [nodeCapacity]address
+	var soleReaders [nodeCapacity]readerSet
+	records := recordBuffer[:0]
+	for _, n := range leaves {
+		for _, entry := range n.entries[:n.length] {
+			t.records.prefetchRecord(entry.record)
+			soleReaders[len(records)] = entry.soleReader
+			records = append(records, entry.record)
+		}
+	}
+	var sortBuffer [nodeCapacity]*rangeUpdate
+	sorted, updates := sortBuffer[:0], t.rebuildBuffer.load(t.records, records)
+	for index := range updates {
+		updates[index].soleReader = soleReaders[index]
+		sorted = append(sorted, &updates[index])
+	}
+	slices.SortFunc(sorted, func(a, b *rangeUpdate) int { return compareRanges(a.span, b) })
+	t.fillLeaf(leaves[0], sorted[:lowerLength])
+	t.fillLeaf(leaves[1], sorted[lowerLength:])
+}
+
+func appendSubtrees(children []subtree, n *innerNode) []subtree {
+	for position := range int(n.length) {
+		children = append(children, n.getSubtree(position))
+	}
+	return children
+}
+
+func (t *rangeTree) fillLeaf(n *leafNode, sorted []*rangeUpdate) {
+	if n.length = 0; len(sorted) == 0 {
+		return
+	}
+	first, last := sorted[0].start, sorted[len(sorted)-1].start
+	t.nodes.setPrefix(&n.nodeHeader, first[:countSharedBytes(first, last)])
+	for _, update := range sorted {
+		t.addToLeaf(n, update, update.span.decode(&t.endBuffer).End)
+	}
+}
+
+func (t *rangeTree) fillInner(n *innerNode, children []subtree) {
+	if n.length = 0; len(children) == 0 {
+		return
+	}
+	first, _ := t.copySpan(children[0].first).getStart()
+	last, _ := t.records.getSpan(children[len(children)-1].first).getStart()
+	t.nodes.setPrefix(&n.nodeHeader, first[:countSharedBytes(first, last)])
+	for position, child := range children {
+		t.addSubtree(n, position, child)
+	}
+}
+
+// copySpan returns the trimmed span of record, which stays valid while other records are read.
+func (t *rangeTree) copySpan(record address) encodedSpan {
+	t.spanBuffer = append(t.spanBuffer[:0], t.records.getSpan(record).trim()...)
+	return t.spanBuffer
+}
+
+// addSubtree inserts child at position, and shortens the prefix of n if child starts outside it.
+func (t *rangeTree) addSubtree(n *innerNode, position int, child subtree) {
+	start, _ := t.records.getSpan(child.first).getStart()
+	if !bytes.HasPrefix(start, t.nodes.getPrefix(&n.nodeHeader)) {
+		var buffer [nodeCapacity]subtree
+		t.fillInner(n, slices.Insert(appendSubtrees(buffer[:0], n), position, child))
+		return
+	}
+	startHead := t.nodes.getHead(&n.nodeHeader, start)
+	end := t.records.getSpan(child.farthest).decode(&t.endBuffer).End
+	endHead := t.nodes.getHead(&n.nodeHeader, end)
+	rank := sort.Search(int(n.length), func(rank int) bool { return t.compareFarthest(n, int(n.endOrder[rank]), end, endHead) <= 0 })
+	n.insertSubtree(position, rank, child, startHead, endHead)
+}
+
+func (t *rangeTree) replaceSubtree(n *innerNode, position int, child subtree) {
+	if child != n.getSubtree(position) {
+		n.removeSubtree(position)
+		t.addSubtree(n, position, child)
+	}
+}
+
+// summarize returns the entry by which a parent refers to a non-empty node.
+func (t *rangeTree) summarize(node address, height int) subtree {
+	return t.summarizeRemoval(subtree{root: node}, height, 0)
+}
+
+// summarizeInsertion is summarize for a node that gained record since its entry was old.
+func (t *rangeTree) summarizeInsertion(old subtree, height int, record address) subtree {
+	if height > 0 {
+		return t.summarize(old.root, height)
+	}
+	return subtree{old.root, subtreeBounds{t.findFirst([]address{old.first, record}), t.findFarthest([]address{old.farthest, record})}}
+}
+
+// summarizeRemoval is summarize for a node that lost record since its entry was old. Of a leaf, it
+// reads only the records that tie for a bound that was record.
+func (t *rangeTree) summarizeRemoval(old subtree, height int, record address) subtree {
+	if height > 0 {
+		n := t.nodes.getInner(old.root)
+		return subtree{old.root, subtreeBounds{n.bounds[0].first, n.bounds[n.endOrder[0]].farthest}}
+	}
+	n := t.nodes.getLeaf(old.root)
+	var buffer [nodeCapacity]address
+	if old.first == record {
+		old.first = t.findFirst(n.appendGreatest(buffer[:0], func(entry leafEntry) uint32 { return ^entry.startHead }))
+	}
+	if old.farthest == record {
+		old.farthest = t.findFarthest(n.appendGreatest(buffer[:0], func(entry leafEntry) uint32 { return entry.endHead }))
+	}
+	return old
+}
+
+// appendGreatest appends to an empty slice the records of the entries with the greatest rank.
+func (n *leafNode) appendGreatest(records []address, getRank func(leafEntry) uint32) []address {
+	var greatest uint32
+	for _, entry := range n.entries[:n.length] {
+		if rank := getRank(entry); rank > greatest {
+			records, greatest = append(records[:0], entry.record), rank
+		} else if rank == greatest {
+			records = append(records, entry.record)
+		}
+	}
+	return records
+}
+
+func (t *rangeTree) findFirst(records []address) address {
+	if len(records) == 1 {
+		return records[0]
+	}
+	t.records.prefetchRecords(records)
+	var first rangeUpdate
+	for _, record := range records {
+		if first.record == 0 || compareRanges(t.records.getSpan(record), &first) < 0 {
+			first = makeRangeUpdate(t.copySpan(record), 0, record)
+		}
+	}
+	return first.record
+}
+
+func (t *rangeTree) findFarthest(records []address) (farthest address) {
+	if len(records) == 1 {
+		return records[0]
+	}
+	t.records.prefetchRecords(records)
+	var end []byte
+	for _, record := range records {
+		if farthest == 0 || t.records.compareEnd(record, end) > 0 {
+			farthest, end = record, t.records.getSpan(record).decode(&t.endBuffer).End
+		}
+	}
+	return farthest
+}
