@@ -136,6 +136,8 @@ type Commit struct {
 type Frontier interface {
 	// Get returns the lowest resolved timestamp in span.
 	Get(span Span) Timestamp
+	// IsResolved reports whether Get(span) is at least timestamp. It is faster for most points.
+	IsResolved(span Span, timestamp Timestamp) bool
 	// GetMinimum returns the lowest resolved timestamp of the key space, in constant time.
 	GetMinimum() Timestamp
 	// DescribeHolder names the region or transaction that determines Get(span).

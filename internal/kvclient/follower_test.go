@@ -144,6 +144,10 @@ func (h *feedHarness) checkRanges(frontier kv.Frontier) {
 	}
 	keys = append(slices.CompactFunc(keys, slices.Equal), KeySpace.End)
 	for first := range len(keys) - 1 {
+		point := kv.Span{Start: keys[first]}
+		if resolved := frontier.Get(point); !frontier.IsResolved(point, resolved) || frontier.IsResolved(point, resolved+1) {
+			require.Failf(h.t, "IsResolved disagrees with Get", "key %v is resolved at %d", point, resolved)
+		}
 		expected := maxTimestamp
 		for end := first + 1; end < len(keys); end++ {
 			expected = min(expected, frontier.Get(kv.Span{Start: keys[end-1]}))

@@ -31,6 +31,9 @@ type frontier struct {
 	segments []segment // by start; they tile KeySpace
 	sources  []*source // by stream index
 	minimum  kv.Timestamp
+	// Every key that is not in heldKeys is resolved at unheldMinimum.
+	unheldMinimum kv.Timestamp
+	heldKeys      keyFilter
 }
 
 func getKeyPrefix(key []byte) uint64 {
@@ -109,6 +112,11 @@ func (f *frontier) findHolder(span kv.Span) (lowest kv.Timestamp, segmentIndex i
 func (f *frontier) Get(span kv.Span) kv.Timestamp {
 	timestamp, _, _ := f.findHolder(span)
 	return timestamp
+}
+
+// IsResolved implements kv.Frontier.
+func (f *frontier) IsResolved(span kv.Span, timestamp kv.Timestamp) bool {
+	return timestamp <= f.unheldMinimum && span.IsPoint() && !f.heldKeys.mayContain(span.Start) || f.Get(span) >= timestamp
 }
 
 // GetMinimum implements kv.Frontier.

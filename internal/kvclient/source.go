@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/wire"
 )
@@ -26,6 +28,33 @@ type holdIndex struct {
 	ranges []heldSpan // by start; a node whose peers are slow holds every region
 	// maxEnds[i] is the highest end of ranges[:i+1].
 	maxEnds [][]byte
+
+	pointKeys        keyFilter
+	lowestRangeBound kv.Timestamp
+}
+
+// keyFilter is a set of keys with false positives: one bit for each.
+type keyFilter [32]uint64
+
+func (f *keyFilter) locateBit(key []byte) (word *uint64, mask uint64) {
+	hash := xxh3.Hash(key)
+	return &f[hash/64%uint64(len(f))], 1 << (hash % 64)
+}
+
+func (f *keyFilter) addKey(key []byte) {
+	word, mask := f.locateBit(key)
+	*word |= mask
+}
+
+func (f *keyFilter) addFilter(other *keyFilter) {
+	for index, word := range other {
+		f[index] |= word
+	}
+}
+
+func (f *keyFilter) mayContain(key []byte) bool {
+	word, mask := f.locateBit(key)
+	return *word&mask != 0
 }
 
 type heldSpan struct {
@@ -37,13 +66,15 @@ func newHoldIndex(holds []*wire.Hold) *holdIndex {
 	if len(holds) == 0 {
 		return nil
 	}
-	index := &holdIndex{}
+	index := &holdIndex{lowestRangeBound: maxTimestamp}
 	for _, hold := range holds {
 		for _, span := range hold.Spans {
 			if held := (heldSpan{span: span.ToKV(), hold: hold}); held.span.IsPoint() {
 				index.points = append(index.points, held)
+				index.pointKeys.addKey(held.span.Start)
 			} else {
 				index.ranges = append(index.ranges, held)
+				index.lowestRangeBound = min(index.lowestRangeBound, hold.Bound)
 			}
 		}
 	}

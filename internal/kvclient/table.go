@@ -179,7 +179,7 @@ func (t *spanTable) publishFrontier() *frontier {
 		t.summarizeSegments()
 		t.isShared = true
 	}
-	minimum := t.detachedMinimum
+	published := &frontier{segments: t.segments, sources: slices.Clone(t.sources), minimum: t.detachedMinimum, unheldMinimum: t.detachedMinimum}
 	for index := range t.summaries {
 		summary := &t.summaries[index]
 		if !summary.hasSegments {
@@ -188,9 +188,14 @@ func (t *spanTable) publishFrontier() *frontier {
 		if summary.source != t.sources[index] {
 			summary.source, summary.minimum = t.sources[index], t.computeSourceMinimum(index)
 		}
-		minimum = min(minimum, summary.minimum)
+		published.minimum = min(published.minimum, summary.minimum)
+		published.unheldMinimum = min(published.unheldMinimum, summary.source.timestamp)
+		if holds := summary.source.holds; holds != nil {
+			published.unheldMinimum = min(published.unheldMinimum, holds.lowestRangeBound)
+			published.heldKeys.addFilter(&holds.pointKeys)
+		}
 	}
-	return &frontier{segments: t.segments, sources: slices.Clone(t.sources), minimum: minimum}
+	return published
 }
 
 // mergeSegments joins the neighbors of one route whose floors no longer make a difference.

@@ -140,6 +140,10 @@ func (f frontier) Get(span kv.Span) kv.Timestamp {
 	return lowest
 }
 
+func (f frontier) IsResolved(span kv.Span, timestamp kv.Timestamp) bool {
+	return f.Get(span) >= timestamp
+}
+
 func (f frontier) GetMinimum() kv.Timestamp { return f.Get(kv.Span{End: kv.MaxKey}) }
 
 func (f frontier) DescribeHolder(span kv.Span) string {

@@ -161,6 +161,7 @@ func (c *Cache) findPair(key []byte, hash uint64, at kv.Timestamp, level usageLe
 
 type emptyFrontier struct{}
 
-func (emptyFrontier) Get(kv.Span) kv.Timestamp      { return 0 }
-func (emptyFrontier) GetMinimum() kv.Timestamp      { return 0 }
-func (emptyFrontier) DescribeHolder(kv.Span) string { return "the change feed has not started" }
+func (emptyFrontier) Get(kv.Span) kv.Timestamp                          { return 0 }
+func (emptyFrontier) IsResolved(_ kv.Span, timestamp kv.Timestamp) bool { return timestamp == 0 }
+func (emptyFrontier) GetMinimum() kv.Timestamp                          { return 0 }
+func (emptyFrontier) DescribeHolder(kv.Span) string                     { return "the change feed has not started" }

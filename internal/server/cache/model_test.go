@@ -51,6 +51,10 @@ func (f lockedFrontier) Get(span kv.Span) kv.Timestamp {
 	return lowest
 }
 
+func (f lockedFrontier) IsResolved(span kv.Span, timestamp kv.Timestamp) bool {
+	return f.Get(span) >= timestamp
+}
+
 func (f lockedFrontier) GetMinimum() kv.Timestamp    { return f.Get(KeySpace) }
 func (lockedFrontier) DescribeHolder(kv.Span) string { return "test" }
 

@@ -70,7 +70,7 @@ func (r ReadSet) SkipResolved(frontier kv.Frontier, timestamp kv.Timestamp) Read
 	}
 	for len(r) > 0 {
 		span, rest := r.SplitFirst()
-		if frontier.Get(span) < timestamp {
+		if !frontier.IsResolved(span, timestamp) {
 			break
 		}
 		r = rest

@@ -269,7 +269,7 @@ func (s *Snapshot) findPair(key []byte) kv.Pair {
 }
 
 func (s *Snapshot) isResolved(frontier kv.Frontier, span kv.Span) bool {
-	return s.isFullyResolved || frontier.Get(span) >= s.options.At.Timestamp
+	return s.isFullyResolved || frontier.IsResolved(span, s.options.At.Timestamp)
 }
 
 func (s *Snapshot) reportBlocking() {

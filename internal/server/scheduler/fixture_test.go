@@ -45,6 +45,10 @@ func (f mixedFrontier) Get(span kv.Span) kv.Timestamp {
 	return f.Frontier.Get(span)
 }
 
+func (f mixedFrontier) IsResolved(span kv.Span, timestamp kv.Timestamp) bool {
+	return f.Get(span) >= timestamp
+}
+
 func (s *laggingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
 	time.Sleep(time.Duration(s.readDelay.Load()))
 	return s.Store.Read(at, ranges, timeout)

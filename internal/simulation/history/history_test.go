@@ -13,6 +13,10 @@ import (
 // flatFrontier resolves every key at one timestamp.
 type flatFrontier struct{ timestamp, minimum kv.Timestamp }
 
+func (f flatFrontier) IsResolved(span kv.Span, timestamp kv.Timestamp) bool {
+	return f.Get(span) >= timestamp
+}
+
 func (f flatFrontier) Get(kv.Span) kv.Timestamp    { return f.timestamp }
 func (f flatFrontier) GetMinimum() kv.Timestamp    { return f.minimum }
 func (flatFrontier) DescribeHolder(kv.Span) string { return "" }
