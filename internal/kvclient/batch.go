@@ -5,6 +5,7 @@ import (
 
 	"github.com/readset/readset/internal/batching"
 	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -13,6 +14,8 @@ const (
 	maxDeferredBytes = 16 << 10
 	// leadDivisor gives the share of the interval by which a batch leaves early, besides the round trip.
 	leadDivisor = 8
+	// frameWaitDivisor gives the share of the interval for which a frame waits for those of the other nodes.
+	frameWaitDivisor = 8
 )
 
 // batch holds the messages that a busy node would keep until its next batch anyway. Sending them just
@@ -24,6 +27,7 @@ type batch struct {
 	timer        host.Timer // while a batch is pending
 	// lastFrameTime is when a busy node last sent a frame.
 	lastFrameTime time.Duration
+	frameTimer    host.Timer // while an update waits for more frames
 }
 
 // GetBatchDelay implements kv.Store.
@@ -49,6 +53,37 @@ func (b *batch) observeFrame(frame *wire.FeedFrame, now time.Duration) {
 		b.schedule.Interval, b.lastFrameTime = time.Duration(frame.BatchIntervalMicros)*time.Microsecond, now
 		b.schedule.ObserveClock(frame.OracleClockMicros, now)
 	}
+}
+
+// awaitBatchFrames reports whether the pending update waits briefly for a busy node that is a batch behind
+// the others. Most queries need that frame too, and one update per batch costs less than one per node.
+func (c *Client) awaitBatchFrames() bool {
+	b, f := &c.batch, c.follower
+	lowest, highest := maxTimestamp, kv.Timestamp(0)
+	for _, stream := range f.streams {
+		if stream.isPeriodic && stream.isReachable && len(stream.routes) > 0 {
+			timestamp := f.table.sources[stream.index].timestamp
+			lowest, highest = min(lowest, timestamp), max(highest, timestamp)
+		}
+	}
+	isWaiting := f.hasUpdate && highest > lowest && highest-lowest > kv.Timestamp(b.schedule.Interval.Microseconds()/2)
+	switch {
+	case !isWaiting && b.frameTimer != nil:
+		b.frameTimer.Stop()
+		b.frameTimer = nil
+	case isWaiting && b.frameTimer == nil:
+		var timer host.Timer
+		timer = c.host.AfterFunc(b.schedule.Interval/frameWaitDivisor, func() {
+			c.mutex.Lock()
+			defer c.unlockAndFlush()
+			if b.frameTimer == timer {
+				b.frameTimer = nil
+				c.startDelivery()
+			}
+		})
+		b.frameTimer = timer
+	}
+	return isWaiting
 }
 
 func (c *Client) isBatching(address string) bool {

@@ -198,8 +198,15 @@ func (c *Client) receiveMessages(from string, messages []*wire.Message) {
 	}
 	c.flushOracle(now)
 	c.wakeOnRouteChange()
-	// One update is delivered here, which saves a task switch. The sender's later messages and pings
-	// wait meanwhile, so a backlog, or an update that is likely to be slow, goes to a task of its own.
+	if !c.awaitBatchFrames() {
+		c.startDelivery()
+	}
+	c.unlockAndFlush()
+}
+
+// startDelivery delivers one update itself, which saves a task switch. The sender's later messages and
+// pings wait meanwhile, so a backlog, or an update that is likely to be slow, goes to a task of its own.
+func (c *Client) startDelivery() {
 	if !c.isDelivering && !c.wasObserverSlow && len(c.follower.pending.Resets) == 0 {
 		c.deliverUpdate()
 	}
@@ -207,7 +214,6 @@ func (c *Client) receiveMessages(from string, messages []*wire.Message) {
 		c.isDelivering = true
 		c.host.Go(c.deliverBacklog)
 	}
-	c.unlockAndFlush()
 }
 
 func (c *Client) receiveMessage(from string, message *wire.Message, now time.Duration) {
