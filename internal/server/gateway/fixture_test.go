@@ -131,6 +131,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 		s.kill()
 		require.NoError(t, <-served)
 		s.waitForUsage(usage{})
+		require.Empty(t, s.limits.identities)
 		queries.Close()
 		ranges.Close()
 	})

@@ -6,11 +6,15 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/readset/readset/internal/memory"
 )
 
 const (
 	// flushChunkSize is the number of connections that a goroutine takes from the queue at a time.
 	flushChunkSize = 32
+	// backlogPerWriter is the number of waiting connections, about 3 ms of writes, that justifies a writer.
+	backlogPerWriter = 256
 	// maxImmediatePushes is the number of subscribers of one change above which the rest are queued.
 	maxImmediatePushes = 4096
 	// pacedBurstSize replaces it in a paced queue. It is well below the length of a network device's queue.
@@ -25,7 +29,6 @@ const (
 // not added again.
 type flushQueue struct {
 	maxWriterCount     int
-	backlogPerWriter   int // the number of waiting connections that justifies one more writer
 	maxImmediatePushes int32
 	limiter            *rate.Limiter
 
@@ -38,7 +41,7 @@ type flushQueue struct {
 func newFlushQueue(writeRate int) *flushQueue {
 	// Repeated writes to a hot row would keep any number of writers busy. The other processors are
 	// left to the commits and pushes of everyone else, while the herd's updates coalesce.
-	q := &flushQueue{maxWriterCount: max(1, runtime.GOMAXPROCS(0)/2), backlogPerWriter: 256, maxImmediatePushes: maxImmediatePushes, limiter: rate.NewLimiter(rate.Inf, 0)}
+	q := &flushQueue{maxWriterCount: max(1, runtime.GOMAXPROCS(0)/2), maxImmediatePushes: maxImmediatePushes, limiter: rate.NewLimiter(rate.Inf, 0)}
 	if writeRate > 0 {
 		q.maxImmediatePushes, q.limiter = pacedBurstSize, rate.NewLimiter(rate.Limit(writeRate), pacedBurstSize)
 	}
@@ -49,7 +52,7 @@ func (q *flushQueue) addConnections(connections ...*connection) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.connections = append(q.connections, connections...)
-	for q.writerCount*q.backlogPerWriter < len(q.connections) && q.writerCount < q.maxWriterCount {
+	for q.writerCount*backlogPerWriter < len(q.connections) && q.writerCount < q.maxWriterCount {
 		q.writerCount++
 		go q.flushConnections()
 	}
@@ -69,7 +72,14 @@ func (q *flushQueue) takeChunk() []*connection {
 
 func (q *flushQueue) flushConnections() {
 	for chunk := q.takeChunk(); len(chunk) > 0; chunk = q.takeChunk() {
+		for _, c := range chunk {
+			memory.Prefetch(&c.mutex)
+			memory.Prefetch(&c.output)
+		}
 		time.Sleep(q.limiter.ReserveN(time.Now(), len(chunk)).Delay())
+		for _, c := range chunk {
+			c.prefetchOutput()
+		}
 		for _, c := range chunk {
 			c.mutex.Lock()
 			c.queuedUrgency = 0

@@ -114,7 +114,7 @@ func New(config Config) *Gateway {
 		config:     config,
 		timeouts:   defaultTimeouts,
 		startTime:  time.Now(),
-		limits:     &limiter{quotas: defaultQuotas, identities: map[identityKey]usage{}},
+		limits:     &limiter{quotas: defaultQuotas, identities: map[identityKey]*usage{}},
 		flushQueue: newFlushQueue(config.BulkWriteRate),
 		routes:     http.NewServeMux(),
 		draining:   make(chan struct{}),

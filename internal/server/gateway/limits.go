@@ -69,6 +69,8 @@ func getIdentityKey(principal auth.Principal) identityKey {
 type account struct {
 	key  identityKey
 	held usage
+	// identity is limiter.identities[key] while held is not zero, which saves a request two look-ups.
+	identity *usage
 }
 
 // limiter enforces quotas.
@@ -76,7 +78,7 @@ type limiter struct {
 	quotas     quotas
 	mutex      sync.Mutex
 	server     usage
-	identities map[identityKey]usage
+	identities map[identityKey]*usage // those that hold anything
 }
 
 func (l *limiter) acquire(holder *account, amount usage) *function.Error {
@@ -85,7 +87,7 @@ func (l *limiter) acquire(holder *account, amount usage) *function.Error {
 	if failure := holder.held.checkLimit(amount, l.quotas.connection, connectionScope); failure != nil {
 		return failure
 	}
-	if failure := l.checkIdentity(holder.key, amount); failure != nil {
+	if failure := l.checkIdentity(holder, amount); failure != nil {
 		return failure
 	}
 	if failure := l.server.checkLimit(amount, l.quotas.server, "server"); failure != nil {
@@ -108,12 +110,13 @@ func (l *limiter) transfer(holder *account, key identityKey) *function.Error {
 	if holder.key == key {
 		return nil
 	}
-	if failure := l.checkIdentity(key, holder.held); failure != nil {
+	moved := account{key: key}
+	if failure := l.checkIdentity(&moved, holder.held); failure != nil {
 		return failure
 	}
-	l.addIdentityUsage(holder.key, holder.held, -1)
-	l.addIdentityUsage(key, holder.held, 1)
-	holder.key = key
+	l.addUsage(&moved, holder.held, 1)
+	l.addUsage(holder, holder.held, -1)
+	*holder = moved
 	return nil
 }
 
@@ -129,26 +132,38 @@ func (l *limiter) getUsage(holder *account) usage {
 	return holder.held
 }
 
-func (l *limiter) checkIdentity(key identityKey, amount usage) *function.Error {
-	if key == (identityKey{}) {
-		return nil
+// findIdentity returns nil if holder has no identity scope.
+func (l *limiter) findIdentity(holder *account) *usage {
+	if holder.identity != nil || holder.key == (identityKey{}) {
+		return holder.identity
 	}
-	held := l.identities[key]
-	return held.checkLimit(amount, l.quotas.identity, "identity")
+	if held := l.identities[holder.key]; held != nil {
+		return held
+	}
+	return new(usage)
+}
+
+func (l *limiter) checkIdentity(holder *account, amount usage) *function.Error {
+	if held := l.findIdentity(holder); held != nil {
+		return held.checkLimit(amount, l.quotas.identity, "identity")
+	}
+	return nil
 }
 
 func (l *limiter) addUsage(holder *account, amount usage, sign int) {
 	holder.held.add(amount, sign)
 	l.server.add(amount, sign)
-	l.addIdentityUsage(holder.key, amount, sign)
-}
-
-func (l *limiter) addIdentityUsage(key identityKey, amount usage, sign int) {
-	held := l.identities[key]
-	if held.add(amount, sign); held == (usage{}) || key == (identityKey{}) {
-		delete(l.identities, key)
-	} else {
-		l.identities[key] = held
+	held := l.findIdentity(holder)
+	if held == nil {
+		return
+	}
+	if held.add(amount, sign); *held == (usage{}) {
+		delete(l.identities, holder.key)
+	} else if holder.identity == nil {
+		l.identities[holder.key] = held
+	}
+	if holder.identity = held; holder.held == (usage{}) {
+		holder.identity = nil
 	}
 }
 

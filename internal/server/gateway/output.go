@@ -6,6 +6,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -25,10 +26,11 @@ const (
 type output struct {
 	lines         *[]byte // responses other than updates, after maxHeaderBytes unused bytes; or nil
 	controlFrames []byte
-	dirty         []*subscription // in the order of their first unsent update
-	lastWriteTime time.Duration
-	lastPingTime  time.Duration
-	drainTime     time.Duration // when a refusing server sent its drain line, or 0
+	// The dirty subscriptions are linked in the order of their first unsent update.
+	firstDirty, lastDirty *subscription
+	lastWriteTime         time.Duration
+	lastPingTime          time.Duration
+	drainTime             time.Duration // when a refusing server sent its drain line, or 0
 
 	// blockTime is when the client last accepted bytes of the socket's backlog, or when that began.
 	blockTime time.Duration
@@ -78,7 +80,12 @@ func (c *connection) queueControlFrame(frame ws.Frame) {
 func (c *connection) notify(s *subscription, when urgency) {
 	if !s.isDirty {
 		s.isDirty = true
-		c.dirty = append(c.dirty, s)
+		if c.lastDirty == nil {
+			c.firstDirty = s
+		} else {
+			c.lastDirty.nextDirty = s
+		}
+		c.lastDirty = s
 	}
 	if when == viaFlushQueue && s.latest.pushCount.Load() < c.gateway.flushQueue.maxImmediatePushes {
 		s.latest.pushCount.Add(1)
@@ -101,6 +108,14 @@ func (c *connection) queueFlushAndUnlock(when urgency) {
 	default:
 		c.gateway.deferFlush(c)
 	}
+}
+
+// prefetchOutput starts loading what a flush needs besides c.
+func (c *connection) prefetchOutput() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	memory.Prefetch(c.socket)
+	memory.Prefetch(c.firstDirty)
 }
 
 // flushAndUnlock writes what is pending, and never blocks. The calling goroutine makes one write, which
@@ -168,21 +183,17 @@ func (c *connection) writeBatch() {
 
 func (c *connection) appendUpdates(buffer []byte) []byte {
 	var response protocol.Response
-	count := 0
-	for ; count < len(c.dirty) && len(buffer) < maxBatchBytes; count++ {
-		s := c.dirty[count]
-		s.isDirty = false
+	for c.firstDirty != nil && len(buffer) < maxBatchBytes {
+		s := c.firstDirty
+		c.firstDirty, s.nextDirty, s.isDirty = s.nextDirty, nil, false
 		for s.binding != nil && s.takeUpdate(&response, true, c.principal.IsAdmin) {
 			response.ID = s.id
 			buffer = protocol.AppendResponse(buffer, &response)
 			c.gateway.metrics.countUpdate(response.Type)
 		}
 	}
-	clear(c.dirty[:count])
-	if c.hasRemainder = count < len(c.dirty); c.hasRemainder {
-		c.dirty = c.dirty[count:]
-	} else {
-		c.dirty = c.dirty[:0]
+	if c.hasRemainder = c.firstDirty != nil; !c.hasRemainder {
+		c.lastDirty = nil
 	}
 	return buffer
 }

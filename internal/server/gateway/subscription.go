@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/function"
@@ -24,11 +25,12 @@ type subscriber interface {
 // subscription is a query, or a group of them, as one client sees it.
 type subscription struct {
 	slot
-	id      uint64
-	calls   []protocol.Call
-	isGroup bool
-	isDirty bool     // it is in its connection's queue
-	binding *binding // nil once closed
+	id        uint64
+	calls     []protocol.Call
+	isGroup   bool
+	isDirty   bool // it is in its connection's list
+	nextDirty *subscription
+	binding   *binding // nil once closed
 }
 
 // schedulerHandle is a *scheduler.Subscription or a *scheduler.Group.
@@ -112,6 +114,7 @@ func newQueryRequest(call protocol.Call, principal auth.Principal) scheduler.Req
 
 // lockIfCurrent returns true with the subscriber's lock held, or false without.
 func (b *binding) lockIfCurrent() bool {
+	memory.Prefetch(b.subscription)
 	b.subscriber.lock()
 	if b.subscription.binding != b {
 		b.subscriber.unlock()

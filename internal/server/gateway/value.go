@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"unicode/utf8"
 
+	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/scheduler"
@@ -16,6 +17,9 @@ import (
 // maxCachedDeltas bounds the bases for which one value keeps a delta. Subscribers that keep up all
 // have the same base.
 const maxCachedDeltas = 8
+
+// maxPrefetchedBytes is the start of a value, after which the processor prefetches by itself.
+const maxPrefetchedBytes = 1 << 10
 
 var lastValueID atomic.Uint64
 
@@ -99,6 +103,8 @@ func (v *encodedValue) getDelta(base *encodedValue) []byte {
 		return delta.splices
 	}
 	delta := &cachedDelta{baseID: base.id, length: 1}
+	memory.PrefetchSlice(base.text, maxPrefetchedBytes)
+	memory.PrefetchSlice(v.text, maxPrefetchedBytes)
 	scratch := getBuffer()
 	if *scratch = protocol.AppendDelta(*scratch, base.text, v.text); len(*scratch) < len(v.text)*7/8 {
 		delta.splices = bytes.Clone(*scratch)
