@@ -69,6 +69,9 @@ groups instead of one log. It also commits all checkpoints of a round as one tra
   was not recorded. At five times the rates we reproduced 7. All were wrong results, and the 6 that were printed were boards and queues received
   mid-run, so their subscriptions were closed by churn. With `HasInexactLabels`, which skips those, three such runs and
   all later ones had no violation. So the checker does not vouch for PostgreSQL's intermediate results.
-- **etcd at 0.1 had 873 wrong results** in its only run. The cause is not known. Our guess is that a service's watch
-  still lagged behind the initial load, so first runs read a revision without some initial rows. One run at 0.02 with
-  `--preload 200` did not reproduce it.
+- **etcd at 0.1 had 873 wrong results** in its only run, whose examples were not kept. We guessed that a service's watch still
+  lagged behind the initial load, so that first runs read a revision without some initial rows. Four more runs at 0.1 on 8
+  cores, one of them overloaded, had no wrong result, and the three that logged the lag had none. Delaying the watch by 300 ms
+  then gave 934 wrong results; the printed ones were the hub's board, from the first second of subscriptions. A
+  service now accepts a socket only once its watch has reached a linearizable read, and the same delay gave 0. So the defect
+  was real and fits the count, but that it caused the first run's is an inference.
