@@ -65,6 +65,12 @@ func countRows(t *testing.T, c *Cache, at kv.Stamp) int {
 	return rowCount
 }
 
+func measureBytes(c *Cache) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getMemoryBytes()
+}
+
 func TestConcurrentMissesShareOneReadAndRerunsNeedNone(t *testing.T) {
 	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
 		at := writeRows(store, 50, 101, "a")
@@ -163,14 +169,9 @@ func TestEntriesOfTransactionsExpire(t *testing.T) {
 			_, err := snapshot.Get([]byte("absent"))
 			return errors.Join(err, snapshot.Scan(KeySpace, true, 0, func(_, _ []byte) bool { return true }))
 		}))
-		measureBytes := func() int {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			return c.getMemoryBytes()
-		}
-		require.Positive(t, measureBytes())
+		require.Positive(t, measureBytes(c))
 		time.Sleep(3 * sweepPeriod)
-		require.Zero(t, measureBytes())
+		require.Zero(t, measureBytes(c))
 	})
 }
 
@@ -237,6 +238,21 @@ func TestEmptySegmentsDoNotMergeAcrossAnUndeliveredWrite(t *testing.T) {
 		c.applyUpdate(Changes{Commits: commits}, lockedFrontier{timestamp: store.GetNewestStamp().Timestamp})
 		require.Equal(t, 1, countRange(0, 30))
 	}
+}
+
+func TestOverwrittenRowsAreNotCachedTwice(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		require.Equal(t, 6, countRows(t, c, writeRows(store, 95, 101, "a")))
+		byteCount := measureBytes(c)
+		writeRows(store, 95, 101, "b")
+		require.Greater(t, measureBytes(c), byteCount)
+		time.Sleep(time.Minute)
+		at := writeRows(store, 200, 201, "moves the frontier")
+		time.Sleep(2 * sweepPeriod)
+		require.Equal(t, byteCount, measureBytes(c))
+		require.Equal(t, 6, countRows(t, c, at))
+		require.Equal(t, 3, store.GetReadCount())
+	})
 }
 
 func TestReadLimitVoidsTheRun(t *testing.T) {

@@ -219,10 +219,15 @@ func (d *draft) isOversized() bool {
 	return len(d.versions) > maxEntryVersionCount || sumSizes(d.versions) > maxEntryBytes
 }
 
-// compactHistory folds old versions of span into the base. The base never passes the frontier: a
-// write at or below the base is ignored, so none may still be undelivered.
+// compactHistory brings the history within its bounds.
 func (d *draft) compactHistory(span kv.Span, frontier kv.Frontier) {
-	limit, horizon := d.chooseHorizon(), kv.Timestamp(0)
+	d.foldHistory(span, d.chooseHorizon(), frontier)
+}
+
+// foldHistory folds the versions of span up to limit into the base. The base never passes the
+// frontier: a write at or below the base is ignored, so none may still be undelivered.
+func (d *draft) foldHistory(span kv.Span, limit kv.Timestamp, frontier kv.Frontier) {
+	horizon := kv.Timestamp(0)
 	for index := range d.versions {
 		if timestamp := d.versions[index].timestamp; timestamp <= limit {
 			horizon = max(horizon, timestamp)

@@ -3,10 +3,16 @@ package cache
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/readset/readset/internal/kv"
 )
 
-// sweepPeriod is the duration of one pass of the idle sweep over the whole cache.
-const sweepPeriod = time.Minute
+const (
+	// sweepPeriod is the duration of one pass of the idle sweep over the whole cache.
+	sweepPeriod = time.Minute
+	// idleHistoryMicroseconds is how far behind the frontier the idle sweep leaves superseded versions.
+	idleHistoryMicroseconds = 10_000_000
+)
 
 // usageLevel is the counter of a CLOCK policy. A read raises it to the reader's level. A sweep
 // lowers it, and evicts the entries that it finds at zero.
@@ -55,7 +61,8 @@ func (c *Cache) getMemoryBytes() int { return c.points.getMemoryBytes() + c.segm
 func (c *Cache) enforceMemoryLimit() {
 	before := c.points.count + c.segments.count
 	for c.getMemoryBytes() > c.maxBytes {
-		c.advanceHand(&c.evictionHand, usedByQuery)
+		c.advanceHand(&c.evictionHand,
+			func(s *slot) bool { return s.usage.lower(usedByQuery) }, func(s *segment) bool { return s.usage.lower(usedByQuery) })
 	}
 	if evictedCount := before - c.points.count - c.segments.count; evictedCount > 0 {
 		c.metrics.evictions.Add(float64(evictedCount))
@@ -63,20 +70,43 @@ func (c *Cache) enforceMemoryLimit() {
 }
 
 // advanceHand sweeps one shard of the points and an equal share of the segments.
-func (c *Cache) advanceHand(hand *clockHand, maxLevel usageLevel) {
-	c.points.removeMatching(hand.shard, func(s *slot) bool { return s.usage.lower(maxLevel) })
+func (c *Cache) advanceHand(hand *clockHand, isPointEvicted func(*slot) bool, isSegmentEvicted func(*segment) bool) {
+	c.points.removeMatching(hand.shard, isPointEvicted)
 	// The shares of one pass sum to the segment count, also when that is below shardCount.
 	share := (c.segments.count + int(hand.shard)) / shardCount
-	hand.segmentKey = c.segments.removeMatching(hand.segmentKey, share, func(s *segment) bool { return s.usage.lower(maxLevel) })
+	hand.segmentKey = c.segments.removeMatching(hand.segmentKey, share, isSegmentEvicted)
 	hand.shard = (hand.shard + 1) % shardCount
 }
 
 func (c *Cache) sweepIdleEntries() {
 	var hand clockHand
 	for !c.closeSignal.Wait(sweepPeriod / shardCount) {
+		c.points.prefetchKeys(hand.shard)
 		c.mutex.Lock()
-		c.advanceHand(&hand, usedByTransaction)
+		c.advanceHand(&hand, func(s *slot) bool {
+			if e := s.entry.load(); e.getCount() > 1 {
+				c.points.byteCount -= c.foldIdleHistory(&s.entry, kv.Span{Start: e.getKey(0)})
+			}
+			return s.usage.lower(usedByTransaction)
+		}, func(s *segment) bool {
+			c.segments.byteCount -= c.foldIdleHistory(&s.entry, s.span)
+			return s.usage.lower(usedByTransaction)
+		})
 		c.log.discardOldCommits(c.host.Now())
 		c.mutex.Unlock()
 	}
+}
+
+// foldIdleHistory drops the superseded versions of an entry, and returns the bytes freed. A write keeps
+// the version that it replaces, so every row that was ever written would otherwise be cached twice.
+func (c *Cache) foldIdleHistory(target *atomicEntry, span kv.Span) int {
+	e, frontier := target.load(), c.GetFrontier()
+	c.draft.loadEntry(e)
+	c.draft.foldHistory(span, max(frontier.GetMinimum(), idleHistoryMicroseconds)-idleHistoryMicroseconds, frontier)
+	if len(c.draft.versions) == e.getCount() {
+		return 0
+	}
+	folded := newEntry(c.draft.base, c.draft.versions)
+	target.store(folded)
+	return len(e) - len(folded)
 }
