@@ -6,6 +6,8 @@ import (
 	"io"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/readset/readset/internal/bench/workload"
 )
 
@@ -31,10 +33,12 @@ type SoakInterval struct {
 	MaxPushDelay     Milliseconds `json:"maxPushDelayMs"`
 	GeneratorLagP99  Milliseconds `json:"generatorLagP99Ms"`
 	ServerCPUCores   float64      `json:"serverCpuCores"`
-	StorageMemory    int64        `json:"storageMemoryMiB"`
-	ServerMemory     int64        `json:"subscriptionServerMemoryMiB"`
-	Disk             int64        `json:"diskMiB"`
-	RequestRecords   int64        `json:"requestRecordsMiB"` // part of Disk
+	// StolenCores is what the hypervisor withheld from the machine that coordinates the run.
+	StolenCores    float64 `json:"stolenCores"`
+	StorageMemory  int64   `json:"storageMemoryMiB"`
+	ServerMemory   int64   `json:"subscriptionServerMemoryMiB"`
+	Disk           int64   `json:"diskMiB"`
+	RequestRecords int64   `json:"requestRecordsMiB"` // part of Disk
 }
 
 // RunSoak runs the workload for a long time, deleting checkpoints as fast as it records them.
@@ -47,11 +51,19 @@ func RunSoak(ctx context.Context, options SoakOptions) (*SoakReport, error) {
 		periods := make([]period, options.Duration/options.Interval)
 		intervals := make([]SoakInterval, len(periods))
 		for index := range periods {
-			var err error
+			stolenBefore, err := readStolenSeconds()
+			if err != nil {
+				return nil, err
+			}
 			if periods[index], err = r.measureSteadyPeriod(ctx, options.Interval); err != nil {
 				return nil, err
 			}
+			stolenAfter, err := readStolenSeconds()
+			if err != nil {
+				return nil, err
+			}
 			intervals[index] = describeInterval(periods[index], periods[0])
+			intervals[index].StolenCores = divide(stolenAfter-stolenBefore, periods[index].getSeconds())
 			r.Logger.Info("soak", "interval", index+1, "storage_mib", intervals[index].StorageMemory,
 				"servers_mib", intervals[index].ServerMemory, "disk_mib", intervals[index].Disk)
 		}
@@ -72,6 +84,15 @@ func RunSoak(ctx context.Context, options SoakOptions) (*SoakReport, error) {
 	})
 }
 
+func readStolenSeconds() (float64, error) {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	statistics, err := system.Stat()
+	return statistics.CPUTotal.Steal, err
+}
+
 func describeInterval(current, first period) SoakInterval {
 	before, after := current.start.usage, current.end.usage
 	cpuSeconds := after.Storage.CPUSeconds + after.Servers.CPUSeconds - before.Storage.CPUSeconds - before.Servers.CPUSeconds
@@ -85,11 +106,11 @@ func describeInterval(current, first period) SoakInterval {
 // WriteText implements Report.
 func (r *SoakReport) WriteText(output io.Writer) {
 	r.Setup.writeText(output)
-	const header = "second\tcommits/s\tdelivery p99 ms\tworst push delay ms\tgenerator lag p99 ms\tcores\tstorage MiB\tservers MiB\tdisk MiB\trequests MiB"
+	const header = "second\tcommits/s\tdelivery p99 ms\tworst push delay ms\tgenerator lag p99 ms\tcores\tstolen\tstorage MiB\tservers MiB\tdisk MiB\trequests MiB"
 	writeTable(output, header, func(table io.Writer) {
 		for _, row := range r.Intervals {
-			printLine(table, "%d\t%.0f\t%s\t%s\t%s\t%.2f\t%d\t%d\t%d\t%d", row.EndSecond, row.CommitsPerSecond, row.DeliveryP99, row.MaxPushDelay,
-				row.GeneratorLagP99, row.ServerCPUCores, row.StorageMemory, row.ServerMemory, row.Disk, row.RequestRecords)
+			printLine(table, "%d\t%.0f\t%s\t%s\t%s\t%.2f\t%.2f\t%d\t%d\t%d\t%d", row.EndSecond, row.CommitsPerSecond, row.DeliveryP99, row.MaxPushDelay,
+				row.GeneratorLagP99, row.ServerCPUCores, row.StolenCores, row.StorageMemory, row.ServerMemory, row.Disk, row.RequestRecords)
 		}
 	})
 	printLine(output, "")
