@@ -234,3 +234,27 @@ func TestWritesToAQueryWithVeryManySubscribersArePaced(t *testing.T) {
 		require.Equal(t, "99", events[len(events)-1])
 	})
 }
+
+func TestWritesThatInvalidateVeryManyQueriesArePaced(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.write("hot", "initial")
+		var herd []*recorder
+		for index := range minPacedCount {
+			f.commit(strconv.Itoa(index), "->hot")
+			herd = append(herd, f.subscribe(newRequest("get", strconv.Itoa(index))))
+		}
+		f.write("hot", "first")
+		herd[len(herd)-1].requireEvents("initial", "first")
+		const period = minPacedCount * pacingPerQuery
+		for index := range 30 {
+			f.write("hot", strconv.Itoa(index))
+			sleepFor(period / 10)
+		}
+		sleepFor(period)
+		for _, r := range herd {
+			events := r.getEvents()
+			require.Equal(t, "29", events[len(events)-1])
+			require.LessOrEqual(t, len(events), 2+2*3, "three passes, in each of which a query may run for the first and the newest write")
+		}
+	})
+}

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"bytes"
 	"slices"
 	"sync/atomic"
 
@@ -10,13 +9,9 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 )
 
-const (
-	// maxInlineCount bounds the queries per feed update that the feed task schedules itself, which
-	// saves waking a worker before their frontiers arrive. Workers schedule the rest of a herd.
-	maxInlineCount = 256
-	// scheduleChunkSize is the number of queries that one job schedules.
-	scheduleChunkSize = 512
-)
+// maxInlineCount bounds the queries per feed update that the feed task schedules itself, which saves
+// waking a worker before their frontiers arrive. Workers schedule the rest.
+const maxInlineCount = 256
 
 // raiseTimestamp reports whether cell was below timestamp.
 func raiseTimestamp(cell *atomic.Uint64, timestamp kv.Timestamp) bool {
@@ -93,19 +88,16 @@ func (l *feedListener) scheduleMarked(marked change, reason *cause) *cause {
 	if len(l.markedIDs) == 0 {
 		return reason
 	}
-	if reason == nil {
-		reason = &cause{}
-	}
 	if len(l.inline)+len(l.markedIDs) <= maxInlineCount {
+		if reason == nil {
+			reason = &cause{}
+		}
 		for _, id := range l.markedIDs {
 			memory.Prefetch(&l.queries[id])
 			l.inline = append(l.inline, markedQuery{id, marked, reason})
 		}
 	} else {
-		s, marked, queue := l.Scheduler, change{marked.stamp, bytes.Clone(marked.key)}, l.chooseHerd()
-		for ids := range slices.Chunk(slices.Clone(l.markedIDs), scheduleChunkSize) {
-			s.pool.submit(reason, jobFunc(func(*worker) { s.scheduleChunk(ids, marked, queue) }))
-		}
+		l.scheduleHerd(marked, l.markedIDs)
 	}
 	l.markedIDs = l.markedIDs[:0]
 	return reason
@@ -131,47 +123,6 @@ func (l *feedListener) scheduleInline() {
 	}
 	clear(l.inline)
 	l.inline = l.inline[:0]
-}
-
-// herd is the cause of the re-runs of many queries that one write invalidated.
-type herd struct {
-	cause
-	size int
-}
-
-// chooseHerd returns the herd that the marked queries formed before, if any. Repeated writes then
-// share one queue. With a queue each, the queries that ran first would run again before the last had
-// run once.
-func (l *feedListener) chooseHerd() *herd {
-	size := len(l.markedIDs)
-	for _, index := range []int{0, size / 2, size - 1} {
-		q := l.queries[l.markedIDs[index]]
-		q.mutex.Lock()
-		previous := q.herd
-		q.mutex.Unlock()
-		if previous != nil && previous.size <= 2*size && size <= 2*previous.size {
-			return previous
-		}
-	}
-	return &herd{size: size}
-}
-
-func (s *Scheduler) scheduleChunk(ids []uint32, marked change, queue *herd) {
-	queries := make([]*query, len(ids))
-	s.mutex.Lock()
-	for index, id := range ids {
-		queries[index] = s.queries[id]
-	}
-	s.mutex.Unlock()
-	for _, q := range queries {
-		// The id may have passed to another query meanwhile.
-		if q != nil && q.cell.changedAt.Load() >= marked.stamp.Timestamp {
-			q.mutex.Lock()
-			q.herd = queue
-			s.scheduleChange(q, marked, &queue.cause, false)
-			q.mutex.Unlock()
-		}
-	}
 }
 
 // ObserveFrontier queues the parked queries that have nothing left to wait for.

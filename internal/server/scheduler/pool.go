@@ -16,8 +16,14 @@ const (
 	// backlogPerWorker is the queued work at which another worker starts. Its processor has cold caches
 	// and must be woken, which makes the same jobs cost more.
 	backlogPerWorker = 4 * time.Millisecond
+	// bulkDiscount divides the weight of a large herd's jobs. On every processor, they would delay the
+	// commits and pushes of everyone else.
+	bulkDiscount = 16
 	// jobTimeWindow is the number of jobs that pool.jobTime averages.
 	jobTimeWindow = 16
+	// A sample of pool.jobTime exceeds four times the average by at most maxJobTimeStep: the job may only
+	// have been descheduled.
+	maxJobTimeStep = 50 * time.Microsecond
 	// overrunTime is how long a job may keep its slot.
 	overrunTime = 10 * time.Millisecond
 	// longOverrunFactor multiplies the limit on overruns for jobs that have lasted expensiveRunTime.
@@ -42,6 +48,7 @@ func (f jobFunc) runJob(w *worker) { f(w) }
 type cause struct {
 	// isBackground marks work that the push deadline does not depend on.
 	isBackground bool
+	isBulk       bool // the re-runs of a large herd
 	jobs         fifo[queuedJob]
 	isSuspended  bool
 	turnTime     time.Duration // when it began to wait for its next turn
@@ -66,6 +73,7 @@ type pool struct {
 	rotation                   fifo[*cause] // those with jobs
 	suspended                  []*cause     // have jobs too
 	jobCount                   int          // of the causes in rotation
+	bulkJobCount               int          // the part of jobCount of bulk causes, which are never suspended
 	active                     []*worker    // hold a slot
 	idle                       []*worker
 	blockedCount, overrunCount int
@@ -112,7 +120,9 @@ func (p *pool) submit(reason *cause, added job) {
 	if reason.jobs.getLength() == 0 {
 		p.rotateCause(reason, now)
 	}
-	reason.jobs.push(queuedJob{added, now})
+	if reason.jobs.push(queuedJob{added, now}); reason.isBulk {
+		p.bulkJobCount++
+	}
 	if !reason.isSuspended {
 		p.jobCount++
 		p.startWorker(now)
@@ -149,11 +159,16 @@ func (p *pool) chooseCause(now time.Duration) *cause {
 
 // startWorker gives a free slot to a worker if the backlog justifies it.
 func (p *pool) startWorker(now time.Duration) {
-	if p.jobCount == 0 || len(p.active) >= p.slotCount || p.isClosed {
-		return
-	}
+	backlog := time.Duration(p.jobCount-p.bulkJobCount+p.bulkJobCount/bulkDiscount) * p.jobTime
 	// Without overruns, nothing would take the slot of a long job.
-	if p.maxOverrunCount > 0 && time.Duration(p.jobCount)*p.jobTime < time.Duration(len(p.active))*backlogPerWorker {
+	if p.maxOverrunCount == 0 || backlog >= time.Duration(len(p.active))*backlogPerWorker {
+		p.addWorker(now)
+	}
+}
+
+// addWorker gives a free slot to a worker if there is any backlog.
+func (p *pool) addWorker(now time.Duration) {
+	if p.jobCount == 0 || len(p.active) >= p.slotCount || p.isClosed {
 		return
 	}
 	var w *worker
@@ -190,7 +205,7 @@ func (p *pool) takeJob(w *worker) (next job, isClosed bool) {
 	defer p.mutex.Unlock()
 	hasSlot := w.releasedTo == nil
 	if hasSlot && w.hasJob {
-		p.jobTime += (now - w.jobStartTime - p.jobTime) / jobTimeWindow
+		p.jobTime += (min(now-w.jobStartTime, 4*p.jobTime+maxJobTimeStep) - p.jobTime) / jobTimeWindow
 	}
 	if w.hasJob = false; !hasSlot {
 		*w.releasedTo--
@@ -218,7 +233,9 @@ func (p *pool) takeJob(w *worker) (next job, isClosed bool) {
 	if reason.jobs.getLength() > 0 {
 		p.rotateCause(reason, now)
 	}
-	p.jobCount--
+	if p.jobCount--; reason.isBulk {
+		p.bulkJobCount--
+	}
 	p.startWorker(now)
 	w.hasJob, w.jobStartTime = true, now
 	p.watchOverruns()
@@ -263,11 +280,10 @@ func (p *pool) releaseOverruns() {
 		if now-w.jobStartTime < overrunTime {
 			continue
 		}
-		p.jobTime = max(p.jobTime, overrunTime)
 		if p.overrunCount < p.maxOverrunCount || now-w.jobStartTime >= expensiveRunTime && p.overrunCount < longOverrunFactor*p.maxOverrunCount {
 			p.releaseSlot(w, &p.overrunCount)
 		} else {
-			p.startWorker(now)
+			p.addWorker(now)
 		}
 		// Divert the function's new queries before they use up the overruns.
 		if running := w.profile.Load(); running != nil && 2*p.overrunCount >= p.maxOverrunCount {
