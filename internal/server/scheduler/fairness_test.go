@@ -245,6 +245,8 @@ func TestWritesThatInvalidateVeryManyQueriesArePaced(t *testing.T) {
 		}
 		f.write("hot", "first")
 		herd[len(herd)-1].requireEvents("initial", "first")
+		require.True(t, herd[0].results[1].IsBulk)
+		require.False(t, herd[0].results[0].IsBulk)
 		const period = minPacedCount * pacingPerQuery
 		for index := range 30 {
 			f.write("hot", strconv.Itoa(index))

@@ -41,6 +41,7 @@ type refresh struct {
 	stamp           kv.Stamp
 	readSet         cache.ReadSet
 	isIndexWider    bool
+	isBulk          bool
 	previous        labeledResult
 	functionVersion uint64
 	needsRun        bool
@@ -112,6 +113,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		stamp:           q.pinned,
 		readSet:         q.readSet,
 		isIndexWider:    q.isIndexWider,
+		isBulk:          q.cause.isBulk,
 		previous:        q.current,
 		functionVersion: q.functionVersion,
 		needsRun:        q.needsRun(),
@@ -201,7 +203,7 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	q := r.query
 	labeled := labeledResult{r.previous.result, r.stamp.Timestamp, r.stamp}
 	if labeled.result == nil || !labeled.result.isEqual(outcome) {
-		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown}
+		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsBulk: r.isBulk}
 		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)
 	}
 	s.metrics.recordRun(runTime, r.previous.result == nil)
