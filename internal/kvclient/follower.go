@@ -37,6 +37,7 @@ type follower struct {
 	catchUps     []*catchUp
 	catchUpsByID map[uint64]*catchUp
 
+	outcomes     outcomeTable
 	hasUpdate    bool
 	pending      kv.FeedUpdate
 	pendingBytes int
@@ -183,24 +184,26 @@ func (f *follower) receiveCatchUp(requestID uint64, reply *wire.CatchUpReply, no
 	f.table.attachRoute(pending.route)
 }
 
-// queueCommits leaves out writes at or below the frontier, which have been delivered or reset.
 func (f *follower) queueCommits(commits []*wire.Commit) {
-	if !f.isFollowing {
-		return
+	if f.isFollowing {
+		for _, commit := range commits {
+			f.queueCommit(commit.Stamp.ToKV(), commit.Writes)
+		}
 	}
-	for _, commit := range commits {
-		stamp := commit.Stamp.ToKV()
-		f.observeStamp(stamp)
-		writes := make([]kv.Pair, 0, len(commit.Writes))
-		for _, write := range commit.Writes {
-			if stamp.Timestamp > f.table.Get(kv.Span{Start: write.Key}) {
-				writes = append(writes, write.ToKV())
-				f.pendingBytes += len(write.Key) + len(write.Value)
-			}
+}
+
+// queueCommit leaves out writes at or below the frontier, which have been delivered or reset.
+func (f *follower) queueCommit(stamp kv.Stamp, writes []*wire.Pair) {
+	f.observeStamp(stamp)
+	pairs := make([]kv.Pair, 0, len(writes))
+	for _, write := range writes {
+		if stamp.Timestamp > f.table.Get(kv.Span{Start: write.Key}) {
+			pairs = append(pairs, write.ToKV())
+			f.pendingBytes += len(write.Key) + len(write.Value)
 		}
-		if len(writes) > 0 {
-			f.pending.Commits = append(f.pending.Commits, kv.Commit{Stamp: stamp, Writes: writes})
-		}
+	}
+	if len(pairs) > 0 {
+		f.pending.Commits = append(f.pending.Commits, kv.Commit{Stamp: stamp, Writes: pairs})
 	}
 	if f.pendingBytes > maxPendingBytes {
 		f.metrics.feedResets.Inc()

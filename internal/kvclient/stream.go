@@ -112,6 +112,7 @@ func (f *follower) applyFrame(stream *stream, frame *wire.FeedFrame, now time.Du
 		f.announceRegion(stream, announcement, now)
 	}
 	f.queueCommits(frame.Commits)
+	f.receivePrepareNotices(stream, frame.PrepareNotices, now)
 
 	previous := f.table.sources[stream.index]
 	next := &source{timestamp: frame.Stamp.GetTimestamp(), holds: previous.holds}
@@ -174,7 +175,11 @@ func (f *follower) updateHolds(stream *stream, frame *wire.FeedFrame, previousTi
 		_, isRemoved := slices.BinarySearch(removedIDs, hold.Id)
 		return isRemoved
 	})
-	stream.holds = append(stream.holds, frame.Holds...)
+	for _, hold := range frame.Holds {
+		if !f.outcomes.isObsolete(hold) {
+			stream.holds = append(stream.holds, hold)
+		}
+	}
 }
 
 // sendFollow sends a FollowFeed if the stream needs a restart, progress or a keepalive.

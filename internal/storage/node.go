@@ -174,6 +174,9 @@ func (n *Node) runLoop() (err error) {
 			return nil
 		}
 		for _, e := range events {
+			n.observeResolves(e.messages)
+		}
+		for _, e := range events {
 			if e.complete != nil {
 				e.complete()
 			}

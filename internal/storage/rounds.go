@@ -13,6 +13,8 @@ const (
 	roundTimeout = 25 * time.Millisecond
 	// idleRoundInterval is the period of frames while nobody asks for progress.
 	idleRoundInterval = 100 * time.Millisecond
+	// maxNoticeBytes bounds the prepares whose writes the feed carries twice.
+	maxNoticeBytes = 16 << 10
 )
 
 // rounds resolves timestamps. A round takes the node's newest stamp, probes the peers, and ends with
@@ -200,6 +202,16 @@ func (r *replica) publishCommit(commit *wire.Commit) {
 			r.node.publisher.AddCommit(commit)
 			r.node.rounds.isRequested = true
 		}
+	}
+}
+
+// publishPrepare lets the followers of a busy node see a small transaction commit in the batch that
+// prepared it, and not only in the next, which resolves it.
+func (l *leader) publishPrepare(prepare *wire.Prepare, stamp kv.Stamp) {
+	if n := l.node; n.pacer.isPacing && prepare.SizeVT() <= maxNoticeBytes {
+		n.publisher.AddPrepareNotice(&wire.PrepareNotice{
+			Id: prepare.Id, RegionId: l.regionID, ParticipantCount: uint32(len(prepare.Participants)), Stamp: wire.NewStamp(stamp), Writes: prepare.Writes,
+		})
 	}
 }
 

@@ -47,6 +47,8 @@ type transaction struct {
 	deadline   time.Duration
 	holdID     uint64
 	recovery   recovery
+	// commitTimestamp is set once a resolve has arrived that commits the transaction.
+	commitTimestamp kv.Timestamp
 }
 
 func (l *leader) findTransaction(id txn.ID) *transaction { return l.transactionsByID[id] }
@@ -122,7 +124,7 @@ func (l *leader) tryLock(t *transaction) {
 	}
 	decision := txn.Proceed
 	for _, other := range l.transactions {
-		if other != t {
+		if other != t && !other.precedes(t) {
 			decision = max(decision, t.Decide(&other.Lock))
 		}
 	}
@@ -153,6 +155,14 @@ func (l *leader) tryLock(t *transaction) {
 			}
 		})
 	}
+}
+
+// precedes reports whether t is known to be committed at or below the snapshot of later. That one has
+// then read t's writes, and gets a higher timestamp, so it need not wait until t's resolve is applied. An
+// attempt of the same request must, to find t's record.
+func (t *transaction) precedes(later *transaction) bool {
+	return t.commitTimestamp != 0 && t.commitTimestamp <= later.prepare.Id.GetSnapshotTimestamp() &&
+		(len(t.RequestHash) == 0 || !bytes.Equal(t.RequestHash, later.RequestHash))
 }
 
 func (l *leader) hasStaleRead(t *transaction) bool {
@@ -188,6 +198,7 @@ func (l *leader) proposePrepare(t *transaction, stamp kv.Stamp) {
 			l.endTransaction(t)
 		default:
 			t.phase, t.deadline = phasePrepared, l.node.now+recoveryDelay
+			l.publishPrepare(t.prepare, stamp)
 			l.answer(t, l.state.FindTransaction(txn.NewID(t.prepare.Id)))
 		}
 	})

@@ -70,7 +70,7 @@ func (x Hold_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Reason.Descriptor instead.
 func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{4, 0}
+	return file_feed_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // FollowFeed starts the stream, keeps it alive (send one every second; it expires after five) and
@@ -147,8 +147,9 @@ type FeedFrame struct {
 	Stamp              *Stamp          `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"` // never falls within a boot; its timestamp is 0 before the node has seen one
 	// Set while the node commits in batches. It then sends a frame with a fresh stamp for each, so a
 	// request for progress gains nothing.
-	BatchIntervalMicros uint32 `protobuf:"varint,11,opt,name=batch_interval_micros,json=batchIntervalMicros,proto3" json:"batch_interval_micros,omitempty"`
-	OracleClockMicros   uint64 `protobuf:"varint,12,opt,name=oracle_clock_micros,json=oracleClockMicros,proto3" json:"oracle_clock_micros,omitempty"` // the node's estimate; batches start at multiples of their interval
+	BatchIntervalMicros uint32           `protobuf:"varint,11,opt,name=batch_interval_micros,json=batchIntervalMicros,proto3" json:"batch_interval_micros,omitempty"`
+	OracleClockMicros   uint64           `protobuf:"varint,12,opt,name=oracle_clock_micros,json=oracleClockMicros,proto3" json:"oracle_clock_micros,omitempty"` // the node's estimate; batches start at multiples of their interval
+	PrepareNotices      []*PrepareNotice `protobuf:"bytes,13,rep,name=prepare_notices,json=prepareNotices,proto3" json:"prepare_notices,omitempty"`             // applied with the commits
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -260,6 +261,93 @@ func (x *FeedFrame) GetOracleClockMicros() uint64 {
 	return 0
 }
 
+func (x *FeedFrame) GetPrepareNotices() []*PrepareNotice {
+	if x != nil {
+		return x.PrepareNotices
+	}
+	return nil
+}
+
+// PrepareNotice says that a region has applied the prepare of a transaction with several participants.
+// With a notice from each of them, the transaction is committed at their highest stamp, and the follower
+// may take the writes for its commit and disregard its holds. Notices are optional, and the commit is
+// sent as well once it is resolved.
+type PrepareNotice struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               *TransactionID         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	RegionId         uint64                 `protobuf:"varint,2,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	ParticipantCount uint32                 `protobuf:"varint,3,opt,name=participant_count,json=participantCount,proto3" json:"participant_count,omitempty"`
+	Stamp            *Stamp                 `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Writes           []*Pair                `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"` // all of them in this region
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *PrepareNotice) Reset() {
+	*x = PrepareNotice{}
+	mi := &file_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareNotice) ProtoMessage() {}
+
+func (x *PrepareNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareNotice.ProtoReflect.Descriptor instead.
+func (*PrepareNotice) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PrepareNotice) GetId() *TransactionID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *PrepareNotice) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *PrepareNotice) GetParticipantCount() uint32 {
+	if x != nil {
+		return x.ParticipantCount
+	}
+	return 0
+}
+
+func (x *PrepareNotice) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *PrepareNotice) GetWrites() []*Pair {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 // Announcement says that this node leads a region, and that later frames carry all its commits.
 // The follower must CatchUp before it relies on frames for the span. Of announcements that overlap,
 // prefer the higher (term, generation) for one region id, and otherwise the higher generation. A
@@ -275,7 +363,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_feed_proto_msgTypes[2]
+	mi := &file_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +375,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[2]
+	mi := &file_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +388,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{2}
+	return file_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Announcement) GetId() uint64 {
@@ -334,7 +422,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +434,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[3]
+	mi := &file_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +447,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{3}
+	return file_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Commit) GetStamp() *Stamp {
@@ -391,7 +479,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +491,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[4]
+	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +504,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{4}
+	return file_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hold) GetId() uint64 {
@@ -475,7 +563,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +575,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[5]
+	mi := &file_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +588,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5}
+	return file_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatchUp) GetRegionId() uint64 {
@@ -541,7 +629,7 @@ type CatchUpReply struct {
 
 func (x *CatchUpReply) Reset() {
 	*x = CatchUpReply{}
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +641,7 @@ func (x *CatchUpReply) String() string {
 func (*CatchUpReply) ProtoMessage() {}
 
 func (x *CatchUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
+	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +654,7 @@ func (x *CatchUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpReply.ProtoReflect.Descriptor instead.
 func (*CatchUpReply) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
+	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatchUpReply) GetCommits() []*Commit {
@@ -593,7 +681,7 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"FollowFeed\x12\x18\n" +
 	"\arestart\x18\x01 \x01(\bR\arestart\x12*\n" +
-	"\bprogress\x18\x02 \x01(\v2\x0e.readset.StampR\bprogress\"\xd4\x03\n" +
+	"\bprogress\x18\x02 \x01(\v2\x0e.readset.StampR\bprogress\"\x95\x04\n" +
 	"\tFeedFrame\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -606,7 +694,14 @@ const file_feed_proto_rawDesc = "" +
 	"\x05holds\x18\b \x03(\v2\r.readset.HoldR\x05holds\x12$\n" +
 	"\x05stamp\x18\t \x01(\v2\x0e.readset.StampR\x05stamp\x122\n" +
 	"\x15batch_interval_micros\x18\v \x01(\rR\x13batchIntervalMicros\x12.\n" +
-	"\x13oracle_clock_micros\x18\f \x01(\x04R\x11oracleClockMicros\"[\n" +
+	"\x13oracle_clock_micros\x18\f \x01(\x04R\x11oracleClockMicros\x12?\n" +
+	"\x0fprepare_notices\x18\r \x03(\v2\x16.readset.PrepareNoticeR\x0eprepareNotices\"\xce\x01\n" +
+	"\rPrepareNotice\x12&\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.readset.TransactionIDR\x02id\x12\x1b\n" +
+	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12+\n" +
+	"\x11participant_count\x18\x03 \x01(\rR\x10participantCount\x12$\n" +
+	"\x05stamp\x18\x04 \x01(\v2\x0e.readset.StampR\x05stamp\x12%\n" +
+	"\x06writes\x18\x05 \x03(\v2\r.readset.PairR\x06writes\"[\n" +
 	"\fAnnouncement\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x06region\x18\x02 \x01(\v2\x0f.readset.RegionR\x06region\x12\x12\n" +
@@ -648,40 +743,45 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_feed_proto_goTypes = []any{
 	(Hold_Reason)(0),      // 0: readset.Hold.Reason
 	(*FollowFeed)(nil),    // 1: readset.FollowFeed
 	(*FeedFrame)(nil),     // 2: readset.FeedFrame
-	(*Announcement)(nil),  // 3: readset.Announcement
-	(*Commit)(nil),        // 4: readset.Commit
-	(*Hold)(nil),          // 5: readset.Hold
-	(*CatchUp)(nil),       // 6: readset.CatchUp
-	(*CatchUpReply)(nil),  // 7: readset.CatchUpReply
-	(*Stamp)(nil),         // 8: readset.Stamp
-	(*Region)(nil),        // 9: readset.Region
-	(*Pair)(nil),          // 10: readset.Pair
-	(*Span)(nil),          // 11: readset.Span
-	(*TransactionID)(nil), // 12: readset.TransactionID
+	(*PrepareNotice)(nil), // 3: readset.PrepareNotice
+	(*Announcement)(nil),  // 4: readset.Announcement
+	(*Commit)(nil),        // 5: readset.Commit
+	(*Hold)(nil),          // 6: readset.Hold
+	(*CatchUp)(nil),       // 7: readset.CatchUp
+	(*CatchUpReply)(nil),  // 8: readset.CatchUpReply
+	(*Stamp)(nil),         // 9: readset.Stamp
+	(*TransactionID)(nil), // 10: readset.TransactionID
+	(*Pair)(nil),          // 11: readset.Pair
+	(*Region)(nil),        // 12: readset.Region
+	(*Span)(nil),          // 13: readset.Span
 }
 var file_feed_proto_depIdxs = []int32{
-	8,  // 0: readset.FollowFeed.progress:type_name -> readset.Stamp
-	3,  // 1: readset.FeedFrame.announcements:type_name -> readset.Announcement
-	4,  // 2: readset.FeedFrame.commits:type_name -> readset.Commit
-	5,  // 3: readset.FeedFrame.holds:type_name -> readset.Hold
-	8,  // 4: readset.FeedFrame.stamp:type_name -> readset.Stamp
-	9,  // 5: readset.Announcement.region:type_name -> readset.Region
-	8,  // 6: readset.Commit.stamp:type_name -> readset.Stamp
-	10, // 7: readset.Commit.writes:type_name -> readset.Pair
-	11, // 8: readset.Hold.spans:type_name -> readset.Span
-	0,  // 9: readset.Hold.reason:type_name -> readset.Hold.Reason
-	12, // 10: readset.Hold.transaction_id:type_name -> readset.TransactionID
-	4,  // 11: readset.CatchUpReply.commits:type_name -> readset.Commit
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 0: readset.FollowFeed.progress:type_name -> readset.Stamp
+	4,  // 1: readset.FeedFrame.announcements:type_name -> readset.Announcement
+	5,  // 2: readset.FeedFrame.commits:type_name -> readset.Commit
+	6,  // 3: readset.FeedFrame.holds:type_name -> readset.Hold
+	9,  // 4: readset.FeedFrame.stamp:type_name -> readset.Stamp
+	3,  // 5: readset.FeedFrame.prepare_notices:type_name -> readset.PrepareNotice
+	10, // 6: readset.PrepareNotice.id:type_name -> readset.TransactionID
+	9,  // 7: readset.PrepareNotice.stamp:type_name -> readset.Stamp
+	11, // 8: readset.PrepareNotice.writes:type_name -> readset.Pair
+	12, // 9: readset.Announcement.region:type_name -> readset.Region
+	9,  // 10: readset.Commit.stamp:type_name -> readset.Stamp
+	11, // 11: readset.Commit.writes:type_name -> readset.Pair
+	13, // 12: readset.Hold.spans:type_name -> readset.Span
+	0,  // 13: readset.Hold.reason:type_name -> readset.Hold.Reason
+	10, // 14: readset.Hold.transaction_id:type_name -> readset.TransactionID
+	5,  // 15: readset.CatchUpReply.commits:type_name -> readset.Commit
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -697,7 +797,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -92,6 +92,11 @@ func (p *Publisher) AddCommit(commit *wire.Commit) {
 	p.next.Commits = append(p.next.Commits, commit)
 }
 
+// AddPrepareNotice queues the notice of an applied prepare.
+func (p *Publisher) AddPrepareNotice(notice *wire.PrepareNotice) {
+	p.next.PrepareNotices = append(p.next.PrepareNotices, notice)
+}
+
 // Hold publishes a hold and returns its id.
 func (p *Publisher) Hold(hold *wire.Hold) uint64 {
 	p.lastID++
