@@ -26,7 +26,7 @@ func newMatchCommand() *cobra.Command {
 			if options.Seed == 0 {
 				options.Seed = uint64(rand.Uint32())
 			}
-			process.Tune(command.Context()) // as a server does
+			process.Tune() // as a server does
 			report, err := match.Run(command.Context(), options)
 			if err != nil {
 				return err

@@ -118,7 +118,7 @@ func newServerCommand(options Options) *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(serverGCPercent)
 			}
-			process.Tune(command.Context())
+			process.Tune()
 			store, err := storage.connect(command, config.Registry)
 			if err != nil {
 				return err

@@ -69,7 +69,7 @@ func newStorageCommand() *cobra.Command {
 }
 
 func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err error) {
-	process.Tune(ctx)
+	process.Tune()
 	tuning := &s.node.Tuning
 	tuning.MaxRegionBytes, tuning.SnapshotBytesPerSecond = uint64(s.regionSize), int(s.snapshotRate)
 	if tuning.VersionRetention < 0 || tuning.Placement.RepairDelay < 0 {

@@ -7,22 +7,18 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestAdviceFollowsTheGrowingHeap(t *testing.T) {
+func TestLaterAllocationsAreAdvised(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no transparent huge pages")
 	}
-	go adviseHeap(t.Context())
-	for range 2 {
-		block := make([]byte, 3*arenaBytes)
-		address := reflect.ValueOf(&block[len(block)/2]).Pointer()
-		require.Eventually(t, func() bool { return isAdvised(address) }, 30*checkInterval, 10*time.Millisecond)
-		defer runtime.KeepAlive(block)
-	}
+	adviseHeap()
+	block := make([]byte, 128<<20)
+	require.True(t, isAdvised(reflect.ValueOf(&block[len(block)/2]).Pointer()))
+	runtime.KeepAlive(block)
 }
 
 func isAdvised(address uintptr) bool {

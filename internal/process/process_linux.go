@@ -1,7 +1,6 @@
 package process
 
 import (
-	"context"
 	"syscall"
 	"time"
 
@@ -13,8 +12,8 @@ import (
 // wake-ups are a third of a node's context switches.
 const timerSlack = 500 * time.Microsecond
 
-// Tune applies the settings, and maintains them until ctx ends.
-func Tune(ctx context.Context) {
+// Tune applies the settings. Call it once, before the heap grows.
+func Tune() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0) // fails in a build with cgo
-	go adviseHeap(ctx)
+	adviseHeap()
 }

@@ -2,7 +2,5 @@
 
 package process
 
-import "context"
-
 // Tune does nothing on this system.
-func Tune(context.Context) {}
+func Tune() {}
