@@ -10,6 +10,8 @@ each, which includes the kernel's receiving side. Anything else per push has to 
 
 ## Who writes
 
+This section and the next describe the first design. Writes have since moved to one task per round (`rounds.md`).
+
 A writer goroutine per connection, the usual design, adds a wake-up per push and a second stack per connection, so it was
 not built. The goroutine that computed a result writes it. That needs a write that never blocks, and `tls.Conn` has none.
 So the layer *below* TLS is made non-blocking: it keeps what the kernel refuses in a backlog, and only then does the

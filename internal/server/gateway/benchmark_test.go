@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -150,4 +151,27 @@ func BenchmarkRefusal(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N*len(lines)), "cpu-ns/refusal")
+}
+
+// BenchmarkClosedLoop has callers that each wait for a reply before they send again. Its CPU time
+// includes theirs.
+func BenchmarkClosedLoop(b *testing.B) {
+	for _, callerCount := range []int{1, 64} {
+		b.Run(fmt.Sprintf("callers=%d", callerCount), func(b *testing.B) {
+			s := startServer(b, newStore())
+			var callers sync.WaitGroup
+			startCPUTime := getProcessCPUTime(b)
+			for index := range callerCount {
+				socket := s.dial()
+				callers.Go(func() {
+					for range b.N / callerCount {
+						socket.send(formatMutation(1, strconv.Itoa(index)))
+						socket.expect(protocol.TypeReply)
+					}
+				})
+			}
+			callers.Wait()
+			b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N), "cpu-ns/op")
+		})
+	}
 }
