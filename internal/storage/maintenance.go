@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/storage/peer"
@@ -21,6 +22,9 @@ const (
 	// A region is scanned again once this fraction of its size has been written, which keeps the cost
 	// of scans proportional to that of writes.
 	rescanDivisor = 8
+	// A small write can delete or replace a large row, so none waits for more periods of VersionRetention
+	// than this, which is a day by default.
+	maxSkippedSweepCount = 288
 	// maxRegionHistoryBytes bounds one catch-up reply.
 	maxRegionHistoryBytes = 8 << 20
 	// maxOutcomeChecks bounds the outcomes of one region that are checked at a time.
@@ -37,6 +41,8 @@ type maintenance struct {
 	sweepTime time.Duration
 	// The region's written byte count one VersionRetention before the next sweep and before the last.
 	agedByteCount, sweptByteCount uint64
+	skippedSweepCount             int
+	wasSweepHeld                  bool // the last sweep left versions that a later one must delete
 	nextMeasureTime               time.Duration
 }
 
@@ -161,20 +167,33 @@ func (l *leader) collectVersions() {
 	}
 	agedByteCount := m.agedByteCount
 	m.sweepTime, m.agedByteCount = n.now, l.state.Applied.WrittenByteCount
-	if agedByteCount == m.sweptByteCount || agedByteCount-m.sweptByteCount < l.state.MeasuredByteCount/rescanDivisor {
+	floor, isHeld := n.getVersionFloor()
+	switch writtenByteCount := agedByteCount - m.sweptByteCount; {
+	case m.wasSweepHeld && !isHeld:
+	case writtenByteCount == 0:
+		return
+	case writtenByteCount < l.state.MeasuredByteCount/rescanDivisor && m.skippedSweepCount < maxSkippedSweepCount:
+		m.skippedSweepCount++
 		return
 	}
-	m.sweptByteCount = agedByteCount
+	m.sweptByteCount, m.skippedSweepCount, m.wasSweepHeld = agedByteCount, 0, isHeld
 	// Clients' clocks must have passed the floor too. Timestamps never come back after the nodes' clocks
 	// ran ahead, and every new request would look expired.
 	requestMillis, retentionMillis := min(n.newest.Timestamp/1000, l.state.Applied.MaxRequestMillis), uint64(n.tuning.RequestRetention.Milliseconds())
-	floors := &wire.Floors{Version: n.getTimestampBefore(n.tuning.VersionRetention), RequestMillis: requestMillis - min(requestMillis, retentionMillis)}
+	floors := &wire.Floors{Version: floor, RequestMillis: requestMillis - min(requestMillis, retentionMillis)}
+	l.proposeCollect(&wire.Collect{Floors: floors, Sweep: true})
+}
+
+// getVersionFloor returns the oldest timestamp that must stay readable, and whether a backup or an
+// export holds it back.
+func (n *Node) getVersionFloor() (floor kv.Timestamp, isHeld bool) {
+	floor = n.getTimestampBefore(n.tuning.VersionRetention)
 	for _, hold := range n.info.GarbageHolds {
-		if hold.Expiry >= n.newest.Timestamp {
-			floors.Version = min(floors.Version, hold.Timestamp)
+		if hold.Expiry >= n.newest.Timestamp && hold.Timestamp < floor {
+			floor, isHeld = hold.Timestamp, true
 		}
 	}
-	l.proposeCollect(&wire.Collect{Floors: floors, Sweep: true})
+	return floor, isHeld
 }
 
 // checkSize measures a region whose estimated size exceeds the limit.

@@ -175,6 +175,18 @@ func TestLogEntriesExpireOnlyWhileAllReplicasAreLive(t *testing.T) {
 	})
 }
 
+func TestDeletedLargeRowsAreCollected(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{VersionRetention: 2 * time.Second}, func(c *testCluster) {
+		c.write(strings.Repeat("v", 100_000), "a", "b")
+		host.Sleep(c.host, 20*time.Second)
+		c.write("", "a")
+		host.Sleep(c.host, 20*time.Second)
+		require.Equal(t, 3, c.countKeys(0, 'd'), "a small write does not pay for a scan")
+		host.Sleep(c.host, 10*time.Minute)
+		require.Equal(t, 1, c.countKeys(0, 'd'))
+	})
+}
+
 func TestGarbageHoldKeepsVersionsReadable(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{VersionRetention: 2 * time.Second}, func(c *testCluster) {
 		c.write("old", "a")
@@ -185,6 +197,9 @@ func TestGarbageHoldKeepsVersionsReadable(t *testing.T) {
 		results, err := c.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: []byte("a")}}}, timeout)
 		require.NoError(t, err)
 		require.Equal(t, "old", string(results[0].Pairs[0].Value))
+
+		host.Sleep(c.host, time.Minute)
+		require.Equal(t, 1, c.countKeys(0, 'd'), "versions after the hold has expired")
 	})
 }
 
