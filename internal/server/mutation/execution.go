@@ -9,13 +9,21 @@ import (
 	"github.com/readset/readset/internal/server/workqueue"
 )
 
-// execution is one admitted request. Its first attempt runs as a job of the Executor's queue, and no
+// execution is one request. Its first attempt runs as a job of the Executor's queue, and no
 // task waits for that attempt's commit. It takes a task only to block or to try again.
 type execution struct {
 	invocation
 	transaction
 	startTime time.Duration
 	done      func(Reply, error)
+}
+
+func (x *execution) handleAdmission(refusal error) {
+	if refusal != nil {
+		x.done(Reply{}, x.executor.transactor.recordFailure(refusal))
+	} else {
+		x.executor.queue.Add(x)
+	}
 }
 
 // RunJob implements workqueue.Job.

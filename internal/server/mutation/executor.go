@@ -71,19 +71,15 @@ func (e *Executor) Execute(request Request, timeout time.Duration) (reply Reply,
 	return reply, err
 }
 
-// Start is Execute without blocking. It calls done once, and done must not block. A refusal for
-// overload is reported before Start returns.
+// Start is Execute without blocking. It calls done once, and done must not block.
 func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply, error)) {
 	t := e.transactor
-	now, err := t.host.Now(), e.admit()
-	if err == nil {
-		err = t.limiter.acquire(now, 1)
-	}
-	if err != nil {
+	if err := e.admit(); err != nil {
 		done(Reply{}, t.recordFailure(err))
 		return
 	}
-	e.queue.Add(&execution{
+	now := t.host.Now()
+	t.limiter.acquire(now, &execution{
 		invocation: invocation{executor: e, request: request}, transaction: transaction{deadline: now + timeout}, startTime: now, done: done,
 	})
 }

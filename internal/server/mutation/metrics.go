@@ -16,6 +16,9 @@ func newMetrics(registerer prometheus.Registerer, concurrency *limiter) metrics 
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "readset_mutation_concurrency_limit", Help: "Mutations that may be in progress. It falls while commits are slow.",
 	}, func() float64 { return float64(concurrency.getLimit()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "readset_mutations_waiting", Help: "Mutations that wait because the concurrency limit is reached.",
+	}, func() float64 { return float64(concurrency.getWaitingCount()) })
 	return metrics{
 		latency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "readset_mutation_seconds",

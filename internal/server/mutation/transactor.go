@@ -63,7 +63,7 @@ func NewTransactor(config Config) *Transactor {
 		host:    config.Host,
 		store:   config.Store,
 		cache:   config.Cache,
-		limiter: limiter{limit: restingConcurrentCount},
+		limiter: limiter{host: config.Host, limit: restingConcurrentCount},
 		queues:  keyQueues{host: config.Host, byKey: map[string]*keyQueue{}},
 	}
 	t.firstStamp.Store(&kv.Stamp{})
