@@ -30,6 +30,7 @@ type snapshotTransfers struct {
 	incoming []*incomingSnapshot
 	// byteBudget may be negative; no chunk is read until ticks have refilled it.
 	byteBudget int
+	rate       snapshotRate
 	// installing is the complete snapshot that is being stepped into Raft.
 	installing *incomingSnapshot
 }
@@ -54,7 +55,7 @@ func (n *Node) queueSnapshot(r *replica, replicaID uint64) {
 }
 
 func (n *Node) tickSnapshots() {
-	refill := int(float64(n.tuning.SnapshotBytesPerSecond) * peer.TickInterval.Seconds())
+	refill := int(float64(n.tuning.SnapshotBytesPerSecond) * peer.TickInterval.Seconds() * n.transfer.rate.advanceTick(len(n.transfer.outgoing) > 0))
 	n.transfer.byteBudget = min(n.transfer.byteBudget+refill, refill)
 	for _, s := range slices.Clone(n.transfer.outgoing) {
 		r := s.replica

@@ -41,12 +41,13 @@ const (
 
 type transaction struct {
 	txn.Lock
-	prepare    *wire.Prepare // nil for a reservation
-	phase      phase
-	requesters []requester // await the end of the phases before phasePrepared
-	deadline   time.Duration
-	holdID     uint64
-	recovery   recovery
+	prepare     *wire.Prepare // nil for a reservation
+	phase       phase
+	requesters  []requester // await the end of the phases before phasePrepared
+	arrivalTime time.Duration
+	deadline    time.Duration
+	holdID      uint64
+	recovery    recovery
 	// commitTimestamp is set once a resolve has arrived that commits the transaction.
 	commitTimestamp kv.Timestamp
 }
@@ -84,7 +85,7 @@ func (l *leader) receivePrepare(to requester, prepare *wire.Prepare) {
 	}
 	t := &transaction{
 		Lock:    txn.Lock{Footprint: txn.NewFootprint(prepare), Priority: prepare.Priority.ToKV()},
-		prepare: prepare, requesters: []requester{to}, deadline: n.now + lockWaitTimeout,
+		prepare: prepare, requesters: []requester{to}, arrivalTime: n.now, deadline: n.now + lockWaitTimeout,
 	}
 	l.addTransaction(t)
 	if failure := checkLimits(prepare); failure != nil {
@@ -189,6 +190,7 @@ func (l *leader) proposePrepare(t *transaction, stamp kv.Stamp) {
 	finishProposal := l.node.pacer.recordProposal()
 	l.propose(command, func(_ uint64, failure *wire.Failure) {
 		finishProposal()
+		l.node.transfer.rate.recordCommit(l.node.now-t.arrivalTime, l.node.tuning.BatchInterval)
 		switch {
 		case !l.isCurrent():
 		case failure != nil:
