@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"sync"
 	"testing"
@@ -197,6 +198,27 @@ func TestQueueLeavesNoEntriesBehindItsHead(t *testing.T) {
 		defer c.mutex.Unlock()
 		assert.LessOrEqual(t, c.segments.count, 2*queueLength)
 		assert.LessOrEqual(t, c.points.count, 2*queueLength+int(2*sweepPeriod/time.Second)+1)
+	})
+}
+
+func TestDeletingManyRowsInOneCommitAllocatesInProportion(t *testing.T) {
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		const rowCount = 900
+		countRows := func(at kv.Stamp) (count int) {
+			require.NoError(t, c.View(at, time.Second, func(snapshot function.Snapshot) error {
+				return snapshot.Scan(kv.Span{Start: formatKey(0), End: formatKey(rowCount)}, false, 0, func(_, _ []byte) bool {
+					count++
+					return true
+				})
+			}))
+			return count
+		}
+		require.Equal(t, rowCount, countRows(writeRows(store, 0, rowCount, string(bytes.Repeat([]byte("x"), 1000)))))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		require.Zero(t, countRows(writeRows(store, 0, rowCount, "")))
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(rowCount*8*maxSegmentBytes))
 	})
 }
 

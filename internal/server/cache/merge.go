@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/readset/readset/internal/kv"
@@ -31,12 +32,24 @@ func (c *Cache) mergeEmptyNeighbors(span kv.Span) kv.Span {
 // so none of those may still be undelivered.
 func (c *Cache) mergeEmptySegment(neighbor *segment, span kv.Span, index int) bool {
 	var other draft
-	other.loadEntry(neighbor.entry.load())
+	if other.loadEntry(neighbor.entry.load()); !other.isEmpty() {
+		return false
+	}
+	// A result that is split again would be merged again, by each deletion of a large transaction.
+	frontier := c.GetFrontier()
+	isTooLarge := func() bool {
+		return len(other.versions) > 0 && sumSizes(other.versions)+sumSizes(c.draft.versions) > maxSegmentBytes
+	}
+	if isTooLarge() {
+		if other.foldHistory(neighbor.span, math.MaxUint64, frontier); isTooLarge() {
+			return false
+		}
+	}
 	base, raised := c.draft.base, neighbor.span
 	if other.base > base {
 		base, raised = other.base, span
 	}
-	if !other.isEmpty() || c.GetFrontier().Get(raised) < base {
+	if frontier.GetMinimum() < base && frontier.Get(raised) < base {
 		return false
 	}
 	c.draft.base, c.draft.versions = base, slices.Insert(c.draft.versions, index, other.versions...)
