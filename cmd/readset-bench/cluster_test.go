@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/bench/shapes"
 	"github.com/readset/readset/internal/bench/testbed"
 	"github.com/readset/readset/internal/bench/workload"
 )
@@ -102,4 +104,14 @@ func TestDispatchAppOnRealProcesses(t *testing.T) {
 			assert.Len(t, replies, 1+truckCount, "each acknowledged claim survives SIGKILL of all processes")
 		})
 	}
+}
+
+func TestShapesGiveRightResults(t *testing.T) {
+	report, err := shapes.Run(t.Context(), shapes.Options{
+		Shapes: []string{"large-result", "large-transaction", "queue"}, Languages: shapes.LanguageNames, Transports: shapes.TransportNames,
+		SizeFactor: 0.01, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	require.NoError(t, report.GetFailure())
+	require.Len(t, report.Rows, (2+4+2)*len(shapes.LanguageNames)*len(shapes.TransportNames))
 }

@@ -78,7 +78,8 @@ func (t socketTransport) subscribe(_ context.Context, functionName string, argum
 		defer s.mutex.Unlock()
 		if update.Kind == client.Changed {
 			s.value = update.Value
-		} else if update.Kind == client.Thrown {
+		}
+		if update.Kind == client.Thrown {
 			s.err = update.Err
 		}
 	})
