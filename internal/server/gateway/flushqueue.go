@@ -17,6 +17,8 @@ const (
 	backlogPerWriter = 256
 	// maxImmediatePushes is the number of subscribers of one change above which the rest are queued.
 	maxImmediatePushes = 4096
+	// bulkDelay lets the updates that one socket gets from a large fan-out share a write.
+	bulkDelay = 20 * time.Millisecond
 	// pacedBurstSize replaces it in a paced queue. It is well below the length of a network device's queue.
 	pacedBurstSize = 256
 	// MinBulkWriteRate lets the heartbeats of 20,000 sockets out in time.
@@ -35,6 +37,7 @@ type flushQueue struct {
 	mutex       sync.Mutex
 	connections []*connection
 	writerCount int
+	delayed     []*connection // wait for a timer
 }
 
 // newFlushQueue limits the writes per second to writeRate, unless that is 0.
@@ -46,6 +49,23 @@ func newFlushQueue(writeRate int) *flushQueue {
 		q.maxImmediatePushes, q.limiter = pacedBurstSize, rate.NewLimiter(rate.Limit(writeRate), pacedBurstSize)
 	}
 	return q
+}
+
+// addAfterDelay adds c within delay, together with the others that have come by then.
+func (q *flushQueue) addAfterDelay(c *connection, delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.delayed = append(q.delayed, c); len(q.delayed) == 1 {
+		time.AfterFunc(delay, q.addDelayed)
+	}
+}
+
+func (q *flushQueue) addDelayed() {
+	q.mutex.Lock()
+	delayed := q.delayed
+	q.delayed = nil
+	q.mutex.Unlock()
+	q.addConnections(delayed...)
 }
 
 func (q *flushQueue) addConnections(connections ...*connection) {

@@ -87,7 +87,7 @@ func (c *connection) notify(s *subscription, when urgency) {
 		}
 		c.lastDirty = s
 	}
-	if when == viaFlushQueue && s.latest.pushCount.Load() < c.gateway.flushQueue.maxImmediatePushes {
+	if when == viaFlushQueue && !s.latest.isBulk && s.latest.pushCount.Load() < c.gateway.flushQueue.maxImmediatePushes {
 		s.latest.pushCount.Add(1)
 		when = inNextRound
 	}
@@ -104,7 +104,7 @@ func (c *connection) queueFlushAndUnlock(when urgency) {
 	case when == inNextRound:
 		c.gateway.rounds.requestFlush(c)
 	case when == viaFlushQueue:
-		c.gateway.flushQueue.addConnections(c)
+		c.gateway.flushQueue.addAfterDelay(c, bulkDelay)
 	default:
 		c.gateway.deferFlush(c)
 	}

@@ -48,9 +48,7 @@ type rounds struct {
 	windowStart        time.Time
 	hasSporadicCallers bool
 
-	isBatching  atomic.Bool
-	outputMutex sync.Mutex
-	unflushed   []*connection // wait for flushConnections
+	isBatching atomic.Bool
 }
 
 // start handles the events of sockets until stop has been called and all are closed.
@@ -173,21 +171,9 @@ func (r *rounds) recordRequest(silence time.Duration) {
 
 // requestFlush has c written within flushDelay.
 func (r *rounds) requestFlush(c *connection) {
-	if !r.isBatching.Load() {
+	if r.isBatching.Load() {
+		r.flushQueue.addAfterDelay(c, flushDelay)
+	} else {
 		r.flushQueue.addConnections(c)
-		return
 	}
-	r.outputMutex.Lock()
-	defer r.outputMutex.Unlock()
-	if r.unflushed = append(r.unflushed, c); len(r.unflushed) == 1 {
-		time.AfterFunc(flushDelay, r.flushConnections)
-	}
-}
-
-func (r *rounds) flushConnections() {
-	r.outputMutex.Lock()
-	defer r.outputMutex.Unlock()
-	r.flushQueue.addConnections(r.unflushed...)
-	clear(r.unflushed)
-	r.unflushed = r.unflushed[:0]
 }

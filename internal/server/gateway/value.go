@@ -28,6 +28,7 @@ var lastValueID atomic.Uint64
 type encodedValue struct {
 	id     uint64          // names the value as a base without keeping it alive
 	text   []byte          // nil if the query threw
+	isBulk bool            // see scheduler.Result
 	thrown *function.Error // nil if it returned
 
 	pushCount atomic.Int32 // of subscribers that changed to the value; it stops near maxImmediatePushes
@@ -46,7 +47,9 @@ type cachedDelta struct {
 
 func getEncodedValue(result *scheduler.Result) *encodedValue {
 	if result.Encoding.Load() == nil {
-		result.Encoding.CompareAndSwap(nil, &encodedValue{id: lastValueID.Add(1), text: normalizeValue(result.Value), thrown: result.Thrown})
+		result.Encoding.CompareAndSwap(nil, &encodedValue{
+			id: lastValueID.Add(1), text: normalizeValue(result.Value), thrown: result.Thrown, isBulk: result.IsBulk,
+		})
 	}
 	return result.Encoding.Load().(*encodedValue)
 }

@@ -166,7 +166,7 @@ func (s *Scheduler) observeCatalog(stamp kv.Stamp) {
 		return
 	}
 	s.deployed.Store(new(stamp))
-	reason := &cause{isBackground: true}
+	reason := &cause{isBackground: true, isBulk: true}
 	for _, q := range s.queries {
 		if q != nil {
 			q.mutex.Lock()

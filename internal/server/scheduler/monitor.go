@@ -44,7 +44,10 @@ func (s *Scheduler) monitorQueues() {
 	var candidate kv.Stamp
 	var candidateTime time.Duration
 	for ; !s.isClosed.Load(); host.Sleep(s.host, monitorPeriod) {
-		s.load.Store(s.pool.measureLoad(&s.admissionCause))
+		measured := &load{}
+		s.pool.measureLoad(measured, &s.admissionCause)
+		s.bulkPool.measureLoad(measured, nil)
+		s.load.Store(measured)
 		s.background.adjustLimit()
 		now, newest := s.host.Now(), s.store.GetNewestStamp()
 		s.observeCatalog(newest)

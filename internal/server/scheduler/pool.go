@@ -16,9 +16,11 @@ const (
 	// backlogPerWorker is the queued work at which another worker starts. Its processor has cold caches
 	// and must be woken, which makes the same jobs cost more.
 	backlogPerWorker = 4 * time.Millisecond
-	// bulkDiscount divides the weight of a large herd's jobs. On every processor, they would delay the
-	// commits and pushes of everyone else.
-	bulkDiscount = 16
+	// A pool for bulk work uses as few workers as finish a job within bulkDeadline of its submission. On
+	// every processor, that work would delay the commits and pushes of everyone else. See journal/hot-writes.md.
+	bulkDeadline = 600 * time.Millisecond
+	// minBulkTime is how long the rest may take once the deadline is nearer than that.
+	minBulkTime = 150 * time.Millisecond
 	// jobTimeWindow is the number of jobs that pool.jobTime averages.
 	jobTimeWindow = 16
 	// A sample of pool.jobTime exceeds four times the average by at most maxJobTimeStep: the job may only
@@ -48,7 +50,7 @@ func (f jobFunc) runJob(w *worker) { f(w) }
 type cause struct {
 	// isBackground marks work that the push deadline does not depend on.
 	isBackground bool
-	isBulk       bool // the re-runs of a large herd
+	isBulk       bool // the re-runs of a large herd or of a deploy, for Scheduler.bulkPool
 	jobs         fifo[queuedJob]
 	isSuspended  bool
 	turnTime     time.Duration // when it began to wait for its next turn
@@ -67,13 +69,13 @@ type pool struct {
 	cache           *cache.Cache
 	slotCount       int
 	maxOverrunCount int
+	isBulk          bool
 	background      *backgroundLimiter
 
 	mutex                      sync.Mutex
 	rotation                   fifo[*cause] // those with jobs
 	suspended                  []*cause     // have jobs too
 	jobCount                   int          // of the causes in rotation
-	bulkJobCount               int          // the part of jobCount of bulk causes, which are never suspended
 	active                     []*worker    // hold a slot
 	idle                       []*worker
 	blockedCount, overrunCount int
@@ -120,9 +122,7 @@ func (p *pool) submit(reason *cause, added job) {
 	if reason.jobs.getLength() == 0 {
 		p.rotateCause(reason, now)
 	}
-	if reason.jobs.push(queuedJob{added, now}); reason.isBulk {
-		p.bulkJobCount++
-	}
+	reason.jobs.push(queuedJob{added, now})
 	if !reason.isSuspended {
 		p.jobCount++
 		p.startWorker(now)
@@ -159,11 +159,22 @@ func (p *pool) chooseCause(now time.Duration) *cause {
 
 // startWorker gives a free slot to a worker if the backlog justifies it.
 func (p *pool) startWorker(now time.Duration) {
-	backlog := time.Duration(p.jobCount-p.bulkJobCount+p.bulkJobCount/bulkDiscount) * p.jobTime
-	// Without overruns, nothing would take the slot of a long job.
-	if p.maxOverrunCount == 0 || backlog >= time.Duration(len(p.active))*backlogPerWorker {
+	if p.needsMoreThan(len(p.active), now) {
 		p.addWorker(now)
 	}
+}
+
+// needsMoreThan reports whether the backlog is too long for workerCount workers.
+func (p *pool) needsMoreThan(workerCount int, now time.Duration) bool {
+	allowedTime := backlogPerWorker
+	if p.isBulk {
+		// Any cause will do: each is at the head of the rotation in turn.
+		if allowedTime = bulkDeadline; p.rotation.getLength() > 0 {
+			allowedTime = max(bulkDeadline-p.rotation.getElements()[0].getAge(now), minBulkTime)
+		}
+	}
+	// Without overruns, nothing would take the slot of a long job.
+	return p.maxOverrunCount == 0 || time.Duration(p.jobCount)*p.jobTime >= time.Duration(workerCount)*allowedTime
 }
 
 // addWorker gives a free slot to a worker if there is any backlog.
@@ -218,7 +229,8 @@ func (p *pool) takeJob(w *worker) (next job, isClosed bool) {
 		return nil, true
 	}
 	var reason *cause
-	if hasSlot {
+	// A worker of bulk work stops once half of them would do.
+	if hasSlot && (!p.isBulk || p.needsMoreThan(len(p.active)/2, now)) {
 		reason = p.chooseCause(now)
 	}
 	if reason == nil {
@@ -233,9 +245,7 @@ func (p *pool) takeJob(w *worker) (next job, isClosed bool) {
 	if reason.jobs.getLength() > 0 {
 		p.rotateCause(reason, now)
 	}
-	if p.jobCount--; reason.isBulk {
-		p.bulkJobCount--
-	}
+	p.jobCount--
 	p.startWorker(now)
 	w.hasJob, w.jobStartTime = true, now
 	p.watchOverruns()
@@ -295,19 +305,20 @@ func (p *pool) releaseOverruns() {
 	}
 }
 
-// measureLoad returns the current queueing delays.
-func (p *pool) measureLoad(admissionCause *cause) *load {
+// measureLoad raises measured to the current queueing delays. admissionCause is nil unless it is of p.
+func (p *pool) measureLoad(measured *load, admissionCause *cause) {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	measured := &load{admissionDelay: admissionCause.getAge(now)}
+	if admissionCause != nil {
+		measured.admissionDelay = admissionCause.getAge(now)
+	}
 	for _, waiting := range p.rotation.getElements() {
 		measured.turnDelay = max(measured.turnDelay, now-waiting.turnTime)
 		if !waiting.isBackground {
 			measured.pushDelay = max(measured.pushDelay, waiting.getAge(now))
 		}
 	}
-	return measured
 }
 
 func (c *cause) getAge(now time.Duration) time.Duration {

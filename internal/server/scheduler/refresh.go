@@ -101,7 +101,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 	if q.state != queued || q.isRemoved.Load() {
 		return refresh{}, false
 	}
-	if q.current.result == nil && w.pool == s.pool && q.profile.isExpensive.Load() {
+	if q.current.result == nil && w.pool != s.expensivePool && q.profile.isExpensive.Load() {
 		s.expensivePool.submit(&q.profile.firstRunCause, q)
 		return refresh{}, false
 	}
@@ -274,7 +274,7 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 		}
 	}
 	now := s.host.Now()
-	if isFromRun && q.current.result != nil && !q.cause.isBackground {
+	if isFromRun && q.current.result != nil && !q.cause.isBackground && !q.cause.isBulk {
 		s.background.recordRerun(now - q.pendingSince)
 	}
 	q.current, q.waiting, q.pendingSince = labeled, stillWaiting, now

@@ -55,7 +55,8 @@ type Scheduler struct {
 	metrics metrics
 	// Queries that are known to be expensive run in expensivePool, and cannot delay the others.
 	pool, expensivePool *pool
-	background          backgroundLimiter // of both pools
+	bulkPool            *pool             // for causes with isBulk
+	background          backgroundLimiter // of all pools
 	// admissionCause queues the work for all new subscriptions, so that they get one share together.
 	admissionCause cause
 	registrar      registrar
@@ -104,6 +105,8 @@ func New(config Config) *Scheduler {
 	}
 	workerCount := cmp.Or(config.WorkerCount, chooseWorkerCount(runtime.GOMAXPROCS(0)))
 	s.pool = newPool(s.host, s.cache, &s.background, workerCount, workerCount)
+	s.bulkPool = newPool(s.host, s.cache, &s.background, workerCount, workerCount)
+	s.bulkPool.isBulk = true
 	s.expensivePool = newPool(s.host, s.cache, &s.background, max(2, workerCount/2), 0)
 	s.load.Store(&load{})
 	s.recent.Store(&kv.Stamp{})
@@ -132,6 +135,7 @@ func (s *Scheduler) Close() {
 	s.isClosed.Store(true)
 	s.stampRequests.signal.Notify()
 	s.pool.close()
+	s.bulkPool.close()
 	s.expensivePool.close()
 }
 
