@@ -59,8 +59,6 @@ packages with the most concurrency, found one race, in a test's own counter.
 
 Left as it is:
 
-- `cache.MergeSpans` and `interval.mergeSpans` look alike, but only the second turns points into ranges, and the first
-  works in place.
 - Several packages have their own six-line "marshal or panic" or "sleep until canceled". A package of utilities would cost
   more than they do.
 - The benchmark's model repeats the dispatch app's logic on purpose: a checker that shared it would share its bugs.

@@ -90,12 +90,15 @@ func (s *Store) ResumeFeed() {
 	s.startDelivery()
 }
 
-// ResetFeed discards the queued updates, delivers a reset of the whole key space and resumes.
-func (s *Store) ResetFeed() {
+// ResetFeed discards the queued updates, delivers a reset and resumes. Without spans, it resets all keys.
+func (s *Store) ResetFeed(spans ...kv.Span) {
+	if len(spans) == 0 {
+		spans = []kv.Span{{Start: []byte{0}, End: kv.MaxKey}}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.feed.deliveries, s.feed.isPaused = nil, false
-	s.publishUpdate(&kv.FeedUpdate{Resets: []kv.Span{{Start: []byte{0}, End: kv.MaxKey}}})
+	s.publishUpdate(&kv.FeedUpdate{Resets: spans})
 }
 
 func (s *Store) publishUpdate(update *kv.FeedUpdate) {

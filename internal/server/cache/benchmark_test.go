@@ -71,7 +71,7 @@ func BenchmarkReset(b *testing.B) {
 	}
 	c.mutex.Unlock()
 	for b.Loop() {
-		c.applyChanges(Changes{Resets: []kv.Span{{Start: []byte("a"), End: []byte("b")}}})
+		c.removeSpans([]kv.Span{{Start: []byte("a"), End: []byte("b")}}, kv.Stamp{})
 	}
 }
 
@@ -88,7 +88,7 @@ func BenchmarkFindChange(b *testing.B) {
 	applyWrite := func() {
 		timestamp += 10
 		write := kv.Pair{Key: append(formatPrefix(), "12345678"...), Value: []byte("row")}
-		c.applyChanges(Changes{Commits: []kv.Commit{{Stamp: kv.Stamp{Timestamp: timestamp}, Writes: []kv.Pair{write}}}})
+		c.applyCommits([]kv.Commit{{Stamp: kv.Stamp{Timestamp: timestamp}, Writes: []kv.Pair{write}}})
 	}
 	for _, age := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond} {
 		b.Run(fmt.Sprint("age=", age), func(b *testing.B) {

@@ -61,9 +61,10 @@ type Cache struct {
 	draft        draft
 	spans        []kv.Span // scratch space
 
-	// backlogMutex is separate so that the store's feed never waits for a reset to be applied.
-	backlogMutex sync.Mutex
-	backlog      backlog
+	// frontierMutex serializes the publishing of frontiers, and guards the fields below.
+	frontierMutex          sync.Mutex
+	delivered              kv.Frontier // of the last feed update that was applied
+	activeReset, nextReset *reset
 }
 
 // New returns an empty cache, which starts to follow the feed of the store in the background.
@@ -76,6 +77,7 @@ func New(config Config) *Cache {
 		hashSeed:    config.Host.Uint64(),
 		closeSignal: config.Host.NewSignal(),
 		segments:    &segmentTree{},
+		delivered:   emptyFrontier{},
 		flights:     map[string]*flight{},
 	}
 	c.log.floor = beforeFollowing
@@ -94,8 +96,8 @@ func (c *Cache) Close() {
 // IsReady reports whether the feed has delivered its first update.
 func (c *Cache) IsReady() bool { return c.frontier.Load() != nil }
 
-// GetFrontier returns the frontier of the last feed update that was applied, and reported to
-// Listener.ObserveChanges.
+// GetFrontier returns the frontier of the last feed update that was applied and reported to the
+// Listener, but for the spans of unfinished resets.
 func (c *Cache) GetFrontier() kv.Frontier {
 	if frontier := c.frontier.Load(); frontier != nil {
 		return *frontier

@@ -249,15 +249,15 @@ func TestEmptySegmentsDoNotMergeAcrossAnUndeliveredWrite(t *testing.T) {
 			}))
 			return rowCount
 		}
-		c.applyUpdate(Changes{}, lockedFrontier{timestamp: store.GetNewestStamp().Timestamp})
+		c.applyUpdate(&kv.FeedUpdate{Frontier: lockedFrontier{timestamp: store.GetNewestStamp().Timestamp}})
 		require.Zero(t, countRange(lockedIndex-5, lockedIndex+5))
 
 		commits := []kv.Commit{{Writes: []kv.Pair{{Key: formatKey(lockedIndex), Value: []byte("a")}}}}
 		commits[0].Stamp.Timestamp = store.Write(commits[0].Writes...)
-		c.applyUpdate(Changes{}, lockedFrontier{store.GetNewestStamp().Timestamp, commits})
+		c.applyUpdate(&kv.FeedUpdate{Frontier: lockedFrontier{store.GetNewestStamp().Timestamp, commits}})
 		require.Zero(t, countRange(10, 20))
 
-		c.applyUpdate(Changes{Commits: commits}, lockedFrontier{timestamp: store.GetNewestStamp().Timestamp})
+		c.applyUpdate(&kv.FeedUpdate{Commits: commits, Frontier: lockedFrontier{timestamp: store.GetNewestStamp().Timestamp}})
 		require.Equal(t, 1, countRange(0, 30))
 	}
 }

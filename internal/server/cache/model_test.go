@@ -63,6 +63,7 @@ type model struct {
 	store                  *scriptedStore
 	cache                  *Cache
 	stamps                 []kv.Stamp
+	resetSpans             []kv.Span // of the active reset, until they are uncached
 	undelivered, delivered []kv.Commit
 }
 
@@ -90,7 +91,7 @@ func (m *model) deliver(t *rapid.T) {
 	if m.delivered = append(m.delivered, commits...); len(m.delivered) > 0 && rapid.Bool().Draw(t, "repeat") {
 		commits = append(commits, rapid.SampledFrom(m.delivered).Draw(t, "repeated"))
 	}
-	m.cache.applyUpdate(Changes{Commits: commits}, m.getFrontier())
+	m.cache.applyUpdate(&kv.FeedUpdate{Commits: commits, Frontier: m.getFrontier()})
 }
 
 func (m *model) reset(t *rapid.T) {
@@ -99,10 +100,20 @@ func (m *model) reset(t *rapid.T) {
 		commit := &m.undelivered[index]
 		commit.Writes = slices.DeleteFunc(slices.Clone(commit.Writes), func(write kv.Pair) bool { return span.Contains(write.Key) })
 	}
+	m.cache.applyUpdate(&kv.FeedUpdate{Resets: []kv.Span{span}, Frontier: m.getFrontier()})
+}
+
+// advanceReset takes one step of Cache.applyResets, so that reads and writes happen between them.
+func (m *model) advanceReset(t *rapid.T) {
+	if m.resetSpans == nil {
+		m.resetSpans = m.cache.advanceReset()
+		return
+	}
 	stamp, err := m.store.GetFreshStamp(time.Second)
 	require.NoError(t, err)
 	m.stamps = append(m.stamps, stamp)
-	m.cache.applyUpdate(Changes{Resets: []kv.Span{span}, ResetStamp: stamp}, m.getFrontier())
+	m.cache.removeSpans(m.resetSpans, stamp)
+	m.resetSpans = nil
 }
 
 func drawRange(t *rapid.T) kv.Span {
@@ -221,7 +232,7 @@ func TestSnapshotsMatchStorage(t *testing.T) {
 		defer m.cache.Close()
 		<-m.store.isFollowed
 		m.stamps = []kv.Stamp{m.store.GetNewestStamp()}
-		actions := []func(*rapid.T){m.read, m.read, m.read, m.write, m.write, m.deliver, m.deliver}
+		actions := []func(*rapid.T){m.read, m.read, m.read, m.write, m.write, m.deliver, m.deliver, m.advanceReset}
 		for range 200 {
 			actions[rapid.IntRange(0, len(actions)-1).Draw(t, "action")](t)
 			if rapid.IntRange(0, 50).Draw(t, "reset") == 25 {

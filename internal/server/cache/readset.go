@@ -42,6 +42,16 @@ func (r ReadSet) Spans() iter.Seq[kv.Span] {
 	}
 }
 
+// OverlapsAny reports whether the read set has a key in ranges, which are sorted and disjoint.
+func (r ReadSet) OverlapsAny(ranges []kv.Span) bool {
+	for span := range r.Spans() {
+		if overlapsAny(ranges, span) {
+			return true
+		}
+	}
+	return false
+}
+
 // IsNarrowingOf reports whether each span of r is the span of wider at the same position, or a range
 // within it.
 func (r ReadSet) IsNarrowingOf(wider ReadSet) bool {

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sort"
 
 	"github.com/readset/readset/internal/kv"
 )
@@ -243,46 +242,6 @@ func (x *Index) releaseRecords(records []address, queryID uint32) {
 		}
 		x.unreadBuffers[tree] = unread[:0]
 	}
-}
-
-// MatchSpans calls visit once for every query that read a key of any of spans. Points are not
-// ordered, so it scans every read set; pass all the spans of one event together.
-func (x *Index) MatchSpans(spans []kv.Span, visit func(queryID uint32)) {
-	ranges := mergeSpans(spans)
-	if len(ranges) == 0 {
-		return
-	}
-	isOverlapping := func(record address) bool {
-		span := x.records.getSpan(record).decode(&x.keyBuffer)
-		next := sort.Search(len(ranges), func(index int) bool { return bytes.Compare(ranges[index].End, span.Start) > 0 })
-		return next < len(ranges) && ranges[next].Overlaps(span)
-	}
-	for queryID := range x.queries.getLength() {
-		records := x.getRecords(queryID)
-		if x.records.prefetchRecords(records); slices.ContainsFunc(records, isOverlapping) {
-			visit(queryID)
-		}
-	}
-}
-
-// mergeSpans returns the union of spans as sorted, disjoint, non-empty ranges.
-func mergeSpans(spans []kv.Span) []kv.Span {
-	sorted := slices.Clone(spans)
-	slices.SortFunc(sorted, func(a, b kv.Span) int { return bytes.Compare(a.Start, b.Start) })
-	merged := sorted[:0]
-	for _, span := range sorted {
-		if span.IsPoint() {
-			span.End = kv.GetSuccessor(span.Start)
-		}
-		switch last := len(merged) - 1; {
-		case !span.Contains(span.Start):
-		case last < 0 || bytes.Compare(merged[last].End, span.Start) < 0:
-			merged = append(merged, span)
-		case bytes.Compare(merged[last].End, span.End) < 0:
-			merged[last].End = span.End
-		}
-	}
-	return merged
 }
 
 // Spans iterates over the registered read set of queryID. Each span is valid only until the next,

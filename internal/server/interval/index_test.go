@@ -68,18 +68,6 @@ func (c *checkedIndex) checkKeys(keys ...[]byte) {
 	}
 }
 
-func (c *checkedIndex) checkSpans(changed ...kv.Span) {
-	var expected, actual []uint32
-	for queryID, spans := range c.expected {
-		isRead := func(span kv.Span) bool { return span.Contains(span.Start) && slices.ContainsFunc(spans, span.Overlaps) }
-		if slices.ContainsFunc(changed, isRead) {
-			expected = append(expected, uint32(queryID))
-		}
-	}
-	c.index.MatchSpans(changed, func(queryID uint32) { actual = append(actual, queryID) })
-	require.Equal(c.t, expected, actual, "readers of %v", changed)
-}
-
 func (c *checkedIndex) checkContents() {
 	var expected Statistics
 	distinct := map[string]bool{}
@@ -128,9 +116,8 @@ func TestIndexMatchesLinearScan(t *testing.T) {
 			"replace": func(t *rapid.T) {
 				checked.replace(rapid.IntRange(0, 7).Draw(t, "queryID"), rapid.SliceOf(spans).Draw(t, "spans"))
 			},
-			"match":      func(t *rapid.T) { checked.checkKeys(rapid.SliceOfN(keys, 0, 2*keyBatchLength).Draw(t, "keys")...) },
-			"matchSpans": func(t *rapid.T) { checked.checkSpans(rapid.SliceOfN(spans, 0, 3).Draw(t, "spans")...) },
-			"":           func(*rapid.T) { checked.checkContents() },
+			"match": func(t *rapid.T) { checked.checkKeys(rapid.SliceOfN(keys, 0, 2*keyBatchLength).Draw(t, "keys")...) },
+			"":      func(*rapid.T) { checked.checkContents() },
 		})
 		checked.checkNoLeak()
 	})
@@ -186,7 +173,6 @@ func TestLargeIndexMatchesLinearScan(t *testing.T) {
 					keys[index] = makeKey(random.IntN(test.keyCount))
 				}
 				checked.checkKeys(keys...)
-				checked.checkSpans(makeSpan(), makeSpan())
 				checked.checkContents()
 			}
 			checked.checkNoLeak()

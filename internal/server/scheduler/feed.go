@@ -6,7 +6,6 @@ import (
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/memory"
-	"github.com/readset/readset/internal/server/cache"
 )
 
 // maxInlineCount bounds the queries per feed update that the feed task schedules itself, which saves
@@ -46,8 +45,8 @@ type markedQuery struct {
 	reason *cause
 }
 
-// ObserveChanges marks every matching query before it returns, and so before the frontier moves.
-func (l *feedListener) ObserveChanges(changes cache.Changes) {
+// ObserveCommits marks every matching query before it returns, and so before the frontier moves.
+func (l *feedListener) ObserveCommits(commits []kv.Commit) {
 	var stamp, newestMarked kv.Stamp
 	markQuery := func(id uint32) {
 		if raiseTimestamp(&l.cells.getCell(id).changedAt, stamp.Timestamp) {
@@ -55,11 +54,8 @@ func (l *feedListener) ObserveChanges(changes cache.Changes) {
 		}
 	}
 	l.mutex.Lock()
-	stamp = changes.ResetStamp
-	l.index.MatchSpans(changes.Resets, markQuery)
-	l.scheduleMarked(change{stamp: stamp}, nil)
-	for index := range changes.Commits {
-		for _, write := range changes.Commits[index].Writes {
+	for index := range commits {
+		for _, write := range commits[index].Writes {
 			l.keys, l.commitIndexes = append(l.keys, write.Key), append(l.commitIndexes, index)
 		}
 	}
@@ -68,7 +64,7 @@ func (l *feedListener) ObserveChanges(changes cache.Changes) {
 	for keyIndex, ids := range l.index.MatchKeys(l.keys) {
 		if commitIndex != l.commitIndexes[keyIndex] {
 			commitIndex, reason = l.commitIndexes[keyIndex], nil
-			stamp = changes.Commits[commitIndex].Stamp
+			stamp = commits[commitIndex].Stamp
 		}
 		for _, id := range ids {
 			markQuery(id)
@@ -123,6 +119,21 @@ func (l *feedListener) scheduleInline() {
 	}
 	clear(l.inline)
 	l.inline = l.inline[:0]
+}
+
+// ObserveReset marks the queries that read any of spans. One that replaces its read set meanwhile finds the
+// reset in the log.
+func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
+	reason := &cause{}
+	l.visitQueries(false, func(q *query) {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		if !q.isRemoved.Load() && q.readSet.OverlapsAny(spans) {
+			raiseTimestamp(&q.cell.changedAt, stamp.Timestamp)
+			l.scheduleChange(q, change{stamp: stamp}, reason, true)
+		}
+	})
+	l.requestProgress(stamp)
 }
 
 // ObserveFrontier queues the parked queries that have nothing left to wait for.

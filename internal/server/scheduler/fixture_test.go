@@ -26,7 +26,7 @@ import (
 // laggingStore delivers commits at once, and frontiers after a delay.
 type laggingStore struct {
 	*kvtest.Store
-	readDelay, frontierDelay atomic.Int64 // of time.Duration
+	readDelay, stampDelay, frontierDelay atomic.Int64 // of time.Duration
 	// promptSpan, if set before the first delay, is exempt from it.
 	promptSpan kv.Span
 }
@@ -52,6 +52,11 @@ func (f mixedFrontier) IsResolved(span kv.Span, timestamp kv.Timestamp) bool {
 func (s *laggingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
 	time.Sleep(time.Duration(s.readDelay.Load()))
 	return s.Store.Read(at, ranges, timeout)
+}
+
+func (s *laggingStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
+	time.Sleep(time.Duration(s.stampDelay.Load()))
+	return s.Store.GetFreshStamp(timeout)
 }
 
 func (s *laggingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {

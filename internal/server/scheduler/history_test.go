@@ -104,6 +104,7 @@ func TestRandomHistories(t *testing.T) {
 			}
 			random := rand.New(rand.NewPCG(seed, 0))
 			f.store.frontierDelay.Store(int64(seed%3) * int64(time.Millisecond))
+			f.store.stampDelay.Store(int64(seed%2) * int64(3*time.Millisecond))
 			var clients []*client
 			for step := range 600 {
 				switch action := random.IntN(100); {

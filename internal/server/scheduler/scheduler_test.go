@@ -312,3 +312,20 @@ func TestWritesBeyondANarrowedRangeCauseAtMostOneRun(t *testing.T) {
 		r.requireEvents("3,5,7", "2,3,5", "1,2,3", "1,2,3", "0,1,2", "2,3,5", "2,3,4")
 	})
 }
+
+func TestUnfinishedResetDelaysOnlyTheReadersOfItsSpans(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.write("a", "1", "b", "1")
+		inside, outside := f.subscribe(newRequest("get", "a")), f.subscribe(newRequest("get", "b"))
+		f.store.stampDelay.Store(int64(time.Second))
+		f.store.PauseFeed()
+		f.write("a", "missed")
+		f.store.ResetFeed(kv.Span{Start: []byte("a"), End: []byte("b")})
+		f.write("b", "2")
+		inside.requireEvents("1")
+		outside.requireEvents("1", "2")
+		sleepFor(time.Second + 2*monitorPeriod)
+		inside.requireEvents("1", "missed")
+		outside.requireEvents("1", "2")
+	})
+}
