@@ -9,13 +9,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestLaterAllocationsAreAdvised(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no transparent huge pages")
 	}
+	runtime.KeepAlive(make([]byte, 8<<20)) // leaves used pages at the end of the heap
+	runtime.GC()
 	adviseHeap()
+	var usage unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	require.Less(t, int(usage.Maxrss)<<10, 8*blockBytes, "the advised memory was touched")
 	block := make([]byte, 128<<20)
 	require.True(t, isAdvised(reflect.ValueOf(&block[len(block)/2]).Pointer()))
 	runtime.KeepAlive(block)
