@@ -94,6 +94,20 @@ func TestRegionSplitsByLoadOnlyIfAKeyDividesIt(t *testing.T) {
 	}
 }
 
+func TestSequentialInsertsSplitAndSpreadOverAllStores(t *testing.T) {
+	const nodeCount, rowCount = 5, 1000
+	runCluster(t, nodeCount, storage.Tuning{MaxRegionBytes: 40 << 10}, func(c *testCluster) {
+		for index := range rowCount {
+			c.write(strings.Repeat("v", 1000), fmt.Sprintf("k%04d", index))
+			host.Sleep(c.host, 100*time.Millisecond)
+		}
+		require.Greater(t, len(c.getStatus().Regions), 20)
+		for nodeIndex := range nodeCount {
+			require.InEpsilon(t, 3*rowCount/nodeCount, c.countKeys(nodeIndex, 'd'), 0.25, "rows of node %d", nodeIndex)
+		}
+	})
+}
+
 func (c *testCluster) countAnchorSplits() (count int) {
 	for _, report := range c.getStatus().Regions {
 		if start := report.Region.Start; len(start) > 0 && start[0] == kv.RequestPrefix {
