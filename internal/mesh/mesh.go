@@ -77,7 +77,11 @@ func (m *Mesh) Send(address string, messages ...*wire.Message) {
 	m.mutex.Lock()
 	recipient := m.getPeer(address)
 	recipient.monitorUntilTick = m.tickCount + monitorTicks
-	next := m.addressEnvelope(recipient, recipient.getActiveRelay(), &wire.Envelope{Messages: messages})
+	envelope := &wire.Envelope{Messages: messages}
+	if !recipient.canRelay && recipient.unconfirmedTicks == promptTicks {
+		envelope.Kind = wire.Envelope_PING // an idle feed then needs no other, in either direction
+	}
+	next := m.addressEnvelope(recipient, recipient.getActiveRelay(), envelope)
 	m.mutex.Unlock()
 	m.transport.Send(next.address, next.envelope)
 }

@@ -11,7 +11,8 @@ const (
 	tickInterval = 50 * time.Millisecond
 
 	// A path that has been unconfirmed for so many ticks is:
-	pingTicks    = 2  // pinged
+	promptTicks  = 2  // asked to answer the next envelope, if its peer sends nothing regularly
+	pingTicks    = 3  // pinged
 	suspectTicks = 4  // backed up by a search for a relay, which is then ready when needed
 	downTicks    = 6  // given up
 	resetTicks   = 10 // reset, and again at this interval
@@ -136,7 +137,7 @@ func (m *Mesh) appendPings(pings []transmission, monitored *peer) []transmission
 	appendPing := func(relay *peer) {
 		pings = append(pings, m.addressEnvelope(monitored, relay, &wire.Envelope{Kind: wire.Envelope_PING}))
 	}
-	if monitored.relay != nil && monitored.relayUnconfirmedTicks >= pingTicks {
+	if monitored.relay != nil && monitored.relayUnconfirmedTicks >= promptTicks {
 		appendPing(monitored.relay)
 	}
 	ticks := monitored.unconfirmedTicks

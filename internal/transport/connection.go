@@ -4,7 +4,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/readset/readset/internal/wire"
@@ -29,8 +28,8 @@ type connection struct {
 	progressTime atomic.Pointer[time.Time] // of the latest read or large write; coarse
 
 	mutex     sync.Mutex
-	socket    net.Conn        // nil while dialing
-	rawSocket syscall.RawConn // nil with TLS, whose writes cannot be left incomplete
+	socket    net.Conn   // nil while dialing
+	rawSocket *rawSocket // nil with TLS, whose writes cannot be left incomplete
 	queue     []byte
 	spare     []byte
 	isWriting bool // one goroutine at a time writes; true until the hellos are exchanged
@@ -50,9 +49,7 @@ func (c *connection) attachSocket(socket net.Conn) bool {
 		return false
 	}
 	c.socket = socket
-	if plainSocket, ok := socket.(*net.TCPConn); ok {
-		c.rawSocket, _ = plainSocket.SyscallConn() // fails only for a zero TCPConn
-	}
+	c.rawSocket, _ = socket.(*rawSocket)
 	return true
 }
 
@@ -74,7 +71,7 @@ func (c *connection) send(envelope *wire.Envelope, size int) bool {
 	}
 	buffer := c.takeQueue()
 	c.mutex.Unlock()
-	unwritten := buffer[c.writeWithoutBlocking(buffer):]
+	unwritten := buffer[c.rawSocket.writeWithoutBlocking(buffer):]
 	c.mutex.Lock()
 	if len(unwritten) == 0 {
 		c.recycleBuffer(buffer)
@@ -83,17 +80,6 @@ func (c *connection) send(envelope *wire.Envelope, size int) bool {
 		go c.drainQueue(unwritten)
 	}
 	return true
-}
-
-// writeWithoutBlocking returns how many bytes the socket took. It leaves errors to drainQueue,
-// which meets them again.
-func (c *connection) writeWithoutBlocking(buffer []byte) int {
-	count := 0
-	_ = c.rawSocket.Write(func(descriptor uintptr) bool {
-		count, _ = syscall.Write(int(descriptor), buffer)
-		return true
-	})
-	return max(count, 0)
 }
 
 // drainQueue writes buffer, then the queue until it is empty. Its caller has set isWriting.

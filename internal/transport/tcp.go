@@ -221,8 +221,11 @@ func (t *TCP) dialSocket(address string) (net.Conn, error) {
 		dialer.LocalAddr = &net.TCPAddr{IP: t.options.SourceIP}
 	}
 	socket, err := dialer.DialContext(t.lifetime, "tcp", resolved.String())
-	if err != nil || t.options.TLS == nil {
-		return socket, err
+	if err != nil {
+		return nil, err
+	}
+	if socket = wrapSocket(socket); t.options.TLS == nil {
+		return socket, nil
 	}
 	return tls.Client(socket, t.options.TLS), nil
 }
@@ -245,7 +248,7 @@ func (t *TCP) acceptConnections() {
 	for t.lifetime.Err() == nil {
 		socket, err := t.options.Listener.Accept()
 		if err == nil {
-			t.tasks.Go(func() { t.serveIncoming(socket) })
+			t.tasks.Go(func() { t.serveIncoming(wrapSocket(socket)) })
 		} else if t.lifetime.Err() == nil {
 			t.logWarning("", err)
 			time.Sleep(maxRedialDelay) // the process may be out of file descriptors

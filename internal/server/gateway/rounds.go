@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/readset/readset/internal/server/poller"
+	"github.com/readset/readset/internal/poller"
 	"github.com/readset/readset/internal/server/workqueue"
 )
 

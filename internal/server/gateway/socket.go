@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/readset/readset/internal/server/poller"
+	"github.com/readset/readset/internal/poller"
 )
 
 // errWouldBlock is a temporary net.Error, so TLS above a socket keeps its state and can read again.

@@ -14,8 +14,9 @@ const (
 	// TickInterval is the period of Peer.Tick. Silence is counted in the store's own ticks, so that
 	// a store which was paused itself accuses nobody.
 	TickInterval = 25 * time.Millisecond
-	// HeartbeatTicks is the period of probes to an idle peer.
-	HeartbeatTicks = 4
+	// HeartbeatTicks is the period of probes to an idle peer. It exceeds that of idle rounds, whose probes
+	// then replace them.
+	HeartbeatTicks = 5
 	// A peer is suspected earlier than it is declared down, so that the first store to declare a
 	// leader down finds the others ready to vote.
 	suspectTicks = 10
