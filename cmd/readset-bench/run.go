@@ -45,6 +45,7 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 0, "storage nodes to start (default: by scale)")
 	flags.IntVar(&options.ServerCount, "subscription-servers", 0, "subscription servers to start (default: by scale)")
+	flags.IntVar(&options.EmptyRegionCount, "empty-regions", 0, "regions without data to add, which show what idle ones cost")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "empty directory for the nodes' data and logs, kept afterwards (default: a temporary one)")
 	flags.StringSliceVar(&options.URLs, "urls", nil,
 		"servers of a running cluster that serves the dispatch app; needs READSET_ADMIN_TOKEN and READSET_JWT_SECRET")

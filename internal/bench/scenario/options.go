@@ -34,6 +34,7 @@ type Options struct {
 	HasInexactLabels    bool // see generator.Config
 	CheckpointsPerTruck int
 	SettleTimeout       time.Duration
+	EmptyRegionCount    int
 	ProfileDirectory    string
 
 	// The cluster that the run starts if URLs is empty.
@@ -68,8 +69,8 @@ func (o *Options) applyDefaults(herdSocketCount int) error {
 		return fmt.Errorf("--sockets is %d; at this scale it must be from %d to %d", o.SocketCount, districtCount, districtCount*workload.UserCount)
 	case !(o.SampleFraction >= 0 && o.SampleFraction <= 1):
 		return fmt.Errorf("--sample is %g; it must be from 0 to 1", o.SampleFraction)
-	case min(o.CheckpointsPerTruck, o.StorageNodeCount, o.ServerCount, o.WorkerCount) < 0 || min(o.Ramp, o.Warmup) < 0:
-		return errors.New("--preload, --storage-nodes, --subscription-servers, --workers, --ramp and --warmup must not be negative")
+	case min(o.CheckpointsPerTruck, o.EmptyRegionCount, o.StorageNodeCount, o.ServerCount, o.WorkerCount) < 0 || min(o.Ramp, o.Warmup) < 0:
+		return errors.New("--preload, --empty-regions, --storage-nodes, --subscription-servers, --workers, --ramp and --warmup must not be negative")
 	case len(o.URLs) > 0 && (o.Credentials.AdminToken == "" || o.Credentials.JWTSecret == ""):
 		return errors.New("--urls needs the cluster's secrets in READSET_ADMIN_TOKEN and READSET_JWT_SECRET")
 	case o.WorkerAddress != "" && (len(o.URLs) == 0 || o.WorkerCount == 0):

@@ -113,7 +113,7 @@ func (r *run) splitRegions(ctx context.Context) (err error) {
 	if r.regions, err = testbed.OpenRegions(ctx, r.StorageAddresses, r.CertsDirectory, r.fleet, r.Logger); err != nil {
 		return err
 	}
-	return r.regions.SplitAndBalance(ctx)
+	return r.regions.SplitAndBalance(ctx, r.EmptyRegionCount)
 }
 
 func (r *run) startPool(ctx context.Context, variant variant) error {

@@ -61,11 +61,15 @@ func OpenRegions(ctx context.Context, addresses []string, certsDirectory string,
 // Close disconnects before the context of OpenRegions ends.
 func (r *Regions) Close() { r.client.Close() }
 
-// SplitAndBalance starts a region at each partition of the fleet, and waits until placement has spread them.
-func (r *Regions) SplitAndBalance(ctx context.Context) error {
+// SplitAndBalance starts a region at each partition of the fleet, adds emptyCount regions above all
+// tables, and waits until placement has spread them.
+func (r *Regions) SplitAndBalance(ctx context.Context, emptyCount int) error {
 	var keys [][]byte
 	for _, partition := range r.partitions {
 		keys = append(keys, r.keys.encodeRange(partition).Start)
+	}
+	for index := range emptyCount {
+		keys = append(keys, fmt.Appendf([]byte{kv.TablePrefix + 1}, "%06d", index))
 	}
 	if err := r.client.SplitRegions(keys, balanceTimeout); err != nil {
 		return err
