@@ -181,7 +181,9 @@ func (l *leader) collectVersions() {
 	// ran ahead, and every new request would look expired.
 	requestMillis, retentionMillis := min(n.newest.Timestamp/1000, l.state.Applied.MaxRequestMillis), uint64(n.tuning.RequestRetention.Milliseconds())
 	floors := &wire.Floors{Version: floor, RequestMillis: requestMillis - min(requestMillis, retentionMillis)}
-	l.proposeCollect(&wire.Collect{Floors: floors, Sweep: true})
+	l.propose(&wire.Command{Body: &wire.Command_Collect{Collect: &wire.Collect{Floors: floors, Sweep: true}}}, func(uint64, *wire.Failure) {
+		m.wasSweepHeld = m.wasSweepHeld || l.state.Floors.GetVersion() < floor // by a prepare
+	})
 }
 
 // getVersionFloor returns the oldest timestamp that must stay readable, and whether a backup or an

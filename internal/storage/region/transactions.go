@@ -141,9 +141,15 @@ func (s *State) writeCommit(prepare *wire.Prepare, timestamp kv.Timestamp) *wire
 // the floor, since a missing record below it means the same, and commits that every participant has
 // resolved.
 func (s *State) ApplyCollect(collect *wire.Collect) {
+	// A successor may delete a key before the prepare that wrote it is resolved. If that tombstone were
+	// collected, the resolve would bring the key back.
+	versionFloor := collect.Floors.GetVersion()
+	for _, prepared := range s.Prepares {
+		versionFloor = min(versionFloor, prepared.Timestamp-1)
+	}
 	s.Floors = &wire.Floors{
 		Transaction:   max(s.Floors.GetTransaction(), collect.Floors.GetTransaction()),
-		Version:       max(s.Floors.GetVersion(), collect.Floors.GetVersion()),
+		Version:       max(s.Floors.GetVersion(), versionFloor),
 		RequestMillis: max(s.Floors.GetRequestMillis(), collect.Floors.GetRequestMillis()),
 	}
 	if measurement := collect.Measurement; measurement.GetGeneration() == s.Region.Generation {

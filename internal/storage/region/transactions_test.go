@@ -1,0 +1,44 @@
+package region
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/mvcc"
+	"github.com/readset/readset/internal/wire"
+)
+
+func TestLateResolveDoesNotUndoACollectedDelete(t *testing.T) {
+	const putTimestamp, deleteTimestamp, floor = 10, 20, 100
+	d, key := disk.New(engine.NewMemory(host.NewSystem(), nil)), []byte("key")
+	state := Create(d, &wire.RegionState{Region: &wire.Region{Id: 2, Generation: 1, Start: []byte{0}, End: kv.MaxKey}}, nil, nil)
+	put := &wire.Prepare{
+		Id: &wire.TransactionID{Nonce: 1}, Writes: []*wire.Pair{{Key: key, Value: []byte("value")}},
+		Participants: []*wire.Participant{{RegionId: 2}, {RegionId: 3}},
+	}
+	deletion := &wire.Prepare{Id: &wire.TransactionID{SnapshotTimestamp: putTimestamp}, Writes: []*wire.Pair{{Key: key}}}
+	for _, prepared := range []*wire.PreparedTransaction{{Prepare: put, Timestamp: putTimestamp}, {Prepare: deletion, Timestamp: deleteTimestamp}} {
+		_, failure := state.ApplyPrepare(prepared)
+		require.Nil(t, failure)
+	}
+
+	collect := &wire.Collect{Floors: &wire.Floors{Version: floor}}
+	state.ApplyCollect(collect)
+	garbage, err := mvcc.FindGarbage(d.Flush(), state.Region.GetSpan(), state.Floors.GetVersion(), 100)
+	require.NoError(t, err)
+	for _, engineKey := range garbage.EngineKeys {
+		d.Delete(engineKey)
+	}
+	state.ApplyResolve(&wire.Resolve{Id: put.Id, CommitTimestamp: putTimestamp})
+
+	result, err := mvcc.Read(d.Flush(), floor, kv.ReadRange{Span: state.Region.GetSpan()}, 1<<10)
+	require.NoError(t, err)
+	require.Empty(t, result.Pairs)
+	state.ApplyCollect(collect)
+	require.EqualValues(t, floor, state.Floors.GetVersion())
+}
