@@ -40,3 +40,16 @@ stayed 18% out of balance. At 2.5 they balanced, but the replacement above cost 
 peers. It is now 12 divided by the replication factor.
 
 One plan for 8,000 regions on 60 stores took 6.4 ms on a busy shared machine (`BenchmarkPlanFleet`).
+
+## A later review
+
+The first two defects were reproduced in the model before they were fixed; the third was found by reading.
+
+| Defect | Change |
+|---|---|
+| With one dead and one decommissioning voter and a single spare store, the lower store id stayed. That could be the dead one, which left two live replicas for good | Dead voters are replaced first |
+| Placement knew nothing of free space. In the model, the repair of one store raised a full store's replicas from 61 to 80 in one step | A store with under 2 GiB free, or a tenth of a small disk, receives none. It may still lead |
+| `node drain` reported success while another voter was down, so stopping the node lost the majority | It also waits until no region needs the node |
+
+Left as it is: a move passes through four voters, two of which share a zone. Losing that zone in that moment stops the region
+until the zone returns. Joint consensus would close the gap. Balance also weighs regions by count and write rate, not by size.
