@@ -139,6 +139,15 @@ func (s *timedSnapshot) Get(key []byte) ([]byte, error) {
 	return stored, err
 }
 
+func (s *timedSnapshot) GetBeforeWrite(key []byte) ([]byte, error) {
+	chargedCount, err := s.beginRead()
+	if err != nil {
+		return nil, err
+	}
+	defer s.endRead(chargedCount)
+	return s.inner.GetBeforeWrite(key)
+}
+
 func (s *timedSnapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error {
 	chargedCount, err := s.beginRead()
 	if err != nil {

@@ -22,7 +22,7 @@ type scan struct {
 // Scan implements function.Snapshot.
 func (s *Snapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error {
 	span = toRange(span)
-	if !s.checkBounds(span) || bytes.Compare(span.Start, span.End) >= 0 {
+	if s.CheckAssumptions() != nil || !s.checkBounds(span) || bytes.Compare(span.Start, span.End) >= 0 {
 		return s.err
 	}
 	// visit may reuse the memory of span, so the scan works on a copy.

@@ -33,6 +33,8 @@ type Options struct {
 	Previous ReadSet
 	// IsPreviousResolved means that the frontiers of Previous have reached At.
 	IsPreviousResolved bool
+	// CanAssumeAbsence requires a call of Snapshot.CheckAssumptions before the outcome of the run is used.
+	CanAssumeAbsence bool
 	// OnBlock, if set, is called before the run first waits for storage.
 	OnBlock func()
 }
@@ -74,6 +76,8 @@ type runState struct {
 	prefetchFrontier kv.Frontier
 	err              error
 	readAhead        readAhead
+	isAssuming       bool // during GetBeforeWrite
+	assumedKeys      [][]byte
 	// fetched holds what this run read from storage, which the cache may refuse or evict.
 	fetched                           map[string][]byte
 	keyCount, byteCount, fetchedBytes int
@@ -112,7 +116,7 @@ func (s *Snapshot) End() {
 	s.clearPrefetched()
 	clear(s.replay.predictions[:s.replay.count])
 	s.replay.count = 0
-	s.fetched, s.readAhead, s.options = nil, readAhead{}, Options{}
+	s.fetched, s.assumedKeys, s.readAhead, s.options = nil, nil, readAhead{}, Options{}
 }
 
 func (s *Snapshot) clearPrefetched() {
@@ -200,6 +204,9 @@ func (s *Snapshot) loadValue(key []byte, isRepeated, isResolved bool) []byte {
 		if value, isFound := s.findAhead(key); isFound {
 			return value
 		}
+	}
+	if s.assumeAbsent(key) {
+		return nil
 	}
 	s.loadKeys([][]byte{key}, isRepeated)
 	return s.fetched[string(key)]

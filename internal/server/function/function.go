@@ -14,6 +14,9 @@ import (
 type Snapshot interface {
 	// Get returns the value of key, or nil if it is absent.
 	Get(key []byte) ([]byte, error)
+	// GetBeforeWrite is Get for a key that the run writes next. It may answer nil without waiting for
+	// storage; if that was wrong, the run is void and is repeated.
+	GetBeforeWrite(key []byte) ([]byte, error)
 	// Scan calls visit for each pair of span until visit returns false, and records only the part
 	// that it visited. expectedCount sizes storage reads; 0 means unknown. visit may call the
 	// Snapshot.

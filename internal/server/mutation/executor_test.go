@@ -1,9 +1,11 @@
 package mutation
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -27,7 +29,7 @@ const testTimeout = 10 * time.Second
 // faultyStore takes 1 ms per commit, and lets a test replace the answer.
 type faultyStore struct {
 	*kvtest.Store
-	commitCount, stampCount, reserveCount atomic.Int64
+	commitCount, stampCount, reserveCount, readCount atomic.Int64
 	// interceptCommit is given the number of the attempt, from 1.
 	interceptCommit func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error)
 }
@@ -39,6 +41,11 @@ func (s *faultyStore) Commit(transaction *kv.Transaction, timeout time.Duration)
 
 func (s *faultyStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
 	go func() { done(s.Commit(transaction, timeout)) }()
+}
+
+func (s *faultyStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	s.readCount.Add(1)
+	return s.Store.Read(at, ranges, timeout)
 }
 
 func (s *faultyStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
@@ -342,6 +349,50 @@ func TestTransactRetriesConflictsAndReturnsTheErrorOfItsBody(t *testing.T) {
 		})
 		require.Same(t, assert.AnError, err)
 	})
+}
+
+func TestInsertsOfScatteredKeysAreCheckedTogether(t *testing.T) {
+	const keyCount = 500
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "row%06d", index*7919%keyCount*200) }
+	for name, test := range map[string]struct {
+		existingIndex int
+		scans         bool
+	}{"all absent": {existingIndex: -1}, "one exists": {existingIndex: 400}, "one exists before a scan": {400, true}} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				var rows []kv.Pair
+				for index := range 100 * keyCount { // too many for reading ahead
+					rows = append(rows, kv.Pair{Key: fmt.Appendf(nil, "row%06d", 2*index+1), Value: []byte("other")})
+				}
+				if test.existingIndex >= 0 {
+					rows = append(rows, kv.Pair{Key: formatKey(test.existingIndex), Value: []byte("existing")})
+				}
+				f.store.Write(rows...)
+				var foundIndexes []int // by run
+				_, err := f.transactor.Transact(testTimeout, func(snapshot function.Snapshot, _ kv.Stamp) (writes []kv.Pair, _ error) {
+					foundIndex := -1
+					for index := range keyCount {
+						value, err := snapshot.GetBeforeWrite(formatKey(index))
+						require.NoError(t, err)
+						if value != nil {
+							foundIndex = index
+						}
+						writes = append(writes, kv.Pair{Key: formatKey(index), Value: []byte("new")})
+					}
+					if foundIndexes = append(foundIndexes, foundIndex); test.scans {
+						err := snapshot.Scan(kv.Span{Start: []byte("a"), End: []byte("b")}, false, 0, func(_, _ []byte) bool { return true })
+						require.Equal(t, foundIndex != test.existingIndex, err != nil)
+					}
+					slices.SortFunc(writes, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
+					return writes, nil
+				})
+				require.NoError(t, err)
+				require.Equal(t, slices.Compact([]int{-1, test.existingIndex}), foundIndexes)
+				require.EqualValues(t, 1, f.store.commitCount.Load())
+				require.Less(t, f.store.readCount.Load(), int64(keyCount/10))
+			})
+		})
+	}
 }
 
 func FuzzDecodeRecord(f *testing.F) {

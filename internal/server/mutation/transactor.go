@@ -208,8 +208,12 @@ func (x *transaction) prepareAttempt() (*kv.Transaction, error) {
 func (x *transaction) runBody() (cache.ReadSet, error) {
 	snapshot := x.takeSnapshot()
 	defer x.returnSnapshot(snapshot)
-	snapshot.Begin(cache.Options{At: x.Snapshot, Timeout: x.deadline - x.attemptStartTime, OnBlock: x.ticket.onBlock})
+	snapshot.Begin(cache.Options{At: x.Snapshot, Timeout: x.deadline - x.attemptStartTime, OnBlock: x.ticket.onBlock, CanAssumeAbsence: true})
 	writes, reply, err := x.body(snapshot, x.Snapshot)
+	if errors.Is(snapshot.CheckAssumptions(), cache.ErrWrongAssumption) {
+		snapshot.RestartWithoutAssumptions()
+		writes, reply, err = x.body(snapshot, x.Snapshot)
+	}
 	if err = cmp.Or(snapshot.Err(), err); err != nil {
 		return nil, err
 	}

@@ -31,6 +31,8 @@ func (s referenceSnapshot) Get(key []byte) (value []byte, err error) {
 	return value, err
 }
 
+func (s referenceSnapshot) GetBeforeWrite(key []byte) ([]byte, error) { return s.Get(key) }
+
 func (s referenceSnapshot) Scan(span kv.Span, reverse bool, _ int, visit func(key, value []byte) bool) error {
 	results, err := s.store.Read(s.at, []kv.ReadRange{{Span: span, Reverse: reverse}}, 0)
 	for index := 0; err == nil && index < len(results[0].Pairs) && visit(results[0].Pairs[index].Key, results[0].Pairs[index].Value); {

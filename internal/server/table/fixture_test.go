@@ -97,6 +97,8 @@ func (f *fixture) Get(key []byte) ([]byte, error) {
 	return f.pairs[string(key)], f.failure
 }
 
+func (f *fixture) GetBeforeWrite(key []byte) ([]byte, error) { return f.Get(key) }
+
 func (f *fixture) Scan(span kv.Span, reverse bool, _ int, visit func(key, value []byte) bool) error {
 	require.Less(f.t, string(span.Start), string(span.End))
 	span = kv.Span{Start: slices.Clone(span.Start), End: slices.Clone(span.End)}

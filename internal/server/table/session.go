@@ -121,7 +121,10 @@ func (s *Session) GetClaim(name string) (claim string, exists bool) {
 }
 
 // read returns the value of key as of the session's own writes, or nil.
-func (s *Session) read(key []byte) ([]byte, error) {
+func (s *Session) read(key []byte) ([]byte, error) { return s.readValue(key, false) }
+
+// readValue may return a wrong nil if isBeforeWrite: see function.Snapshot.GetBeforeWrite.
+func (s *Session) readValue(key []byte, isBeforeWrite bool) (stored []byte, err error) {
 	if s.err != nil {
 		return nil, s.err
 	}
@@ -130,7 +133,11 @@ func (s *Session) read(key []byte) ([]byte, error) {
 			return write.Value, s.chargeRead(len(write.Value))
 		}
 	}
-	stored, err := s.call.Snapshot.Get(key)
+	if isBeforeWrite {
+		stored, err = s.call.Snapshot.GetBeforeWrite(key)
+	} else {
+		stored, err = s.call.Snapshot.Get(key)
+	}
 	if err != nil {
 		return nil, s.Abort(err)
 	}

@@ -26,7 +26,7 @@ func (s *Session) Insert(table *schema.Table, fields []value.Value) error {
 	}
 	rowKey := table.Primary.AppendKey(nil, fields)
 	if !isNewKey {
-		existing, err := s.read(rowKey)
+		existing, err := s.readValue(rowKey, true)
 		if err != nil {
 			return err
 		}
@@ -47,7 +47,7 @@ func (s *Session) Put(table *schema.Table, fields []value.Value) error {
 	rowKey := table.Primary.AppendKey(nil, fields)
 	var oldFields []value.Value
 	if !isNewKey && (len(table.Indexes) > 0 || table.Change != nil) {
-		if oldFields, err = s.readFields(table, rowKey); err != nil {
+		if oldFields, err = s.readFields(table, rowKey, true); err != nil {
 			return err
 		}
 	}
@@ -114,13 +114,13 @@ func (s *Session) readForUpdate(table *schema.Table, key []value.Value) (rowKey 
 	if rowKey, err = appendRowKey(nil, table, key); err != nil {
 		return nil, nil, err
 	}
-	fields, err = s.readFields(table, rowKey)
+	fields, err = s.readFields(table, rowKey, false)
 	return rowKey, fields, err
 }
 
 // readFields returns nil fields if the row is absent.
-func (s *Session) readFields(table *schema.Table, rowKey []byte) ([]value.Value, error) {
-	row, err := s.read(rowKey)
+func (s *Session) readFields(table *schema.Table, rowKey []byte, isBeforeWrite bool) ([]value.Value, error) {
+	row, err := s.readValue(rowKey, isBeforeWrite)
 	if err != nil || row == nil {
 		return nil, err
 	}

@@ -207,6 +207,12 @@ func (s *waitingSnapshot) Get(key []byte) ([]byte, error) {
 	return s.inner.Get(key)
 }
 
+func (s *waitingSnapshot) GetBeforeWrite(key []byte) ([]byte, error) {
+	s.vm.BeginWait()
+	defer s.vm.EndWait()
+	return s.inner.GetBeforeWrite(key)
+}
+
 func (s *waitingSnapshot) Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error {
 	s.vm.BeginWait()
 	defer s.vm.EndWait()

@@ -104,6 +104,8 @@ func (s *modelSnapshot) Get(key []byte) ([]byte, error) {
 	return s.model.findVersion(key, s.timestamp).value, nil
 }
 
+func (s *modelSnapshot) GetBeforeWrite(key []byte) ([]byte, error) { return s.Get(key) }
+
 func (s *modelSnapshot) Scan(span kv.Span, isReverse bool, _ int, visit func(key, value []byte) bool) error {
 	for _, pair := range s.model.listPairs(span, isReverse, s.timestamp) {
 		if visit(pair.Key, pair.Value) {

@@ -1,0 +1,52 @@
+package cache
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+)
+
+// A loop that inserts scattered keys would wait for storage once per key, only to learn that it is
+// absent. Instead the run assumes so, and all its assumptions are checked together. A wrong one voids
+// the run. Until then, the run's own write hides the key, and only a scan could see the index entries of
+// the row that it replaced; so a scan checks first.
+
+// ErrWrongAssumption means that the run must be repeated, after RestartWithoutAssumptions.
+var ErrWrongAssumption = errors.New("a key that the run assumed to be absent exists")
+
+// GetBeforeWrite implements function.Snapshot.
+func (s *Snapshot) GetBeforeWrite(key []byte) ([]byte, error) {
+	s.isAssuming = s.options.CanAssumeAbsence
+	value, err := s.Get(key)
+	s.isAssuming = false
+	return value, err
+}
+
+// assumeAbsent reports whether the run continues as if the uncached key were absent.
+func (s *Snapshot) assumeAbsent(key []byte) bool {
+	if !s.isAssuming || s.readAhead.missCount <= minSerialMissCount {
+		return false
+	}
+	s.assumedKeys = append(s.assumedKeys, bytes.Clone(key))
+	return true
+}
+
+// CheckAssumptions reads the keys that the run assumed to be absent, and returns Err.
+func (s *Snapshot) CheckAssumptions() error {
+	if keys := s.assumedKeys; len(keys) > 0 && s.err == nil {
+		s.assumedKeys = nil
+		s.loadKeys(slices.Clone(keys), false)
+		if s.err == nil && slices.ContainsFunc(keys, func(key []byte) bool { return s.fetched[string(key)] != nil }) {
+			s.err = ErrWrongAssumption
+		}
+	}
+	return s.err
+}
+
+// RestartWithoutAssumptions begins the run again, with its deadline and what it has read from storage.
+func (s *Snapshot) RestartWithoutAssumptions() {
+	previous := s.runState
+	previous.options.CanAssumeAbsence = false
+	s.Begin(previous.options)
+	s.deadline, s.fetched, s.fetchedBytes = previous.deadline, previous.fetched, previous.fetchedBytes
+}
