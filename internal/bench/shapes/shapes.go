@@ -25,7 +25,7 @@ var allShapes = []shape{
 	{name: "chain", usualSize: 1000, run: makeReadShape("sumChain")},
 	{name: "large-result", usualSize: 2000, run: makeReadShape("list")},
 	{name: "large-transaction", usualSize: 10_000, run: runLargeTransaction},
-	{name: "random-keys", usualSize: 1000, run: runRandomKeys},
+	{name: "random-keys", usualSize: 500, run: runRandomKeys},
 	{name: "contended-row", usualSize: maxConcurrency / 10, run: runContendedRow},
 	{name: "subscription-churn", usualSize: 1000, run: runSubscriptionChurn},
 	{name: "small-cache", usualSize: 10_000, run: runSmallCache, serverCacheSize: "1MiB"},
@@ -125,10 +125,10 @@ func (t *trial) measureMutation(name string, rows items, expectedReply, expected
 	return t.query("sumIndex", rows, expectedSum)
 }
 
-// runRandomKeys inserts rows whose keys lie scattered among ten times as many others.
+// runRandomKeys inserts rows whose keys lie scattered among 50 times as many others.
 func runRandomKeys(t *trial) error {
 	t.rows.IsScattered = true
-	if err := t.load(t.rows.slice(t.rows.Count, 10*t.rows.Count)); err != nil {
+	if err := t.load(t.rows.slice(t.rows.Count, 50*t.rows.Count)); err != nil {
 		return err
 	}
 	return t.measureMutation("insert", t.rows, t.rows.Count, t.rows.Count)
