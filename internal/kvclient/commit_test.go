@@ -32,6 +32,7 @@ type scriptedNode struct {
 }
 
 func (n *scriptedNode) Listen(handler func(string, *wire.Envelope)) { n.handler = handler }
+func (*scriptedNode) IsReceiving(string) bool                       { return false }
 func (*scriptedNode) Reset(string)                                  {}
 func (*scriptedNode) Close() error                                  { return nil }
 

@@ -4,7 +4,8 @@
 // number received from its recipient, so ordinary traffic confirms that a link works in both
 // directions, and pings only fill the gaps. While a link is unconfirmed, messages go through one
 // storage node that reaches both ends. Time is counted in the process's own ticks: after a local
-// pause, every peer has its full timeout to answer.
+// pause, every peer has its full timeout to answer. Nor does time count while one large envelope
+// holds up the pings behind it.
 //
 // Delivery stays unreliable: messages may be lost, delayed or reordered.
 package mesh
@@ -26,7 +27,7 @@ type Options struct {
 	Logger   *slog.Logger // may be nil
 }
 
-// Mesh is safe for concurrent use. It holds no lock while it calls the transport or the handler.
+// Mesh is safe for concurrent use. It holds no lock while it sends, or calls the handler.
 type Mesh struct {
 	host      host.Host
 	transport transport.Transport
@@ -166,7 +167,7 @@ func (m *Mesh) processEnvelope(hop *peer, envelope *wire.Envelope) transmission 
 		if hop.isDown() && hop.canRelay {
 			m.options.Logger.Info("link is up", "peer", hop.address)
 		}
-		hop.confirmedSequence = envelope.Echo
+		hop.confirmedSequence, hop.busyTicks = envelope.Echo, 0
 		hop.resetFailureState()
 	}
 	if envelope.Destination != "" {
@@ -183,6 +184,8 @@ func (m *Mesh) processEnvelope(hop *peer, envelope *wire.Envelope) transmission 
 	switch {
 	case envelope.Kind == wire.Envelope_PING:
 		return m.addressEnvelope(sender, relay, &wire.Envelope{Kind: wire.Envelope_PONG})
+	case envelope.Kind == wire.Envelope_BUSY && !hop.isDown():
+		hop.resetFailureState()
 	case envelope.Kind == wire.Envelope_PONG && relay != nil:
 		sender.confirmRelay(relay)
 	case envelope.Kind == wire.Envelope_PONG:

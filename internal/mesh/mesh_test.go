@@ -23,6 +23,7 @@ type testNetwork struct {
 	isCut         map[link]bool
 	envelopeCount int
 	relayedCount  int
+	isOccupied    map[link]bool // by one envelope, behind which the others are lost
 	resetCounts   map[link]int
 	messageCounts map[link]int
 }
@@ -40,13 +41,18 @@ func (t testTransport) Send(address string, envelope *wire.Envelope) {
 	if envelope.Destination != "" {
 		n.relayedCount++
 	}
-	if handler := n.handlers[address]; handler != nil && !n.isCut[link{t.address, address}] {
+	if handler := n.handlers[address]; handler != nil && !n.isCut[link{t.address, address}] && !n.isOccupied[link{t.address, address}] {
 		time.AfterFunc(time.Millisecond, func() { handler(t.address, copied) })
 	}
 }
 
 func (t testTransport) Listen(handler func(string, *wire.Envelope)) {
 	t.network.update(func() { t.network.handlers[t.address] = handler })
+}
+
+func (t testTransport) IsReceiving(address string) (isReceiving bool) {
+	t.network.update(func() { isReceiving = t.network.isOccupied[link{address, t.address}] })
+	return isReceiving
 }
 
 func (t testTransport) Reset(address string) {
@@ -68,7 +74,7 @@ func (n *testNetwork) update(change func()) {
 func newTestNetwork(t *testing.T, nodeCount int) *testNetwork {
 	n := &testNetwork{
 		meshes: map[string]*Mesh{}, handlers: map[string]func(string, *wire.Envelope){},
-		isCut: map[link]bool{}, resetCounts: map[link]int{}, messageCounts: map[link]int{},
+		isCut: map[link]bool{}, isOccupied: map[link]bool{}, resetCounts: map[link]int{}, messageCounts: map[link]int{},
 	}
 	n.startProcess(t, "server")
 	for index := range nodeCount {
@@ -112,6 +118,25 @@ func (n *testNetwork) requireDelivery(t *testing.T) {
 	n.exchangeMessages(10 * time.Millisecond)
 	require.Equal(t, 1, n.messageCounts[link{"server", "n0"}])
 	require.Equal(t, 1, n.messageCounts[link{"n0", "server"}])
+}
+
+func TestLargeEnvelopeKeepsItsLinkUpForALimitedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTestNetwork(t, 1)
+		getVersions := func() [2]uint64 {
+			return [2]uint64{n.meshes["server"].GetPathVersion("n0"), n.meshes["n0"].GetPathVersion("server")}
+		}
+		for range 2 {
+			n.exchangeMessages(time.Second)
+			n.update(func() { n.isOccupied[link{"server", "n0"}] = true })
+			n.exchangeMessages(2 * time.Second)
+			require.Zero(t, getVersions())
+			n.update(func() { clear(n.isOccupied) })
+		}
+		n.update(func() { n.isOccupied[link{"server", "n0"}] = true })
+		n.exchangeMessages((maxBusyTicks + downTicks) * tickInterval)
+		require.Equal(t, [2]uint64{1, 1}, getVersions())
+	})
 }
 
 func TestBrokenLinkIsRelayedUntilItHeals(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 	resetTicks   = 10 // reset, and again at this interval
 	backoffTicks = 40 // probed only every backoffTickStride ticks
 
+	// maxBusyTicks bounds how long the reception of envelopes excuses an unconfirmed link.
+	maxBusyTicks      = 60
 	backoffTickStride = 4
 	// relayProbeCount is how many relays are tried per tick. It keeps the cost of a dead node
 	// independent of the size of the cluster.
@@ -37,6 +39,7 @@ type peer struct {
 	receivedSequence  uint64 // the peer's, to echo
 	confirmedSequence uint64 // the highest own sequence that the peer has echoed
 	unconfirmedTicks  int
+	busyTicks         int // since the last confirmation
 
 	relay                 *peer // through which a ping was recently answered, or nil
 	relayUnconfirmedTicks int
@@ -87,6 +90,13 @@ func (m *Mesh) runTick() {
 	var pings []transmission
 	var resetAddresses []string
 	for _, monitored := range m.peers {
+		if m.transport.IsReceiving(monitored.address) && monitored.busyTicks < maxBusyTicks {
+			monitored.busyTicks++
+			pings = append(pings, m.addressEnvelope(monitored, nil, &wire.Envelope{Kind: wire.Envelope_BUSY}))
+			if !monitored.isDown() {
+				continue
+			}
+		}
 		if monitored.monitorUntilTick < m.tickCount {
 			monitored.resetFailureState()
 			continue

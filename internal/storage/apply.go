@@ -32,6 +32,7 @@ func (r *replica) apply(entry *raftpb.Entry) {
 }
 
 func (r *replica) applyProposal(entry *raftpb.Entry) {
+	r.node.announceLargeEntry(len(entry.Data))
 	var own proposal
 	if l := r.leader; l != nil {
 		own, l.proposals[0], l.proposals = l.proposals[0], proposal{}, l.proposals[1:]

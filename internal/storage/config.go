@@ -23,6 +23,8 @@ type Network interface {
 	// Send does not block, and does not keep the messages.
 	Send(address string, messages ...*wire.Message)
 	Listen(handler func(from string, messages []*wire.Message))
+	// IsReachable reports whether the process at address answers pings.
+	IsReachable(address string) bool
 }
 
 // Config is what a Node runs on.

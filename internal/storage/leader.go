@@ -118,6 +118,7 @@ func (l *leader) propose(command *wire.Command, onApplied func(uint64, *wire.Fai
 	command.Term = l.term
 	data, err := command.MarshalVT()
 	if err == nil {
+		l.node.announceLargeEntry(len(data))
 		err = l.raft.Propose(data)
 	}
 	if err != nil {

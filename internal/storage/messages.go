@@ -172,6 +172,8 @@ func (n *Node) receiveRequest(to requester, message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.Message_PeerBatch:
 		n.receivePeerBatch(to.address, body.PeerBatch)
+	case *wire.Message_LargeEntryNotice:
+		n.receiveLargeEntryNotice(body.LargeEntryNotice)
 	case *wire.Message_FollowFeed:
 		n.receiveFollowFeed(to.address, body.FollowFeed)
 	case *wire.Message_CatchUp:

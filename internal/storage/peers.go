@@ -30,6 +30,7 @@ type peerTable struct {
 type peerLink struct {
 	*peer.Peer
 	heartbeatExpiry time.Duration
+	busyExpiry      time.Duration // of its last LargeEntryNotice
 	lastProbeTick   int
 	leadCount       int // local leaders that have a voter on the peer
 	// isUrgent sends the outbox in this turn. Otherwise it waits for an urgent message, or for a tick
@@ -111,7 +112,7 @@ func (n *Node) checkVouched() bool {
 func (n *Node) tickPeers() {
 	n.peers.probeSequence++
 	for _, p := range n.peers.all {
-		if p.Tick() {
+		if !n.isBusyWithLargeEntry(p) && p.Tick() {
 			n.logger.Warn("peer is down", "address", p.Address)
 			n.forgetLeaders(p)
 		}

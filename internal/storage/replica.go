@@ -388,6 +388,7 @@ func (n *Node) receiveRaftMessage(p *peerLink, message *wire.RaftMessage) {
 	}
 	converted := toRaftMessage(message, messageType)
 	for offset, entry := range message.Entries {
+		n.announceLargeEntry(len(entry.Data))
 		converted.Entries = append(converted.Entries, raftlog.ToRaftEntry(entry, message.Index+1+uint64(offset)))
 	}
 	r.step(converted)

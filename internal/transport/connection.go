@@ -26,6 +26,7 @@ const (
 // goroutine that writes them together.
 type connection struct {
 	progressTime atomic.Pointer[time.Time] // of the latest read or large write; coarse
+	reception    reception
 
 	mutex     sync.Mutex
 	socket    net.Conn   // nil while dialing
@@ -34,6 +35,22 @@ type connection struct {
 	spare     []byte
 	isWriting bool // one goroutine at a time writes; true until the hellos are exchanged
 	isClosed  bool
+}
+
+// reception follows the goroutine that reads a connection.
+type reception struct {
+	frameCount atomic.Uint64 // that the handler has finished with
+	readSteps  atomic.Uint64 // odd while it waits for the socket
+	// The values at the last call of isContinuing:
+	seenFrameCount, seenReadSteps atomic.Uint64
+}
+
+// isContinuing reports whether, since the last call, no frame was completed although the goroutine
+// has received bytes or is at work.
+func (r *reception) isContinuing() bool {
+	frameCount, readSteps := r.frameCount.Load(), r.readSteps.Load()
+	isSameFrame, hasRead := r.seenFrameCount.Swap(frameCount) == frameCount, r.seenReadSteps.Swap(readSteps) != readSteps
+	return isSameFrame && readSteps > 1 && (hasRead || readSteps%2 == 0)
 }
 
 // newConnection returns a connection that queues frames until drainQueue first runs.
@@ -55,12 +72,24 @@ func (c *connection) attachSocket(socket net.Conn) bool {
 
 // send reports false if it dropped the envelope, whose marshaled size is size.
 func (c *connection) send(envelope *wire.Envelope, size int) bool {
+	// Marshaling a large frame takes long enough for the pings that wait for the mutex to time out.
+	var largeFrame []byte
+	if size > maxRetainedBytes {
+		largeFrame = appendFrame(nil, envelope, size)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed || len(c.queue) > maxQueueBytes {
 		return false
 	}
-	c.queue = appendFrame(c.queue, envelope, size)
+	switch {
+	case largeFrame == nil:
+		c.queue = appendFrame(c.queue, envelope, size)
+	case len(c.queue) == 0:
+		c.queue = largeFrame
+	default:
+		c.queue = append(c.queue, largeFrame...)
+	}
 	if c.isWriting {
 		return true
 	}
@@ -129,7 +158,9 @@ func (c *connection) recycleBuffer(buffer []byte) {
 
 // Read reads from the attached socket.
 func (c *connection) Read(buffer []byte) (int, error) {
+	c.reception.readSteps.Add(1)
 	count, err := c.socket.Read(buffer)
+	c.reception.readSteps.Add(1)
 	c.recordProgress()
 	return count, err
 }

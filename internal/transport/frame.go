@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,9 +21,10 @@ const (
 	// MaxFrameBytes bounds one marshaled envelope.
 	MaxFrameBytes = 256 << 20
 
-	helloMagic       = "readset\x00"
-	maxNameBytes     = 255
-	frameHeaderBytes = 4
+	helloMagic        = "readset\x00"
+	maxNameBytes      = 255
+	frameHeaderBytes  = 4
+	frameGrowthFactor = 16
 )
 
 // errProtocol marks failures that a new connection will not fix.
@@ -87,13 +87,19 @@ func readFrame(reader *bufio.Reader) (*wire.Envelope, error) {
 	return envelope, nil
 }
 
-// readBytes returns count bytes that are valid until the next read. It allocates only for bytes
-// that have arrived, whatever count claims.
+// readBytes returns count bytes that are valid until the next read. It allocates only in proportion
+// to the bytes that have arrived, whatever count claims.
 func readBytes(reader *bufio.Reader, count int) ([]byte, error) {
 	if count > reader.Size() {
-		var buffer bytes.Buffer
-		_, err := io.CopyN(&buffer, reader, int64(count))
-		return buffer.Bytes(), err
+		var buffer []byte
+		for len(buffer) < count {
+			start, end := len(buffer), min(count, frameGrowthFactor*max(len(buffer), reader.Size()))
+			buffer = slices.Grow(buffer, end-start)[:end]
+			if _, err := io.ReadFull(reader, buffer[start:]); err != nil {
+				return nil, err
+			}
+		}
+		return buffer, nil
 	}
 	data, err := reader.Peek(count)
 	if err != nil {

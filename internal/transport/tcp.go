@@ -122,6 +122,17 @@ func (t *TCP) Send(address string, envelope *wire.Envelope) {
 	}
 }
 
+// IsReceiving implements Transport.
+func (t *TCP) IsReceiving(address string) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	isReceiving := false
+	for _, connection := range t.connections[address] {
+		isReceiving = connection.reception.isContinuing() || isReceiving
+	}
+	return isReceiving
+}
+
 // Reset implements Transport.
 func (t *TCP) Reset(address string) {
 	t.mutex.RLock()
@@ -312,6 +323,7 @@ func (t *TCP) receiveFrames(from string, connection *connection) {
 			return
 		}
 		t.handler(from, envelope)
+		connection.reception.frameCount.Add(1)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/certs"
@@ -67,6 +68,39 @@ func createNodeConfig(t testing.TB) (*tls.Config, string) {
 	config, err := certs.LoadNodeConfig(directory)
 	require.NoError(t, err)
 	return config, directory
+}
+
+func TestIsReceivingOnlyWhileOneFrameMakesProgress(t *testing.T) {
+	node, err := NewTCP(Options{Listener: listenOn(t, "127.0.0.1:0")})
+	require.NoError(t, err)
+	isHandling, release := make(chan struct{}), make(chan struct{})
+	node.Listen(func(string, *wire.Envelope) {
+		close(isHandling)
+		<-release
+	})
+	defer node.Close()
+	socket, err := net.Dial("tcp", node.GetAddress())
+	require.NoError(t, err)
+	defer socket.Close()
+	const name = clientNamePrefix + "test"
+	envelope := newEnvelope(1, 1<<20)
+	unsent := appendFrame(encodeHello(name), envelope, envelope.SizeVT())
+	send := func(byteCount int) {
+		_, err := socket.Write(unsent[:byteCount])
+		assert.NoError(t, err)
+		unsent = unsent[byteCount:]
+	}
+	isIdle := func() bool { return !node.IsReceiving(name) }
+
+	require.Eventually(t, func() bool { send(100); return node.IsReceiving(name) }, testTimeout, 5*time.Millisecond)
+	require.Eventually(t, isIdle, testTimeout, 5*time.Millisecond, "the sender has stopped within the frame")
+	send(len(unsent))
+	<-isHandling
+	for range 2 {
+		assert.True(t, node.IsReceiving(name), "the handler is running")
+	}
+	close(release)
+	require.Eventually(t, isIdle, testTimeout, 5*time.Millisecond)
 }
 
 func TestConcurrentSendersKeepTheirOrderAndBytes(t *testing.T) {

@@ -14,6 +14,9 @@ type Transport interface {
 	// Listen starts delivery; call it once, before Send. The handler may keep the envelope. It runs
 	// concurrently for different senders, and delays a sender's later envelopes while it runs.
 	Listen(handler func(from string, envelope *wire.Envelope))
+	// IsReceiving reports whether one envelope from address has been arriving, or been with the
+	// handler, ever since the previous call. The sender's later envelopes wait behind it.
+	IsReceiving(address string) bool
 	// Reset abandons connections to address that make no progress, so that Send opens a new one.
 	Reset(address string)
 	// Close stops delivery, and returns when no handler is running.

@@ -27,6 +27,7 @@ const (
 	Envelope_DATA Envelope_Kind = 0
 	Envelope_PING Envelope_Kind = 1 // asks for a PONG along the same path
 	Envelope_PONG Envelope_Kind = 2
+	Envelope_BUSY Envelope_Kind = 3 // the sender is still receiving one envelope from the recipient, so it has nothing new to echo
 )
 
 // Enum value maps for Envelope_Kind.
@@ -35,11 +36,13 @@ var (
 		0: "DATA",
 		1: "PING",
 		2: "PONG",
+		3: "BUSY",
 	}
 	Envelope_Kind_value = map[string]int32{
 		"DATA": 0,
 		"PING": 1,
 		"PONG": 2,
+		"BUSY": 3,
 	}
 )
 
@@ -169,7 +172,7 @@ var File_envelope_proto protoreflect.FileDescriptor
 
 const file_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x0eenvelope.proto\x12\areadset\x1a\rmessage.proto\"\x91\x02\n" +
+	"\x0eenvelope.proto\x12\areadset\x1a\rmessage.proto\"\x9b\x02\n" +
 	"\bEnvelope\x12,\n" +
 	"\bmessages\x18\x01 \x03(\v2\x10.readset.MessageR\bmessages\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.readset.Envelope.KindR\x04kind\x12\x1a\n" +
@@ -177,11 +180,12 @@ const file_envelope_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x1b\n" +
 	"\tcan_relay\x18\x05 \x01(\bR\bcanRelay\x12 \n" +
 	"\vdestination\x18\x06 \x01(\tR\vdestination\x12\x16\n" +
-	"\x06source\x18\a \x01(\tR\x06source\"$\n" +
+	"\x06source\x18\a \x01(\tR\x06source\".\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04DATA\x10\x00\x12\b\n" +
 	"\x04PING\x10\x01\x12\b\n" +
-	"\x04PONG\x10\x02B*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"\x04PONG\x10\x02\x12\b\n" +
+	"\x04BUSY\x10\x03B*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_envelope_proto_rawDescOnce sync.Once

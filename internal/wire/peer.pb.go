@@ -769,6 +769,59 @@ func (x *SnapshotAck) GetIsRefused() bool {
 	return false
 }
 
+// LargeEntryNotice tells a peer that the sender will be silent while it works on a log entry.
+type LargeEntryNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ByteCount     uint32                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LargeEntryNotice) Reset() {
+	*x = LargeEntryNotice{}
+	mi := &file_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LargeEntryNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LargeEntryNotice) ProtoMessage() {}
+
+func (x *LargeEntryNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LargeEntryNotice.ProtoReflect.Descriptor instead.
+func (*LargeEntryNotice) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LargeEntryNotice) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *LargeEntryNotice) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -848,7 +901,11 @@ const file_peer_proto_rawDesc = "" +
 	"transferId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x03 \x01(\bR\tisRefusedB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"is_refused\x18\x03 \x01(\bR\tisRefused\"L\n" +
+	"\x10LargeEntryNotice\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\rR\tbyteCountB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -862,20 +919,21 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_peer_proto_goTypes = []any{
-	(*PeerBatch)(nil),     // 0: readset.PeerBatch
-	(*Boot)(nil),          // 1: readset.Boot
-	(*RaftMessage)(nil),   // 2: readset.RaftMessage
-	(*LogEntry)(nil),      // 3: readset.LogEntry
-	(*Probe)(nil),         // 4: readset.Probe
-	(*Leadership)(nil),    // 5: readset.Leadership
-	(*ProbeReply)(nil),    // 6: readset.ProbeReply
-	(*SnapshotChunk)(nil), // 7: readset.SnapshotChunk
-	(*SnapshotAck)(nil),   // 8: readset.SnapshotAck
-	(*Stamp)(nil),         // 9: readset.Stamp
-	(*Region)(nil),        // 10: readset.Region
-	(*Pair)(nil),          // 11: readset.Pair
+	(*PeerBatch)(nil),        // 0: readset.PeerBatch
+	(*Boot)(nil),             // 1: readset.Boot
+	(*RaftMessage)(nil),      // 2: readset.RaftMessage
+	(*LogEntry)(nil),         // 3: readset.LogEntry
+	(*Probe)(nil),            // 4: readset.Probe
+	(*Leadership)(nil),       // 5: readset.Leadership
+	(*ProbeReply)(nil),       // 6: readset.ProbeReply
+	(*SnapshotChunk)(nil),    // 7: readset.SnapshotChunk
+	(*SnapshotAck)(nil),      // 8: readset.SnapshotAck
+	(*LargeEntryNotice)(nil), // 9: readset.LargeEntryNotice
+	(*Stamp)(nil),            // 10: readset.Stamp
+	(*Region)(nil),           // 11: readset.Region
+	(*Pair)(nil),             // 12: readset.Pair
 }
 var file_peer_proto_depIdxs = []int32{
 	1,  // 0: readset.PeerBatch.boot:type_name -> readset.Boot
@@ -887,11 +945,11 @@ var file_peer_proto_depIdxs = []int32{
 	8,  // 6: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
 	3,  // 7: readset.RaftMessage.entries:type_name -> readset.LogEntry
 	5,  // 8: readset.Probe.claims:type_name -> readset.Leadership
-	9,  // 9: readset.Probe.stamp:type_name -> readset.Stamp
+	10, // 9: readset.Probe.stamp:type_name -> readset.Stamp
 	5,  // 10: readset.ProbeReply.accepted:type_name -> readset.Leadership
 	2,  // 11: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
-	10, // 12: readset.SnapshotChunk.region:type_name -> readset.Region
-	11, // 13: readset.SnapshotChunk.pairs:type_name -> readset.Pair
+	11, // 12: readset.SnapshotChunk.region:type_name -> readset.Region
+	12, // 13: readset.SnapshotChunk.pairs:type_name -> readset.Pair
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -911,7 +969,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -156,6 +156,9 @@ func (e *endpoint) Listen(handler func(from string, envelope *wire.Envelope)) {
 	e.network.endpoints[e.address] = e
 }
 
+// IsReceiving is false, since a simulated envelope arrives and is handled in an instant.
+func (*endpoint) IsReceiving(string) bool { return false }
+
 // Reset does nothing, since simulated links have no connection state.
 func (*endpoint) Reset(string) {}
 
