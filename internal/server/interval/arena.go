@@ -252,13 +252,14 @@ const segmentLength = 4096
 
 // segmentedArray is an array that grows without copying its elements.
 type segmentedArray[T any] struct {
-	segments []*[segmentLength]T
+	// segments holds slices, because the nil check of an array pointer would be a cache miss.
+	segments [][]T
 }
 
 // at returns the element at index, extending the array with zero values if necessary.
 func (s *segmentedArray[T]) at(index uint32) *T {
 	for int(index/segmentLength) >= len(s.segments) {
-		s.segments = append(s.segments, new([segmentLength]T))
+		s.segments = append(s.segments, make([]T, segmentLength))
 	}
 	return &s.segments[index/segmentLength][index%segmentLength]
 }
@@ -266,5 +267,5 @@ func (s *segmentedArray[T]) at(index uint32) *T {
 func (s *segmentedArray[T]) getLength() uint32 { return uint32(len(s.segments) * segmentLength) }
 
 func (s *segmentedArray[T]) getByteCount() int {
-	return len(s.segments) * int(unsafe.Sizeof(*s.segments[0]))
+	return int(s.getLength()) * int(unsafe.Sizeof(s.segments[0][0]))
 }
