@@ -189,7 +189,7 @@ func (c *chaos) inject(ctx context.Context, fault fault) (err error) {
 			return nil
 		}
 		i.window, i.startTime, window.AllowsLateUpdates = window, c.pool.GetTime(), fault.allowsLateUpdates
-		if fault.boundsResume {
+		if fault.failsServer {
 			window.ServerFailureTime = i.startTime
 		}
 		c.Logger.Info("inject", "fault", fault.name, "run_second", int(i.startTime.Seconds()))
@@ -255,7 +255,8 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 	if i.fault.boundsOutage {
 		report.requireAtMost(name+"mutation outage", result.MutationOutage, outageBound)
 	}
-	if i.fault.boundsResume {
+	// The time limit of P4 is suspended while a client resumes, whatever made it leave its server.
+	if !i.windows[i.whole.windowIndex].AllowsLateUpdates {
 		report.requireAtMost(name+"resume p99", result.Resume.P99, resumeBound)
 	}
 	if i.isolation != nil {

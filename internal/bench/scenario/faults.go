@@ -30,7 +30,7 @@ type fault struct {
 	// majority, or the cluster is overloaded.
 	allowsLateUpdates bool
 	boundsOutage      bool // mutations must be answered within outageBound
-	boundsResume      bool // a server fails, and its clients must be served by another within resumeBound
+	failsServer       bool // its clients must be served by another within resumeBound of the injection
 	cutsLinks         bool
 	isOperation       bool // changes the cluster for good or takes long, so it runs only when named
 }
@@ -55,11 +55,11 @@ var (
 var faults = []fault{
 	{name: "kill-storage", perform: kill(anyStorageNode), boundsOutage: true},
 	{name: "kill-oracle", perform: kill(oracleLeader), boundsOutage: true},
-	{name: "kill-server", perform: kill(busiestServer), boundsOutage: true, boundsResume: true},
+	{name: "kill-server", perform: kill(busiestServer), boundsOutage: true, failsServer: true},
 	{name: "kill-all", perform: (*injection).killAll, allowsLateUpdates: true},
 	{name: "pause-storage", perform: pause(anyStorageNode), boundsOutage: true},
 	{name: "pause-oracle", perform: pause(oracleLeader), boundsOutage: true},
-	{name: "pause-server", perform: pause(busiestServer), boundsOutage: true, boundsResume: true},
+	{name: "pause-server", perform: pause(busiestServer), boundsOutage: true, failsServer: true},
 	{name: "pause-all", perform: (*injection).pauseAll, allowsLateUpdates: true},
 	{name: "empty-disk", perform: (*injection).restartOnEmptyDisk, boundsOutage: true},
 	{name: "old-disk", perform: (*injection).restartOnOldDisk, boundsOutage: true},
@@ -67,7 +67,7 @@ var faults = []fault{
 	{name: "full-disk", perform: (*injection).failWrites, boundsOutage: true},
 	{name: "isolate-storage", perform: cutFromAll(anyStorageNode, bothWays), boundsOutage: true, cutsLinks: true},
 	{name: "isolate-oracle", perform: cutFromAll(oracleLeader, bothWays), boundsOutage: true, cutsLinks: true},
-	{name: "isolate-server", perform: cutFromAll(busiestServer, bothWays), boundsOutage: true, boundsResume: true, cutsLinks: true},
+	{name: "isolate-server", perform: cutFromAll(busiestServer, bothWays), boundsOutage: true, failsServer: true, cutsLinks: true},
 	{name: "drop-inbound", perform: cutFromAll(oracleLeader, inbound), boundsOutage: true, cutsLinks: true},
 	{name: "drop-outbound", perform: cutFromAll(anyStorageNode, outbound), boundsOutage: true, cutsLinks: true},
 	{name: "cut-storage-pair", perform: cutPair(oracleLeader, anyStorageNode), boundsOutage: true, cutsLinks: true},
@@ -103,7 +103,7 @@ func findFault(name string) fault {
 }
 
 func (i *injection) hold(ctx context.Context) error {
-	if i.fault.boundsResume {
+	if i.fault.failsServer {
 		// Clients that merely outwait the fault must not meet the bound.
 		return sleep(ctx, max(i.options.Hold, 2*resumeBound))
 	}
