@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"sync"
 	"time"
@@ -81,25 +82,14 @@ func runLargeTransaction(t *trial) error {
 		return err
 	}
 	defer s.Close()
-	done, bystanderFailure := make(chan struct{}), make(chan error, 1)
 	var longestDelay time.Duration
-	go func() {
-		var err error
-		for amount, ticks := 2, time.Tick(10*time.Millisecond); err == nil; amount++ {
-			select {
-			case <-done:
-				bystanderFailure <- nil
-				return
-			case <-ticks:
-			}
-			startTime := time.Now()
-			var value json.RawMessage
-			if value, err = t.pushChange(s, "increment", other, amount); err == nil {
-				longestDelay, err = max(longestDelay, time.Since(startTime)), checkSum(value, amount)
-			}
-		}
-		bystanderFailure <- fmt.Errorf("bystander: %w", err)
-	}()
+	stopBystander := startLoop(1, func(_, index int) error {
+		time.Sleep(10 * time.Millisecond)
+		startTime := time.Now()
+		value, err := t.pushChange(s, "increment", other, index+2)
+		longestDelay = max(longestDelay, time.Since(startTime))
+		return cmp.Or(err, checkSum(value, index+2))
+	})
 	count := t.rows.Count
 	err = t.measureMutation("insert", t.rows, count, count)
 	if err == nil {
@@ -108,8 +98,7 @@ func runLargeTransaction(t *trial) error {
 	if err == nil {
 		err = t.measureMutation("remove", t.rows, count, 0)
 	}
-	close(done)
-	err = errors.Join(err, <-bystanderFailure)
+	err = errors.Join(err, stopBystander())
 	t.measurements = append(t.measurements, Measurement{Step: "slowest push of a bystander", Size: count, Ms: 1000 * longestDelay.Seconds()})
 	return err
 }
@@ -134,14 +123,27 @@ func runRandomKeys(t *trial) error {
 	return t.measureMutation("insert", t.rows, t.rows.Count, t.rows.Count)
 }
 
-// runContendedRow increments one row from all servers at once.
+// runContendedRow increments one row from all servers at once: first alone, then beside enough other
+// commits to make the storage nodes work in batches.
 func runContendedRow(t *trial) error {
-	row := t.rows.slice(0, 1)
-	if err := t.load(row); err != nil {
+	const otherCount = 200
+	if err := t.load(t.rows.slice(0, 2+otherCount)); err != nil {
 		return err
 	}
+	if err := t.measureIncrements("increment", t.rows.slice(0, 1)); err != nil {
+		return err
+	}
+	stopOthers := startLoop(otherCount, func(worker, index int) error {
+		time.Sleep(rand.N(100 * time.Millisecond))
+		_, err := t.mutate("increment", t.rows.slice(2+worker, 1), index+2)
+		return err
+	})
+	return errors.Join(t.measureIncrements("increment under load", t.rows.slice(1, 1)), stopOthers())
+}
+
+func (t *trial) measureIncrements(step string, row items) error {
 	var replies sync.Map
-	if err := t.repeat("increment", t.rows.Count, t.rows.Count, func(index int) error {
+	if err := t.repeat(step, t.rows.Count, t.rows.Count, func(index int) error {
 		result, err := t.servers[index%len(t.servers)].Mutate(t.ctx, t.language+":increment", row)
 		if err != nil {
 			return err

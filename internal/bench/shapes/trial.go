@@ -64,6 +64,26 @@ func (t *trial) repeat(step string, operationCount, concurrency int, operation f
 	})
 }
 
+// startLoop calls operation with rising indexes on each of workerCount goroutines, until stop.
+func startLoop(workerCount int, operation func(worker, index int) error) (stop func() error) {
+	var group errgroup.Group
+	var isStopped atomic.Bool
+	for worker := range workerCount {
+		group.Go(func() error {
+			for index := 0; !isStopped.Load(); index++ {
+				if err := operation(worker, index); err != nil {
+					return fmt.Errorf("background load: %w", err)
+				}
+			}
+			return nil
+		})
+	}
+	return func() error {
+		isStopped.Store(true)
+		return group.Wait()
+	}
+}
+
 // checkSum requires that value is expectedSum, or rows whose amounts have that sum.
 func checkSum(value json.RawMessage, expectedSum int) error {
 	var sum int
