@@ -17,6 +17,7 @@ import (
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/process"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/cache"
@@ -105,7 +106,8 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	})
 	s.jobs = job.NewRunner(job.Config{Watcher: watcher, Transactor: transactor, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger})
 	s.scheduler = scheduler.New(scheduler.Config{
-		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Registerer: metrics, Logger: config.Logger,
+		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, GetCPUTime: process.GetCPUTime,
+		Registerer: metrics, Logger: config.Logger,
 	})
 	s.gateway = gateway.New(gateway.Config{
 		Scheduler:         s.scheduler,

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -17,18 +16,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/process"
 	"github.com/readset/readset/internal/protocol"
 )
 
 // The sockets of these benchmarks are never read, so the process's CPU time is the server's. Run
 // them with -benchtime 50x: more rounds would fill the receive buffers.
 const benchmarkSocketCount = 5000
-
-func getProcessCPUTime(b *testing.B) time.Duration {
-	var resources syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &resources))
-	return time.Duration(resources.Utime.Nano() + resources.Stime.Nano())
-}
 
 func getLiveBytes() float64 {
 	runtime.GC()
@@ -51,7 +45,7 @@ func BenchmarkSocketWrite(b *testing.B) {
 		require.NoError(b, err)
 		b.Cleanup(func() { _, _ = peer.Close(), sockets[index].Close() })
 	}
-	frame, startCPUTime := make([]byte, 80), getProcessCPUTime(b)
+	frame, startCPUTime := make([]byte, 80), process.GetCPUTime()
 	for b.Loop() {
 		for _, socket := range sockets {
 			if _, err := socket.Write(frame); err != nil {
@@ -59,7 +53,7 @@ func BenchmarkSocketWrite(b *testing.B) {
 			}
 		}
 	}
-	b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N*len(sockets)), "cpu-ns/push")
+	b.ReportMetric(float64(process.GetCPUTime()-startCPUTime)/float64(b.N*len(sockets)), "cpu-ns/push")
 }
 
 // BenchmarkHerd changes one value that every subscription shares. Subscriptions are opened in
@@ -88,7 +82,7 @@ func BenchmarkHerd(b *testing.B) {
 				sockets[index%len(sockets)].send(formatSubscribe(index+1, "keys:get", "a"))
 			}
 			waitUntil(b, func() bool { return int(testutil.ToFloat64(s.metrics.fullUpdates)) == pushCount })
-			startWriteCount, startCPUTime := testutil.ToFloat64(s.metrics.writes), getProcessCPUTime(b)
+			startWriteCount, startCPUTime := testutil.ToFloat64(s.metrics.writes), process.GetCPUTime()
 			b.ReportAllocs()
 			for round := 1; b.Loop(); round++ {
 				s.write("a", formatLongValue(strconv.Itoa(round)))
@@ -99,7 +93,7 @@ func BenchmarkHerd(b *testing.B) {
 				time.Sleep(20 * time.Millisecond)
 				b.StartTimer()
 			}
-			b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N*pushCount), "cpu-ns/push")
+			b.ReportMetric(float64(process.GetCPUTime()-startCPUTime)/float64(b.N*pushCount), "cpu-ns/push")
 			b.ReportMetric((testutil.ToFloat64(s.metrics.writes)-startWriteCount)/float64(b.N*pushCount), "writes/push")
 		})
 	}
@@ -141,7 +135,7 @@ func BenchmarkDecodeRequest(b *testing.B) {
 func BenchmarkRefusal(b *testing.B) {
 	socket := startServer(b, newStore(), func(g *Gateway) { g.limits.quotas.server[resourceSubscriptions] = 0 }).dial()
 	lines := slices.Repeat([]string{formatSubscribe(1, "keys:get", "a")}, 6)
-	startCPUTime := getProcessCPUTime(b)
+	startCPUTime := process.GetCPUTime()
 	for b.Loop() {
 		socket.send(lines...)
 		for remainingCount := len(lines); remainingCount > 0; {
@@ -150,7 +144,7 @@ func BenchmarkRefusal(b *testing.B) {
 			remainingCount -= bytes.Count(message, []byte(`"ended"`))
 		}
 	}
-	b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N*len(lines)), "cpu-ns/refusal")
+	b.ReportMetric(float64(process.GetCPUTime()-startCPUTime)/float64(b.N*len(lines)), "cpu-ns/refusal")
 }
 
 // BenchmarkClosedLoop has callers that each wait for a reply before they send again. Its CPU time
@@ -160,7 +154,7 @@ func BenchmarkClosedLoop(b *testing.B) {
 		b.Run(fmt.Sprintf("callers=%d", callerCount), func(b *testing.B) {
 			s := startServer(b, newStore())
 			var callers sync.WaitGroup
-			startCPUTime := getProcessCPUTime(b)
+			startCPUTime := process.GetCPUTime()
 			for index := range callerCount {
 				socket := s.dial()
 				callers.Go(func() {
@@ -171,7 +165,7 @@ func BenchmarkClosedLoop(b *testing.B) {
 				})
 			}
 			callers.Wait()
-			b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(process.GetCPUTime()-startCPUTime)/float64(b.N), "cpu-ns/op")
 		})
 	}
 }

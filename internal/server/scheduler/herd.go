@@ -60,7 +60,8 @@ func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 	if h.deferred = append(h.deferred, herdChange{marked, slices.Clone(ids)}); len(h.deferred) > 1 {
 		return
 	}
-	if delay := h.nextPassTime - s.host.Now(); delay > 0 {
+	// The writes to a herd that misses its deadline coalesce in its queue, and a delay would add to that.
+	if delay := h.nextPassTime - s.host.Now(); delay > 0 && s.bulkPool.getAge(&h.cause) < bulkDeadline {
 		s.host.AfterFunc(delay, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

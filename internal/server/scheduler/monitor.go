@@ -39,7 +39,8 @@ func (s *Scheduler) probeOracle() {
 
 // monitorQueues measures the load, advances s.recent, and takes over the queries that stay parked,
 // so that a stalled region adds no work to each feed update.
-func (s *Scheduler) monitorQueues() {
+func (s *Scheduler) monitorQueues(getCPUTime func() time.Duration, workerCount int) {
+	tuner := slotTuner{pool: s.bulkPool, maxSlotCount: workerCount}
 	var longParked []*query
 	var candidate kv.Stamp
 	var candidateTime time.Duration
@@ -50,6 +51,9 @@ func (s *Scheduler) monitorQueues() {
 		s.load.Store(measured)
 		s.background.adjustLimit()
 		now, newest := s.host.Now(), s.store.GetNewestStamp()
+		if getCPUTime != nil {
+			tuner.adjustSlots(now, getCPUTime())
+		}
 		s.observeCatalog(newest)
 		if s.cache.GetFrontier().GetMinimum() >= candidate.Timestamp || now-candidateTime >= recentStampDelay {
 			s.recent.Store(new(candidate))

@@ -67,12 +67,12 @@ type queuedJob struct {
 type pool struct {
 	host            host.Host
 	cache           *cache.Cache
-	slotCount       int
 	maxOverrunCount int
 	isBulk          bool
 	background      *backgroundLimiter
 
 	mutex                      sync.Mutex
+	slotCount                  int          // see slotTuner
 	rotation                   fifo[*cause] // those with jobs
 	suspended                  []*cause     // have jobs too
 	jobCount                   int          // of the causes in rotation
@@ -230,7 +230,7 @@ func (p *pool) takeJob(w *worker) (next job, isClosed bool) {
 	}
 	var reason *cause
 	// A worker of bulk work stops once half of them would do.
-	if hasSlot && (!p.isBulk || p.needsMoreThan(len(p.active)/2, now)) {
+	if hasSlot && (!p.isBulk || len(p.active) <= p.slotCount && p.needsMoreThan(len(p.active)/2, now)) {
 		reason = p.chooseCause(now)
 	}
 	if reason == nil {
@@ -319,6 +319,14 @@ func (p *pool) measureLoad(measured *load, admissionCause *cause) {
 			measured.pushDelay = max(measured.pushDelay, waiting.getAge(now))
 		}
 	}
+}
+
+// getAge returns how long the oldest job of reason has waited.
+func (p *pool) getAge(reason *cause) time.Duration {
+	now := p.host.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return reason.getAge(now)
 }
 
 func (c *cause) getAge(now time.Duration) time.Duration {

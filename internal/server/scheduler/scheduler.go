@@ -38,8 +38,10 @@ type Config struct {
 	Catalog function.Catalog
 	// WorkerCount is the number of concurrent runs; 0 selects one from GOMAXPROCS.
 	WorkerCount int
-	Registerer  prometheus.Registerer
-	Logger      *slog.Logger
+	// GetCPUTime returns the processor time of the process. If it is nil, every worker is taken to get a processor.
+	GetCPUTime func() time.Duration
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
 }
 
 // Scheduler is safe for concurrent use.
@@ -115,7 +117,7 @@ func New(config Config) *Scheduler {
 	s.metrics = newMetrics(config.Registerer, s)
 	s.cache.SetListener(&feedListener{Scheduler: s})
 	s.host.Go(s.serveStampRequests)
-	s.host.Go(s.monitorQueues)
+	s.host.Go(func() { s.monitorQueues(config.GetCPUTime, workerCount) })
 	s.host.Go(s.probeOracle)
 	s.host.Go(s.monitorStaleness)
 	return s
