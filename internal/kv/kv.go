@@ -4,6 +4,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 )
 
@@ -77,6 +78,17 @@ func (s Span) String() string {
 // GetSuccessor returns the smallest key greater than key.
 func GetSuccessor(key []byte) []byte {
 	return append(key[:len(key):len(key)], 0)
+}
+
+// GetKeyHead returns the first 8 bytes of key, padded with zeros. Keys with different heads are in the
+// order of their heads.
+func GetKeyHead(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
 }
 
 // GetPrefixEnd returns the smallest key greater than every key that starts with prefix.

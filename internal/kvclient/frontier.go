@@ -2,7 +2,6 @@ package kvclient
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/readset/readset/internal/kv"
@@ -36,18 +35,9 @@ type frontier struct {
 	heldKeys      keyFilter
 }
 
-func getKeyPrefix(key []byte) uint64 {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
-	}
-	var padded [8]byte
-	copy(padded[:], key)
-	return binary.BigEndian.Uint64(padded[:])
-}
-
 // findSegment returns the index of the segment that contains key, or of the nearest one.
 func (f *frontier) findSegment(key []byte) int {
-	prefix := getKeyPrefix(key)
+	prefix := kv.GetKeyHead(key)
 	low, high := 0, len(f.segments) // the answer is in [low, high)
 	for high-low > 1 {
 		middle := int(uint(low+high) >> 1)

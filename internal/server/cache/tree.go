@@ -2,10 +2,10 @@ package cache
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"sort"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/memory"
 )
 
@@ -33,16 +33,6 @@ type item struct {
 	child   *node
 }
 
-// loadHead returns the first 8 bytes of suffix, padded with zeros.
-func loadHead(suffix []byte) uint64 {
-	if len(suffix) >= 8 {
-		return binary.BigEndian.Uint64(suffix)
-	}
-	var padded [8]byte
-	copy(padded[:], suffix)
-	return binary.BigEndian.Uint64(padded[:])
-}
-
 // countBelow returns the number of items whose key is below key, or equal to it if isInclusive.
 func (n *node) countBelow(key []byte, isInclusive bool) int {
 	prefix := n.prefix[:n.prefixLength]
@@ -52,7 +42,7 @@ func (n *node) countBelow(key []byte, isInclusive bool) int {
 	case 1:
 		return int(n.count)
 	}
-	head, lowerCount, equalCount := loadHead(key[len(prefix):]), 0, 0
+	head, lowerCount, equalCount := kv.GetKeyHead(key[len(prefix):]), 0, 0
 	for _, other := range n.heads[:n.count] {
 		if other < head {
 			lowerCount++
@@ -109,7 +99,7 @@ func (n *node) setItems(items []item) item {
 	n.count, n.prefixLength = int32(copy(n.items[:], items)), int32(copy(n.prefix[:], first[:length]))
 	clear(n.items[n.count:])
 	for index := range items {
-		n.heads[index] = loadHead(items[index].key[length:])
+		n.heads[index] = kv.GetKeyHead(items[index].key[length:])
 	}
 	return item{key: first, child: n}
 }
