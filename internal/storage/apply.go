@@ -90,6 +90,7 @@ func (r *replica) applyMembership(entry *raftpb.Entry) {
 	disk.Check(proto.Unmarshal(entry.Data, change))
 	disk.Decode(keys.GetLogEntry(r.regionID, entry.GetIndex()), change.Context, next)
 	if r.state.ApplyMembership(next) {
+		r.membershipTime = r.node.now
 		r.updateMembers()
 		r.raft.ApplyConfChange(change)
 		r.observeRaft()

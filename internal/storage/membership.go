@@ -19,6 +19,11 @@ const (
 	// maxPromotionLag is how many entries a learner may be behind when it becomes a voter.
 	maxPromotionLag = 256
 	maxVoterCount   = 7
+	// Each change of membership stalls the region's frontier for a catch-up, and a new replica has no
+	// history from before its snapshot. If it led at once, every server would have to reset the region. So a
+	// region with a commit within recentCommitAge keeps its leader for handoverDelay.
+	handoverDelay   = 500 * time.Millisecond
+	recentCommitAge = 2 * time.Second
 )
 
 // operation is the membership that a region is moving to. Each step changes one replica, and a new
@@ -93,6 +98,9 @@ func (l *leader) advanceOperation() {
 		if len(l.members) == len(op.VoterStoreIds) {
 			l.endOperation()
 		}
+		return
+	}
+	if l.node.now < l.membershipTime+handoverDelay && l.state.Applied.MaxCommitTimestamp > l.node.getTimestampBefore(recentCommitAge) {
 		return
 	}
 	successor := l.transferLeadership(func(m *member) bool { return m.StoreId == op.LeaderStoreId || op.LeaderStoreId == 0 && isTarget(m) })

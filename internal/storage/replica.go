@@ -64,6 +64,7 @@ type replica struct {
 	isDestroyed           bool
 	needsAudit            bool          // it may have been removed
 	electionTime          time.Duration // when it last became the leader
+	membershipTime        time.Duration // when it last applied a change of membership
 	pinnedUntil           time.Duration
 }
 
