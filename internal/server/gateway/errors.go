@@ -52,10 +52,14 @@ func encodeJSON(value any) []byte {
 
 // appendBody appends the HTTP form of response, which has no type, id or home.
 func appendBody(buffer []byte, response *protocol.Response) []byte {
-	if response.Value == nil {
+	switch {
+	case response.Type == protocol.TypeDelta:
+		buffer = append(append(buffer, `{"splices":`...), response.Splices...)
+	case response.Value != nil:
+		buffer = append(append(buffer, `{"value":`...), response.Value...)
+	default:
 		return append(buffer, encodeJSON(protocol.Response{Timestamp: response.Timestamp, IsEnded: response.IsEnded, Error: response.Error})...)
 	}
-	buffer = append(append(buffer, `{"value":`...), response.Value...)
 	return append(strconv.AppendUint(append(buffer, `,"timestamp":`...), response.Timestamp, 10), '}')
 }
 

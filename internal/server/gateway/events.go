@@ -23,6 +23,7 @@ type eventStream struct {
 	gateway   *Gateway
 	principal auth.Principal
 	changed   chan struct{}
+	hasDeltas bool
 
 	mutex        sync.Mutex
 	subscription *subscription
@@ -48,7 +49,7 @@ func (e *eventStream) end(s *subscription, failure *function.Error) {
 }
 
 func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
-	s, failure := parseEventsRequest(request)
+	s, hasDeltas, failure := parseEventsRequest(request)
 	if failure != nil {
 		WriteError(writer, failure, principal.IsAdmin)
 		return
@@ -60,7 +61,7 @@ func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request,
 		return
 	}
 	defer g.limits.release(&holder, amount)
-	stream := &eventStream{gateway: g, principal: principal, changed: make(chan struct{}, 1), subscription: s}
+	stream := &eventStream{gateway: g, principal: principal, changed: make(chan struct{}, 1), hasDeltas: hasDeltas, subscription: s}
 	s.rebind(stream, principal)
 	s.binding.start(g.config.Scheduler, principal)
 	defer func() {
@@ -70,28 +71,32 @@ func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request,
 	stream.writeEvents(writer, request)
 }
 
-func parseEventsRequest(request *http.Request) (*subscription, *function.Error) {
+func parseEventsRequest(request *http.Request) (s *subscription, hasDeltas bool, failure *function.Error) {
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
-		return nil, newInvalidRequest("the query string is malformed: %.100v", err)
+		return nil, false, newInvalidRequest("the query string is malformed: %.100v", err)
 	}
 	for name := range parameters {
-		if name != "function" && name != "args" {
-			return nil, newInvalidRequest("the request has an unknown parameter %.40q", name)
+		if name != "function" && name != "args" && name != "deltas" {
+			return nil, false, newInvalidRequest("the request has an unknown parameter %.40q", name)
 		}
+	}
+	if hasDeltas = parameters.Has("deltas"); hasDeltas && parameters.Get("deltas") != "true" {
+		return nil, false, newInvalidRequest(`deltas must be "true" or absent, got %.40q`, parameters.Get("deltas"))
 	}
 	call := protocol.Call{Function: parameters.Get("function")}
 	if arguments := parameters.Get("args"); arguments != "" {
 		var compact bytes.Buffer
 		if err := json.Compact(&compact, []byte(arguments)); err != nil {
-			return nil, newInvalidRequest("args is not valid JSON: %v", err)
+			return nil, false, newInvalidRequest("args is not valid JSON: %v", err)
 		}
 		call.Arguments = compact.Bytes()
 	}
 	if failure := normalizeCall(&call); failure != nil {
-		return nil, failure
+		return nil, false, failure
 	}
-	return newSubscription(&protocol.Request{Call: call, Resume: parseResumeToken(request.Header.Get("Last-Event-ID"), call)})
+	s, failure = newSubscription(&protocol.Request{Call: call, Resume: parseResumeToken(request.Header.Get("Last-Event-ID"), call)})
+	return s, hasDeltas, failure
 }
 
 // formatResumeToken returns "timestamp.hash.checksum". The checksum also covers call, so it detects
@@ -176,7 +181,7 @@ func (e *eventStream) appendUpdates(events []byte) ([]byte, *function.Error) {
 	defer e.mutex.Unlock()
 	s := e.subscription
 	var response protocol.Response
-	for e.finalFailure == nil && s.takeUpdate(&response, false, e.principal.IsAdmin) {
+	for e.finalFailure == nil && s.takeUpdate(&response, e.hasDeltas, e.principal.IsAdmin) {
 		if response.Type != protocol.TypeStale && s.sentLabel != 0 {
 			resume := protocol.Resume{Timestamp: s.sentLabel}
 			if s.sent != nil {

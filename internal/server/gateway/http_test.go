@@ -54,6 +54,7 @@ func TestHTTPErrors(t *testing.T) {
 		{"GET", "/v1/subscribe", ``, 400, "function is required"},
 		{"GET", "/v1/subscribe?function=keys:missing", ``, 404, "keys:missing"},
 		{"GET", "/v1/subscribe?function=keys:get&args=x", ``, 400, "args is not valid JSON"},
+		{"GET", "/v1/subscribe?function=keys:get&deltas=1", ``, 400, `deltas must be "true"`},
 		{"GET", "/v1/subscribe?function=keys:get&arguments=1", ``, 400, `unknown parameter "arguments"`},
 		{"GET", "/v2/query", ``, 404, "no endpoint"},
 	} {
@@ -108,7 +109,10 @@ type event struct {
 
 // openEvents returns a function that reads the next event, or a zero event at the stream's end.
 func (s *testServer) openEvents(key string, headers ...string) (readEvent func() event) {
-	path := "/v1/subscribe?function=keys:get&args=" + url.QueryEscape(string(encodeJSON(keyArguments{key})))
+	return s.openEventsAt("/v1/subscribe?function=keys:get&args="+url.QueryEscape(string(encodeJSON(keyArguments{key}))), headers...)
+}
+
+func (s *testServer) openEventsAt(path string, headers ...string) (readEvent func() event) {
 	response, err := (&http.Client{Timeout: testTimeout}).Do(s.newRequest(http.MethodGet, path, "", headers...))
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = response.Body.Close() })
@@ -157,6 +161,20 @@ func TestEventsAndTheirResumeTokens(t *testing.T) {
 	}
 	s.write("b", formatLongValue("2"))
 	require.Equal(t, protocol.TypeResult, other.openEvents("b", "Last-Event-ID", last.id)().Type, "the token of another query")
+}
+
+func TestEventsCarryDeltasOnRequest(t *testing.T) {
+	s := startServer(t, newStore())
+	s.write("a", formatLongValue("1"))
+	readEvent := s.openEventsAt("/v1/subscribe?function=keys:get&deltas=true&args=" + url.QueryEscape(string(encodeJSON(keyArguments{"a"}))))
+	first := readEvent()
+	s.write("a", formatLongValue("2"))
+	delta := readEvent()
+	require.Equal(t, protocol.TypeDelta, delta.Type)
+	value, err := protocol.ApplyDelta(nil, first.Value, delta.Splices)
+	require.NoError(t, err)
+	require.Equal(t, formatLongValue("2"), string(value))
+	require.Equal(t, protocol.TypeUnchanged, s.openEvents("a", "Last-Event-ID", delta.id)().Type)
 }
 
 func TestExpiredTokenEndsEvents(t *testing.T) {
