@@ -61,7 +61,7 @@ A filter on fixed-length key prefixes was rejected by arithmetic: about half of 
 
 ## Shapes that the benchmark lacks
 
-`BenchmarkShapes` uses a WebSocket and three storage nodes. One run each, in ms:
+`BenchmarkShapes`, since replaced by `readset-bench shapes`, used a WebSocket and three storage nodes. One run each, in ms:
 
 | Shape | Before | After | Change |
 |---|---|---|---|
@@ -76,7 +76,7 @@ A filter on fixed-length key prefixes was rejected by arithmetic: about half of 
 Each insert reads its key to see that it is absent, which was one round trip each. At the 2-3 ms between separate machines,
 10,000 would have exceeded a mutation's timeout. After eight single misses a run now reads a range from the missed key. The
 range doubles while it is used, and attempts become exponentially rarer while it is not. Random keys in a large table still
-cost a round trip each.
+cost a round trip each then; [shapes.md](shapes.md) has the fix.
 
 Read-ahead exposed a quadratic cost: some inserts now took 2.1 s, and the storage link went down meanwhile. The transport was
 the first suspect, wrongly. For each of 10,000 writes into one cached range, the cache asked for the range's frontier, which

@@ -82,4 +82,4 @@ own 10 s timeout, which pointed at the client instead. A commit of 100,000 rows 
 link's timeout, the feed then restarts while the locks are held, and the frontier is split at every locked key. Merging
 those segments visited all earlier keys for each one. `BenchmarkRestartUnderLargeHold` in `internal/kvclient` shows it:
 25 ms for 1,000 keys and 2.0 s for 10,000, against 2 ms and 19 ms after the fix (4f44dfe). The cause is inferred from that
-match, not from a profile of the stall. Such a commit still makes the link flap.
+match, not from a profile of the stall. Such a commit still made the link flap; see [shapes.md](shapes.md).

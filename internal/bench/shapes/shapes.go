@@ -30,6 +30,7 @@ var allShapes = []shape{
 	{name: "contended-row", usualSize: maxConcurrency / 10, run: runContendedRow},
 	{name: "subscription-churn", usualSize: 1000, run: runSubscriptionChurn},
 	{name: "small-cache", usualSize: 10_000, run: runSmallCache, serverCacheSize: "1MiB"},
+	{name: "uncached-scan", usualSize: 5000, run: makeReadShape("sumIndex"), serverCacheSize: "1MiB"},
 	{name: "small-block-cache", usualSize: 20_000, run: runRandomReads, serverCacheSize: "1MiB", blockCacheSize: "1MiB"},
 	{name: "queue", usualSize: 10_000, run: runQueue},
 }

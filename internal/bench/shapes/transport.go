@@ -16,6 +16,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/protocol"
 )
 
 // transport calls the functions of one server. It retries what the server says may be retried.
@@ -104,6 +105,7 @@ type httpTransport struct {
 // httpReply is the body of a response, or the data of an event.
 type httpReply struct {
 	Value     json.RawMessage `json:"value"`
+	Splices   json.RawMessage `json:"splices"`
 	Timestamp uint64          `json:"timestamp"`
 	Error     *struct {
 		Message      string `json:"message"`
@@ -157,7 +159,8 @@ func (t httpTransport) send(ctx context.Context, method, path string, body []byt
 type eventStream struct {
 	response *http.Response
 	reader   *bufio.Reader
-	last     httpReply
+	value    json.RawMessage
+	label    uint64
 }
 
 func (t httpTransport) subscribe(ctx context.Context, functionName string, arguments any) (subscription, error) {
@@ -165,7 +168,7 @@ func (t httpTransport) subscribe(ctx context.Context, functionName string, argum
 	if err != nil {
 		return nil, err
 	}
-	parameters := url.Values{"function": {functionName}, "args": {string(encoded)}}
+	parameters := url.Values{"function": {functionName}, "args": {string(encoded)}, "deltas": {"true"}}
 	response, err := t.send(ctx, http.MethodGet, "/v1/subscribe?"+parameters.Encode(), nil) //nolint:bodyclose // closed by Close
 	if err != nil {
 		return nil, err
@@ -182,21 +185,28 @@ func (s *eventStream) Close() { _ = s.response.Body.Close() }
 
 // waitForResult ends with the context of subscribe.
 func (s *eventStream) waitForResult(_ context.Context, timestamp uint64) (json.RawMessage, error) {
-	for s.last.Timestamp < timestamp {
+	for s.label < timestamp {
 		line, err := s.reader.ReadBytes('\n')
 		if data, isData := bytes.CutPrefix(line, []byte("data:")); err == nil && isData {
-			previous := s.last.Value
-			s.last.Value = nil // or its memory would be reused
-			if err = json.Unmarshal(data, &s.last); s.last.Value == nil {
-				s.last.Value = previous
-			}
+			err = s.applyEvent(data)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if s.last.Error != nil {
-			return nil, fmt.Errorf("error event: %s", s.last.Error.Message)
-		}
 	}
-	return s.last.Value, nil
+	return s.value, nil
+}
+
+func (s *eventStream) applyEvent(data []byte) (err error) {
+	var event httpReply
+	switch err = json.Unmarshal(data, &event); {
+	case event.Error != nil:
+		err = fmt.Errorf("error event: %s", event.Error.Message)
+	case event.Splices != nil:
+		s.value, err = protocol.ApplyDelta(nil, s.value, event.Splices)
+	case event.Value != nil:
+		s.value = event.Value
+	}
+	s.label = max(s.label, event.Timestamp)
+	return err
 }

@@ -1,7 +1,13 @@
 import { defineSchema, defineTable, v } from "readset/server";
 
 const schema = defineSchema({
-  typescriptItems: defineTable({ id: v.string(), group: v.string(), rank: v.number(), amount: v.number(), text: v.string() })
+  typescriptItems: defineTable({
+    id: v.string(),
+    group: v.string(),
+    rank: v.number(),
+    amount: v.number(),
+    text: v.string(),
+  })
     .primaryKey(["id"])
     .index("by_rank", ["group", "rank"]),
 });
