@@ -93,4 +93,4 @@ goroutine now has its own lock, and the scan releases the cache's after each sha
 ## Not done
 
 - Misses are batched within a run and shared between runs, but different runs' misses are separate requests.
-- A feed reset still scans every point and every read set, while all frontiers wait.
+- A feed reset still scans every point and every read set, now in the background (`rerun-cost.md`).

@@ -58,12 +58,19 @@ The number of overruns that give up their slot was limited to the number of slot
 as expensive could use that up, and the next ones then held every slot for their whole timeout. A job that has run for 50 ms now
 has 16 times the allowance.
 
-Another worker starts when four jobs per active one are queued. Starting one only at 3 ms of measured backlog was tried, to save
+Another worker started when four jobs per active one were queued. Starting one only at 3 ms of measured backlog was tried, to save
 wake-ups. At scale 0.02, servers used 1.62, 1.73, 1.44 cores against 1.62, 1.64, 1.57, and claim-to-board p99 was 132, 92, 104 ms
-against 81, 82, 81, at load averages near 100. It was not kept.
+against 81, 82, 81, at load averages near 100. It was not kept then, and is now (`rerun-cost.md`).
 
 Workers leave an eighth of the processors idle, since the Go runtime polls the network only every 10 ms while all are busy. Its
 gain was not measured.
+
+## Repeated writes to a large herd
+
+Ten writes a second to a row that 16,667 queries on a server have read ask for more processor time than it has, and the passes ran
+back to back. A herd of 4,096 queries or more now starts a pass at most once in 40 us per query, up to 500 ms. Its queries are marked
+at once, so none is relabeled past the write; only their scheduling waits. With two such servers on six cores, and together with a
+lower number of workers, bystander p99 went from 367 to 180 ms and the last delivery from 1,011 to 845 ms, in one run each.
 
 ## Groups
 
