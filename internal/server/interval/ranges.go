@@ -243,7 +243,7 @@ func (t *rangeTree) remove(updates []rangeUpdate) {
 	for index := range updates {
 		update := &updates[index]
 		child := update.parent.getSubtree(update.position)
-		if update.record != child.first && update.record != child.farthest && update.leaf.length > maxMergedLength/2 {
+		if update.record != child.first && update.record != child.farthest && update.leaf.length > minLength {
 			update.leaf.removeRange(update)
 		} else {
 			deferred = append(deferred, *update)

@@ -10,11 +10,12 @@ import (
 // This file has the updates of a rangeTree that change inner nodes: those that split or merge
 // nodes, or change the first or the farthest range of a leaf.
 
-// maxMergedLength leaves a merged node room to grow before it splits again.
-const maxMergedLength = nodeCapacity * 3 / 4
-
-// minSplitLength is the least that a split leaves in either half.
-const minSplitLength = nodeCapacity * 3 / 8
+const (
+	// A node of at most minLength entries is merged with a neighbor, if they have at most
+	// maxMergedLength together. A split leaves at least minLength in each half.
+	minLength       = nodeCapacity * 3 / 8
+	maxMergedLength = nodeCapacity * 15 / 16
+)
 
 func (t *rangeTree) insertFromRoot(update *rangeUpdate) {
 	if t.root == 0 {
@@ -88,12 +89,15 @@ func (t *rangeTree) removeBelow(node address, height int, update *rangeUpdate) {
 		return
 	}
 	t.replaceSubtree(n, position, t.summarizeRemoval(n.getSubtree(position), height-1, update.record))
-	if n.length == 1 || length > maxMergedLength/2 {
+	if n.length == 1 || length > minLength {
 		return
 	}
-	position = max(position-1, 0)
+	getLength := func(position int) uint32 { return t.nodes.getHeader(n.children[position]).length }
+	if position == int(n.length)-1 || position > 0 && getLength(position-1) < getLength(position+1) {
+		position--
+	}
 	lower, upper := n.children[position], n.children[position+1]
-	if length = t.nodes.getHeader(lower).length + t.nodes.getHeader(upper).length; length <= maxMergedLength {
+	if length = getLength(position) + getLength(position+1); length <= maxMergedLength {
 		if height > 1 || !t.mergeByHeads(t.nodes.getLeaf(lower), t.nodes.getLeaf(upper)) {
 			t.redistribute(lower, upper, height-1, int(length))
 		}
@@ -117,7 +121,7 @@ func (t *rangeTree) splitByHeads(lower, upper *leafNode) bool {
 	}
 	slices.Sort(heads[:])
 	lowerLength := 0
-	for length := minSplitLength; length <= nodeCapacity-minSplitLength; length++ {
+	for length := minLength; length <= nodeCapacity-minLength; length++ {
 		if heads[length-1] != heads[length] && (lowerLength == 0 || length+lowerLength < nodeCapacity) {
 			lowerLength = length // the closest to the middle so far
 		}
