@@ -91,6 +91,8 @@ mutation outage of 4.8 s. The push of 2.48 s did not recur with either version, 
 
 ## Leaving a paused or isolated server
 
+`silent-servers.md` describes what replaced this.
+
 An isolated server sent `drain` within a second and closed a second later, and a client with a request in flight waited for that
 close. It now closes such connections at its next tick. The Go client gives up on a silent server after 2 s instead of 2.6 s.
 Mutation outage in the same three pairs of runs, which include the throttle:
@@ -118,3 +120,39 @@ times the sustainable load. About half committed. No run had a violation.
 
 The miss came after ten seconds at 29 to 94 ms, so it is probably other work on the machine. One run of the earlier code recovered
 too. The limiter was left alone: 128 mutations at a normal commit latency are far more than this load needs.
+
+## Why a short stall became an outage of 19 s
+
+The 30-minute run at scale 0.02 on 8 cores had eight outages of 3.8 to 19.3 s. Its timeline shows one pattern in those examined: a stall of
+about 1.5 s, then seconds whose mutations took 18, 17, 16 s, with 102,800 refusals for about 1,100 mutations a second. A `pause-storage` with 14 s
+merely began during such a backlog. Sampling every node's metrics each second, on 4 to 7 cores, showed two causes.
+
+**Refusing a backlog.** Once commits took over 200 ms, the limit fell to 128 and everything else was refused: up to 13,000 times a second, while
+1,000 committed. The retries took the CPU that the backlog needed, and each competed with newer mutations, so the oldest ones ended last.
+
+Mutations at the limit now wait in arrival order, at most 8,192 of them for at most 2 s. In virtual time, a stall of 1.5 s at 80% load causes no
+refusal, and no answer takes over 1.6 s. The cost is that a sustained overload refuses after 2 s instead of at once.
+
+**Rebuilding at full speed.** After `empty-disk`, four nodes sent up to 28 MB/s each, and balancing copied more between them. Storage CPU doubled,
+syncs went from 2 to 20 ms, and commits took 200 to 500 ms. A sender now starts at an eighth of its rate, adds a 64th per tick, and halves it in
+each tick in which most of its commits took 60 ms longer than a batch.
+
+`readset-bench chaos --scale 0.02 --faults empty-disk --duration 60s` on 4 cores, which it nearly saturates. One run each, two at a time:
+
+| | Mutation outage of each fault | Refusals | Worst push delay | Time to full replication |
+|---|---|---|---|---|
+| Before (`feec1b0`) | 0.9, 0.9, 2.0, 1.7, 2.6, 1.3 s | 394 | 0.89 s | 3.8 to 14.5 s, median 5.1 |
+| Waiting | 1.1, 3.1, 1.3, 2.7, 1.2, 4.1, 1.4 s | 0 | 2.95 s | 2.7 to 7.2 s, median 3.5 |
+| Waiting, and slower snapshots | 0.7, 0.8, 0.8, 0.9, 0.9 s | 0 | 0.53 s | 5.5 to 14.0 s, median 7.4 |
+
+Waiting alone does not shorten the stall, and none of these short runs fell into the long backlog. Its own gain shows after `kill-all` on the same
+cores: 17,771 refusals and 22.8 s before, 1,928 and 19.2 s after, both with a generator that lagged by 6 to 8 s.
+
+| Also tried or suspected | Result |
+|---|---|
+| A higher limit under load: slow from 400 ms, and as many as commit in 300 ms | Rejected. At 16 times scale 0.01 on 4 cores, the worst push took 4.8 and 4.2 s against 2.8 and 3.7 s, at the same throughput |
+| The retry delay of up to 30 s | It lengthens a backlog only after thousands of refusals, which a stall no longer causes. Unchanged |
+| The throttle of first runs | Not shown to matter: with it, a killed server's 20,000 subscriptions resumed in 2.4 s on 7 cores. Unchanged |
+
+Two feed resets were seen during such a rebuild. The likely cause is a replica that leads right after its snapshot, and so has no history for a
+server whose frontier lags. That was not verified.

@@ -21,7 +21,7 @@ const (
 	bulkDelay = 20 * time.Millisecond
 	// pacedBurstSize replaces it in a paced queue. It is well below the length of a network device's queue.
 	pacedBurstSize = 256
-	// MinBulkWriteRate lets the heartbeats of 20,000 sockets out in time.
+	// MinBulkWriteRate lets the heartbeats of 14,000 idle sockets out in time.
 	MinBulkWriteRate = 10_000
 )
 

@@ -56,7 +56,7 @@ type Config struct {
 // journal/silent-servers.md.
 const (
 	DefaultHeartbeatInterval = 1400 * time.Millisecond
-	MinHeartbeatInterval     = time.Second
+	MinHeartbeatInterval     = 500 * time.Millisecond
 )
 
 // timeouts are a struct so that tests can shorten them.
