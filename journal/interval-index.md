@@ -24,7 +24,7 @@ Random 8-byte reads from one thread, on the loaded machine:
 So the cost of an operation is its number of dependent misses. A point needs three (directory, bucket, record), about 1.1 us.
 The measured median for commits of 2.5 point keys is 4.0 us. A range search needs about four for each cold level of the tree.
 
-## Design
+## First design
 
 | Part | Choice | Rejected, by argument only |
 |---|---|---|
@@ -61,7 +61,7 @@ Median microseconds. These runs had a re-run after each commit (`--reruns`).
 - Not prefetching whole nodes to the left of the key's path was within noise (crossing, 100M, side by side: p50 101.1 us and
   p99 321 us before, 95.5 and 317 after; the unchanged code had 95.8 in another run). It was dropped.
 
-## Results at 100M intervals
+## Results of the first design at 100M intervals
 
 One thread, 50,000 commits/s offered, 6,667 read sets replaced per 50,000 commits, no `--reruns`.
 
@@ -77,7 +77,7 @@ One thread, 50,000 commits/s offered, 6,667 read sets replaced per 50,000 commit
 
 A full garbage collection takes 3 to 10 ms.
 
-## Misses
+## Its misses
 
 - **Rate.** Only two shapes sustain 50,000 commits/s at 100M on one thread. Churn is the main cause: replacing 50 ranges takes
   0.5 to 1 ms, so the all-range shapes would need 4 to 6 threads for churn alone. With `--reruns`, dispatch reached 23,907/s at a
@@ -89,5 +89,66 @@ A full garbage collection takes 3 to 10 ms.
 - **Required latency.** Crossing misses 250 us. A commit there matches about 105 ranges, at about 0.9 us each.
 - **Latency goal.** Shapes with many ranges miss 50 us, since each comparison in the tree reads a record.
 
-Not tried: key prefixes stored inside tree nodes, interleaving the searches of several keys, and compressing keys by a shared
-prefix.
+## Second design
+
+At 50,000 commits/s a commit has 20 us for 2.5 keys and 13.3 interval updates. The first design spent 5 to 10 us on one range
+update, because every comparison read a record and waited for it. The benchmark was not the cause: its generator runs on
+another thread, its check runs afterwards, and the timed thread spent over 95% of its busy time inside the index.
+
+### A better roofline
+
+Nanoseconds per random block of 4 GiB in huge pages, in batches of 50 unless single:
+
+| Cache lines per block | Single | Loads | `PREFETCHT0`, then loads |
+|---|---|---|---|
+| 1 | 376 | 38 | 26 |
+| 4 | 446 | 91 | 42 |
+| 14 | 529 | 259 | 94 |
+
+A set of 16 MiB already costs 182 ns per dependent read, so on this shared host only the 1 MiB L2 cache counts. In the index a
+prefetch of a new page cost 85 to 210 ns rather than 26. The likely cause is the nested page walk; there are no hardware counters
+to confirm it. An update touches three such pages: a node of height 1, a leaf and a record.
+
+### What changed
+
+| Part | Choice | Why |
+|---|---|---|
+| Keys in nodes | A prefix per node, and the next 8 bytes (4 in a leaf) of each bound as an integer | Only equal heads read a record |
+| Leaves | Unordered, with a hash tag per range | An update compares no keys, and touches 3 or 4 cache lines |
+| Inner nodes | 8 pivots in one line, then one line of heads and one of children | 4 or 5 lines per descent instead of 13 |
+| Batches | The ranges of a read set, and up to 16 written keys, descend level by level | Their misses overlap |
+| Wide ranges | A second tree for ranges whose bounds differ in the first 3 bytes | In `crossing`, 25 of a key's 42 matches cover a whole index, and each cost a descent |
+| Readers | A range with one reader has its id in the leaf too | A certain match reads no record |
+| Long keys | From 160 bytes on, all but the last 32 to 95 are interned | `long-keys` fell from 88.5 to 47 B. Keys with no common prefix gain nothing, and cost about 16 B more |
+| Arena | A table of 2 MiB chunks before the table of pages | The page table was 1.4 MB, so each address cost a miss of its own |
+
+Rejected by argument: lazy deletion (purging must read the records, and the dead ones break the memory bound), a leaf address in
+each record (4 B too many), hashing ranges by their common prefix (`crossing` would scan hundreds per key), and several threads
+(a server matches and registers under one lock, so the benchmark would no longer measure what runs in production).
+
+### Steps
+
+`crossing` at 100M intervals, medians in us, one run each on 3 cores of a machine with a load average of about 16. Several
+changes share a step where they were not measured apart.
+
+| Step | Match | Replacement | Commits/s | B per interval |
+|---|---|---|---|---|
+| First design | 96 to 101 | about 1,000 | 4,100 | 57.1 |
+| Heads, unordered leaves, batched updates; loads as prefetches | 49.5 | 182 | 12,043 | 70.5 |
+| + prefetch instructions, batched keys, the wide tree, the chunk table | 14.6 | 114 | 30,227 | 70.2 |
+| + readers in leaves, pivots, splits by heads alone | 12.0 | 110 | 33,131 | 76.6 |
+| + prefetches in loops of their own | 12.0 | 94.5 | 34,829 | 76.6 |
+
+- I expected 0.5 us per update and reached about 1. Pivots cut the lines of a descent by two thirds and gained almost nothing:
+  the cost is per page, not per line.
+- A prefetch issued between other work cost 210 ns, and in a loop of nothing else 85. It seems not to retire before its page walk
+  ends, so only those within the reorder window overlap.
+- Branch-free leaf scans, incremental leaf bounds and comparing long keys in place gained nothing measurable: on a second machine
+  `overlapping` went from 33,795 to 33,382 commits/s, and `long-keys` from 40,985 to 40,981.
+- Buckets with room for a multiple of 4 points move less often: a replacement in `long-keys` fell from 76.5 to 65.9 us, for 0.3 B.
+- `&segment[index]` on an array pointer loads the array's first byte as its nil check, which made the prefetch of a bucket a
+  blocking miss: 8% of the thread's time in `long-keys`. Segments are slices now.
+- A fresh index flatters memory. After every read set had been replaced six times, `crossing` had grown from 76.1 to 80.9 B (10M
+  intervals). Merging a sparse leaf with its smaller neighbor, up to 60 entries instead of 48, holds it at 79.0 (5M).
+
+The ranges cost 20 B more each than before. That is the price of the speed, and it leaves the memory goal further away.

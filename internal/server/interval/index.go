@@ -1,7 +1,7 @@
 // Package interval maps keys to the queries that read them.
 //
 // Each distinct interval is stored once, as a record that holds its span and its set of readers.
-// A hash table finds the records of points, an augmented B+tree finds those of ranges, and each
+// A hash table finds the records of points, augmented B+trees find those of ranges, and each
 // query has the list of its records. All of them live in pointer-free arenas and refer to each other
 // by 32-bit addresses, so the size of the index does not affect garbage collection. The arenas
 // hold up to 16 GiB of records (about 500 million), 16 GiB of lists and 8 GiB of reader sets.
@@ -30,7 +30,7 @@ type Statistics struct {
 
 // Index holds the registered read set of every query. Query ids index an array, so the caller
 // keeps them dense by reusing those of removed queries. It is not safe for concurrent use, and no
-// callback or iterator body may call its methods.
+// iterator body may call its methods.
 type Index struct {
 	records    *recordStore
 	readers    readerStore
