@@ -106,6 +106,20 @@ func TestOverloadRefusesSubscriptionsThenMutationsAndRecovers(t *testing.T) {
 	}
 }
 
+func TestLargeHerdThatIsLateRefusesOnlySubscriptions(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		herd, bystander := f.subscribeHerd(minPacedCount), f.subscribe(newRequest("get", "a"))
+		f.write("hot", "1")
+		sleepFor(1800 * time.Millisecond)
+		herd[len(herd)-1].requireEvents("", "stale")
+		require.Equal(t, [2]bool{false, true}, f.getAdmissions())
+		f.write("a", "1")
+		bystander.requireEvents("", "1")
+		sleepFor(time.Second)
+		require.Equal(t, [2]bool{true, true}, f.getAdmissions())
+	})
+}
+
 func TestColdSubscriptionsOnSlowStorageDoNotDelayReruns(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		existing := f.subscribe(newRequest("get", "a"))

@@ -45,9 +45,9 @@ func (s *Scheduler) monitorQueues(getCPUTime func() time.Duration, workerCount i
 	var candidate kv.Stamp
 	var candidateTime time.Duration
 	for ; !s.isClosed.Load(); host.Sleep(s.host, monitorPeriod) {
-		measured := &load{}
-		s.pool.measureLoad(measured, &s.admissionCause)
-		s.bulkPool.measureLoad(measured, nil)
+		measured := &load{admissionDelay: s.pool.getAge(&s.admissionCause)}
+		measured.turnDelay, measured.pushDelay = s.pool.measureDelays()
+		_, measured.herdDelay = s.bulkPool.measureDelays()
 		s.load.Store(measured)
 		s.background.adjustLimit()
 		now, newest := s.host.Now(), s.store.GetNewestStamp()

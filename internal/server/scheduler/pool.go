@@ -305,20 +305,19 @@ func (p *pool) releaseOverruns() {
 	}
 }
 
-// measureLoad raises measured to the current queueing delays. admissionCause is nil unless it is of p.
-func (p *pool) measureLoad(measured *load, admissionCause *cause) {
+// measureDelays returns how long a cause has waited for its turn, and the age of the oldest job that the
+// push deadline depends on.
+func (p *pool) measureDelays() (turnDelay, pushDelay time.Duration) {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if admissionCause != nil {
-		measured.admissionDelay = admissionCause.getAge(now)
-	}
 	for _, waiting := range p.rotation.getElements() {
-		measured.turnDelay = max(measured.turnDelay, now-waiting.turnTime)
+		turnDelay = max(turnDelay, now-waiting.turnTime)
 		if !waiting.isBackground {
-			measured.pushDelay = max(measured.pushDelay, waiting.getAge(now))
+			pushDelay = max(pushDelay, waiting.getAge(now))
 		}
 	}
+	return turnDelay, pushDelay
 }
 
 // getAge returns how long the oldest job of reason has waited.

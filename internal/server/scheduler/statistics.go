@@ -102,9 +102,9 @@ func (w *writeSamples) rankKeys() []KeyStatistics {
 
 // GetSummary takes constant time.
 func (s *Scheduler) GetSummary() Summary {
-	frontier, newest := s.cache.GetFrontier(), s.store.GetNewestStamp().Timestamp
+	frontier, newest, current := s.cache.GetFrontier(), s.store.GetNewestStamp().Timestamp, s.load.Load()
 	summary := Summary{
-		PushDelaySeconds: s.load.Load().pushDelay.Seconds(),
+		PushDelaySeconds: max(current.pushDelay, current.herdDelay).Seconds(),
 		FrontierHolder:   frontier.DescribeHolder(cache.KeySpace),
 	}
 	if minimum := frontier.GetMinimum(); minimum != 0 && minimum < newest {
