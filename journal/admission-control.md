@@ -156,3 +156,12 @@ cores: 17,771 refusals and 22.8 s before, 1,928 and 19.2 s after, both with a ge
 
 Two feed resets were seen during such a rebuild. The likely cause is a replica that leads right after its snapshot, and so has no history for a
 server whose frontier lags. That was not verified.
+
+## Losing a server near capacity
+
+`chaos --scale 0.07 --faults kill-server,pause-server` on 8 cores, of which about one is idle beforehand, moves 47,000 and then 70,000
+subscriptions. At first the generator lagged by 6 to 11 s, with its workers entirely in the kernel: one source address had used half of its
+ports toward one server. With many source addresses its lag was under 1 s.
+
+The cluster then had no idle CPU for 6 s after the kill and 12 s after the pause, missed the time bounds (resume p99 6.0 and 12.4 s), refused no
+mutation, and returned to its earlier latency by itself. Resuming is limited by CPU there: about 4,500 first runs a second.

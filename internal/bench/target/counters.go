@@ -2,8 +2,14 @@ package target
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Counters are totals over all connections of a process.
@@ -15,11 +21,32 @@ type Counters struct {
 
 // Dial opens a connection whose reads count in ReceivedBytes.
 func (c *Counters) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{}).DialContext(ctx, network, address)
+	socket, err := newDialer(address).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
 	return &countingSocket{Conn: socket, counters: c}, nil
+}
+
+// newDialer spreads the sockets to a loopback server over many source addresses. Once one address has
+// used half of its ports toward a server, about 14,000, each connect searches them all, and a mass
+// reconnect stalls the generator for seconds.
+func newDialer(address string) *net.Dialer {
+	server, err := netip.ParseAddrPort(address)
+	if err != nil || !server.Addr().Is4() || !server.Addr().IsLoopback() {
+		return &net.Dialer{}
+	}
+	return &net.Dialer{
+		LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 255, 0, byte(1+rand.N(250)))},
+		// Otherwise bind would reserve the port, toward any server.
+		Control: func(_, _ string, socket syscall.RawConn) error {
+			var optionErr error
+			err := socket.Control(func(descriptor uintptr) {
+				optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+			})
+			return errors.Join(err, optionErr)
+		},
+	}
 }
 
 type countingSocket struct {
