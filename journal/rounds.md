@@ -37,7 +37,8 @@ variant does so, but it keeps a processor until the runtime's monitor takes it b
 The event-loop libraries that I know (gnet, nbio, netpoll) handle each event as it comes, which is the cost to be removed. None was measured.
 
 One task for many jobs needs an answer to a job that blocks or loops. Package `workqueue` has two: a job says so before it waits
-(a cache miss, a key's queue, a token check), and a 3 ms timer replaces stuck workers and doubles busy ones.
+(a cache miss, a key's queue, a token check), and a 3 ms timer replaces stuck workers and doubles busy ones. Writes at first had a
+plain queue, since they never block. But the delta of a large result can take tens of milliseconds, and every other socket waited for it.
 
 ## Each change
 

@@ -182,12 +182,23 @@ func (c *connection) startRequest(request *protocol.Request) *function.Error {
 	}
 	c.gateway.rounds.recordRequest(c.gateway.getTime() - time.Duration(c.lastReadTime.Load()))
 	c.gateway.startRequest(request, c.principal, func(response protocol.Response) {
-		c.gateway.limits.release(&c.account, amount)
-		c.mutex.Lock()
-		c.queueResponse(&response)
-		c.queueFlushAndUnlock(inNextRound)
+		// This may be the goroutine that receives from a storage node, which must not wait for a large flush.
+		if c.mutex.TryLock() {
+			c.replyAndUnlock(response, amount)
+			return
+		}
+		go func() {
+			c.mutex.Lock()
+			c.replyAndUnlock(response, amount)
+		}()
 	})
 	return nil
+}
+
+func (c *connection) replyAndUnlock(response protocol.Response, held usage) {
+	c.gateway.limits.release(&c.account, held)
+	c.queueResponse(&response)
+	c.queueFlushAndUnlock(inNextRound)
 }
 
 func (c *connection) subscribe(request *protocol.Request) *function.Error {

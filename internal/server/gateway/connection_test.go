@@ -356,13 +356,13 @@ func TestIncompleteRequestsShareABudget(t *testing.T) {
 	require.Equal(t, http.StatusOK, s.sendHTTP(http.MethodPost, "/v1/query", large).status)
 }
 
-func TestFlushQueueDeliversToEverySubscriberOnce(t *testing.T) {
+func TestBulkQueueDeliversToEverySubscriberOnce(t *testing.T) {
 	checkFanOut(t, startServer(t, newStore()), 4, maxImmediatePushes/3)
 }
 
-func TestPacedFlushQueueLimitsItsWriteRate(t *testing.T) {
+func TestPacedBulkQueueLimitsItsWriteRate(t *testing.T) {
 	const writeRate, queuedCount = 1000, 100
-	s := startServer(t, newStore(), func(g *Gateway) { g.config.BulkWriteRate, g.flushQueue = writeRate, newFlushQueue(writeRate) })
+	s := startServer(t, newStore(), func(g *Gateway) { g.bulkQueue.setWriteRate(writeRate) })
 	// The immediate pushes and the limiter's burst are not delayed.
 	duration := checkFanOut(t, s, 2*pacedBurstSize+queuedCount, 1)
 	require.GreaterOrEqual(t, duration, queuedCount*time.Second/writeRate)

@@ -14,20 +14,16 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
-	"github.com/readset/readset/internal/server/workqueue"
 )
 
 // Config holds a Gateway's dependencies. Only Registerer, TLSConfig, HeartbeatInterval and BulkWriteRate may be zero.
@@ -102,26 +98,26 @@ type Gateway struct {
 	isIsolated                          atomic.Bool // see SetIsolated
 	registry                            registry
 	subscriptionRetries, requestRetries retryPacer
-	flushQueue                          *flushQueue
-	rounds                              rounds
-	deferredMutex                       sync.Mutex
-	deferred                            []*connection // those with a label-only update for the next tick
+	bulkQueue                           *bulkQueue
+	rounds                              *rounds
+	bulkFlushes, labelFlushes           delayedFlushes
 }
 
 // New returns a Gateway that is not yet serving.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		config:     config,
-		timeouts:   defaultTimeouts,
-		startTime:  time.Now(),
-		limits:     &limiter{quotas: defaultQuotas, identities: map[identityKey]*usage{}},
-		flushQueue: newFlushQueue(config.BulkWriteRate),
-		routes:     http.NewServeMux(),
-		draining:   make(chan struct{}),
-		closed:     make(chan struct{}),
+		config:    config,
+		timeouts:  defaultTimeouts,
+		startTime: time.Now(),
+		limits:    &limiter{quotas: defaultQuotas, identities: map[identityKey]*usage{}},
+		bulkQueue: &bulkQueue{maxWriterCount: getMaxWriterCount()},
+		rounds:    newRounds(config.GetBatchDelay),
+		routes:    http.NewServeMux(),
+		draining:  make(chan struct{}),
+		closed:    make(chan struct{}),
 	}
-	g.rounds.getBatchDelay, g.rounds.flushQueue = config.GetBatchDelay, newFlushQueue(0)
-	g.rounds.eventQueue = workqueue.New(host.NewSystem(), runtime.GOMAXPROCS(0))
+	g.bulkQueue.setWriteRate(config.BulkWriteRate)
+	g.bulkFlushes.release, g.labelFlushes.release = g.bulkQueue.addConnections, g.bulkQueue.addConnections
 	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	g.metrics = newMetrics(config.Registerer, g.limits)
 	g.registry.connections = map[*connection]struct{}{}
@@ -139,7 +135,6 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	if err := g.rounds.start(); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	go g.flushDeferred()
 	go g.monitorLiveness()
 	listener = socketListener{listener}
 	if g.config.TLSConfig != nil {

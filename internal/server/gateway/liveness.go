@@ -139,7 +139,7 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 	case isRefusing || hasExpired(c.principal):
 		c.flushAndUnlock()
 	case isHeartbeatDue || isPingDue:
-		c.queueFlushAndUnlock(viaFlushQueue)
+		c.queueFlushAndUnlock(inBulk)
 	default:
 		c.mutex.Unlock()
 	}

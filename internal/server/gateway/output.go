@@ -6,7 +6,6 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -87,7 +86,7 @@ func (c *connection) notify(s *subscription, when urgency) {
 		}
 		c.lastDirty = s
 	}
-	if when == viaFlushQueue && !s.latest.isBulk && s.latest.pushCount.Load() < c.gateway.flushQueue.maxImmediatePushes {
+	if when == inBulk && !s.latest.isBulk && s.latest.pushCount.Load() < c.gateway.bulkQueue.maxImmediatePushes {
 		s.latest.pushCount.Add(1)
 		when = inNextRound
 	}
@@ -103,19 +102,11 @@ func (c *connection) queueFlushAndUnlock(when urgency) {
 	case isQueued:
 	case when == inNextRound:
 		c.gateway.rounds.requestFlush(c)
-	case when == viaFlushQueue:
-		c.gateway.flushQueue.addAfterDelay(c, bulkDelay)
+	case when == inBulk:
+		c.gateway.bulkFlushes.addConnection(c, bulkDelay)
 	default:
-		c.gateway.deferFlush(c)
+		c.gateway.labelFlushes.addConnection(c, c.gateway.timeouts.Tick)
 	}
-}
-
-// prefetchOutput starts loading what a flush needs besides c.
-func (c *connection) prefetchOutput() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	memory.Prefetch(c.socket)
-	memory.Prefetch(c.firstDirty)
 }
 
 // flushAndUnlock writes what is pending, and never blocks. The calling goroutine makes one write, which

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/poller"
 	"github.com/readset/readset/internal/server/workqueue"
 )
@@ -35,7 +37,8 @@ const (
 type rounds struct {
 	getBatchDelay func() time.Duration // see Config.GetBatchDelay
 	eventQueue    *workqueue.Queue     // runs connection.RunJob
-	flushQueue    *flushQueue
+	writeQueue    *workqueue.Queue     // runs flushJob
+	flushes       delayedFlushes
 
 	mutex       sync.Mutex
 	poller      *poller.Poller // nil before start
@@ -49,6 +52,17 @@ type rounds struct {
 	hasSporadicCallers bool
 
 	isBatching atomic.Bool
+}
+
+func newRounds(getBatchDelay func() time.Duration) *rounds {
+	system := host.NewSystem()
+	r := &rounds{
+		getBatchDelay: getBatchDelay,
+		eventQueue:    workqueue.New(system, runtime.GOMAXPROCS(0)),
+		writeQueue:    workqueue.New(system, getMaxWriterCount()),
+	}
+	r.flushes.release = r.startFlushes
+	return r
 }
 
 // start handles the events of sockets until stop has been called and all are closed.
@@ -172,8 +186,17 @@ func (r *rounds) recordRequest(silence time.Duration) {
 // requestFlush has c written within flushDelay.
 func (r *rounds) requestFlush(c *connection) {
 	if r.isBatching.Load() {
-		r.flushQueue.addAfterDelay(c, flushDelay)
+		r.flushes.addConnection(c, flushDelay)
 	} else {
-		r.flushQueue.addConnections(c)
+		r.startFlushes(c)
 	}
+}
+
+// startFlushes makes a job of each connection, so that one with a large update delays no other.
+func (r *rounds) startFlushes(connections ...*connection) {
+	flushes, jobs := make([]flushJob, len(connections)), make([]workqueue.Job, len(connections))
+	for index := range connections {
+		flushes[index], jobs[index] = connections[index:], &flushes[index]
+	}
+	r.writeQueue.Add(jobs...)
 }

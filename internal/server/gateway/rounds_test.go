@@ -65,6 +65,20 @@ func TestEndOfInputInTheRoundOfARequestClosesTheConnection(t *testing.T) {
 	s.waitForUsage(usage{})
 }
 
+func TestSlowFlushDelaysNoOtherConnection(t *testing.T) {
+	s := startServerInRounds(t, func(*Gateway) {})
+	slow := s.dial()
+	held := s.registry.listConnections()[0]
+	other := s.dial()
+	slow.send(formatMutation(1, "a"))
+	slow.expect(protocol.TypeReply)
+	held.mutex.Lock() // as while a large value is encoded
+	defer held.mutex.Unlock()
+	s.rounds.requestFlush(held)
+	other.send(formatMutation(1, "a"))
+	other.expect(protocol.TypeReply)
+}
+
 func TestOnlySporadicRequestsStartRounds(t *testing.T) {
 	r := rounds{getBatchDelay: func() time.Duration { return time.Millisecond }}
 	chooseDelayAfter := func(requestCount int, silence time.Duration) time.Duration {

@@ -15,8 +15,8 @@ type urgency uint8
 const (
 	// atNextTick is for a label alone.
 	atNextTick urgency = iota + 1
-	// viaFlushQueue is for bulk writes, and for a changed value but for its first subscribers.
-	viaFlushQueue
+	// inBulk is for bulk writes, and for a changed value but for its first subscribers.
+	inBulk
 	// inNextRound is for what a client waits for.
 	inNextRound
 )
@@ -62,7 +62,7 @@ func (s *slot) setResult(value *encodedValue, label kv.Timestamp) (urgency, *fun
 	case value == s.sent:
 		return atNextTick, nil
 	default:
-		return viaFlushQueue, nil
+		return inBulk, nil
 	}
 }
 

@@ -19,7 +19,7 @@ const testSlotCount = 32
 // returns their duration, and how many ran at a time on average.
 func runBulkJobs(t *testing.T, work time.Duration, processorCount int) (duration time.Duration, concurrency float64) {
 	const jobTime = 100 * time.Microsecond
-	synctest.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
 		h := host.NewSystem()
 		ranges := cache.New(cache.Config{Host: h, Store: kvtest.NewStore(h)})
 		defer ranges.Close()

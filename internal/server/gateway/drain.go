@@ -7,30 +7,6 @@ import (
 	"github.com/readset/readset/internal/protocol"
 )
 
-func (g *Gateway) deferFlush(c *connection) {
-	g.deferredMutex.Lock()
-	defer g.deferredMutex.Unlock()
-	g.deferred = append(g.deferred, c)
-}
-
-// flushDeferred writes the label-only updates, once per tick.
-func (g *Gateway) flushDeferred() {
-	ticker := time.NewTicker(g.timeouts.Tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-g.closed:
-			return
-		}
-		g.deferredMutex.Lock()
-		deferred := g.deferred
-		g.deferred = nil
-		g.deferredMutex.Unlock()
-		g.flushQueue.addConnections(deferred...)
-	}
-}
-
 // drainConnections tells the clients to reconnect elsewhere, evenly over duration, so that the
 // other servers do not get them all at once. It returns when all have left or ctx ends.
 func (g *Gateway) drainConnections(ctx context.Context, duration time.Duration) {
