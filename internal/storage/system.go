@@ -13,8 +13,9 @@ import (
 const (
 	// maxTimestampRequestCount bounds the requests that wait at the oracle. Each process has one in flight.
 	maxTimestampRequestCount = 1 << 14
-	// gatherTimeout is how long the batch of one busy node waits for those of the others.
-	gatherTimeout = 2 * time.Millisecond
+	// gatherDivisor gives the share of the interval for which the batch of one busy node waits for those of
+	// the others. The commits of a node that comes later wait a whole interval for the others' frontiers.
+	gatherDivisor = 5
 )
 
 // systemService is what the leader of the system region does: it is the oracle, and it keeps the
@@ -93,7 +94,7 @@ func (s *systemService) scheduleProbes(from string, request *wire.TimestampsRequ
 	}
 	delay := time.Duration(0)
 	if (request.IsBatch || request.CanWait && s.node.pacer.isPacing) && s.gatheredCount < s.batchingNodeCount {
-		delay = gatherTimeout
+		delay = s.node.tuning.BatchInterval / gatherDivisor
 	}
 	s.probeTime = min(s.probeTime, s.node.now+delay)
 }
