@@ -37,6 +37,10 @@ type follower struct {
 	catchUps     []*catchUp
 	catchUpsByID map[uint64]*catchUp
 
+	// highestResolved is at or above the frontier of every key, and highestPublished at or above that of
+	// every update taken so far.
+	highestResolved, highestPublished kv.Timestamp
+
 	outcomes     outcomeTable
 	hasUpdate    bool
 	pending      kv.FeedUpdate
@@ -94,6 +98,8 @@ func (f *follower) setAddresses(addresses []string, now time.Duration) {
 func (f *follower) startFollowing(from kv.Timestamp, now time.Duration) {
 	f.isFollowing, f.hasUpdate = true, true
 	f.table.setAllFloors(from)
+	f.highestResolved = max(f.highestResolved, from)
+	f.highestPublished = f.highestResolved
 	var previous *route
 	for _, segment := range f.table.segments {
 		if segment.route != previous && segment.route != nil && !segment.route.isWithdrawn {
@@ -192,12 +198,12 @@ func (f *follower) queueCommits(commits []*wire.Commit) {
 	}
 }
 
-// queueCommit leaves out writes at or below the frontier, which have been delivered or reset.
+// queueCommit leaves out writes at or below a published frontier, which have been delivered or reset.
 func (f *follower) queueCommit(stamp kv.Stamp, writes []*wire.Pair) {
 	f.observeStamp(stamp)
 	pairs := make([]kv.Pair, 0, len(writes))
 	for _, write := range writes {
-		if stamp.Timestamp > f.table.Get(kv.Span{Start: write.Key}) {
+		if stamp.Timestamp > f.highestPublished || stamp.Timestamp > f.table.Get(kv.Span{Start: write.Key}) {
 			pairs = append(pairs, write.ToKV())
 			f.pendingBytes += len(write.Key) + len(write.Value)
 		}
@@ -217,7 +223,7 @@ func (f *follower) takeUpdate() *kv.FeedUpdate {
 		return nil
 	}
 	update := f.pending
-	update.Frontier = f.table.publishFrontier()
+	update.Frontier, f.highestPublished = f.table.publishFrontier(), f.highestResolved
 	f.pending, f.pendingBytes, f.hasUpdate = kv.FeedUpdate{}, 0, false
 	return &update
 }

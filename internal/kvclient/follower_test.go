@@ -13,9 +13,9 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// testKeys has neighbors, and keys that share their first eight bytes.
+// testKeys has neighbors, and keys that share their keyPrefix.
 var testKeys = [][]byte{
-	[]byte("a"), []byte("a\x00"), []byte("b"), []byte("cccccccc"), []byte("cccccccc1"), []byte("cccccccc2"), []byte("d"), []byte("e"),
+	[]byte("a"), []byte("a\x00"), []byte("b"), []byte("cccccccccccccccccccccccc"), []byte("cccccccccccccccccccccccc1"), []byte("cccccccccccccccccccccccc2"), []byte("d"), []byte("e"),
 }
 
 // feedHarness connects a follower to a modelCluster through an unordered network, and checks every

@@ -3,6 +3,7 @@ package kvclient
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/wire"
@@ -17,12 +18,24 @@ const detached = -1
 // segment is the keys from start to the start of the next segment. A key in it is resolved at
 // floor, or at what its source has resolved for that key, whichever is higher.
 type segment struct {
-	startPrefix uint64 // decides most comparisons without following start
+	startPrefix keyPrefix // decides most comparisons without following start
 	start       []byte
 	floor       kv.Timestamp
 	sourceIndex int
 	route       *route // the newest announcement that covered the keys, or nil
 }
+
+// keyPrefix is the first 24 bytes of a key, padded with zeros. The regions of a table share far more than 8.
+type keyPrefix [3]uint64
+
+func newKeyPrefix(key []byte) (prefix keyPrefix) {
+	for index := range prefix {
+		prefix[index] = kv.GetKeyHead(key[min(8*index, len(key)):])
+	}
+	return prefix
+}
+
+func (p *keyPrefix) compare(other *keyPrefix) int { return slices.Compare(p[:], other[:]) }
 
 // frontier implements kv.Frontier. A frame replaces one source and leaves the segments alone, so
 // publishing a frontier costs time proportional to the number of nodes, not of regions.
@@ -37,12 +50,12 @@ type frontier struct {
 
 // findSegment returns the index of the segment that contains key, or of the nearest one.
 func (f *frontier) findSegment(key []byte) int {
-	prefix := kv.GetKeyHead(key)
+	prefix := newKeyPrefix(key)
 	low, high := 0, len(f.segments) // the answer is in [low, high)
 	for high-low > 1 {
 		middle := int(uint(low+high) >> 1)
 		candidate := &f.segments[middle]
-		if candidate.startPrefix < prefix || candidate.startPrefix == prefix && bytes.Compare(candidate.start, key) <= 0 {
+		if order := candidate.startPrefix.compare(&prefix); order < 0 || order == 0 && bytes.Compare(candidate.start, key) <= 0 {
 			low = middle
 		} else {
 			high = middle

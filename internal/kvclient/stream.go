@@ -120,7 +120,7 @@ func (f *follower) applyFrame(stream *stream, frame *wire.FeedFrame, now time.Du
 		f.updateHolds(stream, frame, previous.timestamp)
 		next.holds = newHoldIndex(stream.holds)
 	}
-	f.table.sources[stream.index] = next
+	f.table.sources[stream.index], f.highestResolved = next, max(f.highestResolved, next.timestamp)
 	f.observeStamp(frame.Stamp.ToKV())
 	f.hasUpdate = true
 }

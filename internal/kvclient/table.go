@@ -143,7 +143,7 @@ func (t *spanTable) updateSegments(span kv.Span, update func(*segment)) {
 func (t *spanTable) splitSegment(key []byte) {
 	index := t.findSegment(key)
 	if right := t.segments[index]; KeySpace.Contains(key) && !bytes.Equal(right.start, key) {
-		right.start, right.startPrefix = key, kv.GetKeyHead(key)
+		right.start, right.startPrefix = key, newKeyPrefix(key)
 		t.unshareSegments()
 		t.segments = slices.Insert(t.segments, index+1, right)
 	}
@@ -165,7 +165,7 @@ func (t *spanTable) raiseFloors(span kv.Span) {
 		for _, start := range append([][]byte{whole.start}, source.listBoundaries(t.getSegmentSpan(index))...) {
 			piece := whole
 			resolved, _ := source.getResolved(kv.Span{Start: start})
-			piece.start, piece.startPrefix, piece.floor = start, kv.GetKeyHead(start), max(whole.floor, resolved)
+			piece.start, piece.startPrefix, piece.floor = start, newKeyPrefix(start), max(whole.floor, resolved)
 			pieces = append(pieces, piece)
 		}
 	}
