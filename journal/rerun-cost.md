@@ -71,6 +71,22 @@ commit, alternately:
 
 The last is within the noise. It was kept because it adapts to the cost of a job: four jobs are 0.1 ms of Go and 1 ms of TypeScript.
 
+## Result
+
+`readset-bench dispatch --scale 0.05 --warmup 8s --duration 12s --preload 2` on an otherwise idle 32-core VM, alternately, in us per
+commit from the servers' CPU profiles. The later commit also has huge pages, longer storage batches, a faster index and the gateway's
+rounds, which all contribute. 12 s hold at most one collection, so that row is coarse.
+
+| | 189d4d3 | 6222a66 |
+|---|---|---|
+| Running queries, first runs included | 371, 289, 305 | 155, 143, 164 |
+| Scheduling and registration | 94, 82, 91 | 32, 29, 29 |
+| Applying and matching the feed | 53, 54, 61 | 10, 7, 10 |
+| Garbage collection, whole process | 50, 46, 44 | 0, 10, 24 |
+| The Go scheduler, whole process | 90, 84, 89 | 17, 14, 17 |
+
+A run still takes about 32 us, against a roofline of 12-18.
+
 ## What failed
 
 | Attempt | `recordCheckpoint` | `setStatus` |
