@@ -50,7 +50,7 @@ func (p *Poller) Add(descriptor int) error {
 // Poll appends the pending events to events. It does not block.
 func (p *Poller) Poll(events []Event) ([]Event, error) {
 	for {
-		count, err := unix.EpollWait(p.sockets, p.events[:], 0)
+		count, err := collectEvents(p.sockets, p.events[:])
 		if err != nil {
 			return events, fmt.Errorf("poll sockets: %w", err)
 		}
@@ -63,13 +63,21 @@ func (p *Poller) Poll(events []Event) ([]Event, error) {
 	}
 }
 
+func collectEvents(instance int, events []unix.EpollEvent) (int, error) {
+	for {
+		if count, err := unix.EpollWait(instance, events, 0); !errors.Is(err, unix.EINTR) {
+			return count, err
+		}
+	}
+}
+
 // Wait is Poll, but first blocks until there may be an event, or Interrupt has been called.
 func (p *Poller) Wait(events []Event) ([]Event, error) {
 	var gateError error
 	err := p.rawGate.Read(func(gate uintptr) (isDone bool) {
 		var count int
 		// Collecting the gate's event disarms it.
-		if count, gateError = unix.EpollWait(int(gate), p.events[:1], 0); count == 0 {
+		if count, gateError = collectEvents(int(gate), p.events[:1]); count == 0 {
 			gateError = unix.EpollCtl(int(gate), unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 		}
 		return count > 0 || gateError != nil

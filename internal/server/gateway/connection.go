@@ -113,8 +113,9 @@ func (c *connection) release() {
 // HandlePing implements protocol.LineHandler.
 func (c *connection) HandlePing(payload []byte) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.queueControlFrame(ws.NewPongFrame(payload))
-	c.flushAndUnlock()
+	c.hasRemainder = true // one write at the end of the turn answers all its pings
 }
 
 // HandleLine implements protocol.LineHandler. An error closes the connection.
@@ -128,7 +129,10 @@ func (c *connection) HandleLine(line []byte) error {
 	case request.Type == protocol.TypeAuthenticate:
 		return c.authenticate(request.Token)
 	case request.Type == protocol.TypePing:
-		c.sendResponse(&protocol.Response{Type: protocol.TypeHeartbeat})
+		c.mutex.Lock()
+		c.queueResponse(&protocol.Response{Type: protocol.TypeHeartbeat})
+		c.hasRemainder = true
+		c.mutex.Unlock()
 	case !isCall && request.Type != protocol.TypeUnsubscribe && request.Type != protocol.TypeAdvance:
 		return newInvalidRequest("type must be authenticate, subscribe, unsubscribe, advance, query, mutation or ping, got %.40q", request.Type)
 	case !hasID:

@@ -36,7 +36,7 @@ type output struct {
 
 	queuedUrgency urgency // of the flush that the gateway will make, or 0
 	isBlocked     bool    // the socket has a backlog, so nothing more is encoded
-	hasRemainder  bool    // a flush has left output, which the connection's job will write
+	hasRemainder  bool    // there is output that the connection's job must write
 	isClosing     bool    // a close frame is queued or written, and nothing may follow it
 	isAborted     bool    // the connection's job must release it
 }

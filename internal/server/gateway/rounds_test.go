@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/protocol"
@@ -77,6 +78,19 @@ func TestSlowFlushDelaysNoOtherConnection(t *testing.T) {
 	s.rounds.requestFlush(held)
 	other.send(formatMutation(1, "a"))
 	other.expect(protocol.TypeReply)
+}
+
+func TestPingsOfOneTurnAreAnsweredInOneWrite(t *testing.T) {
+	socket := startServer(t, newStore()).dial()
+	socket.send(`{"type":"ping"}`, `{"type":"ping"}`)
+	message, err := wsutil.ReadServerText(socket.reader)
+	require.NoError(t, err)
+	require.Equal(t, strings.Repeat(`{"type":"heartbeat"}`+"\n", 2), string(message))
+
+	require.NoError(t, ws.WriteFrame(socket, ws.MaskFrame(ws.NewPingFrame([]byte("a")))))
+	pong, err := ws.ReadFrame(socket.reader)
+	require.NoError(t, err)
+	require.Equal(t, ws.NewPongFrame([]byte("a")), pong)
 }
 
 func TestOnlySporadicRequestsStartRounds(t *testing.T) {
