@@ -16,8 +16,6 @@ const (
 	// roundLead is how long before a batch its mutations are read. They run in the order of their
 	// arrival, so any that miss the batch are those that have waited least.
 	roundLead = 3 * time.Millisecond
-	// maxRoundDelay keeps pings and subscriptions from waiting for an unusually long batch interval.
-	maxRoundDelay = 50 * time.Millisecond
 	// flushDelay covers the time from the replies of a batch to most of its updates.
 	flushDelay = 4 * time.Millisecond
 	// A request is sporadic if its connection was silent for sporadicSilence before. Rounds need
@@ -157,7 +155,7 @@ func (r *rounds) chooseDelay() time.Duration {
 	if !r.hasSporadicCallers {
 		return 0
 	}
-	return min(r.getBatchDelay(), maxRoundDelay)
+	return r.getBatchDelay()
 }
 
 func (r *rounds) appendJobs(jobs []workqueue.Job, events []poller.Event) (_ []workqueue.Job, isFinished bool) {
