@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -76,10 +77,13 @@ type Priority struct {
 	Nonce     uint64
 }
 
-// IsOlder reports whether p takes precedence over other.
-func (p Priority) IsOlder(other Priority) bool {
-	return p.Timestamp < other.Timestamp || p.Timestamp == other.Timestamp && p.Nonce < other.Nonce
+// Compare orders priorities from the oldest to the youngest.
+func (p Priority) Compare(other Priority) int {
+	return cmp.Or(cmp.Compare(p.Timestamp, other.Timestamp), cmp.Compare(p.Nonce, other.Nonce))
 }
+
+// IsOlder reports whether p takes precedence over other.
+func (p Priority) IsOlder(other Priority) bool { return p.Compare(other) < 0 }
 
 // Transaction commits Writes if nothing in Reads has changed since Snapshot. Snapshot may be
 // stale: the commit is serialized at its own, fresh timestamp.

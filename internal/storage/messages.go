@@ -187,9 +187,7 @@ func (n *Node) receiveRequest(to requester, message *wire.Message) {
 	case *wire.Message_RemovalNotice:
 		n.receiveRemovalNotice(body.RemovalNotice)
 	case *wire.Message_Prepare:
-		if l := n.findDataLeader(to, body.Prepare.GetRegionId()); l != nil {
-			l.receivePrepare(to, body.Prepare)
-		}
+		n.pacer.prepares = append(n.pacer.prepares, waitingPrepare{to, body.Prepare})
 	case *wire.Message_Reserve:
 		if l := n.findDataLeader(to, body.Reserve.GetRegionId()); l != nil {
 			l.receiveReserve(to, body.Reserve)

@@ -174,9 +174,6 @@ func (n *Node) runLoop() (err error) {
 			return nil
 		}
 		for _, e := range events {
-			n.observeResolves(e.messages)
-		}
-		for _, e := range events {
 			if e.complete != nil {
 				e.complete()
 			}
@@ -185,6 +182,7 @@ func (n *Node) runLoop() (err error) {
 			}
 		}
 		clear(events)
+		n.releasePrepares()
 		if n.now >= n.nextTick {
 			n.nextTick = n.now + peer.TickInterval
 			n.tick()

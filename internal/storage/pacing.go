@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/batching"
@@ -35,6 +36,7 @@ type pacer struct {
 	isBatchOpen bool        // a batch has started in this turn
 	isEarly     bool        // the last batch started before its time
 
+	prepares []waitingPrepare // of this turn
 	// resolves wait for the timestamps of their batch, to share its appends and its sync.
 	resolves    []waitingResolve
 	resolveTime time.Duration // of the first
@@ -47,6 +49,11 @@ type pacer struct {
 	// unappliedCount is the number of commands proposed since batchNumber last rose and not yet applied.
 	batchNumber    uint64
 	unappliedCount int
+}
+
+type waitingPrepare struct {
+	to      requester
+	prepare *wire.Prepare
 }
 
 type waitingResolve struct {
@@ -168,6 +175,21 @@ func (n *Node) pauseAfterTurn() {
 	if p.isPacing && !p.isEarly && n.oracle.GetPendingCount() == 0 && (n.system == nil || len(n.system.requests) == 0) {
 		p.sleeper.Wait(min(n.now+n.tuning.BatchInterval/turnsPerBatch, p.schedule.GetNextTime()) - n.host.Now())
 	}
+}
+
+// releasePrepares handles the prepares of a turn after its resolves, and oldest first. Every region then
+// gives its locks to the same contender, which would otherwise wait for the others to abort.
+func (n *Node) releasePrepares() {
+	slices.SortStableFunc(n.pacer.prepares, func(a, b waitingPrepare) int {
+		return a.prepare.GetPriority().ToKV().Compare(b.prepare.GetPriority().ToKV())
+	})
+	for _, waiting := range n.pacer.prepares {
+		if l := n.findDataLeader(waiting.to, waiting.prepare.GetRegionId()); l != nil {
+			l.receivePrepare(waiting.to, waiting.prepare)
+		}
+	}
+	clear(n.pacer.prepares)
+	n.pacer.prepares = n.pacer.prepares[:0]
 }
 
 func (n *Node) releaseResolves() {

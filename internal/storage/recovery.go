@@ -114,22 +114,12 @@ func (n *Node) receiveQueryTransaction(to requester, query *wire.QueryTransactio
 	l.proposeVerdict(to, query.Id, &wire.Command{Body: &wire.Command_Refuse{Refuse: query}})
 }
 
-// observeResolves records the commits among messages, ahead of the prepares that arrived with them.
-func (n *Node) observeResolves(messages []*wire.Message) {
-	for _, message := range messages {
-		resolve := message.GetResolve()
-		if resolve.GetCommitTimestamp() == 0 || message.ClusterId != n.info.ClusterId {
-			continue
-		}
-		if r := n.replicas.byRegionID[resolve.RegionId]; r != nil && r.leader != nil {
-			if t := r.leader.findTransaction(txn.NewID(resolve.Id)); t != nil && t.phase == phasePrepared {
-				t.commitTimestamp = resolve.CommitTimestamp
-			}
+func (n *Node) receiveResolve(to requester, resolve *wire.Resolve) {
+	if r := n.replicas.byRegionID[resolve.GetRegionId()]; r != nil && r.leader != nil && resolve.CommitTimestamp != 0 {
+		if t := r.leader.findTransaction(txn.NewID(resolve.Id)); t != nil && t.phase == phasePrepared {
+			t.commitTimestamp = resolve.CommitTimestamp
 		}
 	}
-}
-
-func (n *Node) receiveResolve(to requester, resolve *wire.Resolve) {
 	if !n.deferResolve(to, resolve) {
 		n.executeResolve(to, resolve)
 	}
