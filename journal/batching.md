@@ -63,19 +63,79 @@ peak memory from 4.4 to 6.4 GiB.
 ## The trade-off
 
 Batches cost latency: the median claim went from about 19 ms to 26 ms, which puts the 20 ms goal out of reach at the
-default. Load per core was further from its required figure than latency from its own, so the default is 10 ms and
-`--batch-interval` chooses otherwise. The 4 ms design is the commit "Batch the commits of a busy node at the
+default. Load per core was further from its required figure than latency from its own, so the default became 10 ms, and 20 ms
+in the second pass. `--batch-interval` chooses otherwise. The 4 ms design is the commit "Batch the commits of a busy node at the
 timestamp request".
 
 A node batches only while transactions overlap, so one caller that waits for each commit is never slowed, and a batch
 starts early when its usual size has arrived, for closed loops of several callers. That rule is reasoned, not measured.
 One contended row on an otherwise busy node commits at most once per batch and server.
 
+## Second pass: from 900 to 400 µs per commit
+
+A hand-built PostgreSQL service carried 1.7 times our load per core, so storage had to halve again. A throw-away load of 5,000 commits a
+second, 18% of them in two regions, ran against 800 regions on 7 cores of a busy machine. That machine makes everything about 1.5 times
+as expensive as a quiet one, and single runs differ by 10%.
+
+| Change | Storage CPU per commit on 6 nodes, µs | Context switches per commit |
+|---|---|---|
+| Before | 935 | 8.2 |
+| 20 ms between batches | 842, 942 | 8.5, 6.8 |
+| + servers send their prepares once per batch; huge pages | 740, 816 | 8.0, 8.2 |
+| + lazy commit index, resolves that share the appends, one sync per batch, validation in memory | 748, 828, 663, 711 | 7.4 to 8.7 |
+| The same with `GOMAXPROCS` 1, or 2 | 697, 733 | 6.3, 8.3 |
+| + timer slack ([process-settings.md](process-settings.md)) | 516 to 620 | 5.7 to 7.4 |
+| + all nodes batch once half are busy | 580 | 5.9 |
+| The same on 3 nodes | 431 | 2.5 |
+
+On a quiet machine `dispatch --scale 0.1` went from 4.5 storage cores to 2.1 to 2.6. I expected the fourth row to gain most, and it is within
+the noise there; its parts were not measured apart. A trace of one node's turns showed what each removes:
+
+- Half of all Raft messages only spread the commit index. Followers now learn it with an append at most twice a second.
+- Resolves were proposed at the start of a batch and prepares after the oracle's answer, which made two waves of appends and syncs.
+- A node with few leaders did not batch, and each of its commits cost its busy peers a sync and the oracle a round.
+- Batches were aligned on each machine's own clock, and those of separate machines differ by tens of milliseconds. They now follow the oracle's.
+
+### Winning back the latency
+
+At 20 ms a claim took 48 ms to reach its boards, of which one batch was the wait for its resolves.
+
+| Option | Result |
+|---|---|
+| Send and apply resolves at once | Not built: nearly every batch has one, so it doubles the frames and the servers' rounds |
+| Frames carry the prepares, and each server derives the commit when it has seen all of them | Chosen. The median went from 48 to 58 ms to 41 to 44 ms, between commits that differ in more than this |
+
+A successor then arrives in the same batch as the resolve, and would die on its locks. So a transaction whose snapshot is at or above a known
+commit ignores that commit's locks. A review found the hole in that: the successor can delete a key, and garbage collection can drop the
+tombstone, before a stalled resolve writes the older version. The version floor now stays below every prepare.
+
+Taking a batch's prepares oldest first should let one contender win in every region at once. On separate machines the median claim was 90 ms
+before and 95 ms after, so it shows no gain there: contenders first read from storage, and miss each other's batch.
+
+One contended row now commits 47 times a second on a busy cluster, against 200 on an idle one.
+
+### Compaction
+
+Compactions were 15% of a node's profile, and 37% in the first 20 s after a bulk load. 1.2 million commits on a Pebble with 1.2 million rows:
+
+| Setting | CPU per commit and replica, µs | Bytes compacted per commit |
+|---|---|---|
+| As configured | 36.6 | 995 |
+| Without the Raft log | 19.0 | 317 |
+| Base level of 512 MiB | 42.9 | 1,400 |
+| + 64 MiB memtables | 33.4 | 617 |
+| + 16 KiB blocks, or faster compression, or files split at the log | 33.8 to 34.4 | 569 to 626 |
+| Base level of 512 MiB, and 8 flushes per compaction of level 0 | 29.9 | 513 |
+
+Nothing was changed: the best setting saves 2% of the total, and doubles the tables that each read must seek. A Raft log outside Pebble would
+save 5%, and needs its own recovery and truncation.
+
 ## What is left
 
-Storage costs about 0.9 ms per commit. The largest remaining parts are system calls (25%), the Go scheduler (14%) and
-memtable inserts (10%). Not tried: polling the sockets from the loop itself, a Raft log outside Pebble, and sending
-appends promptly to only one follower.
+Storage costs 0.4 to 0.45 ms per commit, and its profile is flat: allocation 16% (mostly Raft's messages), the Go scheduler 14%, socket writes 11%.
+Not tried: polling the sockets from the loop itself, and sending appends promptly to only one follower.
+
+## Smaller changes of the first pass
 
 Two small changes in the servers came last, and were not measured by themselves: decoding lists of plain strings without the JSON library
 (4% of a server's profile) and reusing request goroutines (3%). Scale 0.1 gave 17,500 to 18,000 subscriptions per core with them and with

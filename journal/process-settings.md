@@ -1,6 +1,6 @@
-# Huge pages for the heap
+# Settings of a node's process
 
-## Problem
+## Huge pages
 
 The profiles of both tiers were flat, and everything cost 3 to 5 times what it does in a loop. One insert into Pebble's memtable
 took 10 µs. A pointer chase on the development machine, a virtual machine that was busy with other work, showed why:
@@ -13,15 +13,14 @@ took 10 µs. A pointer chase on the development machine, a virtual machine that 
 The kernel's setting was `madvise`, under which the Go heap gets no huge pages. Without cgo, Pebble's memtables and block cache are
 in that heap too.
 
-## Options
-
 | Option | Result |
 |---|---|
 | Tell operators to set `always` | Works, but is not a default |
-| At start, allocate a block of many GiB, advise it and free it | Not built: it is fatal under strict overcommit |
-| Advise the heap's mapping once a second as it grows, and collapse the pages already in use | Chosen |
+| Advise the heap's mapping once a second as it grows, and collapse the pages already in use | Built first (`596d041`), and measured below. Collapsing took 25 to 30 µs per commit in a server, and a fifth of its CPU while a herd grew its heap |
+| At start, allocate one block of 16 GiB, advise it and free it | The runtime clears a block that begins in used pages, so a node sometimes touched all of it. 15 nodes took over 30 s to start |
+| The same in blocks of 32 MiB, unless overcommit is strict | Chosen. A node starts with 48 MiB resident |
 
-`dispatch --scale 0.02` on 7 cores of a busy machine, alternating:
+The first version, with `dispatch --scale 0.02` on 7 cores of a busy machine, alternating:
 
 | | Storage cores | Server cores | Claim to board p99, ms |
 |---|---|---|---|
@@ -30,3 +29,28 @@ in that heap too.
 
 That is 9% more load per core, with the same peak memory. An earlier trial on storage nodes alone, on other machines, had shown no
 gain ([batching.md](batching.md)); I do not know why it differed.
+
+## Timer slack
+
+A busy storage node made 6,700 context switches a second, and a third of them were the runtime's monitor thread. It sleeps for
+20 µs at a time, plus the kernel's slack of 50 µs, as long as any goroutine runs or is in a system call, which includes every
+`fdatasync`. Six nodes under 5,000 commits a second, on 7 cores of a busy machine, alternating:
+
+| Slack | 50 µs | 300 µs | 1 ms |
+|---|---|---|---|
+| Storage CPU per commit, µs | 663, 711 | 548, 620 | 516, 606 |
+
+The slack also delays the timers that start a batch, so it is 500 µs, and requests leave 2.5 ms before the batch. Socket reads and
+writes bypass the runtime's system call hooks too, which would wake that thread ([idle-cost.md](idle-cost.md)).
+
+## Not adopted
+
+`dispatch --scale 0.1` at `4387d62`, in subscriptions per core and claim-to-board p99. One run that the host disturbed is left out.
+
+| | Default `GOMAXPROCS` (32) | 4 |
+|---|---|---|
+| Plain build | 37,900 (72 ms) | 41,400 (81 ms); 38,200 (92 ms) |
+| Profile-guided build | 37,200 (81 ms); 39,800 (74 ms) | 43,600 (95 ms); 41,900 (86 ms) |
+
+Fewer processors save about 5% and cost 10 to 20 ms of p99. Profile-guided optimization gains 0 to 7%, but Go functions are compiled
+into the user's own binary, which would not have the profile.
