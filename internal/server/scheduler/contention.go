@@ -27,7 +27,8 @@ func (t *slotTuner) adjustSlots(now, cpuTime time.Duration) {
 	defer p.mutex.Unlock()
 	processorCount := float64(cpuTime-t.cpuTime) / float64(now-t.time)
 	if processorCount < minProcessorShare*float64(min(t.activeCount, len(p.active))) {
-		p.slotCount = max(1, int(math.Ceil(processorCount)))
+		// The extra slot lets the pool grow where each thread loses a share, as to a hypervisor.
+		p.slotCount = min(int(math.Round(processorCount))+1, t.maxSlotCount)
 	} else {
 		p.slotCount = min(p.slotCount+1, t.maxSlotCount)
 	}

@@ -60,6 +60,17 @@ func TestBulkWorkGetsTheFewestWorkersThatMeetItsDeadline(t *testing.T) {
 	require.Less(t, concurrency, 5.0)
 }
 
+func TestSlotsGrowWhileEachWorkerLosesAShareOfItsProcessor(t *testing.T) {
+	p := &pool{slotCount: 1}
+	tuner := slotTuner{pool: p, maxSlotCount: testSlotCount}
+	for range 20 {
+		p.active = make([]*worker, p.slotCount)
+		tuner.activeCount = len(p.active)
+		tuner.adjustSlots(tuner.time+monitorPeriod, tuner.cpuTime+monitorPeriod*time.Duration(len(p.active))*85/100)
+	}
+	require.GreaterOrEqual(t, p.slotCount, 4)
+}
+
 func TestBulkWorkGetsFewMoreWorkersThanProcessors(t *testing.T) {
 	const work, processorCount = 6 * time.Second, 3
 	duration, concurrency := runBulkJobs(t, work, processorCount)
