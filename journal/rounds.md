@@ -74,6 +74,9 @@ Smaller ones:
   This was not measured again by itself.
 - An idle connection holds 2.5 KB instead of 11.8 KB (`BenchmarkIdleConnection`, which includes the peer's `net.Conn`).
 
+With all of it, and the other changes of the time, the gateway and mutations took 340 in all: 213 in the system calls of sockets, 47 running
+mutations, 17 reading and decoding, 14 encoding deltas, 13 marking slots and 9 completing commits. In the first row above, the same parts took about 550.
+
 ## What did not help: fewer writes
 
 I expected rounds to merge many writes. In 10 s with 13,600 pushes, 2,150 heartbeats and 1,000 replies a second:
