@@ -133,7 +133,7 @@ changes share a step where they were not measured apart.
 
 | Step | Match | Replacement | Commits/s | B per interval |
 |---|---|---|---|---|
-| First design | 96 to 101 | about 1,000 | 4,100 | 57.1 |
+| First design | 96 to 101 | 500 to 1,000 | 4,100 | 57.1 |
 | Heads, unordered leaves, batched updates; loads as prefetches | 49.5 | 182 | 12,043 | 70.5 |
 | + prefetch instructions, batched keys, the wide tree, the chunk table | 14.6 | 114 | 30,227 | 70.2 |
 | + readers in leaves, pivots, splits by heads alone | 12.0 | 110 | 33,131 | 76.6 |
@@ -150,5 +150,14 @@ changes share a step where they were not measured apart.
   blocking miss: 8% of the thread's time in `long-keys`. Segments are slices now.
 - A fresh index flatters memory. After every read set had been replaced six times, `crossing` had grown from 76.1 to 80.9 B (10M
   intervals). Merging a sparse leaf with its smaller neighbor, up to 60 entries instead of 48, holds it at 79.0 (5M).
+
+The two designs ran alternately at 10M intervals, three times each, with no wrong answer:
+
+| Shape | Design | Match p99, us | Replacement p50, us | Commits/s |
+|---|---|---|---|---|
+| `mixed` | First | 27.5, 28.1, 30.1 | 110, 128, 122 | 50,000 |
+| | Second | 15.8, 10.8, 14.0 | 64, 46, 61 | 50,000 |
+| `crossing` | First | 108, 107, 107 | 789, 721, 663 | 18,324; 19,886; 20,876 |
+| | Second | 16.9, 15.6, 15.6 | 88, 86, 90 | 50,000 |
 
 The ranges cost 20 B more each than before. That is the price of the speed, and it leaves the memory goal further away.

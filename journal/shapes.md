@@ -14,7 +14,7 @@ The first run, at a fiftieth of the usual size, showed a bystander's push at 0.9
 and the server's link to storage going down. I suspected the transport. The profile showed the cache: each deletion merged the
 adjacent emptied segments, the result was too large and was split again, and the next deletion merged them all once more.
 Segments now merge only if the result is one segment, after folding the neighbor's history. The test allocated 180 MB for 900
-rows before, and passes a bound of 29 MB now. At 10,000 rows the old code did not finish within the benchmark's 3 minutes.
+rows before, and passes a bound of 29 MB now.
 
 ### A large commit deposed its own leader
 
@@ -31,7 +31,7 @@ reports a frame that is still arriving or being handled; the receiver then stops
 envelope, for at most 3 s. Large frames are also marshaled outside the connection's lock.
 
 That fix alone made the insert slower, and uncovered the second cause. The leader's loop copies the entry several times, which took
-0.5 to 1 s in fresh memory. Its followers declared it down after 400 ms, the entry was lost with the term, and the retry did the
+0.6 to 1.1 s in fresh memory. Its followers declared it down after 400 ms, the entry was lost with the term, and the retry did the
 same, four times in a row. By arithmetic, a link of 500 Mbit/s would never have committed it. A store now announces an entry of
 4 MiB or more before it works on it, and its peers stop counting its silence for 60 ns per byte, but only while its process
 answers pings. So a crash is detected about 300 ms later than usual, and only during such a commit.
@@ -54,7 +54,7 @@ still wait once per key, since their result depends on the row; reading the rows
 ### Server-sent events had no deltas
 
 A change of one row in 2,000 cost 457 KB through HTTP and 200 B through a WebSocket. With `deltas=true` it costs 366 B, of which
-about 190 are the mutation's HTTP reply. It is a parameter because a plain `EventSource` expects whole values.
+about 220 are the mutation's HTTP reply. It is a parameter because a plain `EventSource` expects whole values.
 
 ## Left as it is
 
@@ -62,5 +62,5 @@ about 190 are the mutation's HTTP reply. It is a parameter because a plain `Even
   Several queued mutations in one transaction would lift both ([contended-mutations.md](contended-mutations.md)).
 - **A re-run repeats the whole query**, so a change of one row costs in proportion to the rows read.
 - **Deleted rows are skipped one by one** until garbage collection, at about 0.7 us each, but only on a cold cache.
-- **TypeScript.** A profile of the dispatch workload was flat; the largest single item is restoring the heap, at about 9% of a server's
+- **TypeScript.** A profile of the dispatch workload was flat; the largest single item is restoring the heap, at about 5% of a server's
   time. Nothing was changed.
