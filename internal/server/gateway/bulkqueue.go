@@ -19,7 +19,7 @@ const (
 	pacedBurstSize = 256
 	// bulkDelay lets the updates that one socket gets from a large fan-out share a write.
 	bulkDelay = 20 * time.Millisecond
-	// MinBulkWriteRate lets the heartbeats of 14,000 idle sockets out in time.
+	// MinBulkWriteRate lets the heartbeats of 12,000 idle sockets out in time.
 	MinBulkWriteRate = 10_000
 )
 

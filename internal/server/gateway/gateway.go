@@ -48,10 +48,10 @@ type Config struct {
 }
 
 // The heartbeat interval sets how soon idle clients notice a server that went silent. Each heartbeat
-// costs a write, as much as a push. The default is the longest that lets them leave within 2 s; see
+// costs a write, as much as a push. The default lets them leave within 2 s on a busy cluster; see
 // journal/silent-servers.md.
 const (
-	DefaultHeartbeatInterval = 1400 * time.Millisecond
+	DefaultHeartbeatInterval = 1200 * time.Millisecond
 	MinHeartbeatInterval     = 500 * time.Millisecond
 )
 
