@@ -161,3 +161,12 @@ The two designs ran alternately at 10M intervals, three times each, with no wron
 | | Second | 16.9, 15.6, 15.6 | 88, 86, 90 | 50,000 |
 
 The ranges cost 20 B more each than before. That is the price of the speed, and it leaves the memory goal further away.
+
+### Where it stands
+
+docs/performance.md has the final runs at 100M. `overlapping` and `crossing` still miss 50,000 commits/s, at 29 to 31 us per commit
+in their usual runs. One run each of `mixed`, `long-keys`, `overlapping` and `crossing` was slower than the others with the same or
+better medians and, in three of them, a replacement p99 of 730 to 930 us instead of about 200; I suspect the host, but did not prove it.
+
+Not tried: matching the keys of several due commits together in the benchmark. A server does that with each feed update, so the
+benchmark, which matches one commit at a time, overlaps fewer cache misses than production.
