@@ -184,10 +184,15 @@ func (r *replica) visitFollowers(visit func(*member, *tracker.Progress)) {
 func (r *replica) transferLeadership(isEligible func(*member) bool) *member {
 	var candidates []*member
 	r.visitFollowers(func(m *member, progress *tracker.Progress) {
-		if !m.IsLearner && !m.peer.IsSuspect() && !m.peer.IsDiskSlow && progress.State == tracker.StateReplicate && isEligible(m) {
+		if !m.IsLearner && !m.peer.IsSuspect() && progress.State == tracker.StateReplicate && isEligible(m) {
 			candidates = append(candidates, m)
 		}
 	})
+	// A leader that has been removed can commit nothing, so a successor with a slow disk is better than none.
+	hasSlowDisk := func(m *member) bool { return m.peer.IsDiskSlow }
+	if healthy := slices.DeleteFunc(slices.Clone(candidates), hasSlowDisk); len(healthy) > 0 || r.findMemberByID(r.id) != nil {
+		candidates = healthy
+	}
 	if len(candidates) == 0 {
 		return nil
 	}
