@@ -165,3 +165,10 @@ ports toward one server. With many source addresses its lag was under 1 s.
 
 The cluster then had no idle CPU for 6 s after the kill and 12 s after the pause, missed the time bounds (resume p99 6.0 and 12.4 s), refused no
 mutation, and returned to its earlier latency by itself. Resuming is limited by CPU there: about 4,500 first runs a second.
+
+## Open: clients that retry through a long overload
+
+`dispatch --scale 0.15` on 15 cores of a shared machine (`3c710f3`) had no feed reset, refusal or violation, at a p99 of 0.6 s. Scale 0.2 exceeds those
+cores. It had no feed reset either, but 32,000 refusals a second, and only 1,800 to 3,900 commits against 7,500 at scale 0.15. The backlog took 75 s to drain
+after the traffic stopped, and the run was ended before its check. So waiting does not help in a long overload: a server still lets 4,000
+refused mutations a second return, whatever it commits. Pacing them by its own commit rate is the next step.

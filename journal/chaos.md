@@ -59,3 +59,13 @@ one at each scale on the same VMs, with one missed bound, and six faults on 32 i
 
 The scenario `held-lock` failed 2 of 10,000 simulation seeds because it dropped the resolve of an earlier transaction. It now lets that one
 finish first. A second reader confirmed that no check changed.
+
+## After waiting mutations and slower snapshots
+
+`admission-control.md` traces the outages above. The run was repeated for 23 minutes at `caef66a`, at scale 0.02 on an 8-core VM, with 92 faults and
+17.1M results. That build also needs about half the CPU, so the gain is not that of the fixes alone. Nothing was refused, and the longest outage under
+a minority fault was 2.42 s instead of 19.3 s. One p99 after an overload was 111 ms, and one `pause-server` had five late updates (`silent-servers.md`).
+The 2.48 s push of a rolling restart remains unexplained, and did not recur: the worst of four was 0.18 s.
+
+A review of the change that lets a successor pass a committed prepare found a defect that no run had: the successor could delete a key, and garbage
+collection could drop that tombstone, before the prepare was resolved and wrote the key again. The version floor now stays below every prepare.

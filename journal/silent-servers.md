@@ -55,7 +55,11 @@ sockets that is 60,000 writes a second before, 102,000 now, and 311,000 at 0.7 s
 During the three runs at 1.4 s, 43 to 59 idle TypeScript clients of the paused server were connected to another within 1.67 to 1.70 s.
 In a full round of faults, `isolate-server` gave 1.01 s, 1.20 s and 1.43 s, and `pause-server` 1.80 s, 2.04 s and 2.34 s.
 
-So with spare CPU the next result arrives at about 2 s. The checker requires that within 2 s a client has the push, or has left and so knows
-that it is stale; the resume then has 5 s, as after a kill. On 4 saturated cores the probe's handshake itself waits: clients left after 1.86 s in
-one run, and after 2.38 s in another, which the checker reported. A margin for that costs the writes of the 0.7 s row, and phones' batteries, so it is
-left to `--heartbeat-interval`.
+The checker requires that within 2 s a client has the push, or has left and so knows that it is stale; the resume then has 5 s, as after a kill.
+
+## 1.4 s left too little margin
+
+The probe's handshake waits behind the clients that moved first. On 4 saturated cores, clients left after 1.86 s in one run and 2.38 s in another, which
+we put down to the machine. Then a 23-minute run on 8 cores (`caef66a`) gave 1.65, 1.74, 1.68 and 2.09 s, with five late updates in the last. The default
+is now 1.2 s. Its cost was not measured; between the rows above it is about one more write per commit. A margin for a saturated machine costs
+the writes of the 0.7 s row, and phones' batteries, so it is left to `--heartbeat-interval`.

@@ -18,6 +18,7 @@ a wrong result or a lost write in unmodified code; simulation.md has the evidenc
 | A store keeps a removed replica, which blocks snapshots | `faults-during-changes` 5555 | A regression from the fix for removed leaders, which exempted all leaders from the audit. This one was cut off while its region moved away, so no replica was left to depose it. | Audit a leader that no quorum has followed for 3 s. Scenario `abandoned-leader` failed 10 of 10 seeds before. |
 | A mutation takes 3.1 s | `slow-disk` 5100 | Syncs of about 150 ms stay below the limit for one sync, and contended commits queue behind them. | Shed leaderships after a second of syncs of 75 ms or more. The worst of 134 runs is then 1.2 s. |
 | A follower's disk lacks a committed write | `overlapping-faults` 6836 | It had the entry in its log, but lost both messages with the commit index, and the region went idle. Nothing was at risk but a split that it might never apply. | Responses report the commit index, and the leader checks it once a second. Checking on every tick would add heartbeats to every sporadic commit. Scenario `lost-commit-index` failed 7 of 8 seeds before. |
+| A region is down for 6 s | `faults-during-changes` 9340 | Its leader had applied its own removal, and would not hand over to a voter whose disk was still marked slow after a stall had ended. | A removed leader accepts such a successor. |
 
 ## Open
 
