@@ -48,7 +48,7 @@ no violation. Sizes are sums over a tier:
 
 Latency followed the machine's other load and had no trend. Memory and disk were still rising slowly. The likely causes are
 the three block caches of 256 MiB filling up, and request records, which are kept for an hour. That is a guess: only a run
-well over an hour can show a plateau.
+well over an hour can show a plateau. [soak.md](soak.md) has the causes.
 
 ## After the fixes
 
