@@ -69,3 +69,7 @@ The 2.48 s push of a rolling restart remains unexplained, and did not recur: the
 
 A review of the change that lets a successor pass a committed prepare found a defect that no run had: the successor could delete a key, and garbage
 collection could drop that tombstone, before the prepare was resolved and wrote the key again. The version floor now stays below every prepare.
+
+The final run, 30 minutes at scale 0.03 on 21 cores (`f9c8d5f`), had no violation and no missed bound in 104 faults. One of its 13 disk replacements took
+117 s to replicate, against at most 27 s at scale 0.02 before snapshots were slowed. Another benchmark had shared some of its cores shortly before; the
+cause was not traced. Of 10,000 simulation seeds at that commit, one failed (9340, in `simulation-findings.md`). All pass with its fix.
