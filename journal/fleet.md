@@ -130,3 +130,25 @@ was taken. Throttling first runs while re-runs are slow came later, and has not 
 - An overloaded run with `--settle-timeout 15s` ended with 411,825 mutations unanswered, and the checker reported 898,822
   wrong results, since its model lacks a commit that was never acknowledged. That explanation was not verified for that
   run. The overloaded runs that did settle, at scales 0.3 and 1, had no wrong result.
+
+## Second pass, with batches of 20 ms
+
+Scale 0.3 on 18 storage nodes and 11 or 12 servers, one run each, in order:
+
+| Change | Claim to board p50 / p99, ms | Note |
+|---|---|---|
+| Servers of 4 cores, no ramp | 98 / 395 | 4,332 late updates. Each move of a busy region reset it on every server, 8 times per server in 10 s |
+| A moved region keeps its leader for 500 ms; 35 s of warm-up | 92 / 200 | One reset per server. 2,614 late updates, with examples from the step to full load |
+| Servers of 6 cores, a ramp, the oracle gathers for 4 ms, no `--bulk-write-rate` | 88 / 237 | Each server's device queue dropped 12,000 to 39,000 packets |
+| `--bulk-write-rate`, a minimum retransmission timeout of 40 ms, faster frontier lookups | 90 / 191 | |
+| The same with batches of 10 ms | 73 / 206 | 15% more CPU |
+| 20 ms, prepares oldest first; the server with the most stolen CPU replaced | 95 / 199 | |
+
+I expected shorter batches to bring the p99 under 150 ms. They moved only the median. A checkpoint is answered in 50 ms at the median, and a
+claim also reads from storage before it commits. The slowest servers were mostly those with stolen CPU; that this causes the tail is not proven.
+
+At scale 1 a server spent 10% of its CPU on frontier lookups, since region boundaries share more than the 8 bytes that the search compared
+inline. It now compares 24, and skips the lookup for a commit above every published frontier. The gain was not measured by itself.
+
+Three runs at scale 1 gave a p99 of 549 ms, one of 29 s, and a timeout while subscribing (docs/fleet.md). The faults and the hot write were to be
+repeated at scale 0.3, but an error in the script that starts the coordinator meant that they never ran.

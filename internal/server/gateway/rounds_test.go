@@ -88,7 +88,7 @@ func TestPingsOfOneTurnAreAnsweredInOneWrite(t *testing.T) {
 	require.Equal(t, strings.Repeat(`{"type":"heartbeat"}`+"\n", 2), string(message))
 
 	require.NoError(t, ws.WriteFrame(socket, ws.MaskFrame(ws.NewPingFrame([]byte("a")))))
-	pong, err := ws.ReadFrame(socket.reader)
+	pong, err := ws.ReadFrame(socket.reader) //nolint:staticcheck // deprecated for untrusted peers; this one is the gateway under test
 	require.NoError(t, err)
 	require.Equal(t, ws.NewPongFrame([]byte("a")), pong)
 }
