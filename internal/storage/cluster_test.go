@@ -38,10 +38,15 @@ type testCluster struct {
 }
 
 func (c *testCluster) addNode() {
-	address := fmt.Sprintf("node%d", len(c.nodes))
+	c.nodes, c.engines = append(c.nodes, nil), append(c.engines, nil)
+	c.startEmptyNode(len(c.nodes) - 1)
+}
+
+func (c *testCluster) startEmptyNode(nodeIndex int) {
+	address := fmt.Sprintf("node%d", nodeIndex)
 	process := c.driver.NewProcess(address)
 	store := engine.NewMemory(process, nil)
-	c.nodes, c.engines = append(c.nodes, process), append(c.engines, store)
+	c.nodes[nodeIndex], c.engines[nodeIndex] = process, store
 	process.Go(func() {
 		_, err := storage.Start(storage.Config{
 			Host: process, Engine: store, Address: address, JoinAddresses: []string{"node0", "node1"},
@@ -77,12 +82,17 @@ func (c *testCluster) getStamp() kv.Stamp {
 	return stamp
 }
 
-func (c *testCluster) write(value string, keys ...string) {
+func (c *testCluster) newTransaction(value string, keys ...string) *kv.Transaction {
 	transaction := &kv.Transaction{Snapshot: c.getStamp(), Request: kv.Request{TimeMillis: uint64(c.host.WallClock().UnixMilli())}}
 	binary.BigEndian.PutUint64(transaction.Request.Hash[:], c.host.Uint64())
 	for _, key := range keys {
 		transaction.Writes = append(transaction.Writes, kv.Pair{Key: []byte(key), Value: []byte(value)})
 	}
+	return transaction
+}
+
+func (c *testCluster) write(value string, keys ...string) {
+	transaction := c.newTransaction(value, keys...)
 	_, err := c.client.Commit(transaction, timeout)
 	if errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrOutcomeUnknown) { // leadership moved
 		_, err = c.client.Commit(transaction, timeout)

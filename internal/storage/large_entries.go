@@ -31,8 +31,18 @@ func (n *Node) announceLargeEntry(byteCount int) {
 	}
 }
 
+// withdrawLargeEntries tells a peer that the pings which this process answers say nothing about
+// formerStoreID, which had its address before.
+func (n *Node) withdrawLargeEntries(peerAddress string, formerStoreID uint64) {
+	n.send(peerAddress, &wire.Message{Body: &wire.Message_LargeEntryNotice{LargeEntryNotice: &wire.LargeEntryNotice{StoreId: formerStoreID}}})
+}
+
 func (n *Node) receiveLargeEntryNotice(notice *wire.LargeEntryNotice) {
-	if p := n.peers.byStoreID[notice.GetStoreId()]; p != nil {
+	switch p := n.peers.byStoreID[notice.GetStoreId()]; {
+	case p == nil:
+	case notice.ByteCount == 0:
+		p.busyExpiry = 0
+	default:
 		p.busyExpiry = max(p.busyExpiry, n.now+time.Duration(notice.ByteCount)*largeEntryTimePerByte)
 	}
 }

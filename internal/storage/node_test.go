@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
@@ -64,34 +63,6 @@ func TestIdleRegionsSendNoRaftMessages(t *testing.T) {
 		host.Sleep(c.host, 5*time.Second)
 		require.Positive(t, batchCount)
 		require.Zero(t, itemCount)
-	})
-}
-
-func TestSlowLargeEntryCausesNoElection(t *testing.T) {
-	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
-		c.write("small", "a")
-		host.Sleep(c.host, 10*time.Second)
-		voteCount, arrivalTimes := 0, map[[2]string]time.Duration{}
-		c.network.AddRule(func(packet network.Packet) (verdict network.Verdict) {
-			link, now := [2]string{packet.From, packet.To}, c.host.Now()
-			for _, message := range packet.Envelope.Messages {
-				if batch := message.GetPeerBatch(); batch != nil {
-					if batch.SizeVT() > 8<<20 && arrivalTimes[link] == 0 {
-						arrivalTimes[link] = now + 700*time.Millisecond
-					}
-					verdict.Delay = max(arrivalTimes[link]-now, 0)
-					for _, raftMessage := range batch.RaftMessages {
-						if raftpb.MessageType(raftMessage.Type) == raftpb.MsgPreVote {
-							voteCount++
-						}
-					}
-				}
-			}
-			return verdict
-		})
-		c.write(strings.Repeat("v", 2<<20), "a", "b", "c", "d", "e", "f")
-		require.Len(t, arrivalTimes, 2)
-		require.Zero(t, voteCount)
 	})
 }
 

@@ -63,6 +63,7 @@ func (n *Node) getUrgentOutbox(p *peerLink) *wire.PeerBatch {
 
 func (n *Node) receivePeerBatch(from string, batch *wire.PeerBatch) {
 	if batch.GetToStoreId() != n.getStoreID() {
+		n.withdrawLargeEntries(from, batch.GetToStoreId())
 		return // meant for the store that had this address before
 	}
 	p := n.getPeer(batch.FromStoreId)
