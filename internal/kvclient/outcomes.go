@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/txn"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -16,17 +17,8 @@ const outcomeRetention = 500 * time.Millisecond
 // when all its participants have prepared it, so a follower that has heard from each need not wait a
 // batch for the resolves, nor respect the transaction's holds.
 type outcomeTable struct {
-	current, previous map[transactionKey]*outcome
+	current, previous map[txn.ID]*outcome
 	rotationTime      time.Duration
-}
-
-type transactionKey struct {
-	snapshotTimestamp kv.Timestamp
-	nonce             uint64
-}
-
-func newTransactionKey(id *wire.TransactionID) transactionKey {
-	return transactionKey{id.GetSnapshotTimestamp(), id.GetNonce()}
 }
 
 type outcome struct {
@@ -36,7 +28,7 @@ type outcome struct {
 }
 
 func (t *outcomeTable) find(id *wire.TransactionID) *outcome {
-	key := newTransactionKey(id)
+	key := txn.NewID(id)
 	if found := t.current[key]; found != nil {
 		return found
 	}
@@ -55,12 +47,12 @@ func (t *outcomeTable) isObsolete(hold *wire.Hold) bool {
 // add returns the transaction's outcome if notice completes it.
 func (t *outcomeTable) add(sender *stream, notice *wire.PrepareNotice, now time.Duration) *outcome {
 	if t.current == nil || now >= t.rotationTime {
-		t.current, t.previous, t.rotationTime = make(map[transactionKey]*outcome, len(t.current)), t.current, now+outcomeRetention
+		t.current, t.previous, t.rotationTime = make(map[txn.ID]*outcome, len(t.current)), t.current, now+outcomeRetention
 	}
 	found := t.find(notice.Id)
 	if found == nil {
 		found = &outcome{}
-		t.current[newTransactionKey(notice.Id)] = found
+		t.current[txn.NewID(notice.Id)] = found
 	}
 	if found.isCommitted || slices.ContainsFunc(found.notices, func(other *wire.PrepareNotice) bool { return other.RegionId == notice.RegionId }) {
 		return nil

@@ -225,10 +225,10 @@ func (w *world) checkReplicas() {
 	stamp, err := w.admin.GetFreshStamp(recoveryTimeout)
 	w.requireSuccess("get a stamp", err)
 	readDisk := func(n *node, span kv.Span) history.Read {
-		read := history.Read{Time: w.Now(), Stamp: stamp, Range: kv.ReadRange{Span: span}}
-		read.Result, err = mvcc.Read(n.engine, stamp.Timestamp, read.Range, math.MaxInt)
+		readRange := kv.ReadRange{Span: span}
+		results, err := mvcc.ReadAll(n.engine, stamp.Timestamp, []kv.ReadRange{readRange}, math.MaxInt)
 		w.requireSuccess("read a disk", err)
-		return read
+		return history.Read{Time: w.Now(), Stamp: stamp, Range: readRange, Result: results[0]}
 	}
 	var reads []history.Read
 	w.waitUntil("every store holds exactly the data of its replicas", func() bool {

@@ -23,8 +23,7 @@ func (r *replica) apply(entry *raftpb.Entry) {
 	case len(entry.Data) > 0:
 		r.applyProposal(entry)
 	default:
-		r.state.SetApplied(entry.GetIndex())
-		r.state.SaveApplied()
+		r.state.SaveAppliedAt(entry.GetIndex())
 	}
 	if r.role == raft.StateLeader && r.leader == nil && entry.GetTerm() == r.term {
 		r.startLeader()
@@ -95,6 +94,5 @@ func (r *replica) applyMembership(entry *raftpb.Entry) {
 		r.raft.ApplyConfChange(change)
 		r.observeRaft()
 	}
-	r.state.SetApplied(entry.GetIndex())
-	r.state.SaveApplied()
+	r.state.SaveAppliedAt(entry.GetIndex())
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -55,16 +56,15 @@ func (l *leader) withholdCommitIndex(message *wire.RaftMessage) bool {
 // That follower would otherwise leave entries unapplied, a split perhaps among them.
 func (l *leader) repeatCommitIndex() {
 	published, appliedIndex := &l.publishedCommit, l.getAppliedIndex()
-	for index := range l.members {
-		if m := &l.members[index]; m.peer != nil && m.isLive() && m.reportedCommit < published.visitIndex {
-			l.visitFollowers(func(visited *member, progress *tracker.Progress) {
-				if visited == m {
-					l.sendRaftMessage(&raftpb.Message{
-						Type: raftpb.MsgHeartbeat.Enum(), To: &m.Id, Term: &l.term, Commit: new(min(progress.Match, appliedIndex)),
-					})
-				}
-			})
-		}
+	isBehind := func(m member) bool { return m.peer != nil && m.isLive() && m.reportedCommit < published.visitIndex }
+	if slices.ContainsFunc(l.members, isBehind) { // spares idle regions the copy of Raft's progress
+		l.visitFollowers(func(m *member, progress *tracker.Progress) {
+			if isBehind(*m) {
+				l.sendRaftMessage(&raftpb.Message{
+					Type: raftpb.MsgHeartbeat.Enum(), To: &m.Id, Term: &l.term, Commit: new(min(progress.Match, appliedIndex)),
+				})
+			}
+		})
 	}
 	published.visitIndex = appliedIndex
 }

@@ -124,7 +124,7 @@ func TestReadMatchesReference(t *testing.T) {
 	checkProperty(t, func(t *rapid.T, e engine.Engine, expected reference) {
 		for range 10 {
 			timestamp, readRange := timestampGenerator.Draw(t, "timestamp"), rangeGenerator.Draw(t, "range")
-			result, err := Read(e, timestamp, readRange, math.MaxInt)
+			result, err := readOneRange(e, timestamp, readRange)
 			require.NoError(t, err)
 			checkResult(t, expected, timestamp, readRange, result)
 			if result.ResumeKey != nil {
@@ -179,7 +179,7 @@ func TestGarbageCollectionPreservesReadsAfterEveryDelete(t *testing.T) {
 				batch := e.NewBatch()
 				batch.Delete(engineKey)
 				require.NoError(t, batch.Commit())
-				result, err := Read(e, bound, readRange, math.MaxInt)
+				result, err := readOneRange(e, bound, readRange)
 				require.NoError(t, err)
 				require.Equal(t, expected.read(readRange, bound), result.Pairs)
 			}
@@ -235,7 +235,7 @@ func TestMeasureFindsTheMiddle(t *testing.T) {
 func TestScansOverTombstonesAreBounded(t *testing.T) {
 	e := fillEngine(t, maxSkippedKeyCount+2, nil)
 	for isReverse, expectedKey := range map[bool]string{false: "009999\x00", true: "000002"} {
-		result, err := Read(e, 1, kv.ReadRange{Span: allKeys, Reverse: isReverse}, math.MaxInt)
+		result, err := readOneRange(e, 1, kv.ReadRange{Span: allKeys, Reverse: isReverse})
 		require.NoError(t, err)
 		require.Equal(t, kv.ReadResult{ResumeKey: []byte(expectedKey)}, result)
 	}
@@ -249,7 +249,7 @@ func TestCorruptKeyIsAnError(t *testing.T) {
 	batch := e.NewBatch()
 	batch.Set([]byte("d000001x"), []byte("value"))
 	require.NoError(t, batch.Commit())
-	_, err := Read(e, 1, kv.ReadRange{Span: allKeys}, math.MaxInt)
+	_, err := readOneRange(e, 1, kv.ReadRange{Span: allKeys})
 	require.ErrorContains(t, err, "corrupt engine key")
 }
 
@@ -273,4 +273,12 @@ func FuzzDecodeKey(f *testing.F) {
 			require.Equal(t, input, appendSuffix(appendBound(nil, key), timestamp))
 		}
 	})
+}
+
+func readOneRange(reader engine.Reader, timestamp kv.Timestamp, readRange kv.ReadRange) (kv.ReadResult, error) {
+	results, err := ReadAll(reader, timestamp, []kv.ReadRange{readRange}, math.MaxInt)
+	if err != nil {
+		return kv.ReadResult{}, err
+	}
+	return results[0], nil
 }

@@ -15,23 +15,9 @@ const (
 	maxBufferBytes = 64 << 10
 )
 
-// Read returns the live pairs of readRange at timestamp. It stops early at readRange.Limit, after
-// the pair that reaches maxBytes of keys and values, or after many keys without a live value. It
-// always covers at least one key.
-func Read(reader engine.Reader, timestamp kv.Timestamp, readRange kv.ReadRange, maxBytes int) (kv.ReadResult, error) {
-	var result kv.ReadResult
-	err := runWithCursor(reader, func(c *cursor) {
-		s := scan{cursor: c, timestamp: timestamp, remainingBytes: maxBytes}
-		result = s.read(readRange)
-	})
-	if err != nil {
-		return kv.ReadResult{}, err
-	}
-	return result, nil
-}
-
-// ReadAll is Read for several ranges, on one view and with shared limits. When the limits are
-// reached it returns results for only a prefix of ranges, but at least one.
+// ReadAll returns the live pairs of ranges at timestamp. A range ends early at its Limit. The call ends
+// after the pair that reaches maxBytes of keys and values, or after many keys without a live value, and
+// then has results for only a prefix of ranges. It always covers at least one key.
 func ReadAll(reader engine.Reader, timestamp kv.Timestamp, ranges []kv.ReadRange, maxBytes int) ([]kv.ReadResult, error) {
 	results := make([]kv.ReadResult, 0, len(ranges))
 	err := runWithCursor(reader, func(c *cursor) {

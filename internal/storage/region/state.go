@@ -46,8 +46,7 @@ func Create(d *disk.Disk, stored *wire.RegionState, parent *wire.AppliedState, s
 	s.RegionState = stored
 	s.Applied.MaxCommitTimestamp, s.Applied.MaxRequestMillis = parent.GetMaxCommitTimestamp(), parent.GetMaxRequestMillis()
 	s.saveRegionState()
-	s.SetApplied(InitialIndex)
-	s.SaveApplied()
+	s.SaveAppliedAt(InitialIndex)
 	if system != nil {
 		s.saveSystem(system)
 	}
@@ -95,6 +94,12 @@ func (s *State) SaveApplied() {
 		s.isAppliedUnsaved = false
 		s.disk.Put(keys.GetState(s.Region.Id, keys.AppliedState), s.Applied)
 	}
+}
+
+// SaveAppliedAt is SetApplied and SaveApplied in one step.
+func (s *State) SaveAppliedAt(index uint64) {
+	s.SetApplied(index)
+	s.SaveApplied()
 }
 
 func (s *State) saveRegionState() {

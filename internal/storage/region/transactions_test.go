@@ -36,9 +36,9 @@ func TestLateResolveDoesNotUndoACollectedDelete(t *testing.T) {
 	}
 	state.ApplyResolve(&wire.Resolve{Id: put.Id, CommitTimestamp: putTimestamp})
 
-	result, err := mvcc.Read(d.Flush(), floor, kv.ReadRange{Span: state.Region.GetSpan()}, 1<<10)
+	results, err := mvcc.ReadAll(d.Flush(), floor, []kv.ReadRange{{Span: state.Region.GetSpan()}}, 1<<10)
 	require.NoError(t, err)
-	require.Empty(t, result.Pairs)
+	require.Empty(t, results[0].Pairs)
 	state.ApplyCollect(collect)
 	require.EqualValues(t, floor, state.Floors.GetVersion())
 }
