@@ -12,7 +12,6 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/readset/readset/internal/kv"
 )
@@ -40,13 +39,10 @@ type Index struct {
 	ranges     [rangeTreeCount]rangeTree
 	statistics Statistics
 
-	keyBuffer                                   []byte
-	hashBuffer                                  []uint64
-	recordBuffer, droppedBuffer, prefetchBuffer []address
-	positionBuffers                             [rangeTreeCount][]int
-	unreadBuffers                               [rangeTreeCount][]address
-	match                                       matchBuffers
-	rangeBuffer                                 rangeBatch
+	keyBuffer    []byte
+	recordBuffer []address
+	update       updateBuffers
+	match        matchBuffers
 }
 
 // recordList holds the records of one query, in the order of its ReadSet.
@@ -87,16 +83,20 @@ func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
 	newRecords := append(x.recordBuffer[:0], make([]address, readSet.Len())...)
 	x.recordBuffer = newRecords
 
+	readSet.prefetch()
 	x.records.prefetchRecords(oldRecords)
 
 	// A re-run mostly reads the same spans in the same order, so try the position after the last
 	// retained span before hashing.
-	position, dropped := 0, x.droppedBuffer[:0]
+	u := &x.update
+	u.reset()
+	position := 0
 	for _, record := range oldRecords {
 		if position == len(newRecords) || !x.records.hasSpan(record, readSet.getSpan(position)) {
-			found := readSet.findIndex(x.records.getSpan(record).trim())
+			span := x.records.getSpan(record).trim()
+			found := readSet.findIndex(span)
 			if found < 0 {
-				dropped = append(dropped, record)
+				u.addDropped(record, span)
 				continue
 			}
 			position = found
@@ -104,10 +104,12 @@ func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
 		newRecords[position] = record
 		position++
 	}
-	x.droppedBuffer = dropped
-	x.prefetchChanges(dropped, newRecords, readSet, queryID)
-	x.releaseRecords(dropped, queryID)
-	x.acquireRecords(newRecords, readSet, queryID)
+	for position, record := range newRecords {
+		if record == 0 {
+			u.addMissing(position, readSet.getSpan(position))
+		}
+	}
+	x.applyChanges(newRecords, readSet, queryID)
 
 	x.statistics.QueryCount += min(len(newRecords), 1) - min(len(oldRecords), 1)
 	x.statistics.IntervalCount += len(newRecords) - len(oldRecords)
@@ -116,133 +118,8 @@ func (x *Index) Replace(queryID uint32, readSet *ReadSet) {
 	copy(x.getRecords(queryID), newRecords)
 }
 
-// prefetchChanges prefetches what releasing dropped and filling the gaps of newRecords will touch.
-func (x *Index) prefetchChanges(dropped, newRecords []address, readSet *ReadSet, queryID uint32) {
-	hashes := x.hashBuffer[:0]
-	for position, record := range newRecords {
-		if record == 0 && !readSet.getSpan(position).isRange() {
-			hashes = append(hashes, readSet.entries[position].hash)
-		}
-	}
-	addedCount := len(hashes)
-	x.points.prefetchDirectory(hashes)
-	for _, record := range dropped {
-		x.readers.prefetchReaders(*x.records.getReaders(record))
-		x.records.prefetchForFree(record)
-	}
-	for _, record := range dropped {
-		if span := x.records.getSpan(record); *x.records.getReaders(record) == queryID && !span.isRange() {
-			hashes = append(hashes, span.trim().hash())
-		}
-	}
-	x.points.prefetchDirectory(hashes[addedCount:])
-	x.points.prefetchBuckets(hashes)
-	found := x.points.prefetchRecords(hashes[:addedCount], x.prefetchBuffer)
-	for _, record := range dropped {
-		x.readers.prefetchUpdate(*x.records.getReaders(record))
-	}
-	for _, record := range found {
-		x.readers.prefetchReaders(*x.records.getReaders(record))
-	}
-	for _, record := range found {
-		x.readers.prefetchUpdate(*x.records.getReaders(record))
-	}
-	x.hashBuffer, x.prefetchBuffer = hashes, found
-}
-
 // Remove drops the read set of queryID, if it has one.
 func (x *Index) Remove(queryID uint32) { x.Replace(queryID, &ReadSet{}) }
-
-// acquireRecords adds queryID to the readers of each span of readSet whose element of records is 0,
-// and sets that element.
-func (x *Index) acquireRecords(records []address, readSet *ReadSet, queryID uint32) {
-	for position, record := range records {
-		if record != 0 {
-			continue
-		}
-		span, hash := readSet.getSpan(position), readSet.entries[position].hash
-		if span.isRange() {
-			tree := chooseTree(span)
-			x.positionBuffers[tree] = append(x.positionBuffers[tree], position)
-			continue
-		}
-		record = x.points.find(span, hash)
-		if records[position] = x.addReader(record, span, queryID); record == 0 {
-			x.points.insert(records[position], hash)
-		}
-	}
-	for tree, positions := range x.positionBuffers {
-		for batch := range slices.Chunk(positions, rangeBatchLength) {
-			x.acquireRanges(&x.ranges[tree], batch, records, readSet, queryID)
-		}
-		x.positionBuffers[tree] = positions[:0]
-	}
-}
-
-// acquireRanges is acquireRecords for the spans at positions, which are ranges that belong in tree.
-func (x *Index) acquireRanges(tree *rangeTree, positions []int, records []address, readSet *ReadSet, queryID uint32) {
-	updates := x.rangeBuffer.updates[:0]
-	for _, position := range positions {
-		updates = append(updates, makeRangeUpdate(readSet.getSpan(position), readSet.entries[position].hash, 0))
-	}
-	tree.find(updates)
-	for index := range updates {
-		if record := updates[index].record; record != 0 {
-			x.readers.prefetchReaders(*x.records.getReaders(record))
-		}
-	}
-	added := updates[:0]
-	for index := range updates {
-		update := &updates[index]
-		isNew := update.record == 0
-		update.record = x.addReader(update.record, update.span, queryID)
-		if records[positions[index]] = update.record; isNew {
-			update.soleReader = queryID
-			added = append(added, *update)
-		}
-	}
-	tree.insert(added)
-	x.rangeBuffer.updates = updates
-}
-
-// addReader adds queryID to the readers of record, or to those of a new record for span if record
-// is 0. It returns that record.
-func (x *Index) addReader(record address, span encodedSpan, queryID uint32) address {
-	if record == 0 {
-		x.statistics.DistinctIntervalCount++
-		return x.records.addRecord(span, queryID)
-	}
-	readers := x.records.getReaders(record)
-	*readers = x.readers.addReader(*readers, queryID)
-	return record
-}
-
-// releaseRecords removes queryID from the readers of records, and frees those that have no other.
-func (x *Index) releaseRecords(records []address, queryID uint32) {
-	for _, record := range records {
-		if readers := x.records.getReaders(record); *readers != queryID {
-			*readers = x.readers.removeReader(*readers, queryID)
-			continue
-		}
-		x.statistics.DistinctIntervalCount--
-		if span := x.records.getSpan(record); span.isRange() {
-			tree := chooseTree(span)
-			x.unreadBuffers[tree] = append(x.unreadBuffers[tree], record)
-		} else {
-			x.points.remove(record, span.trim().hash())
-			x.records.removeRecord(record)
-		}
-	}
-	for tree, unread := range x.unreadBuffers {
-		for batch := range slices.Chunk(unread, rangeBatchLength) {
-			x.ranges[tree].remove(x.rangeBuffer.load(x.records, batch))
-			for _, record := range batch {
-				x.records.removeRecord(record)
-			}
-		}
-		x.unreadBuffers[tree] = unread[:0]
-	}
-}
 
 // Spans iterates over the registered read set of queryID. Each span is valid only until the next,
 // and must not be modified.

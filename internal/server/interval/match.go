@@ -10,7 +10,7 @@ const keyBatchLength = 16
 // candidate is a record whose interval may contain the key at keyIndex.
 type candidate struct {
 	record   address
-	readers  readerSet // listFlag until the record is read, unless the leaf had them
+	readers  readerSet
 	keyIndex uint16
 	// A bound must be compared with the key if their heads are equal.
 	isStartUnchecked, isEndUnchecked bool
@@ -81,10 +81,7 @@ func (x *Index) findRecords(keys [][]byte) (points [keyBatchLength]address, rang
 			if !c.contains(x.records, keys[c.keyIndex]) {
 				continue
 			}
-			if c.readers == listFlag {
-				c.readers = *x.records.getReaders(c.record)
-				x.readers.prefetchReaders(c.readers)
-			}
+			x.readers.prefetchReaders(c.readers)
 			matches = append(matches, c)
 		}
 		ranges[tree] = matches
@@ -137,15 +134,18 @@ func (t *rangeTree) appendCandidates(candidates []candidate, keys [][]byte) []ca
 		// The entries are in no order, so a branch on them would often be mispredicted.
 		var positions [nodeCapacity]byte
 		count := 0
-		for position, entry := range n.entries[:n.length] {
+		for position, entry := range &n.entries {
 			positions[count%nodeCapacity] = byte(position)
 			count += toInteger(head-entry.startHead <= entry.endHead-entry.startHead) // startHead <= head <= endHead
 		}
 		for _, position := range positions[:count] {
 			entry := &n.entries[position]
-			c := candidate{entry.record, entry.soleReader, visit.keyIndex, entry.startHead == head, entry.endHead == head}
+			if entry.record == 0 {
+				continue
+			}
+			c := candidate{entry.record, entry.readers, visit.keyIndex, entry.startHead == head, entry.endHead == head}
 			candidates, records = append(candidates, c), append(records, c.record)
-			isNeeded := toInteger(c.isStartUnchecked) | toInteger(c.isEndUnchecked) | toInteger(c.readers == listFlag)
+			isNeeded := toInteger(c.isStartUnchecked) | toInteger(c.isEndUnchecked)
 			records = records[:len(records)-1+isNeeded]
 		}
 	}

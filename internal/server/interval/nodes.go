@@ -9,11 +9,12 @@ import (
 
 const (
 	nodeCapacity      = 64
-	inlinePrefixBytes = 52
+	inlinePrefixBytes = 44
 	// groupLength is the number of heads in a cache line.
 	groupLength = 8
 
 	leafWords  = int(unsafe.Sizeof(leafNode{}) / wordBytes)
+	entryWords = int(unsafe.Sizeof(leafEntry{}) / wordBytes)
 	innerWords = int(unsafe.Sizeof(innerNode{}) / wordBytes)
 	// The first pivotWords of an inner node lead to a group of its subtrees, and the first
 	// searchWords to all those that contain a key, unless heads are equal.
@@ -30,26 +31,35 @@ const (
 // prefix; a badly chosen one only makes more heads equal.
 type nodeHeader struct {
 	length       uint32
+	leafBounds   subtreeBounds // of a leaf, as its parent has them
 	prefixLength uint32
 	prefixBlock  address // holds a prefix that does not fit inlinePrefix
 	inlinePrefix [inlinePrefixBytes]byte
 }
 
-// leafNode holds ranges in no particular order, so adding or removing one compares no keys.
+// leafNode holds ranges in no particular order, so adding or removing one compares no keys and moves
+// no other entry. An unused position has freeTag and the zero entry.
 type leafNode struct {
 	nodeHeader
-	tags    [nodeCapacity]byte // see getTag
+	tags    [nodeCapacity]byte // see getRangeTag
 	entries [nodeCapacity]leafEntry
 }
 
-// leafEntry has the upper halves of the heads of a range's bounds.
+const freeTag = 0
+
+func getRangeTag(hash uint64) byte { return max(getTag(hash), freeTag+1) }
+
+// leafEntry has the upper halves of the heads of a range's bounds. It also holds the readers, so a
+// search reads the record only if a head equals that of the key.
 type leafEntry struct {
 	startHead, endHead uint32
 	record             address
-	// soleReader saves a search the cache miss on the record. It is listFlag once the range has had
-	// a second reader.
-	soleReader readerSet
+	readers            readerSet
 }
+
+// entryLink is the address of a leaf plus the position of one of its entries. The record of a range
+// has the link to its entry, so a removal does not descend the tree.
+type entryLink = uint32
 
 // innerNode holds subtrees in the order of their ranges.
 type innerNode struct {
@@ -82,6 +92,12 @@ func (s nodeStore) getLeaf(node address) *leafNode {
 	return (*leafNode)(unsafe.Pointer(s.getHeader(node)))
 }
 
+// splitLink relies on leafWords being a size class: the leaves of a page start at its multiples.
+func splitLink(link entryLink) (leaf address, position int) {
+	offset := link % pageWords % uint32(leafWords)
+	return link - offset, int(offset)
+}
+
 func (s nodeStore) getInner(node address) *innerNode {
 	return (*innerNode)(unsafe.Pointer(s.getHeader(node)))
 }
@@ -95,7 +111,7 @@ func countNodeWords(height int) int {
 
 func (s nodeStore) newNode(height int) address {
 	node := s.allocate(countNodeWords(height))
-	*s.getHeader(node) = nodeHeader{}
+	clear(s.getWords(node)[:countNodeWords(height)])
 	return node
 }
 
@@ -205,20 +221,23 @@ func (n *innerNode) removeSubtree(position int) {
 	n.updatePivots()
 }
 
-func (n *leafNode) appendEntry(tag byte, entry leafEntry) {
-	n.tags[n.length], n.entries[n.length] = tag, entry
-	n.length++
-}
-
-// removeEntry moves the last entry to position.
 func (n *leafNode) removeEntry(position int) {
 	n.length--
-	n.tags[position], n.entries[position] = n.tags[n.length], n.entries[n.length]
+	n.tags[position], n.entries[position] = freeTag, leafEntry{}
+}
+
+// usedEntries iterates over the positions that hold a range, with their entries.
+func (n *leafNode) usedEntries(yield func(int, leafEntry) bool) {
+	for position := range n.entries {
+		if entry := n.entries[position]; entry.record != 0 && !yield(position, entry) {
+			return
+		}
+	}
 }
 
 // findTag returns the first position from start on that has tag, or -1.
 func (n *leafNode) findTag(tag byte, start int) int {
-	distance := bytes.IndexByte(n.tags[start:n.length], tag)
+	distance := bytes.IndexByte(n.tags[start:], tag)
 	if distance < 0 {
 		return -1
 	}

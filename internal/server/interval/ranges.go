@@ -2,7 +2,6 @@ package interval
 
 import (
 	"bytes"
-	"fmt"
 	"sort"
 
 	"github.com/readset/readset/internal/memory"
@@ -54,21 +53,21 @@ type rangeTree struct {
 
 // rangeUpdate is a range to find, insert or remove.
 type rangeUpdate struct {
-	span       encodedSpan // trimmed
-	start      []byte
-	tag        byte
-	record     address
-	soleReader readerSet // see leafEntry
+	span    encodedSpan // trimmed
+	start   []byte
+	tag     byte
+	record  address
+	readers readerSet
 
 	// Set by locate, and valid until an inner node changes.
 	parent   *innerNode
 	position int // in parent; -1 if span precedes all ranges
-	leaf     *leafNode
+	leaf     address
 }
 
 func makeRangeUpdate(span encodedSpan, hash uint64, record address) rangeUpdate {
 	start, _ := span.getStart()
-	return rangeUpdate{span: span, start: start, tag: getTag(hash), record: record}
+	return rangeUpdate{span: span, start: start, tag: getRangeTag(hash), record: record}
 }
 
 // rangeBatch holds updates together with copies of their spans.
@@ -164,45 +163,40 @@ func (t *rangeTree) locate(updates []rangeUpdate) {
 	}
 	t.nodes.prefetchAll(nodes[:len(updates)], tagWords)
 	for index := range updates {
-		updates[index].leaf = t.nodes.getLeaf(nodes[index])
+		updates[index].leaf = nodes[index]
 	}
 }
 
-// prefetchEntry starts to load the first entry of the leaf of u that has its tag.
-func (u *rangeUpdate) prefetchEntry() {
-	if position := u.leaf.findTag(u.tag, 0); position >= 0 {
-		memory.Prefetch(&u.leaf.entries[position])
-	}
-}
-
-// find sets the record of each update whose range is in the tree, and so is about to have another
-// reader. It prepares the other updates for insert.
+// find sets the record of each update whose range is in the tree, and prepares the others for insert.
 func (t *rangeTree) find(updates []rangeUpdate) {
 	if t.root == 0 {
 		return
 	}
 	t.locate(updates)
+	var taggedBuffer [rangeBatchLength]*rangeUpdate
+	tagged := taggedBuffer[:0]
 	for index := range updates {
 		update := &updates[index]
-		update.prefetchEntry()
-		memory.Prefetch(&update.leaf.entries[update.leaf.length])
+		n := t.nodes.getLeaf(update.leaf)
+		if position := n.findTag(update.tag, 0); position >= 0 {
+			memory.Prefetch(&n.entries[position])
+			tagged = append(tagged, update)
+		}
+		memory.Prefetch(&n.entries[n.findTag(freeTag, 0)])
 		memory.Prefetch(&update.parent.endHeads[max(update.position, 0)])
 	}
 	records := t.recordBuffer[:0]
-	for index := range updates {
-		update := &updates[index]
-		if position := update.leaf.findTag(update.tag, 0); position >= 0 {
-			records = append(records, update.leaf.entries[position].record)
-		}
+	for _, update := range tagged {
+		n := t.nodes.getLeaf(update.leaf)
+		records = append(records, n.entries[n.findTag(update.tag, 0)].record)
 	}
 	t.records.prefetchRecords(records)
 	t.recordBuffer = records
-	for index := range updates {
-		update := &updates[index]
-		n := update.leaf
+	for _, update := range tagged {
+		n := t.nodes.getLeaf(update.leaf)
 		for position := n.findTag(update.tag, 0); position >= 0; position = n.findTag(update.tag, position+1) {
 			if record := n.entries[position].record; t.records.hasSpan(record, update.span) {
-				update.record, n.entries[position].soleReader = record, listFlag
+				update.record = record
 				break
 			}
 		}
@@ -215,7 +209,7 @@ func (t *rangeTree) insert(updates []rangeUpdate) {
 	deferred := updates[:0]
 	for index := range updates {
 		update := &updates[index]
-		if n := update.parent; n != nil && update.position >= 0 && update.leaf.length < nodeCapacity-1 {
+		if n := update.parent; n != nil && update.position >= 0 && t.nodes.getLeaf(update.leaf).length < nodeCapacity-1 {
 			end := update.span.decode(&t.endBuffer).End
 			if t.compareFarthest(n, update.position, end, t.nodes.getHead(&n.nodeHeader, end)) >= 0 {
 				t.addToLeaf(update.leaf, update, end)
@@ -230,35 +224,24 @@ func (t *rangeTree) insert(updates []rangeUpdate) {
 	}
 }
 
-// remove drops ranges, whose records must stay allocated until it returns. It overwrites updates.
+// remove drops ranges, whose records must stay allocated until it returns.
 func (t *rangeTree) remove(updates []rangeUpdate) {
 	t.locate(updates)
+	t.prefetchLocations(updates)
 	for index := range updates {
-		update := &updates[index]
-		update.prefetchEntry()
-		memory.Prefetch(&update.leaf.entries[update.leaf.length-1])
-		memory.Prefetch(&update.parent.bounds[update.position])
+		t.removeFromRoot(&updates[index])
 	}
-	deferred := updates[:0]
-	for index := range updates {
-		update := &updates[index]
-		child := update.parent.getSubtree(update.position)
-		if update.record != child.first && update.record != child.farthest && update.leaf.length > minLength {
-			update.leaf.removeRange(update)
-		} else {
-			deferred = append(deferred, *update)
-		}
-	}
-	t.prefetchLocations(deferred)
-	for index := range deferred {
-		t.removeFromRoot(&deferred[index])
-	}
+}
+
+// isRemovalLocal reports whether removing record from n changes no other node.
+func (n *leafNode) isRemovalLocal(record address) bool {
+	return record != n.leafBounds.first && record != n.leafBounds.farthest && n.length > minLength
 }
 
 // prefetchLocations starts to load each leaf, its parent and the records that bound it.
 func (t *rangeTree) prefetchLocations(updates []rangeUpdate) {
 	for index := range updates {
-		memory.Prefetch(updates[index].leaf)
+		t.nodes.prefetch(updates[index].leaf, leafWords)
 		memory.Prefetch(updates[index].parent)
 	}
 	for index := range updates {
@@ -270,17 +253,16 @@ func (t *rangeTree) prefetchLocations(updates []rangeUpdate) {
 	}
 }
 
-func (t *rangeTree) addToLeaf(n *leafNode, update *rangeUpdate, end []byte) {
-	n.appendEntry(update.tag, leafEntry{t.nodes.getLeafHead(n, update.start), t.nodes.getLeafHead(n, end), update.record, update.soleReader})
+func (t *rangeTree) addToLeaf(leaf address, update *rangeUpdate, end []byte) {
+	n := t.nodes.getLeaf(leaf)
+	t.addEntry(leaf, update.tag, leafEntry{t.nodes.getLeafHead(n, update.start), t.nodes.getLeafHead(n, end), update.record, update.readers})
 }
 
-func (n *leafNode) removeRange(update *rangeUpdate) {
-	position := n.findTag(update.tag, 0)
-	for position >= 0 && n.entries[position].record != update.record {
-		position = n.findTag(update.tag, position+1)
-	}
-	if position < 0 {
-		panic(fmt.Sprintf("interval index: range record %d is not in its leaf", update.record))
-	}
-	n.removeEntry(position)
+// addEntry stores entry at the first unused position of leaf, and links its record to it.
+func (t *rangeTree) addEntry(leaf address, tag byte, entry leafEntry) {
+	n := t.nodes.getLeaf(leaf)
+	position := n.findTag(freeTag, 0)
+	n.tags[position], n.entries[position] = tag, entry
+	n.length++
+	*t.records.getLink(entry.record) = leaf + uint32(position)
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/memory"
 )
 
 const minSlotCount = 128
@@ -62,6 +63,14 @@ func (r *ReadSet) Spans() iter.Seq[kv.Span] {
 			}
 		}
 	}
+}
+
+// prefetch starts to load a read set of usual size, which another core may have built.
+func (r *ReadSet) prefetch() {
+	const maxByteCount = 4096
+	memory.PrefetchSlice(r.entries, maxByteCount)
+	memory.PrefetchSlice(r.slots, maxByteCount)
+	memory.PrefetchSlice(r.data, maxByteCount)
 }
 
 func (r *ReadSet) getSpan(index int) encodedSpan {

@@ -16,7 +16,8 @@ const (
 	minSuffixBytes  = 32
 )
 
-// recordStore holds one record per distinct interval: a readerSet word, then the encodedSpan.
+// recordStore holds one record per distinct interval: one word, then the encodedSpan. The word is
+// the readerSet of a point, or the entryLink of a range.
 // A record's address identifies its interval for as long as any query reads it.
 //
 // Long keys, such as paths and URLs, often differ only near their end. So in a start key of at least
@@ -45,10 +46,10 @@ func (r *recordStore) getPrefixBounds(span []byte) (start, end int) {
 	return start, start + (header>>1-minSuffixBytes)/prefixStepBytes*prefixStepBytes
 }
 
-func (r *recordStore) addRecord(span encodedSpan, readers readerSet) address {
+func (r *recordStore) addRecord(span encodedSpan, firstWord uint32) address {
 	start, end := r.getPrefixBounds(span)
 	record := r.allocate(countRecordWords(len(span), end-start))
-	*r.getReaders(record) = readers
+	r.getWords(record)[0] = firstWord
 	stored := append(r.getStored(record)[:0], span[:start]...)
 	if end > start {
 		stored = binary.LittleEndian.AppendUint32(stored, r.acquirePrefix(span[start:end]))
@@ -95,7 +96,11 @@ func (r *recordStore) prefetchRecord(record address) { r.prefetch(record, usualR
 
 func (r *recordStore) prefetchRecords(records []address) { r.prefetchAll(records, usualRecordWords) }
 
+// getReaders requires a point.
 func (r *recordStore) getReaders(record address) *readerSet { return &r.getWords(record)[0] }
+
+// getLink requires a range.
+func (r *recordStore) getLink(record address) *entryLink { return &r.getWords(record)[0] }
 
 func (r *recordStore) getStored(record address) encodedSpan { return asBytes(r.getWords(record)[1:]) }
 

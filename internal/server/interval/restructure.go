@@ -37,7 +37,7 @@ func (t *rangeTree) insertFromRoot(update *rangeUpdate) {
 // insertBelow adds a range to the subtree at node. If node splits, it returns the upper half.
 func (t *rangeTree) insertBelow(node address, height int, update *rangeUpdate) address {
 	if height == 0 {
-		t.addToLeaf(t.nodes.getLeaf(node), update, update.span.decode(&t.endBuffer).End)
+		t.addToLeaf(node, update, update.span.decode(&t.endBuffer).End)
 	} else {
 		n := t.nodes.getInner(node)
 		position := max(t.findPosition(n, update, t.nodes.getHead(&n.nodeHeader, update.start)), 0)
@@ -53,7 +53,7 @@ func (t *rangeTree) insertBelow(node address, height int, update *rangeUpdate) a
 		return 0
 	}
 	sibling := t.nodes.newNode(height)
-	if height > 0 || !t.splitByHeads(t.nodes.getLeaf(node), t.nodes.getLeaf(sibling)) {
+	if height > 0 || !t.splitByHeads(node, sibling) {
 		t.redistribute(node, sibling, height, nodeCapacity/2)
 	}
 	return sibling
@@ -77,7 +77,8 @@ func (t *rangeTree) removeFromRoot(update *rangeUpdate) {
 
 func (t *rangeTree) removeBelow(node address, height int, update *rangeUpdate) {
 	if height == 0 {
-		t.nodes.getLeaf(node).removeRange(update)
+		_, position := splitLink(*t.records.getLink(update.record))
+		t.nodes.getLeaf(node).removeEntry(position)
 		return
 	}
 	n := t.nodes.getInner(node)
@@ -98,7 +99,7 @@ func (t *rangeTree) removeBelow(node address, height int, update *rangeUpdate) {
 	}
 	lower, upper := n.children[position], n.children[position+1]
 	if length = getLength(position) + getLength(position+1); length <= maxMergedLength {
-		if height > 1 || !t.mergeByHeads(t.nodes.getLeaf(lower), t.nodes.getLeaf(upper)) {
+		if height > 1 || !t.mergeByHeads(lower, upper) {
 			t.redistribute(lower, upper, height-1, int(length))
 		}
 		t.removeChild(n, position+1, height)
@@ -111,13 +112,14 @@ func (t *rangeTree) removeChild(n *innerNode, position, height int) {
 	n.removeSubtree(position)
 }
 
-// splitByHeads moves the upper half of a full leaf to an empty one without reading any record. It
+// splitByHeads moves the upper half of a full leaf to an empty one without comparing any keys. It
 // does nothing and returns false if the heads cannot divide the leaf evenly, or if another prefix
 // would suit a half better.
-func (t *rangeTree) splitByHeads(lower, upper *leafNode) bool {
+func (t *rangeTree) splitByHeads(lower, upper address) bool {
+	n := t.nodes.getLeaf(lower)
 	var heads [nodeCapacity]uint32
 	for position := range heads {
-		heads[position] = lower.entries[position].startHead
+		heads[position] = n.entries[position].startHead
 	}
 	slices.Sort(heads[:])
 	lowerLength := 0
@@ -132,25 +134,36 @@ func (t *rangeTree) splitByHeads(lower, upper *leafNode) bool {
 	if lowerLength == 0 || !isWellSpread(heads[:lowerLength]) || !isWellSpread(heads[lowerLength:]) {
 		return false
 	}
-	t.nodes.setPrefix(&upper.nodeHeader, t.nodes.getPrefix(&lower.nodeHeader))
-	for position := nodeCapacity - 1; position >= 0; position-- {
-		if entry := lower.entries[position]; entry.startHead >= heads[lowerLength] {
-			upper.appendEntry(lower.tags[position], entry)
-			lower.removeEntry(position)
-		}
-	}
+	t.nodes.setPrefix(t.nodes.getHeader(upper), t.nodes.getPrefix(&n.nodeHeader))
+	t.moveEntries(lower, upper, heads[lowerLength])
 	return true
 }
 
-// mergeByHeads appends the entries of upper to lower if they have the same prefix, and reports that.
-func (t *rangeTree) mergeByHeads(lower, upper *leafNode) bool {
-	if !bytes.Equal(t.nodes.getPrefix(&lower.nodeHeader), t.nodes.getPrefix(&upper.nodeHeader)) {
+// mergeByHeads moves the entries of upper to lower if they have the same prefix, and reports that.
+func (t *rangeTree) mergeByHeads(lower, upper address) bool {
+	if !bytes.Equal(t.nodes.getPrefix(t.nodes.getHeader(lower)), t.nodes.getPrefix(t.nodes.getHeader(upper))) {
 		return false
 	}
-	for position, entry := range upper.entries[:upper.length] {
-		lower.appendEntry(upper.tags[position], entry)
-	}
+	t.moveEntries(upper, lower, 0)
 	return true
+}
+
+// moveEntries moves the entries from minStartHead on between two leaves that have the same prefix.
+func (t *rangeTree) moveEntries(source, target address, minStartHead uint32) {
+	n := t.nodes.getLeaf(source)
+	var buffer [nodeCapacity]address
+	records := buffer[:0]
+	for _, entry := range n.usedEntries {
+		if entry.startHead >= minStartHead {
+			records = append(records, entry.record)
+		}
+	}
+	t.records.prefetchAll(records, 1)
+	for _, record := range records {
+		_, position := splitLink(*t.records.getLink(record))
+		t.addEntry(target, n.tags[position], n.entries[position])
+		n.removeEntry(position)
+	}
 }
 
 // redistribute leaves the first lowerLength entries of two adjacent nodes in lower and the others in
@@ -163,26 +176,27 @@ func (t *rangeTree) redistribute(lower, upper address, height, lowerLength int) 
 		t.fillInner(t.nodes.getInner(upper), children[lowerLength:])
 		return
 	}
-	leaves := [2]*leafNode{t.nodes.getLeaf(lower), t.nodes.getLeaf(upper)}
 	var recordBuffer [nodeCapacity]address
-	var soleReaders [nodeCapacity]readerSet
+	var readers [nodeCapacity]readerSet
 	records := recordBuffer[:0]
-	for _, n := range leaves {
-		for _, entry := range n.entries[:n.length] {
-			t.records.prefetchRecord(entry.record)
-			soleReaders[len(records)] = entry.soleReader
+	for _, leaf := range [...]address{lower, upper} {
+		n := t.nodes.getLeaf(leaf)
+		for position, entry := range n.usedEntries {
+			readers[len(records)] = entry.readers
 			records = append(records, entry.record)
+			n.removeEntry(position)
 		}
 	}
+	t.records.prefetchRecords(records)
 	var sortBuffer [nodeCapacity]*rangeUpdate
 	sorted, updates := sortBuffer[:0], t.rebuildBuffer.load(t.records, records)
 	for index := range updates {
-		updates[index].soleReader = soleReaders[index]
+		updates[index].readers = readers[index]
 		sorted = append(sorted, &updates[index])
 	}
 	slices.SortFunc(sorted, func(a, b *rangeUpdate) int { return compareRanges(a.span, b) })
-	t.fillLeaf(leaves[0], sorted[:lowerLength])
-	t.fillLeaf(leaves[1], sorted[lowerLength:])
+	t.fillLeaf(lower, sorted[:lowerLength])
+	t.fillLeaf(upper, sorted[lowerLength:])
 }
 
 func appendSubtrees(children []subtree, n *innerNode) []subtree {
@@ -192,14 +206,15 @@ func appendSubtrees(children []subtree, n *innerNode) []subtree {
 	return children
 }
 
-func (t *rangeTree) fillLeaf(n *leafNode, sorted []*rangeUpdate) {
-	if n.length = 0; len(sorted) == 0 {
+// fillLeaf requires an empty leaf.
+func (t *rangeTree) fillLeaf(leaf address, sorted []*rangeUpdate) {
+	if len(sorted) == 0 {
 		return
 	}
 	first, last := sorted[0].start, sorted[len(sorted)-1].start
-	t.nodes.setPrefix(&n.nodeHeader, first[:countSharedBytes(first, last)])
+	t.nodes.setPrefix(t.nodes.getHeader(leaf), first[:countSharedBytes(first, last)])
 	for _, update := range sorted {
-		t.addToLeaf(n, update, update.span.decode(&t.endBuffer).End)
+		t.addToLeaf(leaf, update, update.span.decode(&t.endBuffer).End)
 	}
 }
 
@@ -243,7 +258,8 @@ func (t *rangeTree) replaceSubtree(n *innerNode, position int, child subtree) {
 	}
 }
 
-// summarize returns the entry by which a parent refers to a non-empty node.
+// summarize returns the entry by which a parent refers to a non-empty node, and updates the
+// leafBounds of a leaf.
 func (t *rangeTree) summarize(node address, height int) subtree {
 	return t.summarizeRemoval(subtree{root: node}, height, 0)
 }
@@ -253,7 +269,9 @@ func (t *rangeTree) summarizeInsertion(old subtree, height int, record address) 
 	if height > 0 {
 		return t.summarize(old.root, height)
 	}
-	return subtree{old.root, subtreeBounds{t.findFirst([]address{old.first, record}), t.findFarthest([]address{old.farthest, record})}}
+	n := t.nodes.getLeaf(old.root)
+	n.leafBounds = subtreeBounds{t.findFirst([]address{old.first, record}), t.findFarthest([]address{old.farthest, record})}
+	return subtree{old.root, n.leafBounds}
 }
 
 // summarizeRemoval is summarize for a node that lost record since its entry was old. Of a leaf, it
@@ -271,13 +289,14 @@ func (t *rangeTree) summarizeRemoval(old subtree, height int, record address) su
 	if old.farthest == record {
 		old.farthest = t.findFarthest(n.appendGreatest(buffer[:0], func(entry leafEntry) uint32 { return entry.endHead }))
 	}
+	n.leafBounds = old.subtreeBounds
 	return old
 }
 
 // appendGreatest appends to an empty slice the records of the entries with the greatest rank.
 func (n *leafNode) appendGreatest(records []address, getRank func(leafEntry) uint32) []address {
 	var greatest uint32
-	for _, entry := range n.entries[:n.length] {
+	for _, entry := range n.usedEntries {
 		if rank := getRank(entry); rank > greatest {
 			records, greatest = append(records[:0], entry.record), rank
 		} else if rank == greatest {
