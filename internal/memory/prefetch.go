@@ -17,3 +17,10 @@ func PrefetchBytes(first *byte, byteCount int) {
 func PrefetchSlice[T any](elements []T, maxByteCount uintptr) {
 	prefetchLines(unsafe.Pointer(unsafe.SliceData(elements)), min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), maxByteCount))
 }
+
+// PrefetchEach starts loading the first byteCount bytes, at least one, from each of starts on. A
+// prefetch that misses the TLB does not retire until its page walk ends, so more of them overlap
+// here than in a loop of calls.
+func PrefetchEach[T any](starts []*T, byteCount int) {
+	prefetchEach(unsafe.Slice((*unsafe.Pointer)(unsafe.Pointer(unsafe.SliceData(starts))), len(starts)), uintptr(max(byteCount, 1)))
+}

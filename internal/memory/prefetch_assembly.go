@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func prefetchLines(start unsafe.Pointer, byteCount uintptr)
+
+// prefetchEach is prefetchLines for each of starts. byteCount must be positive.
+//
+//go:noescape
+func prefetchEach(starts []unsafe.Pointer, byteCount uintptr)

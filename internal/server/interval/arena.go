@@ -74,16 +74,29 @@ func (a *arena) getWords(block address) []uint32 {
 	return a.pages[block>>offsetBits][block%pageWords:]
 }
 
+// getWord returns the first word of block, without loading it.
+func (a *arena) getWord(block address) *uint32 {
+	if chunk := a.chunks[block/chunkWords]; chunk != nil {
+		return &chunk[block%chunkWords]
+	}
+	return &a.pages[block>>offsetBits][block%pageWords]
+}
+
 // prefetch starts to load wordCount words from block on. In a large index, cache misses are most of
-// the cost of every operation. A prefetch that misses the TLB does not retire until its page walk
-// ends, so only the prefetches of a tight loop overlap; do no other work between them.
+// the cost of every operation. Those of prefetchAll overlap best.
 func (a *arena) prefetch(block address, wordCount int) {
-	memory.PrefetchBytes((*byte)(unsafe.Pointer(unsafe.SliceData(a.getWords(block)))), wordCount*wordBytes)
+	memory.PrefetchBytes((*byte)(unsafe.Pointer(a.getWord(block))), wordCount*wordBytes)
 }
 
 func (a *arena) prefetchAll(blocks []address, wordCount int) {
-	for _, block := range blocks {
-		a.prefetch(block, wordCount)
+	var starts [32]*uint32
+	for len(blocks) > 0 {
+		count := min(len(blocks), len(starts))
+		for index, block := range blocks[:count] {
+			starts[index] = a.getWord(block)
+		}
+		memory.PrefetchEach(starts[:count], wordCount*wordBytes)
+		blocks = blocks[count:]
 	}
 }
 

@@ -232,6 +232,9 @@ func FuzzSpanEncoding(f *testing.F) {
 		if len(end) > 0 {
 			require.Equal(t, bytes.Compare(end, key), records.compareEnd(record, key))
 		}
+		if bytes.Compare(start, end) < 0 {
+			require.Equal(t, span.Contains(key), records.containsKey(record, key))
+		}
 	})
 }
 

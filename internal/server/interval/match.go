@@ -2,6 +2,7 @@ package interval
 
 import (
 	"iter"
+	"math/bits"
 )
 
 // keyBatchLength bounds the keys that are matched together.
@@ -12,13 +13,8 @@ type candidate struct {
 	record   address
 	readers  readerSet
 	keyIndex uint16
-	// A bound must be compared with the key if their heads are equal.
-	isStartUnchecked, isEndUnchecked bool
-}
-
-func (c candidate) contains(records *recordStore, key []byte) bool {
-	return (!c.isStartUnchecked || records.compareStart(c.record, key) <= 0) &&
-		(!c.isEndUnchecked || records.compareEnd(c.record, key) > 0)
+	// isUnchecked is true if the key has the head of a bound, so that only the record can decide.
+	isUnchecked bool
 }
 
 // matchBuffers is the scratch space of MatchKeys.
@@ -78,7 +74,7 @@ func (x *Index) findRecords(keys [][]byte) (points [keyBatchLength]address, rang
 	for tree, candidates := range m.candidates {
 		matches := candidates[:0]
 		for _, c := range candidates {
-			if !c.contains(x.records, keys[c.keyIndex]) {
+			if c.isUnchecked && !x.records.containsKey(c.record, keys[c.keyIndex]) {
 				continue
 			}
 			x.readers.prefetchReaders(c.readers)
@@ -127,41 +123,34 @@ func (t *rangeTree) appendCandidates(candidates []candidate, keys [][]byte) []ca
 	if t.height > 1 {
 		t.prefetchVisits(visits, leafWords)
 	}
-	records := t.recordBuffer[:0]
+	records := t.addressBuffer[:0]
 	for _, visit := range visits {
 		n := t.nodes.getLeaf(visit.node)
 		head := t.nodes.getLeafHead(n, keys[visit.keyIndex])
-		// The entries are in no order, so a branch on them would often be mispredicted.
-		var positions [nodeCapacity]byte
-		count := 0
-		for position, entry := range &n.entries {
-			positions[count%nodeCapacity] = byte(position)
-			count += toInteger(head-entry.startHead <= entry.endHead-entry.startHead) // startHead <= head <= endHead
-		}
-		for _, position := range positions[:count] {
-			entry := &n.entries[position]
+		for positions := n.findEntries(head); positions != 0; positions &= positions - 1 {
+			entry := &n.entries[bits.TrailingZeros64(positions)]
 			if entry.record == 0 {
 				continue
 			}
-			c := candidate{entry.record, entry.readers, visit.keyIndex, entry.startHead == head, entry.endHead == head}
-			candidates, records = append(candidates, c), append(records, c.record)
-			isNeeded := toInteger(c.isStartUnchecked) | toInteger(c.isEndUnchecked)
-			records = records[:len(records)-1+isNeeded]
+			isUnchecked := min(head-entry.startHead, entry.endHead-head) == 0
+			candidates = append(candidates, candidate{entry.record, entry.readers, visit.keyIndex, isUnchecked})
+			records = append(records, entry.record)[:len(records)+toInteger(isUnchecked)]
 		}
 	}
 	t.records.prefetchRecords(records)
-	t.recordBuffer = records
+	t.addressBuffer = records
 	return candidates
 }
 
 // prefetchVisits starts all the page walks before it asks for the other lines of any node.
 func (t *rangeTree) prefetchVisits(visits []nodeVisit, wordCount int) {
+	nodes := t.addressBuffer[:0]
 	for _, visit := range visits {
-		t.nodes.prefetch(visit.node, 1)
+		nodes = append(nodes, visit.node)
 	}
-	for _, visit := range visits {
-		t.nodes.prefetch(visit.node, wordCount)
-	}
+	t.nodes.prefetchAll(nodes, 1)
+	t.nodes.prefetchAll(nodes, wordCount)
+	t.addressBuffer = nodes
 }
 
 // appendChildVisits appends the children of an inner node that may hold a range that contains key.

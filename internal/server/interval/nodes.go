@@ -85,7 +85,7 @@ type subtree struct {
 type nodeStore struct{ *arena }
 
 func (s nodeStore) getHeader(node address) *nodeHeader {
-	return (*nodeHeader)(unsafe.Pointer(&s.getWords(node)[0]))
+	return (*nodeHeader)(unsafe.Pointer(s.getWord(node)))
 }
 
 func (s nodeStore) getLeaf(node address) *leafNode {
@@ -233,6 +233,17 @@ func (n *leafNode) usedEntries(yield func(int, leafEntry) bool) {
 			return
 		}
 	}
+}
+
+// findEntries returns one bit for each position, used or not, that has startHead <= head <= endHead.
+// The entries are in no order, so a branch on them would often be mispredicted.
+func (n *leafNode) findEntries(head uint32) (positions uint64) {
+	test := func(entry *leafEntry) int { return toInteger(head-entry.startHead <= entry.endHead-entry.startHead) }
+	for first := nodeCapacity - 4; first >= 0; first -= 4 {
+		group := (*[4]leafEntry)(n.entries[first : first+4])
+		positions = positions<<4 | uint64(test(&group[0])+2*test(&group[1])+4*(test(&group[2])+2*test(&group[3])))
+	}
+	return positions
 }
 
 // findTag returns the first position from start on that has tag, or -1.

@@ -45,7 +45,7 @@ type rangeTree struct {
 	root    address // an inner node, or 0 if there are no ranges
 	height  int     // of root; a leaf has height 0
 
-	recordBuffer          []address
+	addressBuffer         []address
 	visitBuffers          [2][]nodeVisit
 	endBuffer, spanBuffer []byte
 	rebuildBuffer         rangeBatch
@@ -185,13 +185,13 @@ func (t *rangeTree) find(updates []rangeUpdate) {
 		memory.Prefetch(&n.entries[n.findTag(freeTag, 0)])
 		memory.Prefetch(&update.parent.endHeads[max(update.position, 0)])
 	}
-	records := t.recordBuffer[:0]
+	records := t.addressBuffer[:0]
 	for _, update := range tagged {
 		n := t.nodes.getLeaf(update.leaf)
 		records = append(records, n.entries[n.findTag(update.tag, 0)].record)
 	}
 	t.records.prefetchRecords(records)
-	t.recordBuffer = records
+	t.addressBuffer = records
 	for _, update := range tagged {
 		n := t.nodes.getLeaf(update.leaf)
 		for position := n.findTag(update.tag, 0); position >= 0; position = n.findTag(update.tag, position+1) {
@@ -240,16 +240,17 @@ func (n *leafNode) isRemovalLocal(record address) bool {
 
 // prefetchLocations starts to load each leaf, its parent and the records that bound it.
 func (t *rangeTree) prefetchLocations(updates []rangeUpdate) {
+	if t.root == 0 {
+		return
+	}
 	for index := range updates {
 		t.nodes.prefetch(updates[index].leaf, leafWords)
 		memory.Prefetch(updates[index].parent)
 	}
 	for index := range updates {
-		if n := updates[index].parent; n != nil {
-			bounds := n.bounds[max(updates[index].position, 0)]
-			t.records.prefetchRecord(bounds.first)
-			t.records.prefetchRecord(bounds.farthest)
-		}
+		bounds := t.nodes.getLeaf(updates[index].leaf).leafBounds
+		t.records.prefetchRecord(bounds.first)
+		t.records.prefetchRecord(bounds.farthest)
 	}
 }
 

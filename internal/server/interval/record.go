@@ -7,7 +7,7 @@ import (
 
 const (
 	// usualRecordWords holds a range within a table's index whose start key has about 24 bytes.
-	usualRecordWords = 10
+	usualRecordWords = 11
 
 	// The interned prefix of a long span is a multiple of prefixStepBytes, so that keys of similar
 	// lengths share it, and ends at least minSuffixBytes before the end of the start key.
@@ -97,10 +97,10 @@ func (r *recordStore) prefetchRecord(record address) { r.prefetch(record, usualR
 func (r *recordStore) prefetchRecords(records []address) { r.prefetchAll(records, usualRecordWords) }
 
 // getReaders requires a point.
-func (r *recordStore) getReaders(record address) *readerSet { return &r.getWords(record)[0] }
+func (r *recordStore) getReaders(record address) *readerSet { return r.getWord(record) }
 
 // getLink requires a range.
-func (r *recordStore) getLink(record address) *entryLink { return &r.getWords(record)[0] }
+func (r *recordStore) getLink(record address) *entryLink { return r.getWord(record) }
 
 func (r *recordStore) getStored(record address) encodedSpan { return asBytes(r.getWords(record)[1:]) }
 
@@ -162,6 +162,22 @@ func (r *recordStore) compareEnd(record address, key []byte) int {
 		return order
 	}
 	return splitKey{start.tail[:shared-len(prefix)], tail}.compare(key[len(prefix):])
+}
+
+// containsKey reports whether the range of record contains key.
+func (r *recordStore) containsKey(record address, key []byte) bool {
+	stored := r.getStored(record)
+	if stored[0] >= 0x80 {
+		return r.compareStart(record, key) <= 0 && r.compareEnd(record, key) > 0
+	}
+	start, rest := stored[1:1+stored[0]>>1], stored[1+stored[0]>>1:]
+	count := countSharedBytes(start, key)
+	if count < len(start) && (count == len(key) || key[count] < start[count]) {
+		return false
+	}
+	// A key that exceeds start within the bytes that start shares with the end also exceeds the end.
+	shared, tail, _ := readEnd(rest)
+	return count >= shared && bytes.Compare(key[shared:], tail) < 0
 }
 
 // hasSpan requires a trimmed span.

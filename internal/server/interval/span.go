@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 
 	"github.com/readset/readset/internal/kv"
 )
@@ -33,8 +34,10 @@ func appendSpan(buffer []byte, span kv.Span) []byte {
 // countSharedBytes returns the length of the common prefix of a and b.
 func countSharedBytes(a, b []byte) int {
 	count, limit := 0, min(len(a), len(b))
-	for count+8 <= limit && [8]byte(a[count:]) == [8]byte(b[count:]) {
-		count += 8
+	for ; count+8 <= limit; count += 8 {
+		if difference := binary.LittleEndian.Uint64(a[count:]) ^ binary.LittleEndian.Uint64(b[count:]); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
 	}
 	for count < limit && a[count] == b[count] {
 		count++

@@ -166,7 +166,7 @@ func (x *Index) releaseRanges(records []address, queryID uint32) {
 	u.addresses = u.addresses[:0]
 	for _, record := range records {
 		leaf, position := splitLink(*x.records.getLink(record))
-		u.addresses = append(u.addresses, leaf, leaf+uint32(tagWords+position*entryWords))
+		u.addresses = append(u.addresses, leaf, leaf+uint32(tagWords-1), leaf+uint32(tagWords+position*entryWords))
 		x.records.prefetchForFree(record)
 	}
 	x.blocks.prefetchAll(u.addresses, 1)
