@@ -27,3 +27,15 @@ func TestArenaKeepsBlocksApart(t *testing.T) {
 	}
 	require.Greater(t, a.byteCount, 2*minChunkedBytes)
 }
+
+func TestLinksResolveToTheirLeaves(t *testing.T) {
+	nodes := nodeStore{newArena(32)}
+	for range 3 * pageWords / leafWords {
+		expectedLeaf := nodes.newNode(0)
+		for expectedPosition := range nodeCapacity {
+			leaf, position := splitLink(expectedLeaf + uint32(expectedPosition))
+			require.Equal(t, expectedLeaf, leaf)
+			require.Equal(t, expectedPosition, position)
+		}
+	}
+}

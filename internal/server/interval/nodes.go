@@ -2,14 +2,13 @@ package interval
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
 	"unsafe"
 )
 
 const (
 	nodeCapacity      = 64
-	inlinePrefixBytes = 44
+	inlinePrefixBytes = 36
 	// groupLength is the number of heads in a cache line.
 	groupLength = 8
 
@@ -25,13 +24,14 @@ const (
 
 // nodeHeader starts every node of a rangeTree.
 //
-// A node represents each key by its head: the bytes that follow the node's prefix, as an integer.
-// Keys that sort before or after all keys with the prefix have the least or the greatest head. So
-// unequal heads order their keys, and only equal heads require reading a record. That holds for any
-// prefix; a badly chosen one only makes more heads equal.
+// A node represents each key by its head: the bytes that follow the node's prefix, without its infix,
+// as an integer. Keys that sort before or after all keys with the prefix have the least or the
+// greatest head. So unequal heads order their keys, and only equal heads require reading a record.
+// That holds for any prefix and infix; badly chosen ones only make more heads equal.
 type nodeHeader struct {
-	length       uint32
 	leafBounds   subtreeBounds // of a leaf, as its parent has them
+	infix        infix
+	length       uint32
 	prefixLength uint32
 	prefixBlock  address // holds a prefix that does not fit inlinePrefix
 	inlinePrefix [inlinePrefixBytes]byte
@@ -140,22 +140,10 @@ func (s nodeStore) setPrefix(n *nodeHeader, prefix []byte) {
 
 func (s nodeStore) getHead(n *nodeHeader, key []byte) uint64 {
 	prefix := s.getPrefix(n)
-	switch bytes.Compare(key[:min(len(key), len(prefix))], prefix) {
-	case -1:
-		return 0
-	case 1:
-		return math.MaxUint64
+	if !bytes.HasPrefix(key, prefix) {
+		return math.MaxUint64 * uint64(toInteger(bytes.Compare(key, prefix) > 0))
 	}
-	rest := key[len(prefix):]
-	if len(rest) >= 8 {
-		return binary.BigEndian.Uint64(rest)
-	}
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key[len(key)-8:]) << (8 * (8 - len(rest)))
-	}
-	var padded [8]byte
-	copy(padded[:], rest)
-	return binary.BigEndian.Uint64(padded[:])
+	return n.infix.getHead(key, len(prefix))
 }
 
 func (s nodeStore) getLeafHead(n *leafNode, key []byte) uint32 {

@@ -135,20 +135,22 @@ func (t *rangeTree) splitByHeads(lower, upper address) bool {
 		return false
 	}
 	t.nodes.setPrefix(t.nodes.getHeader(upper), t.nodes.getPrefix(&n.nodeHeader))
+	t.nodes.getHeader(upper).infix = n.infix
 	t.moveEntries(lower, upper, heads[lowerLength])
 	return true
 }
 
-// mergeByHeads moves the entries of upper to lower if they have the same prefix, and reports that.
+// mergeByHeads moves the entries of upper to lower if they have the same prefix and infix, and
+// reports that.
 func (t *rangeTree) mergeByHeads(lower, upper address) bool {
-	if !bytes.Equal(t.nodes.getPrefix(t.nodes.getHeader(lower)), t.nodes.getPrefix(t.nodes.getHeader(upper))) {
+	if a, b := t.nodes.getHeader(lower), t.nodes.getHeader(upper); a.infix != b.infix || !bytes.Equal(t.nodes.getPrefix(a), t.nodes.getPrefix(b)) {
 		return false
 	}
 	t.moveEntries(upper, lower, 0)
 	return true
 }
 
-// moveEntries moves the entries from minStartHead on between two leaves that have the same prefix.
+// moveEntries moves the entries from minStartHead on between two leaves with the same prefix and infix.
 func (t *rangeTree) moveEntries(source, target address, minStartHead uint32) {
 	n := t.nodes.getLeaf(source)
 	var buffer [nodeCapacity]address
@@ -212,7 +214,12 @@ func (t *rangeTree) fillLeaf(leaf address, sorted []*rangeUpdate) {
 		return
 	}
 	first, last := sorted[0].start, sorted[len(sorted)-1].start
-	t.nodes.setPrefix(t.nodes.getHeader(leaf), first[:countSharedBytes(first, last)])
+	n, finder := t.nodes.getHeader(leaf), infixFinder{prefixLength: countSharedBytes(first, last)}
+	t.nodes.setPrefix(n, first[:finder.prefixLength])
+	for _, update := range sorted {
+		finder.addKey(update.start)
+	}
+	n.infix = finder.findInfix(leafHeadBytes)
 	for _, update := range sorted {
 		t.addToLeaf(leaf, update, update.span.decode(&t.endBuffer).End)
 	}
@@ -222,9 +229,19 @@ func (t *rangeTree) fillInner(n *innerNode, children []subtree) {
 	if n.length = 0; len(children) == 0 {
 		return
 	}
+	for _, child := range children {
+		t.records.prefetchRecord(child.first)
+		t.records.prefetchRecord(child.farthest)
+	}
 	first, _ := t.copySpan(children[0].first).getStart()
 	last, _ := t.records.getSpan(children[len(children)-1].first).getStart()
-	t.nodes.setPrefix(&n.nodeHeader, first[:countSharedBytes(first, last)])
+	finder := infixFinder{prefixLength: countSharedBytes(first, last)}
+	t.nodes.setPrefix(&n.nodeHeader, first[:finder.prefixLength])
+	for _, child := range children {
+		start, _ := t.records.getSpan(child.first).getStart()
+		finder.addKey(start)
+	}
+	n.infix = finder.findInfix(innerHeadBytes)
 	for position, child := range children {
 		t.addSubtree(n, position, child)
 	}
@@ -236,10 +253,10 @@ func (t *rangeTree) copySpan(record address) encodedSpan {
 	return t.spanBuffer
 }
 
-// addSubtree inserts child at position, and shortens the prefix of n if child starts outside it.
+// addSubtree inserts child at position, and rebuilds n if the start of child lacks its prefix or infix.
 func (t *rangeTree) addSubtree(n *innerNode, position int, child subtree) {
 	start, _ := t.records.getSpan(child.first).getStart()
-	if !bytes.HasPrefix(start, t.nodes.getPrefix(&n.nodeHeader)) {
+	if !bytes.HasPrefix(start, t.nodes.getPrefix(&n.nodeHeader)) || !n.infix.isIn(start, int(n.prefixLength)) {
 		var buffer [nodeCapacity]subtree
 		t.fillInner(n, slices.Insert(appendSubtrees(buffer[:0], n), position, child))
 		return
