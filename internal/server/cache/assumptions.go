@@ -36,17 +36,22 @@ func (s *Snapshot) CheckAssumptions() error {
 	if keys := s.assumedKeys; len(keys) > 0 && s.err == nil {
 		s.assumedKeys = nil
 		s.loadKeys(slices.Clone(keys), false)
-		if s.err == nil && slices.ContainsFunc(keys, func(key []byte) bool { return s.fetched[string(key)] != nil }) {
+		// This replaces an error of loadKeys, since a correct run might not have read the key that caused it.
+		if slices.ContainsFunc(keys, func(key []byte) bool { return s.fetched[string(key)] != nil }) {
 			s.err = ErrWrongAssumption
 		}
 	}
 	return s.err
 }
 
-// RestartWithoutAssumptions begins the run again, with its deadline and what it has read from storage.
+// RestartWithoutAssumptions begins the run again with its deadline. It keeps what was read from storage,
+// unless that would leave too little of maxReadBytes for the new run's own reads.
 func (s *Snapshot) RestartWithoutAssumptions() {
 	previous := s.runState
 	previous.options.CanAssumeAbsence = false
 	s.Begin(previous.options)
-	s.deadline, s.fetched, s.fetchedBytes = previous.deadline, previous.fetched, previous.fetchedBytes
+	s.deadline = previous.deadline
+	if previous.fetchedBytes <= maxReadBytes/2 {
+		s.fetched, s.fetchedBytes = previous.fetched, previous.fetchedBytes
+	}
 }

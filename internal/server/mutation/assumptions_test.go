@@ -115,3 +115,28 @@ func TestAssumedAbsenceChangesNoResultAndNoWrite(t *testing.T) {
 	require.Greater(t, runCount, seedCount, "no seed made a wrong assumption")
 	require.Less(t, runCount, 2*seedCount, "every seed made a wrong assumption")
 }
+
+func TestRowsAfterAWrongAssumptionDoNotCountAgainstTheReadLimit(t *testing.T) {
+	const absentCount, keyCount = 20, 300 // 560 MiB exist
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "row%03d", index) }
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.store.PauseFeed() // keeps the cache from copying the rows
+		row := make([]byte, table.MaxRowBytes)
+		for index := absentCount; index < keyCount; index++ {
+			f.store.Write(kv.Pair{Key: formatKey(index), Value: row})
+		}
+		var writes []kv.Pair
+		_, err := f.transactor.Transact(testTimeout, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+			writes = nil
+			for index := range keyCount {
+				if existing, err := snapshot.GetBeforeWrite(formatKey(index)); err != nil || existing != nil {
+					return writes, err
+				}
+				writes = append(writes, kv.Pair{Key: formatKey(index), Value: []byte("new")})
+			}
+			return writes, nil
+		})
+		require.NoError(t, err)
+		require.Len(t, writes, absentCount)
+	})
+}
