@@ -100,7 +100,7 @@ func findLocalServer(serverURL string) (localServer, error) {
 	case serverURL != "":
 		return localServer{URL: serverURL}, nil
 	case len(tokenFiles) == 0:
-		return localServer{}, errors.New("no server is running on this machine: start `readset dev`, or pass --url")
+		return localServer{}, errors.New("no server is running on this machine, on loopback and with an admin token file: start `readset dev`, or pass --url")
 	case len(tokenFiles) > 1:
 		return localServer{}, fmt.Errorf("several clusters are running on this machine: pass --url with one of %s", strings.Join(urls, ", "))
 	}

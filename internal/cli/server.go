@@ -45,7 +45,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.certificateFile, "tls-cert-file", "", "PEM certificate chain; turns on TLS for clients")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
 	flags.DurationVar(&config.HeartbeatInterval, "heartbeat-interval", gateway.DefaultHeartbeatInterval,
-		"longest silence toward a client, which gives up after about twice this; shorter costs more CPU per idle connection")
+		"longest silence toward a client, which moves to another server shortly after it; shorter costs more CPU per idle connection")
 	flags.IntVar(&config.BulkWriteRate, "bulk-write-rate", 0,
 		"writes per second for large fan-outs and heartbeats, on a network that drops bursts of packets (default: no limit)")
 	f.cacheSize = 1 << 30
