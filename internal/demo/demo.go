@@ -41,7 +41,7 @@ func NewCommand() *cobra.Command {
 		Short: "Run a local cluster with the dispatch app, simulated traffic and a live board",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			err := run(command.Context(), options, command.OutOrStdout(), cli.GetLogger(command))
+			err := runDemo(command.Context(), options, command.OutOrStdout(), cli.GetLogger(command))
 			if command.Context().Err() != nil {
 				return nil // a signal is the normal end, also during the start
 			}
@@ -55,7 +55,7 @@ func NewCommand() *cobra.Command {
 	return command
 }
 
-func run(ctx context.Context, options options, output io.Writer, logger *slog.Logger) error {
+func runDemo(ctx context.Context, options options, output io.Writer, logger *slog.Logger) error {
 	if host, _, err := net.SplitHostPort(options.listenAddress); err != nil || !auth.IsLoopbackHost(host) {
 		return fmt.Errorf("--listen %q must be a loopback host:port, since the demo's servers listen only there", options.listenAddress)
 	}

@@ -20,7 +20,7 @@ func TestDemoRefusesInvalidOptions(t *testing.T) {
 		"must be a loopback host:port": {listenAddress: ":0", dataDirectory: directory},
 		"is not empty":                 {listenAddress: "127.0.0.1:0", dataDirectory: directory},
 	} {
-		require.ErrorContains(t, run(t.Context(), options, io.Discard, slog.New(slog.DiscardHandler)), expected)
+		require.ErrorContains(t, runDemo(t.Context(), options, io.Discard, slog.New(slog.DiscardHandler)), expected)
 	}
 	require.FileExists(t, file)
 }

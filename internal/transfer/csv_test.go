@@ -91,7 +91,7 @@ func TestSpreadsheetFormsLoadLikeCleanFiles(t *testing.T) {
 	require.Equal(t, expectedRows, rows)
 }
 
-func TestDoubtfulFilesAreRefusedWithLineAndCause(t *testing.T) {
+func TestAmbiguousFilesAreRefusedWithLineAndCause(t *testing.T) {
 	const header = "id,ratePerMile,isOpen,note\n"
 	for content, expected := range map[string]string{
 		"a,1,true\n":                                    "no header",

@@ -42,7 +42,7 @@ func StartCluster(ctx context.Context, group *process.Group) (urls string, err e
 			return "", err
 		}
 	}
-	client, err := connect(clientURLs...)
+	client, err := newClient(clientURLs...)
 	if err != nil {
 		return "", err
 	}
@@ -53,6 +53,6 @@ func StartCluster(ctx context.Context, group *process.Group) (urls string, err e
 	})
 }
 
-func connect(urls ...string) (*clientv3.Client, error) {
+func newClient(urls ...string) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{Endpoints: urls, Logger: zap.NewNop()})
 }

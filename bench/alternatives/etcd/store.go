@@ -37,7 +37,7 @@ type Store struct {
 // Open connects to one of the members at urls. That member has applied every revision that its watch
 // has delivered, so it serves the re-reads without a round of Raft.
 func Open(ctx context.Context, urls string, serviceIndex int, cachesRows bool) (*Store, error) {
-	client, err := connect(strings.Split(urls, ",")[serviceIndex%memberCount])
+	client, err := newClient(strings.Split(urls, ",")[serviceIndex%memberCount])
 	if err != nil {
 		return nil, err
 	}

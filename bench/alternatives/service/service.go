@@ -81,9 +81,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return fmt.Errorf("follow changes: %w", s.Store.FollowChanges(ctx)) })
-	group.Go(func() error { return repeat(ctx, s.RoundInterval, s.newCommitRound()) })
-	group.Go(func() error { return repeat(ctx, s.RoundInterval, s.newQueryRound()) })
-	group.Go(func() error { return repeat(ctx, heartbeatCheckInterval, s.sendHeartbeats) })
+	group.Go(func() error { return runPeriodically(ctx, s.RoundInterval, s.newCommitRound()) })
+	group.Go(func() error { return runPeriodically(ctx, s.RoundInterval, s.newQueryRound()) })
+	group.Go(func() error { return runPeriodically(ctx, heartbeatCheckInterval, s.sendHeartbeats) })
 	return group.Wait()
 }
 
@@ -100,7 +100,7 @@ func (s *service) registerMetrics() *prometheus.Registry {
 	return registry
 }
 
-func repeat(ctx context.Context, interval time.Duration, perform func() error) error {
+func runPeriodically(ctx context.Context, interval time.Duration, perform func() error) error {
 	for ticks := time.Tick(interval); ; {
 		select {
 		case <-ticks:

@@ -38,8 +38,8 @@ type scanner struct {
 	hasFailed bool
 }
 
-// combine is an order-dependent mix with the finalizer of SplitMix64.
-func combine(first, second uint64) uint64 {
+// combineHashes is an order-dependent mix with the finalizer of SplitMix64.
+func combineHashes(first, second uint64) uint64 {
 	hash := first*0x9e3779b97f4a7c15 + second
 	hash = (hash ^ hash>>30) * 0xbf58476d1ce4e5b9
 	hash = (hash ^ hash>>27) * 0x94d049bb133111eb
@@ -91,14 +91,14 @@ func (s *scanner) hashValue(depth int) (hash uint64) {
 			s.expect('"')
 			name := s.hashString()
 			s.expect(':')
-			hash += combine(name, s.hashValue(depth+1))
+			hash += combineHashes(name, s.hashValue(depth+1))
 		}
-		return combine('{', hash)
+		return combineHashes('{', hash)
 	case s.accept('['):
 		for isFirst := true; s.hasElement(']', isFirst); isFirst = false {
-			hash = combine(hash+1, s.hashValue(depth+1))
+			hash = combineHashes(hash+1, s.hashValue(depth+1))
 		}
-		return combine('[', hash)
+		return combineHashes('[', hash)
 	default:
 		return s.hashLiteral()
 	}
@@ -135,10 +135,10 @@ func (s *scanner) hashLiteral() uint64 {
 	}
 	switch literal := s.text[min(start, len(s.text)):min(s.offset, len(s.text))]; string(literal) {
 	case "null", "true", "false":
-		return combine('l', uint64(literal[0]))
+		return combineHashes('l', uint64(literal[0]))
 	default:
 		number, err := strconv.ParseFloat(string(literal), 64)
 		s.hasFailed = s.hasFailed || err != nil
-		return combine('n', math.Float64bits(number))
+		return combineHashes('n', math.Float64bits(number))
 	}
 }

@@ -53,13 +53,13 @@ var (
 )
 
 var faults = []fault{
-	{name: "kill-storage", perform: kill(anyStorageNode), boundsOutage: true},
-	{name: "kill-oracle", perform: kill(oracleLeader), boundsOutage: true},
-	{name: "kill-server", perform: kill(busiestServer), boundsOutage: true, failsServer: true},
+	{name: "kill-storage", perform: newKillInjector(anyStorageNode), boundsOutage: true},
+	{name: "kill-oracle", perform: newKillInjector(oracleLeader), boundsOutage: true},
+	{name: "kill-server", perform: newKillInjector(busiestServer), boundsOutage: true, failsServer: true},
 	{name: "kill-all", perform: (*injection).killAll, allowsLateUpdates: true},
-	{name: "pause-storage", perform: pause(anyStorageNode), boundsOutage: true},
-	{name: "pause-oracle", perform: pause(oracleLeader), boundsOutage: true},
-	{name: "pause-server", perform: pause(busiestServer), boundsOutage: true, failsServer: true},
+	{name: "pause-storage", perform: newPauseInjector(anyStorageNode), boundsOutage: true},
+	{name: "pause-oracle", perform: newPauseInjector(oracleLeader), boundsOutage: true},
+	{name: "pause-server", perform: newPauseInjector(busiestServer), boundsOutage: true, failsServer: true},
 	{name: "pause-all", perform: (*injection).pauseAll, allowsLateUpdates: true},
 	{name: "empty-disk", perform: (*injection).restartOnEmptyDisk, boundsOutage: true},
 	{name: "old-disk", perform: (*injection).restartOnOldDisk, boundsOutage: true},
@@ -146,7 +146,7 @@ func (i *injection) pickServer() *testbed.Node {
 	return server
 }
 
-func kill(pick picker) func(*injection, context.Context) error {
+func newKillInjector(pick picker) func(*injection, context.Context) error {
 	return func(i *injection, ctx context.Context) error { return i.killForHold(ctx, pick(i)) }
 }
 
@@ -162,7 +162,7 @@ func (i *injection) killForHold(ctx context.Context, nodes ...*testbed.Node) err
 	return testbed.StartNodes(ctx, nodes...)
 }
 
-func pause(pick picker) func(*injection, context.Context) error {
+func newPauseInjector(pick picker) func(*injection, context.Context) error {
 	return func(i *injection, ctx context.Context) error { return i.pauseForHold(ctx, pick(i)) }
 }
 
@@ -178,16 +178,16 @@ func (i *injection) pauseForHold(ctx context.Context, nodes ...*testbed.Node) er
 	return i.hold(ctx)
 }
 
-// pickDiskVictim returns the oracle's leader half of the time, whose disk also holds the timestamp ceiling.
-func (i *injection) pickDiskVictim() *testbed.Node {
+// pickDiskFaultTarget returns the oracle's leader half of the time, whose disk also holds the timestamp ceiling.
+func (i *injection) pickDiskFaultTarget() *testbed.Node {
 	return []picker{anyStorageNode, oracleLeader}[i.random.IntN(2)](i)
 }
 
 func (i *injection) restartOnEmptyDisk(ctx context.Context) error {
-	return reformat(ctx, i.pickDiskVictim())
+	return restartWithEmptyDisk(ctx, i.pickDiskFaultTarget())
 }
 
-func reformat(ctx context.Context, node *testbed.Node) error {
+func restartWithEmptyDisk(ctx context.Context, node *testbed.Node) error {
 	node.Kill()
 	if err := node.EraseDisk(); err != nil {
 		return err
@@ -197,7 +197,7 @@ func reformat(ctx context.Context, node *testbed.Node) error {
 
 // restartOnOldDisk rolls a node back to an image of the same boot, or of the previous one.
 func (i *injection) restartOnOldDisk(ctx context.Context) (err error) {
-	node := i.pickDiskVictim()
+	node := i.pickDiskFaultTarget()
 	if i.random.IntN(2) == 0 {
 		i.addDetail("same boot")
 		node.Pause()
@@ -220,7 +220,7 @@ func (i *injection) restartOnOldDisk(ctx context.Context) (err error) {
 
 // corruptFile lets a node run on a damaged file. It stops if it reads the damage, and is replaced either way.
 func (i *injection) corruptFile(ctx context.Context) error {
-	node := i.pickDiskVictim()
+	node := i.pickDiskFaultTarget()
 	node.Kill()
 	name, err := node.CorruptFile(i.random)
 	if err != nil {
@@ -230,11 +230,11 @@ func (i *injection) corruptFile(ctx context.Context) error {
 		return err
 	}
 	i.addDetail("%s, stopped by itself: %t", name, !node.IsRunning())
-	return reformat(ctx, node)
+	return restartWithEmptyDisk(ctx, node)
 }
 
 func (i *injection) failWrites(ctx context.Context) error {
-	node := i.pickDiskVictim()
+	node := i.pickDiskFaultTarget()
 	if err := errors.Join(node.FailWrites(), i.hold(ctx)); err != nil {
 		return err
 	}

@@ -79,7 +79,7 @@ func RunSoak(ctx context.Context, options SoakOptions) (*SoakReport, error) {
 			intervals[index].GeneratorLagP99 = summarize(statistics.GeneratorLag).P99
 		}
 		report := &SoakReport{Setup: r.setup, Verdict: r.makeVerdict(findings), Intervals: intervals}
-		report.judgeTrends()
+		report.checkTrends()
 		return report, nil
 	})
 }

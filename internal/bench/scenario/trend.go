@@ -52,8 +52,8 @@ func (t Trend) String() string {
 		t.Name, t.WarmupMinute, t.First, t.Last, 100*(t.Last/t.First-1), 100*t.Tolerance)
 }
 
-// judgeTrends fills r.Trends from r.Intervals, and counts each series that rises as a missed bound.
-func (r *SoakReport) judgeTrends() {
+// checkTrends fills r.Trends from r.Intervals, and counts each series that rises as a missed bound.
+func (r *SoakReport) checkTrends() {
 	duration := time.Duration(r.Intervals[len(r.Intervals)-1].EndSecond) * time.Second
 	for _, series := range soakSeries {
 		var values []float64

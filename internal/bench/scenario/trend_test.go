@@ -21,7 +21,7 @@ func judgeSoak(minuteCount int64, change func(minute int64, interval *SoakInterv
 		change(minute, &interval)
 		report.Intervals = append(report.Intervals, interval)
 	}
-	report.judgeTrends()
+	report.checkTrends()
 	return report
 }
 
