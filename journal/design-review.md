@@ -68,3 +68,27 @@ Left as it is:
   for its data. Both cross the layout, but neither package has dependencies beyond `internal/kv`.
 - The TypeScript client allows 64 members in a group and the server 256. Pagination merges pages at that size, since each
   new page subscribes to the whole group again.
+
+## Second review
+
+Another model that wrote none of the code repeated the checks after the work on speed.
+
+As a user, in a fresh clone: the demo, the tutorial in both languages with the npm package installed from git, each command of
+`docs/cli.md`, and a backup to a directory, restored into hand-started nodes with TLS. S3 was not tried. Every command worked.
+
+| Finding | Change |
+|---|---|
+| `run` said that no server is running, beside a `server` whose admin token was in the environment. Only a server with a token file is recorded | The error and the page state the condition |
+| The help of `--heartbeat-interval` said that a client waits twice the interval; it waits 0.3 s longer than it | Corrected |
+
+| Check | Result |
+|---|---|
+| Imports | Still one way. `kvclient` uses `storage/oracle` and now `storage/txn`, which depend only on `kv` and `wire` |
+| Length | The longest written file has 427 lines, and no function outside tests has more than 75 |
+| Dead code | `deadcode -test` finds none. Without `-test` it showed `mvcc.Read`: the property tests checked it, while nodes call `ReadAll`. It is gone, and they check `ReadAll` |
+| Repeated logic | The client's own transaction id type is now `txn.ID`; three pairs of `SetApplied` and `SaveApplied` are `SaveAppliedAt`; `repeatCommitIndex` visits the followers once. The runs of lines that files still share are imports, declarations and generated code |
+| Names | `victim` and `judge` had come back in the benchmark's function names. They and seven one-word functions were renamed. The soak report keeps its key `isJudged` |
+| Comments | A search for words that tell a history found none |
+
+`repeatCommitIndex` keeps a test of the members before its visit. Without it, each idle region would copy Raft's progress
+at every round of maintenance.

@@ -105,3 +105,37 @@ Both versions of `frozen-follower` were weak. With confirmation changed to wait 
 that the scenario exists for, the old one failed 17 of 100 seeds and the new one 13. That defect stalls the oracle too, and
 a push delay starts only at the acknowledgement. The scenario now also bounds a mutation at 300 ms. It then fails 96 of 100
 seeds with the defect, and none of 600 without it (worst mutation 193 ms).
+
+## Second review
+
+Another model that wrote none of the code read three mechanisms that came later: the announcement of large entries with
+the mesh's `BUSY`, the assumed absence of inserted keys, and the oldest-first order of a turn's prepares. It found no lost
+write and no wrong value. Both defects got a test that failed before the fix.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| A leader announced a 30 MiB entry and was restarted with an empty disk. The next read and write took 2.28 s of simulated time, above the 2 s bound. | Peers stop counting a store's silence while its address answers pings, and the new process answered them. | A store that gets a heartbeat for its address's former store withdraws that store's notices: 0.48 s. A kill or a pause at the same moment takes 0.69 s, as before. |
+| A mutation that stops at its first duplicate key failed for good with `limit_exceeded`. | The run assumed that key and 279 later ones absent. The check read them all, 560 MiB, and its error hid the wrong assumption. | A wrong assumption takes precedence over the check's error. The new run keeps the fetched rows only up to half the limit. |
+
+A shorter allowance per byte would also have met the first bound, but it brings back the elections on slow links that the
+announcement exists to prevent. For the second, keeping a quarter of the limit was tried first. That would have made an
+upsert over 128 to 256 MiB of existing rows read them again one by one.
+
+| Suspicion | Why it holds | Test |
+|---|---|---|
+| An abort or a query is handled before a prepare that arrived earlier in the turn, and both succeed | The refusal is earlier in the log, and apply rejects the prepare. The network can cause the same order | `TestAbortThatOvertakesAPrepareOfItsTurnPreventsTheCommit` |
+| Sorting separates a prepare from its copy | The copy joins the transaction by id | `TestOldestPrepareOfATurnWinsItsLocks` |
+| The run's own write does not hide an assumed key: the write is refused and the error caught, or an index scan that was opened earlier still holds the old entry | The run can indeed observe the wrong assumption, and may even see a corrupt index. But the check runs whatever the function returned, and voids the run | `TestAssumedAbsenceChangesNoResultAndNoWrite` compares 60 random programs with runs that assume nothing |
+| An assumed key is not validated at commit | It enters the read set before the assumption is made | by reading |
+| `BUSY` keeps a link that works in one direction from being relayed for 3 s | The sender of the large frame gets no `BUSY` then, so it gives the link up and resets it | by reading |
+| An announcement lets a deposed leader serve reads | It delays only elections. Confirmation still needs answered probes | by reading |
+
+Each of these tests fails with its mechanism removed: the rejection at apply, the sort and the check.
+
+Not fixed, from reading, and without a test:
+
+- If a store's loop hangs just after an announcement while its process answers pings, elections start up to 2 s later than
+  usual (32 MiB at 60 ns per byte). Peers cannot tell that from slow work.
+- Entries are announced one by one, from 4 MiB. Many smaller ones in one turn can still silence a store for its timeout.
+- After one wrong assumption the second run assumes nothing. Keys that the first run did not reach, or that are random,
+  cost a round trip each again.
