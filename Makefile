@@ -6,7 +6,8 @@ GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
-test: test-go test-typescript
+# One Go test runs the TypeScript client, and skips that part without node_modules.
+test: node_modules/.package-lock.json test-go test-typescript
 
 # The property tests draw new cases with another RAPID_SEED, and random ones with 0.
 test-go: export RAPID_SEED ?= 1
