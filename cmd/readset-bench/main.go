@@ -64,6 +64,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newMatchCommand(), newShapesCommand(), newWorkerCommand())
+	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newIdleCommand(),
+		newMatchCommand(), newShapesCommand(), newWorkerCommand())
 	return root
 }

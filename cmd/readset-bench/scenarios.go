@@ -67,3 +67,13 @@ func newSoakCommand() *cobra.Command {
 	command.Flags().DurationVar(&options.Interval, "interval", time.Minute, "time covered by one row of the report")
 	return command
 }
+
+func newIdleCommand() *cobra.Command {
+	options := scenario.IdleOptions{Options: scenario.Options{Scale: 0.01, SampleFraction: 0.125}}
+	command := newScenarioCommand("idle", "Measure the CPU of each node under light loads and without traffic", &options.Options,
+		func(ctx context.Context) (*scenario.IdleReport, error) { return scenario.RunIdle(ctx, options) })
+	command.Flags().DurationVar(&options.Duration, "duration", 20*time.Second, "measured time of each period")
+	command.Flags().Float64SliceVar(&options.RateFactors, "rate-factors", []float64{0.01},
+		"multiply the rates of mutations and churn, each in a period before the one without traffic")
+	return command
+}

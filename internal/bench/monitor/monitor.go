@@ -52,6 +52,7 @@ type Usage struct {
 	DistinctIntervals    float64
 	// DiskBytes is the size of all stores, and RequestBytes that of the request records in them.
 	DiskBytes, RequestBytes float64
+	NodeCPUSeconds          map[Endpoint]float64
 }
 
 // Monitor samples a cluster.
@@ -107,6 +108,8 @@ func (m *Monitor) ReadUsage(ctx context.Context) Usage {
 	usage := Usage{
 		Storage: Tier{PeakResidentBytes: m.usage.Storage.PeakResidentBytes},
 		Servers: Tier{PeakResidentBytes: m.usage.Servers.PeakResidentBytes},
+
+		NodeCPUSeconds: map[Endpoint]float64{},
 	}
 	for endpoint, state := range m.nodes {
 		tier := &usage.Servers
@@ -114,6 +117,7 @@ func (m *Monitor) ReadUsage(ctx context.Context) Usage {
 			tier = &usage.Storage
 		}
 		tier.CPUSeconds += state.totals[cpuMetric]
+		usage.NodeCPUSeconds[endpoint] = state.totals[cpuMetric]
 		tier.ResidentBytes += state.values[memoryMetric]
 		tier.PeakResidentBytes = max(tier.PeakResidentBytes, tier.ResidentBytes)
 		usage.Reruns += state.totals[runMetric] - state.totals[firstRunMetric]

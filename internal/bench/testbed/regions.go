@@ -68,13 +68,24 @@ func (r *Regions) SplitAndBalance(ctx context.Context, emptyCount int) error {
 	for _, partition := range r.partitions {
 		keys = append(keys, r.keys.encodeRange(partition).Start)
 	}
-	for index := range emptyCount {
-		keys = append(keys, fmt.Appendf([]byte{kv.TablePrefix + 1}, "%06d", index))
+	// Spreading a few regions before splitting them further saves most of the moves.
+	const coarseStride = 16
+	strides := []int{1}
+	if emptyCount > coarseStride {
+		strides = []int{coarseStride, 1}
 	}
-	if err := r.client.SplitRegions(keys, balanceTimeout); err != nil {
-		return err
+	for _, stride := range strides {
+		for index := 0; index < emptyCount; index += stride {
+			keys = append(keys, fmt.Appendf([]byte{kv.TablePrefix + 1}, "%06d", index))
+		}
+		if err := r.client.SplitRegions(keys, balanceTimeout); err != nil {
+			return err
+		}
+		if err := r.WaitUntilBalanced(ctx); err != nil {
+			return err
+		}
 	}
-	return r.WaitUntilBalanced(ctx)
+	return nil
 }
 
 // WaitUntilBalanced waits until the regions are fully replicated, every store leads at least half its
