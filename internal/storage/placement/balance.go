@@ -46,6 +46,7 @@ func getGain(source, target *copyset) float64 {
 // balanceReplicas moves regions between copysets of stable stores, to spread zones, to even out
 // load and to empty redundant copysets.
 func (c *cluster) balanceReplicas() {
+	c.markRedundantCopysets()
 	margin := c.getMargin(c.totalWeight * float64(c.replicationFactor))
 	newCopysetMargin := margin * newCopysetFactor / float64(c.replicationFactor)
 	for index := range c.regions {
@@ -60,7 +61,7 @@ func (c *cluster) balanceReplicas() {
 			requiredGain = -math.MaxFloat64
 		case !r.isBalanceable():
 			continue
-		case c.isRedundant(source):
+		case source.isRedundant:
 			requiredGain = -margin
 		}
 		target, gain := c.findBestCopyset(r)
@@ -86,7 +87,7 @@ func (c *cluster) findBestCopyset(r *region) (best *copyset, bestGain float64) {
 		if !set.isWellFormed || !set.isStable {
 			continue
 		}
-		if gain := getGain(r.copyset, set); gain > bestGain && !c.isRedundant(set) && r.canCopy(set) {
+		if gain := getGain(r.copyset, set); gain > bestGain && !set.isRedundant && r.canCopy(set) {
 			best, bestGain = set, gain
 		}
 	}

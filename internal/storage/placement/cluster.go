@@ -105,6 +105,7 @@ func (c *cluster) addRegion(r *region) {
 	c.voterBuffer = voters
 	r.copyset, r.leader = c.getCopyset(voters), c.storesByID[leaderID]
 	r.addLoad(r.weight)
+	r.copyset.regionCount++
 	c.totalWeight += r.weight
 }
 

@@ -18,6 +18,8 @@ type copyset struct {
 	needsRepair  bool // it has the wrong size, or a store that must vacate
 	isStable     bool // all its stores are
 	isSettled    bool // balance has found that no region gains from leaving
+	isRedundant  bool
+	regionCount  int // before this plan's operations
 }
 
 func (set *copyset) contains(s *store) bool { return slices.Contains(set.stores, s) }
@@ -121,8 +123,15 @@ func (c *cluster) addMissingCopysets() {
 	}
 }
 
-// isRedundant reports whether every member of set would have enough copysets without it. Repairs
-// and joins leave such copysets behind.
-func (c *cluster) isRedundant(set *copyset) bool {
-	return !slices.ContainsFunc(set.stores, func(s *store) bool { return s.copysetCount <= c.getTargetCopysetCount()+1 })
+// markRedundantCopysets marks those without which every member has enough copysets. Repairs and joins
+// leave them behind. The smallest go first, and then no longer count, so that others remain to take their regions.
+func (c *cluster) markRedundantCopysets() {
+	for _, set := range slices.SortedStableFunc(slices.Values(c.copysets), func(a, b *copyset) int { return a.regionCount - b.regionCount }) {
+		if set.isWellFormed && !slices.ContainsFunc(set.stores, func(s *store) bool { return s.copysetCount <= c.getTargetCopysetCount()+1 }) {
+			set.isRedundant = true
+			for _, s := range set.stores {
+				s.copysetCount--
+			}
+		}
+	}
 }
