@@ -74,13 +74,27 @@ func (m *Mesh) Listen(handler func(from string, messages []*wire.Message)) {
 
 // Send sends messages in one envelope, and marshals them before it returns. It does not block.
 // Messages to the mesh's own address go through the transport like any others.
-func (m *Mesh) Send(address string, messages ...*wire.Message) {
+func (m *Mesh) Send(address string, messages ...*wire.Message) { m.send(address, true, messages) }
+
+// SendUnmonitored is Send for messages so rare that the pings between them would cost more. It keeps a
+// relay in use, but does not detect a new failure of the link; call Send if an answer is missing.
+func (m *Mesh) SendUnmonitored(address string, messages ...*wire.Message) {
+	m.send(address, false, messages)
+}
+
+func (m *Mesh) send(address string, isMonitored bool, messages []*wire.Message) {
 	m.mutex.Lock()
 	recipient := m.getPeer(address)
-	recipient.monitorUntilTick = m.tickCount + monitorTicks
+	if isMonitored || recipient.unconfirmedTicks >= suspectTicks {
+		recipient.monitorUntilTick = m.tickCount + monitorTicks
+	}
 	envelope := &wire.Envelope{Messages: messages}
-	if !recipient.canRelay && recipient.unconfirmedTicks == promptTicks {
-		envelope.Kind = wire.Envelope_PING // an idle feed then needs no other, in either direction
+	if !recipient.canRelay {
+		now := m.host.Now()
+		if recipient.unconfirmedTicks == promptTicks || recipient.unconfirmedTicks > 0 && now-recipient.sendTime > tickInterval {
+			envelope.Kind = wire.Envelope_PING // an idle feed then needs no other, in either direction
+		}
+		recipient.sendTime = now
 	}
 	next := m.addressEnvelope(recipient, recipient.getActiveRelay(), envelope)
 	m.mutex.Unlock()
@@ -140,8 +154,10 @@ func (m *Mesh) addressEnvelope(recipient, relay *peer, envelope *wire.Envelope) 
 	hop := recipient
 	if relay != nil {
 		hop, envelope.Destination = relay, recipient.address
-		relay.monitorUntilTick = m.tickCount + monitorTicks
 		relay.lastUseTick = m.tickCount
+		if relay == recipient.relay { // a search tries every node, and must not start pings between all pairs
+			relay.monitorUntilTick = m.tickCount + monitorTicks
+		}
 	}
 	m.sequence++
 	envelope.Sequence, envelope.Echo, envelope.CanRelay = m.sequence, hop.receivedSequence, m.options.CanRelay

@@ -236,3 +236,19 @@ func TestBusyLinkNeedsNoPings(t *testing.T) {
 		}
 	})
 }
+
+func TestRelaySearchStartsNoPingsOfTheCandidates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount = 40
+		n := newTestNetwork(t, nodeCount)
+		for index := range nodeCount {
+			n.meshes[fmt.Sprint("n", index)].SendUnmonitored("server", &wire.Message{})
+		}
+		n.meshes["server"].Send("dead", &wire.Message{})
+		time.Sleep(backoffTicks * tickInterval)
+		synctest.Wait()
+		// Each tick sends one direct ping, and relayProbeCount that are forwarded.
+		require.LessOrEqual(t, n.envelopeCount, nodeCount+backoffTicks*(1+2*relayProbeCount))
+		require.Positive(t, n.relayedCount)
+	})
+}

@@ -35,6 +35,7 @@ type peer struct {
 	monitorUntilTick uint64
 	lastUseTick      uint64
 	pathVersion      uint64
+	sendTime         time.Duration // of the last Send, unless canRelay
 
 	receivedSequence  uint64 // the peer's, to echo
 	confirmedSequence uint64 // the highest own sequence that the peer has echoed
