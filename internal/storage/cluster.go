@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 	changeReportInterval = 100 * time.Millisecond
 	// auditSampleSize is how many followers each report asks the system leader to check.
 	auditSampleSize        = 64
+	joinSampleSize         = 2
 	reportedHoldCount      = 8
 	abandonedLeaderTimeout = 3 * time.Second
 )
@@ -25,7 +27,18 @@ const (
 type reporter struct {
 	isChanged   bool
 	auditCursor int
+	joinCursor  int
 	isDiskFull  atomic.Bool
+
+	// A report omits the unchanged entries if the one before it was acknowledged.
+	lastID, acknowledgedID uint64
+	ackTime                time.Duration
+	entries                map[uint64]*reportedEntry // by region id
+}
+
+type reportedEntry struct {
+	*wire.RegionReport
+	reportID uint64 // of the last report for which it was current
 }
 
 func (n *Node) loadClusterInfo() {
@@ -84,6 +97,9 @@ func (n *Node) receiveClusterInfo(info *wire.ClusterInfo) {
 	if info.GetClusterId() == 0 || n.info.ClusterId != 0 && info.ClusterId != n.info.ClusterId || !info.IsNewer(n.info) {
 		return
 	}
+	if info.SystemTerm != n.info.SystemTerm {
+		n.reporter.lastID = 0 // the new leader has no base
+	}
 	n.info, n.reporter.isChanged = info, true
 	n.disk.Put(keys.ClusterInfo, info)
 	n.oracle.SetClusterInfo(info)
@@ -119,9 +135,9 @@ func (n *Node) tickReporter() {
 	}
 	own, record := n.getOwnRecord(), n.info.FindStore(n.getStoreID())
 	isJoined := record != nil && record.Address == own.Address && record.Zone == own.Zone && record.State != wire.StoreRecord_REPLACED
-	// The oracle answers ten times a second, unless the node has lost track of the system leader.
-	// Its client also follows hints, so it may have found a leader that the info does not name.
-	isInfoStale := n.rounds.isAwaitingOracle && n.rounds.oracleRequestTime+reportInterval < n.now ||
+	// Reports are acknowledged, unless the node has lost track of the system leader. The oracle's client
+	// follows hints, so it may have found a leader that the info does not name.
+	isInfoStale := n.reporter.acknowledgedID != n.reporter.lastID && n.now-n.reporter.ackTime > reportInterval ||
 		n.oracle.GetLeaderAddress() != n.info.SystemLeaderAddress
 	if !isJoined || isInfoStale && n.isDue(reportInterval) {
 		n.requestClusterInfo()
@@ -131,12 +147,29 @@ func (n *Node) tickReporter() {
 	}
 	if isJoined && (n.reporter.isChanged || n.isDue(reportInterval)) {
 		n.reporter.isChanged = false
-		n.send(n.info.SystemLeaderAddress, &wire.Message{Body: &wire.Message_StoreReport{StoreReport: n.newStoreReport()}})
+		report := n.newStoreReport()
+		n.sendForReport(n.info.SystemLeaderAddress, report, &wire.Message{Body: &wire.Message_StoreReport{StoreReport: report}})
+	} else if isJoined && n.reporter.acknowledgedID != n.reporter.lastID && n.info.SystemLeaderAddress != n.config.Address {
+		n.config.Mesh.Send(n.info.SystemLeaderAddress) // starts monitoring, so that the next report has a relay if it needs one
 	}
 }
 
+func (n *Node) receiveReportAck(ack *wire.ReportAck) {
+	n.reporter.acknowledgedID, n.reporter.ackTime = ack.GetReportId(), n.now
+	n.observeOracle(ack.GetOracle())
+}
+
+// requestClusterInfo asks only a sample of the join addresses, which may list every node: all nodes ask at
+// once when the system leader fails.
 func (n *Node) requestClusterInfo() {
-	addresses := append([]string{n.oracle.GetLeaderAddress()}, n.config.JoinAddresses...)
+	addresses, joinAddresses := []string{n.oracle.GetLeaderAddress()}, n.config.JoinAddresses
+	for range min(len(joinAddresses), joinSampleSize) {
+		n.reporter.joinCursor = (n.reporter.joinCursor + 1) % len(joinAddresses)
+		addresses = append(addresses, joinAddresses[n.reporter.joinCursor])
+	}
+	if len(joinAddresses) > joinSampleSize {
+		addresses = append(addresses, joinAddresses[0]) // on which a cluster is bootstrapped
+	}
 	for _, replica := range n.info.SystemRegion.GetReplicas() {
 		addresses = append(addresses, n.info.FindStore(replica.StoreId).GetAddress())
 	}
@@ -161,6 +194,7 @@ func (n *Node) newStoreReport() *wire.StoreReport {
 		StoreId: n.getStoreID(), InfoTerm: n.info.SystemTerm, InfoVersion: n.info.Version, IsDiskSlow: n.isSheddingLeaders(),
 		ResolvedTimestamp: n.publisher.GetStamp().Timestamp, ReplicaCount: uint32(len(n.replicas.all)), IsDiskFull: n.reporter.isDiskFull.Load(),
 	}
+	n.reporter.startReport(report, n.newRequestID())
 	holds := n.publisher.GetHolds()
 	for _, hold := range holds[:min(len(holds), reportedHoldCount)] {
 		report.Holds = append(report.Holds, &wire.Hold{Bound: hold.Bound, Reason: hold.Reason, RegionId: hold.RegionId, TransactionId: hold.TransactionId})
@@ -184,9 +218,47 @@ func (n *Node) newStoreReport() *wire.StoreReport {
 			entry.LeaderStoreId, entry.WritesPerSecond = n.getStoreID(), float32(r.load.writesPerSecond)
 			entry.IsChanging = r.operation != nil || r.leader.split != nil
 		}
-		report.Regions = append(report.Regions, entry)
+		n.reporter.addEntry(report, entry)
 	}
+	n.reporter.finishReport(report)
 	return report
+}
+
+func (r *reporter) startReport(report *wire.StoreReport, id uint64) {
+	if r.acknowledgedID == r.lastID {
+		report.BaseId = r.lastID
+	}
+	if report.BaseId == 0 {
+		r.entries = map[uint64]*reportedEntry{}
+	}
+	report.Id, r.lastID = id, id
+}
+
+// addEntry adds entry to report, unless the report's base has an equal one.
+func (r *reporter) addEntry(report *wire.StoreReport, entry *wire.RegionReport) {
+	if old := r.entries[entry.Region.Id]; old != nil && hasSamePlacement(entry, old.RegionReport) &&
+		entry.ByteCount == old.ByteCount && entry.WritesPerSecond == old.WritesPerSecond {
+		old.reportID = report.Id
+		return
+	}
+	r.entries[entry.Region.Id] = &reportedEntry{entry, report.Id}
+	report.Regions = append(report.Regions, entry)
+}
+
+func (r *reporter) finishReport(report *wire.StoreReport) {
+	for regionID, entry := range r.entries {
+		if entry.reportID != report.Id {
+			delete(r.entries, regionID)
+			report.RemovedRegionIds = append(report.RemovedRegionIds, regionID)
+		}
+	}
+	slices.Sort(report.RemovedRegionIds)
+}
+
+// hasSamePlacement reports whether two entries of one region differ at most in size and load.
+func hasSamePlacement(a, b *wire.RegionReport) bool {
+	return a.Region.GetGeneration() == b.Region.GetGeneration() && a.LeaderStoreId == b.LeaderStoreId && a.Term == b.Term &&
+		a.IsChanging == b.IsChanging && a.IsPinned == b.IsPinned
 }
 
 func (n *Node) countActiveStores() int {

@@ -22,6 +22,8 @@ var ErrDiskBehind = peer.ErrDiskBehind
 type Network interface {
 	// Send does not block, and does not keep the messages.
 	Send(address string, messages ...*wire.Message)
+	// SendUnmonitored is Send, but causes no pings.
+	SendUnmonitored(address string, messages ...*wire.Message)
 	Listen(handler func(from string, messages []*wire.Message))
 	// IsReachable reports whether the process at address answers pings.
 	IsReachable(address string) bool

@@ -34,6 +34,7 @@ func (n *Node) sendProbe(p *peerLink) {
 
 func (n *Node) receiveProbe(p *peerLink, probe *wire.Probe) {
 	n.observeStamp(probe.Stamp.ToKV())
+	n.joinIdleRound(probe.IdleRoundTimestamp)
 	reply := &wire.ProbeReply{Sequence: probe.Sequence, Timestamp: probe.Stamp.GetTimestamp(), Epoch: p.Epoch, WallClockMicros: n.getWallClock()}
 	for _, claim := range probe.Claims {
 		if r := n.replicas.byRegionID[claim.RegionId]; r != nil && r.id == claim.ReplicaId && r.term == claim.Term {

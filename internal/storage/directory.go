@@ -16,6 +16,14 @@ const (
 	// leader collects reports for as long before it plans.
 	reportTimeout = 3 * reportInterval
 	planInterval  = 200 * time.Millisecond
+	// A plan visits every region. After settleDelay with no change but of sizes and loads, plans are spaced
+	// to visit settledPlanRate regions a second, so that their cost does not grow with idle regions.
+	settleDelay     = 3 * time.Second
+	settledPlanRate = 2000
+	// maxStatusRate bounds the regions a second that statuses list. Callers repeat a request until it is
+	// answered, so slow answers would otherwise keep the oracle's loop busy for good.
+	maxStatusRate = 20_000
+	statusBurst   = 100 * time.Millisecond
 )
 
 // directory is the system leader's picture of the cluster, rebuilt from store reports in each term.
@@ -27,26 +35,34 @@ type directory struct {
 	reports   map[uint64]receivedReport // by store id
 	// regions holds the best report of each region: the newest descriptor, and then a live leader.
 	regions map[uint64]*wire.RegionReport
+	// sortedIDs changes only with a split: no region disappears, or gets another start key.
+	sortedIDs []uint64
 	// settledRegions are the descriptors as of the plan before the last. Removal notices use these, so
 	// that a removed replica still votes until the others have surely heard of its removal.
 	settledRegions map[uint64]*wire.RegionReport
+
+	statusTime  time.Duration // until which the statuses sent have used maxStatusRate
+	planTime    time.Duration
+	planVersion uint64        // of the system state at planTime
+	changeTime  time.Duration // of the last operation, or change that may call for one
 }
 
 type receivedReport struct {
 	*wire.StoreReport
-	time time.Duration
+	time    time.Duration
+	entries map[uint64]*wire.RegionReport // by region id, with those of the report's base
 }
 
 func newDirectory(l *leader) *directory {
 	return &directory{
-		leader: l, planner: placement.New(l.node.tuning.Placement), startTime: l.node.now,
+		leader: l, planner: placement.New(l.node.tuning.Placement), startTime: l.node.now, changeTime: l.node.now,
 		reports: map[uint64]receivedReport{}, regions: map[uint64]*wire.RegionReport{},
 	}
 }
 
-func (d *directory) receiveReport(from string, report *wire.StoreReport) {
+// receiveReport returns false if it lacks the report's base.
+func (d *directory) receiveReport(from string, report *wire.StoreReport) bool {
 	n := d.node
-	d.reports[report.GetStoreId()] = receivedReport{report, n.now}
 	if n.info.IsNewer(&wire.ClusterInfo{SystemTerm: report.GetInfoTerm(), Version: report.GetInfoVersion()}) {
 		n.sendClusterInfo(from)
 	}
@@ -60,6 +76,32 @@ func (d *directory) receiveReport(from string, report *wire.StoreReport) {
 	if len(notice.Replicas) > 0 {
 		n.send(from, &wire.Message{Body: &wire.Message_RemovalNotice{RemovalNotice: notice}})
 	}
+	return d.applyReport(report)
+}
+
+func (d *directory) applyReport(report *wire.StoreReport) bool {
+	last := d.reports[report.GetStoreId()]
+	entries := last.entries
+	if report.GetBaseId() == 0 {
+		entries = make(map[uint64]*wire.RegionReport, len(report.GetRegions()))
+	} else if report.BaseId != last.GetId() {
+		return false
+	}
+	isChanged := report.GetBaseId() == 0 || len(report.RemovedRegionIds) > 0 ||
+		report.IsDiskSlow != last.IsDiskSlow || report.IsDiskFull != last.IsDiskFull
+	for _, regionID := range report.GetRemovedRegionIds() {
+		delete(entries, regionID)
+	}
+	for _, entry := range report.GetRegions() {
+		old := entries[entry.Region.GetId()]
+		isChanged = isChanged || old == nil || !hasSamePlacement(entry, old)
+		entries[entry.Region.GetId()] = entry
+	}
+	if isChanged {
+		d.changeTime = d.node.now
+	}
+	d.reports[report.GetStoreId()] = receivedReport{report, d.node.now, entries}
+	return true
 }
 
 func (d *directory) getSilence(storeID uint64) time.Duration {
@@ -73,7 +115,7 @@ func (d *directory) mergeReports() []*wire.RegionReport {
 		if d.getSilence(store.Id) > reportTimeout {
 			continue
 		}
-		for _, entry := range d.reports[store.Id].GetRegions() {
+		for _, entry := range d.reports[store.Id].entries {
 			if best := merged[entry.Region.GetId()]; best == nil || isBetterReport(entry, best) {
 				merged[entry.Region.GetId()] = entry
 			}
@@ -85,9 +127,19 @@ func (d *directory) mergeReports() []*wire.RegionReport {
 		}
 	}
 	d.regions = merged
-	return slices.SortedFunc(maps.Values(merged), func(a, b *wire.RegionReport) int {
-		return bytes.Compare(a.Region.GetStart(), b.Region.GetStart())
-	})
+	if len(d.sortedIDs) != len(merged) {
+		d.sortedIDs = d.sortedIDs[:0]
+		for _, entry := range slices.SortedFunc(maps.Values(merged), func(a, b *wire.RegionReport) int {
+			return bytes.Compare(a.Region.GetStart(), b.Region.GetStart())
+		}) {
+			d.sortedIDs = append(d.sortedIDs, entry.Region.GetId())
+		}
+	}
+	sorted := make([]*wire.RegionReport, len(merged))
+	for index, id := range d.sortedIDs {
+		sorted[index] = merged[id]
+	}
+	return sorted
 }
 
 func isBetterReport(entry, best *wire.RegionReport) bool {
@@ -97,12 +149,21 @@ func isBetterReport(entry, best *wire.RegionReport) bool {
 	return entry.LeaderStoreId != 0 && (best.LeaderStoreId == 0 || entry.Term > best.Term)
 }
 
+func (d *directory) isPlanDue() bool {
+	now, system := d.node.now, d.state.System
+	isSilent := func(store *wire.StoreRecord) bool {
+		return store.State != wire.StoreRecord_REPLACED && d.getSilence(store.Id) > reportTimeout
+	}
+	return now-d.changeTime < settleDelay || system.Version != d.planVersion || slices.ContainsFunc(system.Stores, isSilent) ||
+		now-d.planTime >= time.Duration(len(d.regions))*time.Second/settledPlanRate
+}
+
 func (d *directory) tick() {
 	n, system := d.node, d.state.System
-	if !n.isDue(planInterval) || system.IsFormed && n.now-d.startTime < reportTimeout {
+	if !n.isDue(planInterval) || system.IsFormed && (n.now-d.startTime < reportTimeout || !d.isPlanDue()) {
 		return
 	}
-	d.settledRegions = d.regions
+	d.settledRegions, d.planTime, d.planVersion = d.regions, n.now, system.Version
 	view := placement.View{Now: n.now, ReplicationFactor: int(system.ReplicationFactor), Regions: d.mergeReports()}
 	for _, store := range system.Stores {
 		report := d.reports[store.Id]
@@ -112,6 +173,7 @@ func (d *directory) tick() {
 		})
 	}
 	for _, operation := range d.planner.Plan(view) {
+		d.changeTime = n.now
 		address := n.info.FindStore(d.regions[operation.RegionId].GetLeaderStoreId()).GetAddress()
 		n.send(address, &wire.Message{Body: &wire.Message_Operation{Operation: operation}})
 	}
@@ -122,6 +184,17 @@ func (d *directory) tick() {
 	if !system.IsFormed && len(view.Regions) > 1 && !slices.ContainsFunc(view.Regions, isUnderReplicated) {
 		d.proposeRequest(&wire.SystemRequest{Change: &wire.SystemRequest_MarkFormed{MarkFormed: true}}, nil)
 	}
+}
+
+func (d *directory) sendStatus(to requester, timestamp kv.Timestamp) {
+	n := d.node
+	if d.statusTime > n.now+statusBurst {
+		n.replyFailure(to, wire.NewFailure(wire.Failure_UNAVAILABLE, "statuses have reached the limit of %d regions a second", maxStatusRate))
+		return
+	}
+	status := d.getStatus(timestamp)
+	d.statusTime = max(d.statusTime, n.now) + time.Duration(len(status.Regions))*time.Second/maxStatusRate
+	n.reply(to, &wire.Message{Body: &wire.Message_Status{Status: status}})
 }
 
 func (d *directory) getStatus(timestamp kv.Timestamp) *wire.Status {

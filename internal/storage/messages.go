@@ -39,6 +39,17 @@ func (n *Node) send(address string, message *wire.Message) {
 	}
 }
 
+// sendForReport sends report or its acknowledgement. A base shows that the last exchange worked, and the
+// system leader is then spared the pings of every store.
+func (n *Node) sendForReport(address string, report *wire.StoreReport, message *wire.Message) {
+	if report.GetBaseId() == 0 || address == n.config.Address {
+		n.send(address, message)
+		return
+	}
+	message.ClusterId = n.info.ClusterId
+	n.config.Mesh.SendUnmonitored(address, message)
+}
+
 // deliverLocalMessages handles what the node sent to itself, and reports whether there was any.
 func (n *Node) deliverLocalMessages() bool {
 	messages := n.outbox.local
@@ -126,9 +137,7 @@ func (n *Node) call(addresses []string, request *wire.Message, onAnswer func(*wi
 
 func (n *Node) receiveAnswer(from string, answer *wire.Message) {
 	if timestamps := answer.GetTimestamps(); timestamps != nil {
-		n.observeStamp(timestamps.Newest.ToKV())
-		n.pacer.schedule.ObserveClock(timestamps.ClockMicros, n.now)
-		n.pacer.isClusterBusy = timestamps.IsClusterBusy
+		n.observeOracle(timestamps)
 	}
 	if n.oracle.Receive(from, answer) || answer.GetFailure() != nil {
 		return
@@ -137,6 +146,12 @@ func (n *Node) receiveAnswer(from string, answer *wire.Message) {
 		delete(n.calls.pending, answer.RequestId)
 		pending.onAnswer(answer)
 	}
+}
+
+func (n *Node) observeOracle(state *wire.Timestamps) {
+	n.observeStamp(state.GetNewest().ToKV())
+	n.pacer.schedule.ObserveClock(state.GetClockMicros(), n.now)
+	n.pacer.isClusterBusy = state.GetIsClusterBusy()
 }
 
 func (n *Node) expireCalls() {
@@ -184,6 +199,8 @@ func (n *Node) receiveRequest(to requester, message *wire.Message) {
 		n.receiveResolve(to, body.Resolve)
 	case *wire.Message_Operation:
 		n.receiveOperation(to, body.Operation)
+	case *wire.Message_ReportAck:
+		n.receiveReportAck(body.ReportAck)
 	case *wire.Message_RemovalNotice:
 		n.receiveRemovalNotice(body.RemovalNotice)
 	case *wire.Message_Prepare:

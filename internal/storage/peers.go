@@ -114,7 +114,9 @@ func (n *Node) tickPeers() {
 	n.peers.probeSequence++
 	for _, p := range n.peers.all {
 		if !n.isBusyWithLargeEntry(p) && p.Tick() {
-			n.logger.Warn("peer is down", "address", p.Address)
+			if n.now < p.heartbeatExpiry { // otherwise no region is shared, and silence is expected
+				n.logger.Warn("peer is down", "address", p.Address)
+			}
 			n.forgetLeaders(p)
 		}
 		if n.now < p.heartbeatExpiry && (n.tickCount-p.lastProbeTick >= peer.HeartbeatTicks || !n.checkVouched()) {

@@ -13,6 +13,13 @@ const (
 	roundTimeout = 25 * time.Millisecond
 	// idleRoundInterval is the period of frames while nobody asks for progress.
 	idleRoundInterval = 100 * time.Millisecond
+	// idleRoundMargin is how late the system leader's idle round may be before a node runs its own.
+	idleRoundMargin = 50 * time.Millisecond
+	// Every commit makes the followers ask every node for progress, and every round sends each of them a
+	// frame. So these rounds send at most progressFrameCount frames per Tuning.ResolveInterval on average, or
+	// as many as those of a busy node if that is more. Up to progressBurstCount rounds are not delayed.
+	progressFrameCount = 3
+	progressBurstCount = 4
 	// maxNoticeBytes bounds the prepares whose writes the feed carries twice.
 	maxNoticeBytes = 16 << 10
 )
@@ -20,6 +27,10 @@ const (
 // rounds resolves timestamps. A round takes the node's newest stamp, probes the peers, and ends with
 // a frame once every leader is closed at that stamp. Rounds start on demand: after a commit, for a
 // read, or at a follower's request.
+//
+// Without demand, the system leader starts an idle round, which each node that is probed
+// joins and passes on. The oracle's work then does not grow with the cluster, and a node's probes share
+// envelopes and wake-ups with its replies.
 type rounds struct {
 	isRequested        bool
 	isBatchReady       bool // the pacer has a new batch, whose round starts at once
@@ -28,9 +39,15 @@ type rounds struct {
 	hasNewConfirmation bool
 	hasLaggingRegion   bool // the last frame held a region back, or could not announce it
 	isAwaitingOracle   bool
-	oracleRequestTime  time.Duration
 	startTime          time.Duration
 	stamp              kv.Stamp
+
+	idleTickCount int          // since stamp rose, or an idle round was due
+	idleTimestamp kv.Timestamp // of the newest idle round that the node started or joined
+	hasJoined     bool         // the last idle round was the system leader's
+
+	progressTimestamp kv.Timestamp  // the highest that a follower has asked for
+	progressTime      time.Duration // from which the rate limit allows a round for it
 }
 
 // requestRound ensures that a round at or above stamp runs.
@@ -48,27 +65,46 @@ func (n *Node) getRoundDeadline() time.Duration {
 		return r.startTime + roundTimeout
 	case r.isBatchReady:
 		return 0
-	case r.isRequested && n.pacer.isPacing:
+	case (r.isRequested || r.progressTimestamp > r.stamp.Timestamp) && n.pacer.isPacing:
 		return r.startTime + n.tuning.BatchInterval + roundTimeout // the next batch comes sooner, unless the oracle has stalled
 	case r.isRequested:
 		return r.startTime + n.tuning.ResolveInterval
+	case r.progressTimestamp > r.stamp.Timestamp:
+		return max(r.startTime+n.tuning.ResolveInterval, r.progressTime)
 	}
 	return host.Forever
 }
 
 func (n *Node) tickRounds() {
-	if !n.isDue(idleRoundInterval) || n.pacer.isPacing && n.now-n.rounds.startTime < idleRoundInterval {
+	r, tickLimit := &n.rounds, countTicks(idleRoundInterval)
+	if r.hasJoined {
+		tickLimit += countTicks(idleRoundMargin)
+	}
+	if r.idleTickCount++; r.idleTickCount < tickLimit {
 		return
 	}
-	if n.rounds.isAwaitingOracle {
-		n.rounds.isRequested = true // followers take a silent stream for a broken one
+	r.idleTickCount, r.hasJoined = 0, false
+	if r.isAwaitingOracle {
+		r.isRequested = true // followers take a silent stream for a broken one
 		return
 	}
-	n.rounds.isAwaitingOracle, n.rounds.oracleRequestTime = true, n.now
+	r.isAwaitingOracle = true
 	n.oracle.Request(func(stamp kv.Stamp) {
-		n.rounds.isAwaitingOracle = false
-		n.requestRound(stamp)
+		r.isAwaitingOracle = false
+		if n.system != nil {
+			r.idleTimestamp = stamp.Timestamp
+		}
+		if !r.hasJoined { // otherwise the system leader's round was only late
+			n.requestRound(stamp)
+		}
 	})
+}
+
+// joinIdleRound requires that the node has observed a stamp at or above timestamp.
+func (n *Node) joinIdleRound(timestamp kv.Timestamp) {
+	if r := &n.rounds; timestamp > max(r.stamp.Timestamp, r.idleTimestamp) {
+		r.isRequested, r.idleTimestamp, r.hasJoined = true, timestamp, true
+	}
 }
 
 func (n *Node) flushRound() {
@@ -87,6 +123,14 @@ func (n *Node) flushRound() {
 
 func (n *Node) startRound() {
 	r := &n.rounds
+	if n.newest.Timestamp > r.stamp.Timestamp {
+		r.idleTickCount = 0
+	}
+	if r.progressTimestamp > r.stamp.Timestamp {
+		interval := min(n.tuning.ResolveInterval*time.Duration(n.publisher.CountFollowers())/progressFrameCount, n.tuning.BatchInterval)
+		r.progressTime = min(max(r.progressTime, n.now-(progressBurstCount-1)*interval), n.now) + interval
+	}
+	isIdleRound := r.idleTimestamp > r.stamp.Timestamp
 	r.isRequested, r.isBatchReady, r.isRunning, r.startTime, r.stamp = false, false, true, n.now, n.newest
 	n.peers.probeSequence++
 	for _, p := range n.peers.all {
@@ -94,6 +138,9 @@ func (n *Node) startRound() {
 			canWait := n.pacer.isPacing && p.GetOutbox().Probe == nil
 			n.sendProbe(p)
 			p.GetOutbox().Probe.CanWait = canWait
+			if isIdleRound {
+				p.GetOutbox().Probe.IdleRoundTimestamp = r.idleTimestamp
+			}
 		}
 	}
 	r.isConfirmed = n.isRoundConfirmed()
@@ -220,7 +267,9 @@ func (n *Node) receiveFollowFeed(from string, follow *wire.FollowFeed) {
 		n.rounds.isRequested = true
 		n.sendClusterInfo(from)
 	}
-	n.requestRound(follow.GetProgress().ToKV())
+	progress := follow.GetProgress().ToKV()
+	n.observeStamp(progress)
+	n.rounds.progressTimestamp = max(n.rounds.progressTimestamp, progress.Timestamp)
 }
 
 func (n *Node) receiveCatchUp(to requester, request *wire.CatchUp) {

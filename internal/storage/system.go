@@ -81,9 +81,13 @@ func (s *systemService) receive(to requester, message *wire.Message) {
 	case *wire.Message_SystemRequest:
 		s.proposeRequest(body.SystemRequest, func(value uint64, failure *wire.Failure) { n.replyDone(to, value, failure) })
 	case *wire.Message_StoreReport:
-		s.directory.receiveReport(to.address, body.StoreReport)
+		if s.directory.receiveReport(to.address, body.StoreReport) {
+			state := &wire.Timestamps{Newest: wire.NewStamp(n.newest), ClockMicros: n.getWallClock(), IsClusterBusy: s.isClusterBusy}
+			ack := &wire.ReportAck{ReportId: body.StoreReport.GetId(), Oracle: state}
+			n.sendForReport(to.address, body.StoreReport, &wire.Message{Body: &wire.Message_ReportAck{ReportAck: ack}})
+		}
 	case *wire.Message_StatusRequest:
-		n.reply(to, &wire.Message{Body: &wire.Message_Status{Status: s.directory.getStatus(s.sequence.GetLast())}})
+		s.directory.sendStatus(to, s.sequence.GetLast())
 	}
 }
 

@@ -902,7 +902,7 @@ func (x *Operation) GetIsManual() bool {
 }
 
 // StoreReport goes to the leader of the system region about twice a second, and sooner after a
-// change. It is soft state.
+// change. It is soft state. Answer: ReportAck, unless the recipient lacks the base.
 type StoreReport struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	StoreId           uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -915,8 +915,12 @@ type StoreReport struct {
 	ReplicaCount      uint32                 `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	AuditedReplicas   []*ReplicaName         `protobuf:"bytes,9,rep,name=audited_replicas,json=auditedReplicas,proto3" json:"audited_replicas,omitempty"` // a rotating sample of its followers
 	IsDiskFull        bool                   `protobuf:"varint,10,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`            // too full to receive replicas
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Id                uint64                 `protobuf:"varint,11,opt,name=id,proto3" json:"id,omitempty"`
+	// If base_id is not 0, regions has only the entries that differ from those as of that report.
+	BaseId           uint64   `protobuf:"varint,12,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
+	RemovedRegionIds []uint64 `protobuf:"varint,13,rep,packed,name=removed_region_ids,json=removedRegionIds,proto3" json:"removed_region_ids,omitempty"` // that had an entry as of base_id
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1019,6 +1023,79 @@ func (x *StoreReport) GetIsDiskFull() bool {
 	return false
 }
 
+func (x *StoreReport) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StoreReport) GetBaseId() uint64 {
+	if x != nil {
+		return x.BaseId
+	}
+	return 0
+}
+
+func (x *StoreReport) GetRemovedRegionIds() []uint64 {
+	if x != nil {
+		return x.RemovedRegionIds
+	}
+	return nil
+}
+
+type ReportAck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReportId      uint64                 `protobuf:"varint,1,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
+	Oracle        *Timestamps            `protobuf:"bytes,2,opt,name=oracle,proto3" json:"oracle,omitempty"` // without first; for a store that requests no timestamps
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportAck) Reset() {
+	*x = ReportAck{}
+	mi := &file_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportAck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportAck) ProtoMessage() {}
+
+func (x *ReportAck) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportAck.ProtoReflect.Descriptor instead.
+func (*ReportAck) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReportAck) GetReportId() uint64 {
+	if x != nil {
+		return x.ReportId
+	}
+	return 0
+}
+
+func (x *ReportAck) GetOracle() *Timestamps {
+	if x != nil {
+		return x.Oracle
+	}
+	return nil
+}
+
 type ReplicaName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
@@ -1029,7 +1106,7 @@ type ReplicaName struct {
 
 func (x *ReplicaName) Reset() {
 	*x = ReplicaName{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1118,7 @@ func (x *ReplicaName) String() string {
 func (*ReplicaName) ProtoMessage() {}
 
 func (x *ReplicaName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1131,7 @@ func (x *ReplicaName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaName.ProtoReflect.Descriptor instead.
 func (*ReplicaName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaName) GetRegionId() uint64 {
@@ -1081,7 +1158,7 @@ type RemovalNotice struct {
 
 func (x *RemovalNotice) Reset() {
 	*x = RemovalNotice{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1170,7 @@ func (x *RemovalNotice) String() string {
 func (*RemovalNotice) ProtoMessage() {}
 
 func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1183,7 @@ func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovalNotice.ProtoReflect.Descriptor instead.
 func (*RemovalNotice) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemovalNotice) GetReplicas() []*ReplicaName {
@@ -1131,7 +1208,7 @@ type RegionReport struct {
 
 func (x *RegionReport) Reset() {
 	*x = RegionReport{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1220,7 @@ func (x *RegionReport) String() string {
 func (*RegionReport) ProtoMessage() {}
 
 func (x *RegionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1233,7 @@ func (x *RegionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionReport.ProtoReflect.Descriptor instead.
 func (*RegionReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegionReport) GetRegion() *Region {
@@ -1217,7 +1294,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1306,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1319,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type Status struct {
@@ -1257,7 +1334,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1346,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1359,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Status) GetInfo() *ClusterInfo {
@@ -1324,7 +1401,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1413,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1426,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreStatus) GetRecord() *StoreRecord {
@@ -1445,7 +1522,7 @@ const file_cluster_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x0fvoter_store_ids\x18\x03 \x03(\x06R\rvoterStoreIds\x12&\n" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12\x1b\n" +
-	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\x97\x03\n" +
+	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\xee\x03\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +
@@ -1459,7 +1536,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10audited_replicas\x18\t \x03(\v2\x14.readset.ReplicaNameR\x0fauditedReplicas\x12 \n" +
 	"\fis_disk_full\x18\n" +
 	" \x01(\bR\n" +
-	"isDiskFull\"I\n" +
+	"isDiskFull\x12\x0e\n" +
+	"\x02id\x18\v \x01(\x04R\x02id\x12\x17\n" +
+	"\abase_id\x18\f \x01(\x04R\x06baseId\x12,\n" +
+	"\x12removed_region_ids\x18\r \x03(\x04R\x10removedRegionIds\"U\n" +
+	"\tReportAck\x12\x1b\n" +
+	"\treport_id\x18\x01 \x01(\x04R\breportId\x12+\n" +
+	"\x06oracle\x18\x02 \x01(\v2\x13.readset.TimestampsR\x06oracle\"I\n" +
 	"\vReplicaName\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1d\n" +
 	"\n" +
@@ -1500,7 +1583,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cluster_proto_goTypes = []any{
 	(StoreRecord_State)(0),     // 0: readset.StoreRecord.State
 	(*TimestampsRequest)(nil),  // 1: readset.TimestampsRequest
@@ -1515,20 +1598,21 @@ var file_cluster_proto_goTypes = []any{
 	(*Split)(nil),              // 10: readset.Split
 	(*Operation)(nil),          // 11: readset.Operation
 	(*StoreReport)(nil),        // 12: readset.StoreReport
-	(*ReplicaName)(nil),        // 13: readset.ReplicaName
-	(*RemovalNotice)(nil),      // 14: readset.RemovalNotice
-	(*RegionReport)(nil),       // 15: readset.RegionReport
-	(*StatusRequest)(nil),      // 16: readset.StatusRequest
-	(*Status)(nil),             // 17: readset.Status
-	(*StoreStatus)(nil),        // 18: readset.StoreStatus
-	(*Stamp)(nil),              // 19: readset.Stamp
-	(*Region)(nil),             // 20: readset.Region
-	(*Hold)(nil),               // 21: readset.Hold
+	(*ReportAck)(nil),          // 13: readset.ReportAck
+	(*ReplicaName)(nil),        // 14: readset.ReplicaName
+	(*RemovalNotice)(nil),      // 15: readset.RemovalNotice
+	(*RegionReport)(nil),       // 16: readset.RegionReport
+	(*StatusRequest)(nil),      // 17: readset.StatusRequest
+	(*Status)(nil),             // 18: readset.Status
+	(*StoreStatus)(nil),        // 19: readset.StoreStatus
+	(*Stamp)(nil),              // 20: readset.Stamp
+	(*Region)(nil),             // 21: readset.Region
+	(*Hold)(nil),               // 22: readset.Hold
 }
 var file_cluster_proto_depIdxs = []int32{
-	19, // 0: readset.Timestamps.first:type_name -> readset.Stamp
-	19, // 1: readset.Timestamps.newest:type_name -> readset.Stamp
-	20, // 2: readset.ClusterInfo.system_region:type_name -> readset.Region
+	20, // 0: readset.Timestamps.first:type_name -> readset.Stamp
+	20, // 1: readset.Timestamps.newest:type_name -> readset.Stamp
+	21, // 2: readset.ClusterInfo.system_region:type_name -> readset.Region
 	6,  // 3: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
 	7,  // 4: readset.ClusterInfo.garbage_holds:type_name -> readset.GarbageHold
 	0,  // 5: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
@@ -1536,21 +1620,22 @@ var file_cluster_proto_depIdxs = []int32{
 	6,  // 7: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
 	9,  // 8: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
 	7,  // 9: readset.SystemRequest.hold_garbage:type_name -> readset.GarbageHold
-	15, // 10: readset.StoreReport.regions:type_name -> readset.RegionReport
-	21, // 11: readset.StoreReport.holds:type_name -> readset.Hold
-	13, // 12: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
-	13, // 13: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
-	20, // 14: readset.RegionReport.region:type_name -> readset.Region
-	5,  // 15: readset.Status.info:type_name -> readset.ClusterInfo
-	18, // 16: readset.Status.stores:type_name -> readset.StoreStatus
-	15, // 17: readset.Status.regions:type_name -> readset.RegionReport
-	6,  // 18: readset.StoreStatus.record:type_name -> readset.StoreRecord
-	12, // 19: readset.StoreStatus.report:type_name -> readset.StoreReport
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 10: readset.StoreReport.regions:type_name -> readset.RegionReport
+	22, // 11: readset.StoreReport.holds:type_name -> readset.Hold
+	14, // 12: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
+	2,  // 13: readset.ReportAck.oracle:type_name -> readset.Timestamps
+	14, // 14: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
+	21, // 15: readset.RegionReport.region:type_name -> readset.Region
+	5,  // 16: readset.Status.info:type_name -> readset.ClusterInfo
+	19, // 17: readset.Status.stores:type_name -> readset.StoreStatus
+	16, // 18: readset.Status.regions:type_name -> readset.RegionReport
+	6,  // 19: readset.StoreStatus.record:type_name -> readset.StoreRecord
+	12, // 20: readset.StoreStatus.report:type_name -> readset.StoreReport
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1576,7 +1661,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -130,6 +130,7 @@ type Message struct {
 	//	*Message_RemovalNotice
 	//	*Message_ExpireRequests
 	//	*Message_LargeEntryNotice
+	//	*Message_ReportAck
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -438,6 +439,15 @@ func (x *Message) GetLargeEntryNotice() *LargeEntryNotice {
 	return nil
 }
 
+func (x *Message) GetReportAck() *ReportAck {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ReportAck); ok {
+			return x.ReportAck
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -554,6 +564,10 @@ type Message_LargeEntryNotice struct {
 	LargeEntryNotice *LargeEntryNotice `protobuf:"bytes,30,opt,name=large_entry_notice,json=largeEntryNotice,proto3,oneof"`
 }
 
+type Message_ReportAck struct {
+	ReportAck *ReportAck `protobuf:"bytes,31,opt,name=report_ack,json=reportAck,proto3,oneof"`
+}
+
 func (*Message_Done) isMessage_Body() {}
 
 func (*Message_Failure) isMessage_Body() {}
@@ -609,6 +623,8 @@ func (*Message_RemovalNotice) isMessage_Body() {}
 func (*Message_ExpireRequests) isMessage_Body() {}
 
 func (*Message_LargeEntryNotice) isMessage_Body() {}
+
+func (*Message_ReportAck) isMessage_Body() {}
 
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -729,7 +745,7 @@ const file_message_proto_rawDesc = "" +
 	"\rmessage.proto\x12\areadset\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\n" +
 	"feed.proto\x1a\n" +
-	"peer.proto\x1a\x11transaction.proto\"\x82\r\n" +
+	"peer.proto\x1a\x11transaction.proto\"\xb7\r\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
@@ -769,7 +785,9 @@ const file_message_proto_rawDesc = "" +
 	"\x06status\x18\x1c \x01(\v2\x0f.readset.StatusH\x00R\x06status\x12?\n" +
 	"\x0eremoval_notice\x18\x1d \x01(\v2\x16.readset.RemovalNoticeH\x00R\rremovalNotice\x12B\n" +
 	"\x0fexpire_requests\x18\x0f \x01(\v2\x17.readset.ExpireRequestsH\x00R\x0eexpireRequests\x12I\n" +
-	"\x12large_entry_notice\x18\x1e \x01(\v2\x19.readset.LargeEntryNoticeH\x00R\x10largeEntryNoticeB\x06\n" +
+	"\x12large_entry_notice\x18\x1e \x01(\v2\x19.readset.LargeEntryNoticeH\x00R\x10largeEntryNotice\x123\n" +
+	"\n" +
+	"report_ack\x18\x1f \x01(\v2\x12.readset.ReportAckH\x00R\treportAckB\x06\n" +
 	"\x04body\"\x1c\n" +
 	"\x04Done\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"\xcd\x02\n" +
@@ -837,6 +855,7 @@ var file_message_proto_goTypes = []any{
 	(*RemovalNotice)(nil),      // 27: readset.RemovalNotice
 	(*ExpireRequests)(nil),     // 28: readset.ExpireRequests
 	(*LargeEntryNotice)(nil),   // 29: readset.LargeEntryNotice
+	(*ReportAck)(nil),          // 30: readset.ReportAck
 }
 var file_message_proto_depIdxs = []int32{
 	2,  // 0: readset.Message.done:type_name -> readset.Done
@@ -867,12 +886,13 @@ var file_message_proto_depIdxs = []int32{
 	27, // 25: readset.Message.removal_notice:type_name -> readset.RemovalNotice
 	28, // 26: readset.Message.expire_requests:type_name -> readset.ExpireRequests
 	29, // 27: readset.Message.large_entry_notice:type_name -> readset.LargeEntryNotice
-	0,  // 28: readset.Failure.code:type_name -> readset.Failure.Code
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	30, // 28: readset.Message.report_ack:type_name -> readset.ReportAck
+	0,  // 29: readset.Failure.code:type_name -> readset.Failure.Code
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -914,6 +934,7 @@ func file_message_proto_init() {
 		(*Message_RemovalNotice)(nil),
 		(*Message_ExpireRequests)(nil),
 		(*Message_LargeEntryNotice)(nil),
+		(*Message_ReportAck)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

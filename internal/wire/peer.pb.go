@@ -412,13 +412,14 @@ func (x *LogEntry) GetData() []byte {
 
 // Probe is the heartbeat between stores, and confirms all the sender's leaderships at once.
 type Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Claims        []*Leadership          `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`                   // those that the recipient has not accepted in its current epoch
-	Stamp         *Stamp                 `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`                     // the sender's newest
-	CanWait       bool                   `protobuf:"varint,4,opt,name=can_wait,json=canWait,proto3" json:"can_wait,omitempty"` // the reply may wait for the acknowledgement of entries in the same batch
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Sequence           uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Claims             []*Leadership          `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`                                                      // those that the recipient has not accepted in its current epoch
+	Stamp              *Stamp                 `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`                                                        // the sender's newest
+	CanWait            bool                   `protobuf:"varint,4,opt,name=can_wait,json=canWait,proto3" json:"can_wait,omitempty"`                                    // the reply may wait for the acknowledgement of entries in the same batch
+	IdleRoundTimestamp uint64                 `protobuf:"varint,5,opt,name=idle_round_timestamp,json=idleRoundTimestamp,proto3" json:"idle_round_timestamp,omitempty"` // of the idle round that sent the probe, for the recipient to join; or 0
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -477,6 +478,13 @@ func (x *Probe) GetCanWait() bool {
 		return x.CanWait
 	}
 	return false
+}
+
+func (x *Probe) GetIdleRoundTimestamp() uint64 {
+	if x != nil {
+		return x.IdleRoundTimestamp
+	}
+	return 0
 }
 
 type Leadership struct {
@@ -868,12 +876,13 @@ const file_peer_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x91\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xc3\x01\n" +
 	"\x05Probe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
 	"\x06claims\x18\x02 \x03(\v2\x13.readset.LeadershipR\x06claims\x12$\n" +
 	"\x05stamp\x18\x03 \x01(\v2\x0e.readset.StampR\x05stamp\x12\x19\n" +
-	"\bcan_wait\x18\x04 \x01(\bR\acanWait\"\\\n" +
+	"\bcan_wait\x18\x04 \x01(\bR\acanWait\x120\n" +
+	"\x14idle_round_timestamp\x18\x05 \x01(\x04R\x12idleRoundTimestamp\"\\\n" +
 	"\n" +
 	"Leadership\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +

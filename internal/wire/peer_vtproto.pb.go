@@ -160,6 +160,7 @@ func (m *Probe) CloneVT() *Probe {
 	r.Sequence = m.Sequence
 	r.Stamp = m.Stamp.CloneVT()
 	r.CanWait = m.CanWait
+	r.IdleRoundTimestamp = m.IdleRoundTimestamp
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*Leadership, len(rhs))
 		for k, v := range rhs {
@@ -675,6 +676,11 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IdleRoundTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdleRoundTimestamp))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.CanWait {
 		i--
 		if m.CanWait {
@@ -1187,6 +1193,9 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.CanWait {
 		n += 2
+	}
+	if m.IdleRoundTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdleRoundTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2345,6 +2354,25 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CanWait = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdleRoundTimestamp", wireType)
+			}
+			m.IdleRoundTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdleRoundTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,8 +65,8 @@ func (p *Publisher) GetFollowerAddresses() []string {
 	return addresses
 }
 
-// HasFollowers reports whether any process follows the feed.
-func (p *Publisher) HasFollowers() bool { return len(p.followers) > 0 }
+// CountFollowers returns the number of processes that follow the feed.
+func (p *Publisher) CountFollowers() int { return len(p.followers) }
 
 // GetStamp returns the stamp of the last frame.
 func (p *Publisher) GetStamp() kv.Stamp { return p.stamp }
