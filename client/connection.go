@@ -39,6 +39,19 @@ func getMaxBackoff(failureCount int) time.Duration {
 // getBackoff returns a random delay whose bound doubles with failureCount.
 func getBackoff(failureCount int) time.Duration { return rand.N(getMaxBackoff(failureCount)) }
 
+// dialedSocket is a WebSocket on which no line has been sent or read.
+type dialedSocket struct {
+	socket   net.Conn
+	buffered *bufio.Reader // the bytes that followed the handshake, or nil
+}
+
+// discard closes d, unless it is nil. It does not block.
+func (d *dialedSocket) discard() {
+	if d != nil {
+		go func() { _ = d.socket.Close() }()
+	}
+}
+
 // connection is one WebSocket. The Client's goroutine reads it. A second goroutine exists only
 // while there is something to write.
 type connection struct {
@@ -60,10 +73,12 @@ func (c *Client) maintainConnection() {
 	failureCount := 0
 	// Each client has its own order, so the clients of a failed server spread over all the others.
 	order := rand.Perm(len(c.syncURLs))
+	var probe *dialedSocket
 	for attempt := 0; c.lifetime.Err() == nil; attempt++ {
 		urlIndex := order[attempt%len(order)]
 		startTime := time.Now()
-		err := c.runConnection(urlIndex, order[(attempt+1)%len(order)])
+		var err error
+		probe, err = c.runConnection(probe, urlIndex, order[(attempt+1)%len(order)])
 		if c.lifetime.Err() != nil {
 			break
 		}
@@ -74,12 +89,15 @@ func (c *Client) maintainConnection() {
 		if time.Since(startTime) >= stableConnectionAge {
 			failureCount = 0
 		}
-		select {
-		case <-time.After(getBackoff(failureCount)):
-		case <-c.lifetime.Done():
+		if probe == nil {
+			select {
+			case <-time.After(getBackoff(failureCount)):
+			case <-c.lifetime.Done():
+			}
 		}
 		failureCount++
 	}
+	probe.discard()
 	c.mutex.Lock()
 	requests, subscriptions := slices.Collect(maps.Values(c.requests)), slices.Collect(maps.Values(c.subscriptions))
 	c.mutex.Unlock()
@@ -97,38 +115,37 @@ func (c *Client) reportConnectionChange(serverURL string, err error) {
 	}
 }
 
-// runConnection serves one connection and returns the cause of its end.
-func (c *Client) runConnection(urlIndex, nextURLIndex int) error {
+// runConnection serves one connection, on dialed unless that is nil. It returns the cause of its end,
+// and the open probe of the next server if that cause is silence.
+func (c *Client) runConnection(dialed *dialedSocket, urlIndex, nextURLIndex int) (*dialedSocket, error) {
 	token, err := c.fetchToken()
-	if err != nil {
-		return err
+	if err == nil && dialed == nil {
+		dialed, err = c.dialServer(c.lifetime, urlIndex)
 	}
-	socket, buffered, err := c.dialServer(c.lifetime, urlIndex)
 	if err != nil {
-		return err
+		dialed.discard()
+		return nil, err
 	}
-	current := &connection{client: c, socket: socket, serverURL: c.options.URLs[urlIndex]}
-	current.watchdog = watchdog{socket: socket, sendPing: current.sendPing, probeNextServer: func(ctx context.Context) error {
-		probe, _, err := c.dialServer(ctx, nextURLIndex)
-		if err == nil {
-			_ = probe.Close()
-		}
-		return err
+	current := &connection{client: c, socket: dialed.socket, serverURL: c.options.URLs[urlIndex]}
+	current.watchdog = watchdog{socket: dialed.socket, sendPing: current.sendPing, probeNextServer: func(ctx context.Context) (*dialedSocket, error) {
+		return c.dialServer(ctx, nextURLIndex)
 	}}
 	var source io.Reader = &current.watchdog
-	if buffered != nil {
+	if buffered := dialed.buffered; buffered != nil {
 		source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), source)
 	}
 	c.attachConnection(current, token)
 	err = protocol.ReadLines(source, ws.StateClientSide, maxResponseBytes, current)
-	return c.detachConnection(current, err)
+	return current.watchdog.probe, c.detachConnection(current, err)
 }
 
-// dialServer returns a WebSocket, and the bytes that followed its handshake or nil.
-func (c *Client) dialServer(ctx context.Context, urlIndex int) (net.Conn, *bufio.Reader, error) {
+func (c *Client) dialServer(ctx context.Context, urlIndex int) (*dialedSocket, error) {
 	dialer := ws.Dialer{Timeout: dialTimeout, TLSConfig: c.options.TLSConfig, NetDial: c.options.Dial}
 	socket, buffered, _, err := dialer.Dial(ctx, c.syncURLs[urlIndex])
-	return socket, buffered, err
+	if err != nil {
+		return nil, err
+	}
+	return &dialedSocket{socket, buffered}, nil
 }
 
 // fetchToken isolates the Client from a GetToken that panics or ignores its context.

@@ -27,8 +27,10 @@ const (
 type watchdog struct {
 	socket   net.Conn
 	sendPing func()
-	// probeNextServer returns nil if the server that the client would move to accepts a connection.
-	probeNextServer func(context.Context) error
+	// probeNextServer connects to the server that the client would move to.
+	probeNextServer func(context.Context) (*dialedSocket, error)
+	// probe is the connection that made Read time out, or nil. The caller of Read must use or close it.
+	probe *dialedSocket
 	// heartbeatInterval is 0 until the server's hello. Only the reading goroutine uses it.
 	heartbeatInterval time.Duration
 }
@@ -52,6 +54,10 @@ func (w *watchdog) Read(buffer []byte) (count int, err error) {
 	if count, err = w.readWhileProbing(buffer); isTimeout(count, err) {
 		isSilent(recheckTimeout)
 	}
+	if !isTimeout(count, err) {
+		w.probe.discard()
+		w.probe = nil
+	}
 	return count, err
 }
 
@@ -65,12 +71,15 @@ func (w *watchdog) readWhileProbing(buffer []byte) (int, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var mutex sync.Mutex // keeps the probe from setting the deadline of a later read
 	go func() {
-		err := w.probeNextServer(ctx)
+		probe, err := w.probeNextServer(ctx)
 		mutex.Lock()
 		defer mutex.Unlock()
-		if err == nil && ctx.Err() == nil {
-			_ = w.socket.SetReadDeadline(time.Now())
+		if err != nil || ctx.Err() != nil {
+			probe.discard()
+			return
 		}
+		w.probe = probe
+		_ = w.socket.SetReadDeadline(time.Now())
 	}()
 	count, err := w.socket.Read(buffer)
 	mutex.Lock()

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"testing"
@@ -36,18 +37,30 @@ func TestWatchdogLeavesEarlyOnlyIfAnotherServerAnswers(t *testing.T) {
 				startTime, pingCount := time.Now(), 0
 				defer time.AfterFunc(test.arrivalTime, func() { _, _ = remote.Write([]byte{0}) }).Stop()
 				w := watchdog{socket: local, heartbeatInterval: interval, sendPing: func() { pingCount++ }}
-				w.probeNextServer = func(ctx context.Context) error {
+				var probe *dialedSocket
+				w.probeNextServer = func(ctx context.Context) (*dialedSocket, error) {
 					select {
 					case <-time.After(test.probeAnswerTime - time.Since(startTime)):
-						return test.probeErr
+						if test.probeErr == nil {
+							probe = &dialedSocket{}
+							probe.socket, _ = net.Pipe()
+						}
+						return probe, test.probeErr
 					case <-ctx.Done():
-						return ctx.Err()
+						return nil, ctx.Err()
 					}
 				}
 				_, err := w.Read(make([]byte, 1))
 				require.ErrorIs(t, err, test.expectedErr)
 				require.Equal(t, test.expectedDuration, time.Since(startTime))
 				require.Equal(t, test.expectedPingCount, pingCount)
+				synctest.Wait()
+				if err != nil {
+					require.Equal(t, probe, w.probe)
+				} else if probe != nil {
+					require.Nil(t, w.probe)
+					require.ErrorIs(t, probe.socket.SetDeadline(time.Time{}), io.ErrClosedPipe)
+				}
 			})
 		})
 	}

@@ -23,7 +23,8 @@ import (
 
 // faultyNetwork dials connections whose incoming bytes a test can discard.
 type faultyNetwork struct {
-	current atomic.Pointer[faultyConn]
+	current   atomic.Pointer[faultyConn]
+	dialCount atomic.Int32
 }
 
 type faultyConn struct {
@@ -38,6 +39,7 @@ func (n *faultyNetwork) dial(ctx context.Context, network, address string) (net.
 	}
 	faulty := &faultyConn{Conn: conn}
 	n.current.Store(faulty)
+	n.dialCount.Add(1)
 	return faulty, nil
 }
 
@@ -82,6 +84,7 @@ func TestClientRetriesOnceAfterItsReplyIsBlackHoled(t *testing.T) {
 		result, err := connection.Mutate(t.Context(), "keys:increment", keyArguments{"a"})
 		require.NoError(t, err)
 		require.Equal(t, strconv.Itoa(expected), string(result.Value))
+		require.EqualValues(t, expected, network.dialCount.Load(), "the probe must become the next connection")
 		network.current.Load().isBlackHoled.Store(true)
 	}
 }

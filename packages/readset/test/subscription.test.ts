@@ -58,8 +58,7 @@ test("a silent socket is abandoned, and the subscription resumes on the next ser
   await first.send({ type: "result", id, timestamp: 7, value: [1] });
 
   assert.equal((await first.receive()).type, "ping");
-  await healthy.accept(); // the probe
-  const second = await healthy.accept();
+  const second = await healthy.accept(); // the probe becomes the connection
   const hash = createHash("sha256").update("[1]").digest("hex").slice(0, 32);
   assert.deepEqual((await second.receive())["resume"], { timestamp: 7, hash });
   assert.equal(subscription.getState().isStale, true);

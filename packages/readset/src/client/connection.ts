@@ -38,6 +38,13 @@ export interface ConnectionListener {
 
 type TimerName = "reconnect" | "silence" | "progress" | "token";
 
+/** A connection to the next server, while the current one is silent. */
+interface Probe {
+  readonly socket: InstanceType<typeof WebSocket>;
+  /** What the server has sent so far. */
+  readonly messages: string[];
+}
+
 /** One attempt to connect, and the connection that results. Events of an attempt that is not current are ignored. */
 interface Attempt {
   readonly lifetime: AbortController;
@@ -45,8 +52,7 @@ interface Attempt {
   token: string;
   connectedAt?: number;
   heartbeatIntervalMs: number;
-  /** A connection to the next server, while this one is silent. */
-  probe?: InstanceType<typeof WebSocket> | undefined;
+  probe?: Probe | undefined;
   hasSeenHeartbeat: boolean;
   unsentText: string;
 }
@@ -58,6 +64,8 @@ export class Connection {
   readonly #timers = new Map<TimerName, ReturnType<typeof setTimeout>>();
   #getToken: GetToken | undefined;
   #attempt: Attempt | undefined;
+  /** The open probe that ended the last attempt, until the next attempt takes it. */
+  #openProbe: Probe | undefined;
   #urlIndex = 0;
   #failureCount = 0;
   #needsFreshToken = false;
@@ -110,7 +118,9 @@ export class Connection {
     this.#attempt = undefined;
     attempt?.lifetime.abort();
     closeSocket(attempt?.socket);
-    closeSocket(attempt?.probe);
+    closeSocket(attempt?.probe?.socket);
+    closeSocket(this.#openProbe?.socket);
+    this.#openProbe = undefined;
   }
 
   async #connect(): Promise<void> {
@@ -135,16 +145,18 @@ export class Connection {
   }
 
   #openSocket(attempt: Attempt): void {
-    const socket = (attempt.socket = new WebSocket(getSyncUrl(this.url)));
+    const probe = isOpen(this.#openProbe) ? this.#openProbe : undefined;
+    this.#openProbe = undefined;
+    const socket = (attempt.socket = probe?.socket ?? new WebSocket(getSyncUrl(this.url)));
     this.#restartSilenceTimer(attempt);
-    socket.onopen = () => {
+    const sendToken = (): void => {
       if (attempt.token !== "") socket.send(JSON.stringify({ type: "authenticate", token: attempt.token }));
     };
     socket.onerror = socket.onclose = () => {
       const event = attempt.connectedAt === undefined ? "cannot connect to" : "lost the connection to";
       this.#failOver(attempt, new Error(`${event} ${this.url}`));
     };
-    socket.onmessage = ({ data }: MessageEvent<string>) => {
+    const handleMessage = (data: string): void => {
       try {
         for (const text of data.split("\n")) {
           if (this.#attempt === attempt && text !== "") this.#handleLine(attempt, text);
@@ -154,6 +166,13 @@ export class Connection {
       }
       if (this.#attempt === attempt) this.#restartSilenceTimer(attempt);
     };
+    socket.onmessage = ({ data }: MessageEvent<string>) => handleMessage(data);
+    if (probe) {
+      sendToken();
+      probe.messages.forEach(handleMessage);
+    } else {
+      socket.onopen = sendToken;
+    }
   }
 
   #handleLine(attempt: Attempt, text: string): void {
@@ -210,7 +229,7 @@ export class Connection {
   }
 
   #restartSilenceTimer(attempt: Attempt): void {
-    closeSocket(attempt.probe);
+    closeSocket(attempt.probe?.socket);
     attempt.probe = undefined;
     if (attempt.connectedAt === undefined) {
       this.#setTimer("silence", CONNECT_TIMEOUT_MS, () => {
@@ -236,9 +255,11 @@ export class Connection {
       });
     };
     this.#setTimer("silence", this.#timeoutFactor * PROBE_INTERVAL_COUNT * attempt.heartbeatIntervalMs, leaveServer);
-    const probe = (attempt.probe = new WebSocket(getSyncUrl(this.#urls[(this.#urlIndex + 1) % this.#urls.length]!)));
-    probe.onerror = () => {}; // the timer decides
-    probe.onopen = () => {
+    const socket = new WebSocket(getSyncUrl(this.#urls[(this.#urlIndex + 1) % this.#urls.length]!));
+    const probe: Probe = (attempt.probe = { socket, messages: [] });
+    socket.onerror = () => {}; // the timer decides
+    socket.onmessage = ({ data }: MessageEvent<string>) => probe.messages.push(data);
+    socket.onopen = () => {
       if (this.#attempt === attempt && attempt.probe === probe) leaveServer();
     };
   }
@@ -265,11 +286,15 @@ export class Connection {
     if (this.#attempt !== attempt) return;
     if (Date.now() - (attempt.connectedAt ?? Infinity) >= STABLE_CONNECTION_MS) this.#failureCount = 0;
     this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
-    this.#reconnect(cause, getBackoffMs(this.#failureCount++, retryAfterMs));
+    const backoffMs = getBackoffMs(this.#failureCount++, retryAfterMs);
+    const probe = isOpen(attempt.probe) ? attempt.probe : undefined;
+    if (probe) attempt.probe = undefined;
+    this.#reconnect(cause, probe ? 0 : backoffMs, probe);
   }
 
-  #reconnect(cause: Error, delayMs: number): void {
+  #reconnect(cause: Error, delayMs: number, probe?: Probe): void {
     this.close();
+    this.#openProbe = probe;
     this.#setTimer("reconnect", delayMs, () => void this.#connect());
     this.#listener.handleDisconnect(cause);
   }
@@ -278,6 +303,10 @@ export class Connection {
     clearTimeout(this.#timers.get(name));
     this.#timers.set(name, setTimeout(callback, delayMs));
   }
+}
+
+function isOpen(probe: Probe | undefined): boolean {
+  return probe?.socket.readyState === WebSocket.OPEN;
 }
 
 function closeSocket(socket: { close(): void; terminate?(): void } | undefined): void {
