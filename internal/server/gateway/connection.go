@@ -320,6 +320,6 @@ func (c *connection) end(s *subscription, failure *function.Error) {
 	response := protocol.Response{Type: protocol.TypeError, ID: s.id, IsEnded: true, Error: toClientError(failure, c.principal.IsAdmin)}
 	c.gateway.recordOutcome(protocol.TypeSubscribe, response.Error)
 	c.queueResponse(&response)
-	c.flushAndUnlock()
+	c.queueFlushAndUnlock(inNextRound)
 	closeHandles(handle)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/readset/readset/client"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/scheduler"
 )
@@ -91,6 +92,14 @@ func TestResume(t *testing.T) {
 	lagging := resume(commit, protocol.HashValue([]byte("2")))
 	time.AfterFunc(50*time.Millisecond, store.ResumeFeed)
 	require.Greater(t, lagging.expect(protocol.TypeUnchanged).Timestamp, commit)
+}
+
+func TestOnlyASubscriptionWithALabelIsResumed(t *testing.T) {
+	for _, resume := range []*protocol.Resume{nil, {Timestamp: 1}} {
+		s := subscription{slot: newSlot(resume)}
+		s.rebind(nil, auth.Principal{})
+		require.Equal(t, resume != nil, s.binding.newRequest(protocol.Call{}, auth.Principal{}).IsResumed)
+	}
 }
 
 func TestAdvanceIncludesACommitThatTheQueryDidNotRead(t *testing.T) {

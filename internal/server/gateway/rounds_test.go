@@ -93,6 +93,30 @@ func TestPingsOfOneTurnAreAnsweredInOneWrite(t *testing.T) {
 	require.Equal(t, ws.NewPongFrame([]byte("a")), pong)
 }
 
+func TestRefusalsOfOneMessageShareAWrite(t *testing.T) {
+	released := make(chan *connection, 1)
+	s := startServerInRounds(t, func(g *Gateway) {
+		g.rounds.flushes.release = func(connections ...*connection) { released <- connections[0] }
+	})
+	socket := s.dial()
+	socket.send(formatSubscribe(1, "keys:missing", ""), formatSubscribe(2, "keys:missing", ""))
+	pending := receiveFrom(t, released)
+	s.waitForUsage(usage{resourceConnections: 1})
+	s.rounds.startFlushes(pending)
+	message, err := wsutil.ReadServerText(socket.reader)
+	require.NoError(t, err)
+	require.Equal(t, 2, strings.Count(string(message), `"not_found"`))
+}
+
+func TestLabelThatOnlyEndsStalenessWaitsForTheTick(t *testing.T) {
+	value := &encodedValue{}
+	s := slot{sent: value, sentLabel: 1, latestLabel: 1, isStaleSent: true}
+	when, _ := s.setResult(value, 2)
+	require.Equal(t, atNextTick, when)
+	when, _ = s.setResult(&encodedValue{}, 3)
+	require.Equal(t, inNextRound, when)
+}
+
 func TestOnlySporadicRequestsStartRounds(t *testing.T) {
 	r := rounds{getBatchDelay: func() time.Duration { return time.Millisecond }}
 	chooseDelayAfter := func(requestCount int, silence time.Duration) time.Duration {

@@ -57,10 +57,12 @@ func (s *slot) setResult(value *encodedValue, label kv.Timestamp) (urgency, *fun
 	}
 	s.latest, s.latestLabel, s.failure, s.isStale = value, label, nil, false
 	switch {
-	case s.sent == nil || s.isStaleSent || s.sentLabel < s.awaitedLabel:
+	case s.sent == nil || s.sentLabel < s.awaitedLabel:
 		return inNextRound, nil
-	case value == s.sent:
+	case value == s.sent: // also after staleness, which ends for all subscriptions at once
 		return atNextTick, nil
+	case s.isStaleSent:
+		return inNextRound, nil
 	default:
 		return inBulk, nil
 	}

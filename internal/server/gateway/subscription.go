@@ -45,6 +45,7 @@ type binding struct {
 	subscriber   subscriber
 	subscription *subscription
 	isAdmin      bool
+	isResumed    bool
 	handle       schedulerHandle // guarded by the subscriber's lock
 
 	// Only DeliverResults uses these fields.
@@ -56,7 +57,7 @@ type binding struct {
 // which it must close. The caller holds the subscriber's lock.
 func (s *subscription) rebind(owner subscriber, principal auth.Principal) schedulerHandle {
 	handle := s.unbind()
-	s.binding = &binding{subscriber: owner, subscription: s, isAdmin: principal.IsAdmin}
+	s.binding = &binding{subscriber: owner, subscription: s, isAdmin: principal.IsAdmin, isResumed: s.sentLabel != 0}
 	return handle
 }
 
@@ -99,13 +100,19 @@ func (b *binding) start(queries *scheduler.Scheduler, principal auth.Principal) 
 func (b *binding) subscribe(queries *scheduler.Scheduler, principal auth.Principal) (schedulerHandle, error) {
 	calls := b.subscription.calls
 	if !b.subscription.isGroup {
-		return queries.Subscribe(newQueryRequest(calls[0], principal), b)
+		return queries.Subscribe(b.newRequest(calls[0], principal), b)
 	}
 	requests := make([]scheduler.Request, len(calls))
 	for index, call := range calls {
-		requests[index] = newQueryRequest(call, principal)
+		requests[index] = b.newRequest(call, principal)
 	}
 	return queries.SubscribeGroup(requests, b)
+}
+
+func (b *binding) newRequest(call protocol.Call, principal auth.Principal) scheduler.Request {
+	request := newQueryRequest(call, principal)
+	request.IsResumed = b.isResumed
+	return request
 }
 
 func newQueryRequest(call protocol.Call, principal auth.Principal) scheduler.Request {

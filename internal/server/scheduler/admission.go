@@ -20,17 +20,21 @@ type stampQueue struct {
 	signal     host.Signal
 	admissions []*Subscription
 	advances   []*Subscription // at most one entry per subscription
+	// earlyAdvance is the newest stamp that was required of a subscription before it had a query.
+	earlyAdvance kv.Stamp
 }
 
 func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
-	if err := s.checkLoad(refusedSubscription, &maxLoadForSubscriptions); err != nil {
-		return err
+	if !subscriptions[0].request.IsResumed {
+		if err := s.checkLoad(refusedSubscription, &maxLoadForSubscriptions); err != nil {
+			return err
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue := &s.stampRequests
-	if len(queue.admissions) >= maxAdmissionCount {
-		return s.refuse(refusedSubscription, "server has its limit of %d subscriptions waiting for a timestamp", maxAdmissionCount)
+	if len(queue.admissions)+s.resumes.entries.getLength() >= maxAdmissionCount {
+		return s.refuse(refusedSubscription, "server has its limit of %d subscriptions waiting to start", maxAdmissionCount)
 	}
 	s.subscriptionCount += len(subscriptions)
 	queue.admissions = append(queue.admissions, subscriptions...)
@@ -80,10 +84,13 @@ func (s *Scheduler) serveBatch(admissions, advances []*Subscription) error {
 		return err
 	}
 	for _, u := range admissions {
-		if failure != nil {
+		switch {
+		case failure != nil:
 			u.deliverError(failure, true)
-		} else if err := s.joinQuery(u, program, stamp); err != nil {
-			u.deliverError(function.ToError(err), true)
+		case u.request.IsResumed:
+			s.enqueueResumed(u, program, stamp)
+		default:
+			s.joinQueryOrEnd(u, program, stamp)
 		}
 	}
 	for _, u := range advances {
@@ -113,6 +120,12 @@ func (s *Scheduler) retryBatch(admissions, advances []*Subscription, err error) 
 	s.stampRequests.signal.Notify()
 }
 
+func (s *Scheduler) joinQueryOrEnd(u *Subscription, program function.Program, stamp kv.Stamp) {
+	if err := s.joinQuery(u, program, stamp); err != nil {
+		u.deliverError(function.ToError(err), true)
+	}
+}
+
 // joinQuery validates a new subscription and adds it to a query, with stamp as its lowest label.
 func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp kv.Stamp) error {
 	callee, err := function.FindCallable(program, u.request.Function, function.Query, u.request.IsAdmin)
@@ -135,7 +148,7 @@ func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp k
 		if u.member != nil {
 			u.member.invocation = called
 		}
-		s.addMember(s.findQuery(called, u.request.Identity), u, stamp, &s.admissionCause)
+		s.addMember(s.findQuery(called, u.request.Identity), u, chooseNewer(stamp, s.stampRequests.earlyAdvance), &s.admissionCause)
 	}
 	return nil
 }
@@ -148,5 +161,7 @@ func (s *Scheduler) requireLabel(u *Subscription, stamp kv.Stamp, reason *cause)
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		s.addWaiter(u, stamp, reason)
+	} else {
+		s.stampRequests.earlyAdvance = chooseNewer(s.stampRequests.earlyAdvance, stamp)
 	}
 }

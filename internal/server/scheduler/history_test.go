@@ -80,6 +80,7 @@ func startClient(f *fixture, random *rand.Rand) *client {
 			request = newRequest("list", "k")
 		}
 		request.Identity = function.Identity{"sub": fmt.Sprint("u", random.IntN(3))}
+		request.IsResumed = c.startedAt%2 == 0
 		c.requests = append(c.requests, request)
 	}
 	if len(c.requests) == 1 {

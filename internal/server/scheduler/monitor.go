@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	staleDelay       = 1500 * time.Millisecond
 	staleCheckPeriod = 250 * time.Millisecond
 	sweepChunkSize   = 1024
+	// unknownTimestamp is above every frontier.
+	unknownTimestamp kv.Timestamp = math.MaxInt64
 )
 
 // probeOracle keeps Store.GetNewestStamp advancing on an idle server, which reveals a deploy and
@@ -35,6 +38,7 @@ func (s *Scheduler) probeOracle() {
 			previous = newest
 		} else if stamp, err := s.store.GetFreshStamp(staleDelay); err == nil {
 			previous = stamp
+			s.lastProbeTime.Store(int64(s.host.Now()))
 		}
 	}
 }
@@ -47,7 +51,7 @@ func (s *Scheduler) monitorQueues(getCPUTime func() time.Duration, workerCount i
 	var candidate kv.Stamp
 	var candidateTime time.Duration
 	for ; !s.isClosed.Load(); host.Sleep(s.host, monitorPeriod) {
-		measured := &load{admissionDelay: s.pool.getAge(&s.admissionCause)}
+		measured := &load{admissionDelay: max(s.pool.getAge(&s.admissionCause), s.getResumeDelay())}
 		measured.turnDelay, measured.pushDelay = s.pool.measureDelays()
 		_, measured.herdDelay = s.bulkPool.measureDelays()
 		s.load.Store(measured)
@@ -104,20 +108,26 @@ func (s *Scheduler) checkLongParked(queries []*query, now time.Duration) []*quer
 }
 
 // monitorStaleness tells subscribers when their query has been pending for staleDelay, or when a
-// span that it read has been unresolved for that long and may be hiding a commit.
+// span that it read has been unresolved for that long and may be hiding a commit. Without an answer from
+// the oracle that is so of every span: a feed that is delayed as a whole looks current.
 func (s *Scheduler) monitorStaleness() {
 	type sample struct {
 		timestamp kv.Timestamp
 		time      time.Duration
 	}
 	var samples fifo[sample]
-	var overdue kv.Timestamp // was the newest timestamp at least staleDelay ago
+	var sampled kv.Timestamp // was the newest timestamp at least staleDelay ago
 	for !s.isClosed.Load() {
 		startTime := s.host.Now()
 		samples.push(sample{s.store.GetNewestStamp().Timestamp, startTime})
 		for startTime-samples.getElements()[0].time >= staleDelay {
-			overdue = samples.pop().timestamp
+			sampled = samples.pop().timestamp
 		}
+		overdue := sampled
+		if startTime-time.Duration(s.lastProbeTime.Load()) >= oracleProbePeriod+staleDelay {
+			overdue = unknownTimestamp
+		}
+		s.reportLateResumes(startTime)
 		isStalled := s.cache.GetFrontier().GetMinimum() <= overdue
 		s.visitQueries(!isStalled, func(q *query) { s.checkStaleness(q, startTime, s.cache.GetFrontier(), overdue) })
 		// Checking every read set during a stall takes at most half of a core.
@@ -155,10 +165,13 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	}
 
 	holder := "the query is waiting for a worker or for storage"
-	if len(unresolved) > 0 {
+	switch {
+	case overdue == unknownTimestamp:
+		holder = "the timestamp oracle has not answered"
+	case len(unresolved) > 0:
 		span, _ := unresolved.SplitFirst()
 		holder = frontier.DescribeHolder(span)
-	} else if frontier.GetMinimum() <= overdue {
+	case frontier.GetMinimum() <= overdue:
 		holder = frontier.DescribeHolder(cache.KeySpace)
 	}
 	for _, u := range recipients {

@@ -16,15 +16,17 @@ type load struct {
 	pushDelay time.Duration
 	// herdDelay is the same for the re-runs of large herds, which pushDelay leaves out.
 	herdDelay time.Duration
-	// admissionDelay is the age of the oldest queued job of a new subscription.
+	// admissionDelay is the age of the oldest queued job of a new subscription, or of the oldest resumed one.
 	admissionDelay time.Duration
 }
 
 // The loads at which work is refused. Existing subscriptions come first, then mutations. A herd
 // causes refusals only as it nears the push deadline, since it coalesces and delays nobody else. A large
 // one never refuses mutations: that would not shorten a queue which holds each query once.
+// Resumed subscriptions wait instead of being refused.
 var (
 	maxLoadForSubscriptions = load{turnDelay: 200 * time.Millisecond, pushDelay: time.Second, herdDelay: time.Second, admissionDelay: time.Second}
+	maxLoadForResumes       = load{turnDelay: 200 * time.Millisecond, pushDelay: time.Second, herdDelay: time.Second, admissionDelay: host.Forever}
 	maxLoadForMutations     = load{turnDelay: 400 * time.Millisecond, pushDelay: 1500 * time.Millisecond, herdDelay: host.Forever, admissionDelay: host.Forever}
 )
 
@@ -32,16 +34,29 @@ var (
 func (s *Scheduler) AdmitMutation() error { return s.checkLoad(refusedMutation, &maxLoadForMutations) }
 
 func (s *Scheduler) checkLoad(kind string, limit *load) error {
-	const format = "%s wait %v for a worker; a %s is refused above %v"
-	switch current := s.load.Load(); {
-	case current.turnDelay > limit.turnDelay:
-		return s.refuse(kind, format, "commits", current.turnDelay.Round(time.Millisecond), kind, limit.turnDelay)
-	case current.pushDelay > limit.pushDelay:
-		return s.refuse(kind, format, "re-runs", current.pushDelay.Round(time.Millisecond), kind, limit.pushDelay)
-	case current.herdDelay > limit.herdDelay:
-		return s.refuse(kind, format, "re-runs", current.herdDelay.Round(time.Millisecond), kind, limit.herdDelay)
-	case current.admissionDelay > limit.admissionDelay:
-		return s.refuse(kind, format, "new queries", current.admissionDelay.Round(time.Millisecond), kind, limit.admissionDelay)
+	if found := s.load.Load().findExcess(limit); found != nil {
+		return s.refuse(kind, "%s wait %v for a worker; a %s is refused above %v", found.jobKind, found.delay.Round(time.Millisecond), kind, found.limit)
+	}
+	return nil
+}
+
+// excess is a delay that is above its limit.
+type excess struct {
+	jobKind      string
+	delay, limit time.Duration
+}
+
+// findExcess returns nil if l is within limit.
+func (l *load) findExcess(limit *load) *excess {
+	switch {
+	case l.turnDelay > limit.turnDelay:
+		return &excess{"commits", l.turnDelay, limit.turnDelay}
+	case l.pushDelay > limit.pushDelay:
+		return &excess{"re-runs", l.pushDelay, limit.pushDelay}
+	case l.herdDelay > limit.herdDelay:
+		return &excess{"re-runs", l.herdDelay, limit.herdDelay}
+	case l.admissionDelay > limit.admissionDelay:
+		return &excess{"new queries", l.admissionDelay, limit.admissionDelay}
 	}
 	return nil
 }

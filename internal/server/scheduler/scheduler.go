@@ -65,6 +65,7 @@ type Scheduler struct {
 
 	isClosed          atomic.Bool
 	requestedProgress atomic.Uint64 // the highest timestamp passed to Store.RequestProgress
+	lastProbeTime     atomic.Int64  // the time.Duration at which probeOracle last got a stamp
 	load              atomic.Pointer[load]
 
 	// recent trails the newest stamp by enough that frontiers have normally reached it. A run
@@ -86,6 +87,7 @@ type Scheduler struct {
 	subscriptionCount         int
 	subscriptionIntervalCount int // the sum of memberCount times intervalCount over the queries
 	stampRequests             stampQueue
+	resumes                   resumeQueue
 	recentWrites              writeSamples
 
 	parkMutex sync.Mutex
@@ -111,6 +113,7 @@ func New(config Config) *Scheduler {
 	s.bulkPool.isBulk = true
 	s.expensivePool = newPool(s.host, s.cache, &s.background, max(2, workerCount/2), 0)
 	s.load.Store(&load{})
+	s.lastProbeTime.Store(int64(s.host.Now()))
 	s.recent.Store(&kv.Stamp{})
 	s.deployed.Store(&kv.Stamp{})
 	s.stampRequests.signal = s.host.NewSignal()

@@ -239,6 +239,22 @@ func TestStalledSpanDelaysOnlyItsReaders(t *testing.T) {
 	})
 }
 
+// The feed keeps advancing here, as it does on a server whose whole input is seconds behind.
+func TestSubscriptionsAreStaleWhileStampsAreLate(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		r := f.subscribe(newRequest("get", "a"))
+		f.store.stampDelay.Store(int64(3 * time.Second))
+		for index := range 20 {
+			f.write("other", strconv.Itoa(index))
+			sleepFor(100 * time.Millisecond)
+		}
+		r.requireEvents("", "stale")
+		f.store.stampDelay.Store(0)
+		sleepFor(2 * time.Second)
+		r.requireEvents("", "stale", "")
+	})
+}
+
 func TestFeedResetRerunsQueries(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		r := f.subscribe(newRequest("get", "a"))

@@ -15,6 +15,8 @@ type Request struct {
 	Arguments []byte // a JSON object, which the caller must not modify afterwards
 	Identity  function.Identity
 	IsAdmin   bool // permits internal functions
+	// IsResumed means that the caller has had a label, so that overload delays the request instead of refusing it.
+	IsResumed bool
 }
 
 // Result is the outcome of a run, shared by all subscribers. A re-run with an equal outcome keeps
