@@ -55,6 +55,8 @@ interface Attempt {
   probe?: Probe | undefined;
   hasSeenHeartbeat: boolean;
   unsentText: string;
+  /** The times of the first and last of the latest lines that each arrived within a heartbeat interval. */
+  busyPeriod?: { start: number; end: number };
 }
 
 /** Keeps one authenticated WebSocket open to one of several servers. */
@@ -178,6 +180,7 @@ export class Connection {
   #handleLine(attempt: Attempt, text: string): void {
     const line = JSON.parse(text) as AddressedLine | ConnectionLine;
     if (line.id !== undefined) {
+      this.#trackBusyPeriod(attempt);
       this.#trackProgress(attempt, line);
       this.#listener.handleLine(line, text);
       return;
@@ -198,8 +201,7 @@ export class Connection {
         this.#markConnected(attempt);
         break;
       case "heartbeat":
-        attempt.hasSeenHeartbeat = true;
-        this.#timeoutFactor = 1;
+        this.#recordHeartbeat(attempt);
         break;
       case "drain":
         this.#failOver(attempt, new ReadsetError("unavailable", `${this.url} asked its clients to move`));
@@ -214,6 +216,20 @@ export class Connection {
     if (attempt.connectedAt !== undefined) return;
     attempt.connectedAt = Date.now();
     this.#listener.handleConnect();
+  }
+
+  #recordHeartbeat(attempt: Attempt): void {
+    attempt.hasSeenHeartbeat = true;
+    this.#timeoutFactor = 1;
+  }
+
+  /** A busy connection gets no heartbeats, so a heartbeat interval of lines that are not overdue counts as one. */
+  #trackBusyPeriod(attempt: Attempt): void {
+    const { busyPeriod, heartbeatIntervalMs } = attempt;
+    const end = performance.now();
+    const start = busyPeriod && end - busyPeriod.end <= heartbeatIntervalMs ? busyPeriod.start : end;
+    attempt.busyPeriod = { start, end };
+    if (end - start >= heartbeatIntervalMs) this.#recordHeartbeat(attempt);
   }
 
   #trackProgress(attempt: Attempt, line: AddressedLine): void {
