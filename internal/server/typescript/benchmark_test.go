@@ -52,6 +52,10 @@ func prepareDispatchCalls(b *testing.B) (*testApp, map[string][]function.Call) {
 	for _, user := range fleet.GetDistrict(0).ListUsers(workload.UserCount) {
 		for _, query := range user.Queries {
 			addCall(query.GetFunction(), fleet.GetQueryArguments(query, user.Identity), user.Identity)
+			if query.Kind == workload.DriverOffers {
+				query.Kind = workload.PersonalBoard // of the same driver
+				addCall(query.GetFunction(), fleet.GetQueryArguments(query, user.Identity), user.Identity)
+			}
 		}
 	}
 	checkpoint := workload.Mutation{Kind: workload.RecordCheckpoint, Sequence: 1000}

@@ -10,16 +10,10 @@ import (
 
 // rowBuilder is the memory with which newRow builds objects.
 type rowBuilder struct {
-	// shapes is keyed by the table's key prefix and one byte per column that says if it is present.
+	// shapes is keyed by the table's key prefix and one byte per stored field that says if it is present.
 	shapes     map[string]quickjs.Shape
 	shapeKey   []byte
-	fields     []value.Value
 	properties []quickjs.Value
-}
-
-func (b *rowBuilder) reset() {
-	clear(b.shapes)
-	clear(b.fields[:cap(b.fields)])
 }
 
 // newRow returns a stored row as a plain object, or null if row is nil.
@@ -27,16 +21,24 @@ func (i *instance) newRow(source *schema.Table, row value.Row) (quickjs.Value, e
 	if row == nil {
 		return quickjs.Null, nil
 	}
-	b := &i.rows
-	if cap(b.fields) < len(source.Columns) {
-		b.fields = make([]value.Value, len(source.Columns))
-	}
-	b.fields = b.fields[:len(source.Columns)]
-	if err := row.Decode(b.fields); err != nil {
+	if err := row.CheckVersion(); err != nil {
 		return quickjs.Undefined, i.session.AbortCorrupt(err)
 	}
+	b := &i.rows
 	b.shapeKey, b.properties = append(b.shapeKey[:0], source.Primary.Prefix...), b.properties[:0]
-	for _, field := range b.fields {
+	for id, offset := 0, value.FirstFieldOffset; offset < len(row); id++ {
+		if id == len(source.Columns) {
+			return quickjs.Undefined, i.session.AbortCorrupt(value.ErrCorruptRow)
+		}
+		if text, next := row.ReadShortString(offset); next != 0 {
+			b.shapeKey, offset = append(b.shapeKey, 1), next
+			b.properties = append(b.properties, i.vm.NewASCIIString(text))
+			continue
+		}
+		var field value.Value
+		if offset = row.ReadField(offset, &field); offset == 0 {
+			return quickjs.Undefined, i.session.AbortCorrupt(value.ErrCorruptRow)
+		}
 		b.shapeKey = append(b.shapeKey, byte(min(field.Kind, 1)))
 		if field.Kind == value.Absent {
 			continue
@@ -57,8 +59,8 @@ func (i *instance) getRowShape(source *schema.Table) quickjs.Shape {
 		return shape
 	}
 	var names []quickjs.Atom
-	for id, field := range b.fields {
-		if field.Kind != value.Absent {
+	for id, isPresent := range b.shapeKey[len(source.Primary.Prefix):] {
+		if isPresent != 0 {
 			names = append(names, i.vm.NewAtom(source.Columns[id].Name))
 		}
 	}

@@ -2,13 +2,16 @@ package typescript
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/value"
 )
 
 // seedLoads defines a mutation that inserts loads "l0" to "l9". The even ones are in depot "a",
@@ -164,4 +167,31 @@ func TestLargeRuns(t *testing.T) {
 	}
 	assert.Equal(t, "50000", app.requireValue("app:read", "{}"))
 	assert.Equal(t, "1048576", app.requireValue("app:writeWide", "{}"))
+}
+
+func TestAnEndlessRangeIsRefused(t *testing.T) {
+	app := newTestApp(t, `export const read = query((ctx) => ctx.db.query("loads").withIndex("by_depot", (q) => {
+		for (let count = 0; count < 1000; count++) q = q.eq("depot", "d");
+		return q;
+	}).collect());`)
+	assert.Contains(t, app.requireThrown("app:read").Message, "the range has more than 256 conditions")
+}
+
+func TestACorruptRowEndsTheRun(t *testing.T) {
+	app := newTestApp(t, `
+		export const write = mutation((ctx) => ctx.db.insert("bookings", { truck: "t", day: 1 }));
+		export const read = query((ctx) => ctx.db.get("bookings", ["t", 1]).catch(() => "caught"));`)
+	app.requireValue("app:write", "{}")
+	stored, _ := app.snapshot.pairs.Min()
+	for name, row := range map[string][]byte{
+		"unknown version":  append([]byte{0xff}, stored.Value[1:]...),
+		"truncated string": stored.Value[:2],
+		"extra fields":     slices.Concat(stored.Value, stored.Value[1:]),
+	} {
+		app.snapshot.pairs.Set(kv.Pair{Key: stored.Key, Value: row})
+		_, err := app.run("app:read", "{}")
+		failure, isClassified := errors.AsType[*function.Error](err)
+		require.True(t, isClassified, "%s: %v", name, err)
+		assert.Contains(t, failure.Message+failure.Detail, value.ErrCorruptRow.Error(), name)
+	}
 }

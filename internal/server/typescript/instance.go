@@ -131,7 +131,7 @@ func (i *instance) runFunction(f *boundFunction, call *function.Call) (function.
 	defer func() {
 		i.run = run{}
 		i.operations.reset()
-		i.rows.reset()
+		clear(i.rows.shapes)
 	}()
 	var result []byte
 	var thrown *function.Error

@@ -51,13 +51,26 @@ func (i *instance) readSelection(v quickjs.Value) (*selection, error) {
 	if rows.query.Index, err = source.FindIndex(indexName); err != nil {
 		return nil, err
 	}
-	conditions, _ := parts[2].GetElements()
-	for ; len(conditions) >= 3; conditions = conditions[3:] {
-		if err := i.addCondition(&rows.query, conditions[0], conditions[1], conditions[2]); err != nil {
-			return nil, prefixError(err, "index %q of table %q: ", indexName, source.Name)
-		}
+	if err := i.addConditions(&rows.query, parts[2], 0); err != nil {
+		return nil, prefixError(err, "index %q of table %q: ", indexName, source.Name)
 	}
 	return rows, nil
+}
+
+// addConditions narrows query by a Conditions of runtime/host.ts, which laterCount others follow.
+func (i *instance) addConditions(query *table.Query, list quickjs.Value, laterCount int) error {
+	const maxConditionCount = 256 // more than any index accepts
+	last, _ := list.GetElements()
+	if len(last) != 4 {
+		return nil
+	}
+	if laterCount == maxConditionCount {
+		return function.NewUsageError("the range has more than %d conditions", maxConditionCount)
+	}
+	if err := i.addConditions(query, last[0], laterCount+1); err != nil {
+		return err
+	}
+	return i.addCondition(query, last[1], last[2], last[3])
 }
 
 // addCondition narrows query by one call of a RangeBuilder.

@@ -167,7 +167,7 @@ func AppendNumber(dst []byte, number float64) []byte {
 
 // AppendString appends text as JSON.stringify writes it. Invalid UTF-8 becomes U+FFFD.
 func AppendString(dst []byte, text string) []byte {
-	if isPlain(text) {
+	if IsPlain(text) {
 		return appendPlainString(dst, text)
 	}
 	dst, _ = jsontext.AppendQuote(dst, text) // the error only reports the replacement
@@ -178,8 +178,8 @@ func appendPlainString(dst []byte, text string) []byte {
 	return append(append(append(dst, '"'), text...), '"')
 }
 
-// isPlain reports whether text is ASCII that JSON writes without an escape sequence.
-func isPlain(text string) bool { return countPlain(text) == len(text) }
+// IsPlain reports whether text is ASCII that JSON writes without an escape sequence.
+func IsPlain(text string) bool { return countPlain(text) == len(text) }
 
 // countPlain returns the length of the longest prefix of text that is plain.
 func countPlain(text string) int {

@@ -25,7 +25,7 @@ const (
 	tagString    // a varint length and the text follow
 	tagComposite // a varint length and the JSON text follow
 
-	// tagShortString plus a length up to maxShortString precedes text for which isPlain holds.
+	// tagShortString plus a length up to maxShortString precedes text for which IsPlain holds.
 	tagShortString = 0x20
 	maxShortString = 0xff - tagShortString
 )
@@ -59,7 +59,7 @@ func appendField(dst []byte, field Value) []byte {
 		}
 		return binary.LittleEndian.AppendUint64(append(dst, tagFloat), math.Float64bits(field.Number))
 	case String:
-		if len(field.Text) <= maxShortString && isPlain(field.Text) {
+		if len(field.Text) <= maxShortString && IsPlain(field.Text) {
 			return append(append(dst, tagShortString+byte(len(field.Text))), field.Text...)
 		}
 		dst = append(dst, tagString)

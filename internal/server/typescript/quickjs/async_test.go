@@ -19,6 +19,7 @@ var asyncLeaves = []string{
 	`(class extends Promise {}).resolve(10)`, `Object.assign(Promise.resolve(11), { then: (resolve) => resolve(12) })`,
 	`Object.defineProperty(Promise.resolve(13), "constructor", { get() { throw 14 } })`,
 	`(async function* () { yield await 15 })().next()`, `collectGarbage()`,
+	`((own) => (own = (async () => (await 0, own))()))()`,
 }
 
 // drawAsyncExpression returns an expression that logs the order in which its parts proceed.

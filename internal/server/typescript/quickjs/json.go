@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 
 	engine "modernc.org/libquickjs"
 
@@ -42,7 +43,7 @@ func (vm *VM) parseStrings(text string) (Value, bool) {
 		if !isString || length == len(rest) || rest[length] != '"' {
 			return Undefined, false
 		}
-		elements, list = append(elements, vm.NewString(rest[:length])), rest[length+1:]
+		elements, list = append(elements, vm.NewASCIIString(rest[:length])), rest[length+1:]
 		switch {
 		case list == "" && isArray:
 			vm.elements = elements
@@ -65,6 +66,9 @@ func (vm *VM) AppendPlainJSON(buffer []byte, v Value, maxBytes int) ([]byte, boo
 			return buffer, false
 		}
 	}
+	for depth := range vm.layouts {
+		vm.layouts[depth].shape = 0 // JavaScript may have changed or freed it
+	}
 	encoder := plainEncoder{vm: vm, buffer: buffer, maxBytes: maxBytes}
 	if !encoder.appendValue(v, 0) && len(encoder.buffer) <= maxBytes {
 		return buffer, false
@@ -76,9 +80,16 @@ type plainEncoder struct {
 	vm       *VM
 	buffer   []byte
 	maxBytes int
-	// plainShape is the last shape found to be plain. Most objects are rows of one array.
-	plainShape uintptr
 }
+
+// objectLayout lists the properties that JSON has for the plain objects of one shape.
+type objectLayout struct {
+	shape   uintptr
+	labels  []byte // `"name":` for each member
+	members []layoutMember
+}
+
+type layoutMember struct{ propertyIndex, labelStart, labelEnd int }
 
 func (e *plainEncoder) appendValue(v Value, depth int) bool {
 	switch v.tag {
@@ -128,25 +139,48 @@ func (e *plainEncoder) appendArray(array Value, depth int) bool {
 	return true
 }
 
+// findLayout returns nil if object is not plain. Most objects have the shape of the last one at their depth.
+func (e *plainEncoder) findLayout(object Value, depth int) *objectLayout {
+	for len(e.vm.layouts) <= depth {
+		e.vm.layouts = append(e.vm.layouts, new(objectLayout))
+	}
+	layout := e.vm.layouts[depth]
+	if object.hasClass(engine.EJS_CLASS_OBJECT) && object.getShape() == layout.shape {
+		return layout
+	}
+	if !e.vm.IsPlainObject(object) {
+		return nil
+	}
+	*layout = objectLayout{shape: object.getShape(), labels: layout.labels[:0], members: layout.members[:0]}
+	for index, name := range e.vm.listNames(object) {
+		text, isWellFormed := e.vm.viewString(name)
+		start := len(layout.labels)
+		if !isWellFormed || start+len(text) > e.maxBytes {
+			return nil
+		}
+		layout.labels = append(value.AppendString(layout.labels, text), ':')
+		layout.members = append(layout.members, layoutMember{index, start, len(layout.labels)})
+	}
+	return layout
+}
+
 func (e *plainEncoder) appendObject(object Value, depth int) bool {
-	if !object.hasClass(engine.EJS_CLASS_OBJECT) || object.getShape() != e.plainShape && !e.vm.IsPlainObject(object) {
+	layout := e.findLayout(object, depth)
+	if layout == nil {
 		return false
 	}
-	e.plainShape = object.getShape()
 	e.buffer = append(e.buffer, '{')
 	start := len(e.buffer)
-	for name, property := range e.vm.ListProperties(object) {
+	for _, member := range layout.members {
+		property := object.getOwnProperty(member.propertyIndex)
 		if property.tag == engine.EJS_TAG_UNDEFINED {
 			continue
 		}
 		if len(e.buffer) > start {
 			e.buffer = append(e.buffer, ',')
 		}
-		if !e.appendString(name) {
-			return false
-		}
-		e.buffer = append(e.buffer, ':')
-		if !e.appendValue(property, depth) {
+		e.buffer = append(e.buffer, layout.labels[member.labelStart:member.labelEnd]...)
+		if len(e.buffer) > e.maxBytes || !e.appendValue(property, depth) {
 			return false
 		}
 	}
@@ -155,6 +189,13 @@ func (e *plainEncoder) appendObject(object Value, depth int) bool {
 }
 
 func (e *plainEncoder) appendString(v Value) bool {
+	if v.tag == engine.EJS_TAG_STRING {
+		narrow, wide := getCodeUnits(v.getAddress())
+		if wide == nil && value.IsPlain(unsafe.String(unsafe.SliceData(narrow), len(narrow))) {
+			e.buffer = append(append(append(e.buffer, '"'), narrow...), '"')
+			return true
+		}
+	}
 	text, isWellFormed := e.vm.viewString(v)
 	e.buffer = value.AppendString(e.buffer, text)
 	return isWellFormed

@@ -112,6 +112,14 @@ func TestUnusualDataIsLeftToStringify(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) { s.compare(t, drawExpression(t, 3, unusualExpressions)) })
 }
 
+// The second object has another shape at the address of the first one's.
+func TestNamesDoNotSurviveASerialization(t *testing.T) {
+	s := newSerializer(t)
+	for _, source := range []string{`{ first: 1 }`, `{ other: 1 }`} {
+		assert.True(t, s.compare(t, source))
+	}
+}
+
 func TestSerializationStopsAtTheLimit(t *testing.T) {
 	s := newSerializer(t)
 	require.NoError(t, s.vm.Run(func() error {

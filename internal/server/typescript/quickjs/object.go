@@ -9,22 +9,9 @@ import (
 // Atom is an interned property name.
 type Atom uint32
 
-// Shape is an ordered set of property names, from which NewObject builds objects without lookups.
-type Shape struct{ address uintptr }
-
 // NewAtom interns a property name.
 func (vm *VM) NewAtom(name string) Atom {
 	return Atom(engine.XJS_NewAtomLen(vm.tls, vm.context, vm.newCString(name), engine.Tsize_t(len(name))))
-}
-
-// NewShape returns the shape of plain objects with these distinct properties.
-func (vm *VM) NewShape(names []Atom) Shape {
-	template := engine.XJS_NewObject(vm.tls, vm.context)
-	for _, name := range names {
-		engine.XJS_DefinePropertyValue(vm.tls, vm.context, template, uint32(name), Undefined.toEngine(), engine.MJS_PROP_C_W_E)
-	}
-	// The template keeps its reference, so the engine copies the shape before it changes an object.
-	return Shape{fromEngine(template).getShape()}
 }
 
 // NewObject returns a plain object with one value for each name of the shape.
@@ -34,13 +21,6 @@ func (vm *VM) NewObject(shape Shape, values []Value) Value {
 		properties[index] = values[index].retain()
 	}
 	return object
-}
-
-// NewArray returns an array of the elements.
-func (vm *VM) NewArray(elements []Value) Value {
-	address := vm.pushValues(elements)
-	defer vm.popValues(elements)
-	return fromEngine(createArray(vm.tls, vm.context, int32(len(elements)), address))
 }
 
 // pushValues copies values to the engine's stack, until popValues. That must be deferred, because a
@@ -56,21 +36,6 @@ func (vm *VM) popValues(values []Value) { vm.tls.Free((len(values) + 1) * valueB
 // GetProperty evaluates object[name].
 func (vm *VM) GetProperty(object Value, name Atom) (Value, error) {
 	return vm.check(engine.XJS_GetPropertyInternal(vm.tls, vm.context, object.toEngine(), uint32(name), object.toEngine(), 0))
-}
-
-// GetElements returns the elements of v, if it is an array without holes or accessors. The result
-// is valid only until JavaScript runs again.
-func (v Value) GetElements() ([]Value, bool) {
-	if !v.hasClass(engine.EJS_CLASS_ARRAY) {
-		return nil, false
-	}
-	return getElements(at[engine.TJSObject](v.getAddress()))
-}
-
-// getPlainElements is GetElements for an instance of Array itself, with no named property but length.
-func (vm *VM) getPlainElements(v Value) ([]Value, bool) {
-	elements, isDense := v.GetElements()
-	return elements, isDense && v.getShape() == at[engine.TJSContext](vm.context).Farray_shape
 }
 
 func (v Value) hasClass(class uint16) bool {
@@ -129,18 +94,30 @@ func isDecimal[Unit byte | uint16](units []Unit, digitCount int) bool {
 // object for which IsPlainObject holds. JavaScript must not run during the iteration.
 func (vm *VM) ListProperties(v Value) iter.Seq2[Value, Value] {
 	return func(yield func(name, value Value) bool) {
-		object := at[engine.TJSObject](v.getAddress())
-		properties := getShapeProperties(object.Fshape)
-		values := getSlice[Value](object.Fprop, len(properties))
-		for index, property := range properties {
+		for index, name := range vm.listNames(v) {
+			if !yield(name, v.getOwnProperty(index)) {
+				return
+			}
+		}
+	}
+}
+
+// listNames is ListProperties, but yields the index and the name of each property.
+func (vm *VM) listNames(v Value) iter.Seq2[int, Value] {
+	return func(yield func(index int, name Value) bool) {
+		for index, property := range getShapeProperties(v.getShape()) {
 			// A deleted property has no flags.
 			if property.F__ccgo0>>propertyFlagsShift&engine.MJS_PROP_ENUMERABLE == 0 {
 				continue
 			}
 			name, isSymbol := vm.getAtomString(Atom(property.Fatom))
-			if !isSymbol && !yield(newReference(engine.EJS_TAG_STRING, name), values[index]) {
+			if !isSymbol && !yield(index, newReference(engine.EJS_TAG_STRING, name)) {
 				return
 			}
 		}
 	}
+}
+
+func (v Value) getOwnProperty(index int) Value {
+	return *getSlot(at[engine.TJSObject](v.getAddress()).Fprop, index)
 }

@@ -22,6 +22,9 @@ var (
 	Null      = Value{tag: engine.EJS_TAG_NULL}
 )
 
+// exceptionMarker is the result of an engine call that has thrown.
+var exceptionMarker = Value{tag: engine.EJS_TAG_EXCEPTION}
+
 // Kind is the type of a Value.
 type Kind uint8
 
@@ -61,12 +64,19 @@ func (v Value) retain() Value {
 
 // release drops a reference.
 func (vm *VM) release(v Value) {
-	if v.tag < 0 {
-		count := getReferenceCount(v.getAddress())
-		if *count--; *count == 0 {
-			freeValue(vm.tls, vm.context, v.toEngine())
-		}
+	if v.dropReference() {
+		freeValue(vm.tls, vm.context, v.toEngine())
 	}
+}
+
+// dropReference reports whether it dropped the last reference, in which case the caller must free v.
+func (v Value) dropReference() bool {
+	if v.tag >= 0 {
+		return false
+	}
+	count := getReferenceCount(v.getAddress())
+	*count--
+	return *count == 0
 }
 
 // check turns the engine's exception marker into an *Exception.
@@ -139,6 +149,11 @@ func (vm *VM) NewString(text string) Value {
 	if !isASCII(text) {
 		return fromEngine(engine.XJS_NewStringLen(vm.tls, vm.context, vm.newCString(text), engine.Tsize_t(len(text))))
 	}
+	return vm.NewASCIIString(text)
+}
+
+// NewASCIIString is NewString for a text that is known to be ASCII.
+func (vm *VM) NewASCIIString(text string) Value {
 	address := vm.allocate(stringHeaderBytes + len(text) + 1)
 	*at[engine.TJSString](address) = engine.TJSString{F__ccgo0: uint32(len(text))}
 	content := getBytes(address+uintptr(stringHeaderBytes), len(text)+1)

@@ -4,11 +4,14 @@ import type { JsonValue } from "../validators.js";
 
 export type RowFilter = (row: any) => boolean;
 
-/** The rows of a query. `conditions` is a flat list of (operator, field, value). */
+/** A linked list of range conditions, from the last to the first. */
+export type Conditions = readonly [] | readonly [previous: Conditions, operator: string, field: string, value: unknown];
+
+/** The rows of a query. */
 export type Selection = [
   table: string,
   index: string,
-  conditions: readonly unknown[],
+  conditions: Conditions,
   isDescending: boolean,
   filter: RowFilter | undefined,
 ];

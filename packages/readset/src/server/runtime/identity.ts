@@ -21,10 +21,9 @@ const CLAIM_NAMES: Record<string, string> = {
  * could not be shared safely.
  */
 export function createAuth(host: Host): Auth {
-  function getField(target: object, name: string | symbol): unknown {
+  function getField(target: any, name: string | symbol): unknown {
     // `await` and JSON.stringify probe for these two.
-    if (typeof name !== "string" || name in target || name === "then" || name === "toJSON")
-      return Reflect.get(target, name);
+    if (typeof name !== "string" || name in target || name === "then" || name === "toJSON") return target[name];
     if (name === "tokenIdentifier") return `${host.getClaim("iss") ?? ""}|${host.getClaim("sub")}`;
     return host.getClaim(CLAIM_NAMES[name] ?? name);
   }

@@ -1,33 +1,33 @@
 import type { Query, Range, TableQuery } from "../database.js";
 import type { PaginationOptions } from "../pagination.js";
 import { compileFilter } from "./filter.js";
-import type { Host, Selection } from "./host.js";
+import type { Conditions, Host, Selection } from "./host.js";
 
 /** How many rows `for await` reads at a time. */
 const ITERATION_PAGE_SIZE = 64;
 
 /** The server checks the conditions against the index. */
 class RangeConditions implements Range {
-  declare readonly conditions: readonly unknown[];
+  declare readonly conditions: Conditions;
 
-  constructor(conditions: readonly unknown[]) {
+  constructor(conditions: Conditions) {
     this.conditions = conditions;
   }
 
   eq(field: string, value: unknown) {
-    return new RangeConditions(this.conditions.concat("eq", field, [value]));
+    return new RangeConditions([this.conditions, "eq", field, value]);
   }
   gt(field: string, value: unknown) {
-    return new RangeConditions(this.conditions.concat("gt", field, [value]));
+    return new RangeConditions([this.conditions, "gt", field, value]);
   }
   gte(field: string, value: unknown) {
-    return new RangeConditions(this.conditions.concat("gte", field, [value]));
+    return new RangeConditions([this.conditions, "gte", field, value]);
   }
   lt(field: string, value: unknown) {
-    return new RangeConditions(this.conditions.concat("lt", field, [value]));
+    return new RangeConditions([this.conditions, "lt", field, value]);
   }
   lte(field: string, value: unknown) {
-    return new RangeConditions(this.conditions.concat("lte", field, [value]));
+    return new RangeConditions([this.conditions, "lte", field, value]);
   }
 }
 
@@ -47,7 +47,7 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
       if (selection[2] !== WHOLE_INDEX.conditions) throw new TypeError("withIndex() can be called only once per query");
       const conditions = range === undefined ? [] : range(WHOLE_INDEX)?.conditions;
       if (conditions === undefined) throw new TypeError("the range function of withIndex() must return its range");
-      return new QueryBuilder([selection[0], index, conditions, selection[3], selection[4]]);
+      return new QueryBuilder([selection[0], index, conditions as Conditions, selection[3], selection[4]]);
     }
 
     order(direction: "asc" | "desc") {
