@@ -156,3 +156,19 @@ None of these was repeated after its fix.
 The hot write with 200,000 different results on 12 servers took 1.1 s to its last delivery with GOMAXPROCS 2 per server, and
 bystanders had a p99 of 74 to 92 ms. On a later commit with the default, the repeated writes took 3.5 s, bystanders had 360 to 999 ms,
 and 5 pushes were later than 2 s. The setting and the commit were not varied separately.
+
+## Stalls every 10 seconds
+
+At scale 0.1 on 3 storage nodes, the claim-to-board p99 of nine runs ranged from 88 to 188 ms. In each run that kept a timeline, one or
+two seconds had answers of 190 to 320 ms.
+
+| Guess | Test | Result |
+|---|---|---|
+| The collector of a server | `gctrace` beside the timeline | No. The generators' collections do coincide with the hub's fan-outs, at 115 to 160 ms |
+| Compactions delay the log's sync | Log every sync and write over 25 ms | None in six runs |
+| Deleting tables stalls a disk that is mounted with `discard` | `TargetByteDeletionRate` of 32 MiB/s, alternating | p99 of 104, 111 and 176 ms, against 102, 121 and 93 |
+| The event loop | Log every turn over 25 ms | One node had turns of 44 to 121 ms, 11 s apart |
+
+That is the period of outcome collection. Each client's first mutation has no home, so one region holds the outcomes of about 30,000
+commits, and its leader started up to 16,384 checks in one turn. The same cap let a region with over 1,600 multi-region commits a second keep
+outcomes faster than it dropped them. A node now queues the checks, starts 128 per tick or more if the queue is long, and drops 512 per log entry.

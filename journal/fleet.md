@@ -151,4 +151,5 @@ At scale 1 a server spent 10% of its CPU on frontier lookups, since region bound
 inline. It now compares 24, and skips the lookup for a commit above every published frontier. The gain was not measured by itself.
 
 Three runs at scale 1 gave a p99 of 549 ms, one of 29 s, and a timeout while subscribing (docs/fleet.md). The faults and the hot write were to be
-repeated at scale 0.3, but an error in the script that starts the coordinator meant that they never ran.
+repeated at scale 0.3, but an error in the script that starts the coordinator meant that they never ran. One `chaos` run at scale 0.3 on servers of 4 cores, into which no
+fault was injected, had pushes of up to 3.1 s and no wrong result.

@@ -2,17 +2,13 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/storage/peer"
-	"github.com/readset/readset/internal/storage/txn"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -27,16 +23,11 @@ const (
 	maxSkippedSweepCount = 288
 	// maxRegionHistoryBytes bounds one catch-up reply.
 	maxRegionHistoryBytes = 8 << 20
-	// maxOutcomeChecks bounds the outcomes of one region that are checked at a time.
-	maxOutcomeChecks = 1 << 14
 )
 
 // maintenance is a leader's progress in collecting and measuring its region.
 type maintenance struct {
-	collectTime         time.Duration
-	collectAttemptCount int
-	// resolvedIDs are the commits that every participant has confirmed since the last collection.
-	resolvedIDs []*wire.TransactionID
+	outcomes outcomeCollection
 
 	sweepTime time.Duration
 	// The region's written byte count one VersionRetention before the next sweep and before the last.
@@ -51,7 +42,7 @@ type maintenance struct {
 func newMaintenance(n *Node, regionID uint64) maintenance {
 	const phaseCount = 61 // a prime, since the ids of successive regions may have a stride
 	phase := n.tuning.VersionRetention / phaseCount * time.Duration(regionID%phaseCount)
-	return maintenance{collectTime: n.now, sweepTime: n.now - phase}
+	return maintenance{outcomes: outcomeCollection{startTime: n.now}, sweepTime: n.now - phase}
 }
 
 func (n *Node) tickMaintenance() {
@@ -85,62 +76,8 @@ func (n *Node) tickMaintenance() {
 			l.splitDefaultAnchors()
 		}
 	}
+	n.tickOutcomeChecks()
 	n.advanceSweep()
-}
-
-// collectOutcomes drops the records of old transactions. A commit's outcome may go only when no
-// participant can still ask for it, so the leader first has each confirm that it has resolved.
-func (l *leader) collectOutcomes() {
-	n, m := l.node, &l.maintenance
-	if n.now-m.collectTime < n.tuning.TransactionRetention/2 {
-		return
-	}
-	m.collectTime = n.now
-	m.collectAttemptCount++
-	floor := n.getTimestampBefore(n.tuning.TransactionRetention)
-	maps.DeleteFunc(l.refusals, func(id txn.ID, _ *wire.Failure) bool { return id.SnapshotTimestamp < floor })
-	isResolved := map[txn.ID]bool{}
-	for _, id := range m.resolvedIDs {
-		isResolved[txn.NewID(id)] = true
-	}
-	var unchecked []*wire.TransactionOutcome
-	isCollectable := len(m.resolvedIDs) > 0
-	for id, outcome := range l.state.Outcomes {
-		if id.SnapshotTimestamp < floor && outcome.CommitTimestamp == 0 {
-			isCollectable = true
-		} else if id.SnapshotTimestamp < floor && !isResolved[id] {
-			unchecked = append(unchecked, outcome)
-		}
-	}
-	if isCollectable {
-		l.proposeCollect(&wire.Collect{Floors: &wire.Floors{Transaction: floor}, ResolvedIds: m.resolvedIDs})
-		m.resolvedIDs = nil
-	}
-	slices.SortFunc(unchecked, func(a, b *wire.TransactionOutcome) int { return cmp.Compare(a.CommitTimestamp, b.CommitTimestamp) })
-	for _, outcome := range unchecked[:min(len(unchecked), maxOutcomeChecks)] {
-		// Only an outcome that earlier rounds failed to check is worth asking every store about.
-		attemptCount := 1
-		if outcome.Id.SnapshotTimestamp < n.getTimestampBefore(2*n.tuning.TransactionRetention) {
-			attemptCount = m.collectAttemptCount
-		}
-		l.checkResolved(outcome, attemptCount)
-	}
-}
-
-func (l *leader) checkResolved(outcome *wire.TransactionOutcome, attemptCount int) {
-	remainingCount := len(outcome.Participants)
-	for _, participant := range outcome.Participants {
-		resolve := &wire.Resolve{RegionId: participant.RegionId, Id: outcome.Id, CommitTimestamp: outcome.CommitTimestamp}
-		addresses := []string{l.node.config.Address}
-		if participant.RegionId != l.regionID {
-			addresses = l.node.getParticipantAddresses(participant, attemptCount)
-		}
-		l.node.call(addresses, &wire.Message{Body: &wire.Message_Resolve{Resolve: resolve}}, func(*wire.Message) {
-			if remainingCount--; remainingCount == 0 {
-				l.maintenance.resolvedIDs = append(l.maintenance.resolvedIDs, outcome.Id)
-			}
-		})
-	}
 }
 
 func (l *leader) proposeCollect(collect *wire.Collect) {

@@ -66,6 +66,8 @@ type Node struct {
 	reporter reporter
 	scanner  scanner
 	system   *systemService // while the node leads the system region
+
+	outcomeChecks []outcomeCheck // of all regions, oldest first
 }
 
 // event is a delivery of messages, or the completion of a task.
