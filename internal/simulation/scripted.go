@@ -48,6 +48,7 @@ var scriptedScenarios = []scenario{
 	{"reconnect-storm", useManySubscribers, runReconnectStorm},
 	{"overload", useFewWorkers, runOverload},
 	{"single-node", useSingleNode, runTotalPowerLoss},
+	{"subscriptions-during-growth", useManyRegions, runSubscriptionsDuringGrowth},
 }
 
 func useFixedLayout(w *world) {

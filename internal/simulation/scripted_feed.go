@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/simulation/application"
 	"github.com/readset/readset/internal/simulation/history"
 	"github.com/readset/readset/internal/simulation/network"
 )
@@ -55,4 +58,36 @@ func runOverload(w *world) {
 	w.config.maxComputeTime = usualTime
 	endOutage()
 	w.sleep(history.MaxPushDelay + time.Second)
+}
+
+func useManyRegions(w *world) { w.config.splitCount = 40 }
+
+// runSubscriptionsDuringGrowth opens subscriptions while two nodes join, and requires a first result for each.
+// The servers do not have the new nodes among their seeds, and no commit hides a lost wake-up.
+func runSubscriptionsDuringGrowth(w *world) {
+	var pending []*subscription
+	areAllAnswered := func() bool {
+		pending = slices.DeleteFunc(pending, func(u *subscription) bool {
+			if len(u.record.Pushes) > 0 {
+				u.close()
+			}
+			return u.isEnded()
+		})
+		return len(pending) == 0
+	}
+	w.stopSubscribers()
+	w.stopMutators()
+	stopSubscribing := w.startLoop(func() {
+		areAllAnswered()
+		pending = append(pending, w.subscribe(w.chooseServer(), application.QueryName, w.drawQuery()))
+		w.sleepBetween(0, 40*time.Millisecond)
+	})
+	for range 2 {
+		added := &node{world: w, address: fmt.Sprintf("node%d:1", len(w.nodes)), zone: choose(w, w.config.zones...)}
+		w.nodes = append(w.nodes, added)
+		added.start()
+	}
+	choose(w, w.runOverlappingFaults, w.runFaultsDuringChanges)()
+	stopSubscribing()
+	w.waitUntil("every subscription has a first result", areAllAnswered)
 }
