@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	minCatchUpRetryDelay = 100 * time.Millisecond
-	maxCatchUpRetryDelay = 800 * time.Millisecond
+	minBackoffDelay = 100 * time.Millisecond
+	maxBackoffDelay = 800 * time.Millisecond
 	// maxPendingBytes bounds the commits that wait for a slow observer. Beyond it they are dropped,
 	// and the whole key space is reset.
 	maxPendingBytes = 256 << 20
@@ -50,11 +50,20 @@ type follower struct {
 // catchUp fetches the commits that precede a route's announcement. It belongs to one route: after a
 // gap in the stream the region gets a new route, for which an earlier reply would not suffice.
 type catchUp struct {
-	route      *route
-	request    *wire.Message
-	isDone     bool
-	retryTime  time.Duration
-	retryDelay time.Duration
+	route   *route
+	request *wire.Message
+	isDone  bool
+	backoff
+}
+
+// backoff times the repeats of a request of the feed.
+type backoff struct {
+	delay, retryTime time.Duration
+}
+
+func (b *backoff) recordAttempt(now time.Duration) {
+	b.delay = min(max(2*b.delay, minBackoffDelay), maxBackoffDelay)
+	b.retryTime = now + b.delay
 }
 
 func newFollower(send func(string, *wire.Message), newRequestID func() uint64, metrics *metrics) *follower {
@@ -123,7 +132,11 @@ func (f *follower) runTimers(now time.Duration) {
 	})
 	for _, pending := range f.catchUps {
 		// While a node's replies keep arriving, the missing ones are probably queued behind them.
-		if now >= max(pending.retryTime, pending.route.stream.catchUpTime+minCatchUpRetryDelay) {
+		if stream := pending.route.stream; now >= max(pending.retryTime, stream.catchUpTime+minBackoffDelay) {
+			// The node answers again only once it knows that a frame has overtaken its reply.
+			if stream.sequence != stream.acknowledgedSequence {
+				f.sendAcknowledgment(stream, &wire.FollowFeed{}, now)
+			}
 			f.sendCatchUp(pending, now)
 		}
 	}
@@ -169,8 +182,7 @@ func (f *follower) startCatchUp(announced *route, now time.Duration) {
 }
 
 func (f *follower) sendCatchUp(pending *catchUp, now time.Duration) {
-	pending.retryDelay = min(max(2*pending.retryDelay, minCatchUpRetryDelay), maxCatchUpRetryDelay)
-	pending.retryTime = now + pending.retryDelay
+	pending.recordAttempt(now)
 	f.send(pending.route.stream.address, pending.request)
 }
 

@@ -69,6 +69,11 @@ func (h *feedHarness) deliver(delivered packet, isReset bool) {
 	case *wire.Message_CatchUpReply:
 		h.follower.receiveCatchUp(delivered.message.RequestId, body.CatchUpReply, h.now)
 	case *wire.Message_FollowFeed:
+		if request := body.FollowFeed; request.BootId == node.bootID {
+			for _, missing := range node.frames[request.AppliedSequence:][:request.ResendCount] {
+				h.sendFrame(node, missing)
+			}
+		}
 		frame := h.cluster.emitFrame(node)
 		h.sendFrame(node, frame)
 		if body.FollowFeed.Restart {
@@ -163,7 +168,7 @@ func (h *feedHarness) runRandomStep(t *rapid.T) {
 	cluster := h.cluster
 	node, key := rapid.SampledFrom(cluster.nodes).Draw(t, "node"), rapid.SampledFrom(testKeys).Draw(t, "key")
 	switch action := rapid.SampledFrom([]string{
-		"deliver", "deliver", "deliver", "write", "write", "frame", "frame", "check", "disorder", "timers", "move", "split", "follow", "settle", "restart",
+		"deliver", "deliver", "deliver", "write", "write", "frame", "frame", "probe", "check", "disorder", "timers", "move", "split", "follow", "settle", "restart",
 	}).Draw(t, "action"); {
 	case action == "deliver":
 		for count := min(len(h.inFlight), 4); count > 0; count-- {
@@ -185,6 +190,8 @@ func (h *feedHarness) runRandomStep(t *rapid.T) {
 		cluster.lockKey(key, span, rapid.Uint64Range(0, 5).Draw(t, "boundAge"))
 	case action == "frame":
 		h.sendFrame(node, cluster.emitFrame(node))
+	case action == "probe":
+		h.sendFrame(node, &wire.FeedFrame{BootId: node.bootID, Sequence: node.sequence, IsProbe: true})
 	case action == "timers":
 		h.now += 150 * time.Millisecond
 		h.follower.runTimers(h.now)
@@ -336,9 +343,48 @@ func TestDelayedFramesCauseFewRestarts(t *testing.T) {
 	h := newSettledHarness(t)
 	require.Zero(t, h.countRestarts(3*time.Second), "after silence")
 
-	h.cluster.emitFrame(h.cluster.nodes[1])
+	h.cluster.restartNode(h.cluster.nodes[1])
 	h.follower.receiveFrame("n1", h.cluster.emitFrame(h.cluster.nodes[1]), h.now)
-	require.Equal(t, 6, h.countRestarts(3*time.Second), "after a gap")
+	require.Equal(t, 6, h.countRestarts(3*time.Second), "after a new boot")
+}
+
+func TestGapIsFilledWithoutARestart(t *testing.T) {
+	h := newSettledHarness(t)
+	node := h.cluster.nodes[1]
+	applied := node.sequence
+	for range maxResendCount + 3 {
+		h.cluster.emitFrame(node)
+	}
+	h.follower.receiveFrame("n1", h.cluster.emitFrame(node), h.now)
+	for _, expectedCount := range []uint32{maxResendCount, 3} {
+		require.Len(t, h.inFlight, 1)
+		require.Equal(t, &wire.FollowFeed{BootId: node.bootID, AppliedSequence: applied, ResendCount: expectedCount}, h.inFlight[0].message.GetFollowFeed())
+		h.inFlight = nil
+		for _, missing := range node.frames[applied:][:expectedCount] {
+			h.follower.receiveFrame("n1", missing, h.now)
+		}
+		applied += uint64(expectedCount)
+	}
+	require.Empty(t, h.inFlight)
+	require.Equal(t, h.cluster.clock, h.follower.takeUpdate().Frontier.Get(kv.Span{Start: []byte("e")}))
+}
+
+func TestOnlyFramesWithWritesAreAcknowledgedEarly(t *testing.T) {
+	h := newSettledHarness(t)
+	node, key := h.cluster.nodes[1], []byte("e")
+	receiveTwoFrames := func() {
+		h.follower.receiveFrame("n1", h.cluster.emitFrame(node), h.now)
+		h.cluster.clock += acknowledgmentMicroseconds
+		h.follower.receiveFrame("n1", h.cluster.emitFrame(node), h.now)
+	}
+	receiveTwoFrames()
+	require.Empty(t, h.inFlight)
+
+	h.cluster.lockKey(key, kv.Span{Start: key}, 0)
+	h.cluster.commitLock(h.cluster.locks[0])
+	receiveTwoFrames()
+	require.Len(t, h.inFlight, 1)
+	require.Equal(t, node.sequence, h.inFlight[0].message.GetFollowFeed().AppliedSequence)
 }
 
 func TestSlowObserverGetsAResetInsteadOfUnboundedCommits(t *testing.T) {

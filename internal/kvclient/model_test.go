@@ -22,6 +22,7 @@ type modelNode struct {
 	bootID   uint64
 	sequence uint64
 	next     wire.FeedFrame
+	frames   []*wire.FeedFrame // of this boot
 }
 
 type modelRegion struct {
@@ -136,7 +137,7 @@ func (c *modelCluster) splitRegion(key []byte, rightLeader *modelNode) {
 
 // restartNode loses the node's unsent frame, and elects it again in all its regions.
 func (c *modelCluster) restartNode(node *modelNode) {
-	node.bootID, node.sequence = c.newID(), 0
+	node.bootID, node.sequence, node.frames = c.newID(), 0, nil
 	node.next.Reset()
 	for _, region := range c.regions {
 		if region.leader == node {
@@ -151,6 +152,7 @@ func (c *modelCluster) emitFrame(node *modelNode) *wire.FeedFrame {
 	frame := node.next.CloneVT()
 	frame.BootId, frame.Sequence, frame.Stamp = node.bootID, node.sequence, &wire.Stamp{Timestamp: c.clock}
 	node.next.Reset()
+	node.frames = append(node.frames, frame)
 	return frame
 }
 

@@ -14,12 +14,13 @@ const (
 	keepaliveInterval = time.Second
 	// silenceTimeout is a few of a node's idle frame intervals.
 	silenceTimeout = 400 * time.Millisecond
-	// The delay before a restart is requested again doubles until the initial frame arrives. Each request
-	// that was only delayed costs a catch-up of every region of the node.
-	minRestartDelay = 100 * time.Millisecond
-	maxRestartDelay = 800 * time.Millisecond
+	// acknowledgmentMicroseconds is how far a stream's stamps pass a frame with writes before that is
+	// acknowledged: a quarter of the node's window. A backlog is thus acknowledged as fast as it arrives.
+	acknowledgmentMicroseconds = 250_000
+	// maxResendCount bounds the frames that one request asks for again. They may only be delayed.
+	maxResendCount = 16
 	// maxEarlyFrameCount bounds the frames that wait for a delayed predecessor.
-	maxEarlyFrameCount = 64
+	maxEarlyFrameCount = 1024
 )
 
 // stream is the feed of one storage node.
@@ -39,22 +40,27 @@ type stream struct {
 	isPeriodic      bool // of the last frame
 	bootID          uint64
 	sequence        uint64
+	highestSequence uint64 // that the node is known to have sent
 	earlyFrames     []*wire.FeedFrame
 	routes          map[uint64]*route // by region id
 	holds           []*wire.Hold
 
-	needsRestart    bool
-	frameTime       time.Duration
-	catchUpTime     time.Duration // of the last reply to a catch-up
-	restartDelay    time.Duration
-	nextRestartTime time.Duration
-	followTime      time.Duration // of the last FollowFeed
+	needsRestart   bool
+	frameTime      time.Duration
+	catchUpTime    time.Duration // of the last reply to a catch-up
+	restartBackoff backoff
+	resendBackoff  backoff
+	resendSequence uint64        // of the last frame that was asked for again
+	followTime     time.Duration // of the last FollowFeed
+	// unacknowledgedTimestamp is the stamp of the first frame with writes after acknowledgedSequence, or 0.
+	unacknowledgedTimestamp kv.Timestamp
+	acknowledgedSequence    uint64
 	// One request for progress is in flight at a time. It ends when a frame reaches requestedTimestamp.
 	requestedTimestamp kv.Timestamp
 	neededTimestamp    kv.Timestamp
 }
 
-// receiveFrame applies frames in sequence, and asks for a restart at a gap. Until the gap is closed,
+// receiveFrame applies frames in sequence, and asks again for missing ones. Until a gap is closed,
 // the stream's routes stay usable and its frontier stays where it is.
 func (f *follower) receiveFrame(from string, frame *wire.FeedFrame, now time.Duration) {
 	stream := f.streamsByAddress[from]
@@ -65,19 +71,42 @@ func (f *follower) receiveFrame(from string, frame *wire.FeedFrame, now time.Dur
 	switch {
 	case isSameBoot && frame.Sequence <= stream.sequence:
 		return
-	case !frame.IsInitial && (!isSameBoot || frame.Sequence != stream.sequence+1):
-		if len(stream.earlyFrames) == maxEarlyFrameCount {
-			stream.earlyFrames = slices.Delete(stream.earlyFrames, 0, 1)
-		}
-		stream.earlyFrames = append(stream.earlyFrames, frame)
-		stream.needsRestart = true
+	case frame.IsProbe || !frame.IsInitial && (!isSameBoot || frame.Sequence != stream.sequence+1):
+		stream.recordGap(frame, isSameBoot)
 	default:
 		for ; frame != nil; frame = stream.takeNextFrame() {
 			f.applyFrame(stream, frame, now)
 		}
-		stream.frameTime, stream.needsRestart = now, len(stream.earlyFrames) > 0
+		stream.frameTime, stream.needsRestart = now, false
 	}
 	f.sendFollow(stream, now)
+}
+
+// recordGap handles a frame that cannot be applied yet, or a probe.
+func (s *stream) recordGap(frame *wire.FeedFrame, isSameBoot bool) {
+	if isSameBoot {
+		s.highestSequence = max(s.highestSequence, frame.Sequence)
+	} else {
+		s.needsRestart = true
+	}
+	if frame.IsProbe {
+		return
+	}
+	if len(s.earlyFrames) == maxEarlyFrameCount {
+		s.earlyFrames = slices.Delete(s.earlyFrames, 0, 1)
+	}
+	s.earlyFrames = append(s.earlyFrames, frame)
+}
+
+// countMissingFrames returns the length of the gap after the last applied frame.
+func (s *stream) countMissingFrames() uint64 {
+	lastMissing := max(s.highestSequence, s.sequence)
+	for _, early := range s.earlyFrames {
+		if early.BootId == s.bootID && early.Sequence > s.sequence {
+			lastMissing = min(lastMissing, early.Sequence-1)
+		}
+	}
+	return lastMissing - s.sequence
 }
 
 // takeNextFrame returns the early frame that follows the last applied one, or nil.
@@ -101,10 +130,13 @@ func (f *follower) applyFrame(stream *stream, frame *wire.FeedFrame, now time.Du
 			}
 		}
 		f.resetStream(stream)
-		stream.restartDelay = 0
+		stream.restartBackoff.delay = 0
 	}
 	stream.hasInitialFrame, stream.bootID, stream.sequence = true, frame.BootId, frame.Sequence
 	stream.isPeriodic = frame.BatchIntervalMicros > 0
+	if stream.unacknowledgedTimestamp == 0 && frame.HasWrites() {
+		stream.unacknowledgedTimestamp = frame.Stamp.GetTimestamp()
+	}
 	for _, regionID := range frame.WithdrawnRegionIds {
 		f.withdrawRegion(stream, regionID)
 	}
@@ -131,6 +163,7 @@ func (f *follower) resetStream(stream *stream) {
 		f.withdrawRegion(stream, regionID)
 	}
 	stream.hasInitialFrame, stream.holds, stream.requestedTimestamp = false, nil, 0
+	stream.highestSequence, stream.resendSequence = 0, 0
 	f.table.sources[stream.index] = &source{}
 }
 
@@ -182,30 +215,46 @@ func (f *follower) updateHolds(stream *stream, frame *wire.FeedFrame, previousTi
 	}
 }
 
-// sendFollow sends a FollowFeed if the stream needs a restart, progress or a keepalive.
+// sendFollow sends a FollowFeed if the stream needs a restart, missing frames, progress, an acknowledgment or
+// a keepalive.
 func (f *follower) sendFollow(stream *stream, now time.Duration) {
 	resolved := f.table.sources[stream.index].timestamp
-	needsRestart := stream.needsRestart && stream.isReachable && now >= stream.nextRestartTime
+	needsRestart := stream.needsRestart && stream.isReachable && now >= stream.restartBackoff.retryTime
+	if stream.sequence >= stream.resendSequence {
+		stream.resendBackoff = backoff{}
+	}
+	needsResend := stream.highestSequence > stream.sequence && stream.isReachable && now >= stream.resendBackoff.retryTime
+	needsAcknowledgment := stream.unacknowledgedTimestamp != 0 && resolved >= stream.unacknowledgedTimestamp+acknowledgmentMicroseconds
 	needsProgress := !stream.isPeriodic && stream.neededTimestamp > resolved && stream.requestedTimestamp <= resolved
 	// Silence asks for no restart, since the frames may only be queued on a slow link. A node that has
 	// forgotten the stream answers a keepalive with an initial frame, and a later frame reveals a gap.
 	interval := keepaliveInterval
 	if stream.isReachable && now-stream.frameTime > silenceTimeout {
-		interval = minRestartDelay
+		interval = minBackoffDelay
 	}
-	if !stream.isMember || !needsRestart && !needsProgress && now < stream.followTime+interval {
+	if !stream.isMember || !needsRestart && !needsResend && !needsProgress && !needsAcknowledgment && now < stream.followTime+interval {
 		return
 	}
 	request := &wire.FollowFeed{Restart: needsRestart}
 	if needsRestart {
-		stream.restartDelay = min(max(2*stream.restartDelay, minRestartDelay), maxRestartDelay)
-		stream.nextRestartTime = now + stream.restartDelay
+		stream.restartBackoff.recordAttempt(now)
+	}
+	if needsResend {
+		count := min(stream.countMissingFrames(), maxResendCount)
+		request.ResendCount, stream.resendSequence = uint32(count), stream.sequence+count
+		stream.resendBackoff.recordAttempt(now)
 	}
 	if needsProgress {
 		// The newest stamp costs the node no more, and also serves the requests that are about to come.
 		newest := *f.newestStamp.Load()
 		request.Progress, stream.requestedTimestamp = wire.NewStamp(newest), newest.Timestamp
 	}
-	stream.followTime = now
+	f.sendAcknowledgment(stream, request, now)
+}
+
+// sendAcknowledgment adds the last applied frame to request, and sends it.
+func (f *follower) sendAcknowledgment(stream *stream, request *wire.FollowFeed, now time.Duration) {
+	request.BootId, request.AppliedSequence = stream.bootID, stream.sequence
+	stream.followTime, stream.acknowledgedSequence, stream.unacknowledgedTimestamp = now, stream.sequence, 0
 	f.send(stream.address, &wire.Message{Body: &wire.Message_FollowFeed{FollowFeed: request}})
 }

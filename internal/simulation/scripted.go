@@ -49,6 +49,7 @@ var scriptedScenarios = []scenario{
 	{"overload", useFewWorkers, runOverload},
 	{"single-node", useSingleNode, runTotalPowerLoss},
 	{"subscriptions-during-growth", useManyRegions, runSubscriptionsDuringGrowth},
+	{"congested-feed", useBusyNodes, runCongestedFeed},
 }
 
 func useFixedLayout(w *world) {

@@ -39,6 +39,42 @@ func runLaggingServer(w *world) {
 	w.sleep(singleFaultDuration)
 }
 
+// runCongestedFeed limits one server's feed to half the rate at which another receives it, and then to 1.5
+// times that. The link loses packets while its queue is long. Repairs must not keep the server from catching up.
+func runCongestedFeed(w *world) {
+	s := w.servers[0]
+	defer w.beginOutage(history.Outage{Server: s.address})()
+	var referenceByteCount int
+	var timePerByte, drainTime time.Duration
+	defer w.network.AddRule(func(packet network.Packet) network.Verdict {
+		isFeedOf := func(recipient *server) bool {
+			return messageFilter{feedFrames, anyAddress, recipient.address}.matches(packet) ||
+				messageFilter{catchUpReplies, anyAddress, recipient.address}.matches(packet)
+		}
+		if isFeedOf(w.servers[1]) {
+			referenceByteCount += packet.Envelope.SizeVT()
+		}
+		if !isFeedOf(s) {
+			return network.Verdict{}
+		}
+		now := w.PeekTime()
+		drainTime = max(drainTime, now) + time.Duration(packet.Envelope.SizeVT())*timePerByte
+		return network.Verdict{Delay: drainTime - now, IsDropped: drainTime-now > 300*time.Millisecond && w.DrawBool(0.01)}
+	})()
+	rateFactor := 0.5
+	defer w.startLoop(func() {
+		referenceByteCount = 1
+		w.sleep(time.Second)
+		timePerByte = time.Duration(float64(time.Second) / (rateFactor * float64(referenceByteCount)))
+	})()
+	w.sleep(time.Second + singleFaultDuration)
+	rateFactor = 1.5
+	w.waitUntil("the frontier of "+s.address+" lags by under 500 ms", func() bool {
+		stamp, err := w.admin.GetFreshStamp(adminTimeout)
+		return err == nil && s.cache.GetFrontier().GetMinimum()+500_000 > stamp.Timestamp
+	})
+}
+
 func runConsumerBehindCollection(w *world) {
 	w.runServerFault(findFault(serverFaults, "server-partition"), w.servers[0], w.config.tuning.VersionRetention+8*time.Second)
 }

@@ -263,7 +263,7 @@ func (l *leader) publishPrepare(prepare *wire.Prepare, stamp kv.Stamp) {
 }
 
 func (n *Node) receiveFollowFeed(from string, follow *wire.FollowFeed) {
-	if n.publisher.Follow(from, follow.GetRestart(), n.now) {
+	if n.publisher.Follow(from, follow, n.now) {
 		n.rounds.isRequested = true
 		n.sendClusterInfo(from)
 	}
@@ -276,6 +276,10 @@ func (n *Node) receiveCatchUp(to requester, request *wire.CatchUp) {
 	r := n.replicas.byRegionID[request.GetRegionId()]
 	if r == nil || r.leader == nil || request.BootId != n.identity.GetBootID() || request.AnnouncementId != r.leader.announcementID {
 		n.replyFailure(to, wire.NewFailure(wire.Failure_NOT_LEADER, "announcement %d of region %d is withdrawn", request.GetAnnouncementId(), request.GetRegionId()))
+		return
+	}
+	if !n.publisher.AdmitCatchUp(to.address, to.requestID) {
+		n.rounds.isRequested = true // its frame shows whether the last reply was lost
 		return
 	}
 	n.reply(to, &wire.Message{Body: &wire.Message_CatchUpReply{CatchUpReply: r.history.CatchUp(request.From)}})

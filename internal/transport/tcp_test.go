@@ -222,7 +222,7 @@ func TestOtherProtocolVersionIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	sent, err := io.ReadAll(socket)
 	require.True(t, err != nil || bytes.Equal(sent, encodeHello(client.GetAddress())), "a frame followed the hello")
-	require.ErrorContains(t, client.GetDialError(address), "the peer has protocol version 2, and this binary supports only 1")
+	require.ErrorContains(t, client.GetDialError(address), "the peer has protocol version 3, and this binary supports only 2")
 }
 
 func TestNodePortRefusesCallersWithoutTheNodeCertificate(t *testing.T) {

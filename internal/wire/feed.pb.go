@@ -73,18 +73,23 @@ func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{5, 0}
 }
 
-// FollowFeed starts the stream, keeps it alive (send one every second; it expires after five) and
-// asks for progress. It has no answer but frames.
+// FollowFeed starts the stream, keeps it alive (send one every second; it expires after five),
+// acknowledges frames and asks for progress. It has no answer but frames.
 type FollowFeed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Asks for a frame with is_initial: at first, after a gap in the sequence or a new boot_id, and
-	// after a silence. A node also sends one to a follower that it does not know.
+	// Asks for a frame with is_initial: at first, and after a new boot_id. A node also sends one to a
+	// follower that it does not know, or that lacks a frame which the node has discarded.
 	Restart bool `protobuf:"varint,1,opt,name=restart,proto3" json:"restart,omitempty"`
 	// Asks for a frame at or above this stamp soon. Without requests, a node sends a frame with a
 	// fresh stamp about every 100 ms.
-	Progress      *Stamp `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Progress *Stamp `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The last frame that the follower has applied. A node sends no frame that is over a second newer
+	// than an unacknowledged one with commits or prepare notices.
+	BootId          uint64 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	AppliedSequence uint64 `protobuf:"varint,4,opt,name=applied_sequence,json=appliedSequence,proto3" json:"applied_sequence,omitempty"`
+	ResendCount     uint32 `protobuf:"varint,5,opt,name=resend_count,json=resendCount,proto3" json:"resend_count,omitempty"` // asks again for this many frames after applied_sequence
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FollowFeed) Reset() {
@@ -131,6 +136,27 @@ func (x *FollowFeed) GetProgress() *Stamp {
 	return nil
 }
 
+func (x *FollowFeed) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *FollowFeed) GetAppliedSequence() uint64 {
+	if x != nil {
+		return x.AppliedSequence
+	}
+	return 0
+}
+
+func (x *FollowFeed) GetResendCount() uint32 {
+	if x != nil {
+		return x.ResendCount
+	}
+	return 0
+}
+
 // FeedFrame is applied in field order: withdrawn regions keep what the previous frame resolved.
 type FeedFrame struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -150,8 +176,10 @@ type FeedFrame struct {
 	BatchIntervalMicros uint32           `protobuf:"varint,11,opt,name=batch_interval_micros,json=batchIntervalMicros,proto3" json:"batch_interval_micros,omitempty"`
 	OracleClockMicros   uint64           `protobuf:"varint,12,opt,name=oracle_clock_micros,json=oracleClockMicros,proto3" json:"oracle_clock_micros,omitempty"` // the node's estimate; batches start at multiples of their interval
 	PrepareNotices      []*PrepareNotice `protobuf:"bytes,13,rep,name=prepare_notices,json=prepareNotices,proto3" json:"prepare_notices,omitempty"`             // applied with the commits
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The message is not applied. It says only that the frames up to `sequence` have been sent.
+	IsProbe       bool `protobuf:"varint,14,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedFrame) Reset() {
@@ -266,6 +294,13 @@ func (x *FeedFrame) GetPrepareNotices() []*PrepareNotice {
 		return x.PrepareNotices
 	}
 	return nil
+}
+
+func (x *FeedFrame) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
 }
 
 // PrepareNotice says that a region has applied the prepare of a transaction with several participants.
@@ -622,7 +657,7 @@ func (x *CatchUp) GetFrom() uint64 {
 type CatchUpReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Commits       []*Commit              `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
-	IsReset       bool                   `protobuf:"varint,2,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"` // commits above `from` are missing: reset the region's span
+	IsReset       bool                   `protobuf:"varint,2,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"` // commits above `from` are missing: reset the region's span. It has no commits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,11 +712,14 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"feed.proto\x12\areadset\x1a\n" +
-	"data.proto\x1a\x11transaction.proto\"R\n" +
+	"data.proto\x1a\x11transaction.proto\"\xb9\x01\n" +
 	"\n" +
 	"FollowFeed\x12\x18\n" +
 	"\arestart\x18\x01 \x01(\bR\arestart\x12*\n" +
-	"\bprogress\x18\x02 \x01(\v2\x0e.readset.StampR\bprogress\"\x95\x04\n" +
+	"\bprogress\x18\x02 \x01(\v2\x0e.readset.StampR\bprogress\x12\x17\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12)\n" +
+	"\x10applied_sequence\x18\x04 \x01(\x04R\x0fappliedSequence\x12!\n" +
+	"\fresend_count\x18\x05 \x01(\rR\vresendCount\"\xb0\x04\n" +
 	"\tFeedFrame\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -695,7 +733,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x05stamp\x18\t \x01(\v2\x0e.readset.StampR\x05stamp\x122\n" +
 	"\x15batch_interval_micros\x18\v \x01(\rR\x13batchIntervalMicros\x12.\n" +
 	"\x13oracle_clock_micros\x18\f \x01(\x04R\x11oracleClockMicros\x12?\n" +
-	"\x0fprepare_notices\x18\r \x03(\v2\x16.readset.PrepareNoticeR\x0eprepareNotices\"\xce\x01\n" +
+	"\x0fprepare_notices\x18\r \x03(\v2\x16.readset.PrepareNoticeR\x0eprepareNotices\x12\x19\n" +
+	"\bis_probe\x18\x0e \x01(\bR\aisProbe\"\xce\x01\n" +
 	"\rPrepareNotice\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.readset.TransactionIDR\x02id\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12+\n" +

@@ -27,6 +27,9 @@ func (m *FollowFeed) CloneVT() *FollowFeed {
 	r := new(FollowFeed)
 	r.Restart = m.Restart
 	r.Progress = m.Progress.CloneVT()
+	r.BootId = m.BootId
+	r.AppliedSequence = m.AppliedSequence
+	r.ResendCount = m.ResendCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -49,6 +52,7 @@ func (m *FeedFrame) CloneVT() *FeedFrame {
 	r.Stamp = m.Stamp.CloneVT()
 	r.BatchIntervalMicros = m.BatchIntervalMicros
 	r.OracleClockMicros = m.OracleClockMicros
+	r.IsProbe = m.IsProbe
 	if rhs := m.WithdrawnRegionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -270,6 +274,22 @@ func (m *FollowFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResendCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResendCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AppliedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedSequence))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.BootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.Progress != nil {
 		size, err := m.Progress.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -322,6 +342,16 @@ func (m *FeedFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsProbe {
+		i--
+		if m.IsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.PrepareNotices) > 0 {
 		for iNdEx := len(m.PrepareNotices) - 1; iNdEx >= 0; iNdEx-- {
@@ -835,6 +865,15 @@ func (m *FollowFeed) SizeVT() (n int) {
 		l = m.Progress.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BootId != 0 {
+		n += 9
+	}
+	if m.AppliedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedSequence))
+	}
+	if m.ResendCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResendCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -901,6 +940,9 @@ func (m *FeedFrame) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsProbe {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1134,6 +1176,54 @@ func (m *FollowFeed) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedSequence", wireType)
+			}
+			m.AppliedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResendCount", wireType)
+			}
+			m.ResendCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResendCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1596,6 +1686,26 @@ func (m *FeedFrame) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -72,3 +72,6 @@ func (c *ClusterInfo) IsNewer(other *ClusterInfo) bool {
 func NewFailure(code Failure_Code, format string, arguments ...any) *Failure {
 	return &Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
+
+// HasWrites reports whether the frame counts toward the window of its stream.
+func (f *FeedFrame) HasWrites() bool { return len(f.Commits) > 0 || len(f.PrepareNotices) > 0 }

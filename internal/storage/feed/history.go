@@ -58,9 +58,12 @@ func (h *History) Trim(timestamp kv.Timestamp, maxBytes int) {
 	}
 }
 
-// CatchUp returns the commits above from, and asks for a reset if some are no longer held.
+// CatchUp returns the commits above from, or only a reset if some are no longer held.
 func (h *History) CatchUp(from kv.Timestamp) *wire.CatchUpReply {
-	reply := &wire.CatchUpReply{IsReset: from < h.floor}
+	if from < h.floor {
+		return &wire.CatchUpReply{IsReset: true}
+	}
+	reply := &wire.CatchUpReply{}
 	for _, commit := range h.commits {
 		if commit.Stamp.Timestamp > from {
 			reply.Commits = append(reply.Commits, commit)

@@ -36,3 +36,10 @@ func TestFindWriteAfterIsRightWheneverItIsKnown(t *testing.T) {
 		}
 	})
 }
+
+func TestResetCarriesNoCommits(t *testing.T) {
+	history, commit := NewHistory(5), &wire.Commit{Stamp: &wire.Stamp{Timestamp: 6}}
+	history.Append(commit)
+	require.Equal(t, &wire.CatchUpReply{Commits: []*wire.Commit{commit}}, history.CatchUp(5))
+	require.Equal(t, &wire.CatchUpReply{IsReset: true}, history.CatchUp(4))
+}

@@ -11,15 +11,13 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// followerTimeout is how long a stream lasts without a wire.FollowFeed.
-const followerTimeout = 5 * time.Second
-
 // Publisher collects changes into the next frame, and sends each frame to every follower. Commits
 // and the stamp that covers them travel in one ordered stream, so progress cannot overtake events.
 type Publisher struct {
 	bootID    uint64
 	send      func(address string, frame *wire.FeedFrame)
-	followers []follower
+	followers []*follower
+	backlog   backlog
 
 	// The state as of the last frame plus next.
 	announcements map[uint64]*wire.Announcement // by region id
@@ -31,29 +29,12 @@ type Publisher struct {
 	stamp    kv.Stamp
 }
 
-type follower struct {
-	address      string
-	expiry       time.Duration
-	needsInitial bool
-}
-
 // NewPublisher returns a Publisher without followers.
 func NewPublisher(bootID uint64, send func(address string, frame *wire.FeedFrame)) *Publisher {
 	return &Publisher{
 		bootID: bootID, send: send, next: &wire.FeedFrame{},
 		announcements: map[uint64]*wire.Announcement{}, holds: map[uint64]*wire.Hold{},
 	}
-}
-
-// Follow starts or extends a stream, and reports whether the follower awaits an initial frame.
-func (p *Publisher) Follow(address string, restart bool, now time.Duration) bool {
-	index := slices.IndexFunc(p.followers, func(f follower) bool { return f.address == address })
-	if index < 0 {
-		index, p.followers = len(p.followers), append(p.followers, follower{address: address, needsInitial: true})
-	}
-	f := &p.followers[index]
-	f.expiry, f.needsInitial = now+followerTimeout, f.needsInitial || restart
-	return f.needsInitial
 }
 
 // GetFollowerAddresses returns the processes that follow the feed.
@@ -133,16 +114,22 @@ func (p *Publisher) Publish(stamp kv.Stamp, batches *batching.Schedule, now time
 		frame.BatchIntervalMicros, frame.OracleClockMicros = uint32(batches.Interval.Microseconds()), batches.ReadClock(now)
 	}
 	p.next = &wire.FeedFrame{}
-	p.followers = slices.DeleteFunc(p.followers, func(f follower) bool { return f.expiry < now })
-	for index, f := range p.followers {
-		if !f.needsInitial {
-			p.send(f.address, frame)
-			continue
+	p.followers = slices.DeleteFunc(p.followers, func(f *follower) bool { return f.expiry < now })
+	p.backlog.appendFrame(frame, now)
+	acknowledgedSequence := p.sequence
+	for _, f := range p.followers {
+		if p.sendFrames(f); f.needsInitial {
+			p.sendInitialFrame(f)
 		}
-		p.followers[index].needsInitial = false
-		p.send(f.address, &wire.FeedFrame{
-			BootId: p.bootID, Sequence: p.sequence, IsInitial: true, Stamp: frame.Stamp, Holds: p.GetHolds(),
-			Announcements: slices.SortedFunc(maps.Values(p.announcements), func(a, b *wire.Announcement) int { return cmp.Compare(a.Id, b.Id) }),
-		})
+		acknowledgedSequence = min(acknowledgedSequence, f.acknowledgedSequence)
 	}
+	p.backlog.discardFrames(acknowledgedSequence, now)
+}
+
+func (p *Publisher) sendInitialFrame(f *follower) {
+	f.needsInitial, f.initialSequence, f.acknowledgedSequence, f.sentSequence = false, p.sequence, p.sequence, p.sequence
+	p.send(f.address, &wire.FeedFrame{
+		BootId: p.bootID, Sequence: p.sequence, IsInitial: true, Stamp: wire.NewStamp(p.stamp), Holds: p.GetHolds(),
+		Announcements: slices.SortedFunc(maps.Values(p.announcements), func(a, b *wire.Announcement) int { return cmp.Compare(a.Id, b.Id) }),
+	})
 }
