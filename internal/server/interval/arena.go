@@ -123,7 +123,9 @@ func (a *arena) allocate(wordCount int) address {
 	state := &a.states[page]
 	block := state.freeList
 	if block != 0 {
-		state.freeList = a.getWords(block)[0]
+		if state.freeList = *a.getWord(block); state.freeList != 0 {
+			a.prefetch(state.freeList, classWords) // for the next allocation
+		}
 	} else {
 		block = page<<offsetBits | state.unusedOffset
 		state.unusedOffset += uint32(classWords)

@@ -155,6 +155,15 @@ func (n *innerNode) findGroup(head uint64) int {
 	return groupLength * min(countBelow(&n.pivots, head), len(n.pivots)-1)
 }
 
+// rankHead counts the startHeads that are below head and those that equal it. group is from findGroup.
+func (n *innerNode) rankHead(head uint64, group int) (belowCount, equalCount int) {
+	belowCount = group + countBelow((*[groupLength]uint64)(n.startHeads[group:]), head)
+	for belowCount+equalCount < int(n.length) && n.startHeads[belowCount+equalCount] == head {
+		equalCount++
+	}
+	return belowCount, equalCount
+}
+
 // countBelow has no branch to mispredict.
 func countBelow(heads *[groupLength]uint64, head uint64) int {
 	return toInteger(heads[0] < head) + toInteger(heads[1] < head) + toInteger(heads[2] < head) + toInteger(heads[3] < head) +

@@ -21,7 +21,9 @@ type pointTable struct {
 	buckets     segmentedArray[bucket]
 	bucketCount uint32
 	pointCount  int
-	splitBuffer []address
+
+	splitBuffer, blockBuffer []address
+	bucketBuffer             []*bucket
 }
 
 type bucket struct {
@@ -57,17 +59,25 @@ func (t *pointTable) getContents(b bucket) (tags []byte, records []address) {
 // prefetchDirectory, prefetchBuckets and prefetchRecords start to load what finding each of hashes
 // will read. Each waits for the loads of the one before.
 func (t *pointTable) prefetchDirectory(hashes []uint64) {
+	buckets := t.bucketBuffer[:0]
 	for _, hash := range hashes {
-		memory.Prefetch(t.getBucket(hash))
+		buckets = append(buckets, t.getBucket(hash))
 	}
+	memory.PrefetchEach(buckets, 1)
+	t.bucketBuffer = buckets
 }
 
-func (t *pointTable) prefetchBuckets(hashes []uint64) {
+// prefetchBuckets returns the blocks of the non-empty buckets, which are valid until its next call.
+func (t *pointTable) prefetchBuckets(hashes []uint64) []address {
+	blocks := t.blockBuffer[:0]
 	for _, hash := range hashes {
 		if b := t.getBucket(hash); b.length > 0 {
-			t.blocks.prefetch(b.block, countBucketWords(b.length))
+			blocks = append(blocks, b.block)
 		}
 	}
+	t.blocks.prefetchAll(blocks, countBucketWords(meanBucketLength*3/2))
+	t.blockBuffer = blocks
+	return blocks
 }
 
 // prefetchRecords returns the records that it prefetches, in buffer.

@@ -100,12 +100,7 @@ func compareRanges(a encodedSpan, b *rangeUpdate) int {
 // countSubtrees returns the number of subtrees of n whose first range is not after key. isAfter
 // decides for those whose start has the same head.
 func (t *rangeTree) countSubtrees(n *innerNode, head uint64, isAfter func(first address) bool) int {
-	group := n.findGroup(head)
-	below := group + countBelow((*[groupLength]uint64)(n.startHeads[group:]), head)
-	equalCount := 0
-	for below+equalCount < int(n.length) && n.startHeads[below+equalCount] == head {
-		equalCount++
-	}
+	below, equalCount := n.rankHead(head, n.findGroup(head))
 	if equalCount == 0 {
 		return below
 	}
@@ -136,34 +131,37 @@ func (t *rangeTree) compareFarthest(n *innerNode, position int, key []byte, head
 
 // locate finds the leaf of each update, and starts to prefetch its tags. It requires a root.
 func (t *rangeTree) locate(updates []rangeUpdate) {
-	var nodes [rangeBatchLength]address
-	for index := range updates {
+	var addresses [rangeBatchLength]address
+	var heads [rangeBatchLength]uint64
+	var groups [rangeBatchLength]int
+	var groupHeads [rangeBatchLength]*uint64
+	var groupChildren [rangeBatchLength]*address
+	nodes := addresses[:len(updates)]
+	for index := range nodes {
 		nodes[index] = t.root
 	}
-	var heads [rangeBatchLength]uint64
 	for height := t.height; height > 0; height-- {
-		isUncached := height <= maxUncachedHeight
-		if isUncached {
-			t.nodes.prefetchAll(nodes[:len(updates)], pivotWords)
+		for index, node := range nodes {
+			n := t.nodes.getInner(node)
+			head := t.nodes.getHead(&n.nodeHeader, updates[index].start)
+			group := n.findGroup(head)
+			updates[index].parent, heads[index], groups[index] = n, head, group
+			groupHeads[index], groupChildren[index] = &n.startHeads[group], &n.children[max(group-1, 0)]
 		}
-		for index := range updates {
-			n := t.nodes.getInner(nodes[index])
-			if heads[index] = t.nodes.getHead(&n.nodeHeader, updates[index].start); isUncached {
-				group := n.findGroup(heads[index])
-				memory.Prefetch(&n.startHeads[group])
-				memory.PrefetchSlice(n.children[max(group-1, 0):], (groupLength+1)*wordBytes)
-			}
+		if height <= maxUncachedHeight {
+			memory.PrefetchEach(groupHeads[:len(nodes)], 1)
+			memory.PrefetchEach(groupChildren[:len(nodes)], (groupLength+1)*wordBytes)
 		}
-		for index := range updates {
+		for index := range nodes {
 			update := &updates[index]
-			update.parent = t.nodes.getInner(nodes[index])
-			update.position = t.findPosition(update.parent, update, heads[index])
+			below, equalCount := update.parent.rankHead(heads[index], groups[index])
+			if update.position = below - 1; equalCount > 0 {
+				update.position = t.findPosition(update.parent, update, heads[index])
+			}
 			nodes[index] = update.parent.children[max(update.position, 0)]
+			update.leaf = nodes[index]
 		}
-	}
-	t.nodes.prefetchAll(nodes[:len(updates)], tagWords)
-	for index := range updates {
-		updates[index].leaf = nodes[index]
+		t.nodes.prefetchAll(nodes, max(pivotWords, tagWords))
 	}
 }
 

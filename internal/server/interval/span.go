@@ -45,12 +45,13 @@ func countSharedBytes(a, b []byte) int {
 	return count
 }
 
+// readLength decodes a uvarint. Unlike binary.Uvarint, it is small enough to be inlined.
 func readLength(buffer []byte) (length int, rest []byte) {
-	if buffer[0] < 0x80 {
-		return int(buffer[0]), buffer[1:]
+	index := 0
+	for ; buffer[index] >= 0x80; index++ {
+		length |= int(buffer[index]&0x7f) << (7 * index & 63)
 	}
-	value, size := binary.Uvarint(buffer)
-	return int(value), buffer[size:]
+	return length | int(buffer[index])<<(7*index&63), buffer[index+1:]
 }
 
 func (e encodedSpan) isRange() bool { return e[0]&1 != 0 }
@@ -78,7 +79,7 @@ func readEnd(buffer []byte) (shared int, tail, rest []byte) {
 func (e encodedSpan) trim() encodedSpan {
 	_, rest := e.getStart()
 	if e.isRange() {
-		_, rest = e.getEnd()
+		_, _, rest = readEnd(rest)
 	}
 	return e[:len(e)-len(rest)]
 }

@@ -80,7 +80,9 @@ func (x *Index) prefetchPointChanges(readSet *ReadSet, queryID uint32) {
 		}
 	}
 	x.points.prefetchDirectory(hashes[addedCount:])
-	x.points.prefetchBuckets(hashes)
+	for _, block := range x.points.prefetchBuckets(hashes) {
+		x.blocks.prefetchForFree(block)
+	}
 	found := x.points.prefetchRecords(hashes[:addedCount], u.addresses)
 	for _, record := range u.droppedPoints {
 		x.readers.prefetchUpdate(*x.records.getReaders(record))
