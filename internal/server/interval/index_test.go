@@ -87,6 +87,29 @@ func (c *checkedIndex) checkContents() {
 	actual := c.index.GetStatistics()
 	expected.DistinctIntervalCount, expected.MemoryBytes = len(distinct), actual.MemoryBytes
 	require.Equal(c.t, expected, actual)
+	for index := range c.index.ranges {
+		if tree := &c.index.ranges[index]; tree.root != 0 {
+			c.checkLeaves(tree, subtree{root: tree.root}, tree.height)
+		}
+	}
+}
+
+// checkLeaves checks what a removal relies on when it does not descend: the links and the leafBounds.
+func (c *checkedIndex) checkLeaves(tree *rangeTree, node subtree, height int) {
+	if height > 0 {
+		for _, child := range appendSubtrees(nil, tree.nodes.getInner(node.root)) {
+			c.checkLeaves(tree, child, height-1)
+		}
+		return
+	}
+	leaf, usedCount := tree.nodes.getLeaf(node.root), 0
+	require.Equal(c.t, node.subtreeBounds, leaf.leafBounds)
+	for position, entry := range leaf.usedEntries {
+		require.Equal(c.t, node.root+uint32(position), *tree.records.getLink(entry.record))
+		usedCount++
+	}
+	require.Equal(c.t, usedCount, int(leaf.length))
+	require.Equal(c.t, nodeCapacity-usedCount, bytes.Count(leaf.tags[:], []byte{freeTag}))
 }
 
 // checkNoLeak removes every query, after which no block may stay allocated.
@@ -177,6 +200,31 @@ func TestLargeIndexMatchesLinearScan(t *testing.T) {
 			}
 			checked.checkNoLeak()
 		})
+	}
+}
+
+// TestCompositeKeysRarelyReadRecords has ranges that differ only after a terminator and a type tag,
+// and keys with other type tags too.
+func TestCompositeKeysRarelyReadRecords(t *testing.T) {
+	const rangesPerID, keyCount = 16, 300
+	random := rand.New(rand.NewPCG(1, 2))
+	makeKey := func(id int, typeTag byte, number uint32) []byte {
+		return binary.BigEndian.AppendUint32([]byte{byte(id), 0, 0, typeTag}, number)
+	}
+	for _, idCount := range []int{6, 250} {
+		checked := newCheckedIndex(t, idCount*rangesPerID)
+		for queryID := range idCount * rangesPerID {
+			start := random.Uint32() / 2
+			checked.replace(queryID, []kv.Span{{Start: makeKey(queryID%idCount, 5, start), End: makeKey(queryID%idCount, 5, start+1<<30)}})
+		}
+		candidateCount := 0
+		for range keyCount {
+			checked.checkKeys(makeKey(random.IntN(idCount), byte(4+random.IntN(3)), random.Uint32()))
+			candidateCount += len(checked.index.match.candidates)
+		}
+		require.Less(t, candidateCount, keyCount/2, "%d ids", idCount)
+		checked.checkContents()
+		checked.checkNoLeak()
 	}
 }
 

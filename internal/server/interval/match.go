@@ -8,20 +8,20 @@ import (
 // keyBatchLength bounds the keys that are matched together.
 const keyBatchLength = 16
 
-// candidate is a record whose interval may contain the key at keyIndex.
+// candidate is a range with a bound that has the same head as the key at keyIndex. Only its record
+// can tell whether it contains the key.
 type candidate struct {
 	record   address
 	readers  readerSet
 	keyIndex uint16
-	// isUnchecked is true if the key has the head of a bound, so that only the record can decide.
-	isUnchecked bool
 }
 
 // matchBuffers is the scratch space of MatchKeys.
 type matchBuffers struct {
 	points     [keyBatchLength][]byte // the keys, encoded
 	hashes     [keyBatchLength]uint64
-	candidates [rangeTreeCount][]candidate
+	readerSets [keyBatchLength][]readerSet // of the intervals that contain each key
+	candidates []candidate
 	queryIDs   []uint32
 }
 
@@ -35,18 +35,8 @@ func (x *Index) MatchKeys(keys [][]byte) iter.Seq2[int, []uint32] {
 	return func(yield func(int, []uint32) bool) {
 		for first := 0; first < len(keys); first += keyBatchLength {
 			batch := keys[first:min(first+keyBatchLength, len(keys))]
-			points, ranges := x.findRecords(batch)
-			for keyIndex := range batch {
-				queryIDs := x.match.queryIDs[:0]
-				if points[keyIndex] != 0 {
-					queryIDs = x.readers.appendReaders(queryIDs, *x.records.getReaders(points[keyIndex]))
-				}
-				for tree, matches := range ranges {
-					for ; len(matches) > 0 && int(matches[0].keyIndex) == keyIndex; matches = matches[1:] {
-						queryIDs = x.readers.appendReaders(queryIDs, matches[0].readers)
-					}
-					ranges[tree] = matches
-				}
+			for keyIndex, readerSets := range x.findReaderSets(batch) {
+				queryIDs := x.readers.appendReaders(x.match.queryIDs[:0], readerSets)
 				if x.match.queryIDs = queryIDs; len(queryIDs) > 0 && !yield(first+keyIndex, queryIDs) {
 					return
 				}
@@ -55,39 +45,41 @@ func (x *Index) MatchKeys(keys [][]byte) iter.Seq2[int, []uint32] {
 	}
 }
 
-// findRecords returns the record of the point at each key, or 0, and the ranges of each tree that
-// contain a key, by ascending keyIndex. It alternates between the steps of the searches, so that each
-// step runs while the prefetches of another are in flight.
-func (x *Index) findRecords(keys [][]byte) (points [keyBatchLength]address, ranges [rangeTreeCount][]candidate) {
+// findReaderSets returns, for each key, the readers of each interval that contains it. It alternates
+// between the steps of the searches, so that each step runs while the prefetches of another are in flight.
+func (x *Index) findReaderSets(keys [][]byte) [][]readerSet {
 	m := &x.match
-	hashes := m.hashes[:len(keys)]
+	hashes, readerSets := m.hashes[:len(keys)], m.readerSets[:len(keys)]
+	m.candidates = m.candidates[:0]
 	for index, key := range keys {
-		m.points[index] = appendPoint(m.points[index][:0], key)
+		m.points[index], readerSets[index] = appendPoint(m.points[index][:0], key), readerSets[index][:0]
 		hashes[index] = encodedSpan(m.points[index]).hash()
 	}
+	wide, narrow := &x.ranges[wideTree], &x.ranges[narrowTree]
 	x.points.prefetchDirectory(hashes)
-	m.candidates[wideTree] = x.ranges[wideTree].appendCandidates(m.candidates[wideTree][:0], keys)
+	narrowLeaves := narrow.findLeaves(keys)
 	x.points.prefetchBuckets(hashes)
-	m.candidates[narrowTree] = x.ranges[narrowTree].appendCandidates(m.candidates[narrowTree][:0], keys)
-	x.points.prefetchRecords(hashes, points[:])
+	wide.searchLeaves(wide.findLeaves(keys), keys, m)
+	narrow.searchLeaves(narrowLeaves, keys, m)
+	var pointBuffer [keyBatchLength]address
+	x.points.prefetchRecords(hashes, pointBuffer[:])
 
-	for tree, candidates := range m.candidates {
-		matches := candidates[:0]
-		for _, c := range candidates {
-			if c.isUnchecked && !x.records.containsKey(c.record, keys[c.keyIndex]) {
-				continue
-			}
-			x.readers.prefetchReaders(c.readers)
-			matches = append(matches, c)
+	for _, c := range m.candidates {
+		if x.records.containsKey(c.record, keys[c.keyIndex]) {
+			readerSets[c.keyIndex] = append(readerSets[c.keyIndex], c.readers)
 		}
-		ranges[tree] = matches
 	}
 	for index, hash := range hashes {
-		if points[index] = x.points.find(m.points[index], hash); points[index] != 0 {
-			x.readers.prefetchReaders(*x.records.getReaders(points[index]))
+		if record := x.points.find(m.points[index], hash); record != 0 {
+			readerSets[index] = append(readerSets[index], *x.records.getReaders(record))
+		}
+		for _, readers := range readerSets[index] {
+			if readers&listFlag != 0 { // saves most calls
+				x.readers.prefetchReaders(readers)
+			}
 		}
 	}
-	return points, ranges
+	return readerSets
 }
 
 // nodeVisit is a node to search for the key at keyIndex.
@@ -98,11 +90,11 @@ type nodeVisit struct {
 	isOnPath bool
 }
 
-// appendCandidates appends, by ascending keyIndex, a superset of the ranges that contain each of
-// keys, and starts to prefetch their records.
-func (t *rangeTree) appendCandidates(candidates []candidate, keys [][]byte) []candidate {
+// findLeaves returns the leaves that may hold a range that contains one of keys, and starts to prefetch
+// them. The result is valid until the next call.
+func (t *rangeTree) findLeaves(keys [][]byte) []nodeVisit {
 	if t.root == 0 {
-		return candidates
+		return nil
 	}
 	visits, childVisits := t.visitBuffers[0][:0], t.visitBuffers[1]
 	for keyIndex := range keys {
@@ -123,23 +115,28 @@ func (t *rangeTree) appendCandidates(candidates []candidate, keys [][]byte) []ca
 	if t.height > 1 {
 		t.prefetchVisits(visits, leafWords)
 	}
+	return visits
+}
+
+// searchLeaves adds the ranges of leaves that contain a key to m.readerSets, and those that may to
+// m.candidates. It starts to prefetch the records of the latter.
+func (t *rangeTree) searchLeaves(leaves []nodeVisit, keys [][]byte, m *matchBuffers) {
 	records := t.addressBuffer[:0]
-	for _, visit := range visits {
-		n := t.nodes.getLeaf(visit.node)
+	for _, visit := range leaves {
+		n, readerSets := t.nodes.getLeaf(visit.node), m.readerSets[visit.keyIndex]
 		head := t.nodes.getLeafHead(n, keys[visit.keyIndex])
 		for positions := n.findEntries(head); positions != 0; positions &= positions - 1 {
-			entry := &n.entries[bits.TrailingZeros64(positions)]
-			if entry.record == 0 {
-				continue
+			if entry := &n.entries[bits.TrailingZeros64(positions)]; head != entry.startHead && head != entry.endHead {
+				readerSets = append(readerSets, entry.readers)
+			} else if entry.record != 0 {
+				m.candidates = append(m.candidates, candidate{entry.record, entry.readers, visit.keyIndex})
+				records = append(records, entry.record)
 			}
-			isUnchecked := min(head-entry.startHead, entry.endHead-head) == 0
-			candidates = append(candidates, candidate{entry.record, entry.readers, visit.keyIndex, isUnchecked})
-			records = append(records, entry.record)[:len(records)+toInteger(isUnchecked)]
 		}
+		m.readerSets[visit.keyIndex] = readerSets
 	}
 	t.records.prefetchRecords(records)
 	t.addressBuffer = records
-	return candidates
 }
 
 // prefetchVisits starts all the page walks before it asks for the other lines of any node.

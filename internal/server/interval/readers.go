@@ -132,17 +132,19 @@ func (r readerStore) removeFromList(list address, queryID uint32) address {
 	return r.removeElement(list, index)
 }
 
-// appendReaders appends the members in ascending order.
-func (r readerStore) appendReaders(queryIDs []uint32, readers readerSet) []uint32 {
-	if readers&listFlag == 0 {
-		return append(queryIDs, readers)
-	}
-	root := readers &^ listFlag
-	if !r.isDirectory(root) {
-		return append(queryIDs, r.getElements(root)...)
-	}
-	for _, list := range r.getElements(root) {
-		queryIDs = append(queryIDs, r.getElements(list)...)
+// appendReaders appends the members of each of sets, in ascending order.
+func (r readerStore) appendReaders(queryIDs []uint32, sets []readerSet) []uint32 {
+	for _, readers := range sets {
+		switch root := readers &^ listFlag; {
+		case readers&listFlag == 0:
+			queryIDs = append(queryIDs, readers)
+		case !r.isDirectory(root):
+			queryIDs = append(queryIDs, r.getElements(root)...)
+		default:
+			for _, list := range r.getElements(root) {
+				queryIDs = append(queryIDs, r.getElements(list)...)
+			}
+		}
 	}
 	return queryIDs
 }

@@ -15,6 +15,8 @@ const (
 	// maxMergedLength together. A split leaves at least minLength in each half.
 	minLength       = nodeCapacity * 3 / 8
 	maxMergedLength = nodeCapacity * 15 / 16
+	// A full leaf with fewer distinct start heads gets a new prefix and infix when it splits.
+	minDistinctHeadCount = nodeCapacity * 7 / 8
 )
 
 func (t *rangeTree) insertFromRoot(update *rangeUpdate) {
@@ -114,7 +116,7 @@ func (t *rangeTree) removeChild(n *innerNode, position, height int) {
 
 // splitByHeads moves the upper half of a full leaf to an empty one without comparing any keys. It
 // does nothing and returns false if the heads cannot divide the leaf evenly, or if another prefix
-// would suit a half better.
+// or infix might suit a half better.
 func (t *rangeTree) splitByHeads(lower, upper address) bool {
 	n := t.nodes.getLeaf(lower)
 	var heads [nodeCapacity]uint32
@@ -134,9 +136,13 @@ func (t *rangeTree) splitByHeads(lower, upper address) bool {
 	if lowerLength == 0 || !isWellSpread(heads[:lowerLength]) || !isWellSpread(heads[lowerLength:]) {
 		return false
 	}
+	minUpperHead := heads[lowerLength]
+	if len(slices.Compact(heads[:])) < minDistinctHeadCount {
+		return false
+	}
 	t.nodes.setPrefix(t.nodes.getHeader(upper), t.nodes.getPrefix(&n.nodeHeader))
 	t.nodes.getHeader(upper).infix = n.infix
-	t.moveEntries(lower, upper, heads[lowerLength])
+	t.moveEntries(lower, upper, minUpperHead)
 	return true
 }
 
