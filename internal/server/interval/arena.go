@@ -20,6 +20,8 @@ const (
 	maxSmallWords = pageWords / 2
 	// sizeClassCount covers 16 exact sizes, then 8 sizes per doubling up to maxSmallWords.
 	sizeClassCount = 16 + 8*9 + 1
+	// maxFreePrefetchWords bounds how much of the next free block an allocation prefetches.
+	maxFreePrefetchWords = 64
 
 	// An arena grows by chunks once that adds less than a sixteenth to it.
 	chunkWords      = 2 << 20 / wordBytes
@@ -124,7 +126,7 @@ func (a *arena) allocate(wordCount int) address {
 	block := state.freeList
 	if block != 0 {
 		if state.freeList = *a.getWord(block); state.freeList != 0 {
-			a.prefetch(state.freeList, classWords) // for the next allocation
+			a.prefetch(state.freeList, min(classWords, maxFreePrefetchWords))
 		}
 	} else {
 		block = page<<offsetBits | state.unusedOffset

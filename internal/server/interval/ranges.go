@@ -26,7 +26,7 @@ const (
 )
 
 func chooseTree(span encodedSpan) int {
-	if end, _ := span.getEnd(); len(end.head) < minNarrowSharedBytes {
+	if len(span.getEnd().head) < minNarrowSharedBytes {
 		return wideTree
 	}
 	return narrowTree

@@ -152,8 +152,7 @@ func (r *recordStore) compareStart(record address, key []byte) int {
 func (r *recordStore) compareEnd(record address, key []byte) int {
 	stored := r.getStored(record)
 	if stored[0] < 0x80 {
-		end, _ := stored.getEnd()
-		return end.compare(key)
+		return stored.getEnd().compare(key)
 	}
 	start, rest := r.getStart(stored)
 	shared, tail, _ := readEnd(rest)

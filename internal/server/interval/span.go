@@ -62,10 +62,10 @@ func (e encodedSpan) getStart() (start, rest []byte) {
 }
 
 // getEnd requires a range.
-func (e encodedSpan) getEnd() (end splitKey, rest []byte) {
+func (e encodedSpan) getEnd() splitKey {
 	start, rest := e.getStart()
-	shared, tail, rest := readEnd(rest)
-	return splitKey{start[:shared], tail}, rest
+	shared, tail, _ := readEnd(rest)
+	return splitKey{start[:shared], tail}
 }
 
 // readEnd parses what follows the start key of a range.
@@ -89,7 +89,7 @@ func (e encodedSpan) decode(endBuffer *[]byte) kv.Span {
 	start, _ := e.getStart()
 	span := kv.Span{Start: start[:len(start):len(start)]}
 	if e.isRange() {
-		end, _ := e.getEnd()
+		end := e.getEnd()
 		*endBuffer = append(append((*endBuffer)[:0], end.head...), end.tail...)
 		span.End = *endBuffer
 	}
