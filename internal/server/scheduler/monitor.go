@@ -27,16 +27,15 @@ const (
 )
 
 // probeOracle keeps Store.GetNewestStamp advancing on an idle server, which reveals a deploy and
-// gives stalled frontiers something to fall behind. Frames usually do so, and the oracle is then not asked.
+// gives stalled frontiers something to fall behind. It asks even while frames advance the stamp, since only
+// an answer shows that they are not all delayed.
 func (s *Scheduler) probeOracle() {
 	var previous kv.Stamp
 	for ; !s.isClosed.Load(); host.Sleep(s.host, oracleProbePeriod) {
 		if s.cache.GetFrontier().GetMinimum() < previous.Timestamp {
 			s.store.RequestProgress(cache.KeySpace, previous)
 		}
-		if newest := s.store.GetNewestStamp(); newest.Timestamp > previous.Timestamp {
-			previous = newest
-		} else if stamp, err := s.store.GetFreshStamp(staleDelay); err == nil {
+		if stamp, err := s.store.GetFreshStamp(staleDelay); err == nil {
 			previous = stamp
 			s.lastProbeTime.Store(int64(s.host.Now()))
 		}

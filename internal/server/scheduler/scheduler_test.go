@@ -255,6 +255,17 @@ func TestSubscriptionsAreStaleWhileStampsAreLate(t *testing.T) {
 	})
 }
 
+func TestSteadyFeedCausesNoStaleness(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		r := f.subscribe(newRequest("get", "a"))
+		for index := range 40 {
+			f.write("other", strconv.Itoa(index))
+			sleepFor(100 * time.Millisecond)
+		}
+		r.requireEvents("")
+	})
+}
+
 func TestFeedResetRerunsQueries(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		r := f.subscribe(newRequest("get", "a"))
