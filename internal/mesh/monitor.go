@@ -24,8 +24,11 @@ const (
 	// relayProbeCount is how many relays are tried per tick. It keeps the cost of a dead node
 	// independent of the size of the cluster.
 	relayProbeCount = 2
-	// monitorTicks is how long a peer is monitored after the last Send to it.
+	// monitorTicks is how long a peer is monitored after the last Send to it, if its link has failed.
 	monitorTicks = 100
+	// healthyMonitorTicks applies otherwise, and bounds the pings that one message causes. It exceeds the
+	// period of a feed's keepalives.
+	healthyMonitorTicks = 25
 )
 
 // peer is the state of the direct link to a process, and of the relay that replaces it.
@@ -47,6 +50,13 @@ type peer struct {
 }
 
 func (p *peer) isDown() bool { return p.unconfirmedTicks >= downTicks }
+
+func (p *peer) isMonitored(tickCount uint64) bool {
+	if p.unconfirmedTicks < suspectTicks {
+		tickCount += monitorTicks - healthyMonitorTicks
+	}
+	return tickCount <= p.monitorUntilTick
+}
 
 // getActiveRelay returns nil while the direct link is up, or if there is no alternative to it.
 func (p *peer) getActiveRelay() *peer {
@@ -98,7 +108,7 @@ func (m *Mesh) runTick() {
 				continue
 			}
 		}
-		if monitored.monitorUntilTick < m.tickCount {
+		if !monitored.isMonitored(m.tickCount) {
 			monitored.resetFailureState()
 			continue
 		}

@@ -37,7 +37,7 @@ func (m *Mesh) appendTimedPing(pings []transmission) []transmission {
 		return pings
 	}
 	target := m.peers[m.tickCount/timedPingTicks%uint64(len(m.peers))]
-	if target.monitorUntilTick < m.tickCount || target.unconfirmedTicks >= suspectTicks {
+	if !target.isMonitored(m.tickCount) || target.unconfirmedTicks >= suspectTicks {
 		return pings
 	}
 	m.roundTrip.isRequested = false

@@ -16,8 +16,11 @@ const (
 	// reportInterval is the period of store reports. After a change, one is sent within changeReportInterval.
 	reportInterval       = 500 * time.Millisecond
 	changeReportInterval = 100 * time.Millisecond
-	// auditSampleSize is how many followers each report asks the system leader to check.
-	auditSampleSize        = 64
+	// Each report asks the system leader to check a sample of the followers: its share of clusterAuditCount,
+	// within these bounds.
+	minAuditSampleSize     = 8
+	maxAuditSampleSize     = 64
+	clusterAuditCount      = 1024
 	joinSampleSize         = 2
 	reportedHoldCount      = 8
 	abandonedLeaderTimeout = 3 * time.Second
@@ -200,6 +203,7 @@ func (n *Node) newStoreReport() *wire.StoreReport {
 		report.Holds = append(report.Holds, &wire.Hold{Bound: hold.Bound, Reason: hold.Reason, RegionId: hold.RegionId, TransactionId: hold.TransactionId})
 	}
 	count := len(n.replicas.all)
+	auditSampleSize := min(max(clusterAuditCount/max(n.countActiveStores(), 1), minAuditSampleSize), maxAuditSampleSize)
 	n.reporter.auditCursor = (n.reporter.auditCursor + auditSampleSize) % max(count, 1)
 	for index, r := range n.replicas.all {
 		isLeading := r.leader != nil && r.hasLiveQuorum()

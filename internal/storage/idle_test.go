@@ -54,7 +54,7 @@ func TestIdleTrafficOfTheSystemLeaderIsConstant(t *testing.T) {
 		leaderAddress := c.getStatus().Info.SystemLeaderAddress
 		counts := c.countTraffic()
 		host.Sleep(c.host, 5*time.Second)
-		require.LessOrEqual(t, counts.timestampRequestCount, 5, "the system leader starts the idle rounds of all")
+		require.LessOrEqual(t, counts.timestampRequestCount, 100, "the system region's stores may share no region with the others")
 		require.Zero(t, counts.reportEntryCount)
 		require.Less(t, counts.pingCounts[leaderAddress], 50)
 		require.Len(t, counts.frameCounts, nodeCount)

@@ -13,8 +13,8 @@ const (
 	roundTimeout = 25 * time.Millisecond
 	// idleRoundInterval is the period of frames while nobody asks for progress.
 	idleRoundInterval = 100 * time.Millisecond
-	// idleRoundMargin is how late the system leader's idle round may be before a node runs its own.
-	idleRoundMargin = 50 * time.Millisecond
+	// idleRoundMargin is how late another node's idle round may be before this one takes over.
+	idleRoundMargin = 100 * time.Millisecond
 	// Every commit makes the followers ask every node for progress, and every round sends each of them a
 	// frame. So these rounds send at most progressFrameCount frames per Tuning.ResolveInterval on average, or
 	// as many as those of a busy node if that is more. Up to progressBurstCount rounds are not delayed.
@@ -28,8 +28,10 @@ const (
 // a frame once every leader is closed at that stamp. Rounds start on demand: after a commit, for a
 // read, or at a follower's request.
 //
-// Without demand, the system leader starts an idle round, which each node that is probed
-// joins and passes on. The oracle's work then does not grow with the cluster, and a node's probes share
+// Without demand, a node asks the oracle and starts an idle round, which each node that is probed
+// joins and passes on. The node with the newest stamp remains as the only starter among those that are
+// linked by shared regions.
+// The oracle's work then does not grow with the cluster, and a node's probes share
 // envelopes and wake-ups with its replies.
 type rounds struct {
 	isRequested        bool
@@ -44,7 +46,7 @@ type rounds struct {
 
 	idleTickCount int          // since stamp rose, or an idle round was due
 	idleTimestamp kv.Timestamp // of the newest idle round that the node started or joined
-	hasJoined     bool         // the last idle round was the system leader's
+	hasJoined     bool         // another node started that round
 
 	progressTimestamp kv.Timestamp  // the highest that a follower has asked for
 	progressTime      time.Duration // from which the rate limit allows a round for it
@@ -90,11 +92,8 @@ func (n *Node) tickRounds() {
 	}
 	r.isAwaitingOracle = true
 	n.oracle.Request(func(stamp kv.Stamp) {
-		r.isAwaitingOracle = false
-		if n.system != nil {
-			r.idleTimestamp = stamp.Timestamp
-		}
-		if !r.hasJoined { // otherwise the system leader's round was only late
+		if r.isAwaitingOracle = false; !r.hasJoined { // otherwise another node was faster
+			r.idleTimestamp = max(r.idleTimestamp, stamp.Timestamp)
 			n.requestRound(stamp)
 		}
 	})
