@@ -141,6 +141,7 @@ func (s *State) writeCommit(prepare *wire.Prepare, timestamp kv.Timestamp) *wire
 // the floor, since a missing record below it means the same, and commits that every participant has
 // resolved.
 func (s *State) ApplyCollect(collect *wire.Collect) {
+	hasNewFloor := collect.Floors.GetTransaction() > s.Floors.GetTransaction()
 	// A successor may delete a key before the prepare that wrote it is resolved. If that tombstone were
 	// collected, the resolve would bring the key back.
 	versionFloor := collect.Floors.GetVersion()
@@ -156,14 +157,22 @@ func (s *State) ApplyCollect(collect *wire.Collect) {
 		s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = measurement.ByteCount, measurement.AtWrittenByteCount
 	}
 	s.saveRegionState()
-	isResolved := make(map[txn.ID]bool, len(collect.ResolvedIds))
-	for _, id := range collect.ResolvedIds {
-		isResolved[txn.NewID(id)] = true
-	}
-	for id, outcome := range s.Outcomes {
-		if id.SnapshotTimestamp < s.Floors.Transaction && (outcome.CommitTimestamp == 0 || isResolved[id]) {
-			delete(s.Outcomes, id)
-			s.disk.Delete(keys.GetTransactionState(s.Region.Id, keys.Outcome, outcome.Id))
+	for _, resolvedID := range collect.ResolvedIds {
+		if id := txn.NewID(resolvedID); id.SnapshotTimestamp < s.Floors.Transaction && s.Outcomes[id] != nil {
+			s.deleteOutcome(resolvedID)
 		}
 	}
+	// A busy region applies many entries with one floor, and a scan for each would take quadratic time.
+	if hasNewFloor {
+		for id, outcome := range s.Outcomes {
+			if id.SnapshotTimestamp < s.Floors.Transaction && outcome.CommitTimestamp == 0 {
+				s.deleteOutcome(outcome.Id)
+			}
+		}
+	}
+}
+
+func (s *State) deleteOutcome(id *wire.TransactionID) {
+	delete(s.Outcomes, txn.NewID(id))
+	s.disk.Delete(keys.GetTransactionState(s.Region.Id, keys.Outcome, id))
 }

@@ -42,3 +42,34 @@ func TestLateResolveDoesNotUndoACollectedDelete(t *testing.T) {
 	state.ApplyCollect(collect)
 	require.EqualValues(t, floor, state.Floors.GetVersion())
 }
+
+func TestCollectDropsNamedCommitsAndScansForAbortsOncePerFloor(t *testing.T) {
+	d := disk.New(engine.NewMemory(host.NewSystem(), nil))
+	state := Create(d, &wire.RegionState{Region: &wire.Region{Id: 2, Generation: 1, Start: []byte{0}, End: kv.MaxKey}}, nil, nil)
+	newID := func(timestamp kv.Timestamp) *wire.TransactionID {
+		return &wire.TransactionID{SnapshotTimestamp: timestamp}
+	}
+	requireSnapshots := func(expected ...kv.Timestamp) {
+		for _, checked := range []*State{state, Load(d, 2)} {
+			var actual []kv.Timestamp
+			for id := range checked.Outcomes {
+				actual = append(actual, id.SnapshotTimestamp)
+			}
+			require.ElementsMatch(t, expected, actual)
+		}
+	}
+	for _, timestamp := range []kv.Timestamp{1, 2, 10} {
+		state.saveOutcome(&wire.TransactionOutcome{Id: newID(timestamp), CommitTimestamp: 20})
+	}
+	state.ApplyRefuse(newID(3))
+	state.ApplyRefuse(newID(11))
+	state.ApplyCollect(&wire.Collect{Floors: &wire.Floors{Transaction: 10}})
+	requireSnapshots(1, 2, 10, 11)
+
+	state.saveOutcome(&wire.TransactionOutcome{Id: newID(4)}) // a prepare that is aborted late
+	state.ApplyCollect(&wire.Collect{Floors: &wire.Floors{Transaction: 10}, ResolvedIds: []*wire.TransactionID{newID(1), newID(10)}})
+	requireSnapshots(2, 4, 10, 11)
+
+	state.ApplyCollect(&wire.Collect{Floors: &wire.Floors{Transaction: 11}})
+	requireSnapshots(2, 10, 11)
+}
