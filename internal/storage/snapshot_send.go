@@ -64,6 +64,9 @@ func (n *Node) tickSnapshots() {
 			n.endOutgoingSnapshot(s, raft.SnapshotFailure)
 		case !s.isAcked && n.now-s.sendTime > chunkResendInterval:
 			n.sendChunk(s)
+		case s.isAcked && s.source != nil && n.now-s.sendTime > snapshotTimeout/2:
+			// At a low rate, the recipient would abandon a transfer that waits for its turn.
+			n.startChunk(s, s.newEmptyChunk())
 		case r.operation != nil:
 			r.operation.deadline = n.now + operationTimeout
 		}
@@ -95,19 +98,31 @@ func (n *Node) advanceSnapshots() {
 		if next == nil || n.transfer.byteBudget < 0 {
 			return
 		}
-		n.readChunk(next)
-		n.sendChunk(next)
+		if next.source == nil {
+			n.startChunk(next, n.openSnapshot(next))
+		} else {
+			n.startChunk(next, n.readChunk(next))
+		}
 	}
 }
 
-func (n *Node) readChunk(s *outgoingSnapshot) {
-	r, chunk := s.replica, &wire.SnapshotChunk{TransferId: s.chunk.GetTransferId(), Sequence: s.chunk.GetSequence() + 1}
-	if s.source == nil {
-		s.source, s.spans = n.disk.Flush().NewSnapshot(), keys.GetReplicatedSpans(r.state.Region)
-		chunk.TransferId, chunk.Region, chunk.FirstLogIndex = n.newRandomID(), r.state.Region, r.log.State.TruncatedIndex+1
-		chunk.Message = &wire.RaftMessage{RegionId: r.regionID, From: r.id, To: s.replicaID, Term: s.term, Index: r.getAppliedIndex(), LogTerm: r.getAppliedTerm()}
+// openSnapshot returns the first chunk, which has no data. A recipient refuses it while it is busy, and
+// Raft tries again, so it must take nothing of byteBudget from the accepted transfers.
+func (n *Node) openSnapshot(s *outgoingSnapshot) *wire.SnapshotChunk {
+	r := s.replica
+	s.source, s.spans = n.disk.Flush().NewSnapshot(), keys.GetReplicatedSpans(r.state.Region)
+	return &wire.SnapshotChunk{
+		TransferId: n.newRandomID(), Sequence: 1, Region: r.state.Region, FirstLogIndex: r.log.State.TruncatedIndex + 1,
+		Message: &wire.RaftMessage{RegionId: r.regionID, From: r.id, To: s.replicaID, Term: s.term, Index: r.getAppliedIndex(), LogTerm: r.getAppliedTerm()},
 	}
-	byteCount := 0
+}
+
+func (s *outgoingSnapshot) newEmptyChunk() *wire.SnapshotChunk {
+	return &wire.SnapshotChunk{TransferId: s.chunk.TransferId, Sequence: s.chunk.Sequence + 1}
+}
+
+func (n *Node) readChunk(s *outgoingSnapshot) *wire.SnapshotChunk {
+	chunk, byteCount := s.newEmptyChunk(), 0
 	for len(s.spans) > 0 && byteCount < n.tuning.SnapshotChunkBytes {
 		disk.ScanReader(s.source, s.spans[0], func(key, value []byte) bool {
 			chunk.Pairs = append(chunk.Pairs, &wire.Pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
@@ -121,9 +136,14 @@ func (n *Node) readChunk(s *outgoingSnapshot) {
 		}
 	}
 	chunk.IsLast = len(s.spans) == 0
-	s.chunk, s.isAcked, s.progressTime = chunk, false, n.now
 	n.transfer.byteBudget -= byteCount
 	n.metrics.snapshotBytes.Add(float64(byteCount))
+	return chunk
+}
+
+func (n *Node) startChunk(s *outgoingSnapshot, chunk *wire.SnapshotChunk) {
+	s.chunk, s.isAcked, s.progressTime = chunk, false, n.now
+	n.sendChunk(s)
 }
 
 func (n *Node) sendChunk(s *outgoingSnapshot) {
