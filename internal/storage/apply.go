@@ -75,6 +75,7 @@ func (r *replica) applyCommand(command *wire.Command) (uint64, *wire.Failure) {
 		return 0, r.applySplit(body.Split)
 	case *wire.Command_Collect:
 		r.state.ApplyCollect(body.Collect)
+		r.needsMeasurement = r.needsMeasurement && body.Collect.Measurement.GetGeneration() != r.state.Region.Generation
 	case *wire.Command_System:
 		return r.state.ApplySystem(body.System)
 	default:

@@ -91,13 +91,18 @@ func (c *testCluster) newTransaction(value string, keys ...string) *kv.Transacti
 	return transaction
 }
 
-func (c *testCluster) write(value string, keys ...string) {
+func (c *testCluster) write(value string, keys ...string) { c.writeWithHome(0, value, keys...) }
+
+// writeWithHome records the request in the region home, and returns the home for the next one.
+func (c *testCluster) writeWithHome(home uint64, value string, keys ...string) uint64 {
 	transaction := c.newTransaction(value, keys...)
-	_, err := c.client.Commit(transaction, timeout)
+	transaction.Request.Home = home
+	result, err := c.client.Commit(transaction, timeout)
 	if errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrOutcomeUnknown) { // leadership moved
-		_, err = c.client.Commit(transaction, timeout)
+		result, err = c.client.Commit(transaction, timeout)
 	}
 	require.NoError(c.t, err)
+	return result.SuggestedHome
 }
 
 func (c *testCluster) read(key string) string {

@@ -52,8 +52,12 @@ type Config struct {
 type Tuning struct {
 	// MaxRegionBytes is the size above which a region splits.
 	MaxRegionBytes uint64
-	// MaxRegionWritesPerSecond is the load above which a region splits, if a key divides the load.
+	// MaxRegionWritesPerSecond is the load above which a region splits, if a key divides the load or
+	// the region has enough cold rows.
 	MaxRegionWritesPerSecond float64
+	// MaxSmallReplicaCount is the number of replicas below an eighth of MaxRegionBytes at which the node
+	// stops splitting by load.
+	MaxSmallReplicaCount int
 	// MinLogBytes is how much Raft log even the smallest region keeps for lagging replicas.
 	MinLogBytes int
 	// LogRetention is how long applied entries stay in the Raft log while every replica is live.
@@ -84,6 +88,8 @@ type Tuning struct {
 func (t Tuning) withDefaults() Tuning {
 	t.MaxRegionBytes = cmp.Or(t.MaxRegionBytes, 512<<20)
 	t.MaxRegionWritesPerSecond = cmp.Or(t.MaxRegionWritesPerSecond, 2500)
+	t.MaxSmallReplicaCount = cmp.Or(t.MaxSmallReplicaCount, 2000)
+	t.Placement.HotWritesPerSecond = cmp.Or(t.Placement.HotWritesPerSecond, t.MaxRegionWritesPerSecond/4)
 	t.MinLogBytes = cmp.Or(t.MinLogBytes, 1<<20)
 	t.LogRetention = cmp.Or(t.LogRetention, time.Minute)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 256<<10)

@@ -3,17 +3,18 @@ package storage
 import (
 	"bytes"
 	"math/bits"
-	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/mvcc"
 )
 
 const (
 	// loadWindow is the period over which a region's write rate is measured.
-	loadWindow     = 5 * time.Second
-	loadSampleSize = 32
+	loadWindow = 5 * time.Second
+	// A region is small below Tuning.MaxRegionBytes divided by smallRegionDivisor.
+	smallRegionDivisor = 8
 	// splitRetryInterval is how soon an oversized region whose split failed is measured again.
 	splitRetryInterval = 10 * time.Second
 	// defaultAnchorCount is the number of keys at which requests without a home are recorded.
@@ -22,44 +23,99 @@ const (
 	minAnchorSplitStoreCount = 6
 )
 
-// loadSample describes the commits of a region during one loadWindow.
-type loadSample struct {
-	startTime   time.Duration
-	commitCount uint64
-	keys        [][]byte // a uniform sample of the commits' first keys
-
-	// From the previous window.
-	writesPerSecond float64
-	medianKey       []byte
-}
-
-func (s *loadSample) record(key []byte, h host.Host) {
-	s.commitCount++
-	if len(s.keys) < loadSampleSize {
-		s.keys = append(s.keys, key)
-	} else if index := h.Uint64() % s.commitCount; index < loadSampleSize {
-		s.keys[index] = key
-	}
-}
-
-// checkLoad splits a busy region at the previous window's median key, if that key also divides this
-// window's commits. It does not for one hot key, nor for sequential inserts, which no split spreads;
-// placement moves such a region's neighbours away instead.
+// checkLoad splits a region that has been busy for two windows: at a key that divides its commits, or
+// else between its hot keys and its cold rows.
 func (r *replica) checkLoad() {
 	n, s := r.node, &r.load
-	elapsed := n.now - s.startTime
-	if elapsed < loadWindow {
+	duration := n.now - s.startTime
+	if duration < loadWindow {
 		return
 	}
-	next := loadSample{startTime: n.now, writesPerSecond: float64(s.commitCount) / elapsed.Seconds()}
-	if l := r.leader; l != nil && next.writesPerSecond > n.tuning.MaxRegionWritesPerSecond {
-		slices.SortFunc(s.keys, bytes.Compare)
-		next.medianKey = s.keys[len(s.keys)/2]
-		if lowerCount, _ := slices.BinarySearchFunc(s.keys, s.medianKey, bytes.Compare); lowerCount >= len(s.keys)/4 && lowerCount <= len(s.keys)*3/4 && s.medianKey != nil {
-			l.startSplit(requester{}, [][]byte{s.medianKey})
+	earlierRate, earlierCommits := s.writesPerSecond, s.previousCommits
+	s.startWindow(n.now)
+	l := r.leader
+	if l == nil || min(earlierRate, s.writesPerSecond) <= n.tuning.MaxRegionWritesPerSecond || n.countSmallReplicas() >= n.tuning.MaxSmallReplicaCount {
+		return
+	}
+	if key := findDividingKey(earlierCommits, s.previousCommits); key != nil {
+		l.startSplit(requester{}, [][]byte{key})
+	} else {
+		l.splitColdRows(getHotSpan(s.previousCommits), n.getTimestampBefore(duration))
+	}
+}
+
+func (n *Node) getSmallRegionBytes() uint64 { return n.tuning.MaxRegionBytes / smallRegionDivisor }
+
+func (r *replica) isSmall() bool { return r.state.GetByteCount() < r.node.getSmallRegionBytes() }
+
+func (n *Node) countSmallReplicas() (count int) {
+	for _, r := range n.replicas.all {
+		if r.state != nil && r.isSmall() {
+			count++
 		}
 	}
-	*s = next
+	return count
+}
+
+// splitColdRows makes the keys of hotSpan cheap to move. It splits off the rows on either side that
+// existed at timestamp, unless they would be a small region. Regions never merge, so this bounds their
+// number by the data. Later rows do not count, which leaves a stream of inserts the whole gap that it fills.
+func (l *leader) splitColdRows(hotSpan kv.Span, timestamp kv.Timestamp) {
+	n, m := l.node, &l.maintenance
+	if l.isSmall() || l.operation != nil || l.state.Applied.WrittenByteCount < m.nextColdScanByteCount {
+		return
+	}
+	var keys [][]byte
+	l.startScan(func(reader engine.Reader, span kv.Span) error {
+		for _, side := range []kv.ReadRange{
+			{Span: kv.Span{Start: span.Start, End: hotSpan.Start}, Reverse: true},
+			{Span: kv.Span{Start: hotSpan.End, End: span.End}},
+		} {
+			key, err := findColdBoundary(reader, timestamp, side, n.getSmallRegionBytes())
+			if err != nil {
+				return err
+			}
+			if key != nil {
+				keys = append(keys, key)
+			}
+		}
+		return nil
+	}, func() {
+		if len(keys) == 0 {
+			m.nextColdScanByteCount = l.state.Applied.WrittenByteCount + l.state.GetByteCount()/rescanDivisor
+		}
+		l.startSplit(requester{}, keys)
+	})
+}
+
+// findColdBoundary returns the first key of side at timestamp, or nil if the rows after it have less than minBytes.
+func findColdBoundary(reader engine.Reader, timestamp kv.Timestamp, side kv.ReadRange, minBytes uint64) ([]byte, error) {
+	const pageBytes = 256 << 10
+	var firstKey []byte
+	byteCount := uint64(0)
+	for bytes.Compare(side.Span.Start, side.Span.End) < 0 {
+		pages, err := mvcc.ReadAll(reader, timestamp, []kv.ReadRange{side}, pageBytes)
+		if err != nil {
+			return nil, err
+		}
+		page := pages[0]
+		for _, pair := range page.Pairs {
+			if firstKey == nil {
+				firstKey = bytes.Clone(pair.Key)
+			} else if byteCount += uint64(len(pair.Key) + len(pair.Value)); byteCount >= minBytes {
+				return firstKey, nil
+			}
+		}
+		switch {
+		case page.ResumeKey == nil:
+			return nil, nil
+		case side.Reverse:
+			side.Span.End = page.ResumeKey
+		default:
+			side.Span.Start = page.ResumeKey
+		}
+	}
+	return nil, nil
 }
 
 // splitDefaultAnchors spreads the default anchors over at least two regions per store. Each client's

@@ -7,6 +7,7 @@ import (
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/wire"
@@ -35,6 +36,8 @@ type maintenance struct {
 	skippedSweepCount             int
 	wasSweepHeld                  bool // the last sweep left versions that a later one must delete
 	nextMeasureTime               time.Duration
+	// nextColdScanByteCount is the written byte count from which splitColdRows may scan again.
+	nextColdScanByteCount uint64
 }
 
 // newMaintenance gives each region its own phase in the period of sweeps. Regions get their leaders
@@ -135,11 +138,11 @@ func (n *Node) getVersionFloor() (floor kv.Timestamp, isHeld bool) {
 	return floor, isHeld
 }
 
-// checkSize measures a region whose estimated size exceeds the limit.
+// checkSize measures a region that a split has left without a size, or whose estimated size exceeds the limit.
 func (l *leader) checkSize() {
 	limit := l.node.tuning.MaxRegionBytes
 	writtenByteCount := l.state.Applied.WrittenByteCount - l.state.MeasuredAtWrittenByteCount
-	if l.state.GetByteCount() > limit && (writtenByteCount > limit/rescanDivisor || l.node.now > l.maintenance.nextMeasureTime) {
+	if l.needsMeasurement || l.state.GetByteCount() > limit && (writtenByteCount > limit/rescanDivisor || l.node.now > l.maintenance.nextMeasureTime) {
 		l.measure()
 	}
 }
@@ -147,27 +150,38 @@ func (l *leader) checkSize() {
 // measure scans the region, records its size, and splits it in the middle if it is too large.
 func (l *leader) measure() {
 	n := l.node
+	measurement := &wire.Measurement{Generation: l.state.Region.Generation, AtWrittenByteCount: l.state.Applied.WrittenByteCount}
+	var size mvcc.Size
+	l.startScan(func(reader engine.Reader, span kv.Span) (err error) {
+		size, err = mvcc.Measure(reader, span)
+		return err
+	}, func() {
+		measurement.ByteCount = uint64(size.ByteCount)
+		l.proposeCollect(&wire.Collect{Measurement: measurement})
+		l.maintenance.nextMeasureTime = n.now + n.tuning.VersionRetention
+		if measurement.ByteCount > n.tuning.MaxRegionBytes && size.MiddleKey != nil {
+			l.maintenance.nextMeasureTime = n.now + splitRetryInterval
+			l.startSplit(requester{}, [][]byte{size.MiddleKey})
+		}
+	})
+}
+
+// startScan runs scan beside the loop on the region's span, unless the region is splitting or the node is
+// measuring already. It then calls onDone, if the leader and the span are still the same.
+func (l *leader) startScan(scan func(engine.Reader, kv.Span) error, onDone func()) {
+	n := l.node
 	if n.scanner.isMeasuring || l.split != nil {
 		return
 	}
 	n.scanner.isMeasuring = true
 	snapshot, span := n.disk.Flush().NewSnapshot(), l.state.Region.GetSpan()
-	measurement := &wire.Measurement{Generation: l.state.Region.Generation, AtWrittenByteCount: l.state.Applied.WrittenByteCount}
 	n.startTask(func() func() {
-		size, err := mvcc.Measure(snapshot, span)
-		err = errors.Join(err, snapshot.Close())
+		err := errors.Join(scan(snapshot, span), snapshot.Close())
 		return func() {
 			disk.Check(err)
 			n.scanner.isMeasuring = false
-			if !l.isCurrent() || !bytes.Equal(span.End, l.state.Region.End) {
-				return
-			}
-			measurement.ByteCount = uint64(size.ByteCount)
-			l.proposeCollect(&wire.Collect{Measurement: measurement})
-			l.maintenance.nextMeasureTime = n.now + n.tuning.VersionRetention
-			if measurement.ByteCount > n.tuning.MaxRegionBytes && size.MiddleKey != nil {
-				l.maintenance.nextMeasureTime = n.now + splitRetryInterval
-				l.startSplit(requester{}, [][]byte{size.MiddleKey})
+			if l.isCurrent() && bytes.Equal(span.End, l.state.Region.End) {
+				onDone()
 			}
 		}
 	})

@@ -62,6 +62,7 @@ type replica struct {
 	heartbeatTicksLeft    int
 	isChanged, isTicking  bool
 	isDestroyed           bool
+	needsMeasurement      bool          // its size is a share of that before a split
 	needsAudit            bool          // it may have been removed
 	electionTime          time.Duration // when it last became the leader
 	membershipTime        time.Duration // when it last applied a change of membership

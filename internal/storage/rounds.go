@@ -241,7 +241,7 @@ func (r *replica) publishCommit(commit *wire.Commit) {
 	}
 	r.history.Append(commit)
 	r.node.observeStamp(commit.Stamp.ToKV())
-	r.load.record(commit.Writes[0].Key, r.node.host)
+	r.load.recordWrites(commit.Writes, r.node.host)
 	if l := r.leader; l != nil {
 		r.node.metrics.commitCount.Inc()
 		if l.announcementID != 0 {

@@ -114,7 +114,7 @@ func (l *leader) endSplit(failure *wire.Failure) {
 }
 
 func (r *replica) applySplit(command *wire.SplitCommand) *wire.Failure {
-	n := r.node
+	n, needsMeasurement := r.node, r.needsMeasurement || !r.isSmall()
 	created, failure := r.state.ApplySplit(command)
 	if failure != nil {
 		return failure
@@ -126,6 +126,7 @@ func (r *replica) applySplit(command *wire.SplitCommand) *wire.Failure {
 			continue
 		}
 		part.history = r.history.Restrict(stored.Region.GetSpan())
+		part.load, part.needsMeasurement = r.load.restrictTo(stored.Region.GetSpan(), n.now), needsMeasurement
 		if command.LeaderStoreId == n.getStoreID() && r.leader != nil {
 			part.campaign()
 		} else {
@@ -133,8 +134,8 @@ func (r *replica) applySplit(command *wire.SplitCommand) *wire.Failure {
 		}
 	}
 	r.history = r.history.Restrict(r.state.Region.GetSpan())
+	r.load, r.needsMeasurement = r.load.restrictTo(r.state.Region.GetSpan(), n.now), needsMeasurement
 	if r.leader != nil {
-		r.leader.maintenance.nextMeasureTime = 0 // it may still be too large
 		n.logger.Info("region split", "region", r.regionID, "first_new_region", command.FirstRegionId, "new_region_count", len(created))
 	}
 	return nil

@@ -59,7 +59,7 @@ func (c *cluster) balanceReplicas() {
 		switch {
 		case !source.isWellFormed:
 			requiredGain = -math.MaxFloat64
-		case !r.isBalanceable():
+		case !r.isBalanceable() || r.history.isHot:
 			continue
 		case source.isRedundant:
 			requiredGain = -margin
@@ -107,7 +107,10 @@ func (c *cluster) balanceLeaders() {
 			target = findLeastLeaderLoad(r.copyset, func(s *store) bool { return s.isUsable })
 		} else if r.isBalanceable() && r.leader.transferCount < maxTransferCount {
 			maxLoad := r.leader.leaderLoad - r.weight - margin
-			target = findLeastLeaderLoad(r.copyset, func(s *store) bool { return s.isStable && s.leaderLoad < maxLoad })
+			target = findLeastLeaderLoad(r.copyset, func(s *store) bool {
+				joinsHotLeaders := r.history.isHot && s.hotRates.led+r.getHotRate() > r.leader.hotRates.led
+				return s.isStable && s.leaderLoad < maxLoad && !joinsHotLeaders
+			})
 		}
 		if target != nil {
 			c.issueOperation(r, r.copyset, target)

@@ -43,6 +43,7 @@ type store struct {
 	isDiskFull bool // may lead, but receives no replicas
 
 	replicaLoad, leaderLoad float64
+	hotRates                hotRates
 	sendCost, receiveCost   float64 // of the copies in progress
 	transferCount           int     // of leaderships that are leaving
 	copysetCount            int     // of the well-formed copysets that contain it
@@ -104,17 +105,20 @@ func (c *cluster) addRegion(r *region) {
 	}
 	c.voterBuffer = voters
 	r.copyset, r.leader = c.getCopyset(voters), c.storesByID[leaderID]
-	r.addLoad(r.weight)
 	r.copyset.regionCount++
+	r.addLoad(1)
 	c.totalWeight += r.weight
 }
 
-func (r *region) addLoad(weight float64) {
+// addLoad adds r to the loads of its stores if sign is 1, and subtracts it if sign is -1.
+func (r *region) addLoad(sign float64) {
 	for _, s := range r.copyset.stores {
-		s.replicaLoad += weight
+		s.replicaLoad += sign * r.weight
+		s.hotRates.replicated += sign * r.getHotRate()
 	}
 	if r.leader != nil {
-		r.leader.leaderLoad += weight
+		r.leader.leaderLoad += sign * r.weight
+		r.leader.hotRates.led += sign * r.getHotRate()
 	}
 }
 
@@ -167,9 +171,9 @@ func (c *cluster) issueOperation(r *region, target *copyset, leader *store) {
 	c.operations = append(c.operations, operation)
 	c.chargeOperation(r, target.stores, operation.LeaderStoreId)
 	r.history.pending, r.history.progressTime = operation, c.now
-	r.addLoad(-r.weight)
+	r.addLoad(-1)
 	r.copyset, r.leader, r.isIdle = target, leader, false
-	r.addLoad(r.weight)
+	r.addLoad(1)
 }
 
 func findLeastLeaderLoad(set *copyset, isEligible func(*store) bool) (best *store) {

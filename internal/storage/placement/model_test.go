@@ -31,7 +31,7 @@ type model struct {
 // newModel returns regions that all have their only replica on the first store.
 func newModel(t testing.TB, zones []string, storeCount, regionCount int) *model {
 	m := &model{
-		t: t, random: rand.New(rand.NewPCG(1, uint64(storeCount))), planner: New(Options{}),
+		t: t, random: rand.New(rand.NewPCG(1, uint64(storeCount))), planner: New(Options{HotWritesPerSecond: 625}),
 		view: View{ReplicationFactor: 3}, running: map[uint64]*wire.Operation{}, writeRates: map[uint64]float32{},
 	}
 	for index := range storeCount {

@@ -3,6 +3,7 @@
 //
 // Balance minimizes the sum of squared store loads, where a region weighs one plus its relative
 // write rate. A move must lower that sum by a margin, so a steady workload reaches a fixed point.
+// Hot regions are spread first, by their write rates alone, and the others are balanced around them.
 //
 // Regions are placed on few distinct voter sets, called copysets, which keeps the number of peers
 // of a store constant as the cluster grows. Copysets are derived from the reported regions, so a
@@ -10,7 +11,9 @@
 package placement
 
 import (
+	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -37,6 +40,9 @@ type Options struct {
 	RepairDelay time.Duration
 	// RecoveryDelay is how long a store must be healthy again before balancing uses it.
 	RecoveryDelay time.Duration
+	// HotWritesPerSecond is the write rate from which a region is hot, until it falls below half of that.
+	// By default none is.
+	HotWritesPerSecond float64
 }
 
 // View is what the leader of the system region knows about the cluster.
@@ -66,6 +72,9 @@ type Planner struct {
 
 type regionHistory struct {
 	writeRate    float64
+	isHot        bool
+	hotStartTime time.Duration   // since when it has been hot without a split
+	endKey       []byte          // of the region that had writeRate
 	pending      *wire.Operation // issued, and neither finished nor lost
 	progressTime time.Duration   // when pending was issued or last reported in progress
 }
@@ -74,6 +83,7 @@ type regionHistory struct {
 func New(options Options) *Planner {
 	options.RepairDelay = cmp.Or(options.RepairDelay, DefaultRepairDelay)
 	options.RecoveryDelay = cmp.Or(options.RecoveryDelay, DefaultRecoveryDelay)
+	options.HotWritesPerSecond = cmp.Or(options.HotWritesPerSecond, math.Inf(1))
 	return &Planner{options: options, histories: map[uint64]*regionHistory{}, recoveryTimes: map[uint64]time.Duration{}}
 }
 
@@ -87,6 +97,7 @@ func (p *Planner) Plan(view View) []*wire.Operation {
 
 	c.addMissingCopysets()
 	c.repairRegions()
+	c.spreadHotRegions()
 	c.balanceReplicas()
 	c.balanceLeaders()
 	return c.operations
@@ -121,7 +132,7 @@ func (p *Planner) loadRegions(c *cluster, reports []*wire.RegionReport) {
 			history = &regionHistory{writeRate: float64(report.WritesPerSecond)}
 			p.histories[report.Region.Id] = history
 		}
-		history.writeRate += smoothing * (float64(report.WritesPerSecond) - history.writeRate)
+		history.updateWriteRate(report, c.now, smoothing, p.options.HotWritesPerSecond)
 		history.updatePending(report, c.now)
 		totalWriteRate += history.writeRate
 		c.regions[index] = region{report: report, history: history}
@@ -134,6 +145,18 @@ func (p *Planner) loadRegions(c *cluster, reports []*wire.RegionReport) {
 		r.weight = 1 + r.history.writeRate/unitWriteRate
 		c.addRegion(r)
 	}
+}
+
+func (h *regionHistory) updateWriteRate(report *wire.RegionReport, now time.Duration, smoothing, hotWritesPerSecond float64) {
+	hasSplit := !bytes.Equal(h.endKey, report.Region.End)
+	if hasSplit {
+		h.endKey, smoothing = bytes.Clone(report.Region.End), 1
+	}
+	if hasSplit || !h.isHot {
+		h.hotStartTime = now
+	}
+	h.writeRate += smoothing * (float64(report.WritesPerSecond) - h.writeRate)
+	h.isHot = h.writeRate >= hotWritesPerSecond || h.isHot && h.writeRate >= hotWritesPerSecond/2
 }
 
 // updatePending forgets the pending operation if it has finished or is lost.

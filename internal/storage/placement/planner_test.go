@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -211,6 +212,53 @@ func TestBalancesNoisyWriteLoadWithoutOscillation(t *testing.T) {
 	})
 	// One store led all of it, which is six times the mean.
 	require.Less(t, slices.Max(slices.Collect(maps.Values(ledWriteRates))), 2*getMean(ledWriteRates))
+}
+
+func TestSpreadsHotRegionsWithoutOscillation(t *testing.T) {
+	for _, size := range []struct{ storeCount, hotCount int }{{3, 2}, {3, 3}, {6, 1}, {6, 4}, {6, 6}, {12, 4}, {6, 30}} {
+		for _, zones := range [][]string{oneZone, threeZones} {
+			t.Run(fmt.Sprint(size, len(zones)), func(t *testing.T) {
+				m := newSettledModel(t, zones, size.storeCount, 120)
+				// The parts of a split region start with its voters and its leader.
+				parent := m.view.Regions[len(m.view.Regions)-1]
+				for _, report := range m.view.Regions[len(m.view.Regions)-size.hotCount:] {
+					report.Region.Replicas, report.LeaderStoreId = slices.Clone(parent.Region.Replicas), parent.LeaderStoreId
+					m.writeRates[report.Region.Id] = 2000
+				}
+				m.writeRateNoise = 0.5
+				for range 3 * time.Minute / planInterval {
+					m.step()
+				}
+				for range 5 * time.Minute / planInterval {
+					for _, operation := range m.step() {
+						require.NotContains(t, m.writeRates, operation.RegionId, "a hot region still moves")
+					}
+				}
+				m.view.Regions = slices.DeleteFunc(m.view.Regions, func(report *wire.RegionReport) bool { return m.writeRates[report.Region.Id] == 0 })
+				m.requirePlaced(len(zones))
+				share := float64(size.hotCount) / float64(size.storeCount)
+				leaderCounts, replicaCounts := slices.Sorted(maps.Values(m.countLeaders())), slices.Sorted(maps.Values(m.countReplicas()))
+				t.Log(leaderCounts, replicaCounts, m.copyCount)
+				require.LessOrEqual(t, slices.Max(leaderCounts), 1.25*math.Ceil(share))
+				require.LessOrEqual(t, slices.Max(replicaCounts), 1.25*math.Ceil(3*share))
+			})
+		}
+	}
+}
+
+func TestLargeHotRegionMaySplitBeforeItIsCopied(t *testing.T) {
+	m := newSettledModel(t, oneZone, 3, 3)
+	m.addStore("")
+	for _, report := range m.view.Regions[1:] {
+		report.Region.End, report.ByteCount = []byte{byte(report.Region.Id)}, largeRegionBytes
+		report.WritesPerSecond, m.writeRates[report.Region.Id] = 3000, 3000
+	}
+	for range hotCopyDelay / planInterval {
+		m.step()
+	}
+	require.Zero(t, m.copyCount)
+	m.settle()
+	require.Equal(t, 1, m.copyCount)
 }
 
 func TestIsDeterministic(t *testing.T) {

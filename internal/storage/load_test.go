@@ -1,0 +1,139 @@
+package storage_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/wire"
+)
+
+const smallRegionBytes = 128 << 10
+
+var loadTuning = storage.Tuning{MaxRegionBytes: 8 * smallRegionBytes, MaxRegionWritesPerSecond: 10}
+
+// keyStream returns the key of a stream's write with the given index.
+type keyStream func(index int) string
+
+func newAscendingStream(prefix string) keyStream {
+	return func(index int) string { return fmt.Sprintf("%s%06d", prefix, index) }
+}
+
+// writeStreams commits about 20 keys per second to each stream.
+func (c *testCluster) writeStreams(writeCount, valueBytes int, streams ...keyStream) {
+	homes := make([]uint64, len(streams))
+	for index := range writeCount {
+		for streamIndex, getKey := range streams {
+			homes[streamIndex] = c.writeWithHome(homes[streamIndex], strings.Repeat("v", valueBytes), getKey(index))
+		}
+		host.Sleep(c.host, 40*time.Millisecond)
+	}
+}
+
+func (c *testCluster) writeColdRows(prefix string, byteCount int) {
+	const rowCount = 50
+	var keys []string
+	for index := range rowCount {
+		keys = append(keys, newAscendingStream(prefix)(index))
+	}
+	c.write(strings.Repeat("v", byteCount/rowCount), keys...)
+}
+
+func (c *testCluster) findRegion(key string) *wire.RegionReport {
+	regions := c.getStatus().Regions[1:]
+	return regions[slices.IndexFunc(regions, func(report *wire.RegionReport) bool { return report.Region.GetSpan().Contains([]byte(key)) })]
+}
+
+func (c *testCluster) countDataRegions() int { return len(c.getStatus().Regions) - 1 }
+
+func TestHotKeysSplitFromColdRows(t *testing.T) {
+	const writeCount = 800
+	for name, getKey := range map[string]keyStream{
+		"ascending":  newAscendingStream("m"),
+		"descending": func(index int) string { return newAscendingStream("m")(writeCount - index) },
+		"one key":    func(int) string { return "m" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, loadTuning, func(c *testCluster) {
+				c.writeColdRows("a", 3*smallRegionBytes)
+				c.writeColdRows("z", 3*smallRegionBytes)
+				c.writeStreams(writeCount, 1, getKey)
+				require.Equal(t, 3, c.countDataRegions())
+				hot := c.findRegion(getKey(writeCount))
+				require.Less(t, hot.ByteCount, uint64(smallRegionBytes))
+				for _, key := range []string{"a000000", "z000000"} {
+					cold := c.findRegion(key)
+					require.InEpsilon(t, 3*smallRegionBytes, cold.ByteCount, 0.1)
+					require.NotEqual(t, hot.LeaderStoreId, cold.LeaderStoreId)
+				}
+			})
+		})
+	}
+}
+
+func TestHotTailLeavesNoSmallRegions(t *testing.T) {
+	const writeCount, valueBytes = 2000, 300
+	runCluster(t, 3, loadTuning, func(c *testCluster) {
+		c.writeColdRows("z", smallRegionBytes/2)
+		c.writeStreams(writeCount, valueBytes, newAscendingStream("m"))
+		regions := c.getStatus().Regions
+		coldRegions := regions[1 : len(regions)-1]
+		require.GreaterOrEqual(t, len(coldRegions), 3)
+		require.LessOrEqual(t, len(coldRegions), writeCount*valueBytes/smallRegionBytes)
+		for _, report := range coldRegions {
+			require.GreaterOrEqual(t, report.ByteCount, uint64(smallRegionBytes))
+		}
+	})
+}
+
+func TestOverwrittenVersionsAreNotColdRows(t *testing.T) {
+	runCluster(t, 3, loadTuning, func(c *testCluster) {
+		for range 6 {
+			c.writeColdRows("a", smallRegionBytes/2)
+		}
+		c.writeStreams(600, 1, newAscendingStream("m"))
+		require.Equal(t, 1, c.countDataRegions())
+	})
+}
+
+func TestSequentialStreamsSpreadOverNodes(t *testing.T) {
+	const writeCount = 1000
+	streams := []keyStream{newAscendingStream("a"), newAscendingStream("b"), newAscendingStream("c"), newAscendingStream("d"), func(int) string { return "e" }}
+	runCluster(t, len(streams), loadTuning, func(c *testCluster) {
+		c.split(30)
+		c.writeStreams(writeCount, 1, streams...)
+		leaderIDs := map[uint64]bool{}
+		for _, getKey := range streams {
+			leaderIDs[c.findRegion(getKey(writeCount)).LeaderStoreId] = true
+		}
+		require.Equal(t, 30+len(streams), c.countDataRegions())
+		require.Len(t, leaderIDs, len(streams))
+	})
+}
+
+func TestUnequalStreamsSplit(t *testing.T) {
+	const writeCount = 600
+	runCluster(t, 3, loadTuning, func(c *testCluster) {
+		getKey := newAscendingStream("a")
+		c.writeStreams(writeCount, 1, getKey, func(index int) string { return getKey(index) + "+" }, newAscendingStream("b"))
+		require.NotEqual(t, c.findRegion("az").Region.Id, c.findRegion("bz").Region.Id)
+	})
+}
+
+// The consumer of a queue follows its producer into each new region, which a key then divides again.
+func TestSplitsByLoadStopAtMaxSmallReplicaCount(t *testing.T) {
+	const consumerLag = 200
+	tuning := loadTuning
+	tuning.MaxSmallReplicaCount = 4
+	runCluster(t, 3, tuning, func(c *testCluster) {
+		getKey := newAscendingStream("q")
+		c.writeStreams(1500, 1, getKey, func(index int) string { return getKey(index + consumerLag) })
+		require.Len(t, c.getStatus().Regions, tuning.MaxSmallReplicaCount)
+	})
+}
