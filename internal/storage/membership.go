@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 const (
 	// operationTimeout abandons an operation that has made no progress. A snapshot in flight is progress.
 	operationTimeout = 10 * time.Second
+	// deadLearnerTimeout replaces it while a learner's store is down. Repair waits for the operation to end.
+	deadLearnerTimeout = 2 * time.Second
 	// pinDuration is how long placement leaves a manually moved region alone.
 	pinDuration = 10 * time.Minute
 	// maxPromotionLag is how many entries a learner may be behind when it becomes a voter.
@@ -21,18 +24,23 @@ const (
 	maxVoterCount   = 7
 	// Each change of membership stalls the region's frontier for a catch-up, and a new replica has no
 	// history from before its snapshot. If it led at once, every server would have to reset the region. So a
-	// region with a commit within recentCommitAge keeps its leader for handoverDelay.
+	// region with a commit within recentCommitAge keeps its leader for handoverDelay. A leader that leaves the
+	// region waits before it promotes the learners.
 	handoverDelay   = 500 * time.Millisecond
 	recentCommitAge = 2 * time.Second
 )
 
 // operation is the membership that a region is moving to. Each step changes one replica, and a new
 // voter is a learner until it has caught up, so the region never needs a replica that cannot answer.
+//
+// Between a promotion and the following removal, half of the voters may share a zone, so no step waits there.
 type operation struct {
 	*wire.Operation
-	deadline time.Duration
+	progressTime time.Duration
 	// proposedGeneration is that of the descriptor proposed last.
 	proposedGeneration uint64
+	// readyTime is when a learner could first be promoted, or 0.
+	readyTime time.Duration
 }
 
 func (n *Node) receiveOperation(to requester, request *wire.Operation) {
@@ -51,7 +59,7 @@ func (n *Node) receiveOperation(to requester, request *wire.Operation) {
 	case request.Generation != 0 && request.Generation != r.getRegion().GetGeneration():
 		n.replyFailure(to, wire.NewFailure(wire.Failure_WRONG_REGION, "region %d no longer has generation %d", r.regionID, request.Generation))
 	default:
-		r.operation = &operation{Operation: request, deadline: n.now + operationTimeout}
+		r.operation = &operation{Operation: request, progressTime: n.now}
 		if request.IsManual {
 			r.pinnedUntil = n.now + pinDuration
 		}
@@ -67,13 +75,18 @@ func (l *leader) advanceOperation() {
 	if op == nil {
 		return
 	}
-	if l.node.now > op.deadline {
+	timeout := operationTimeout
+	if l.findMemberFunc(func(m member) bool { return m.IsLearner && !m.isLive() }) != nil {
+		timeout = deadLearnerTimeout
+	}
+	if l.node.now-op.progressTime > timeout {
 		l.endOperation()
 		return
 	}
 	if op.proposedGeneration > l.state.Region.Generation || l.split != nil || l.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
+	isStaying := slices.Contains(op.VoterStoreIds, l.node.getStoreID())
 	isTarget := func(m *member) bool { return slices.Contains(op.VoterStoreIds, m.StoreId) }
 	if m := l.findMemberFunc(func(m member) bool { return m.IsLearner && !isTarget(&m) }); m != nil {
 		l.proposeMembership(raftpb.ConfChangeRemoveNode, m.Replica)
@@ -86,24 +99,27 @@ func (l *leader) advanceOperation() {
 		}
 	}
 	if l.findMemberFunc(func(m member) bool { return m.IsLearner }) != nil {
-		l.promoteLearner()
+		l.promoteLearner(isStaying)
 		return
 	}
 	if m := l.findRemovableVoter(isTarget); m != nil {
 		l.proposeMembership(raftpb.ConfChangeRemoveNode, m.Replica)
 		return
 	}
-	self := l.findMember(nil)
-	if isTarget(self) && (op.LeaderStoreId == 0 || op.LeaderStoreId == self.StoreId) {
+	nextLeader := l.findMemberFunc(func(m member) bool { return m.StoreId == op.LeaderStoreId && m.peer != nil && m.isLive() })
+	if isStaying && nextLeader == nil {
 		if len(l.members) == len(op.VoterStoreIds) {
 			l.endOperation()
 		}
 		return
 	}
-	if l.node.now < l.membershipTime+handoverDelay && l.state.Applied.MaxCommitTimestamp > l.node.getTimestampBefore(recentCommitAge) {
+	if isStaying && l.mustDelayHandover(l.membershipTime) {
 		return
 	}
-	successor := l.transferLeadership(func(m *member) bool { return m.StoreId == op.LeaderStoreId || op.LeaderStoreId == 0 && isTarget(m) })
+	successor := l.transferLeadership(func(m *member) bool { return m == nextLeader })
+	if successor == nil && !isStaying {
+		successor = l.transferLeadership(isTarget)
+	}
 	if successor != nil {
 		handover := &wire.Operation{RegionId: l.regionID, VoterStoreIds: op.VoterStoreIds, LeaderStoreId: op.LeaderStoreId, IsManual: op.IsManual}
 		l.node.send(successor.peer.Address, &wire.Message{Body: &wire.Message_Operation{Operation: handover}})
@@ -111,15 +127,29 @@ func (l *leader) advanceOperation() {
 	}
 }
 
-func (l *leader) promoteLearner() {
+func (l *leader) mustDelayHandover(changeTime time.Duration) bool {
+	return l.node.now < changeTime+handoverDelay && l.state.Applied.MaxCommitTimestamp > l.node.getTimestampBefore(recentCommitAge)
+}
+
+// promoteLearner promotes a learner that has caught up. Before the first voter that the region does not
+// need, it waits until all remaining steps can follow at once.
+func (l *leader) promoteLearner(isLeaderStaying bool) {
 	var ready *wire.Replica
+	op, areAllReady := l.operation, true
 	l.visitFollowers(func(m *member, progress *tracker.Progress) {
-		if m.IsLearner && m.isLive() && progress.State == tracker.StateReplicate && progress.Match > 0 &&
-			progress.Match+maxPromotionLag >= l.getAppliedIndex() {
+		switch {
+		case !m.IsLearner:
+		case m.isLive() && progress.State == tracker.StateReplicate && progress.Match > 0 && progress.Match+maxPromotionLag >= l.getAppliedIndex():
 			ready = &wire.Replica{Id: m.Id, StoreId: m.StoreId}
+		default:
+			areAllReady = false
 		}
 	})
-	if ready != nil {
+	if ready == nil || !areAllReady && l.countLiveVoters() == len(op.VoterStoreIds) {
+		return
+	}
+	op.readyTime = cmp.Or(op.readyTime, l.node.now)
+	if isLeaderStaying || !l.mustDelayHandover(op.readyTime) {
 		l.proposeMembership(raftpb.ConfChangeAddNode, ready)
 	}
 }
@@ -146,7 +176,7 @@ func (l *leader) proposeMembership(changeType raftpb.ConfChangeType, changed *wi
 		err = l.raft.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: new(changed.Id), Context: context})
 	}
 	if err == nil {
-		l.operation.proposedGeneration, l.operation.deadline = next.Generation, l.node.now+operationTimeout
+		l.operation.proposedGeneration, l.operation.progressTime = next.Generation, l.node.now
 		l.markChanged()
 	}
 }

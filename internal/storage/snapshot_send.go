@@ -68,7 +68,7 @@ func (n *Node) tickSnapshots() {
 			// At a low rate, the recipient would abandon a transfer that waits for its turn.
 			n.startChunk(s, s.newEmptyChunk())
 		case r.operation != nil:
-			r.operation.deadline = n.now + operationTimeout
+			r.operation.progressTime = n.now
 		}
 	}
 	n.advanceSnapshots()

@@ -1,0 +1,124 @@
+package storage_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/wire"
+)
+
+// observeMemberships passes each descriptor that a region's leaders propose to onProposed, once.
+func (c *testCluster) observeMemberships(regionID uint64, onProposed func(*wire.Region)) {
+	var generation uint64
+	observeEntry := func(entry *wire.LogEntry) {
+		if raftpb.EntryType(entry.Type) != raftpb.EntryConfChange {
+			return
+		}
+		change, descriptor := &raftpb.ConfChange{}, &wire.Region{}
+		require.NoError(c.t, proto.Unmarshal(entry.Data, change))
+		require.NoError(c.t, descriptor.UnmarshalVT(change.Context))
+		if descriptor.Id == regionID && descriptor.Generation > generation {
+			generation = descriptor.Generation
+			onProposed(descriptor)
+		}
+	}
+	c.network.AddRule(func(packet network.Packet) network.Verdict {
+		for _, message := range packet.Envelope.Messages {
+			for _, raftMessage := range message.GetPeerBatch().GetRaftMessages() {
+				for _, entry := range raftMessage.Entries {
+					observeEntry(entry)
+				}
+			}
+		}
+		return network.Verdict{}
+	})
+}
+
+func (c *testCluster) getStoreIDs(nodeIndexes ...int) (storeIDs []uint64) {
+	for _, nodeIndex := range nodeIndexes {
+		storeIDs = append(storeIDs, c.getStoreID(nodeIndex))
+	}
+	return storeIDs
+}
+
+// moveRegion gives a region voters on the nodes, the first of which leads it.
+func (c *testCluster) moveRegion(regionID uint64, nodeIndexes ...int) {
+	storeIDs := c.getStoreIDs(nodeIndexes...)
+	require.NoError(c.t, c.client.MoveRegion(regionID, storeIDs, storeIDs[0], 3*timeout))
+}
+
+// Two of four voters share a zone, so the region cannot lose that zone while it has four.
+func TestMoveHasFourVotersOnlyBriefly(t *testing.T) {
+	for name, nodeIndexes := range map[string][]int{
+		"follower":                       {0, 1, 3},
+		"leader, to an old voter":        {1, 2, 3},
+		"leader, to the new voter":       {3, 1, 2},
+		"two followers, one copied late": {0, 3, 5},
+		"all voters, one copied late":    {3, 4, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
+				c.split(1)
+				host.Sleep(c.host, 10*time.Second)
+				regionID := c.findRegion("z").Region.Id
+				c.moveRegion(regionID, 0, 1, 2)
+				host.Sleep(c.host, 10*time.Second)
+				c.write("v", "z")
+
+				lateCopyTime := c.host.Now() + time.Second
+				hasChunks := func(message *wire.Message) bool { return len(message.GetPeerBatch().GetSnapshotChunks()) > 0 }
+				c.network.AddRule(func(packet network.Packet) network.Verdict {
+					return network.Verdict{IsDropped: packet.To == "node5" && c.host.Now() < lateCopyTime && slices.ContainsFunc(packet.Envelope.Messages, hasChunks)}
+				})
+				var fourVoterDuration, changeTime time.Duration
+				voterCount := 3
+				c.observeMemberships(regionID, func(descriptor *wire.Region) {
+					if voterCount == 4 {
+						fourVoterDuration += c.host.Now() - changeTime
+					}
+					voterCount, changeTime = len(slices.DeleteFunc(descriptor.Replicas, (*wire.Replica).GetIsLearner)), c.host.Now()
+				})
+				c.moveRegion(regionID, nodeIndexes...)
+				t.Log("four voters for", fourVoterDuration)
+				require.Positive(t, fourVoterDuration)
+				require.Less(t, fourVoterDuration, 100*time.Millisecond)
+			})
+		})
+	}
+}
+
+// Placement gives a store work until it has been silent for 2 s, and repairs no region that has an operation.
+func TestOperationDoesNotWaitForADeadStore(t *testing.T) {
+	for name, nodeIndexes := range map[string][]int{"next leader": {2, 1, 0}, "learner": {3, 1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
+				regionID := c.findRegion("z").Region.Id
+				c.moveRegion(regionID, 0, 1, 2)
+				c.nodes[nodeIndexes[0]].Kill()
+				storeIDs := c.getStoreIDs(nodeIndexes...)
+				require.Error(t, c.client.MoveRegion(regionID, storeIDs, storeIDs[0], 500*time.Millisecond))
+				host.Sleep(c.host, 3*time.Second)
+				require.False(t, c.findRegion("z").IsChanging)
+			})
+		})
+	}
+}
+
+func TestLeavingLeaderHandsOverDespiteADeadSuccessor(t *testing.T) {
+	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
+		regionID := c.findRegion("z").Region.Id
+		c.moveRegion(regionID, 0, 1, 2)
+		c.nodes[2].Kill()
+		storeIDs := c.getStoreIDs(2, 1, 3)
+		require.Error(t, c.client.MoveRegion(regionID, storeIDs, storeIDs[0], 2*time.Second))
+		require.Nil(t, c.findRegion("z").Region.FindReplica(c.getStoreID(0)))
+	})
+}
