@@ -103,6 +103,7 @@ func TestOperationDoesNotWaitForADeadStore(t *testing.T) {
 				regionID := c.findRegion("z").Region.Id
 				c.moveRegion(regionID, 0, 1, 2)
 				c.nodes[nodeIndexes[0]].Kill()
+				host.Sleep(c.host, time.Second)
 				storeIDs := c.getStoreIDs(nodeIndexes...)
 				require.Error(t, c.client.MoveRegion(regionID, storeIDs, storeIDs[0], 500*time.Millisecond))
 				host.Sleep(c.host, 3*time.Second)
