@@ -99,6 +99,7 @@ func (c *testCluster) writeWithHome(home uint64, value string, keys ...string) u
 	transaction.Request.Home = home
 	result, err := c.client.Commit(transaction, timeout)
 	if errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrOutcomeUnknown) { // leadership moved
+		host.Sleep(c.host, 50*time.Millisecond) // until the client knows the new leader
 		result, err = c.client.Commit(transaction, timeout)
 	}
 	require.NoError(c.t, err)
