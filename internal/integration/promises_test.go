@@ -136,6 +136,7 @@ func (l *listLoad) getRecords() []record {
 func (l *listLoad) waitForClients(description string, lastRecords map[string]record, minCount int, isDone func(record) bool) {
 	l.t.Helper()
 	var pending map[string]record
+	slowWaitTicks := time.Tick(2 * time.Second)
 	defer func() {
 		for _, r := range pending {
 			l.t.Logf("last record of a pending client: %+v", r)
@@ -147,6 +148,11 @@ func (l *listLoad) waitForClients(description string, lastRecords map[string]rec
 		defer l.mutex.Unlock()
 		pending = maps.Clone(lastRecords)
 		maps.DeleteFunc(pending, func(_ string, r record) bool { return isDone(r) })
+		select {
+		case <-slowWaitTicks:
+			l.t.Logf("still waiting for %v", slices.Sorted(maps.Keys(pending)))
+		default:
+		}
 		return len(lastRecords) >= minCount && len(pending) == 0
 	})
 }
