@@ -6,7 +6,7 @@ import (
 	engine "modernc.org/libquickjs"
 )
 
-// The engine is C translated to Go, in which a call or a new property costs about 100 ns. This file
+// The engine is C translated to Go, in which object literals and callbacks are slow. This file
 // interprets the instructions that queries mostly consist of, on the engine's own frames, with the
 // same reference counts. At any other instruction or operand, and at an exception, it exits, and the
 // engine continues that frame until it returns or awaits.
@@ -56,6 +56,9 @@ instructions:
 			pc, sp = pc+5, pushValue(sp, newInteger(int32(readOperand[int32](pc))))
 		case engine.EOP_push_const8:
 			pc, sp = pc+2, pushValue(sp, getSlot(function.getCode().Fcpool, readOperand[uint8](pc)).retain())
+		case engine.EOP_push_empty_string:
+			text, _ := vm.getAtomString(engine.EJS_ATOM_empty_string)
+			pc, sp = pc+1, pushValue(sp, newReference(engine.EJS_TAG_STRING, text).retain())
 		case engine.EOP_push_atom_value:
 			name := Atom(readOperand[uint32](pc))
 			if name&atomIntegerBit != 0 {
@@ -115,10 +118,13 @@ instructions:
 		case engine.EOP_put_loc8:
 			vm.assignSlot(getSlot(frame.Fvar_buf, readOperand[uint8](pc)), *getSlot(sp, -1))
 			pc, sp = pc+2, sp-slotBytes
-		case engine.EOP_put_loc_check:
+		case engine.EOP_put_loc_check, engine.EOP_set_loc_check:
 			variable := getSlot(frame.Fvar_buf, readOperand[uint16](pc))
 			if variable.tag == engine.EJS_TAG_UNINITIALIZED {
 				break instructions
+			}
+			if opcode == engine.EOP_set_loc_check {
+				sp = pushValue(sp, getSlot(sp, -1).retain())
 			}
 			vm.assignSlot(variable, *getSlot(sp, -1))
 			pc, sp = pc+3, sp-slotBytes
@@ -202,6 +208,32 @@ instructions:
 				break instructions
 			}
 			pc, sp = pc+1, pushValue(sp-2*slotBytes, applyOperator(opcode, left.GetNumber(), right.GetNumber()))
+		case engine.EOP_inc, engine.EOP_post_inc:
+			operand := *getSlot(sp, -1)
+			if operand.Kind() != KindNumber {
+				break instructions
+			}
+			if opcode == engine.EOP_inc {
+				sp -= slotBytes
+			}
+			pc, sp = pc+1, pushValue(sp, NewNumber(operand.GetNumber()+1))
+
+		// Iteration. The operand stack holds the iterator, its next method and a marker for exceptions.
+		case engine.EOP_for_of_start:
+			pc++
+			if frame.Fcur_pc = pc; startIteration(vm.tls, vm.context, sp, 0) != 0 {
+				state.Fthrow_flag = 1
+				break instructions
+			}
+			sp = pushValue(sp+slotBytes, Value{tag: engine.EJS_TAG_CATCH_OFFSET})
+		case engine.EOP_for_of_next:
+			iteratorIndex := -3 - readOperand[uint8](pc)
+			pc += 2
+			if frame.Fcur_pc = pc; advanceIteration(vm.tls, vm.context, sp, int32(iteratorIndex)) != 0 {
+				state.Fthrow_flag = 1
+				break instructions
+			}
+			sp += 2 * slotBytes // the element, and whether the iterator is done
 
 		// Jumps. An offset is relative to its own address.
 		case engine.EOP_goto8:

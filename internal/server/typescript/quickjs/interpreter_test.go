@@ -117,6 +117,10 @@ var programTemplates = []string{
 	`(() => { try { return (() => ($))() } catch (error) { return log(error) } finally { log($) } })()`,
 	`($) ? ($) : [` + strings.Repeat(`0.5, `, 100) + `]`, // long jumps
 	`(async () => { delete Array[Symbol.species]; Function.prototype[Symbol.species] = Object; await 0; return [$].map((a) => a) })()`,
+	`(() => { let a = $, b = $; return [a++, ++b, a, b, a = $] })()`, `(([a, , b]) => [a, b])($)`,
+	`(() => { const list = []; for (const a of ($)) list.push({ a, b: $ }); return list })()`,
+	`(async () => { for (const a of [$, $]) if (await a) return [a, $] })()`, `((row) => ([row.a, row.b] = $, row))({})`,
+	`(() => { for (const a of (function* () { try { yield 1; yield $ } finally { log(2) } })()) log([a, $]) })()`,
 	`((a) => { if (a) throw new Error("thrown"); throw $ })($)`, `[...(function* () { yield $ })()]`,
 	`(async (a) => ({ a, b: await ($), c: [$, await a] }))($, $)`, `(async (a) => [() => a, await ($)][0]())($)`,
 	`(async () => { try { return await (async () => ($))() } catch (error) { return [error, await ($)] } })()`,

@@ -85,6 +85,12 @@ func createClosure(tls *libc.TLS, context uintptr, code engine.TJSValue, capture
 //go:linkname closeVariableReferences modernc.org/libquickjs._close_var_refs
 func closeVariableReferences(tls *libc.TLS, runtime, code, frame uintptr)
 
+//go:linkname startIteration modernc.org/libquickjs._js_for_of_start
+func startIteration(tls *libc.TLS, context, stackEnd uintptr, isAsync int32) int32
+
+//go:linkname advanceIteration modernc.org/libquickjs._js_for_of_next
+func advanceIteration(tls *libc.TLS, context, stackEnd uintptr, iteratorIndex int32) int32
+
 //go:linkname findElementInEngine modernc.org/libquickjs._JS_TryGetPropertyInt64
 func findElementInEngine(tls *libc.TLS, context uintptr, object engine.TJSValue, index int64, result uintptr) int32
 
