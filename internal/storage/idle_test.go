@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
@@ -149,4 +150,31 @@ func TestProgressRoundsSlowDownWithTheFollowerCount(t *testing.T) {
 		host.Sleep(c.host, 2*time.Second)
 		require.InDelta(t, 65, countFrames(), 5)
 	})
+}
+
+func TestIdleFollowersDetectAFailureInTime(t *testing.T) {
+	for phase := range 4 {
+		runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+			c.split(60)
+			host.Sleep(c.host, 10*time.Second+time.Duration(phase)*30*time.Millisecond)
+			var lastSendTime, voteTime time.Duration
+			c.network.AddRule(func(packet network.Packet) network.Verdict {
+				for _, message := range packet.Envelope.Messages {
+					if packet.From == "node1" && message.GetPeerBatch() != nil {
+						lastSendTime = c.host.Now()
+					}
+					if voteTime == 0 && slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(message *wire.RaftMessage) bool {
+						return raftpb.MessageType(message.Type) == raftpb.MsgPreVote
+					}) {
+						voteTime = c.host.Now()
+					}
+				}
+				return network.Verdict{}
+			})
+			host.Sleep(c.host, time.Second)
+			c.nodes[1].Kill()
+			host.Sleep(c.host, time.Second)
+			require.InDelta(t, 400, (voteTime - lastSendTime).Milliseconds(), 26)
+		})
+	}
 }

@@ -54,6 +54,8 @@ type Node struct {
 	oracle    *oracle.Client
 	publisher *feed.Publisher
 
+	deferredTickCount int // from nextTick on
+
 	outbox   outbox
 	calls    callTable
 	peers    peerTable
@@ -175,6 +177,7 @@ func (n *Node) runLoop() (err error) {
 		if isStopping {
 			return nil
 		}
+		n.runDeferredTicks()
 		for _, e := range events {
 			if e.complete != nil {
 				e.complete()
@@ -191,7 +194,7 @@ func (n *Node) runLoop() (err error) {
 		}
 		n.flush()
 		n.pauseAfterTurn()
-		n.wakeLoop.Wait(min(n.nextTick, n.getRoundDeadline(), n.getBatchDeadline(), n.system.getProbeDeadline()) - n.host.Now())
+		n.wakeLoop.Wait(min(n.deferTicks(), n.getRoundDeadline(), n.getBatchDeadline(), n.system.getProbeDeadline()) - n.host.Now())
 	}
 }
 

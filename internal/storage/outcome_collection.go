@@ -72,6 +72,9 @@ func (l *leader) dropResolvedOutcomes() {
 }
 
 func (n *Node) tickOutcomeChecks() {
+	if n.deferredTickCount > 0 {
+		return // deferred ticks share one turn
+	}
 	checkCount := min(len(n.outcomeChecks), max(minOutcomeChecksPerTick, len(n.outcomeChecks)/outcomeCheckDivisor))
 	for _, check := range n.outcomeChecks[:checkCount] {
 		if check.leader.maintenance.outcomes.waitingCount--; check.leader.isCurrent() {

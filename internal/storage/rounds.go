@@ -77,12 +77,16 @@ func (n *Node) getRoundDeadline() time.Duration {
 	return host.Forever
 }
 
-func (n *Node) tickRounds() {
-	r, tickLimit := &n.rounds, countTicks(idleRoundInterval)
+func (r *rounds) getIdleTickLimit() int {
 	if r.hasJoined {
-		tickLimit += countTicks(idleRoundMargin)
+		return countTicks(idleRoundInterval + idleRoundMargin)
 	}
-	if r.idleTickCount++; r.idleTickCount < tickLimit {
+	return countTicks(idleRoundInterval)
+}
+
+func (n *Node) tickRounds() {
+	r := &n.rounds
+	if r.idleTickCount++; r.idleTickCount < r.getIdleTickLimit() {
 		return
 	}
 	r.idleTickCount, r.hasJoined = 0, false

@@ -72,6 +72,9 @@ func New(identity *Identity, storeID uint64) *Peer {
 // IsLive reports whether messages recently passed in both directions.
 func (p *Peer) IsLive() bool { return p.unheardTicks < downTicks }
 
+// IsLate reports whether the peer is live, but has been unheard for the period of heartbeats.
+func (p *Peer) IsLate() bool { return p.IsLive() && p.unheardTicks >= HeartbeatTicks }
+
 // IsSuspect reports whether the peer is down or about to be declared so.
 func (p *Peer) IsSuspect() bool { return p.unheardTicks >= suspectTicks }
 
