@@ -139,3 +139,46 @@ Not fixed, from reading, and without a test:
 - Entries are announced one by one, from 4 MiB. Many smaller ones in one turn can still silence a store for its timeout.
 - After one wrong assumption the second run assumes nothing. Keys that the first run did not reach, or that are random,
   cost a round trip each again.
+
+## Third review
+
+A third model that wrote none of the code read the changes after 6f0807c: the feed's window and resends, the interval
+index's links and infixes, idle rounds and delta reports, the paced collection of outcomes, the resume queue, the clients'
+reuse of probes, splits by load, and the TypeScript runtime's rows and results. It found no lost write and no wrong value.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| Every subscription of a healthy server became stale after 1.75 s. | Two changes that were each right merged into a wrong one. One skipped the oracle probe while frames advanced the stamp, and the other reported staleness when no probe had been answered. The scheduler's test of it expected staleness, and none had a steady feed without it. | The server always probes, four times a second. `TestSteadyFeedCausesNoStaleness` |
+| A pass of outcome collection took quadratic time in the loop of every replica. | A pass had become one log entry per 512 commits, and applying each still scanned all outcomes of the region. | Commits are deleted by id, and only an entry that raises the floor scans for aborts. |
+
+The time to apply one pass, which drops a third of the outcomes and recurs every 10 s, on the memory engine (three runs
+before the fix and then three after it, on a busy machine):
+
+| Outcomes in the region | Equivalent multi-region commits/s | Before | After |
+|---|---|---|---|
+| 75,000 | 2,500 | 0.26 to 0.54 s | 0.01 to 0.05 s |
+| 300,000 | 10,000 | 5.4 to 6.5 s | 0.08 to 0.15 s |
+| 600,000 | 20,000 | 20 to 30 s | 0.18 to 0.26 s |
+
+| Suspicion | Why it holds | Check |
+|---|---|---|
+| An infix hides a match. The index's property test cannot show it, since its keys have at most 4 bytes, and the large test has one seed | A key with other bytes than the infix gets the least or greatest rest of a head, so heads stay ordered | A temporary test compared 171 random key layouts with a linear scan: up to 10,500 ranges, runs of 0 and 0xff, truncated keys and rare deviations inside the infix. The package's tests also passed with 17 new seeds |
+| A stream hangs or loses a commit. Each side's tests use a model of the other | A probe reveals a lost window, and an initial frame replaces discarded ones | A temporary test connected the real publisher and follower under loss, reordering, duplicates and restarts of both. In 12,000 runs no frontier passed an undelivered commit, and each was current 3 s after the faults |
+| A reset without commits hides one above the frontier | The cache holds the span until it has a stamp requested after the reset | by reading |
+| A delta report is applied to the wrong base | Report ids start at random in each boot, and a report that is not acknowledged is followed by a full one | by reading |
+
+Not fixed, from reading, and without a test:
+
+- A node ignores a request for frames that the follower has acknowledged. A follower that falls back to an old duplicate of
+  its initial frame, after a restart of its own whose request was lost, would keep asking for them. The 12,000 runs did not
+  produce this.
+- Missing frames are resent 16 per round trip. A lost second of 250 frames takes 16 round trips, which suits one metro area
+  only.
+
+No existing fault test's limit, timing, workload or seed was eased. These changed:
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 5b6a125 | `TestDelayedFramesCauseFewRestarts` provokes its restarts by a new boot instead of a gap | Same limit. A gap now causes a resend, which has its own test. |
+| 2696b52 | `TestIdleTrafficOfTheSystemLeaderIsConstant` allows 100 timestamp requests in 5 s instead of 5 | Looser, but it injects no fault. Without joined rounds its 15 other nodes would send about 750. |
+| 0afcdcc | The TypeScript test of a silent socket expects the probe to become the connection | As strict. |
