@@ -51,7 +51,7 @@ create seven function objects per element, most with `name` and `length` propert
   with the engine's on random programs, thenables and proxies included. Nothing is freed on this path, so the engine takes
   over once a run has allocated 32 MiB.
 
-The cost is a dependence on unexported functions and several struct layouts, all listed in `quickjs/layout.go`.
+The cost is a dependence on ten unexported functions and several struct layouts, all listed in `quickjs/layout.go`.
 
 ## Rows: eager, not lazy
 
@@ -86,6 +86,11 @@ properties is 13%, building rows 12%, the range cache 12%, restoring 9% and the 
 
 ## An interpreter in front of the engine's
 
+This design was built (`5363302`, `363068f`) and then removed. By itself it saved a third of a re-run. But it was 700 lines of unsafe code
+that repeated the engine's instructions, frames and reference counting. Every release of the engine could have made it return wrong
+results silently, and it replaced a maintained library with our own copy of its logic. The other changes of the first table stayed, and
+save about 20 us of 165. The later tables, and the floor, include the interpreter.
+
 200,000 different results took 2.3 s on 32 cores, and functions were 78-80% of a server's CPU during such a herd. The profile
 of `personalBoard` looked flat by function, but not by cause. Of run time, defining properties was about 20%, and the engine's
 interpreter loop with the `alloca`, `defer` and stack slot of each call about 25%.
@@ -103,7 +108,7 @@ same time on each of three cores. The figures are us per run on each core; shari
 | `personalBoard`, each row with those above | Core 1 | Core 2 | Core 3 | |
 |---|---|---|---|---|
 | Before | 163 | 154 | 178 | |
-| The interpreter | 113 | 98 | 111 | Kept |
+| The interpreter | 113 | 98 | 111 | Removed |
 | Rows decoded straight into objects, with no second check for ASCII | 106 | 93 | 108 | Kept |
 | Block headers written field by field | 110 | 92 | 106 | Dropped |
 | JSON names encoded once per shape, and strings checked once | 98 | 90 | 100 | Kept |

@@ -72,7 +72,7 @@ func callAsyncFunction(tls *libc.TLS, context uintptr, function, this engine.TJS
 		return callAsyncFunctionInEngine(tls, context, function, this, argumentCount, arguments, flags)
 	}
 	promise := vm.NewPromise()
-	state := vm.newAsyncFrame(fromEngine(function), fromEngine(this), getSlice[Value](arguments, int(argumentCount)))
+	state := createAsyncFrame(tls, context, function, this, argumentCount, arguments)
 	vm.stepFunction(vm.addContinuation(continuation{promise: promise, state: state}))
 	return promise.retain().toEngine()
 }
@@ -80,7 +80,7 @@ func callAsyncFunction(tls *libc.TLS, context uintptr, function, this engine.TJS
 // stepFunction runs an async function until its next await or its end.
 func (vm *VM) stepFunction(index int32) {
 	promise, address := vm.continuations[index].promise, vm.continuations[index].state
-	result := vm.runAsyncFrame(address)
+	result := fromEngine(resumeAsyncFrame(vm.tls, vm.context, address))
 	state := at[engine.TJSAsyncFunctionState](address)
 	switch {
 	case result.tag == engine.EJS_TAG_EXCEPTION:

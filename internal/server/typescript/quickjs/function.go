@@ -47,7 +47,7 @@ func (v Value) Retain() Value { return v.retain() }
 func (vm *VM) Call(function Value, arguments ...Value) (Value, error) {
 	address := vm.pushValues(arguments)
 	defer vm.popValues(arguments)
-	return vm.check(vm.callFunction(function, Undefined, len(arguments), address).toEngine())
+	return vm.check(engine.XJS_Call(vm.tls, vm.context, function.toEngine(), Undefined.toEngine(), int32(len(arguments)), address))
 }
 
 // Bytecode is a compiled module. It is valid only in the process that compiled it.

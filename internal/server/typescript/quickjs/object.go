@@ -9,9 +9,22 @@ import (
 // Atom is an interned property name.
 type Atom uint32
 
+// Shape is an ordered set of property names, from which NewObject builds objects without lookups.
+type Shape struct{ address uintptr }
+
 // NewAtom interns a property name.
 func (vm *VM) NewAtom(name string) Atom {
 	return Atom(engine.XJS_NewAtomLen(vm.tls, vm.context, vm.newCString(name), engine.Tsize_t(len(name))))
+}
+
+// NewShape returns the shape of plain objects with these distinct properties.
+func (vm *VM) NewShape(names []Atom) Shape {
+	template := engine.XJS_NewObject(vm.tls, vm.context)
+	for _, name := range names {
+		engine.XJS_DefinePropertyValue(vm.tls, vm.context, template, uint32(name), Undefined.toEngine(), engine.MJS_PROP_C_W_E)
+	}
+	// The template keeps its reference, so the engine copies the shape before it changes an object.
+	return Shape{fromEngine(template).getShape()}
 }
 
 // NewObject returns a plain object with one value for each name of the shape.
@@ -21,6 +34,13 @@ func (vm *VM) NewObject(shape Shape, values []Value) Value {
 		properties[index] = values[index].retain()
 	}
 	return object
+}
+
+// NewArray returns an array of the elements.
+func (vm *VM) NewArray(elements []Value) Value {
+	address := vm.pushValues(elements)
+	defer vm.popValues(elements)
+	return fromEngine(createArray(vm.tls, vm.context, int32(len(elements)), address))
 }
 
 // pushValues copies values to the engine's stack, until popValues. That must be deferred, because a
@@ -36,6 +56,21 @@ func (vm *VM) popValues(values []Value) { vm.tls.Free((len(values) + 1) * valueB
 // GetProperty evaluates object[name].
 func (vm *VM) GetProperty(object Value, name Atom) (Value, error) {
 	return vm.check(engine.XJS_GetPropertyInternal(vm.tls, vm.context, object.toEngine(), uint32(name), object.toEngine(), 0))
+}
+
+// GetElements returns the elements of v, if it is an array without holes or accessors. The result
+// is valid only until JavaScript runs again.
+func (v Value) GetElements() ([]Value, bool) {
+	if !v.hasClass(engine.EJS_CLASS_ARRAY) {
+		return nil, false
+	}
+	return getElements(at[engine.TJSObject](v.getAddress()))
+}
+
+// getPlainElements is GetElements for an instance of Array itself, with no named property but length.
+func (vm *VM) getPlainElements(v Value) ([]Value, bool) {
+	elements, isDense := v.GetElements()
+	return elements, isDense && v.getShape() == at[engine.TJSContext](vm.context).Farray_shape
 }
 
 func (v Value) hasClass(class uint16) bool {
@@ -119,5 +154,5 @@ func (vm *VM) listNames(v Value) iter.Seq2[int, Value] {
 }
 
 func (v Value) getOwnProperty(index int) Value {
-	return *getSlot(at[engine.TJSObject](v.getAddress()).Fprop, index)
+	return *at[Value](at[engine.TJSObject](v.getAddress()).Fprop + uintptr(index*valueBytes))
 }

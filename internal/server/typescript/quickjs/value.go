@@ -22,9 +22,6 @@ var (
 	Null      = Value{tag: engine.EJS_TAG_NULL}
 )
 
-// exceptionMarker is the result of an engine call that has thrown.
-var exceptionMarker = Value{tag: engine.EJS_TAG_EXCEPTION}
-
 // Kind is the type of a Value.
 type Kind uint8
 
@@ -64,19 +61,12 @@ func (v Value) retain() Value {
 
 // release drops a reference.
 func (vm *VM) release(v Value) {
-	if v.dropReference() {
-		freeValue(vm.tls, vm.context, v.toEngine())
+	if v.tag < 0 {
+		count := getReferenceCount(v.getAddress())
+		if *count--; *count == 0 {
+			freeValue(vm.tls, vm.context, v.toEngine())
+		}
 	}
-}
-
-// dropReference reports whether it dropped the last reference, in which case the caller must free v.
-func (v Value) dropReference() bool {
-	if v.tag >= 0 {
-		return false
-	}
-	count := getReferenceCount(v.getAddress())
-	*count--
-	return *count == 0
 }
 
 // check turns the engine's exception marker into an *Exception.

@@ -57,11 +57,8 @@ type VM struct {
 	snapshot []byte
 	isBroken bool
 
-	interpreterLimitBytes int // of the arena; 0 until Snapshot, which so holds no unreclaimed garbage
-	promiseShape          uintptr
+	promiseShape uintptr
 	asyncState
-	shapeState
-	arrayState
 	hostFunctions []hostFunction
 	elements      []Value         // scratch for parseStrings
 	layouts       []*objectLayout // scratch for AppendPlainJSON, by depth
@@ -119,8 +116,6 @@ func New(limits Limits) (*VM, error) {
 		vm.context = engine.XJS_NewContext(vm.tls, vm.runtime)
 		engine.XJS_SetContextOpaque(vm.tls, vm.context, memory.getBase())
 		vm.promiseShape = fromEngine(engine.XJS_NewObjectClass(vm.tls, vm.context, engine.EJS_CLASS_PROMISE)).getShape()
-		vm.emptyShape = vm.allocateShape(minLiteralCapacity)
-		vm.findArrayBuiltins()
 		vm.installContinuations()
 		return nil
 	})
@@ -149,7 +144,6 @@ func (vm *VM) Snapshot() {
 	vm.grantFreeGrowth()
 	vm.snapshot = append([]byte(nil), vm.arena[:vm.arena.getHeader().usedBytes]...)
 	vm.continuationLimitBytes = len(vm.snapshot) + continuationHeapBytes
-	vm.interpreterLimitBytes = len(vm.snapshot) + interpreterHeapBytes
 }
 
 // Run restores the snapshot, if there is one, and calls body under the VM's limits. It returns
@@ -161,7 +155,6 @@ func (vm *VM) Run(body func() error) (err error) {
 	copy(vm.arena, vm.snapshot)
 	vm.rejections = vm.rejections[:0]
 	vm.reset()
-	clear(vm.transitions[:])
 	vm.pinner.Pin(vm) // the arena's header points to vm
 	wasPanicOnFault := debug.SetPanicOnFault(true)
 	vm.watchdog.start()

@@ -212,18 +212,6 @@ func TestDeepRecursionThrows(t *testing.T) {
 	}
 }
 
-func TestDeepRecursionInTheInterpreterThrows(t *testing.T) {
-	for _, definition := range []string{`() => dive() + 1`, `() => [1].map(dive)`, `async () => await dive()`, `function () { new dive() }`} {
-		vm, function := loadFunction(t, testLimits, `const dive = `+definition+`;
-			export default () => (async () => dive())().catch((error) => error.message)`)
-		message, err := callToString(vm, function, nil)
-		require.NoError(t, err)
-		assert.Equal(t, "stack overflow", message, definition)
-		assert.Zero(t, vm.tls.StackSlots())
-		vm.Close()
-	}
-}
-
 // Objects, strings and promises that Go lays out by hand must behave like the engine's own, also
 // when they grow, serve as keys and are visited by the cycle collector.
 func TestHostValuesAreOrdinary(t *testing.T) {
