@@ -149,7 +149,7 @@ One run each, on one 32-core machine:
 |---|---|---|
 | Scale 0.2, 3 storage nodes | Did not finish | 52 of 150 s of server CPU went to frontier lookups, which scanned every held region. They now use binary search |
 | Scale 0.2, 6 storage nodes, much stolen CPU | Did not finish | 32 of 80 s of server CPU went to reading and refusing requests. Retries are now paced more slowly |
-| Scale 0.15, GOMAXPROCS 5 for servers and 3 for storage | Claim p99 7 s, 5,200 storage reads a second | Feed resets blocked the receiver, which caused further resets. The first reset is unexplained |
+| Scale 0.15, GOMAXPROCS 5 for servers and 3 for storage | Claim p99 7 s, 5,200 storage reads a second | Feed resets blocked the receiver, which caused further resets. `first-result-timeout.md` has the likely cause of the first |
 
 None of these was repeated after its fix.
 

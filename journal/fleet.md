@@ -109,7 +109,7 @@ regions of that node, which was requested again while it waited in the same queu
 
 Silence now sends only a keepalive, since a lost frame shows as a gap anyway. Restarts after a gap back off, and a catch-up is not
 repeated while its node's replies keep arriving. **This is not a full cure.** In one of three later loads a slow server again
-refused mutations for over a minute, though with 266 restarts and a lag of 0.3 s when it was stopped. The feed has no flow control.
+refused mutations for over a minute, though with 266 restarts and a lag of 0.3 s when it was stopped. The feed had no flow control; `first-result-timeout.md` adds it.
 
 ## 7. Open: a killed server overloads the others
 
