@@ -116,7 +116,8 @@ The first grows with the number of regions and with slow commits, and so fits th
 
 The outage of 3.23 s missed its bound of 3 s, while the generator lagged by 0.9 s. The two runs without these fixes that alternated with the
 last row had outages of up to 4.46 s, and one had 199 late pushes, but their build had an unrelated defect that reran every query. So the
-effect on pushes was not isolated.
+effect on pushes was not isolated. A last run, at `15ddfdf` and also with `split-and-move` and `decommission`, missed no bound. Its disks
+took 10.4 and 3.3 s; the first was not traced.
 
 Balance also takes part of the rate during a repair: 41 moves beside 29 repairs in one trace. Deferring it was not tried.
 
