@@ -144,7 +144,8 @@ Not fixed, from reading, and without a test:
 
 A third model that wrote none of the code read the changes after 6f0807c: the feed's window and resends, the interval
 index's links and infixes, idle rounds and delta reports, the paced collection of outcomes, the resume queue, the clients'
-reuse of probes, splits by load, and the TypeScript runtime's rows and results. It found no lost write and no wrong value.
+reuse of probes, splits by load, moves and snapshots, deferred ticks, and the TypeScript runtime's rows and results. It found
+no lost write and no wrong value, and 610 simulation runs with new seeds passed.
 
 | Defect | Cause | Fix |
 |---|---|---|
@@ -175,10 +176,11 @@ Not fixed, from reading, and without a test:
 - Missing frames are resent 16 per round trip. A lost second of 250 frames takes 16 round trips, which suits one metro area
   only.
 
-No existing fault test's limit, timing, workload or seed was eased. These changed:
+No existing fault test's limit, workload or seed was eased, and one helper's timing changed. These tests changed:
 
 | Commit | Change | Verdict |
 |---|---|---|
 | 5b6a125 | `TestDelayedFramesCauseFewRestarts` provokes its restarts by a new boot instead of a gap | Same limit. A gap now causes a resend, which has its own test. |
 | 2696b52 | `TestIdleTrafficOfTheSystemLeaderIsConstant` allows 100 timestamp requests in 5 s instead of 5 | Looser, but it injects no fault. Without joined rounds its 15 other nodes would send about 750. |
 | 0afcdcc | The TypeScript test of a silent socket expects the probe to become the connection | As strict. |
+| 15ddfdf | The storage tests' `write` sleeps 50 ms before its only retry after a conflict or an unknown outcome | Acceptable. That retry is easier, but no promise requires an immediate one to succeed, and the sleep counts toward each test's time bound. |
