@@ -66,6 +66,8 @@ A fault's time includes progress during it, the restart, and progress after it.
 | `6f0807c` | 1 | 10 min | 162 | 20,297 (6,415) | 2,440 | 129,132 | 3.6 to 45.1 s |
 | `aae8e86` and the fix | 1 | 10 min | 261 | 24,779 (6,709) | 3,156 | 186,899 | 2.6 to 5.0 s |
 | `b097edd` | 2 | 7 min | 135 | 11,590 (4,359) | 1,275 | 74,201 | up to 4.8 s |
+| `4e041c0` | 3 | 6 min | 171 | 16,207 (4,110) | 2,087 | 127,471 | up to 4.6 s |
 
 In the second run, four kills of storage nodes within 45 s took 6 to 8 s. The cause is unknown, since waits were not logged yet. In the third,
 all 17 waits of over 2 s followed the fault of a server. Most were for the probe's scheduled mutation, and three for one TypeScript client.
+The short test passed 12 runs in a row at `93285b5`, in 24 to 32 s each.
