@@ -162,11 +162,85 @@ The two designs ran alternately at 10M intervals, three times each, with no wron
 
 The ranges cost 20 B more each than before. That is the price of the speed, and it leaves the memory goal further away.
 
-### Where it stands
+### Its misses
 
-docs/performance.md has the final runs at 100M. `overlapping` and `crossing` still miss 50,000 commits/s, at 29 to 31 us per commit
+At 100M, `overlapping` and `crossing` still missed 50,000 commits/s, at 29 to 31 us per commit
 in their usual runs. One run each of `mixed`, `long-keys`, `overlapping` and `crossing` was slower than the others with the same or
 better medians and, in three of them, a replacement p99 of 730 to 930 us instead of about 200; I suspect the host, but did not prove it.
 
 Not tried: matching the keys of several due commits together in the benchmark. A server does that with each feed update, so the
 benchmark, which matches one commit at a time, overlaps fewer cache misses than production.
+
+## Third design
+
+I had blamed the 85 us of a replacement on cache and TLB misses. That was half wrong: at the same churn rate a replacement also took
+82 us in an index of 10,000 intervals, which fits the L2 cache, and 85 us at 10M (both under `perf`). A profile was flat: descents,
+key comparisons and the parsing of records. So this round removed work rather than overlapping more of it.
+
+| Part | Choice | Why |
+|---|---|---|
+| Removal | The record of a range links to its leaf entry, and the entry holds the readers | No descent, unless the range bounds its leaf or the leaf is sparse. The second design rejected this as 4 B too many, but the readers were stored twice, and the link takes the place of one copy |
+| Leaves | A removal leaves a hole | Moving another entry would need a miss on that entry's record. A split now pays about 32 such misses, together |
+| Heads | Each node omits an infix: up to 7 bytes that its keys share after their first difference | In `overlapping`, a leaf's 4 bytes went to two digits, a terminator and a type tag, so a key tied with all 16 ranges of its id and read their records |
+| Splits | A leaf whose heads tie gets a new prefix and infix | The wide tree's two leaves kept the empty prefix of the first leaf, so each key was compared with about 25 of their records |
+| Prefetches | One assembly loop for a list of blocks | No call and no alignment-dependent branch between two page walks |
+
+### Steps
+
+Medians in us, with 6,667 replacements per second at every size, on 3 cores of a machine with a load average of about 100. The same
+binary varied by 15% between runs, so a difference below that is noise. Single runs unless a range is given; those at 100M ran under
+`perf`, except the one with 7.4 us.
+
+| Change | Shape and size | Match | Replacement |
+|---|---|---|---|
+| Links (both under `perf`) | `crossing`, 10M | 7.4 to 7.8 | 85 to 66 |
+| List prefetch, leaf scan into a bit mask, one pass over both bounds of a record (not measured apart) | `crossing`, 10M | 7.7 to 5.9 | 60 to 49 |
+| Infix | `overlapping`, 5M | 5.3-5.5 to 3.0-3.1 | 59-61 to 53-58 |
+| | `crossing`, 100M | 8.6 to 8.9 | 55 to 60 |
+| A descent that finds each group once | `overlapping`, 5M | | 39-55 to 49-53 |
+| An inlined varint decoder | `overlapping`, 5M | | 49-53 to 51-53 |
+| List prefetch of buckets, and of the next free block | `mixed`, 10M | | 34-40 to 32-35 |
+| A new infix when heads tie | `crossing`, 100M | 8.9 to 7.4 | 60 to 60 |
+| Certain matches skip the list of candidates; the wide tree is searched while the narrow tree's leaves load | `crossing`, 100M | 7.4 to 6.4 | 60 to 60 |
+
+- The shorter descent and the inlined decoder show no gain above the noise. Relative to the match time of the same run, each saves
+  about 2%. They stayed.
+- A leaf scan of 7 instructions per entry instead of 10 gained nothing (`crossing`, 5M, five runs each: 4.4-5.5 against 4.1-5.5 us),
+  so the scan probably waits for the leaf's lines. `PREFETCHT1` instead of `T0` gained nothing either, and raised p99 from 12-13 to 15 us.
+  Both were dropped.
+- `perf record` at 4,000 samples/s raised the match p99 from 16 to 46 us in this virtual machine, and took about a tenth of the thread.
+- A replacement p99 of 470 to 640 us appeared only when other work competed for the three cores. The slow runs of the second design
+  look the same, so they were probably preempted too.
+- The benchmark is unchanged. Its generator already ran on another thread. Its own code in the timed thread (reading the keys that the
+  other core wrote, summing the readers) takes 0.3 to 0.8 us of each commit's 20, and counts as busy time.
+- Memory is unchanged: after every read set had been replaced six times, `crossing` had 79.1 B (5M).
+
+### Results at 100M intervals
+
+One run of 10 s each, with seed 11, while the other cores were saturated (load average 98 to 300). Every shape held 50,000 commits/s,
+and every answer was checked and right.
+
+| Shape | Match p99, us | p99 with queueing, ms | Replacement p50, us | B per distinct | Thread busy |
+|---|---|---|---|---|---|
+| `dispatch` | 3.9 | 0.1 | 38 | 77.7 | 33% |
+| `unshared` | 2.9 | 2.3 | 36 | 45.4 | 35% |
+| `mixed` | 7.9 | 2.6 | 43 | 49.2 | 51% |
+| `prefixes` | 6.6 | 6.2 | 58 | 64.7 | 59% |
+| `long-keys` | 20.1 | 8.4 | 42 | 47.0 | 71% |
+| `overlapping` | 8.3 | 8.7 | 65 | 72.8 | 71% |
+| `crossing` | 14.4 | 8.1 | 64 | 76.8 | 82% |
+
+The queueing probably comes from first touches of huge pages, by the growing arenas and by the benchmark's list of answers: the kernel's
+clearing of pages is 1 to 2% of the thread's profile, and the longest match takes 10 ms. I did not prove that.
+
+The two designs then ran alternately, three times each, without the check, at a load average of 28 to 89:
+
+| Shape | Design | Commits/s | Thread busy | Match p50, us | Replacement p50, us |
+|---|---|---|---|---|---|
+| `crossing` | Second | 41,718; 42,644; 47,098 | 98% | 10.9, 10.3, 9.9 | 86, 85, 70 |
+| | Third | 50,000 | 67%, 62%, 70% | 5.4, 4.9, 5.6 | 52, 47, 52 |
+| `overlapping` | Second | 48,795; 50,000; 50,000 | 90%, 93%, 89% | 6.7, 7.0, 6.5 | 79, 80, 78 |
+| | Third | 50,000 | 47%, 53%, 52% | 2.8, 3.1, 3.0 | 46, 51, 50 |
+
+What is left of a replacement in `crossing`: a quarter is the descent of the insertions, and almost a third is the few updates that
+split a leaf or change its bounds, which go from the root one at a time.
