@@ -327,12 +327,12 @@ func TestClientsLeaveAnIsolatedServerWithARequestInFlight(t *testing.T) {
 }
 
 func TestIsolatedServerClosesOnlyWaitingConnectionsAtOnce(t *testing.T) {
-	server := startServer(t, newStore())
+	server := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Tick = time.Hour })
 	defer server.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")})()
 	waiting, idle := server.dial(), server.dial()
 	waiting.send(formatMutation(1, "a"))
 	waitUntil(t, func() bool { return server.limits.getServerUsage()[resourceRequests] == 1 })
-	server.evictConnections(server.getTime())
+	server.SetIsolated(true)
 	waiting.expectClose()
 	idle.expect("drain")
 }

@@ -169,7 +169,11 @@ func (g *Gateway) SetAccepting(isAccepting bool) { g.isRefusing.Store(!isAccepti
 // SetIsolated with true makes the Gateway refuse WebSockets, and ask their clients to move to another
 // server; it closes those that await a reply. HTTP callers, which know no other server, may still
 // wait for storage to return.
-func (g *Gateway) SetIsolated(isIsolated bool) { g.isIsolated.Store(isIsolated) }
+func (g *Gateway) SetIsolated(isIsolated bool) {
+	if g.isIsolated.Store(isIsolated); isIsolated {
+		g.evictConnections(g.getTime())
+	}
+}
 
 func (g *Gateway) isDraining() bool {
 	select {

@@ -94,7 +94,7 @@ func (g *Gateway) evictConnections(now time.Duration) {
 		} else {
 			c.queueDrain(now)
 		}
-		c.flushAndUnlock()
+		c.queueFlushAndUnlock(inNextRound) // several writers share the work
 	}
 }
 
