@@ -166,6 +166,50 @@ ports toward one server. With many source addresses its lag was under 1 s.
 The cluster then had no idle CPU for 6 s after the kill and 12 s after the pause, missed the time bounds (resume p99 6.0 and 12.4 s), refused no
 mutation, and returned to its earlier latency by itself. Resuming is limited by CPU there: about 4,500 first runs a second.
 
+## Resumed subscriptions wait instead of being refused
+
+Sampling CPU and metrics twice a second in that run, with a checker that reported apart the push delays of clients that stayed, showed:
+
+- **Refusals prolonged the overload.** Once the oldest first run had waited 1 s, servers refused up to 60,000 subscriptions a second, with a write for
+  each, and completed about 2,000 first runs a second.
+- **Existing subscribers are late mostly after the scheduler.** On one server, 5 of 354,045 re-runs were delivered to the gateway over 2 s after their commit.
+  The generator lagged by seconds meanwhile. I suspected that the servers' 3,000 extra goroutines waited for a mutex; they
+  waited for the handshake requests of sockets that were already connected.
+- **A restarted server gets no clients back.** So the second fault moves half of all subscriptions, and a third five sixths.
+
+Resumed subscriptions now wait in arrival order (`scheduler/resume.go`), and a connection's refusals share a write.
+`chaos --scale 0.07 --faults kill-server,pause-server --preload 4 --ramp 4s --warmup 4s` on 8 cores, in the order run, at load averages of up to 200 on 32 cores. "After"
+includes the kept probe of `silent-servers.md`. Cells are the worst push delay of clients that stayed, the mutation outage and resume p99, in seconds:
+
+| | Steady p99 | `kill-server` | `pause-server` | Mutations refused after the pause |
+|---|---|---|---|---|
+| Before (`6f0807c`) | 0.8 s | 2.4, 6.3, 8.4 | 3.1, 20.0, 21.9 | 44,018 |
+| The kept probe alone | 1.2 s | 1.3, 3.5, 6.7 | 3.0, 12.5, 19.4 | 8,979 |
+| After | 1.5 s | 1.0, 2.8, 4.9 | 2.9, 4.5, 14.4 | 0 |
+| Before | 10.4 s | 6.3, 27.3, 11.9 | 6.8, 18.5, 18.6 | 31,604 |
+| After | 9.7 s | 2.8, 24.5, 11.9 | 4.0, 18.1, 18.9 | 20,063 |
+| Before | 8.7 s | 4.1, 31.0, 13.9 | 5.8, 30.9, 23.9 | 65,780 |
+| After | 8.8 s | 3.4, 8.8, 9.6 | 3.2, 9.3, 19.7 | 17,670 |
+| Before | 0.3 s | 2.3, 5.5, 5.5 | 2.8, 5.5, 8.5 | 0 |
+| After, with unrelated changes | 0.2 s | 0.8, 1.9, 4.2 | 3.0, 6.9, 17.2 | 2,229 |
+| The same, with other work on its cores | 24.2 s | 5.1, 43.8, 10.2 | 5.9, 36.0, 29.0 | 82,075 |
+
+Every run failed with late updates, and none had a wrong result. Five were overloaded before any fault, and the last had 97 updates over 4 s late with no notice, at a generator lag of up to 12 s.
+The kill improved in each pair; the pause did not, and was worse in the last pair. A resume that outlasts the pause's 10 s also competes with the paused server, which then catches up on the same cores.
+With the generator on 3 cores of its own and the cluster on 6, clients that stayed waited at most 1.6 s before and 2.3 and 1.2 s after, and resume p99 after the pause was
+23.7 s before and 13.8 and 20.4 s after.
+
+The queue has a cost: the members of a shared query no longer join together, so the median resume is often later. Its pacing also lapses while
+frontiers are over 250 ms behind, since first runs then abort at once and park. Not tried: holding it while mutations wait, or while handshakes are pending.
+
+A step from no mutations to scale 0.08 on these cores had no late update, so the late pushes of that step on a large cluster were not reproduced.
+
+## Late without a notice
+
+A frontier counted as stalled if it was below the newest stamp of 1.5 s earlier. But the feed raises the newest stamp too, so a server whose whole input is
+seconds late saw nothing wrong. All queries are now stale after 1.75 s without an answer from the oracle. This was found by reading, and a unit test shows it; that it caused
+the unannounced delays of `fleet.md` is a guess. The label that ends staleness now waits for the next tick if the value is unchanged, so that a socket's labels share a write. That gain was not measured.
+
 ## Open: clients that retry through a long overload
 
 `dispatch --scale 0.15` on 15 cores of a shared machine (`3c710f3`) had no feed reset, refusal or violation, at a p99 of 0.6 s. Scale 0.2 exceeds those

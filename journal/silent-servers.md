@@ -22,7 +22,7 @@ Only the last was built. A client pings 100 ms after a heartbeat was due, and 15
 that handshake ends while the first server is still silent. When everything is slow, the ping, which started earlier and needs one round
 trip, should win. The ping that the Go client sent 400 ms after each unanswered request is gone, since this rule is faster.
 
-The probe is closed and the client connects again, which costs a second handshake but keeps one path for connecting.
+At first the probe was closed and the client connected again, which kept one path for connecting. The probe now becomes the connection.
 
 An isolated server took up to 1.25 s to decide that it was, and then drained its connections over another second. It now decides in 0.6 s and
 drains them all at once.
@@ -63,3 +63,40 @@ The probe's handshake waits behind the clients that moved first. On 4 saturated 
 we put down to the machine. Then a 23-minute run on 8 cores (`caef66a`) gave 1.65, 1.74, 1.68 and 2.09 s, with five late updates in the last. The default
 is now 1.2 s. Its cost was not measured; between the rows above it is about one more write per commit. A margin for a saturated machine costs
 the writes of the 0.7 s row, and phones' batteries, so it is left to `--heartbeat-interval`.
+
+## Where the time to resume goes
+
+The aim was a client's next result within 2 s of the fault. It is met after a kill, and missed after a pause or an isolation.
+
+I expected backoff or refusals. At scale 0.03 on 8 cores there were no refusals, the first backoff is under 50 ms, and idle CPU fell from 4 cores to 0.5 for the
+whole resume. A profile of one pause, less the steady load, gave 4.4 core-seconds for 20,472 subscriptions, or 210 us each:
+
+| Part | Per subscription |
+|---|---|
+| First runs on the servers, with their storage reads and registration | 98 us |
+| Handshakes, tokens and subscribe lines | 32 us |
+| Writes and the rest of the servers | 31 us |
+| The generator, of which 17 us are the checker's digests | 38 us |
+| Storage, net; its reads alone took 28 us | 14 us |
+
+So **resume time = detection + subscriptions x 210 us / spare cores**. Detection is 0 after a kill, about 0.9 s after an isolation, and up to 1.45 s after a pause, where it is
+spread over 1.2 s and so overlaps the work. With 4 spare cores, 20,000 subscriptions take 1.05 s. To meet 2 s, a cluster needs a spare core for each 9,500 subscriptions
+of the failed server after a kill, 5,200 after an isolation, and at worst 2,600 after a pause. At scale 0.07, 1.3 spare cores need 7.6 s for 47,000 and 11 s for 70,000.
+
+`chaos --faults kill-server,pause-server,isolate-server --scale 0.03 --preload 4 --warmup 4s`, alternately, at load averages near 200 on 32 cores. "After" has the kept probe and the
+queue of `admission-control.md`. The last column is one run on a quieter machine, with unrelated changes:
+
+| Resume p99 | Subscriptions | Predicted | Before (`6f0807c`) | After | Later |
+|---|---|---|---|---|---|
+| `kill-server` | 20,000 | 1.05 s | 1.68, 2.16, 1.67 s | 1.67, 1.61, 1.90 s | 1.10 s |
+| `pause-server` | 30,000 | at most 3.0 s | 3.31, 3.92, 4.13 s | 3.59, 3.87, 3.59 s | 2.56 s |
+| `isolate-server` | 50,000 | 3.5 s | 4.39, 6.26, 6.98 s | 6.09, 7.08, 5.64 s | 4.69 s |
+| Late updates | | | 0, 19, 348 | 15, 338, 8 | 0 |
+
+These pairs show no gain above the noise. An earlier, quieter pair gave 3.54 s before and 2.46 s after for the pause, and 1.21 and 1.48 s for the kill.
+
+| Also considered | Result |
+|---|---|
+| Drain at the moment of isolation, on several writers instead of one | Kept. With 2 servers, clients left within 1.78, 1.47, 1.51 s against 1.50, 2.00, 1.77 s. Resume p99 was 4.8, 3.6, 4.0 s against 3.4, 4.7, 3.8 s. Both builds sent false stale notices, from a bug that is since fixed |
+| Decide on isolation after 200 ms instead of 500 | Not built. It gains 0.3 s, and turns each network gap of 0.6 s into a move that costs over 1 s |
+| A shorter heartbeat interval | Not built. Each further write per commit is about 2% of the servers' CPU |
