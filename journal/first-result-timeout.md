@@ -80,3 +80,9 @@ So a lagging server and one split or move suffice. Which of these happened in th
   the server lost its clients during the congestion, and claim-to-board p99 was 5.6 s. In one run after it the server kept them, and the p99 was 27.5 s.
 - A link that is slower than the feed for good still cannot keep up. Only filtering the feed would help.
 - The catch-ups after an initial frame are all sent at once, outside the window.
+
+## Frames without writes
+
+Seed 229 of `congested-feed` still failed, in a run of 3,000 seeds. A node that led no busy region sent 400 empty frames a second, which the
+window did not count. Behind one lost frame they overflowed the server's buffer, which dropped the oldest. From then on every frame
+was sent twice, and applied at 16 per round trip. The window now also holds at most as many frames as that buffer, and the buffer keeps no copies.

@@ -19,8 +19,6 @@ const (
 	acknowledgmentMicroseconds = 250_000
 	// maxResendCount bounds the frames that one request asks for again. They may only be delayed.
 	maxResendCount = 16
-	// maxEarlyFrameCount bounds the frames that wait for a delayed predecessor.
-	maxEarlyFrameCount = 1024
 )
 
 // stream is the feed of one storage node.
@@ -89,10 +87,13 @@ func (s *stream) recordGap(frame *wire.FeedFrame, isSameBoot bool) {
 	} else {
 		s.needsRestart = true
 	}
-	if frame.IsProbe {
+	isCopy := func(early *wire.FeedFrame) bool {
+		return early.BootId == frame.BootId && early.Sequence == frame.Sequence
+	}
+	if frame.IsProbe || slices.ContainsFunc(s.earlyFrames, isCopy) {
 		return
 	}
-	if len(s.earlyFrames) == maxEarlyFrameCount {
+	if len(s.earlyFrames) == wire.MaxUnacknowledgedFrameCount { // only with frames of several boots, or after a lost initial frame
 		s.earlyFrames = slices.Delete(s.earlyFrames, 0, 1)
 	}
 	s.earlyFrames = append(s.earlyFrames, frame)
@@ -224,7 +225,8 @@ func (f *follower) sendFollow(stream *stream, now time.Duration) {
 		stream.resendBackoff = backoff{}
 	}
 	needsResend := stream.highestSequence > stream.sequence && stream.isReachable && now >= stream.resendBackoff.retryTime
-	needsAcknowledgment := stream.unacknowledgedTimestamp != 0 && resolved >= stream.unacknowledgedTimestamp+acknowledgmentMicroseconds
+	needsAcknowledgment := stream.unacknowledgedTimestamp != 0 && resolved >= stream.unacknowledgedTimestamp+acknowledgmentMicroseconds ||
+		stream.sequence >= stream.acknowledgedSequence+wire.MaxUnacknowledgedFrameCount/4
 	needsProgress := !stream.isPeriodic && stream.neededTimestamp > resolved && stream.requestedTimestamp <= resolved
 	// Silence asks for no restart, since the frames may only be queued on a slow link. A node that has
 	// forgotten the stream answers a keepalive with an initial frame, and a later frame reveals a gap.

@@ -84,7 +84,7 @@ type FollowFeed struct {
 	// fresh stamp about every 100 ms.
 	Progress *Stamp `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The last frame that the follower has applied. A node sends no frame that is over a second newer
-	// than an unacknowledged one with commits or prepare notices.
+	// than an unacknowledged one with commits or prepare notices, and at most 1,024 unacknowledged ones.
 	BootId          uint64 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	AppliedSequence uint64 `protobuf:"varint,4,opt,name=applied_sequence,json=appliedSequence,proto3" json:"applied_sequence,omitempty"`
 	ResendCount     uint32 `protobuf:"varint,5,opt,name=resend_count,json=resendCount,proto3" json:"resend_count,omitempty"` // asks again for this many frames after applied_sequence

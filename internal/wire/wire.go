@@ -73,5 +73,9 @@ func NewFailure(code Failure_Code, format string, arguments ...any) *Failure {
 	return &Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// HasWrites reports whether the frame counts toward the window of its stream.
+// MaxUnacknowledgedFrameCount bounds the frames in flight on one stream, and thus those that a follower must
+// keep behind a gap.
+const MaxUnacknowledgedFrameCount = 1024
+
+// HasWrites reports whether the frame has commits or prepare notices.
 func (f *FeedFrame) HasWrites() bool { return len(f.Commits) > 0 || len(f.PrepareNotices) > 0 }

@@ -135,6 +135,9 @@ func (p *Publisher) sendFrames(f *follower) {
 }
 
 func (p *Publisher) isInWindow(f *follower, next *publishedFrame) bool {
+	if f.sentSequence-f.acknowledgedSequence >= wire.MaxUnacknowledgedFrameCount {
+		return false
+	}
 	for f.windowStart = max(f.windowStart, f.acknowledgedSequence+1); f.windowStart <= f.sentSequence; f.windowStart++ {
 		if first := p.backlog.findFrame(f.windowStart); first == nil || first.HasWrites() {
 			return first != nil && next.time-first.time <= windowDuration
