@@ -86,3 +86,8 @@ So a lagging server and one split or move suffice. Which of these happened in th
 Seed 229 of `congested-feed` still failed, in a run of 3,000 seeds. A node that led no busy region sent 400 empty frames a second, which the
 window did not count. Behind one lost frame they overflowed the server's buffer, which dropped the oldest. From then on every frame
 was sent twice, and applied at 16 per round trip. The window now also holds at most as many frames as that buffer, and the buffer keeps no copies.
+
+Seed 141 then failed, one of 400, and passed when replayed. The queue of mutations takes its size from `GOMAXPROCS`, which a long run set to 1 and
+the printed replay command did not. A replay now sets it too. The failure was the scenario's: its link followed the last second's feed. Mutators
+that waited for the lagging server cut that feed to under a tenth, so the link shrank with a backlog still in it. After the congestion, the
+link now follows the peak of the feed, and never shrinks.

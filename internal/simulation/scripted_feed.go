@@ -40,7 +40,8 @@ func runLaggingServer(w *world) {
 }
 
 // runCongestedFeed limits one server's feed to half the rate at which another receives it, and then to 1.5
-// times that. The link loses packets while its queue is long. Repairs must not keep the server from catching up.
+// times the peak of that rate. The link loses packets while its queue is long. Repairs must not keep the server
+// from catching up.
 func runCongestedFeed(w *world) {
 	s := w.servers[0]
 	defer w.beginOutage(history.Outage{Server: s.address})()
@@ -61,14 +62,18 @@ func runCongestedFeed(w *world) {
 		drainTime = max(drainTime, now) + time.Duration(packet.Envelope.SizeVT())*timePerByte
 		return network.Verdict{Delay: drainTime - now, IsDropped: drainTime-now > 300*time.Millisecond && w.DrawBool(0.01)}
 	})()
-	rateFactor := 0.5
+	isCongested, peakByteCount := true, 0
 	defer w.startLoop(func() {
 		referenceByteCount = 1
 		w.sleep(time.Second)
-		timePerByte = time.Duration(float64(time.Second) / (rateFactor * float64(referenceByteCount)))
+		if peakByteCount = max(peakByteCount, referenceByteCount); isCongested {
+			timePerByte = 2 * time.Second / time.Duration(referenceByteCount)
+		} else {
+			timePerByte = 2 * time.Second / time.Duration(3*peakByteCount)
+		}
 	})()
 	w.sleep(time.Second + singleFaultDuration)
-	rateFactor = 1.5
+	isCongested = false
 	w.waitUntil("the frontier of "+s.address+" lags by under 500 ms", func() bool {
 		stamp, err := w.admin.GetFreshStamp(adminTimeout)
 		return err == nil && s.cache.GetFrontier().GetMinimum()+500_000 > stamp.Timestamp

@@ -36,6 +36,7 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); *replayDetail == "" {
 		os.Exit(m.Run())
 	}
+	runtime.GOMAXPROCS(1) // it sizes the queue of mutations, and so changes a run
 	options := Options{Scenario: *scenarioPattern, Seed: *firstSeed, IsTracing: *replayDetail == "trace"}
 	if *replayDetail != "result" {
 		options.Log = os.Stderr
@@ -56,7 +57,7 @@ func runInProcess(ctx context.Context, scenario string, seed uint64, detail stri
 	defer cancel()
 	command := exec.CommandContext(ctx, os.Args[0], "-scenario", scenario, "-seed", strconv.FormatUint(seed, 10), "-replay", detail)
 	var errorOutput bytes.Buffer
-	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400"), &errorOutput
+	command.Env, command.Stderr = append(os.Environ(), "GOGC=400"), &errorOutput
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) } // prints the stacks
 	output, err := command.Output()
 	if err != nil {
