@@ -387,6 +387,29 @@ func TestOnlyFramesWithWritesAreAcknowledgedEarly(t *testing.T) {
 	require.Equal(t, node.sequence, h.inFlight[0].message.GetFollowFeed().AppliedSequence)
 }
 
+func TestFramesWithoutWritesAreAcknowledgedBeforeTheWindowFills(t *testing.T) {
+	h := newSettledHarness(t)
+	node := h.cluster.nodes[1]
+	for range wire.MaxUnacknowledgedFrameCount {
+		h.follower.receiveFrame("n1", h.cluster.emitFrame(node), h.now)
+	}
+	require.Len(t, h.inFlight, 4)
+	require.Greater(t, h.inFlight[3].message.GetFollowFeed().AppliedSequence, node.sequence-wire.MaxUnacknowledgedFrameCount/4)
+}
+
+func TestFullWindowBehindAGapSurvivesDuplicates(t *testing.T) {
+	h := newSettledHarness(t)
+	node := h.cluster.nodes[1]
+	missing := h.cluster.emitFrame(node)
+	for range wire.MaxUnacknowledgedFrameCount - 1 {
+		frame := h.cluster.emitFrame(node)
+		h.follower.receiveFrame("n1", frame, h.now)
+		h.follower.receiveFrame("n1", frame, h.now)
+	}
+	h.follower.receiveFrame("n1", missing, h.now)
+	require.Equal(t, h.cluster.clock, h.follower.takeUpdate().Frontier.Get(kv.Span{Start: []byte("e")}))
+}
+
 func TestSlowObserverGetsAResetInsteadOfUnboundedCommits(t *testing.T) {
 	h := newSettledHarness(t)
 	write := &wire.Pair{Key: []byte("a"), Value: make([]byte, kv.MaxValueBytes)}

@@ -80,6 +80,20 @@ func TestWindowLimitsUnacknowledgedWrites(t *testing.T) {
 	require.Len(t, s.backlog.frames, 1)
 }
 
+func TestWindowLimitsFramesWithoutWrites(t *testing.T) {
+	s := newTestStream()
+	for range wire.MaxUnacknowledgedFrameCount + 10 {
+		s.Publish(kv.Stamp{}, nil, s.now)
+	}
+	require.Len(t, s.takeSequences(), wire.MaxUnacknowledgedFrameCount)
+
+	const lastSequence = 1 + wire.MaxUnacknowledgedFrameCount
+	s.sendFollow(1, 0)
+	require.Equal(t, []*wire.FeedFrame{{BootId: testBootID, Sequence: lastSequence, IsProbe: true}}, s.sent)
+	s.sendFollow(3, 0)
+	require.Equal(t, []uint64{lastSequence + 1, lastSequence + 2}, s.takeSequences())
+}
+
 func TestSlowFollowerDelaysNoOther(t *testing.T) {
 	s := newTestStream()
 	s.Follow("slow", nil, s.now)
