@@ -40,8 +40,9 @@ func runLaggingServer(w *world) {
 }
 
 // runCongestedFeed limits one server's feed to half the rate at which another receives it, and then to 1.5
-// times the peak of that rate. The link loses packets while its queue is long. Repairs must not keep the server
-// from catching up.
+// times that. The second limit is at least the mean of the first, since mutators that wait for the server can
+// nearly stop the feed. The link loses packets while its queue is long. Repairs must not keep the server from
+// catching up.
 func runCongestedFeed(w *world) {
 	s := w.servers[0]
 	defer w.beginOutage(history.Outage{Server: s.address})()
@@ -62,14 +63,15 @@ func runCongestedFeed(w *world) {
 		drainTime = max(drainTime, now) + time.Duration(packet.Envelope.SizeVT())*timePerByte
 		return network.Verdict{Delay: drainTime - now, IsDropped: drainTime-now > 300*time.Millisecond && w.DrawBool(0.01)}
 	})()
-	isCongested, peakByteCount := true, 0
+	isCongested, congestedByteCount, congestedSecondCount := true, 0, 0
 	defer w.startLoop(func() {
 		referenceByteCount = 1
 		w.sleep(time.Second)
-		if peakByteCount = max(peakByteCount, referenceByteCount); isCongested {
+		if isCongested {
+			congestedByteCount, congestedSecondCount = congestedByteCount+referenceByteCount, congestedSecondCount+1
 			timePerByte = 2 * time.Second / time.Duration(referenceByteCount)
 		} else {
-			timePerByte = 2 * time.Second / time.Duration(3*peakByteCount)
+			timePerByte = 2 * time.Second / time.Duration(max(3*referenceByteCount, congestedByteCount/congestedSecondCount))
 		}
 	})()
 	w.sleep(time.Second + singleFaultDuration)
