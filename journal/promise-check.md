@@ -67,7 +67,22 @@ A fault's time includes progress during it, the restart, and progress after it.
 | `aae8e86` and the fix | 1 | 10 min | 261 | 24,779 (6,709) | 3,156 | 186,899 | 2.6 to 5.0 s |
 | `b097edd` | 2 | 7 min | 135 | 11,590 (4,359) | 1,275 | 74,201 | up to 4.8 s |
 | `4e041c0` | 3 | 6 min | 171 | 16,207 (4,110) | 2,087 | 127,471 | up to 4.6 s |
+| `b6ec3a1`, on 10 busy cores | 4 | 10 min | 252 | 20,492 (6,330) | 2,624 | 133,870 | up to 4.2 s |
 
 In the second run, four kills of storage nodes within 45 s took 6 to 8 s. The cause is unknown, since waits were not logged yet. In the third,
 all 17 waits of over 2 s followed the fault of a server. Most were for the probe's scheduled mutation, and three for one TypeScript client.
 The short test passed 12 runs in a row at `93285b5`, in 24 to 32 s each.
+
+In the last run the slowest faults were `kill-server` and `terminate-server`, at 4.7 s. All 19 waits of over 2 s followed the fault of a server.
+In two, after a kill, a TypeScript client lacked updates of its busy lists too. A likely cause, not confirmed, is its backoff of up to 3 s,
+which restarts only after a connection has lasted 5 s.
+
+## Still without a test
+
+| Promise | Stated in | What is tested |
+|---|---|---|
+| A region survives the loss of a whole zone | operations | Placement by zone. No fault selects a zone |
+| An authority is replaced by three rolling restarts | operations | Renewal and revocation |
+| Only their owner can read backups and exports | backup, import-export | The mode of the admin token |
+| An import that failed halfway continues | import-export | Repeating a complete import |
+| The 2 s of P4 for event streams and the TypeScript client; jobs move to another server in a second or two | guarantees, functions | Delivery within 60 s |

@@ -184,3 +184,23 @@ No existing fault test's limit, workload or seed was eased, and one helper's tim
 | 2696b52 | `TestIdleTrafficOfTheSystemLeaderIsConstant` allows 100 timestamp requests in 5 s instead of 5 | Looser, but it injects no fault. Without joined rounds its 15 other nodes would send about 750. |
 | 0afcdcc | The TypeScript test of a silent socket expects the probe to become the connection | As strict. |
 | 15ddfdf | The storage tests' `write` sleeps 50 ms before its only retry after a conflict or an unknown outcome | Acceptable. That retry is easier, but no promise requires an immediate one to succeed, and the sleep counts toward each test's time bound. |
+
+## The link of `congested-feed`, at `b6ec3a1`
+
+Seed 141 was the scenario's fault. Its link had 41 to 130 kB/s during the congestion, and fell to 5 kB/s after it. A packet's delay
+is fixed when it is sent, so 89 kB then blocked the link for 14 s. But the replacement, a link that follows the peak, was less strict:
+
+| Link after the congestion | The feed before `5b6a125` fails, of seeds 1 to 40 | Today's feed |
+|---|---|---|
+| 1.5 times the last second's feed | 39 | Seed 141 fails |
+| 1.5 times the peak (`b6ec3a1`) | 25 | Seed 141 passes |
+| 1.5 times the greater of the last second and the mean | 36 | Seed 141 passes |
+| 1.5 times the last second, and at least the congested link's mean. Chosen | 39 | Seeds 1 to 400 pass |
+
+Without the bound on frames in flight (`3a0256f`), seed 229 fails only with the first link, which there too is blocked for 11 s.
+So three unit tests now guard that fix, and fail without it.
+
+Reading `3a0256f`, `286bc2c`, `21696c6` and `e1ba380` found no defect. The last leaves a limit that idle connections had before: the silence
+timeout never grows for a large result that always starts over a heartbeat interval after connecting.
+
+All 36 breakages are caught. The rarest are `removed-leader-stays`, at seed 448 of 1,000, and `validation-ignores-deletes`, at seed 163.
