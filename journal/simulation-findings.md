@@ -38,3 +38,9 @@ The scenario requires pushes within 200 ms, and was later given a bound of 300 m
 adds a check, and that it is below the 400 ms after which a leader gives up on a silent follower. Attempts are not cut short, since the
 scenario has no short timeouts. With the breakage `wait-for-every-follower`, 91 of 100 seeds fail, 74 of them only on that bound. Without
 it, the slowest mutation of 200 seeds took 237 ms.
+
+## A scenario that blocked its own setup
+
+Seed 5273 of `held-lock` never finished, one of 10,000 at `b6ec3a1`. The scenario drops every resolve and recovery query, and then commits one
+mutation. The client raced two attempts of it, as it does one time in twenty, and each locked one region. Their aborts were dropped too, so no
+system could have gone on. The scenario now sends one attempt, which must succeed. Its checks are unchanged.

@@ -29,10 +29,9 @@ func runHeldLock(w *world) {
 	defer w.interceptMessages(messageFilter{kind: resolves}, dropVerdict)()
 	defer w.interceptMessages(messageFilter{kind: recoveryQueries}, dropVerdict)()
 	r := w.newRowRequest()
-	w.waitUntil("a mutation is acknowledged", func() bool {
-		w.completeRequest(r)
-		return r.isAcknowledged()
-	})
+	// Two racing attempts could each lock one region, and their aborts would be dropped.
+	w.startAttempt(r, w.chooseServer(), history.MaxMutationDelay)
+	w.waitUntil("the mutation is acknowledged", r.isAcknowledged)
 	w.sleep(time.Second)
 	lockedSpan := kv.Span{Start: application.GetRowKey(1, application.RowCount-1)}
 	if frontier := w.servers[1].cache.GetFrontier(); frontier.Get(lockedSpan) >= r.record.Replies[0].Timestamp {
