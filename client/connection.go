@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -41,6 +43,7 @@ func getBackoff(failureCount int) time.Duration { return rand.N(getMaxBackoff(fa
 
 // dialedSocket is a WebSocket on which no line has been sent or read.
 type dialedSocket struct {
+	urlIndex int
 	socket   net.Conn
 	buffered *bufio.Reader // the bytes that followed the handshake, or nil
 }
@@ -59,14 +62,17 @@ type connection struct {
 	socket    net.Conn
 	serverURL string
 	watchdog  watchdog
+	// failbackProbe is set only before the connection closes.
+	failbackProbe atomic.Pointer[dialedSocket]
 
 	// Client.mutex guards these fields.
-	frames       []ws.Frame // not yet written
-	isWriting    bool
-	isDraining   bool // only the Client's goroutine sets it
-	identity     identity
-	closeCause   error
-	refreshTimer *time.Timer
+	frames        []ws.Frame // not yet written
+	isWriting     bool
+	drainCause    error // nil unless draining; only the Client's goroutine sets it
+	identity      identity
+	closeCause    error
+	refreshTimer  *time.Timer
+	failbackTimer *time.Timer
 }
 
 func (c *Client) maintainConnection() {
@@ -75,10 +81,13 @@ func (c *Client) maintainConnection() {
 	order := rand.Perm(len(c.syncURLs))
 	var probe *dialedSocket
 	for attempt := 0; c.lifetime.Err() == nil; attempt++ {
+		if probe != nil {
+			attempt = slices.Index(order, probe.urlIndex)
+		}
 		urlIndex := order[attempt%len(order)]
 		startTime := time.Now()
 		var err error
-		probe, err = c.runConnection(probe, urlIndex, order[(attempt+1)%len(order)])
+		probe, err = c.runConnection(probe, urlIndex, order[(attempt+1)%len(order)], order[0])
 		if c.lifetime.Err() != nil {
 			break
 		}
@@ -116,8 +125,8 @@ func (c *Client) reportConnectionChange(serverURL string, err error) {
 }
 
 // runConnection serves one connection, on dialed unless that is nil. It returns the cause of its end,
-// and the open probe of the next server if that cause is silence.
-func (c *Client) runConnection(dialed *dialedSocket, urlIndex, nextURLIndex int) (*dialedSocket, error) {
+// and the open probe of the server to move to, if there is one.
+func (c *Client) runConnection(dialed *dialedSocket, urlIndex, nextURLIndex, preferredURLIndex int) (*dialedSocket, error) {
 	token, err := c.fetchToken()
 	if err == nil && dialed == nil {
 		dialed, err = c.dialServer(c.lifetime, urlIndex)
@@ -135,8 +144,16 @@ func (c *Client) runConnection(dialed *dialedSocket, urlIndex, nextURLIndex int)
 		source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), source)
 	}
 	c.attachConnection(current, token)
+	if urlIndex != preferredURLIndex {
+		current.scheduleFailback(preferredURLIndex)
+	}
 	err = protocol.ReadLines(source, ws.StateClientSide, maxResponseBytes, current)
-	return current.watchdog.probe, c.detachConnection(current, err)
+	err = c.detachConnection(current, err)
+	if probe := current.failbackProbe.Load(); probe != nil {
+		current.watchdog.probe.discard()
+		return probe, err
+	}
+	return current.watchdog.probe, err
 }
 
 func (c *Client) dialServer(ctx context.Context, urlIndex int) (*dialedSocket, error) {
@@ -145,7 +162,7 @@ func (c *Client) dialServer(ctx context.Context, urlIndex int) (*dialedSocket, e
 	if err != nil {
 		return nil, err
 	}
-	return &dialedSocket{socket, buffered}, nil
+	return &dialedSocket{urlIndex, socket, buffered}, nil
 }
 
 // fetchToken isolates the Client from a GetToken that panics or ignores its context.
@@ -224,8 +241,10 @@ func (c *connection) close(cause error) {
 		return
 	}
 	c.closeCause = cause
-	if c.refreshTimer != nil {
-		c.refreshTimer.Stop()
+	for _, timer := range []*time.Timer{c.refreshTimer, c.failbackTimer} {
+		if timer != nil {
+			timer.Stop()
+		}
 	}
 	// Closing a TLS connection writes to it, which may block.
 	go func() { _ = c.socket.Close() }()
@@ -302,12 +321,18 @@ func (c *connection) HandleLine(line []byte) error {
 		remaining := time.Duration(response.ExpiresInMillis) * time.Millisecond
 		c.scheduleTokenRefresh(max(remaining-min(remaining/2, time.Minute), minBackoff))
 	case response.Type == protocol.TypeDrain:
-		c.client.mutex.Lock()
-		c.isDraining = true
-		c.client.mutex.Unlock()
-		return c.checkDrained()
+		return c.startDraining(errDraining)
+	case response.Type == protocol.TypeHeartbeat && c.failbackProbe.Load() != nil:
+		return c.startDraining(ErrFailback)
 	}
 	return nil
+}
+
+func (c *connection) startDraining(cause error) error {
+	c.client.mutex.Lock()
+	c.drainCause = cmp.Or(c.drainCause, cause)
+	c.client.mutex.Unlock()
+	return c.checkDrained()
 }
 
 func (c *connection) routeResponse(response *protocol.Response) error {
@@ -325,7 +350,7 @@ func (c *connection) routeResponse(response *protocol.Response) error {
 
 // checkDrained ends a draining connection once no reply would be lost with it.
 func (c *connection) checkDrained() error {
-	if !c.isDraining {
+	if c.drainCause == nil {
 		return nil
 	}
 	c.client.mutex.Lock()
@@ -335,7 +360,7 @@ func (c *connection) checkDrained() error {
 			return nil
 		}
 	}
-	return errDraining
+	return c.drainCause
 }
 
 func (c *connection) scheduleTokenRefresh(delay time.Duration) {

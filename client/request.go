@@ -109,7 +109,7 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 // The caller holds the mutex.
 func (c *Client) sendRequest(pending *request) {
 	switch current := c.connection; {
-	case current == nil || current.isDraining || pending.isInFlight || c.requests[pending.line.ID] != pending:
+	case current == nil || current.drainCause != nil || pending.isInFlight || c.requests[pending.line.ID] != pending:
 	case pending.isInDoubt && pending.line.Type == protocol.TypeMutation && pending.identity != current.identity:
 		go c.abandonRequest(pending, errIdentityChanged) // the server would run it as a new request
 	default:

@@ -208,6 +208,19 @@ func TestLostSocketCountsAsResumeTime(t *testing.T) {
 	assert.Equal(t, run.getLastBoardPush().ReceivedAt-time.Millisecond, findings.Windows[0].Resume.Max)
 }
 
+func TestFailbackIsTimedApartFromAServerFailure(t *testing.T) {
+	t.Parallel()
+	run := newTestRun()
+	run.getBoard().Pushes = []history.Push{run.getBoard().Pushes[0], *run.getLastBoardPush()}
+	connection := run.getBoard().Connection
+	connection.LossTimes, connection.FailbackTimes = []history.Time{time.Second}, []history.Time{time.Second}
+	run.window.ServerFailureTime = time.Millisecond
+
+	statistics := run.check().Windows[0]
+	assert.Zero(t, statistics.Resume.Max)
+	assert.Equal(t, run.getLastBoardPush().ReceivedAt-time.Second, statistics.Failback.Max)
+}
+
 func TestImpairedRangeExcludesOnlyItsReaders(t *testing.T) {
 	t.Parallel()
 	run := newTestRun()

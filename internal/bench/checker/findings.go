@@ -94,6 +94,8 @@ type Statistics struct {
 	UnannouncedDelayCount int64
 	// Resume runs from a server's failure to a subscription's first label on a new socket.
 	Resume Distribution
+	// Failback runs from leaving a working server to that label.
+	Failback Distribution
 	// FirstResult runs from opening a subscription to its first label.
 	FirstResult Distribution
 	// GeneratorLag runs from a mutation's scheduled time to its first send.
@@ -137,6 +139,7 @@ func (s *Statistics) Merge(other *Statistics) {
 	s.UnaffectedPushDelay.Merge(other.UnaffectedPushDelay)
 	s.UnannouncedDelayCount += other.UnannouncedDelayCount
 	s.Resume.Merge(other.Resume)
+	s.Failback.Merge(other.Failback)
 	s.FirstResult.Merge(other.FirstResult)
 	s.GeneratorLag.Merge(other.GeneratorLag)
 }

@@ -130,6 +130,10 @@ func (c *checker) measureSubscription(subscription *history.Subscription) {
 		second := c.findings.getSecond(lostAt)
 		second.MaxResume = max(second.MaxResume, getElapsed(lostAt, receivedAt))
 		c.visitWindows(lostAt, func(index int, statistics *Statistics) {
+			if slices.Contains(subscription.Connection.FailbackTimes, lostAt) {
+				statistics.Failback.Record(getElapsed(lostAt, receivedAt))
+				return
+			}
 			statistics.Resume.Record(getElapsed(cmp.Or(c.Windows[index].ServerFailureTime, lostAt), receivedAt))
 		})
 	}

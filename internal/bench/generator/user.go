@@ -48,11 +48,16 @@ func (w *Worker) connectUser(system target.System, identity workload.Identity) (
 }
 
 // HandleSocketLoss implements target.Listener.
-func (u *user) HandleSocketLoss() {
+func (u *user) HandleSocketLoss(isFailback bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if !u.isFrozen {
-		u.record.LossTimes = append(u.record.LossTimes, u.worker.getTime())
+	if u.isFrozen {
+		return
+	}
+	now := u.worker.getTime()
+	u.record.LossTimes = append(u.record.LossTimes, now)
+	if isFailback {
+		u.record.FailbackTimes = append(u.record.FailbackTimes, now)
 	}
 }
 

@@ -54,7 +54,8 @@ type Subscription struct {
 
 // Connection is the life of one client's successive sockets.
 type Connection struct {
-	LossTimes []Time // when an established socket ended, ascending
+	LossTimes     []Time // when an established socket ended, ascending
+	FailbackTimes []Time // the LossTimes at which the client left a working server
 }
 
 // District is the history of one district: its mutations, and subscriptions to its queries.

@@ -68,6 +68,8 @@ type FaultReport struct {
 	MutationOutage Milliseconds `json:"mutationOutageMs"`
 	// UnaffectedPushDelay is empty if the fault has no identifiable set of impaired regions.
 	UnaffectedPushDelay Latency `json:"unaffectedPushDelay"`
+	// Failback runs from a client's return to its preferred server to the first label there.
+	Failback Latency `json:"failback"`
 	// Resume runs from a server's failure, or else from the loss of each socket, to the first label on a new socket.
 	Resume       Latency `json:"resume"`
 	RefusalCount int64   `json:"refusalCount"`
@@ -245,7 +247,8 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 	result := FaultReport{
 		Name: i.fault.name, Detail: i.detail, StartSecond: divide(i.startTime.Seconds(), 1.0), RecoverySeconds: divide(i.recovery.Seconds(), 1.0),
 		PushDelay: summarize(statistics.PushDelay), MutationOutage: Milliseconds(statistics.MergeClasses(includeAll).Answer.Max),
-		Resume: summarize(statistics.Resume), RefusalCount: i.whole.end.totals.Retries - i.whole.start.totals.Retries,
+		Resume: summarize(statistics.Resume), Failback: summarize(statistics.Failback),
+		RefusalCount: i.whole.end.totals.Retries - i.whole.start.totals.Retries,
 		GeneratorLag: Milliseconds(statistics.GeneratorLag.Max),
 	}
 	name := fmt.Sprintf("%s at %.0f s: ", result.Name, result.StartSecond)
@@ -258,6 +261,7 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 	// The time limit of P4 is suspended while a client resumes, whatever made it leave its server.
 	if !i.windows[i.whole.windowIndex].AllowsLateUpdates {
 		report.requireAtMost(name+"resume p99", result.Resume.P99, resumeBound)
+		report.requireAtMost(name+"failback p99", result.Failback.P99, resumeBound)
 	}
 	if i.isolation != nil {
 		result.UnaffectedPushDelay = summarize(findings.Windows[i.isolation.windowIndex].UnaffectedPushDelay)

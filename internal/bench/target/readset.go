@@ -82,7 +82,7 @@ func (s *readsetSystem) Connect(identity workload.Identity, listener Listener) (
 				listener.HandleProtocolViolation(err)
 			}
 			if isConnected && err != nil {
-				listener.HandleSocketLoss()
+				listener.HandleSocketLoss(errors.Is(err, client.ErrFailback))
 			}
 			isConnected = err == nil
 		},

@@ -24,8 +24,9 @@ type System interface {
 
 // Listener observes and steers a Connection.
 type Listener interface {
-	// HandleSocketLoss reports the end of an established socket.
-	HandleSocketLoss()
+	// HandleSocketLoss reports the end of an established socket. isFailback means that the client left a
+	// working server for its preferred one.
+	HandleSocketLoss(isFailback bool)
 	// HandleProtocolViolation reports that a server sent what the client could not accept.
 	HandleProtocolViolation(err error)
 	// ShouldGiveUp decides whether a mutation that was refused for overload ends as history.Refused.

@@ -17,6 +17,9 @@ const PROBE_DELAY_MS = 150;
 const PROBE_INTERVAL_COUNT = 1.5;
 /** If this process was the one that stalled, the server's messages are waiting and need no longer than this. */
 const RECHECK_DELAY_MS = 20;
+/** A client that is not on its first server probes it after a delay in this range, and returns once it accepts. */
+const MIN_FAILBACK_DELAY_MS = 10_000;
+const MAX_FAILBACK_DELAY_MS = 70_000;
 const MAX_TIMEOUT_FACTOR = 32;
 const TOKEN_RETRY_MS = 1000;
 const TOKEN_REFRESH_MARGIN_MS = 60_000;
@@ -36,9 +39,9 @@ export interface ConnectionListener {
   handleLine(line: AddressedLine, text: string): void;
 }
 
-type TimerName = "reconnect" | "silence" | "progress" | "token";
+type TimerName = "reconnect" | "silence" | "progress" | "token" | "failback";
 
-/** A connection to the next server, while the current one is silent. */
+/** A connection to the server that the client may move to. */
 interface Probe {
   readonly socket: InstanceType<typeof WebSocket>;
   /** What the server has sent so far. */
@@ -52,7 +55,9 @@ interface Attempt {
   token: string;
   connectedAt?: number;
   heartbeatIntervalMs: number;
+  /** Of the next server, while this one is silent. */
   probe?: Probe | undefined;
+  failbackProbe?: Probe | undefined;
   hasSeenHeartbeat: boolean;
   unsentText: string;
   /** The times of the first and last of the latest lines that each arrived within a heartbeat interval. */
@@ -121,6 +126,7 @@ export class Connection {
     attempt?.lifetime.abort();
     closeSocket(attempt?.socket);
     closeSocket(attempt?.probe?.socket);
+    closeSocket(attempt?.failbackProbe?.socket);
     closeSocket(this.#openProbe?.socket);
     this.#openProbe = undefined;
   }
@@ -215,7 +221,23 @@ export class Connection {
   #markConnected(attempt: Attempt): void {
     if (attempt.connectedAt !== undefined) return;
     attempt.connectedAt = Date.now();
+    if (this.#urlIndex !== 0) this.#scheduleFailback(attempt);
     this.#listener.handleConnect();
+  }
+
+  /** Without it a restarted server would stay idle, and the next failure would move most clients. */
+  #scheduleFailback(attempt: Attempt): void {
+    const delayMs = MIN_FAILBACK_DELAY_MS + Math.random() * (MAX_FAILBACK_DELAY_MS - MIN_FAILBACK_DELAY_MS);
+    this.#setTimer("failback", delayMs, () => {
+      this.#scheduleFailback(attempt);
+      closeSocket(attempt.failbackProbe?.socket);
+      attempt.failbackProbe = startProbe(this.#urls[0]!, (probe) => {
+        if (this.#attempt !== attempt || attempt.failbackProbe !== probe) return;
+        attempt.failbackProbe = undefined;
+        this.#urlIndex = 0;
+        this.#reconnect(new Error(`returning to ${this.url}`), 0, probe);
+      });
+    });
   }
 
   #recordHeartbeat(attempt: Attempt): void {
@@ -271,13 +293,9 @@ export class Connection {
       });
     };
     this.#setTimer("silence", this.#timeoutFactor * PROBE_INTERVAL_COUNT * attempt.heartbeatIntervalMs, leaveServer);
-    const socket = new WebSocket(getSyncUrl(this.#urls[(this.#urlIndex + 1) % this.#urls.length]!));
-    const probe: Probe = (attempt.probe = { socket, messages: [] });
-    socket.onerror = () => {}; // the timer decides
-    socket.onmessage = ({ data }: MessageEvent<string>) => probe.messages.push(data);
-    socket.onopen = () => {
+    attempt.probe = startProbe(this.#urls[(this.#urlIndex + 1) % this.#urls.length]!, (probe) => {
       if (this.#attempt === attempt && attempt.probe === probe) leaveServer();
-    };
+    });
   }
 
   #scheduleTokenRefresh(attempt: Attempt, delayMs: number): void {
@@ -319,6 +337,14 @@ export class Connection {
     clearTimeout(this.#timers.get(name));
     this.#timers.set(name, setTimeout(callback, delayMs));
   }
+}
+
+function startProbe(url: string, onOpen: (probe: Probe) => void): Probe {
+  const probe: Probe = { socket: new WebSocket(getSyncUrl(url)), messages: [] };
+  probe.socket.onerror = () => {}; // the caller's timer decides
+  probe.socket.onmessage = ({ data }: MessageEvent<string>) => probe.messages.push(data);
+  probe.socket.onopen = () => onOpen(probe);
+  return probe;
 }
 
 function isOpen(probe: Probe | undefined): boolean {
