@@ -75,3 +75,9 @@ groups instead of one log. It also commits all checkpoints of a round as one tra
   then gave 934 wrong results; the printed ones were the hub's board, from the first second of subscriptions. A
   service now accepts a socket only once its watch has reached a linearizable read, and the same delay gave 0. So the defect
   was real and fits the count, but that it caused the first run's is an inference.
+
+## After batches of 20 ms
+
+docs/alternatives.md has the runs at `b6ec3a1`. A first attempt at scale 0.1, at `6f0807c`, gave readset 42,400, 45,600 and 46,400 subscriptions per core, and PostgreSQL 26,500,
+31,400 and 32,600. It does not count. readset's p99 was 99, 188 and 113 ms (batching.md has the cause), and I had passed `--sample` to PostgreSQL too, which found 25 to 83 of its
+inexact labels per run.

@@ -172,3 +172,6 @@ two seconds had answers of 190 to 320 ms.
 That is the period of outcome collection. Each client's first mutation has no home, so one region holds the outcomes of about 30,000
 commits, and its leader started up to 16,384 checks in one turn. The same cap let a region with over 1,600 multi-region commits a second keep
 outcomes faster than it dropped them. A node now queues the checks, starts 128 per tick or more if the queue is long, and drops 512 per log entry.
+Alternating with `6f0807c`, and with unrelated changes, the claim-to-board p99 went from 169, 94 and 115 ms to 90, 88 and 87, and the slowest answer from 365, 300 and
+297 ms to 193, 169 and 180. Subscriptions per core were 36,200, 46,000 and 43,200 before, and 42,800, 43,400 and 39,700 after. The first version scanned all outcomes for each entry, which
+a review found to be quadratic.

@@ -73,3 +73,9 @@ collection could drop that tombstone, before the prepare was resolved and wrote 
 The final run, 30 minutes at scale 0.03 on 21 cores (`f9c8d5f`), had no violation and no missed bound in 104 faults. One of its 13 disk replacements took
 117 s to replicate, against at most 27 s at scale 0.02 before snapshots were slowed. Another benchmark had shared some of its cores shortly before; the
 cause was not traced. Of 10,000 simulation seeds at that commit, one failed (9340, in `simulation-findings.md`). All pass with its fix.
+
+## Overload on a busy machine
+
+Three overload runs at `ab3f725` shared their machine and disk with two soaks and another chaos run. Two missed the 100 ms after the overload, with 178 and 185 ms. Their
+steady p99 before it was 289 and 159 ms, and they were back at that level after 4 s. To tell a regression from the machine, `6f0807c` and `ab3f725` then ran alternately on a quiet one.
+All six runs met the bound, with a steady p99 of 117, 95 and 86 ms before and 78, 93 and 74 ms after.

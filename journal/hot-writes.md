@@ -98,5 +98,7 @@ The last column's machine lost 234 s of CPU to its host. In the cold variant the
 
 ## What is left
 
-200,000 different TypeScript results need more than the 2.7 cores that each of 12 servers has on one machine, and miss 2 s. With Go, the
+200,000 different TypeScript results need more than the 2.7 cores that each of 12 servers has on one machine, and miss 2 s. Cheaper rows and results saved an eighth of a re-run
+in a loop, and nothing visible here: 2,296, 2,468 and, with much host wait, 4,338 ms. An interpreter of our own saved a third, and was rejected (typescript-runtime.md).
+The same 16,667 results per server on 6 servers, with 5.3 cores each, take 1,131, 1,179 and 1,776 ms. So the time follows the cores. With Go, the
 last delivery misses the goal of 500 ms by the choice of the deadline.

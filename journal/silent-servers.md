@@ -100,3 +100,16 @@ These pairs show no gain above the noise. An earlier, quieter pair gave 3.54 s b
 | Drain at the moment of isolation, on several writers instead of one | Kept. With 2 servers, clients left within 1.78, 1.47, 1.51 s against 1.50, 2.00, 1.77 s. Resume p99 was 4.8, 3.6, 4.0 s against 3.4, 4.7, 3.8 s. Both builds sent false stale notices, from a bug that is since fixed |
 | Decide on isolation after 200 ms instead of 500 | Not built. It gains 0.3 s, and turns each network gap of 0.6 s into a move that costs over 1 s |
 | A shorter heartbeat interval | Not built. Each further write per commit is about 2% of the servers' CPU |
+
+## Returning to a restarted server
+
+The 30-minute chaos run at `b6ec3a1` had no violation, but missed two bounds. After one `isolate-server`, resume p99 was 5.54 s. A rolling restart and a kill had come before it, and since no
+client ever returned, that server should have held most subscriptions. Ten seconds after one `overload`, the p99 delivery was 104 ms against 100; its cause is not known.
+
+| Option | Result |
+|---|---|
+| Servers drain connections at a maximum age | Not built. It works behind a load balancer, but costs reconnects for good, and takes as long as that age |
+| Servers compare their counts, and the fullest drains some | Not built. Servers do not know each other, and cannot choose where a client goes |
+| A client that has moved probes its first server every 10 to 70 s, and returns | Chosen. It restores the initial random spread, and costs nothing otherwise |
+
+A return interrupts a working connection, and may join the queue of another server's failure. The checker times returns apart from resumes, with the same bound.
