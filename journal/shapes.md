@@ -64,3 +64,8 @@ about 220 are the mutation's HTTP reply. It is a parameter because a plain `Even
 - **Deleted rows are skipped one by one** until garbage collection, at about 0.7 us each, but only on a cold cache.
 - **TypeScript.** A profile of the dispatch workload was flat; the largest single item is restoring the heap, at about 5% of a server's
   time. Nothing was changed.
+
+## A later run
+
+One run at `ab3f725`, beside a chaos run and a soak, was faster for cold scans and slower wherever an operation waits for a commit: 8 to 18 ms per contended increment against
+5 to 11, and 0.8 to 1.4 ms per change with a small cache against 0.5 to 0.7. The two versions were not timed alternately, so the shared disk may be the cause.
