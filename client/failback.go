@@ -13,6 +13,10 @@ import (
 // Tests shorten the delays.
 var minFailbackDelay, maxFailbackDelay = 10 * time.Second, 70 * time.Second
 
+// failbackDrainTimeout bounds the wait for replies, during which new requests wait too. Requests that are
+// still unanswered are sent again on the new connection.
+const failbackDrainTimeout = 250 * time.Millisecond
+
 // ErrFailback is the cause that Options.OnConnectionChange gets when the Client leaves a working server for
 // the one that it first chose.
 var ErrFailback = errors.New("the client is returning to its preferred server")
@@ -28,7 +32,11 @@ func (c *connection) scheduleFailback(preferredURLIndex int) {
 
 // probePreferredServer makes the connection drain at its next heartbeat, if that server accepts another.
 func (c *connection) probePreferredServer(urlIndex int) {
-	probe, err := c.client.dialServer(c.client.lifetime, urlIndex)
+	var probe *dialedSocket
+	_, err := c.client.fetchToken() // without a token, the client would lose a working connection
+	if err == nil {
+		probe, err = c.client.dialServer(c.client.lifetime, urlIndex)
+	}
 	if err != nil {
 		c.scheduleFailback(urlIndex)
 		return
@@ -41,4 +49,9 @@ func (c *connection) probePreferredServer(urlIndex int) {
 	}
 	c.failbackProbe.Store(probe)
 	c.send(&protocol.Request{Type: protocol.TypePing})
+	c.failbackTimer = time.AfterFunc(failbackDrainTimeout, func() {
+		c.client.mutex.Lock()
+		defer c.client.mutex.Unlock()
+		c.close(ErrFailback)
+	})
 }

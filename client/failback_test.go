@@ -23,10 +23,18 @@ func TestClientReturnsToItsPreferredServerOnceThatAccepts(t *testing.T) {
 	}
 	changes, sockets := make(chan change, 10), make(chan net.Conn, 10)
 	var refusedAddress atomic.Value
-	var refusalCount atomic.Int32
+	var refusalCount, tokenFailureCount atomic.Int32
+	var isTokenFailing atomic.Bool
 	client, err := New(Options{
 		URLs:               []string{servertest.Start(t, servertest.NewConfig()).GetURL(), servertest.Start(t, servertest.NewConfig()).GetURL()},
 		OnConnectionChange: func(serverURL string, err error) { changes <- change{serverURL, err} },
+		GetToken: func(context.Context) (string, error) {
+			if isTokenFailing.Load() {
+				tokenFailureCount.Add(1)
+				return "", errors.New("unavailable")
+			}
+			return "", nil
+		},
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			if refusedAddress.Load() == address {
 				refusalCount.Add(1)
@@ -53,7 +61,13 @@ func TestClientReturnsToItsPreferredServerOnceThatAccepts(t *testing.T) {
 	require.Eventually(t, func() bool { return refusalCount.Load() >= 3 }, 20*time.Second, time.Millisecond)
 	require.Empty(t, changes, "a failed probe must not end the connection")
 
+	isTokenFailing.Store(true)
+	require.Eventually(t, func() bool { return tokenFailureCount.Swap(0) > 0 }, 20*time.Second, time.Millisecond)
 	refusedAddress.Store("")
+	require.Eventually(t, func() bool { return tokenFailureCount.Load() >= 3 }, 20*time.Second, time.Millisecond)
+	require.Empty(t, changes, "a client without a token must keep its connection")
+
+	isTokenFailing.Store(false)
 	require.Equal(t, change{otherURL, ErrFailback}, receiveChange())
 	require.Equal(t, change{preferredURL, nil}, receiveChange())
 	time.Sleep(5 * maxFailbackDelay)

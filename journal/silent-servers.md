@@ -113,3 +113,6 @@ client ever returned, that server should have held most subscriptions. Ten secon
 | A client that has moved probes its first server every 10 to 70 s, and returns | Chosen. It restores the initial random spread, and costs nothing otherwise |
 
 A return interrupts a working connection, and may join the queue of another server's failure. The checker times returns apart from resumes, with the same bound.
+
+A review then found that a return held back a Go client's new requests until its slowest one had an answer, and that both clients gave up a working connection before they
+had a token for the next. That wait is now at most 250 ms, and a token is fetched first. Returns between two faults are not checked against a bound.

@@ -17,7 +17,7 @@ test("a client that has moved returns to its first server, and resumes there", a
 
   const temporary = await second.accept();
   await temporary.receive();
-  findFailbackTimer()!.arguments[0]!();
+  findFailbackTimer()!.arguments[0]();
   const request = await (await first.accept()).receive();
   assert.deepEqual([request.type, request.id], ["subscribe", id]);
   await waitUntil(() => temporary.socket.readyState === temporary.socket.CLOSED);

@@ -228,15 +228,23 @@ export class Connection {
   /** Without it a restarted server would stay idle, and the next failure would move most clients. */
   #scheduleFailback(attempt: Attempt): void {
     const delayMs = MIN_FAILBACK_DELAY_MS + Math.random() * (MAX_FAILBACK_DELAY_MS - MIN_FAILBACK_DELAY_MS);
-    this.#setTimer("failback", delayMs, () => {
-      this.#scheduleFailback(attempt);
-      closeSocket(attempt.failbackProbe?.socket);
-      attempt.failbackProbe = startProbe(this.#urls[0]!, (probe) => {
-        if (this.#attempt !== attempt || attempt.failbackProbe !== probe) return;
-        attempt.failbackProbe = undefined;
-        this.#urlIndex = 0;
-        this.#reconnect(new Error(`returning to ${this.url}`), 0, probe);
-      });
+    this.#setTimer("failback", delayMs, () => void this.#probeFirstServer(attempt));
+  }
+
+  async #probeFirstServer(attempt: Attempt): Promise<void> {
+    this.#scheduleFailback(attempt);
+    try {
+      if (this.#getToken) await fetchToken(this.#getToken, false, attempt.lifetime.signal);
+    } catch {
+      return; // without a token, the client would lose a working connection
+    }
+    if (this.#attempt !== attempt) return;
+    closeSocket(attempt.failbackProbe?.socket);
+    attempt.failbackProbe = startProbe(this.#urls[0]!, (probe) => {
+      if (this.#attempt !== attempt || attempt.failbackProbe !== probe) return;
+      attempt.failbackProbe = undefined;
+      this.#urlIndex = 0;
+      this.#reconnect(new Error(`returning to ${this.url}`), 0, probe);
     });
   }
 
