@@ -79,3 +79,7 @@ cause was not traced. Of 10,000 simulation seeds at that commit, one failed (934
 Three overload runs at `ab3f725` shared their machine and disk with two soaks and another chaos run. Two missed the 100 ms after the overload, with 178 and 185 ms. Their
 steady p99 before it was 289 and 159 ms, and they were back at that level after 4 s. To tell a regression from the machine, `6f0807c` and `ab3f725` then ran alternately on a quiet one.
 All six runs met the bound, with a steady p99 of 117, 95 and 86 ms before and 78, 93 and 74 ms after.
+
+The 30-minute run at `ab3f725` had the seed of the one that led to returning clients (silent-servers.md). The worst resume p99 went from 5.54 to 3.96 s after an isolation, from 3.78
+to 2.64 s after a pause, and from 3.75 to 1.65 s after a kill. It missed three bounds on a p99, which docs/guarantees.md lists. Other benchmarks shared the machine and its disk, and its steady p99 was 203 ms.
+That this caused the misses is likely but not shown.
