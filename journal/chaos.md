@@ -83,3 +83,4 @@ All six runs met the bound, with a steady p99 of 117, 95 and 86 ms before and 78
 The 30-minute run at `ab3f725` had the seed of the one that led to returning clients (silent-servers.md). The worst resume p99 went from 5.54 to 3.96 s after an isolation, from 3.78
 to 2.64 s after a pause, and from 3.75 to 1.65 s after a kill. It missed three bounds on a p99, which docs/guarantees.md lists. Other benchmarks shared the machine and its disk, and its steady p99 was 203 ms.
 That this caused the misses is likely but not shown.
+A run of six faults at `03c5486`, beside the whole test suite, had 56 ms for unaffected queries, and again missed the bound after the overload, with 139 ms against a steady 101.

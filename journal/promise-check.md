@@ -86,3 +86,5 @@ which restarts only after a connection has lasted 5 s.
 | Only their owner can read backups and exports | backup, import-export | The mode of the admin token |
 | An import that failed halfway continues | import-export | Repeating a complete import |
 | The 2 s of P4 for event streams and the TypeScript client; jobs move to another server in a second or two | guarantees, functions | Delivery within 60 s |
+
+A run of 5 minutes with seed 5 at `ab3f725` checked 162 faults and 1,974 scheduled mutations, with no violation.

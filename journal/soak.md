@@ -76,3 +76,12 @@ The first run did not record stolen time, so that it caused that run's rise is a
 Three runs of 42, 96 and 102 minutes met every bound that they were long enough for; [docs/fleet.md](../docs/fleet.md#soak) has
 them. Request records grow at their full rate until about minute 65 and level off near minute 80, at 135 to 149 MB a node. Storage
 memory rose by 2 to 3% in each run, whatever its length; we did not find why. The default of 135 minutes has not been run to its end.
+
+## Two runs on a shared machine
+
+A run of 135 minutes at `6f0807c` and one of 96 at `b6ec3a1` each had 4 cores of a machine whose other cores ran builds and fault tests. That was a mistake in the method: the three
+earlier runs, on machines of their own, met every bound, with storage memory of 1,069 to 1,082 MiB and then 1,105 to 1,106. These two missed the bound on storage memory, by +13.6% and +7.7%, and the first
+also that on p99, by +35%. Their memory ended below that of the earlier runs, so it is the first third that is low.
+
+Samples over the last 20 minutes showed resident memory between 971 and 1,091 MiB, always 200 to 250 MiB above what the Go runtime held, and a collector's goal between 599 and 752 MiB.
+I had guessed that the kernel's huge pages made the resident size swing, but it follows the runtime's own size. Why that swings is not known. The next run needs a quiet machine, and should record the live heap.
