@@ -84,3 +84,15 @@ The 30-minute run at `ab3f725` had the seed of the one that led to returning cli
 to 2.64 s after a pause, and from 3.75 to 1.65 s after a kill. It missed three bounds on a p99, which docs/guarantees.md lists. Other benchmarks shared the machine and its disk, and its steady p99 was 203 ms.
 That this caused the misses is likely but not shown.
 A run of six faults at `03c5486`, beside the whole test suite, had 56 ms for unaffected queries, and again missed the bound after the overload, with 139 ms against a steady 101.
+
+## Runs during the changes to resuming
+
+`chaos --scale 0.1 --storage-nodes 6 --faults kill-oracle,kill-server,pause-server` ran alternately on `6f0807c` and `046f89d`. The latter marked every subscription stale, a bug that
+`b097edd` fixed, so the comparison says nothing about the queue of resumes. No run had a violation.
+
+| Resume p99, s | `6f0807c` | `046f89d` |
+|---|---|---|
+| `kill-server` | 1.44, 1.36, 1.84 | 3.96, 2.18, 2.15 |
+| `pause-server` | 4.39, 2.80, 3.47 | 7.27 (over the bound), 3.46, 3.87 |
+
+The same faults at scale 0.01 and `286bc2c`, on cores that other tests saturated, had two late updates of up to 2.03 s during `pause-server`. The steady p99 of that run was 500 ms.
