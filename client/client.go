@@ -66,7 +66,6 @@ type Client struct {
 	lastID          uint64
 	subscriptions   map[uint64]*Subscription
 	requests        map[uint64]*request
-	homes           map[string]uint64 // by function name
 }
 
 // New returns a Client that connects in the background. Its methods work at once: requests wait
@@ -79,7 +78,6 @@ func New(options Options) (*Client, error) {
 		options:       options,
 		subscriptions: map[uint64]*Subscription{},
 		requests:      map[uint64]*request{},
-		homes:         map[string]uint64{},
 	}
 	for _, serverURL := range options.URLs {
 		syncURL, err := getSyncURL(serverURL)

@@ -29,7 +29,7 @@ type Result struct {
 
 // request is a pending query or mutation. Client.mutex guards its fields.
 type request struct {
-	line         protocol.Request // every attempt repeats its RequestID and Home
+	line         protocol.Request // every attempt repeats its RequestID
 	onDone       func(Result, error)
 	stopWatching func() bool
 	isInFlight   bool
@@ -92,9 +92,8 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 	if len(c.requests) >= maxPendingRequests {
 		return protocol.NewError(function.CodeOverloaded, "the client has %d pending requests, which is the limit", len(c.requests))
 	}
-	// A caller's own request id may be retried by a process that does not know the home.
 	if line.Type == protocol.TypeMutation && line.RequestID == "" {
-		line.RequestID, line.Home = uuid.Must(uuid.NewV7()).String(), c.homes[functionName]
+		line.RequestID = uuid.Must(uuid.NewV7()).String()
 	}
 	c.lastID++
 	line.ID = c.lastID
@@ -129,21 +128,12 @@ func (c *Client) removeRequest(pending *request) bool {
 }
 
 func (c *Client) handleReply(pending *request, response *protocol.Response) {
-	if response.Error != nil && (response.Error.Code == function.CodeUnavailable || response.Error.Code == function.CodeInvalidRequest) {
-		// The home may be a region that is down, or that a restored cluster does not have.
-		c.mutex.Lock()
-		delete(c.homes, pending.line.Function)
-		c.mutex.Unlock()
-	}
 	isRetryable := response.Error != nil && response.Error.IsRetryable && response.Timestamp == 0
 	if isRetryable && c.retryRequest(pending, response.Error) {
 		return
 	}
 	c.mutex.Lock()
 	pending.isInFlight = false
-	if response.Home != 0 {
-		c.homes[pending.line.Function] = response.Home
-	}
 	isRemoved := c.removeRequest(pending)
 	c.mutex.Unlock()
 	switch {
@@ -214,10 +204,7 @@ func (c *Client) abandonRequest(pending *request, cause error) {
 func (r *request) fail(cause error) {
 	if r.isInDoubt && r.line.Type == protocol.TypeMutation {
 		unknown := protocol.NewError(function.CodeOutcomeUnknown, "mutation %s may have committed", r.line.Function)
-		// Repeating the request id without its home would not be a retry of the same request.
-		if unknown.IsRetryable = r.line.Home == 0; unknown.IsRetryable {
-			unknown.RequestID = r.line.RequestID
-		}
+		unknown.RequestID = r.line.RequestID
 		cause = fmt.Errorf("%w: %w", unknown, cause)
 	}
 	r.onDone(Result{}, cause)

@@ -77,7 +77,6 @@ type Request struct {
 	Resume    *Resume `json:"resume,omitempty"`
 	Timestamp uint64  `json:"timestamp,omitempty"`
 	RequestID string  `json:"requestId,omitempty"`
-	Home      uint64  `json:"home,omitempty"`
 	Token     string  `json:"token,omitempty"`
 }
 
@@ -86,7 +85,6 @@ type Response struct {
 	Type                    string          `json:"type,omitempty"`
 	ID                      uint64          `json:"id,omitempty"`
 	Timestamp               uint64          `json:"timestamp,omitempty"`
-	Home                    uint64          `json:"home,omitempty"`
 	Version                 int             `json:"version,omitempty"`
 	HeartbeatIntervalMillis int64           `json:"heartbeatIntervalMs,omitempty"`
 	ExpiresInMillis         int64           `json:"expiresInMs,omitempty"`

@@ -20,7 +20,6 @@ func AppendResponse(buffer []byte, response *Response) []byte {
 	buffer = append(append(append(buffer, `{"type":"`...), response.Type...), '"')
 	buffer = appendIntegerField(buffer, `,"id":`, response.ID)
 	buffer = appendIntegerField(buffer, `,"timestamp":`, response.Timestamp)
-	buffer = appendIntegerField(buffer, `,"home":`, response.Home)
 	if response.Splices != nil {
 		buffer = append(append(buffer, `,"splices":`...), response.Splices...)
 	} else if response.Value != nil {
@@ -74,7 +73,6 @@ func parseFrequentResponse(line []byte) (response Response, ok bool) {
 	}
 	response.ID, rest = cutIntegerField(rest, `,"id":`)
 	response.Timestamp, rest = cutIntegerField(rest, `,"timestamp":`)
-	response.Home, rest = cutIntegerField(rest, `,"home":`)
 	if splices, found := bytes.CutPrefix(rest, []byte(`,"splices":`)); found {
 		response.Splices = splices
 		return response, true

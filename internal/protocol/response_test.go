@@ -18,7 +18,7 @@ func TestResponseCodecAgreesWithEncodingJSON(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		response := rapid.SampledFrom([]Response{
 			{Type: TypeResult, Value: []byte(`{"value":"}","id":[1]}`)},
-			{Type: TypeReply, Home: 7, Value: []byte(`null`)},
+			{Type: TypeReply, Value: []byte(`null`)},
 			{Type: TypeDelta, Splices: []byte(`[1,2,"\"}"]`)},
 			{Type: TypeUnchanged},
 			{Type: TypeHeartbeat},
@@ -36,7 +36,7 @@ func TestResponseCodecAgreesWithEncodingJSON(t *testing.T) {
 }
 
 func FuzzParseResponse(f *testing.F) {
-	f.Add([]byte(`{"type":"reply","id":1,"timestamp":2,"home":3,"value":[]}`))
+	f.Add([]byte(`{"type":"reply","id":1,"timestamp":2,"value":[]}`))
 	f.Add([]byte(`{"type":"error","error":{"code":"internal"}}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		response, ok := parseFrequentResponse(line)

@@ -122,7 +122,7 @@ func BenchmarkIdleConnection(b *testing.B) {
 
 func BenchmarkDecodeRequest(b *testing.B) {
 	line := []byte(`{"type":"mutation","id":1234,"function":"routes:recordCheckpoint","args":{"truck":"000-T1869","time":1800000049,` +
-		`"latitude":41.8781,"longitude":-87.6298,"speed":61.5,"heading":270},"requestId":"01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071","home":17}`)
+		`"latitude":41.8781,"longitude":-87.6298,"speed":61.5,"heading":270},"requestId":"01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071"}`)
 	b.ReportAllocs()
 	for b.Loop() {
 		if failure := decodeObject(line, new(protocol.Request)); failure != nil {

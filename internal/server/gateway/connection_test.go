@@ -150,6 +150,7 @@ func TestMalformedCallIsRefusedAlone(t *testing.T) {
 		{`{"type":"query","id":1,"args":` + strings.Repeat("[", 20_000), function.CodeInvalidRequest, "max depth"},
 		{`{"type":"query","id":1,"function":"a:b","function":"c:d"}`, function.CodeInvalidRequest, "duplicate"},
 		{`{"type":"mutation","id":1,"function":"keys:increment"}`, function.CodeInvalidRequest, "requestId must be a UUIDv7"},
+		{`{"type":"mutation","id":1,"function":"keys:increment","home":2}`, function.CodeInvalidRequest, `unknown field "home"`},
 	} {
 		socket.send(test.line)
 		response := socket.expectError(test.code, test.message)
@@ -339,7 +340,7 @@ func TestSilentClientIsDroppedAndAnIdleOneIsKept(t *testing.T) {
 
 func FuzzDecodeRequest(f *testing.F) {
 	f.Add([]byte(`{"type":"subscribe","id":1,"group":[{"function":"a:b","args":{}}],"resume":{"timestamp":1}}`))
-	f.Add([]byte(`{"type":"mutation","id":1,"function":"a:b","args":null,"home":2}`))
+	f.Add([]byte(`{"type":"mutation","id":1,"function":"a:b","args":null,"sequence":2}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		request, failure := decodeRequest(line)
 		if failure == nil {

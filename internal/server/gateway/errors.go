@@ -50,7 +50,7 @@ func encodeJSON(value any) []byte {
 	return encoded
 }
 
-// appendBody appends the HTTP form of response, which has no type, id or home.
+// appendBody appends the HTTP form of response, which has no type or id.
 func appendBody(buffer []byte, response *protocol.Response) []byte {
 	switch {
 	case response.Type == protocol.TypeDelta:

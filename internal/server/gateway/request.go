@@ -145,7 +145,6 @@ func (g *Gateway) startRequest(request *protocol.Request, principal auth.Princip
 		Identity:  principal.Identity,
 		IsAdmin:   principal.IsAdmin,
 		ID:        requestID,
-		Home:      request.Home,
 	}, g.timeouts.Request, finish)
 }
 
@@ -172,7 +171,7 @@ func (g *Gateway) makeResponse(request *protocol.Request, isAdmin bool, reply mu
 		}
 		response.Error = toClientError(reply.Thrown, isAdmin)
 	default:
-		response.Type, response.Value, response.Home = protocol.TypeReply, normalizeValue(reply.Value), reply.SuggestedHome
+		response.Type, response.Value = protocol.TypeReply, normalizeValue(reply.Value)
 	}
 	g.recordOutcome(request.Type, response.Error)
 	return response
