@@ -77,6 +77,7 @@ type Request struct {
 	Resume    *Resume `json:"resume,omitempty"`
 	Timestamp uint64  `json:"timestamp,omitempty"`
 	RequestID string  `json:"requestId,omitempty"`
+	Sequence  *uint64 `json:"sequence,omitempty"`
 	Token     string  `json:"token,omitempty"`
 }
 

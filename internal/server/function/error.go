@@ -24,12 +24,13 @@ const (
 	CodeUnavailable      Code = "unavailable"
 	CodeOutcomeUnknown   Code = "outcome_unknown"
 	CodeRequestExpired   Code = "request_expired"
+	CodeSequenceAborted  Code = "sequence_aborted"
 	CodeInternal         Code = "internal"
 )
 
 // IsRetryable reports whether the same request may succeed later.
 func (c Code) IsRetryable() bool {
-	return c == CodeConflict || c == CodeOverloaded || c == CodeUnavailable || c == CodeOutcomeUnknown
+	return c == CodeConflict || c == CodeOverloaded || c == CodeUnavailable || c == CodeOutcomeUnknown || c == CodeSequenceAborted
 }
 
 // Error is a failure that a client may see.

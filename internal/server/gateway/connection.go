@@ -28,6 +28,7 @@ type connection struct {
 	// Only the connection's job changes principal, so it reads it without the mutex.
 	principal     auth.Principal
 	subscriptions map[uint64]*subscription
+	sequences     *sequences // nil until a mutation has a sequence number
 
 	lastReadTime atomic.Int64 // a time.Duration of Gateway.getTime
 	eventCount   atomic.Int64 // see recordEvent
@@ -163,6 +164,12 @@ func (c *connection) handleCall(request *protocol.Request, failure *function.Err
 	if err := c.gateway.config.Authenticator.CheckCaller(c.principal); err != nil {
 		failure = function.ToError(err)
 	}
+	if request.Sequence != nil {
+		if request.Type == protocol.TypeMutation && *request.Sequence != 0 && *request.Sequence <= protocol.MaxInteger {
+			return c.enqueueMutation(request, failure)
+		}
+		failure = newInvalidRequest("sequence must be an integer from 1 to %d, and only a mutation may have one", protocol.MaxInteger)
+	}
 	isSubscription := request.Type == protocol.TypeSubscribe
 	if failure == nil && isSubscription {
 		failure = c.subscribe(request)
@@ -170,39 +177,62 @@ func (c *connection) handleCall(request *protocol.Request, failure *function.Err
 		failure = c.startRequest(request)
 	}
 	if failure != nil {
-		response := protocol.Response{Type: protocol.TypeError, ID: request.ID, IsEnded: isSubscription, Error: toClientError(failure, c.principal.IsAdmin)}
-		c.gateway.recordOutcome(request.Type, response.Error)
 		c.mutex.Lock()
-		c.queueResponse(&response)
+		c.queueRefusal(request.Type, request.ID, failure)
 		c.queueFlushAndUnlock(inNextRound)
 	}
 	return nil
 }
 
+// queueRefusal answers a call that did not run, or ends a subscription. The caller holds the mutex.
+func (c *connection) queueRefusal(requestType string, id uint64, failure *function.Error) {
+	response := protocol.Response{Type: protocol.TypeError, ID: id, IsEnded: requestType == protocol.TypeSubscribe, Error: toClientError(failure, c.principal.IsAdmin)}
+	c.gateway.recordOutcome(requestType, response.Error)
+	c.queueResponse(&response)
+}
+
 func (c *connection) startRequest(request *protocol.Request) *function.Error {
+	amount, failure := c.admitRequest(request)
+	if failure == nil {
+		c.runRequest(request, c.principal, amount)
+	}
+	return failure
+}
+
+// admitRequest returns the usage that it has acquired for a query or mutation.
+func (c *connection) admitRequest(request *protocol.Request) (usage, *function.Error) {
 	amount := usage{resourceRequests: 1, resourceArgumentBytes: len(request.Arguments)}
 	if failure := c.gateway.limits.acquire(&c.account, amount); failure != nil {
-		return failure
+		return usage{}, failure
 	}
 	c.gateway.rounds.recordRequest(c.gateway.getTime() - time.Duration(c.lastReadTime.Load()))
-	c.gateway.startRequest(request, c.principal, func(response protocol.Response) {
+	return amount, nil
+}
+
+// runRequest does not block. The caller does not hold the mutex.
+func (c *connection) runRequest(request *protocol.Request, principal auth.Principal, held usage) {
+	c.gateway.startRequest(request, principal, func(response protocol.Response) {
 		// This may be the goroutine that receives from a storage node, which must not wait for a large flush.
 		if c.mutex.TryLock() {
-			c.replyAndUnlock(response, amount)
+			c.replyAndUnlock(request, response, held)
 			return
 		}
 		go func() {
 			c.mutex.Lock()
-			c.replyAndUnlock(response, amount)
+			c.replyAndUnlock(request, response, held)
 		}()
 	})
-	return nil
 }
 
-func (c *connection) replyAndUnlock(response protocol.Response, held usage) {
+func (c *connection) replyAndUnlock(request *protocol.Request, response protocol.Response, held usage) {
 	c.gateway.limits.release(&c.account, held)
 	c.queueResponse(&response)
-	c.queueFlushAndUnlock(inNextRound)
+	if request.Sequence == nil {
+		c.queueFlushAndUnlock(inNextRound)
+		return
+	}
+	c.sequences.removeFirst(*request.Sequence, response.Error != nil && response.Error.IsRetryable && response.Timestamp == 0)
+	c.advanceSequenceAndUnlock(*request.Sequence)
 }
 
 func (c *connection) subscribe(request *protocol.Request) *function.Error {
@@ -317,9 +347,7 @@ func (c *connection) unlock() { c.mutex.Unlock() }
 
 func (c *connection) end(s *subscription, failure *function.Error) {
 	handle := c.removeSubscription(s)
-	response := protocol.Response{Type: protocol.TypeError, ID: s.id, IsEnded: true, Error: toClientError(failure, c.principal.IsAdmin)}
-	c.gateway.recordOutcome(protocol.TypeSubscribe, response.Error)
-	c.queueResponse(&response)
+	c.queueRefusal(protocol.TypeSubscribe, s.id, failure)
 	c.queueFlushAndUnlock(inNextRound)
 	closeHandles(handle)
 }

@@ -24,6 +24,7 @@ var statusByCode = map[function.Code]int{
 	function.CodeUnavailable:      http.StatusServiceUnavailable,
 	function.CodeOutcomeUnknown:   http.StatusGatewayTimeout,
 	function.CodeRequestExpired:   http.StatusGone,
+	function.CodeSequenceAborted:  http.StatusFailedDependency,
 	function.CodeInternal:         http.StatusInternalServerError,
 }
 

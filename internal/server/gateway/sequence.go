@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	// maxSequencedCount bounds the unanswered mutations in a connection's sequences. Refused ones hold
+	// no quota, but wait for their answer like the others.
+	maxSequencedCount = 16_384
+	// maxAbortedCount bounds the aborted sequence numbers that a connection remembers individually.
+	maxAbortedCount = 64
+)
+
+var errSequenceAborted = function.NewError(function.CodeSequenceAborted,
+	"an earlier mutation of this sequence ended with a retryable error; resend from that one with a higher sequence")
+
+// sequences orders the mutations of one connection that share a sequence number. connection.mutex
+// guards it.
+//
+// Refusals are answered in order too. A client that learned of one early would resend that mutation
+// in a new sequence, where it could overtake those that are still queued in the old one.
+type sequences struct {
+	queues      map[uint64][]sequencedMutation // none is empty; the first of each is running
+	queuedCount int
+
+	abortedNumbers []uint64 // ascending, and above abortedFloor
+	// Every number up to abortedFloor counts as aborted. That is safe: it only makes a client resend.
+	abortedFloor uint64
+}
+
+// sequencedMutation has either a refusal, or a request and the usage that it holds.
+type sequencedMutation struct {
+	id        uint64
+	refusal   *function.Error
+	request   *protocol.Request
+	principal auth.Principal // at its arrival
+	held      usage
+}
+
+func (s *sequences) isAborted(number uint64) bool {
+	return number <= s.abortedFloor || slices.Contains(s.abortedNumbers, number)
+}
+
+// removeFirst ends the first mutation of a sequence, and aborts the sequence if that must be retried.
+func (s *sequences) removeFirst(number uint64, isRetryable bool) {
+	queue := s.queues[number]
+	queue[0] = sequencedMutation{}
+	if s.queues[number] = queue[1:]; len(queue) == 1 {
+		delete(s.queues, number)
+	}
+	s.queuedCount--
+	if !isRetryable || s.isAborted(number) {
+		return
+	}
+	index, _ := slices.BinarySearch(s.abortedNumbers, number)
+	if s.abortedNumbers = slices.Insert(s.abortedNumbers, index, number); len(s.abortedNumbers) > maxAbortedCount {
+		s.abortedFloor = s.abortedNumbers[0]
+		s.abortedNumbers = slices.Delete(s.abortedNumbers, 0, 1)
+	}
+}
+
+// enqueueMutation adds a mutation to its sequence, to be run or to be answered with refusal. An error
+// closes the connection.
+func (c *connection) enqueueMutation(request *protocol.Request, refusal *function.Error) error {
+	number, queued := *request.Sequence, sequencedMutation{id: request.ID, refusal: refusal}
+	if refusal == nil {
+		queued.held, queued.refusal = c.admitRequest(request)
+	}
+	if queued.refusal == nil {
+		queued.request, queued.principal = request, c.principal
+	}
+	c.mutex.Lock()
+	if c.sequences == nil {
+		c.sequences = &sequences{queues: map[uint64][]sequencedMutation{}}
+	}
+	s := c.sequences
+	if s.queuedCount == maxSequencedCount {
+		c.mutex.Unlock()
+		c.gateway.limits.release(&c.account, queued.held)
+		return function.NewLimitError("this connection has reached its limit of %d unanswered mutations with a sequence", maxSequencedCount)
+	}
+	s.queuedCount++
+	if s.queues[number] = append(s.queues[number], queued); len(s.queues[number]) == 1 {
+		c.advanceSequenceAndUnlock(number)
+	} else {
+		c.mutex.Unlock()
+	}
+	return nil
+}
+
+// advanceSequenceAndUnlock answers the mutations at the front of a sequence that cannot run, and starts
+// the next. None of the sequence may be running.
+func (c *connection) advanceSequenceAndUnlock(number uint64) {
+	s := c.sequences
+	var next sequencedMutation
+	for next.request == nil && len(s.queues[number]) > 0 {
+		first := s.queues[number][0]
+		if c.isClosing || s.isAborted(number) {
+			first.refusal = errSequenceAborted
+		}
+		if first.refusal == nil {
+			next = first
+			continue
+		}
+		c.gateway.limits.release(&c.account, first.held)
+		c.queueRefusal(protocol.TypeMutation, first.id, first.refusal)
+		s.removeFirst(number, first.refusal.Code.IsRetryable())
+	}
+	if c.lines != nil {
+		c.queueFlushAndUnlock(inNextRound)
+	} else {
+		c.mutex.Unlock()
+	}
+	if next.request != nil {
+		c.runRequest(next.request, next.principal, next.held)
+	}
+}
