@@ -80,6 +80,22 @@ test("live pages are a prefix of the list at every label, under inserts, moves a
   }
 });
 
+test("a paginator that joins another's pages keeps its timestamp", async (t) => {
+  const client = createClient(t, cluster);
+  for (const rank of [1, 2, 3]) await client.mutate(api.tasks.put, { id: `shared${rank}`, list: "shared", rank });
+  const subscribe = () => client.subscribePaginated(api.tasks.page, { list: "shared" }, { initialNumItems: 1 });
+  const [first, second] = [subscribe(), subscribe()];
+  await first.waitForTimestamp(1);
+  first.loadMore(1);
+  await waitUntil(() => first.getState().status === "CanLoadMore");
+  // Nothing but a request advances the two pages, which do not read this row.
+  const { timestamp } = await client.mutate(api.logs.append, { id: "unrelated", entry: 1 });
+  await second.waitForTimestamp(timestamp);
+  second.loadMore(1);
+  await waitUntil(() => second.getState().status === "CanLoadMore");
+  assert.deepEqual([second.getState().results.length, second.getState().timestamp >= timestamp], [2, true]);
+});
+
 test("a token is refreshed on the open connection before it expires", async (t) => {
   let tokenCount = 0;
   const client = createClient(t, { urls: cluster.urls, getToken: () => (tokenCount++, cluster.signToken("ada", 3)) });

@@ -46,10 +46,12 @@ type SubscribePages<Item> = (
 export class Paginator<Item> extends Observer<PaginatedState<Item>> implements PaginatedSubscription<Item> {
   #pages: PaginationOptions[] = [];
   #group: ViewObserver<PaginationResult<Item>[]>;
-  /** The state of the previous group, which is shown until the current one has a result. */
+  /** The state of the previous group, which is shown until the current one has reached its label. */
   #previous: QueryState<PaginationResult<Item>[]> = LOADING_STATE;
   #shownPages: PaginationResult<Item>[] | undefined;
   #state: PaginatedState<Item> = FIRST_PAGE_STATE;
+  /** The highest timestamp that a caller has waited for. */
+  #requestedTimestamp = 0;
 
   constructor(
     private readonly subscribePages: SubscribePages<Item>,
@@ -63,8 +65,10 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
 
   getState(): PaginatedState<Item> {
     const current = this.#group.getState();
-    const isLoading = current.value === undefined && current.error === undefined;
-    const { value: pages, error, timestamp, isOptimistic } = isLoading ? this.#previous : current;
+    // A group that another paginator opened earlier may be at an older label than this one has shown.
+    const isLoading = !this.#group.hasOutcomeAt(this.#state.timestamp);
+    const { value: pages, error, timestamp: label, isOptimistic } = isLoading ? this.#previous : current;
+    const timestamp = Math.max(label, this.#state.timestamp);
     let status: PaginatedState<Item>["status"] = pages?.at(-1)?.isDone ? "Exhausted" : "CanLoadMore";
     if (isLoading) status = pages ? "LoadingMore" : "LoadingFirstPage";
     if (error) status = "Failed";
@@ -95,11 +99,16 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
   }
 
   requestTimestamp(timestamp: number): void {
+    this.#requestedTimestamp = Math.max(this.#requestedTimestamp, timestamp);
     this.#group.requestTimestamp(timestamp);
   }
 
   getFinalError(): ReadsetError | undefined {
     return this.#group.getFinalError();
+  }
+
+  protected isLoading(): boolean {
+    return this.getState().status === "LoadingFirstPage";
   }
 
   protected release(): void {
@@ -125,6 +134,7 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
   #replaceGroup(pages: PaginationOptions[], previous: QueryState<PaginationResult<Item>[]>): void {
     const oldGroup = this.#group;
     this.#group = this.#subscribe(pages);
+    this.#group.requestTimestamp(Math.max(this.#state.timestamp, this.#requestedTimestamp));
     this.#previous = previous;
     oldGroup.close();
     this.deliverState(FIRST_PAGE_STATE);

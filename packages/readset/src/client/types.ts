@@ -35,7 +35,10 @@ export interface QueryState<Value> {
   /** Undefined before the first result, and while there is an `error`. */
   readonly value: Value | undefined;
   readonly error: ReadsetError | undefined;
-  /** The label: `value` is the exact answer at this timestamp, unless `isOptimistic`. 0 before the first result. */
+  /**
+   * The label: `value` is the exact answer at this timestamp, unless `isOptimistic`. It is 0 before the first result,
+   * and never decreases.
+   */
   readonly timestamp: number;
   /** Newer commits may be missing: the connection is lost, or the server cannot advance this subscription. */
   readonly isStale: boolean;

@@ -31,7 +31,7 @@ export class View {
     const inFlight = affecting.find((layer) => layer.pinnedSnapshots);
     const pinned = inFlight?.pinnedSnapshots?.get(stream);
     const snapshot = pinned ?? stream.snapshot;
-    const timestamp = snapshot?.timestamp ?? 0;
+    const timestamp = snapshot?.timestamp ?? this.state.timestamp;
     // A stream that had no snapshot to pin may already include the mutation in flight.
     const layers = affecting.filter((layer) => timestamp < layer.commitTimestamp && (layer !== inFlight || pinned));
     const error = stream.failure ?? snapshot?.thrown;
@@ -64,6 +64,8 @@ export abstract class Observer<State extends { timestamp: number }> implements S
   abstract requestTimestamp(timestamp: number): void;
   /** Returns the error with which the server ended the subscription for good. */
   abstract getFinalError(): ReadsetError | undefined;
+  /** Reports whether the state has neither a value nor an error. Its timestamp is then that of an earlier state. */
+  protected abstract isLoading(): boolean;
   protected abstract release(): void;
 
   /** Calls the listener if the state differs from the last that it saw, or from `initialState`. */
@@ -83,7 +85,7 @@ export abstract class Observer<State extends { timestamp: number }> implements S
         const error = this.isClosed ? new ReadsetError("closed", "the subscription is closed") : this.getFinalError();
         if (signal?.aborted) reject(toError(signal.reason));
         else if (error) reject(error);
-        else if (this.getState().timestamp >= timestamp) resolve(this.getState());
+        else if (this.getState().timestamp >= timestamp && !this.isLoading()) resolve(this.getState());
         else return;
         this.#waiters.delete(check);
         signal?.removeEventListener("abort", check);
@@ -140,6 +142,15 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
 
   getFinalError(): ReadsetError | undefined {
     return this.view.stream.isEnded ? this.view.stream.failure : undefined;
+  }
+
+  /** Reports whether the state has a value or a thrown error labeled `timestamp` or later, or an unlabeled error. */
+  hasOutcomeAt(timestamp: number): boolean {
+    return this.view.stream.failure !== undefined || (!this.isLoading() && this.view.state.timestamp >= timestamp);
+  }
+
+  protected isLoading(): boolean {
+    return this.view.state.value === undefined && this.view.state.error === undefined;
   }
 
   protected release(): void {
