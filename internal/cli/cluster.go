@@ -10,8 +10,8 @@ import (
 	"github.com/readset/readset/internal/kvclient"
 )
 
-func newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Create a cluster, or run one on this machine", newClusterInitCommand(), newClusterUpCommand())
+func newClusterCommand(options Options) *cobra.Command {
+	return newGroupCommand("cluster", "Create a cluster, or run one on this machine", newClusterInitCommand(), newClusterUpCommand(options))
 }
 
 func newClusterInitCommand() *cobra.Command {

@@ -9,10 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/localcluster"
+	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/dashboard"
 )
 
-func newClusterUpCommand() *cobra.Command {
+func newClusterUpCommand(options Options) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "up [-- SERVER FLAGS]",
 		Short: "Run a cluster on this machine, one process per node",
@@ -33,9 +34,14 @@ func newClusterUpCommand() *cobra.Command {
 	flags.IntVar(&cluster.StorageNodeCount, "storage-nodes", 0, "number of storage nodes (default: as before, or 3)")
 	flags.IntVar(&cluster.ServerCount, "subscription-servers", 2, "number of subscription servers")
 	flags.BoolVar(&cluster.HasNodeTLS, "node-tls", false, "use mutual TLS between the nodes")
+	var deployOptions catalog.DeployOptions
+	registerAllowBreaking(command, &deployOptions.AllowsBreakingChanges)
 	command.RunE = func(_ *cobra.Command, serverArguments []string) error {
 		if flags.Changed("storage-nodes") && cluster.StorageNodeCount < 1 {
 			return fmt.Errorf("--storage-nodes must be at least 1, got %d", cluster.StorageNodeCount)
+		}
+		if deployOptions.AllowsBreakingChanges && options.GoApp != nil {
+			serverArguments = append(serverArguments, "--allow-breaking")
 		}
 		cluster.ServerArguments, cluster.Logger = serverArguments, GetLogger(command)
 		cluster.AdminToken, cluster.JWTSecret = os.Getenv(adminTokenVariable), os.Getenv(jwtSecretVariable)
@@ -47,7 +53,8 @@ func newClusterUpCommand() *cobra.Command {
 				return fmt.Errorf("--app needs at least one subscription server, got %d", cluster.ServerCount)
 			}
 			cluster.Deploy = func(ctx context.Context, started *localcluster.Cluster) error {
-				return deployApp(ctx, *appDirectory, &serverTarget{url: started.GetURLs()[0], token: started.AdminToken}, command.ErrOrStderr())
+				target := &serverTarget{url: started.GetURLs()[0], token: started.AdminToken}
+				return deployApp(ctx, *appDirectory, target, deployOptions, command.ErrOrStderr())
 			}
 		}
 		return runLocalCluster(command, cluster)

@@ -7,16 +7,19 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/server"
+	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/typescript"
 )
 
 func newDeployCommand() *cobra.Command {
 	var flags targetFlags
 	var appDirectory string
+	var options catalog.DeployOptions
 	command := &cobra.Command{
 		Use:   "deploy",
 		Short: "Bundle, check and deploy an app's TypeScript functions and schema",
@@ -26,21 +29,33 @@ func newDeployCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return deployApp(command.Context(), appDirectory, target, command.OutOrStdout())
+			return deployApp(command.Context(), appDirectory, target, options, command.OutOrStdout())
 		},
 	}
 	flags.register(command)
 	command.Flags().StringVar(&appDirectory, "app", ".", "directory with schema.ts and the function modules")
+	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "show the changes and deploy nothing")
+	registerAllowBreaking(command, &options.AllowsBreakingChanges)
 	return command
 }
 
+func registerAllowBreaking(command *cobra.Command, isAllowed *bool) {
+	command.Flags().BoolVar(isAllowed, "allow-breaking", false,
+		"allow the app to remove functions, tables, fields and indexes, and to refuse calls that the current version accepts")
+}
+
 // deployApp returns once the app in appDirectory is live, and writes its progress to output.
-func deployApp(ctx context.Context, appDirectory string, target *serverTarget, output io.Writer) error {
+func deployApp(ctx context.Context, appDirectory string, target *serverTarget, options catalog.DeployOptions, output io.Writer) error {
 	bundle, err := typescript.Build(appDirectory)
 	if err != nil {
 		return err
 	}
-	body, err := target.sendRequest(ctx, http.MethodPost, server.DeployPath, bytes.NewReader(bundle))
+	path := server.DeployPath
+	if options.IsDryRun {
+		path = server.DeployDryRunPath
+	}
+	path += "?allowBreaking=" + strconv.FormatBool(options.AllowsBreakingChanges)
+	body, err := target.sendRequest(ctx, http.MethodPost, path, bytes.NewReader(bundle))
 	if err != nil {
 		return describeFailure(err)
 	}

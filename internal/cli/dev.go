@@ -15,6 +15,7 @@ import (
 	"github.com/readset/readset/internal/localcluster"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/typescript"
 )
 
@@ -60,7 +61,7 @@ func (d *devCommand) run(command *cobra.Command) (err error) {
 		return err
 	}
 	defer store.Close()
-	// In development, going back to earlier Go code is an ordinary edit.
+	// In development, going back to earlier Go code is an ordinary edit, and so is a breaking change.
 	config.Store, config.IsRollbackAllowed = store, true
 	running, err := server.New(command.Context(), config)
 	if err != nil {
@@ -112,7 +113,7 @@ func (d *devCommand) serveApp(ctx context.Context, command *cobra.Command, runni
 	isServing := false
 	for bundle, err := range typescript.Watch(ctx, d.appDirectory) {
 		if err == nil {
-			err = running.Deploy(ctx, bundle, report)
+			err = running.Deploy(ctx, bundle, catalog.DeployOptions{AllowsBreakingChanges: true}, report)
 		}
 		switch {
 		case ctx.Err() != nil:

@@ -58,7 +58,7 @@ func NewRootCommand(options Options) *cobra.Command {
 		}
 		return attachLogger(command)
 	}
-	root.AddCommand(newStorageCommand(), newClusterCommand(), newStatusCommand(), newRegionCommand(), newNodeCommand(), newCertsCommand())
+	root.AddCommand(newStorageCommand(), newClusterCommand(options), newStatusCommand(), newRegionCommand(), newNodeCommand(), newCertsCommand())
 	root.AddCommand(newInitCommand(), newServerCommand(options), newDevCommand(options), newDeployCommand(), newRunCommand(), newWatchCommand())
 	root.AddCommand(newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
 	root.AddCommand(options.ExtraCommands...)

@@ -142,6 +142,7 @@ func newServerCommand(options Options) *cobra.Command {
 	command.Flags().DurationVar(&flags.config.DrainDuration, "drain-duration", 10*time.Second, "longest time over which clients are moved to other servers at shutdown")
 	if options.GoApp != nil {
 		command.Flags().BoolVar(&flags.config.IsRollbackAllowed, "rollback", false, "make this binary's Go functions current although a later version has replaced them")
+		registerAllowBreaking(command, &options.GoApp.AllowsBreakingChanges)
 	}
 	return command
 }

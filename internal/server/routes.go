@@ -1,34 +1,18 @@
 package server
 
 import (
-	"context"
-	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
-	"time"
 
-	"github.com/dustin/go-humanize/english"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
-	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/gateway"
 )
-
-// DeployPath takes a POST of a bundle from the admin, and answers with lines of DeployEvent.
-const DeployPath = "/admin/deploy"
-
-// DeployEvent is a step of a deploy. The last one has IsDone or Error.
-type DeployEvent struct {
-	Message string          `json:"message,omitempty"`
-	IsDone  bool            `json:"done,omitempty"`
-	Error   *protocol.Error `json:"error,omitempty"`
-}
 
 // FunctionDescription is the answer to a GET of GetFunctionPath.
 type FunctionDescription struct {
@@ -48,6 +32,7 @@ func (s *Server) addRoutes() {
 	s.gateway.HandleCaller(http.MethodGet, "/v1/function", s.serveFunction)
 	s.gateway.HandleAdmin("/admin/", http.NotFoundHandler())
 	s.gateway.HandleAdmin("POST "+DeployPath, http.HandlerFunc(s.serveDeploy))
+	s.gateway.HandleAdmin("POST "+DeployDryRunPath, http.HandlerFunc(s.serveDeploy))
 	s.gateway.HandleAdmin("/debug/pprof/", http.HandlerFunc(pprof.Index))
 	s.gateway.HandleAdmin("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	s.gateway.HandleAdmin("/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
@@ -76,52 +61,4 @@ func (s *Server) findFunction(name string, isAdmin bool) (function.Function, err
 		return nil, function.NewNotFoundError(name)
 	}
 	return found, err
-}
-
-func (s *Server) serveDeploy(writer http.ResponseWriter, request *http.Request) {
-	bundle, err := gateway.ReadBody(writer, request, catalog.MaxBundleBytes)
-	if err != nil {
-		gateway.WriteError(writer, err, true)
-		return
-	}
-	writer.Header().Set("Content-Type", "application/jsonl")
-	send := func(event DeployEvent) {
-		// A write fails only if the admin has gone, which ends the request's context.
-		if json.NewEncoder(writer).Encode(event) == nil {
-			_ = http.NewResponseController(writer).Flush()
-		}
-	}
-	hasReported := false
-	err = s.Deploy(request.Context(), bundle, func(message string) {
-		hasReported = true
-		send(DeployEvent{Message: message})
-	})
-	switch {
-	case err == nil:
-		send(DeployEvent{IsDone: true})
-	case hasReported:
-		send(DeployEvent{Error: gateway.DescribeError(err, true)})
-	default:
-		gateway.WriteError(writer, err, true)
-	}
-}
-
-// Deploy makes a TypeScript bundle current, and describes its progress and its end to report.
-func (s *Server) Deploy(ctx context.Context, bundle []byte, report func(message string)) error {
-	lastReportTime := time.Now()
-	deployment, err := s.catalog.Deploy(ctx, bundle, func(progress catalog.Progress) {
-		if time.Since(lastReportTime) >= time.Second {
-			lastReportTime = time.Now()
-			report(fmt.Sprintf("Checking and indexing table %s: %d rows so far.", progress.Table, progress.RowCount))
-		}
-	})
-	switch {
-	case err != nil:
-	case deployment.IsUnchanged:
-		report("This version is already deployed.")
-	default:
-		report(fmt.Sprintf("Deployed %s and %s.",
-			english.Plural(len(deployment.Functions), "function", ""), english.Plural(len(deployment.Tables), "table", "")))
-	}
-	return err
 }

@@ -48,6 +48,7 @@ type Config struct {
 type Catalog struct {
 	Config
 	goComponent component // of GoApp
+	goErr       error     // why GoApp cannot be registered
 	ownerID     uint64    // identifies this server in the progress of a schema change
 
 	loads    singleflight.Group
@@ -67,7 +68,8 @@ func New(config Config) *Catalog {
 	if app := config.GoApp; app != nil {
 		// The declarations are part of the version, in case a fixed GoApp.Version was not updated.
 		c.goComponent = newComponent(app.Version, app)
-		c.goComponent.Version += "+" + hashContent(encodeJSON([]any{app.GetDefinition(), c.goComponent.Functions}))[:8]
+		c.goComponent.Signatures, c.goErr = listSignatures(app)
+		c.goComponent.Version += "+" + hashContent(encodeJSON([]any{app.GetDefinition(), c.goComponent.Signatures}))[:8]
 	}
 	c.maintainer.Go(func() { c.maintain(ctx) })
 	return c
@@ -159,6 +161,7 @@ func (c *Catalog) loadProgram(at kv.Stamp) (*program, error) {
 		return nil, err
 	}
 	loaded := &program{version: at.CatalogVersion, record: stored, schema: stored.compileSchema()}
+	c.bindGoChecks(loaded)
 	if c.BindSystemFunctions != nil {
 		loaded.systemFunctions = c.BindSystemFunctions(loaded.schema)
 	}
@@ -182,6 +185,26 @@ func (c *Catalog) loadProgram(at kv.Stamp) (*program, error) {
 	return loaded, nil
 }
 
+// bindGoChecks gives the checks of this server's Go app to the tables of the release that has it.
+func (c *Catalog) bindGoChecks(loaded *program) {
+	if c.GoApp != nil {
+		active, target := &loaded.record.Active, loaded.record.Target
+		for _, declared := range c.GoApp.GetDefinition().Tables {
+			stored, err := loaded.schema.FindTable(declared.Name)
+			if err != nil {
+				continue // only the target has it
+			}
+			if active.Go.Version == c.goComponent.Version {
+				stored.BindGoChecks(&declared)
+			}
+			if stored.Change != nil && stored.Change.Successor != nil && target.Go.Version == c.goComponent.Version {
+				stored.Change.Successor.BindGoChecks(&declared)
+			}
+		}
+	}
+	loaded.lacksGoCode = slices.ContainsFunc(loaded.schema.Tables, (*schema.Table).LacksGoCode)
+}
+
 func (c *Catalog) getBundle(at kv.Stamp, stored component) (Code, error) {
 	for _, loaded := range *c.programs.Load() {
 		if loaded.record.Active.TypeScript.Version == stored.Version {
@@ -201,6 +224,7 @@ type program struct {
 	record          *record
 	schema          *schema.Schema
 	goFunctions     function.Program // nil unless this server has the active Go code
+	lacksGoCode     bool             // this server cannot check the values of some column
 	bundle          Code
 	bundleFunctions function.Program
 	systemFunctions map[string]function.Function
@@ -210,8 +234,9 @@ func (p *program) FindFunction(name string) (function.Function, error) {
 	switch isGo := p.record.Active.Go.hasFunction(name); {
 	case isGo && p.goFunctions != nil:
 		return p.goFunctions.FindFunction(name)
-	case isGo:
-		// Running other code than the catalog names would give two results for one label.
+	case isGo || p.lacksGoCode && p.record.Active.TypeScript.hasFunction(name):
+		// Running other code than the catalog names would give two results for one label. The writes
+		// of a TypeScript function run Go code too.
 		return nil, function.NewError(function.CodeUnavailable,
 			"this server does not have the current version of function %q; use another server", name)
 	case p.systemFunctions[name] != nil:

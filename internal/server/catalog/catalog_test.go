@@ -106,6 +106,12 @@ func (c *cluster) startNode() *catalogtest.Node {
 	return catalogtest.Start(c, catalog.Config{Store: c.store, LoadBundle: loadBundle})
 }
 
+func (c *cluster) startGoNode(app *readset.App) *catalogtest.Node {
+	goApp, err := app.Build()
+	require.NoError(c, err)
+	return catalogtest.Start(c, catalog.Config{Store: c.store, GoApp: goApp, LoadBundle: loadBundle})
+}
+
 // startLoadedNode deploys "plain" and writes rowCount items.
 func (c *cluster) startLoadedNode(rowCount int) *catalogtest.Node {
 	node := c.startNode()
@@ -119,7 +125,7 @@ func (c *cluster) startLoadedNode(rowCount int) *catalogtest.Node {
 }
 
 func (c *cluster) deploy(node *catalogtest.Node, bundle string) error {
-	_, err := node.Deploy(c.Context(), []byte(bundle), nil)
+	_, err := node.Deploy(c.Context(), []byte(bundle), catalog.DeployOptions{AllowsBreakingChanges: true})
 	return err
 }
 
@@ -145,11 +151,11 @@ func TestDeployReachesOtherServersAndOldVersionsAreDeleted(t *testing.T) {
 	require.ErrorContains(t, err, "does not exist")
 	for _, name := range []string{"plain", "plain2"} {
 		bundle := []byte(name + strings.Repeat(" ", 2<<20))
-		deployment, err := first.Deploy(t.Context(), bundle, nil)
+		deployment, err := first.Deploy(t.Context(), bundle, catalog.DeployOptions{})
 		require.NoError(t, err)
 		require.False(t, deployment.IsUnchanged)
 		require.Equal(t, `"`+name+`"`, second.MustCall(t, "items:version", ""))
-		deployment, err = second.Deploy(t.Context(), bundle, nil)
+		deployment, err = second.Deploy(t.Context(), bundle, catalog.DeployOptions{})
 		require.NoError(t, err)
 		require.True(t, deployment.IsUnchanged)
 	}
@@ -181,9 +187,9 @@ func TestIndexIsBackfilledUnderWritersAndDeletedWhenDropped(t *testing.T) {
 		})
 	}
 	var rowCounts []int64
-	_, err := deployer.Deploy(t.Context(), []byte("indexed"), func(progress catalog.Progress) {
+	_, err := deployer.Deploy(t.Context(), []byte("indexed"), catalog.DeployOptions{Report: func(progress catalog.Progress) {
 		rowCounts = append(rowCounts, progress.RowCount)
-	})
+	}})
 	isDone.Store(true)
 	writers.Wait()
 	require.NoError(t, err)
@@ -200,7 +206,7 @@ func TestAnotherServerFinishesTheBackfill(t *testing.T) {
 	deployer, survivor := c.startLoadedNode(9000), c.startNode()
 	deployer.Close()
 	ctx, kill := context.WithCancel(t.Context())
-	_, err := deployer.Deploy(ctx, []byte("indexed"), func(catalog.Progress) { kill() })
+	_, err := deployer.Deploy(ctx, []byte("indexed"), catalog.DeployOptions{Report: func(catalog.Progress) { kill() }})
 	require.ErrorIs(t, err, context.Canceled)
 	require.Equal(t, `"plain"`, survivor.MustCall(t, "items:version", ""))
 	c.waitUntil(func() bool { return survivor.MustCall(t, "items:version", "") == `"indexed"` })
@@ -233,9 +239,9 @@ func TestWriteBehindTheScanRefusesTheSchema(t *testing.T) {
 	c := newCluster(t)
 	node := c.startLoadedNode(5000)
 	node.Close() // only Deploy advances the change
-	_, err := node.Deploy(t.Context(), []byte("integer"), func(catalog.Progress) {
+	_, err := node.Deploy(t.Context(), []byte("integer"), catalog.DeployOptions{AllowsBreakingChanges: true, Report: func(catalog.Progress) {
 		node.MustCall(t, "items:put", `{"Rows":[{"id":7,"rate":0.5}]}`)
-	})
+	}})
 	require.ErrorContains(t, err, `a running mutation wrote a row that violates it: table "items": field "rate"`)
 }
 
@@ -273,11 +279,7 @@ func TestViolatingWriteAndSchemaNeverBothSucceed(t *testing.T) {
 
 func TestGoUpgradeAndRollback(t *testing.T) {
 	c := newCluster(t)
-	startGoNode := func(name string) *catalogtest.Node {
-		goApp, err := bundles[name].Build()
-		require.NoError(t, err)
-		return catalogtest.Start(t, catalog.Config{Store: c.store, GoApp: goApp, LoadBundle: loadBundle})
-	}
+	startGoNode := func(name string) *catalogtest.Node { return c.startGoNode(bundles[name]) }
 	old := startGoNode("plain")
 	require.Error(t, old.CheckReady())
 	require.NoError(t, old.RegisterGoApp(t.Context(), false))
@@ -306,8 +308,8 @@ func TestGoUpgradeAndRollback(t *testing.T) {
 
 func TestNewerRecordFormatIsRefused(t *testing.T) {
 	c := newCluster(t)
-	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":2,"active":[]}`)})
+	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":3,"active":[]}`)})
 	require.NoError(t, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
 	_, err := c.startNode().Call("items:version", "")
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -75,6 +76,11 @@ func (c *Catalog) advanceChange(current *program) (_ Progress, isOwner bool, err
 		release:     current.record.Target,
 		tables:      listChangedTables(current.schema),
 		maxRowCount: backfillRowCount,
+	}
+	if slices.ContainsFunc(step.tables, func(changed *schema.Table) bool {
+		return changed.Change.Successor != nil && changed.Change.Successor.LacksGoCode()
+	}) {
+		return Progress{}, false, nil // only a server with the target's Go code can check the rows
 	}
 	err = c.transact(current, step.run)
 	violation, isViolation := errors.AsType[*table.RowViolation](err)

@@ -20,4 +20,6 @@ type GoApp struct {
 	Code
 	// Version is equal on two servers only if their functions give equal results.
 	Version string
+	// AllowsBreakingChanges is DeployOptions.AllowsBreakingChanges for RegisterGoApp.
+	AllowsBreakingChanges bool
 }

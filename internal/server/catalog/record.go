@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	recordFormatVersion = 1
+	// Version 2 added component.Signatures and schema.GoConstraint. Version 1 is read as it is.
+	recordFormatVersion = 2
 	storageTimeout      = 10 * time.Second
 
 	// MaxBundleBytes limits a TypeScript bundle, which is stored in one transaction.
@@ -54,6 +55,9 @@ type component struct {
 	ChunkCount int      `json:"chunkCount,omitzero"`
 	Tables     []string `json:"tables"`
 	Functions  []string `json:"functions"` // sorted
+	// Signatures is stored for Go, whose code the next version lacks. It is nil if the component was
+	// written in format version 1.
+	Signatures []signature `json:"signatures,omitzero"`
 }
 
 type refusal struct {
@@ -79,6 +83,14 @@ func (r *record) compileSchema() *schema.Schema {
 		return schema.Compile(r.Active.Layout, nil)
 	}
 	target := &schema.Target{Layout: r.Target.Layout}
+	if r.Active.Go.Version != "" && r.Active.Go.Signatures == nil {
+		// Format version 1 has no Go constraints, so all would count as new. Its rows must open
+		// without a scan that one of them could fail.
+		target.Layout.Tables = slices.Clone(target.Layout.Tables)
+		for position, layout := range target.Layout.Tables {
+			target.Layout.Tables[position].Definition = layout.Definition.RemoveGoConstraints()
+		}
+	}
 	if !r.IsEnforced {
 		target.ViolationKey = getViolationKey(r.Target.ID)
 	}

@@ -103,14 +103,25 @@ func (r *RowCodec[T]) SetGeneratedKey(key value.Value, target *T) error {
 }
 
 // CheckAssignable returns an error if the field called name could not be read back after being set
-// to stored. The schema alone does not know the range of an int8 or the syntax of a time.Time.
+// to stored.
 func (r *RowCodec[T]) CheckAssignable(name string, stored value.Value) error {
 	for _, column := range r.columns {
 		if column.name == name && stored.Kind != value.Absent {
-			return column.codec.store(&stored, reflect.New(column.codec.goType).UnsafePointer())
+			return column.codec.checkReadable(stored)
 		}
 	}
 	return nil
+}
+
+// checkReadable decodes stored as a read would. It runs the app's unmarshalers, also outside any
+// function, so it recovers from their panics.
+func (c *Codec) checkReadable(stored value.Value) (err error) {
+	defer func() {
+		if recover() != nil {
+			err = fmt.Errorf("decoding the value into the Go type %v panics", c.goType)
+		}
+	}()
+	return c.store(&stored, reflect.New(c.goType).UnsafePointer())
 }
 
 func (c *Codec) store(stored *value.Value, target unsafe.Pointer) error {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/readset/readset/internal/server/schema"
 )
 
@@ -17,7 +19,7 @@ func (c *Codec) BuildArgumentValidator() (*schema.Validator, error) {
 	if err == nil && !slices.Contains([]schema.Type{schema.TypeObject, schema.TypeRecord, schema.TypeAny}, validator.Type) {
 		err = fmt.Errorf("the argument type %v must be a struct or a map", c.goType)
 	}
-	return validator, err
+	return validator.RemoveGoConstraints(), err // decoding checks them before a function runs
 }
 
 // BuildRowFields returns the fields of a table whose rows have the type. A nil pointer is stored as
@@ -27,7 +29,11 @@ func (c *Codec) BuildRowFields() ([]schema.Field, error) {
 		return nil, fmt.Errorf("the row type %v must be a struct with no JSON methods, embedded pointers, "+
 			"repeated field names or tag options but omitempty and omitzero", c.goType)
 	}
-	return c.buildFields(nil, func(member *Codec) *Codec { return member.dereference() })
+	fields, err := c.buildFields(nil, func(member *Codec) *Codec { return member.dereference() })
+	for index := range fields {
+		fields[index].CheckGoValue = c.fields[index].codec.checkReadable
+	}
+	return fields, err
 }
 
 // CheckKeyField returns an error unless the order of the stored field is the order of its Go values.
@@ -69,7 +75,8 @@ func (c *Codec) buildFields(ancestors []*Codec, getStored func(*Codec) *Codec) (
 
 func (c *Codec) buildValidator(ancestors []*Codec) (*schema.Validator, error) {
 	if slices.Contains(ancestors, c) {
-		return &schema.Validator{Type: schema.TypeAny}, nil // a validator cannot be recursive
+		// A validator cannot be recursive.
+		return &schema.Validator{Type: schema.TypeAny, Go: schema.GoConstraint{Decoder: c.goType.String()}}, nil
 	}
 	ancestors = append(ancestors, c)
 	var (
@@ -105,7 +112,33 @@ func (c *Codec) buildValidator(ancestors []*Codec) (*schema.Validator, error) {
 	default:
 		err = fmt.Errorf("type %v has no JSON form", c.goType)
 	}
+	validator.Go = c.buildConstraint()
 	return &validator, err
+}
+
+// buildConstraint returns what the type requires of a value beyond the Type of its validator.
+func (c *Codec) buildConstraint() (constraint schema.GoConstraint) {
+	switch kind := c.kind; {
+	case c.goType == reflect.TypeFor[time.Time]():
+		constraint.Format = schema.FormatTime
+	case hasDecoder(c.goType):
+		constraint.Decoder = c.goType.String()
+	case isByteSlice(c.goType) && isEncodedAsString(c.goType) && reflect.PointerTo(c.goType.Elem()).NumMethod() == 0:
+		constraint.Format = schema.FormatBase64
+	case kind == reflect.Invalid:
+		constraint.Decoder = c.goType.String()
+	case kind == reflect.Map && (c.goType.Key().Kind() != reflect.String || hasDecoder(c.goType.Key())):
+		constraint.Decoder = c.goType.Key().String()
+	case kind == reflect.Array:
+		constraint.Length = c.goType.Len()
+	case kind == reflect.Float32 || isInteger(kind) && kind != reflect.Int && kind != reflect.Int64:
+		constraint.Format = schema.Format(kind.String())
+	}
+	return constraint
+}
+
+func hasDecoder(goType reflect.Type) bool {
+	return implements[stdjson.Unmarshaler](goType) || implements[json.UnmarshalerFrom](goType) || implements[encoding.TextUnmarshaler](goType)
 }
 
 func isEncodedAsString(goType reflect.Type) bool {

@@ -170,13 +170,13 @@ func (v *Validator) acceptsScalar(scalar value.Value) bool {
 	switch v.Type {
 	case TypeInteger:
 		_, isInteger := value.ConvertToSafeInteger(scalar.Number)
-		return scalar.Kind == value.Number && isInteger
+		return scalar.Kind == value.Number && isInteger && v.Go.Format.accepts(scalar)
 	case TypeLiteral:
 		return scalar == value.ConvertTree(v.Value)
 	case TypeUnion:
 		return slices.ContainsFunc(v.Members, func(member *Validator) bool { return member.acceptsScalar(scalar) })
 	default:
-		return v.GetKinds().Has(scalar.Kind)
+		return v.GetKinds().Has(scalar.Kind) && v.Go.Format.accepts(scalar)
 	}
 }
 
@@ -193,6 +193,9 @@ func (v *Validator) checkTree(tree value.Tree) *Violation {
 	case v.Type == TypeObject && isObject:
 		return v.checkObject(object)
 	case v.Type == TypeArray && isArray:
+		if v.Go.Length != 0 && len(array) != v.Go.Length {
+			return &Violation{Problem: fmt.Sprintf("expected %d elements, got %d", v.Go.Length, len(array))}
+		}
 		for index, element := range array {
 			if violation := v.Element.checkTree(element); violation != nil {
 				return violation.prependPath("[" + strconv.Itoa(index) + "]")

@@ -42,6 +42,8 @@ type Column struct {
 	Field
 	ID    int
 	Kinds KindSet // includes value.Absent if the field is optional
+
+	needsGoCode bool // a value must pass CheckGoValue
 }
 
 // Index is the primary index, whose values are the rows, or a secondary index.
@@ -109,7 +111,7 @@ func compileTable(layout *TableLayout) *Table {
 	}
 	for _, field := range definition.getAllFields() {
 		id := slices.Index(layout.Columns, field.Name)
-		table.Columns[id] = Column{Field: field, ID: id, Kinds: field.Validator.GetKinds()}
+		table.Columns[id] = Column{Field: field, ID: id, Kinds: field.Validator.GetKinds(), needsGoCode: field.Validator.NeedsGoCode()}
 		if field.IsOptional {
 			table.Columns[id].Kinds |= 1 << value.Absent
 		}
@@ -137,6 +139,11 @@ func computeChange(current, next *TableLayout, violationKey []byte) *Change {
 	change, successor := &Change{ViolationKey: violationKey}, compileTable(next)
 	if !includesFields(next.Definition.Fields, current.Definition.Fields) {
 		change.Successor = successor
+		for _, field := range current.Definition.Fields {
+			if column := successor.FindColumn(field.Name); column != nil && column.Validator.Includes(field.Validator) {
+				column.needsGoCode = false // the current code checks it
+			}
+		}
 	}
 	for position, id := range next.IndexIDs {
 		if !slices.Contains(current.IndexIDs, id) {
@@ -217,7 +224,12 @@ func (t *Table) CheckFields(fields []value.Value) error {
 		if column.Validator == nil {
 			continue
 		}
-		if violation := column.check(getField(fields, id)); violation != nil {
+		field := getField(fields, id)
+		violation := column.check(field)
+		if violation == nil && column.needsGoCode && field.Kind != value.Absent {
+			violation = column.checkGoValue(*field)
+		}
+		if violation != nil {
 			return violation.prependPath(column.Name)
 		}
 	}

@@ -75,7 +75,7 @@ func drawValidator(t *rapid.T, depth int) *Validator {
 		validator.Members = []*Validator{drawValidator(t, depth-1), drawValidator(t, depth-1)}
 	case TypeObject:
 		for _, name := range rapid.SliceOfDistinct(rapid.SampledFrom([]string{"x", "y"}), rapid.ID).Draw(t, "names") {
-			validator.Fields = append(validator.Fields, Field{name, drawValidator(t, depth-1), rapid.Bool().Draw(t, "isOptional")})
+			validator.Fields = append(validator.Fields, Field{Name: name, Validator: drawValidator(t, depth-1), IsOptional: rapid.Bool().Draw(t, "isOptional")})
 		}
 	}
 	return validator
@@ -94,9 +94,9 @@ func TestIncludesIsSound(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		for range 30 {
 			wide, narrow := drawValidator(t, 1), drawValidator(t, 1)
-			require.True(t, wide.includes(wide))
+			require.True(t, wide.Includes(wide))
 			for _, sample := range samples {
-				if wide.includes(narrow) && narrow.checkTree(sample) == nil {
+				if wide.Includes(narrow) && narrow.checkTree(sample) == nil {
 					require.Nil(t, wide.checkTree(sample), "%v", sample)
 				}
 			}

@@ -40,6 +40,7 @@ type Validator struct {
 	Element *Validator   `json:"element,omitzero"` // of an array or record
 	Fields  []Field      `json:"fields,omitempty"` // of an object
 	Members []*Validator `json:"members,omitempty"`
+	Go      GoConstraint `json:"go,omitzero"`
 }
 
 // Field is a member of an object or of a row.
@@ -47,6 +48,9 @@ type Field struct {
 	Name       string     `json:"name"`
 	Validator  *Validator `json:"validator"`
 	IsOptional bool       `json:"optional,omitzero"`
+	// CheckGoValue returns an error unless the Go type of a row's field can read the value. Only the
+	// definition of a Go app has it.
+	CheckGoValue func(value.Value) error `json:"-"`
 }
 
 // ParseValidator parses and verifies the JSON form of a validator.
@@ -150,6 +154,9 @@ func (v *Validator) GetKinds() KindSet {
 
 // String describes the accepted values, for error messages.
 func (v *Validator) String() string {
+	if v.Go.Format != "" {
+		return v.Go.Format.describe()
+	}
 	switch v.Type {
 	case TypeAny:
 		return "any value"
@@ -176,24 +183,26 @@ func (v *Validator) String() string {
 	}
 }
 
-// includes reports whether v is known to accept every value that other accepts. A false negative
+// Includes reports whether v is known to accept every value that other accepts. A false negative
 // costs only a scan of the table.
-func (v *Validator) includes(other *Validator) bool {
+func (v *Validator) Includes(other *Validator) bool {
 	switch {
+	case other.Type == TypeUnion:
+		return !slices.ContainsFunc(other.Members, func(member *Validator) bool { return !v.Includes(member) })
+	case !v.Go.includes(other.Go):
+		return false
 	case v.Type == TypeAny:
 		return true
-	case other.Type == TypeUnion:
-		return !slices.ContainsFunc(other.Members, func(member *Validator) bool { return !v.includes(member) })
 	case other.Type == TypeLiteral:
 		return v.acceptsScalar(value.ConvertTree(other.Value))
 	}
 	switch v.Type {
 	case TypeUnion:
-		return slices.ContainsFunc(v.Members, func(member *Validator) bool { return member.includes(other) })
+		return slices.ContainsFunc(v.Members, func(member *Validator) bool { return member.Includes(other) })
 	case TypeNumber, TypeString, TypeID:
 		return v.GetKinds() == other.GetKinds()
 	case TypeArray, TypeRecord:
-		return other.Type == v.Type && v.Element.includes(other.Element)
+		return other.Type == v.Type && v.Element.Includes(other.Element)
 	case TypeObject:
 		return other.Type == TypeObject && includesFields(v.Fields, other.Fields)
 	default:
@@ -204,7 +213,7 @@ func (v *Validator) includes(other *Validator) bool {
 func includesFields(fields, others []Field) bool {
 	for _, other := range others {
 		field := findField(fields, other.Name)
-		if field == nil || other.IsOptional && !field.IsOptional || !field.Validator.includes(other.Validator) {
+		if field == nil || other.IsOptional && !field.IsOptional || !field.Validator.Includes(other.Validator) {
 			return false
 		}
 	}

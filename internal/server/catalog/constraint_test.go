@@ -1,0 +1,93 @@
+package catalog_test
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
+)
+
+type typedItem[T any] struct {
+	ID    int `json:"id"`
+	Value T   `json:"value"`
+}
+
+// upgradeItems registers an app whose field "value" has the type T.
+func upgradeItems[T any](c *cluster) (*catalogtest.Node, error) {
+	node := c.startGoNode(newItemApp[typedItem[T]](fmt.Sprintf("%T", *new(T)), "id"))
+	node.GoApp.AllowsBreakingChanges = true
+	return node, node.RegisterGoApp(c.Context(), false)
+}
+
+func TestGoUpgradeChecksRowsAgainstTheNewTypes(t *testing.T) {
+	c := newCluster(t)
+	old, err := upgradeItems[string](c)
+	require.NoError(t, err)
+	old.MustCall(t, "items:put", `{"Rows":[{"id":1,"value":"soon"}]}`)
+	_, err = upgradeItems[time.Time](c)
+	require.ErrorContains(t, err, `field "value": expected an RFC 3339 time`)
+	_, err = upgradeItems[netip.Addr](c)
+	require.ErrorContains(t, err, `field "value": the value does not fit the Go type netip.Addr`)
+
+	old.MustCall(t, "items:put", `{"Rows":[{"id":1,"value":"10.0.0.1"}]}`)
+	_, err = upgradeItems[netip.Addr](c)
+	require.NoError(t, err, "the old server must leave the check to the new one")
+}
+
+func TestWriteThatOnlyTheNewGoCodeCanCheckRefusesTheUpgrade(t *testing.T) {
+	c := newCluster(t)
+	old, err := upgradeItems[string](c)
+	require.NoError(t, err)
+	goApp, err := newItemApp[typedItem[netip.Addr]]("2", "id").Build()
+	require.NoError(t, err)
+	activationCount := 0
+	upgraded := catalogtest.Start(t, catalog.Config{GoApp: goApp, Store: hookedStore{c.store, func() {
+		if activationCount++; activationCount == 2 { // after the scan
+			old.MustCall(t, "items:put", `{"Rows":[{"id":1,"value":"soon"}]}`)
+		}
+	}}})
+	upgraded.Close()
+	require.ErrorContains(t, upgraded.RegisterGoApp(t.Context(), false), "a running mutation wrote a row that violates it")
+}
+
+func TestGoAppOfFormatVersion1UpgradesWithoutAScan(t *testing.T) {
+	c := newCluster(t)
+	fields := []value.Value{value.NewNumber(1), value.NewString("soon")}
+	c.store.Write(kv.Pair{Key: fields[0].AppendKey(schema.GetIndexPrefix(1)), Value: value.AppendRow(nil, fields)})
+	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":1,"active":{"id":1,
+		"layout":{"tables":[{"definition":{"name":"items","primaryKey":["id"],"fields":[
+			{"name":"id","validator":{"type":"integer"}},{"name":"value","validator":{"type":"string"}}]},
+			"primaryId":1,"indexIds":[],"columns":["id","value"]}],"lastIndexId":1},
+		"go":{"version":"1+00000000","tables":["items"],"functions":["items:put","items:version"]}}}`)})
+	require.NoError(t, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
+	require.ErrorContains(t, c.startGoNode(&readset.App{Version: "2"}).RegisterGoApp(t.Context(), false), "- function items:put")
+
+	node := c.startGoNode(newItemApp[typedItem[time.Time]]("2", "id"))
+	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	require.Equal(t, 1, c.countKeys(kv.TablePrefix))
+	current, err := catalog.ReadSchema(c.store)
+	require.NoError(t, err)
+	require.ErrorContains(t, current.Tables[0].CheckFields(fields), "RFC 3339")
+}
+
+func TestServerWithoutTheGoCodeRunsNoTypeScriptWriter(t *testing.T) {
+	c := newCluster(t)
+	app := &readset.App{Version: "1"}
+	readset.NewTable[typedItem[netip.Addr]](app, "hosts", "id")
+	node := c.startGoNode(app)
+	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	require.NoError(t, c.deploy(node, "plain"))
+	node.MustCall(t, "items:put", `{"Rows":[]}`)
+	_, err := c.startNode().Call("items:put", `{"Rows":[]}`)
+	require.True(t, strings.HasPrefix(fmt.Sprint(err), "unavailable: "), err)
+}

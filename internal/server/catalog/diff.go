@@ -1,0 +1,201 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+// Change is one difference between the functions or schemas of two releases.
+type Change struct {
+	Sign    string // added, removed or changed
+	Subject string
+	Detail  string // of what is changed
+	// IsBreaking marks a removal, and whatever refuses a call that the current release accepts.
+	IsBreaking bool
+}
+
+const added, removed, changed = "+", "-", "~"
+
+func (c Change) String() string {
+	if c.Detail == "" {
+		return c.Sign + " " + c.Subject
+	}
+	return c.Sign + " " + c.Subject + ": " + c.Detail
+}
+
+// refuseBreakingChanges returns an error that lists the breaking changes, if there is one.
+func refuseBreakingChanges(changes []Change) error {
+	var lines []string
+	for _, change := range changes {
+		if change.IsBreaking {
+			lines = append(lines, change.String())
+		}
+	}
+	if len(lines) == 0 {
+		return nil
+	}
+	return newRefusal("nothing was deployed; pass --allow-breaking to make %s:\n%s",
+		english.Plural(len(lines), "breaking change", ""), strings.Join(lines, "\n"))
+}
+
+// signature is what the callers of a function depend on.
+type signature struct {
+	Name       string            `json:"name"`
+	IsMutation bool              `json:"isMutation,omitzero"`
+	IsInternal bool              `json:"isInternal,omitzero"`
+	Arguments  *schema.Validator `json:"arguments"` // nil if only the name is known
+}
+
+// listSignatures returns a slice that is sorted by name, and not nil.
+func listSignatures(code Code) ([]signature, error) {
+	signatures := []signature{}
+	if code == nil {
+		return signatures, nil
+	}
+	bound, err := code.Bind(schema.Compile(schema.Layout{}.Evolve(code.GetDefinition()), nil))
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(slices.Values(code.ListFunctions())) {
+		found, err := bound.FindFunction(name)
+		if err != nil {
+			return nil, err
+		}
+		described := signature{Name: name, IsMutation: found.Kind() == function.Mutation, IsInternal: found.IsInternal()}
+		if typed, ok := found.(interface{ GetArgumentValidator() *schema.Validator }); ok {
+			described.Arguments = typed.GetArgumentValidator()
+		}
+		signatures = append(signatures, described)
+	}
+	return signatures, nil
+}
+
+// listSignatures returns the functions of both languages. bundle is the code of r.TypeScript.
+func (r *release) listSignatures(bundle Code) ([]signature, error) {
+	signatures, err := listSignatures(bundle)
+	if r.Go.Signatures == nil {
+		for _, name := range r.Go.Functions {
+			signatures = append(signatures, signature{Name: name})
+		}
+	}
+	return append(signatures, r.Go.Signatures...), err
+}
+
+// listChanges compares the active release of current with next, whose TypeScript code is bundle, or
+// that of current if bundle is nil. The first release has nothing to be compared with.
+func listChanges(current *program, next *release, bundle Code) ([]Change, error) {
+	active := &current.record.Active
+	if active.ID == 0 {
+		return nil, nil
+	}
+	previousSignatures, err := active.listSignatures(current.bundle)
+	if err != nil {
+		return nil, err
+	}
+	signatures, err := next.listSignatures(cmp.Or(bundle, current.bundle))
+	if err != nil {
+		return nil, err
+	}
+	var changes changeList
+	compareByName(&changes, previousSignatures, signatures,
+		func(described signature) string { return "function " + described.Name }, changes.compareFunctions)
+	compareByName(&changes, active.Layout.Tables, next.Layout.Tables,
+		func(table schema.TableLayout) string { return "table " + table.Definition.Name }, changes.compareTables)
+	return changes, nil
+}
+
+type changeList []Change
+
+func (l *changeList) addChanged(subject, detail string, isBreaking bool) {
+	*l = append(*l, Change{Sign: changed, Subject: subject, Detail: detail, IsBreaking: isBreaking})
+}
+
+// compareByName lists the elements that only one side has, and calls compare for the others.
+func compareByName[T any](changes *changeList, previous, next []T, getSubject func(T) string, compare func(subject string, previous, next T)) {
+	unmatched := map[string]T{}
+	for _, element := range previous {
+		unmatched[getSubject(element)] = element
+	}
+	for _, element := range next {
+		subject := getSubject(element)
+		if match, exists := unmatched[subject]; exists {
+			delete(unmatched, subject)
+			compare(subject, match, element)
+		} else {
+			*changes = append(*changes, Change{Sign: added, Subject: subject})
+		}
+	}
+	for _, element := range previous {
+		subject := getSubject(element)
+		if _, isRemoved := unmatched[subject]; isRemoved {
+			*changes = append(*changes, Change{Sign: removed, Subject: subject, IsBreaking: true})
+		}
+	}
+}
+
+func (l *changeList) compareFunctions(subject string, previous, next signature) {
+	if previous.Arguments == nil || next.Arguments == nil {
+		return
+	}
+	if previous.IsMutation != next.IsMutation {
+		l.addChanged(subject, map[bool]string{true: "becomes a mutation", false: "becomes a query"}[next.IsMutation], true)
+	}
+	if previous.IsInternal != next.IsInternal {
+		l.addChanged(subject, map[bool]string{true: "becomes internal", false: "becomes public"}[next.IsInternal], next.IsInternal)
+	}
+	if previous.Arguments.Type != schema.TypeObject || next.Arguments.Type != schema.TypeObject {
+		l.compareTypes("arguments of "+subject, previous.Arguments, next.Arguments, true)
+		return
+	}
+	getSubject := func(field schema.Field) string { return fmt.Sprintf("argument %q of %s", field.Name, subject) }
+	l.compareFields(previous.Arguments.Fields, next.Arguments.Fields, getSubject, true)
+}
+
+// compareFields counts a stricter field as breaking only if it is an argument. The rows of a table
+// can be checked, but not the calls that clients and scheduled mutations will make.
+func (l *changeList) compareFields(previous, next []schema.Field, getSubject func(schema.Field) string, isArgument bool) {
+	start := len(*l)
+	compareByName(l, previous, next, getSubject, func(subject string, previous, next schema.Field) {
+		if previous.IsOptional != next.IsOptional {
+			l.addChanged(subject, map[bool]string{true: "becomes optional", false: "becomes required"}[next.IsOptional], isArgument && !next.IsOptional)
+		}
+		l.compareTypes(subject, previous.Validator, next.Validator, isArgument)
+	})
+	for _, field := range next {
+		if position := slices.Index((*l)[start:], Change{Sign: added, Subject: getSubject(field)}); position >= 0 && !field.IsOptional {
+			(*l)[start+position].Detail, (*l)[start+position].IsBreaking = "required", isArgument
+		}
+	}
+}
+
+func (l *changeList) compareTypes(subject string, previous, next *schema.Validator, isArgument bool) {
+	switch isWider, isNarrower := next.Includes(previous), previous.Includes(next); {
+	case !isWider && !isNarrower:
+		l.addChanged(subject, "gets another type", isArgument)
+	case !isWider:
+		l.addChanged(subject, "gets a narrower type", isArgument)
+	case !isNarrower:
+		l.addChanged(subject, "gets a wider type", false)
+	}
+}
+
+func (l *changeList) compareTables(subject string, previous, next schema.TableLayout) {
+	before, after := &previous.Definition, &next.Definition
+	if previous.PrimaryID != next.PrimaryID {
+		l.addChanged(subject, "gets another primary key", true)
+	}
+	l.compareFields(before.Fields, after.Fields, func(field schema.Field) string { return "field " + after.Name + "." + field.Name }, false)
+	getSubject := func(index schema.IndexDefinition) string { return "index " + after.Name + "." + index.Name }
+	compareByName(l, before.Indexes, after.Indexes, getSubject, func(subject string, previous, next schema.IndexDefinition) {
+		if !slices.Equal(previous.Fields, next.Fields) {
+			l.addChanged(subject, "is rebuilt on "+strings.Join(next.Fields, ", "), false)
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	retryDelay = 100 * time.Millisecond
+	// maxOutage is how long a deploy waits for storage. A schema change that has begun outlives it.
+	maxOutage = 30 * time.Second
+
+	maxRetiredGoVersionCount = 100
+)
+
+func (r *release) hasSameCode(other *release) bool {
+	return r.Go.Version == other.Go.Version && r.TypeScript.Version == other.TypeScript.Version
+}
+
+// rollout is one deploy, of either language.
+type rollout struct {
+	*Catalog
+	DeployOptions
+	// plan derives the release from the current record. It is called again if that record is replaced.
+	plan        func(current *record) (release, error)
+	bundle      Code // of the release, or nil if it keeps the current one
+	extraWrites []kv.Pair
+
+	releaseID   uint64 // 0 until the release is the target or active
+	changes     []Change
+	hasProposed bool
+	isDone      bool
+}
+
+// run proposes the release, and advances it until it is active, refused or replaced.
+func (r *rollout) run(ctx context.Context) (Deployment, error) {
+	for lastSuccessTime := time.Now(); ; {
+		delay, err := r.advance()
+		_, isRefusal := errors.AsType[*function.Error](err)
+		switch {
+		case r.isDone:
+			return Deployment{ReleaseID: r.releaseID, IsUnchanged: !r.hasProposed, Changes: r.changes}, nil
+		case err == nil || errors.Is(err, kv.ErrCatalogChanged):
+			lastSuccessTime = time.Now()
+		case isRefusal || errors.Is(err, kv.ErrInvalid) || time.Since(lastSuccessTime) > maxOutage:
+			return Deployment{}, err
+		default:
+			delay = retryDelay
+		}
+		if err := sleep(ctx, delay); err != nil {
+			return Deployment{}, err
+		}
+	}
+}
+
+// advance takes one step, and returns the delay before the next.
+func (r *rollout) advance() (time.Duration, error) {
+	current, err := r.getFreshProgram()
+	if err != nil {
+		return 0, err
+	}
+	switch stored := current.record; {
+	case r.releaseID == 0:
+		return 0, r.propose(current)
+	case stored.Active.ID == r.releaseID:
+		r.isDone = true
+		return 0, nil
+	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
+		return 0, newRefusal("the schema is refused: %s", stored.Refusal.Reason)
+	case stored.Target == nil || stored.Target.ID != r.releaseID:
+		return 0, function.NewError(function.CodeConflict, "a later deploy replaced this one")
+	}
+	progress, isOwner, err := r.advanceChange(current)
+	if err == nil && progress.Table != "" && r.Report != nil {
+		r.Report(progress)
+	}
+	if isOwner {
+		return 0, err
+	}
+	return retryDelay, err
+}
+
+// propose publishes the release only as the successor of the version that it was compared with, so
+// it cannot remove what a concurrent deploy added.
+func (r *rollout) propose(current *program) error {
+	stored := current.record
+	next, err := r.plan(stored)
+	switch {
+	case errors.Is(err, errAlreadyActive) || err == nil && stored.Target == nil && next.hasSameCode(&stored.Active):
+		r.releaseID, r.isDone = stored.Active.ID, true
+		return nil
+	case err != nil:
+		return err
+	}
+	if r.changes, err = listChanges(current, &next, r.bundle); err != nil {
+		return err
+	}
+	isJoining := stored.Target != nil && next.hasSameCode(stored.Target) // a deploy that was allowed
+	switch refusal := refuseBreakingChanges(r.changes); {
+	case refusal != nil && !r.AllowsBreakingChanges && !isJoining:
+		return refusal
+	case r.IsDryRun:
+		r.hasProposed, r.isDone = true, true
+		return nil
+	case isJoining:
+		r.releaseID, r.hasProposed = stored.Target.ID, true
+		return nil
+	}
+	successor := record{Active: stored.Active, Target: &next, RetiredGoVersions: stored.RetiredGoVersions}
+	successor.Active.Layout.LastIndexID = next.Layout.LastIndexID // even if next is abandoned
+	isPending := len(listChangedTables(successor.compileSchema())) > 0
+	if !isPending {
+		successor = successor.activateTarget()
+	}
+	r.hasProposed = true
+	version, err := r.publish(current, successor, r.extraWrites)
+	if err == nil {
+		r.releaseID, r.isDone = version, !isPending
+	}
+	return err
+}
+
+// activateTarget returns the record in which the target is active.
+func (r *record) activateTarget() record {
+	retired := slices.DeleteFunc(slices.Clone(r.RetiredGoVersions), func(version string) bool { return version == r.Target.Go.Version })
+	if previous := r.Active.Go.Version; previous != "" && previous != r.Target.Go.Version {
+		retired = append(retired, previous)
+	}
+	return record{Active: *r.Target, RetiredGoVersions: retired[max(0, len(retired)-maxRetiredGoVersionCount):]}
+}
+
+func sleep(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+	return ctx.Err()
+}

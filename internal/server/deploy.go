@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/gateway"
+)
+
+const (
+	// DeployPath takes a POST of a bundle from the admin, and answers with lines of DeployEvent. Its
+	// parameter allowBreaking=true sets catalog.DeployOptions.AllowsBreakingChanges.
+	DeployPath = "/admin/deploy"
+	// DeployDryRunPath is DeployPath for a dry run. A server that does not know a parameter ignores
+	// it, and would deploy.
+	DeployDryRunPath = DeployPath + "/dry-run"
+)
+
+// DeployEvent is a step of a deploy. The last one has IsDone or Error.
+type DeployEvent struct {
+	Message string          `json:"message,omitempty"`
+	IsDone  bool            `json:"done,omitempty"`
+	Error   *protocol.Error `json:"error,omitempty"`
+}
+
+func (s *Server) serveDeploy(writer http.ResponseWriter, request *http.Request) {
+	bundle, err := gateway.ReadBody(writer, request, catalog.MaxBundleBytes)
+	if err != nil {
+		gateway.WriteError(writer, err, true)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/jsonl")
+	send := func(event DeployEvent) {
+		// A write fails only if the admin has gone, which ends the request's context.
+		if json.NewEncoder(writer).Encode(event) == nil {
+			_ = http.NewResponseController(writer).Flush()
+		}
+	}
+	hasReported := false
+	options := catalog.DeployOptions{
+		AllowsBreakingChanges: request.URL.Query().Get("allowBreaking") == "true",
+		IsDryRun:              request.URL.Path == DeployDryRunPath,
+	}
+	err = s.Deploy(request.Context(), bundle, options, func(message string) {
+		hasReported = true
+		send(DeployEvent{Message: message})
+	})
+	switch {
+	case err == nil:
+		send(DeployEvent{IsDone: true})
+	case hasReported:
+		send(DeployEvent{Error: gateway.DescribeError(err, true)})
+	default:
+		gateway.WriteError(writer, err, true)
+	}
+}
+
+// Deploy makes a TypeScript bundle current, and describes its progress, its changes and its end to
+// report.
+func (s *Server) Deploy(ctx context.Context, bundle []byte, options catalog.DeployOptions, report func(message string)) error {
+	lastReportTime := time.Now()
+	options.Report = func(progress catalog.Progress) {
+		if time.Since(lastReportTime) >= time.Second {
+			lastReportTime = time.Now()
+			report(fmt.Sprintf("Checking and indexing table %s: %d rows so far.", progress.Table, progress.RowCount))
+		}
+	}
+	deployment, err := s.catalog.Deploy(ctx, bundle, options)
+	if err != nil {
+		return err
+	}
+	for _, change := range deployment.Changes {
+		report(change.String())
+	}
+	contents := english.Plural(len(deployment.Functions), "function", "") + " and " + english.Plural(len(deployment.Tables), "table", "")
+	switch {
+	case deployment.IsUnchanged:
+		report("This version is already deployed.")
+	case options.IsDryRun:
+		report("Would deploy " + contents + ". Existing rows were not checked.")
+	default:
+		report("Deployed " + contents + ".")
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package schema
+
+import (
+	"encoding/base64"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/server/value"
+)
+
+// GoConstraint narrows a Validator to the values that a Go type can read. It is stored with the
+// schema, so it binds every writer of the table, in either language.
+type GoConstraint struct {
+	// Format is a range or a syntax that every server can check.
+	Format Format `json:"format,omitzero"`
+	// Length is the element count of a Go array.
+	Length int `json:"length,omitzero"`
+	// Decoder names a type whose values only the Go app can check, with Field.CheckGoValue.
+	Decoder string `json:"decoder,omitzero"`
+}
+
+// Format is a key of integerRanges, or one of the constants.
+type Format string
+
+// The formats other than those of integers, which are named after their reflect.Kind.
+const (
+	FormatFloat32 Format = "float32"
+	FormatTime    Format = "time"
+	FormatBase64  Format = "base64"
+)
+
+var integerRanges = map[Format]struct{ minimum, maximum float64 }{
+	"int8":   {math.MinInt8, math.MaxInt8},
+	"int16":  {math.MinInt16, math.MaxInt16},
+	"int32":  {math.MinInt32, math.MaxInt32},
+	"uint8":  {0, math.MaxUint8},
+	"uint16": {0, math.MaxUint16},
+	"uint32": {0, math.MaxUint32},
+	"uint64": {0, value.MaxSafeInteger},
+	"uint":   {0, value.MaxSafeInteger},
+}
+
+// float32Overflow is the lowest number that rounds to infinity as a float32.
+const float32Overflow = 0x1.ffffffp127
+
+// accepts requires a scalar that has the validator's type.
+func (f Format) accepts(scalar value.Value) bool {
+	switch f {
+	case "":
+		return true
+	case FormatFloat32:
+		return math.Abs(scalar.Number) < float32Overflow
+	case FormatTime:
+		_, err := time.Parse(time.RFC3339, scalar.Text)
+		return err == nil
+	case FormatBase64:
+		_, err := base64.StdEncoding.DecodeString(scalar.Text)
+		return err == nil
+	}
+	limits := integerRanges[f]
+	return limits.minimum <= scalar.Number && scalar.Number <= limits.maximum
+}
+
+func (f Format) describe() string {
+	switch f {
+	case FormatFloat32:
+		return "a number within the range of a float32"
+	case FormatTime:
+		return "an RFC 3339 time such as 2027-01-07T09:30:00Z"
+	case FormatBase64:
+		return "a base64 string"
+	}
+	return fmt.Sprintf("an integer between %.0f and %.0f", integerRanges[f].minimum, integerRanges[f].maximum)
+}
+
+// includes reports whether c is known to accept every value that other accepts.
+func (c GoConstraint) includes(other GoConstraint) bool {
+	limits, isInteger := integerRanges[c.Format]
+	if otherLimits, isOtherInteger := integerRanges[other.Format]; isInteger && isOtherInteger {
+		other.Format = c.Format
+		return c == other && limits.minimum <= otherLimits.minimum && otherLimits.maximum <= limits.maximum
+	}
+	return c == other || c == GoConstraint{}
+}
+
+// NeedsGoCode reports whether a part of the validator has a GoConstraint.Decoder.
+func (v *Validator) NeedsGoCode() bool {
+	return v != nil && (v.Go.Decoder != "" || v.Element.NeedsGoCode() || slices.ContainsFunc(v.Members, (*Validator).NeedsGoCode) ||
+		slices.ContainsFunc(v.Fields, func(field Field) bool { return field.Validator.NeedsGoCode() }))
+}
+
+// RemoveGoConstraints returns a copy of the validator as TypeScript would declare it.
+func (v *Validator) RemoveGoConstraints() *Validator {
+	if v == nil {
+		return nil
+	}
+	plain := &Validator{Type: v.Type, Table: v.Table, Value: v.Value, Element: v.Element.RemoveGoConstraints(), Fields: removeGoConstraints(v.Fields)}
+	for _, member := range v.Members {
+		plain.Members = append(plain.Members, member.RemoveGoConstraints())
+	}
+	return plain
+}
+
+// RemoveGoConstraints returns a copy of the table as TypeScript would declare it.
+func (t TableDefinition) RemoveGoConstraints() TableDefinition {
+	t.Fields = removeGoConstraints(t.Fields)
+	return t
+}
+
+func removeGoConstraints(fields []Field) (plain []Field) {
+	for _, field := range fields {
+		plain = append(plain, Field{Name: field.Name, Validator: field.Validator.RemoveGoConstraints(), IsOptional: field.IsOptional})
+	}
+	return plain
+}
+
+// BindGoChecks lets the table check its values with the Go code that declares it. It must precede
+// any other use of the table.
+func (t *Table) BindGoChecks(declared *TableDefinition) {
+	for _, field := range declared.Fields {
+		if column := t.FindColumn(field.Name); column != nil && column.needsGoCode {
+			column.CheckGoValue = field.CheckGoValue
+		}
+	}
+}
+
+// LacksGoCode reports whether the table has a column whose values this server cannot check.
+func (t *Table) LacksGoCode() bool {
+	return slices.ContainsFunc(t.Columns, func(column Column) bool { return column.needsGoCode && column.CheckGoValue == nil })
+}
+
+// checkGoValue requires a value that is present and passed Field.check.
+func (c *Column) checkGoValue(field value.Value) *Violation {
+	if c.CheckGoValue == nil {
+		return &Violation{Problem: "only the version of the Go app that declares its type can check a value, and this server has another"}
+	}
+	if err := c.CheckGoValue(field); err != nil {
+		return &Violation{Problem: err.Error()}
+	}
+	return nil
+}
