@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/wire"
@@ -106,7 +107,7 @@ func (r *restoration) writeBackup(ctx context.Context, location Location, manife
 	}
 	// The backup has no request records, so a retry of an earlier request could commit a second time.
 	// Timestamps may be ahead of the clock, but requests from now on must be accepted.
-	if err := r.client.ExpireRequests(min(manifest.Timestamp/1000+1, uint64(time.Now().UnixMilli())), r.getTimeout()); err != nil {
+	if err := r.client.ExpireRequests(min(manifest.Timestamp/1000+1, uint64(host.GetWallClock().UnixMilli())), r.getTimeout()); err != nil {
 		return err
 	}
 	if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.client.SplitRegions(manifest.RegionStarts, timeout) }); err != nil {

@@ -5,6 +5,13 @@ import (
 	"time"
 )
 
+// WallClockOffset shifts the time of day of the process. Only tests set it, before anything reads it, to
+// open stored data at the date at which it was written.
+var WallClockOffset time.Duration
+
+// GetWallClock returns the time of day, for code without a Host that compares it with a request id.
+func GetWallClock() time.Time { return time.Now().Add(WallClockOffset) }
+
 // NewSystem returns the Host of the operating system.
 func NewSystem() Host {
 	return &system{startTime: time.Now()}
@@ -15,7 +22,7 @@ type system struct {
 }
 
 func (s *system) Now() time.Duration { return time.Since(s.startTime) }
-func (*system) WallClock() time.Time { return time.Now() }
+func (*system) WallClock() time.Time { return GetWallClock() }
 func (*system) Go(task func())       { go task() }
 func (*system) Uint64() uint64       { return rand.Uint64() }
 

@@ -7,7 +7,6 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/cli"
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/localcluster"
@@ -25,10 +25,13 @@ const (
 	// childVariable makes the test binary act as the readset binary. Every descendant inherits it, so
 	// that none runs the tests again.
 	childVariable = "INTEGRATION_TEST_CHILD"
+	// clockOffsetVariable holds the host.WallClockOffset of a child.
+	clockOffsetVariable = "INTEGRATION_TEST_CLOCK_OFFSET"
 )
 
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) != "" {
+		host.WallClockOffset, _ = time.ParseDuration(os.Getenv(clockOffsetVariable)) // 0 if it is not set
 		cli.Main(cli.Options{})
 		return
 	}
@@ -62,18 +65,7 @@ type testCluster struct {
 
 func startCluster(t *testing.T, options localcluster.Options) *testCluster {
 	options.DataDirectory = t.TempDir()
-	cluster, err := localcluster.Start(t.Context(), options)
-	require.NoError(t, err)
-	c := &testCluster{Cluster: cluster, t: t}
-	t.Cleanup(func() {
-		for _, node := range slices.Concat(c.Servers, c.StorageNodes) {
-			node.Kill()
-			if log, err := os.ReadFile(node.LogFile); t.Failed() && err == nil {
-				t.Logf("%s:\n%s", node.Name, log[max(0, len(log)-6000):])
-			}
-		}
-		c.Stop()
-	})
+	c := &testCluster{Cluster: startClusterInDirectory(t, options), t: t}
 	c.client = c.newClient()
 	return c
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/uuid"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/function"
@@ -184,7 +185,7 @@ func parseRequestID(text string) (uuid.UUID, *function.Error) {
 	if err != nil || id.Version() != 7 {
 		return uuid.Nil, newInvalidRequest("requestId must be a UUIDv7, got %.64q", text)
 	}
-	if created := time.Unix(id.Time().UnixTime()); time.Since(created) > mutation.MaxClockSkew {
+	if created := time.Unix(id.Time().UnixTime()); host.GetWallClock().Sub(created) > mutation.MaxClockSkew {
 		return uuid.Nil, function.NewError(function.CodeRequestExpired, "the time in requestId, %s, is more than %v ago; "+
 			"it was not run now, and whether it committed earlier is unknown", created.UTC().Format(time.RFC3339), mutation.MaxClockSkew)
 	}
