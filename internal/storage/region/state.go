@@ -81,6 +81,9 @@ func Load(d *disk.Disk, regionID uint64) *State {
 	if s.Region == nil {
 		return nil
 	}
+	if regionID != wire.SystemRegionID {
+		s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, s.findMaxRequestMillis())
+	}
 	return s
 }
 
