@@ -41,7 +41,8 @@ type releaseHistory struct {
 	KillTime        time.Time
 	BackupTimestamp uint64
 	Requests        []*releaseRequest
-	// The counts describe the stores at the kill.
+	// The counts describe the stores at the kill. OutcomeCount is that of the commits that some participants
+	// have resolved and others have not.
 	OpenCommitCount, OpenAbortCount, UnappliedCommitCount, OutcomeCount int
 }
 

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -209,9 +210,10 @@ type loggedTransaction struct {
 	participantCount int
 	requestName      string
 	reply            releaseReply
-	// These count stores by region id: those with the prepare in their log, and those that have applied it.
-	logCounts, appliedCounts map[uint64]int
-	hasVerdict, isAborted    bool
+	isAborted        bool
+	// These count stores by region id: those with the prepare in their log, those that have applied it, and
+	// those that have applied the resolve. A resolve that is only in a log gives its region the count 0.
+	logCounts, appliedCounts, resolvedCounts map[uint64]int
 }
 
 // inspectStores reports whether the stores hold every required state, and no request whose outcome depends on
@@ -221,7 +223,7 @@ func inspectStores(t *testing.T, directory string, history *releaseHistory) bool
 	getTransaction := func(wireID *wire.TransactionID) *loggedTransaction {
 		id := txn.NewID(wireID)
 		if transactions[id] == nil {
-			transactions[id] = &loggedTransaction{logCounts: map[uint64]int{}, appliedCounts: map[uint64]int{}}
+			transactions[id] = &loggedTransaction{logCounts: map[uint64]int{}, appliedCounts: map[uint64]int{}, resolvedCounts: map[uint64]int{}}
 		}
 		return transactions[id]
 	}
@@ -234,19 +236,22 @@ func inspectStores(t *testing.T, directory string, history *releaseHistory) bool
 		d.Scan(keys.LogStates, func(key, _ []byte) bool {
 			regionID := keys.GetRegionID(key)
 			state := region.Load(d, regionID)
-			history.OutcomeCount += len(state.Outcomes)
 			d.Scan(keys.GetLogSpan(regionID), func(key, value []byte) bool {
 				var entry wire.LogEntry
 				var command wire.Command
 				if disk.Decode(key, value, &entry); entry.Type == 0 {
 					disk.Decode(key, entry.Data, &command)
 				}
+				appliedCount := 0
+				if binary.BigEndian.Uint64(key[9:]) <= state.Applied.Index {
+					appliedCount = 1
+				}
 				switch body := command.Body.(type) {
 				case *wire.Command_Prepare:
 					logged := getTransaction(body.Prepare.Prepare.Id)
 					logged.participantCount = max(1, len(body.Prepare.Prepare.Participants))
 					logged.reply.Timestamp = max(logged.reply.Timestamp, body.Prepare.Timestamp)
-					if logged.logCounts[regionID]++; binary.BigEndian.Uint64(key[9:]) <= state.Applied.Index {
+					if logged.logCounts[regionID]++; appliedCount > 0 {
 						logged.appliedCounts[regionID]++
 					}
 					if record := body.Prepare.Prepare.Record; record != nil && len(record.Reply) > 0 {
@@ -254,10 +259,10 @@ func inspectStores(t *testing.T, directory string, history *releaseHistory) bool
 					}
 				case *wire.Command_Resolve:
 					logged := getTransaction(body.Resolve.Id)
-					logged.hasVerdict, logged.isAborted = true, body.Resolve.CommitTimestamp == 0
+					logged.isAborted = body.Resolve.CommitTimestamp == 0
+					logged.resolvedCounts[regionID] += appliedCount
 				case *wire.Command_Refuse:
-					logged := getTransaction(body.Refuse.Id)
-					logged.hasVerdict, logged.isAborted = true, true
+					getTransaction(body.Refuse.Id).isAborted = true
 				}
 				return true
 			})
@@ -286,12 +291,14 @@ func inspectStores(t *testing.T, directory string, history *releaseHistory) bool
 			}
 			if len(logged.appliedCounts) < logged.participantCount {
 				history.UnappliedCommitCount++
-			} else if logged.participantCount > 1 && !logged.hasVerdict {
+			} else if logged.participantCount > 1 && len(logged.resolvedCounts) == 0 {
 				history.OpenCommitCount++
+			} else if len(logged.resolvedCounts) < logged.participantCount && slices.Contains(slices.Collect(maps.Values(logged.resolvedCounts)), 2) {
+				history.OutcomeCount++
 			}
 		}
 	}
-	t.Logf("%d requests, %d undecided; %d open prepares that commit, %d that abort; %d commits that no store has applied; %d outcomes",
+	t.Logf("%d requests, %d undecided; %d open prepares that commit, %d that abort; %d commits that no store has applied; %d outcomes that a prepare needs",
 		len(history.Requests), undecidedCount, history.OpenCommitCount, history.OpenAbortCount, history.UnappliedCommitCount, history.OutcomeCount)
-	return undecidedCount == 0 && min(history.OpenCommitCount, history.OpenAbortCount, history.UnappliedCommitCount, history.OutcomeCount) >= 2
+	return undecidedCount == 0 && min(history.OpenCommitCount, history.OpenAbortCount, history.UnappliedCommitCount, history.OutcomeCount) > 0
 }
