@@ -71,6 +71,18 @@ func newBoardApp() *readset.App {
 		}
 		return entries, err
 	})
+	readset.Query(app, "loads:collect", func(ctx *readset.QueryContext, _ struct{}) (int, error) {
+		rows, err := loads.Query(ctx).Collect()
+		return len(rows), err
+	})
+	readset.Query(app, "loads:all", func(ctx *readset.QueryContext, _ struct{}) (rowCount int, _ error) {
+		for _, err := range loads.Query(ctx).All() {
+			if rowCount++; err != nil {
+				return 0, err
+			}
+		}
+		return rowCount, nil
+	})
 	return app
 }
 
@@ -103,6 +115,16 @@ func BenchmarkJoin(b *testing.B) {
 			node.MustCall(b, "loads:seed", arguments)
 			runRepeatedly(b, node, "loads:board", arguments)
 		})
+	}
+}
+
+func BenchmarkIteration(b *testing.B) {
+	for _, rowCount := range []int{10, 1000, 50_000} {
+		node := catalogtest.StartApp(b, kvtest.NewStore(host.NewSystem()), newBoardApp())
+		node.MustCall(b, "loads:seed", fmt.Sprintf(`{"count":%d,"depot":"depot-1"}`, rowCount))
+		for _, name := range []string{"collect", "all"} {
+			b.Run(fmt.Sprintf("rows=%d/%s", rowCount, name), func(b *testing.B) { runRepeatedly(b, node, "loads:"+name, "{}") })
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package readset
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -114,6 +115,41 @@ func (s Selection[Row]) Filter(accept func(*Row) bool) Selection[Row] {
 
 // Collect returns all rows.
 func (s Selection[Row]) Collect() ([]Row, error) { return s.take(math.MaxInt, 0) }
+
+// All yields the rows one at a time, and ends after the first error. Each step sees the writes that
+// the mutation has made so far: a row that is deleted ahead of the loop is skipped, and one that is
+// inserted or moved ahead of it is yielded.
+func (s Selection[Row]) All() iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		if err := s.visitRows(yield); err != nil {
+			var zero Row
+			yield(zero, err)
+		}
+	}
+}
+
+func (s Selection[Row]) visitRows(yield func(Row, error) bool) error {
+	access, err := s.open()
+	if err != nil {
+		return err
+	}
+	iterator, err := access.session.Scan(&s.query, table.LoopBatchSize)
+	if err != nil {
+		return err
+	}
+	// Close is not deferred: with iter.Pull, yield may return when another run has the session.
+	for buffer := access.allocateRows(1)[:0]; ; s.ctx.getRun() {
+		stored, err := iterator.Next()
+		if err != nil || stored == nil {
+			iterator.Close()
+			return err
+		}
+		accepted, err := s.appendAccepted(&access, buffer, stored)
+		if err != nil || len(accepted) > 0 && !yield(accepted[0], nil) {
+			return err
+		}
+	}
+}
 
 // Take returns the first count rows, or all if there are fewer.
 func (s Selection[Row]) Take(count int) ([]Row, error) {

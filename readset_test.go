@@ -165,7 +165,12 @@ func TestMisuseNamesTheCause(t *testing.T) {
 	f.insertStops(1)
 	f.check(func(ctx *readset.MutationContext) {
 		getError := func(_ any, err error) error { return err }
+		var loopError error
+		for _, err := range f.stops.Query(ctx).Eq(1).All() {
+			loopError = err
+		}
 		for expected, err := range map[string]error{
+			`field "truck": expected a string`:             loopError,
 			`"sequence": the integer is outside`:           f.stops.Insert(ctx, &stop{Sequence: 1 << 53}),
 			`"priority": the value does not fit`:           f.stops.Patch(ctx, readset.Fields{"priority": 300}, "t", 0),
 			`"due": the value does not fit`:                f.stops.Patch(ctx, readset.Fields{"due": "soon"}, "t", 0),

@@ -52,6 +52,9 @@ type Iterator struct {
 	visit        func(key, value []byte) bool
 }
 
+// LoopBatchSize is the expectedCount of a loop that may end at any row.
+const LoopBatchSize = 64
+
 const (
 	defaultBatchSize = 256
 	maxBatchBytes    = 16 << 20

@@ -2,6 +2,7 @@ package typescript
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -79,5 +80,37 @@ func BenchmarkDispatch(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+// BenchmarkIteration compares the two ways to visit the rows of a range.
+func BenchmarkIteration(b *testing.B) {
+	for _, rowCount := range []int{10, 1000, 100_000} {
+		app := newTestApp(b, fmt.Sprintf(`
+			export const seed = mutation((ctx) => {
+				for (let n = 0; n < %d; n++) ctx.db.insert("loads", { id: "l" + n, depot: "a", rate: n });
+			});
+			const select = (ctx, index) => ctx.db.query("loads").withIndex(index), args = { index: v.string() };
+			export const collect = query({ args, handler: async (ctx, { index }) => {
+				let sum = 0;
+				for (const row of await select(ctx, index).collect()) sum += row.rate;
+				return sum;
+			}});
+			export const forAwait = query({ args, handler: async (ctx, { index }) => {
+				let sum = 0;
+				for await (const row of select(ctx, index)) sum += row.rate;
+				return sum;
+			}});`, rowCount))
+		app.requireValue("app:seed", "{}")
+		for _, index := range []string{"primary", "by_depot"} {
+			for _, name := range []string{"collect", "forAwait"} {
+				b.Run(fmt.Sprintf("rows=%d/%s/%s", rowCount, index, name), func(b *testing.B) {
+					arguments, expected := `{"index":"`+index+`"}`, fmt.Sprint(rowCount*(rowCount-1)/2)
+					for b.Loop() {
+						require.Equal(b, expected, app.requireValue("app:"+name, arguments))
+					}
+				})
+			}
+		}
 	}
 }

@@ -94,6 +94,8 @@ func TestDatabaseMisuseIsExplained(t *testing.T) {
 		`await inDepot((q) => q.gt("rate", 1).eq("rate", 2)).first()`:              `cannot follow a bound`,
 		`await inDepot((q) => q.gt("rate", 1).gte("rate", 2)).first()`:             `repeats a bound`,
 		`await inDepot().unique()`:                                                 `more than one row`,
+		`for await (const _ of loads.withIndex("by_rate"));`:                       `"by_rate"`,
+		`for await (const _ of loads.filter((row) => row.truck.length));`:          `'length' of undefined`,
 		`await loads.take(1.5)`:                                                    `whole number`,
 		`await loads.take()`:                                                       `whole number`,
 		`await loads.filter(async () => false).first()`:                            `cannot be async`,
@@ -109,6 +111,63 @@ func TestDatabaseMisuseIsExplained(t *testing.T) {
 			assert.Contains(t, thrown.Detail, "app.ts:", body)
 		}
 	}
+}
+
+func TestForAwaitSeesTheMutationsWrites(t *testing.T) {
+	for body, expected := range map[string]string{
+		`for (const n of [0, 1, 2, 3]) db.patch("loads", "l" + n, { rate: 10 });
+		for await (const row of loads.withIndex("primary", (q) => q.lt("id", "l3"))) {
+			const next = await db.get("loads", "l" + (Number(row.id[1]) + 1));
+			await db.patch("loads", next.id, { rate: next.rate + row.rate });
+			await db.patch("loads", row.id, { rate: 0 });
+		}
+		return (await loads.take(4)).map((row) => row.rate)`: `[0,0,0,40]`,
+		`const seen = [];
+		for await (const row of inDepot()) {
+			seen.push(row);
+			if (row.id === "l0") db.delete("loads", "l4"), db.insert("loads", { id: "new", depot: "a", rate: 70 });
+		}
+		return ids(seen)`: `"l0 l2 l6 new l8"`,
+	} {
+		assert.JSONEq(t, expected, newSeededApp(t, body).requireValue("app:test", "{}"), body)
+	}
+}
+
+// An iterator reuses its result only if the function cannot tell.
+func TestAsyncIteratorProtocol(t *testing.T) {
+	for body, expected := range map[string]string{
+		`const first = await rows.next(), second = await rows.next(); return ids([first.value, second.value])`:          `"l0 l2"`,
+		`return ids((await Promise.all([rows.next(), rows.next()])).map((result) => result.value))`:                     `"l0 l2"`,
+		`const first = rows.next(); await rows.next(); return (await first).value.id`:                                   `"l0"`,
+		`const first = rows.next().then((result) => result.value.id); rows.next(); return first`:                        `"l0"`,
+		`(await rows.next()).done = true; return (await rows.next()).done`:                                              `false`,
+		`delete (await rows.next()).value; (await rows.next()).extra = 1; return Object.keys(await rows.next())`:        `["value","done"]`,
+		`const seen = new WeakSet([await rows.next()]); return seen.has(await rows.next())`:                             `false`,
+		`await rows.next(); const rest = []; for await (const row of rows) rest.push(row); return ids(rest)`:            `"l2 l4 l6 l8"`,
+		`for await (const _ of rows) break; await loads.first(); return rows.next()`:                                    `{"done":true}`,
+		`return [await rows.return(1), await rows.next()]`:                                                              `[{"value":1,"done":true},{"done":true}]`,
+		`for await (const _ of rows); db.insert("loads", { id: "x", depot: "a", rate: 999 }); return rows.next()`:       `{"done":true}`,
+		`const own = loads.filter(() => void own.return())[Symbol.asyncIterator](); return own.next()`:                  `{"done":true}`,
+		`const own = loads.filter((row) => row.a.b)[Symbol.asyncIterator](); return own.next().catch(() => own.next())`: `{"done":true}`,
+	} {
+		app := newSeededApp(t, `const rows = inDepot()[Symbol.asyncIterator](); `+body)
+		assert.JSONEq(t, expected, app.requireValue("app:test", "{}"), body)
+	}
+}
+
+func TestForAwaitNeedsNoMoreMemoryThanItsRows(t *testing.T) {
+	limits := defaultLimits
+	limits.MemoryBytes = 16 << 20 // the rows take 10 MiB, and a promise and a result for each would take 14 MiB
+	app, err := loadApp(t, writeApp(t, map[string]string{"app.ts": testImports + `
+		export const write = mutation((ctx) => { for (let day = 0; day < 1000; day++) ctx.db.insert("bookings", { truck: "t", day }) });
+		export const read = query(async (ctx) => {
+			let count = 0;
+			while (count < 45000) for await (const _ of ctx.db.query("bookings")) count++;
+			return count;
+		});`}), limits)
+	require.NoError(t, err)
+	app.requireValue("app:write", "{}")
+	assert.Equal(t, "45000", app.requireValue("app:read", "{}"))
 }
 
 func TestPagesJoin(t *testing.T) {
@@ -140,7 +199,7 @@ func TestOperationsAwaitedTogetherShareARoundTrip(t *testing.T) {
 }
 
 func TestStorageFailureCannotBeCaught(t *testing.T) {
-	for _, read := range []string{`db.get("loads", "l1")`, `loads.first()`, `Promise.all([db.get("loads", "l1"), db.get("loads", "l2")])`} {
+	for _, read := range []string{`db.get("loads", "l1")`, `loads.first()`, `loads[Symbol.asyncIterator]().next()`, `Promise.all([db.get("loads", "l1"), db.get("loads", "l2")])`} {
 		for _, failure := range []error{errors.New("connection lost"), function.NewError(function.CodeUnavailable, "no majority")} {
 			app := newSeededApp(t, `try { await `+read+` } catch { return "wrong" } return "right"`)
 			app.snapshot.err = failure

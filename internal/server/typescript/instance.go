@@ -35,6 +35,7 @@ type run struct {
 	call     function.Call
 	snapshot waitingSnapshot
 	session  *table.Session
+	cursors  []*cursor // nil where closed
 	random   *rand.Rand
 	// hostErrors maps each Error that Go made to its cause, which the caller may see.
 	hostErrors   map[quickjs.Value]*function.Error

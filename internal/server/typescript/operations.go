@@ -131,6 +131,14 @@ func appendAssignedKey(key []value.Value, target *schema.Table, assignments []ta
 	return key
 }
 
+// flushWrites makes the queued writes visible to a scan.
+func (i *instance) flushWrites() error {
+	if !i.operations.hasWrite {
+		return nil
+	}
+	return i.flushOperations()
+}
+
 // flushOperations executes the queue and settles its promises.
 func (i *instance) flushOperations() error {
 	q := &i.operations

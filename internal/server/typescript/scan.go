@@ -19,10 +19,8 @@ type selection struct {
 // passes the remaining arguments to read.
 func (i *instance) newScanner(read func(*selection, []quickjs.Value) (quickjs.Value, error)) quickjs.HostFunction {
 	return func(arguments []quickjs.Value) (quickjs.Value, error) {
-		if i.operations.hasWrite {
-			if err := i.flushOperations(); err != nil {
-				return quickjs.Undefined, err
-			}
+		if err := i.flushWrites(); err != nil {
+			return quickjs.Undefined, err
 		}
 		var result quickjs.Value
 		rows, err := i.readSelection(arguments[0])
@@ -110,18 +108,29 @@ func (i *instance) addCondition(query *table.Query, operatorValue, fieldValue, o
 	return nil
 }
 
+// filterRow returns row as an object, or undefined if the filter rejects it or there is an error.
+func (i *instance) filterRow(rows *selection, row value.Row) (quickjs.Value, error) {
+	object, err := i.newRow(rows.query.Index.Table, row)
+	if err != nil || rows.filter == quickjs.Undefined {
+		return object, err
+	}
+	isAccepted, err := i.vm.Call(rows.filter, object)
+	if err == nil {
+		err = i.flushWrites() // of the filter, which the rest of the scan must see
+	}
+	if err != nil || !isAccepted.IsTrue() {
+		return quickjs.Undefined, err
+	}
+	return object, nil
+}
+
 // appendIfAccepted appends row as an object, unless the filter rejects it.
 func (i *instance) appendIfAccepted(objects []quickjs.Value, rows *selection, row value.Row) ([]quickjs.Value, error) {
-	object, err := i.newRow(rows.query.Index.Table, row)
-	if err != nil {
-		return objects, err
+	object, err := i.filterRow(rows, row)
+	if object != quickjs.Undefined {
+		objects = append(objects, object)
 	}
-	if rows.filter != quickjs.Undefined {
-		if isAccepted, err := i.vm.Call(rows.filter, object); err != nil || !isAccepted.IsTrue() {
-			return objects, err
-		}
-	}
-	return append(objects, object), nil
+	return objects, err
 }
 
 // scanRows returns the first maxCount rows that the filter accepts.

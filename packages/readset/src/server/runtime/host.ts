@@ -27,6 +27,10 @@ export interface Host extends Omit<DatabaseWriter, "query"> {
     cursor: string | null | undefined,
     endCursor: string | null | undefined,
   ): Promise<PaginationResult<any>>;
+  openCursor(selection: Selection): number;
+  /** Reads one row, after all earlier writes. The end and an error close the cursor. */
+  advanceCursor(cursor: number): Promise<IteratorResult<any>>;
+  closeCursor(cursor: number): void;
   schedule(time: number, functionName: string, args: object): string;
   cancel(id: string): boolean;
   isAuthenticated(): boolean;

@@ -3,8 +3,7 @@ import type { PaginationOptions } from "../pagination.js";
 import { compileFilter } from "./filter.js";
 import type { Conditions, Host, Selection } from "./host.js";
 
-/** How many rows `for await` reads at a time. */
-const ITERATION_PAGE_SIZE = 64;
+const CLOSED_CURSOR = -1;
 
 /** The server checks the conditions against the index. */
 class RangeConditions implements Range {
@@ -35,6 +34,29 @@ const WHOLE_INDEX = new RangeConditions([]);
 
 /** Returns the implementation of `ctx.db.query`. Queries are immutable, so one can be refined twice. */
 export function createQueryFactory(host: Host): (table: string) => TableQuery<any, any> {
+  class RowIterator implements AsyncIterableIterator<any> {
+    declare private readonly selection: Selection;
+    /** Opened by the first read, so that the limit on reads also bounds the open cursors. */
+    declare private cursor: number | undefined;
+
+    constructor(selection: Selection) {
+      this.selection = selection;
+    }
+
+    next() {
+      return host.advanceCursor((this.cursor ??= host.openCursor(this.selection)));
+    }
+
+    async return(value?: unknown) {
+      host.closeCursor((this.cursor ??= CLOSED_CURSOR));
+      return { value, done: true };
+    }
+
+    [Symbol.asyncIterator]() {
+      return this;
+    }
+  }
+
   class QueryBuilder implements Query<any> {
     declare private readonly selection: Selection;
 
@@ -93,14 +115,8 @@ export function createQueryFactory(host: Host): (table: string) => TableQuery<an
       throw new TypeError("a query is not a value; is collect(), take(), first(), unique() or paginate() missing?");
     }
 
-    async *[Symbol.asyncIterator]() {
-      let cursor: string | null = null;
-      for (;;) {
-        const result = await this.paginate({ numItems: ITERATION_PAGE_SIZE, cursor });
-        yield* result.page;
-        if (result.isDone) return;
-        cursor = result.continueCursor;
-      }
+    [Symbol.asyncIterator]() {
+      return new RowIterator(this.selection);
     }
   }
 
