@@ -264,6 +264,18 @@ func TestReleaseDataDirectoryOpensAfterItsRequestsExpire(t *testing.T) {
 	})
 }
 
+// The third store lags, so without it only stored outcomes can decide the partly resolved commits.
+func TestReleaseDataDirectoryOpensWithOneStoreLost(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, f *releaseFixture) {
+		require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "cluster", "storage-3")))
+		f.setClockAfterKill(upgradeDelay)
+		f.openDataDirectory()
+		f.requireRows()
+		f.requireJobsRunOnce()
+		f.requireStoredReplies(hasNoHome)
+	})
+}
+
 func TestReleaseBackupRestores(t *testing.T) {
 	runForEachRelease(t, func(_ *testing.T, f *releaseFixture) {
 		f.setClockAfterKill(upgradeDelay)
