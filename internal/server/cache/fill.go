@@ -227,6 +227,10 @@ func packRange(request kv.ReadRange, result kv.ReadResult, timestamp kv.Timestam
 
 // readStorage returns nil if it failed the snapshot.
 func (s *Snapshot) readStorage(ranges []kv.ReadRange) []kv.ReadResult {
+	if err := s.checkStalls(ranges); err != nil {
+		s.err = err
+		return nil
+	}
 	s.reportBlocking()
 	timeout := s.deadline - s.cache.host.Now()
 	if timeout <= 0 {
@@ -235,7 +239,7 @@ func (s *Snapshot) readStorage(ranges []kv.ReadRange) []kv.ReadResult {
 	}
 	s.cache.metrics.storageRequests.Inc()
 	s.cache.metrics.storageReads.Add(float64(len(ranges)))
-	results, err := s.cache.store.Read(s.options.At, ranges, timeout)
+	results, err := s.readUnlessStalled(ranges, timeout)
 	if err != nil {
 		s.err = err
 		return nil

@@ -37,6 +37,9 @@ type Options struct {
 	CanAssumeAbsence bool
 	// OnBlock, if set, is called before the run first waits for storage.
 	OnBlock func()
+	// IsStalled, if set, reports whether the frontier of a key has stopped advancing. The run then fails
+	// with *StalledError instead of waiting for storage to return that key.
+	IsStalled func(key kv.Span) bool
 }
 
 // UnresolvedError means that the run can be repeated once the frontier of Span reaches its stamp.

@@ -1,0 +1,70 @@
+package cache
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+)
+
+const (
+	// inlineReadTimeout is how long a read waits on the task of its run, where it cannot be abandoned.
+	// See journal/lost-regions.md.
+	inlineReadTimeout = 400 * time.Millisecond
+	stallCheckPeriod  = 50 * time.Millisecond
+)
+
+// StalledError means that storage is unlikely to return Span before its frontier advances again.
+type StalledError struct {
+	Span kv.Span
+}
+
+func (e *StalledError) Error() string {
+	return "the frontier of " + e.Span.String() + " has stopped advancing"
+}
+
+// readUnlessStalled is Store.Read, but fails once Options.IsStalled reports a key that it waits for.
+func (s *Snapshot) readUnlessStalled(ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	c, at := s.cache, s.options.At
+	if s.options.IsStalled == nil || timeout <= inlineReadTimeout {
+		return c.store.Read(at, ranges, timeout)
+	}
+	if results, err := c.store.Read(at, ranges, inlineReadTimeout); !errors.Is(err, kv.ErrUnavailable) {
+		return results, err
+	}
+	if err := s.checkStalls(ranges); err != nil {
+		return nil, err
+	}
+	copied := slices.Clone(ranges) // the read may outlive the run, which owns the keys
+	for index := range copied {
+		copied[index].Span = cloneSpan(copied[index].Span)
+	}
+	var results []kv.ReadResult
+	var readErr error
+	done := c.host.NewSignal()
+	c.host.Go(func() {
+		results, readErr = c.store.Read(at, copied, timeout-inlineReadTimeout)
+		done.Notify()
+	})
+	for !done.Wait(stallCheckPeriod) {
+		if err := s.checkStalls(ranges); err != nil {
+			return nil, err
+		}
+	}
+	return results, readErr
+}
+
+// checkStalls looks only at the leading key of each range, since storage ends a range before a lock or
+// another region.
+func (s *Snapshot) checkStalls(ranges []kv.ReadRange) error {
+	if s.options.IsStalled == nil {
+		return nil
+	}
+	for _, readRange := range ranges {
+		if key := getLeadingKey(readRange.Span, readRange.Reverse); s.options.IsStalled(key) {
+			return &StalledError{cloneSpan(key)}
+		}
+	}
+	return nil
+}
