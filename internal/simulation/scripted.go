@@ -38,6 +38,8 @@ var scriptedScenarios = []scenario{
 	{"coordinator-kills", useFixedLayout, runCoordinatorKills},
 	{"late-and-repeated-requests", useSmallLimits, runLateAndRepeatedRequests},
 	{"lost-majority", useIndependentTables, runLostMajority},
+	{"group-with-lost-majority", useIndependentTables, runGroupWithLostMajority},
+	{"first-runs-with-lost-majority", useFastQueries, runFirstRunsWithLostMajority},
 	{"total-power-loss", nil, runTotalPowerLoss},
 	{"rolling-restart", nil, runRollingRestart},
 	{"decommission", useFixedLayout, runDecommission},

@@ -50,8 +50,11 @@ func (f mixedFrontier) IsResolved(span kv.Span, timestamp kv.Timestamp) bool {
 }
 
 func (s *laggingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
-	time.Sleep(time.Duration(s.readDelay.Load()))
-	return s.Store.Read(at, ranges, timeout)
+	delay := time.Duration(s.readDelay.Load())
+	if time.Sleep(min(delay, timeout)); delay > timeout {
+		return nil, kv.ErrUnavailable
+	}
+	return s.Store.Read(at, ranges, timeout-delay)
 }
 
 func (s *laggingStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {

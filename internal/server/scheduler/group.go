@@ -4,7 +4,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
@@ -26,7 +28,10 @@ type GroupSink interface {
 // Its members share queries like any subscription. When one of them re-runs, the group starts a
 // round at the highest label among them, and asks the others for a label at least as high. A member
 // normally answers with a result that was already exact at the round's stamp. One that has changed
-// since then is run again at that stamp, so a round ends even under constant writes.
+// since then is run again at that stamp, so a round ends even under constant writes. If that run fails
+// or reads a stalled key, the group skips the round.
+//
+// The waits of a round add up, so the group can be stale while no member is.
 type Group struct {
 	scheduler *Scheduler
 	sink      GroupSink
@@ -40,6 +45,10 @@ type Group struct {
 	lastLabel     kv.Timestamp
 	isRunning     bool // members are being run at round
 	isInterrupted bool // the sink was told of staleness or an error since lastLabel
+	// The times since which the oldest undelivered change has been pending, of those that round covers and
+	// of those above it. Each is host.Forever if there is none.
+	roundSince, requiredSince time.Duration
+	isCheckScheduled          bool // checkStaleness is due
 }
 
 type groupMember struct {
@@ -58,7 +67,7 @@ func (s *Scheduler) SubscribeGroup(requests []Request, sink GroupSink) (*Group, 
 	if len(requests) == 0 || len(requests) > MaxGroupSize {
 		return nil, function.NewError(function.CodeLimitExceeded, "a group has 1 to %d queries, not %d", MaxGroupSize, len(requests))
 	}
-	g := &Group{scheduler: s, sink: sink}
+	g := &Group{scheduler: s, sink: sink, roundSince: host.Forever, requiredSince: host.Forever}
 	subscriptions := make([]*Subscription, len(requests))
 	for index, request := range requests {
 		member := &groupMember{group: g}
@@ -86,8 +95,42 @@ func (g *Group) Advance() { g.members[0].subscription.Advance() }
 func (g *Group) requireLabel(stamp kv.Stamp) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.required = chooseNewer(g.required, stamp)
+	g.recordChange(stamp.Timestamp, stamp, g.scheduler.host.Now())
 	g.advanceRounds()
+}
+
+// recordChange makes the group deliver a label at or above changedAt, which label is. It requires g.mutex.
+func (g *Group) recordChange(changedAt kv.Timestamp, label kv.Stamp, pendingSince time.Duration) {
+	switch {
+	case changedAt > g.round.Timestamp:
+		g.required, g.requiredSince = chooseNewer(g.required, label), min(g.requiredSince, pendingSince)
+	case changedAt > g.lastLabel:
+		g.roundSince = min(g.roundSince, pendingSince)
+	}
+	g.scheduleCheck()
+}
+
+func (g *Group) scheduleCheck() {
+	if !g.isCheckScheduled && !g.isInterrupted && min(g.roundSince, g.requiredSince) != host.Forever {
+		g.isCheckScheduled = true
+		g.scheduler.host.AfterFunc(staleCheckPeriod, g.checkStaleness)
+	}
+}
+
+// checkStaleness tells the sink if a change has been pending for staleDelay.
+func (g *Group) checkStaleness() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isCheckScheduled = false
+	switch s := g.scheduler; {
+	case g.isInterrupted || g.isClosed.Load() || s.isClosed.Load():
+	case min(g.roundSince, g.requiredSince) <= s.host.Now()-staleDelay:
+		g.isInterrupted = true
+		s.metrics.staleNotices.Inc()
+		g.sink.DeliverStale("the group is waiting for its members to reach one label")
+	default:
+		g.scheduleCheck()
+	}
 }
 
 func (m *groupMember) receiveResult(labeled labeledResult) {
@@ -95,9 +138,11 @@ func (m *groupMember) receiveResult(labeled labeledResult) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	// A relabeling starts no round, or the answers to one round would start the next.
-	if m.staleHolder != "" || m.failure != nil || labeled.since > g.round.Timestamp {
-		g.required = chooseNewer(g.required, labeled.label)
+	changedAt := labeled.since
+	if m.staleHolder != "" || m.failure != nil {
+		changedAt = labeled.label.Timestamp
 	}
+	g.recordChange(changedAt, labeled.label, labeled.pendingSince)
 	m.latest, m.staleHolder, m.failure = labeled, "", nil
 	if m.chosen.label.Timestamp < g.round.Timestamp {
 		m.chosen = labeled
@@ -158,11 +203,12 @@ func (g *Group) advanceRounds() {
 		for index, member := range g.members {
 			results[index] = member.chosen.result
 		}
-		g.lastLabel, g.isInterrupted = round, false
+		g.lastLabel, g.isInterrupted, g.roundSince = round, false, host.Forever
 		g.sink.DeliverResults(results, round)
 		for _, member := range g.members {
 			g.reportStatus(member) // the round may have begun before the member's report
 		}
+		g.scheduleCheck()
 	}
 }
 
@@ -170,7 +216,7 @@ func (g *Group) startRound() bool {
 	if g.required.Timestamp <= g.lastLabel || slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.latest.result == nil }) {
 		return false
 	}
-	g.round = g.required
+	g.round, g.roundSince, g.requiredSince = g.required, min(g.roundSince, g.requiredSince), host.Forever
 	for _, member := range g.members {
 		g.round = chooseNewer(g.round, member.latest.label)
 	}
@@ -191,7 +237,7 @@ func (m *groupMember) runJob(w *worker) {
 	var outcome function.Outcome
 	if err == nil {
 		startTime := s.host.Now()
-		outcome, err = w.runFunction(callee, arguments, u.request.Identity, cache.Options{At: round})
+		outcome, err = w.runFunction(callee, arguments, u.request.Identity, cache.Options{At: round, IsStalled: s.isStalled})
 		s.metrics.recordRun(s.host.Now()-startTime, false)
 	}
 	g.mutex.Lock()
@@ -201,7 +247,7 @@ func (m *groupMember) runJob(w *worker) {
 		// The member has a result at a higher label, where the next round starts.
 		g.lastLabel = round.Timestamp
 	} else {
-		m.chosen = labeledResult{&Result{Value: outcome.Value, Thrown: outcome.Thrown}, round.Timestamp, round}
+		m.chosen = labeledResult{result: &Result{Value: outcome.Value, Thrown: outcome.Thrown}, since: round.Timestamp, label: round}
 	}
 	g.advanceRounds()
 }

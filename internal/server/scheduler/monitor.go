@@ -55,6 +55,7 @@ func (s *Scheduler) monitorQueues(getCPUTime func() time.Duration, workerCount i
 		_, measured.herdDelay = s.bulkPool.measureDelays()
 		s.load.Store(measured)
 		s.background.adjustLimit()
+		s.stalls.sampleFrontier()
 		now, newest := s.host.Now(), s.store.GetNewestStamp()
 		if getCPUTime != nil {
 			tuner.adjustSlots(now, getCPUTime())

@@ -43,6 +43,7 @@ type refresh struct {
 	isIndexWider    bool
 	isBulk          bool
 	previous        labeledResult
+	pendingSince    time.Duration
 	functionVersion uint64
 	needsRun        bool
 	claimNames      []string
@@ -80,14 +81,15 @@ func (q *query) runJob(w *worker) {
 	w.profile.Store(q.profile)
 	startTime := s.host.Now()
 	outcome, err := w.runFunction(callee, arguments, r.identity, cache.Options{
-		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved,
+		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: s.isStalled,
 	})
 	runTime := s.host.Now() - startTime
 	w.profile.Store(nil)
 	if unresolved, ok := errors.AsType[*cache.UnresolvedError](err); ok {
-		s.metrics.abortedRuns.Inc()
-		r.wasAborted = true
-		s.awaitFrontier(&r, cache.NewReadSet(unresolved.Span))
+		s.abortRun(&r, unresolved.Span)
+	} else if stalled, ok := errors.AsType[*cache.StalledError](err); ok {
+		r.stamp = chooseNewer(r.stamp, s.store.GetNewestStamp())
+		s.abortRun(&r, stalled.Span)
 	} else if err != nil {
 		s.failRefresh(&r, err, outcome.ClaimsRead, runTime > expensiveRunTime)
 	} else {
@@ -115,6 +117,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		isIndexWider:    q.isIndexWider,
 		isBulk:          q.cause.isBulk,
 		previous:        q.current,
+		pendingSince:    q.pendingSince,
 		functionVersion: q.functionVersion,
 		needsRun:        q.needsRun(),
 		isResolved:      q.isResolved,
@@ -149,6 +152,12 @@ func (r *refresh) chooseStamp(frontier kv.Frontier) cache.ReadSet {
 	unresolved := r.readSet.SkipResolved(frontier, r.stamp.Timestamp)
 	r.isResolved = len(unresolved) == 0
 	return unresolved
+}
+
+func (s *Scheduler) abortRun(r *refresh, span kv.Span) {
+	s.metrics.abortedRuns.Inc()
+	r.wasAborted = true
+	s.awaitFrontier(r, cache.NewReadSet(span))
 }
 
 // awaitFrontier parks a running query until spans reach the stamp of the refresh, which it pins.
@@ -189,7 +198,7 @@ func (s *Scheduler) relabelResult(r *refresh) {
 		q.mutex.Unlock()
 		return
 	}
-	labeled := labeledResult{q.current.result, q.current.since, r.stamp}
+	labeled := labeledResult{q.current.result, q.current.since, r.stamp, r.pendingSince}
 	if r.stamp.CatalogVersion != q.current.label.CatalogVersion {
 		labeled.since = r.stamp.Timestamp // other code may have been in force in between
 	}
@@ -201,7 +210,7 @@ func (s *Scheduler) relabelResult(r *refresh) {
 
 func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome, runTime time.Duration) {
 	q := r.query
-	labeled := labeledResult{r.previous.result, r.stamp.Timestamp, r.stamp}
+	labeled := labeledResult{r.previous.result, r.stamp.Timestamp, r.stamp, r.pendingSince}
 	if labeled.result == nil || !labeled.result.isEqual(outcome) {
 		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsBulk: r.isBulk}
 		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)

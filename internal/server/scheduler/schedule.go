@@ -75,6 +75,8 @@ func (s *Scheduler) enqueueQuery(q *query) {
 	case q.isRemoved.Load():
 	case q.slowRunCount >= minSlowRunCount:
 		s.expensivePool.submit(&q.profile.rerunCause, q)
+	case q.isProbing:
+		s.pool.submit(&s.probeCause, q)
 	case q.cause.isBulk:
 		s.bulkPool.submit(q.cause, q)
 	default:

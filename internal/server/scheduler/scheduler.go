@@ -61,7 +61,11 @@ type Scheduler struct {
 	background          backgroundLimiter // of all pools
 	// admissionCause queues the work for all new subscriptions, so that they get one share together.
 	admissionCause cause
-	registrar      registrar
+	// probeCause does the same for the runs of parked queries, which repeat while a region is unavailable.
+	probeCause cause
+	registrar  registrar
+	stalls     stallDetector
+	isStalled  func(kv.Span) bool // stalls.isStalled, bound once
 
 	isClosed          atomic.Bool
 	requestedProgress atomic.Uint64 // the highest timestamp passed to Store.RequestProgress
@@ -103,10 +107,13 @@ func New(config Config) *Scheduler {
 		catalog:        config.Catalog,
 		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		admissionCause: cause{isBackground: true},
+		probeCause:     cause{isBackground: true},
+		stalls:         stallDetector{store: config.Store, cache: config.Cache},
 		index:          interval.New(),
 		queriesByKey:   map[string]*query{},
 		profiles:       map[string]*profile{},
 	}
+	s.isStalled = s.stalls.isStalled
 	workerCount := cmp.Or(config.WorkerCount, chooseWorkerCount(runtime.GOMAXPROCS(0)))
 	s.pool = newPool(s.host, s.cache, &s.background, workerCount, workerCount)
 	s.bulkPool = newPool(s.host, s.cache, &s.background, workerCount, workerCount)

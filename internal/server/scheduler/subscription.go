@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -61,6 +62,8 @@ type labeledResult struct {
 	result *Result
 	since  kv.Timestamp
 	label  kv.Stamp
+	// pendingSince is when the query began to wait for this label.
+	pendingSince time.Duration
 }
 
 // Subscription is one subscriber's membership in a query.

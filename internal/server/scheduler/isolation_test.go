@@ -1,0 +1,183 @@
+package scheduler
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+const (
+	// maxDetectionDelay bounds the delay that the failure of a region causes for queries of other keys.
+	maxDetectionDelay = 750 * time.Millisecond
+	pushDeadline      = 2 * time.Second
+	lostQueryCount    = 3000
+)
+
+var lostSpan = kv.Span{Start: []byte("lost"), End: []byte("losu")}
+
+func formatLostKey(index int) string { return fmt.Sprintf("lost%04d", index) }
+
+// requireUnaffected requires that other keys are queried, pushed and written without any delay for 12 s,
+// which is longer than a run may wait for storage.
+func (f *fixture) requireUnaffected(bystander *recorder) {
+	for index := range 60 {
+		timestamp := f.write("a", strconv.Itoa(index))
+		sleepFor(5 * time.Millisecond)
+		require.GreaterOrEqual(f.t, bystander.getLabel(), timestamp)
+		_, _, err := f.Query(newRequest("get", "uncached"+strconv.Itoa(index)), 20*time.Millisecond)
+		require.NoError(f.t, err)
+		require.NoError(f.t, f.AdmitMutation())
+		sleepFor(200 * time.Millisecond)
+	}
+}
+
+func requireStaleUntilResumed(t *testing.T, recorders []*recorder, resume func()) {
+	getLastEvent := func(r *recorder) string { return r.getEvents()[len(r.getEvents())-1] }
+	for _, r := range recorders {
+		require.Equal(t, "stale", getLastEvent(r))
+	}
+	resume()
+	sleepFor(5 * time.Second)
+	for _, r := range recorders {
+		require.NotEqual(t, "stale", getLastEvent(r))
+	}
+}
+
+func TestFirstRunsThatWaitForALostRegionBlockNoOthers(t *testing.T) {
+	for _, name := range []string{"get", "list"} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			bystander := f.subscribe(newRequest("get", "a"))
+			f.store.readDelay.Store(int64(time.Millisecond))
+			var waiting []*recorder
+			for index := range lostQueryCount {
+				waiting = append(waiting, f.subscribe(newRequest(name, formatLostKey(index))))
+			}
+			resume := f.store.StallSpan(lostSpan)
+			sleepFor(maxDetectionDelay)
+			f.requireUnaffected(bystander)
+			requireStaleUntilResumed(t, waiting, resume)
+		})
+	}
+}
+
+func TestRerunsThatWaitForALostRegionBlockNoOthers(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		bystander := f.subscribe(newRequest("get", "a"))
+		var waiting []*recorder
+		var links []string
+		for index := range lostQueryCount {
+			waiting = append(waiting, f.subscribe(newRequest("get", strconv.Itoa(index))))
+			links = append(links, strconv.Itoa(index), "->"+formatLostKey(index))
+		}
+		f.store.readDelay.Store(int64(time.Millisecond))
+		f.write(links...)
+		resume := f.store.StallSpan(lostSpan)
+		sleepFor(maxDetectionDelay)
+		f.requireUnaffected(bystander)
+		requireStaleUntilResumed(t, waiting, resume)
+	})
+}
+
+// These queries run again and again to see whether they still read the lost region, which takes the two
+// workers 1.5 s each time.
+func TestRetriesOfQueriesOfALostRegionBlockNoOthers(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.program["slow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			time.Sleep(time.Millisecond)
+			return getValue(call)
+		}}
+		bystander := f.subscribe(newRequest("get", "a"))
+		resume := f.store.StallSpan(lostSpan)
+		var waiting []*recorder
+		for index := range lostQueryCount {
+			waiting = append(waiting, f.subscribe(newRequest("slow", formatLostKey(index))))
+		}
+		sleepFor(4 * time.Second)
+		f.requireUnaffected(bystander)
+		requireStaleUntilResumed(t, waiting, resume)
+	})
+}
+
+func TestQueryStopsWaitingForALostRegionThatItNoLongerReads(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		r := f.subscribe(newRequest("get", "link"))
+		f.store.readDelay.Store(int64(time.Millisecond))
+		f.write("link", "->lost")
+		f.store.StallSpan(lostSpan)
+		f.write("link", "local")
+		sleepFor(pushDeadline)
+		require.Contains(t, r.getEvents(), "local")
+	})
+}
+
+// Frontiers that lag but advance are no reason to give up a read, and neither is its duration.
+func TestSlowReadsCompleteWhileFrontiersLag(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.write("a", "1")
+		f.store.readDelay.Store(int64(time.Second))
+		f.store.frontierDelay.Store(int64(time.Second))
+		r := f.subscribe(newRequest("get", "a"))
+		for range 50 {
+			f.write("other", "1")
+			sleepFor(100 * time.Millisecond)
+		}
+		require.Contains(t, r.getEvents(), "1")
+	})
+}
+
+func TestGroupSkipsATimestampAtWhichAMemberReadsALostRegion(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, r := f.subscribeGroup(newRequest("get", "link"), newRequest("get", "b"))
+		f.store.StallSpan(lostSpan)
+		f.write("link", "->lost")
+		f.write("b", "1")
+		f.write("link", "local")
+		sleepFor(pushDeadline)
+		require.Equal(t, "local|1", r.getEvents()[len(r.getEvents())-1])
+	})
+}
+
+// No member is late by itself in these groups.
+func TestGroupIsStaleWhenItsRoundIsLate(t *testing.T) {
+	// addSlowFunction adds a query that takes 1.2 s for the value "slow", and 4 s for "slower".
+	addSlowFunction := func(f *fixture) {
+		f.program["slow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			outcome, err := getValue(call)
+			time.Sleep(map[string]time.Duration{"slow": 1200 * time.Millisecond, "slower": 4 * time.Second}[string(outcome.Value)])
+			return outcome, err
+		}}
+	}
+	t.Run("one member runs after the other", func(t *testing.T) {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			addSlowFunction(f)
+			_, r := f.subscribeGroup(newRequest("slow", "a"), newRequest("slow", "b"))
+			f.write("a", "slow")
+			sleepFor(time.Second)
+			f.write("b", "slow")
+			sleepFor(pushDeadline - time.Second)
+			r.requireEvents("|", "stale")
+			sleepFor(3 * time.Second)
+			require.Equal(t, "slow|slow", r.getEvents()[len(r.getEvents())-1])
+		})
+	})
+	t.Run("a member is slow only at the timestamp of the round", func(t *testing.T) {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			addSlowFunction(f)
+			_, r := f.subscribeGroup(newRequest("slow", "a"), newRequest("get", "b"))
+			f.write("a", "slow")
+			f.write("a", "slower", "b", "1")
+			f.write("a", "fast")
+			sleepFor(pushDeadline)
+			r.requireEvents("|", "stale")
+			sleepFor(5 * time.Second)
+			require.Equal(t, "fast|1", r.getEvents()[len(r.getEvents())-1])
+		})
+	})
+}

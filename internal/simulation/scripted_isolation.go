@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/simulation/application"
+	"github.com/readset/readset/internal/simulation/history"
+)
+
+// maxBystanderDelay bounds a query that reads no key of a region that has just lost its majority.
+const maxBystanderDelay = time.Second
+
+// prepareMajorityLoss stops the workload, and puts the first half of the rows of table 1 on nodes that
+// hold no other region's majority. It returns the leader of those rows, a server with an empty cache, and
+// the fault that takes their majority.
+func (w *world) prepareMajorityLoss() (leader *node, s *server, loseMajority func() (heal func())) {
+	l := w.arrangeRegions()
+	w.stopSubscribers()
+	w.stopMutators()
+	w.splitRegions(application.GetRowKey(1, application.RowCount/2))
+	w.moveRegion(w.findRegion(application.GetRowKey(1, application.RowCount/2)).Region.Id, l.b, l.a, l.c)
+	w.moveRegion(w.findRegion(application.GetRowKey(1, 0)).Region.Id, l.d, l.e, l.a)
+	s = w.servers[0]
+	w.runServerFault(findFault(serverFaults, "server-kill"), s, 0)
+	w.requireQuery(s, application.Call{Operation: application.Counter})
+	return l.d, s, func() func() {
+		endOutage := w.beginOutage(history.Outage{Span: new(application.GetTableSpan(1))})
+		f := findFault(nodeFaults, choose(w, "power-loss", "pause", "partition"))
+		healD, healE := f.inject(w, l.d), f.inject(w, l.e)
+		return func() {
+			healD()
+			healE()
+			endOutage()
+		}
+	}
+}
+
+// commitCall returns once call is acknowledged.
+func (w *world) commitCall(call application.Call) history.Reply {
+	r := w.newRequest(call)
+	for !r.isAcknowledged() {
+		w.completeRequest(r)
+	}
+	return r.record.Replies[0]
+}
+
+// runGroupWithLostMajority has one member of a group read a lost region only at the timestamp at which
+// the other member changes. The group has to skip that timestamp.
+func runGroupWithLostMajority(w *world) {
+	_, s, loseMajority := w.prepareMajorityLoss()
+	const lastRow = application.RowCount - 1
+	deleteLastRow := application.Call{Operation: application.Delete, Table: 1, Row: lastRow}
+	w.commitCall(deleteLastRow)
+	u := w.subscribe(s, application.QueryName,
+		application.Call{Operation: application.Personal, Table: 1, Row: lastRow}, application.Call{Operation: application.Counter})
+	defer u.close()
+	w.waitUntil("the group has a result", func() bool { return len(u.record.Pushes) > 0 })
+	defer loseMajority()()
+	w.sleep(time.Second)
+
+	w.commitCall(application.Call{Operation: application.Put, Table: 1, Row: lastRow})
+	w.commitCall(application.Call{Operation: application.Increment})
+	w.commitCall(deleteLastRow)
+	w.sleep(time.Second)
+	reply := w.commitCall(application.Call{Operation: application.Increment})
+	if !w.pollUntil(history.MaxPushDelay, func() bool { return u.record.Pushes[len(u.record.Pushes)-1].Label >= reply.Timestamp }) {
+		w.fail("a group that no longer reads the lost region got no push of commit %d within %v; its stale notices were at %v",
+			reply.Timestamp, history.MaxPushDelay, u.record.StaleTimes)
+	}
+}
+
+// runFirstRunsWithLostMajority takes the majority from a region after 1,000 uncached queries have waited for
+// it for a second, during which its frontier still advances.
+func runFirstRunsWithLostMajority(w *world) {
+	leader, s, loseMajority := w.prepareMajorityLoss()
+	restoreReads := w.interceptMessages(messageFilter{reads, s.address, leader.address}, dropVerdict)
+	endOutage := w.beginOutage(history.Outage{Span: new(application.GetTableSpan(1))})
+	var waiting []*subscription
+	for index := range 1000 {
+		call := application.Call{Operation: application.GetRow, Table: 1, Row: index % (application.RowCount / 2), Tag: index}
+		waiting = append(waiting, w.subscribe(s, application.QueryName, call))
+	}
+	w.sleep(time.Second)
+	w.sleepBetween(0, 100*time.Millisecond)
+	heal := loseMajority()
+	restoreReads()
+	endOutage()
+
+	for row := range application.RowCount {
+		startTime := w.Now()
+		w.requireQuery(s, application.Call{Operation: application.GetRow, Row: row})
+		if delay := w.Now() - startTime; delay > maxBystanderDelay {
+			w.fail("a query of another table took %v; the limit of this scenario is %v", delay, maxBystanderDelay)
+		}
+		w.sleep(300 * time.Millisecond)
+	}
+	heal()
+	for _, u := range waiting {
+		if len(u.record.StaleTimes) == 0 {
+			w.fail("a subscription to a region without a majority was not told that it is stale")
+		}
+		w.waitUntil("the subscriptions to the healed region have a result", func() bool { return len(u.record.Pushes) > 0 })
+		u.close()
+	}
+}
+
+// useFastQueries leaves out the delays that 1,000 queries would cause by their running time.
+func useFastQueries(w *world) {
+	useIndependentTables(w)
+	w.config.maxComputeTime, w.LongDelayProbability = 20*time.Microsecond, 0
+}
