@@ -78,6 +78,9 @@ func runBenchmark(ctx context.Context, config serviceConfig, options scenario.Di
 	if config.RoundInterval <= 0 || min(config.BatchSize, config.Concurrency, config.ProcessorCount) < 1 {
 		return nil, errors.New("--round-interval, --batch-size, --concurrency and --service-processors must be positive")
 	}
+	if err := options.Pinning.PinGenerator(); err != nil {
+		return nil, err
+	}
 	directory, err := os.MkdirTemp("", "readset-alternatives-")
 	if err != nil {
 		return nil, err
@@ -85,7 +88,8 @@ func runBenchmark(ctx context.Context, config serviceConfig, options scenario.Di
 	defer func() { _ = os.RemoveAll(directory) }()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	database, services := &process.Group{Directory: directory, OnExit: cancel}, &process.Group{Directory: directory, OnExit: cancel}
+	database := &process.Group{Directory: directory, CPUs: options.Pinning.Servers, OnExit: cancel}
+	services := new(*database)
 	defer func() {
 		// The exit of a child explains the failure that it caused.
 		if cause := context.Cause(ctx); err != nil && cause != nil {
@@ -127,7 +131,8 @@ func runBenchmark(ctx context.Context, config serviceConfig, options scenario.Di
 
 // serveUsage presents all processes of the database to the benchmark's monitor as one storage node.
 func serveUsage(database *process.Group) *httptest.Server {
-	return httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/metrics", func(writer http.ResponseWriter, _ *http.Request) {
 		usage, err := database.MeasureUsage()
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
@@ -135,5 +140,6 @@ func serveUsage(database *process.Group) *httptest.Server {
 		}
 		_, _ = fmt.Fprintf(writer, "# TYPE process_cpu_seconds_total counter\nprocess_cpu_seconds_total %f\n"+
 			"# TYPE process_resident_memory_bytes gauge\nprocess_resident_memory_bytes %f\n", usage.CPUSeconds, usage.ResidentBytes)
-	}))
+	})
+	return httptest.NewServer(routes)
 }

@@ -41,12 +41,15 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 		"share of subscriptions whose every result is checked; all last results are checked")
 	flags.IntVar(&options.CheckpointsPerTruck, "preload", 24, "checkpoints of history per truck")
 	flags.DurationVar(&options.SettleTimeout, "settle-timeout", time.Minute, "longest wait for outstanding answers, and then for updates")
-	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU and heap profiles of every node to this directory")
+	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write every node's profiles and metrics of the measured time to this directory")
+	options.Pinning.AddFlags(flags)
+	flags.Var(&options.Pinning.Storage, "storage-cpus", "CPUs to divide evenly among the storage nodes, which otherwise share --server-cpus")
 
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 0, "storage nodes to start (default: by scale)")
 	flags.IntVar(&options.ServerCount, "subscription-servers", 0, "subscription servers to start (default: by scale)")
 	flags.IntVar(&options.EmptyRegionCount, "empty-regions", 0, "regions without data to add, which show what idle ones cost")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "empty directory for the nodes' data and logs, kept afterwards (default: a temporary one)")
+	flags.StringVar(&options.ServerExecutable, "server-binary", "", "readset-bench executable that runs the nodes (default: this one)")
 	flags.StringSliceVar(&options.URLs, "urls", nil,
 		"servers of a running cluster that serves the dispatch app; needs READSET_ADMIN_TOKEN and READSET_JWT_SECRET")
 	flags.StringSliceVar(&options.StorageAddresses, "join", nil, "with --urls: addresses of storage nodes, to split regions in advance")
@@ -55,7 +58,7 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 	flags.IntVar(&options.WorkerCount, "workers", 0, "load generator processes (default: one per 8,000 sockets)")
 	flags.StringVar(&options.WorkerAddress, "listen-for-workers", "",
 		"wait at this address for --workers workers on other machines; it has no authentication, so use a private network")
-	for _, ownClusterFlag := range []string{"storage-nodes", "subscription-servers", "data-dir"} {
+	for _, ownClusterFlag := range []string{"storage-nodes", "subscription-servers", "data-dir", "server-binary", "server-cpus", "storage-cpus"} {
 		command.MarkFlagsMutuallyExclusive("urls", ownClusterFlag)
 	}
 	return command

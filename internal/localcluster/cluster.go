@@ -49,6 +49,8 @@ type Options struct {
 	ServerCount      int
 	// StorageArguments and ServerArguments are appended to the nodes' commands.
 	StorageArguments, ServerArguments []string
+	// AdjustCommand, if set, returns the command to run instead, for the node with an index among those of its role.
+	AdjustCommand func(role string, index int, command []string) []string
 	// Environment holds additional NAME=value entries for all nodes.
 	Environment []string
 	// AdminToken and JWTSecret replace the stored secrets. Default: those, or new random ones.
@@ -186,7 +188,7 @@ func startNodes(ctx context.Context, nodes []*Node) error {
 }
 
 // newNode returns a node whose command has the flags that both roles take, then arguments.
-func (c *Cluster) newNode(role, name, address string, arguments ...string) *Node {
+func (c *Cluster) newNode(role string, index int, name, address string, arguments ...string) *Node {
 	command := append(slices.Clone(c.options.Command), role,
 		"--listen", address,
 		"--join", strings.Join(c.layout.StorageAddresses, ","),
@@ -197,15 +199,15 @@ func (c *Cluster) newNode(role, name, address string, arguments ...string) *Node
 	if c.options.HasNodeTLS {
 		command = append(command, "--certs-dir", c.GetPath(CertsDirectory))
 	}
-	return &Node{
-		Role: role, Name: name, Address: address, LogFile: c.GetPath(name + ".log"),
-		Command: append(command, arguments...), cluster: c,
+	if command = append(command, arguments...); c.options.AdjustCommand != nil {
+		command = c.options.AdjustCommand(role, index, command)
 	}
+	return &Node{Role: role, Name: name, Address: address, LogFile: c.GetPath(name + ".log"), Command: command, cluster: c}
 }
 
 func (c *Cluster) newStorageNode(index int) *Node {
 	name, metricsAddress := getStorageName(index), c.layout.MetricsAddresses[index]
-	node := c.newNode(RoleStorage, name, c.layout.StorageAddresses[index],
+	node := c.newNode(RoleStorage, index, name, c.layout.StorageAddresses[index],
 		append([]string{"--data-dir", c.GetPath(name), "--http-listen", metricsAddress}, c.options.StorageArguments...)...)
 	node.DataDirectory, node.AdminURL = c.GetPath(name), "http://"+metricsAddress
 	return node
@@ -216,7 +218,7 @@ func (c *Cluster) newServer(index int) *Node {
 	if !slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "--jw") }) {
 		arguments = append([]string{"--jwt-secret-file", c.GetPath(JWTSecretFile)}, arguments...)
 	}
-	node := c.newNode(RoleServer, fmt.Sprintf("server-%d", index+1), c.layout.ServerAddresses[index], arguments...)
+	node := c.newNode(RoleServer, index, fmt.Sprintf("server-%d", index+1), c.layout.ServerAddresses[index], arguments...)
 	node.URL = "http://" + node.Address
 	node.AdminURL = node.URL
 	return node

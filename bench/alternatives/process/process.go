@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/readset/readset/internal/bench/affinity"
 )
 
 const (
@@ -25,6 +27,7 @@ const (
 type Group struct {
 	// Directory holds the data and the log of each child.
 	Directory string
+	CPUs      affinity.CPUs
 	// OnExit is called when a child exits, also after Stop.
 	OnExit func(error)
 
@@ -43,7 +46,11 @@ func (g *Group) Start(name string, command *exec.Cmd) error {
 		return err
 	}
 	defer log.Close()
-	command.Stdout, command.Stderr = log, log
+	arguments := g.CPUs.PinCommand(command.Args...)
+	if command.Path, err = exec.LookPath(arguments[0]); err != nil {
+		return err
+	}
+	command.Args, command.Stdout, command.Stderr = arguments, log, log
 	if command.SysProcAttr == nil {
 		command.SysProcAttr = &syscall.SysProcAttr{}
 	}

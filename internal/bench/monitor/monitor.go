@@ -7,15 +7,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -196,36 +193,6 @@ func (m *Monitor) Verify(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// CollectProfiles writes a CPU profile of the next duration and then a heap profile for each node.
-func (m *Monitor) CollectProfiles(ctx context.Context, directory string, duration time.Duration) error {
-	if err := os.MkdirAll(directory, 0o750); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for index, endpoint := range m.listEndpoints() {
-		name := fmt.Sprintf("server-%d", index)
-		if endpoint.IsStorage {
-			name = fmt.Sprintf("storage-%d", index)
-		}
-		group.Go(func() error {
-			cpuURL := fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", endpoint.URL, int(duration.Seconds()))
-			if err := m.download(ctx, cpuURL, filepath.Join(directory, name+".cpu.pprof")); err != nil {
-				return err
-			}
-			return m.download(ctx, endpoint.URL+"/debug/pprof/heap", filepath.Join(directory, name+".heap.pprof"))
-		})
-	}
-	return group.Wait()
-}
-
-func (m *Monitor) download(ctx context.Context, source, path string) error {
-	body, err := m.fetch(ctx, source)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, body, 0o600)
 }
 
 func (m *Monitor) fetch(ctx context.Context, source string) ([]byte, error) {

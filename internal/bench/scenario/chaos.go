@@ -114,10 +114,12 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 	}
 	setDefault(&options.StorageNodeCount, chaosStorageNodeCount)
 	setDefault(&options.ServerCount, max(chaosServerCount, 1+divideUp(options.getDistrictCount()*workload.UserCount, socketsPerServer)))
-	probed := variant{traffic: workload.TrafficOptions{HasWriteSkewProbes: true, HasPruning: true}, hasOwnAddresses: options.NeedsOwnNetwork()}
+	probed := variant{
+		traffic: workload.TrafficOptions{HasWriteSkewProbes: true, HasPruning: true}, hasOwnAddresses: options.NeedsOwnNetwork(), inspectsRegions: true,
+	}
 	return withRun(ctx, options.Options, probed, func(ctx context.Context, r *run) (*ChaosReport, error) {
 		c := &chaos{run: r, options: options, random: rand.New(rand.NewPCG(r.Seed, 0))}
-		steady, err := r.measureSteadyPeriod(ctx, steadyDuration)
+		steady, err := r.measureProfiledPeriod(ctx, "steady", steadyDuration)
 		if err != nil {
 			return nil, err
 		}
@@ -174,7 +176,7 @@ func (c *chaos) observeExternalFaults(ctx context.Context) (err error) {
 	i := &injection{chaos: c, fault: fault{name: "external"}, startTime: c.pool.GetTime()}
 	i.whole, err = c.measurePeriod(ctx, func(window *checker.Window) error {
 		window.AllowsLateUpdates = c.options.AllowsLateUpdates
-		return sleep(ctx, c.options.Duration)
+		return c.withProfiles(ctx, "", c.options.Duration, func() error { return sleep(ctx, c.options.Duration) })
 	})
 	c.injections = append(c.injections, i)
 	return err

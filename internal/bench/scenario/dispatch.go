@@ -106,9 +106,7 @@ func RunDispatch(ctx context.Context, options DispatchOptions) (*DispatchReport,
 			return nil, err
 		}
 		r.Logger.Info("measure", "duration", options.Duration)
-		measured, err := r.measurePeriod(ctx, func(*checker.Window) error {
-			return r.withProfiles(ctx, "", options.Duration, func() error { return sleep(ctx, options.Duration) })
-		})
+		measured, err := r.measureProfiledPeriod(ctx, "", options.Duration)
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/bench/checker"
 	"github.com/readset/readset/internal/bench/generator"
 )
 
@@ -52,9 +51,6 @@ func RunIdle(ctx context.Context, options IdleOptions) (*IdleReport, error) {
 	runOptions := options.Options
 	runOptions.Warmup = 0 // it would run at the full rate
 	return withRun(ctx, runOptions, variant{}, func(ctx context.Context, r *run) (*IdleReport, error) {
-		if r.cluster != nil {
-			r.regions.Close() // it follows every feed, like one more server
-		}
 		rateFactors := slices.Concat(options.RateFactors, []float64{0})
 		periods := make([]period, len(rateFactors))
 		var err error
@@ -95,9 +91,7 @@ func (r *run) measureRate(ctx context.Context, rateFactor float64, options IdleO
 	if err != nil {
 		return period{}, err
 	}
-	return r.measurePeriod(ctx, func(*checker.Window) error {
-		return r.withProfiles(ctx, fmt.Sprint("rate-", rateFactor), options.Duration, func() error { return sleep(ctx, options.Duration) })
-	})
+	return r.measureProfiledPeriod(ctx, fmt.Sprint("rate-", rateFactor), options.Duration)
 }
 
 func (p period) summarizeCPU(isStorage bool) CPUPercent {

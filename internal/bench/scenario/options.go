@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/readset/readset/internal/bench/affinity"
 	"github.com/readset/readset/internal/bench/target"
 	"github.com/readset/readset/internal/bench/workload"
 )
@@ -36,10 +37,12 @@ type Options struct {
 	SettleTimeout       time.Duration
 	EmptyRegionCount    int
 	ProfileDirectory    string
+	Pinning             affinity.Pinning
 
 	// The cluster that the run starts if URLs is empty.
 	StorageNodeCount, ServerCount int
 	DataDirectory                 string // kept after the run; a temporary one if empty
+	ServerExecutable              string // see testbed.Options.Executable
 
 	// A cluster that already serves the app.
 	URLs             []string

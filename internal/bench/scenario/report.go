@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/readset/readset/internal/bench/affinity"
 	"github.com/readset/readset/internal/bench/checker"
 	"github.com/readset/readset/internal/bench/testbed"
 )
@@ -100,6 +101,7 @@ type Setup struct {
 	DataToBlockCacheRatio float64 `json:"dataToBlockCacheRatio,omitempty"`
 	// Hardware is that of the machine which coordinates the run.
 	Hardware string `json:"hardware"`
+	affinity.Pinning
 }
 
 func (r *run) describeSetup() (setup Setup, err error) {
@@ -108,7 +110,7 @@ func (r *run) describeSetup() (setup Setup, err error) {
 		return setup, fmt.Errorf("sysinfo: %w", err)
 	}
 	setup = Setup{
-		Scale: r.Scale, Functions: r.Functions, Seed: r.Seed, WorkerCount: r.WorkerCount, ServerCount: len(r.URLs),
+		Pinning: r.Pinning, Scale: r.Scale, Functions: r.Functions, Seed: r.Seed, WorkerCount: r.WorkerCount, ServerCount: len(r.URLs),
 		SocketCount: r.SocketCount / r.fleet.DistrictCount * r.fleet.DistrictCount,
 		Hardware: fmt.Sprintf("%d cores of %s, %d GiB, %s/%s",
 			runtime.NumCPU(), cpuid.CPU.BrandName, system.Totalram*uint64(system.Unit)>>30, runtime.GOOS, runtime.GOARCH),
@@ -134,6 +136,9 @@ func (s Setup) writeText(output io.Writer) {
 	}
 	if s.DataToBlockCacheRatio > 0 {
 		printLine(output, "data per node: %.2f times the block cache", s.DataToBlockCacheRatio)
+	}
+	if len(s.Generator) > 0 {
+		printLine(output, "CPUs: %s for the system, %s for the generator", slices.Concat(s.Storage, s.Servers), s.Generator)
 	}
 	printLine(output, "%s\n", s.Hardware)
 }

@@ -2,11 +2,11 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/bench/checker"
@@ -38,11 +38,15 @@ type variant struct {
 	traffic                   workload.TrafficOptions
 	herdSize, herdSocketCount int
 	hasOwnAddresses           bool // each node gets its own loopback address
+	inspectsRegions           bool // run.regions stays open if the run starts the cluster
 }
 
 // withRun prepares a run, warms it up, and calls measure while its traffic flows.
 func withRun[Report any](ctx context.Context, options Options, variant variant, measure func(context.Context, *run) (*Report, error)) (*Report, error) {
 	if err := options.applyDefaults(variant.herdSocketCount); err != nil {
+		return nil, err
+	}
+	if err := options.Pinning.PinGenerator(); err != nil {
 		return nil, err
 	}
 	r := &run{Options: options, fleet: options.makeFleet(variant.herdSize)}
@@ -62,7 +66,7 @@ func withRun[Report any](ctx context.Context, options Options, variant variant, 
 		{"start the workers", func(ctx context.Context) error { return r.startPool(ctx, variant) }},
 		{"insert the initial rows", func(ctx context.Context) error { return r.pool.Seed(ctx) }},
 		{"connect and subscribe", func(ctx context.Context) error { return r.pool.Connect(ctx) }},
-		{"warm up", r.warmUp},
+		{"warm up", func(ctx context.Context) error { return r.warmUp(ctx, variant) }},
 	}
 	for _, phase := range phases {
 		r.Logger.Info(phase.name)
@@ -93,6 +97,7 @@ func (r *run) openCluster(ctx context.Context, variant variant, fail func(error)
 		r.cluster, err = testbed.Start(ctx, testbed.Options{
 			DataDirectory: r.DataDirectory, StorageNodeCount: r.StorageNodeCount, ServerCount: r.ServerCount,
 			UsesTypeScript: r.Functions == "typescript", HasOwnAddresses: variant.hasOwnAddresses, OnCrash: fail,
+			Executable: r.ServerExecutable, Pinning: r.Pinning,
 		})
 		if err != nil {
 			return err
@@ -133,15 +138,15 @@ func (r *run) startPool(ctx context.Context, variant variant) error {
 	})
 }
 
-func (r *run) warmUp(ctx context.Context) (err error) {
+func (r *run) warmUp(ctx context.Context, variant variant) (err error) {
 	if err := r.monitor.Verify(ctx); err != nil {
 		r.Logger.Warn("figures that come from the nodes' metrics are incomplete", "error", err)
 	}
 	if r.setup, err = r.describeSetup(); err != nil {
 		return err
 	}
-	if r.cluster == nil && r.regions != nil {
-		r.regions.Close() // it would receive every commit of the run
+	if r.regions != nil && (r.cluster == nil || !variant.inspectsRegions) {
+		r.regions.Close() // it would cost the storage nodes as much as one more server
 	}
 	if err := r.pool.StartTraffic(ctx); err != nil {
 		return err
@@ -222,18 +227,32 @@ func (r *run) measureSteadyPeriod(ctx context.Context, duration time.Duration) (
 	return r.measurePeriod(ctx, func(*checker.Window) error { return sleep(ctx, duration) })
 }
 
-// withProfiles calls perform, and profiles the nodes during its first duration if the options ask for it.
+// measureProfiledPeriod is measureSteadyPeriod within withProfiles.
+func (r *run) measureProfiledPeriod(ctx context.Context, name string, duration time.Duration) (measured period, err error) {
+	err = r.withProfiles(ctx, name, duration, func() error {
+		measured, err = r.measureSteadyPeriod(ctx, duration)
+		return err
+	})
+	return measured, err
+}
+
+// withProfiles calls perform. If the options ask for it, it saves the nodes' metrics before and after, and
+// their profiles of the first duration, in the subdirectory name.
 func (r *run) withProfiles(ctx context.Context, name string, duration time.Duration, perform func() error) error {
-	var profiling sync.WaitGroup
-	defer profiling.Wait()
-	if r.ProfileDirectory != "" {
-		profiling.Go(func() {
-			if err := r.monitor.CollectProfiles(ctx, filepath.Join(r.ProfileDirectory, name), duration); err != nil {
-				r.Logger.Warn("profiles are incomplete", "error", err)
-			}
-		})
+	if r.ProfileDirectory == "" {
+		return perform()
 	}
-	return perform()
+	directory := filepath.Join(r.ProfileDirectory, name)
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return fmt.Errorf("--profile-dir: %w", err)
+	}
+	startErr, profileErrors := r.monitor.SaveMetrics(ctx, directory, "start"), make(chan error, 1)
+	go func() { profileErrors <- r.monitor.SaveProfiles(ctx, directory, duration) }()
+	err := perform()
+	if err := errors.Join(startErr, r.monitor.SaveMetrics(ctx, directory, "end"), <-profileErrors); err != nil {
+		r.Logger.Warn("profiles are incomplete", "error", err)
+	}
+	return err
 }
 
 // finish stops the traffic, reads all data back from the cluster and from those of audits, and checks the history.

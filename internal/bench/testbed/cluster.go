@@ -4,6 +4,7 @@ package testbed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/examples/dispatch"
+	"github.com/readset/readset/internal/bench/affinity"
 	"github.com/readset/readset/internal/bench/monitor"
 	"github.com/readset/readset/internal/bench/target"
 	"github.com/readset/readset/internal/localcluster"
@@ -40,6 +42,9 @@ type Options struct {
 	StorageNodeCount, ServerCount int
 	UsesTypeScript                bool
 	HasOwnAddresses               bool // each node has its own loopback address, as partitions require
+	// Executable is the readset-bench that runs the nodes. Default: this process's.
+	Executable string
+	Pinning    affinity.Pinning
 	// OnCrash reports a node that ended without a fault having been injected.
 	OnCrash func(error)
 }
@@ -86,13 +91,14 @@ func startProcesses(ctx context.Context, options Options, credentials target.Cre
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{options: options, command: []string{executable, GoNodeCommand}}
+	c := &Cluster{options: options, command: []string{cmp.Or(options.Executable, executable), GoNodeCommand}}
 	if options.UsesTypeScript {
 		c.command[1] = StockNodeCommand
 	}
 	c.local, err = localcluster.Start(ctx, localcluster.Options{
 		DataDirectory: options.DataDirectory, Command: c.command, StorageNodeCount: options.StorageNodeCount, ServerCount: options.ServerCount,
 		HasDistinctIPs: options.HasOwnAddresses, AdminToken: credentials.AdminToken, JWTSecret: credentials.JWTSecret,
+		AdjustCommand: options.adjustCommand,
 	})
 	if err != nil {
 		return nil, err
@@ -109,6 +115,13 @@ func startProcesses(ctx context.Context, options Options, credentials target.Cre
 		watching.Wait()
 	}
 	return c, nil
+}
+
+func (o Options) adjustCommand(role string, index int, command []string) []string {
+	if role == localcluster.RoleServer {
+		return o.Pinning.Servers.PinCommand(command...)
+	}
+	return o.Pinning.GetStorageNodeCPUs(index, o.StorageNodeCount).PinCommand(command...)
 }
 
 func (c *Cluster) addNode(process *localcluster.Node) {
