@@ -68,6 +68,9 @@ func (c *QueryContext) getRun() *run {
 	if err := c.run.session.Err(); err != nil {
 		panic(err)
 	}
+	if _, err := c.run.snapshot.checkTimeLimit(); err != nil {
+		_ = c.run.session.Abort(err) // the table call returns it, even if it needs no read
+	}
 	return c.run
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -227,14 +229,44 @@ func TestOnlyApplicationErrorsReachTheCaller(t *testing.T) {
 
 func TestLoopThatIgnoresErrorsTimesOut(t *testing.T) {
 	t.Parallel()
+	for name, callTable := range map[string]func(*fixture, *readset.MutationContext){
+		"reads":  func(f *fixture, ctx *readset.MutationContext) { _, _ = f.stops.Get(ctx, "t", 0) },
+		"writes": func(f *fixture, ctx *readset.MutationContext) { _ = f.facilities.Put(ctx, &facility{ID: "f"}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			_, err := f.run(func(ctx *readset.MutationContext) (any, error) {
+				for {
+					time.Sleep(time.Millisecond)
+					callTable(f, ctx)
+				}
+			})
+			require.ErrorContains(t, err, "function_timeout")
+		})
+	}
+}
+
+// With 32 goroutines on one processor, the run gets about 0.2 s of CPU in more than the limit of 5 s.
+func TestWaitingForACPUIsNotRunningTime(t *testing.T) {
 	f := newFixture(t)
-	_, err := f.run(func(ctx *readset.MutationContext) (any, error) {
-		for {
-			time.Sleep(time.Millisecond)
-			_, _ = f.stops.Get(ctx, "t", 0)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	endTime := time.Now().Add(7 * time.Second)
+	compute := func() {
+		for time.Now().Before(endTime) {
+			continue
 		}
+	}
+	var competitors sync.WaitGroup
+	defer competitors.Wait()
+	_, err := f.run(func(ctx *readset.MutationContext) (any, error) {
+		for range 31 {
+			competitors.Go(compute)
+		}
+		compute()
+		return f.stops.Get(ctx, "t", 0)
 	})
-	require.ErrorContains(t, err, "function_timeout")
+	require.NoError(t, err)
 }
 
 func TestIdentity(t *testing.T) {

@@ -3,6 +3,7 @@ package typescript
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/process"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -200,6 +202,33 @@ func TestLimitsHarmOnlyTheCaller(t *testing.T) {
 	}
 	app.snapshot.cachedKeys, app.snapshot.delay = map[string]bool{}, limits.RunTime
 	assert.Equal(t, "null", app.requireValue("app:wait", "{}"))
+}
+
+// Each finite run needs a quarter of the limit in CPU time, and lasts twelve times the limit.
+func TestWaitingForACPUIsNotRunningTime(t *testing.T) {
+	const runCount = 48
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	directory := writeApp(t, map[string]string{"app.ts": testImports + `
+		export const compute = query(() => { let sum = 0; for (let n = 0; n < 1e6; n++) sum += n; return sum });
+		export const spin = query(() => { for (;;) {} });`})
+	app, err := loadApp(t, directory, defaultLimits)
+	require.NoError(t, err)
+	startTime := process.GetCPUTime()
+	app.requireValue("app:compute", "{}")
+	limits := defaultLimits
+	limits.RunTime = 4 * (process.GetCPUTime() - startTime)
+	app, err = loadApp(t, directory, limits)
+	require.NoError(t, err)
+	var runs sync.WaitGroup
+	for range runCount {
+		runs.Go(func() {
+			_, err := app.run("app:compute", "{}")
+			assert.NoError(t, err)
+		})
+	}
+	_, err = app.run("app:spin", "{}")
+	runs.Wait()
+	requireErrorCode(t, function.CodeFunctionTimeout, err)
 }
 
 func TestConsoleOutputIsBounded(t *testing.T) {

@@ -27,7 +27,7 @@ type Limits struct {
 	MemoryBytes int           // size of the heap
 	Budget      *MemoryBudget // bounds the large heaps of all VMs together
 	StackDepth  int           // a JavaScript call counts 1; a call through a built-in counts up to 9
-	RunTime     time.Duration // excludes the time between BeginWait and EndWait
+	RunTime     time.Duration // excludes waits for a CPU, and the time between BeginWait and EndWait
 }
 
 // Run returns these errors when it stops JavaScript at a limit. JavaScript cannot catch them.

@@ -4,40 +4,43 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/readset/readset/internal/server/cpuclock"
 )
 
-// samplesPerLimit is how many times the watchdog must find a run busy before it stops the run.
-// Sampling spares each storage call two clock reads, and a pause of the process counts only once.
-const samplesPerLimit = 20
+// samplesPerLimit sets how often the watchdog looks at a run. It charges the run for the last interval
+// unless it finds it waiting, which spares each storage call two clock reads.
+const samplesPerLimit = 50
 
 // watchdog enforces Limits.RunTime. Some built-ins never poll the engine's interrupt handler, but
 // no JavaScript runs without touching its heap. So the watchdog revokes access to the arena, and
 // the running goroutine faults into VM.Run.
 type watchdog struct {
 	arena     arena
-	interval  time.Duration
+	limit     time.Duration
 	isWaiting atomic.Bool
 
-	mutex           sync.Mutex
-	timer           *time.Timer
-	isRunning       bool // the arena is revoked only while this is set, and unmapped only while it is not
-	busySampleCount int
-	hasFired        bool
+	mutex     sync.Mutex
+	timer     *time.Timer
+	isRunning bool // the arena is revoked only while this is set, and unmapped only while it is not
+	stopwatch cpuclock.Stopwatch
+	runTime   time.Duration
+	hasFired  bool
 }
 
 func newWatchdog(memory arena, limit time.Duration) *watchdog {
-	return &watchdog{arena: memory, interval: limit / samplesPerLimit}
+	return &watchdog{arena: memory, limit: limit}
 }
 
 func (w *watchdog) start() {
 	w.isWaiting.Store(false)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.isRunning, w.busySampleCount = true, 0
+	w.isRunning, w.stopwatch, w.runTime = true, cpuclock.Stopwatch{}, 0
 	if w.timer == nil {
-		w.timer = time.AfterFunc(w.interval, w.takeSample)
+		w.timer = time.AfterFunc(w.limit/samplesPerLimit, w.takeSample)
 	} else {
-		w.timer.Reset(w.interval)
+		w.timer.Reset(w.limit / samplesPerLimit)
 	}
 }
 
@@ -56,11 +59,11 @@ func (w *watchdog) takeSample() {
 	if !w.isRunning {
 		return
 	}
-	if !w.isWaiting.Load() {
-		w.busySampleCount++
+	if lap := w.stopwatch.TakeLap(); !w.isWaiting.Load() {
+		w.runTime += lap
 	}
-	if w.busySampleCount < samplesPerLimit {
-		w.timer.Reset(w.interval)
+	if w.runTime < w.limit {
+		w.timer.Reset(w.limit / samplesPerLimit)
 		return
 	}
 	w.hasFired = true
