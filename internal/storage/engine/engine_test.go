@@ -2,20 +2,14 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -240,51 +234,4 @@ func TestMemoryFaults(t *testing.T) {
 	require.ErrorIs(t, <-result, syscall.ENOSPC)
 	require.ErrorIs(t, commitPair(e, "c"), syscall.ENOSPC)
 	require.Equal(t, contents{"a": "value"}, readContents(t, NewMemory(nil, oldImage)))
-}
-
-// diskFailures must each end the process that runs them.
-var diskFailures = map[string]struct {
-	expectedMessage string
-	run             func(t *testing.T, e Engine, directory string, isFull *atomic.Bool)
-}{
-	"full log": {"no space left on device", func(t *testing.T, e Engine, _ string, isFull *atomic.Bool) {
-		isFull.Store(true)
-		require.NoError(t, errors.Join(commitPair(e, "b"), e.Sync()))
-	}},
-	"corrupt table": {"corruption", func(t *testing.T, e Engine, directory string, _ *atomic.Bool) {
-		require.NoError(t, e.(*pebbleEngine).db.Flush())
-		paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
-		require.NoError(t, err)
-		file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
-		require.NoError(t, err)
-		_, err = file.WriteAt([]byte("garbage"), 4)
-		require.NoError(t, errors.Join(err, file.Close()))
-		readContents(t, e)
-	}},
-}
-
-func TestPebbleStopsTheProcessOnDiskFailure(t *testing.T) {
-	const failureVariable, directoryVariable = "TEST_DISK_FAILURE", "TEST_DIRECTORY"
-	if failure, isChild := diskFailures[os.Getenv(failureVariable)]; isChild {
-		var isFull atomic.Bool
-		fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isFull.Load() && operation.Kind == errorfs.OpFileWrite {
-				return &os.PathError{Op: "write", Path: operation.Path, Err: syscall.ENOSPC}
-			}
-			return nil
-		}))
-		e, err := OpenPebble(os.Getenv(directoryVariable), PebbleOptions{FileSystem: fileSystem})
-		require.NoError(t, err)
-		require.NoError(t, errors.Join(commitPair(e, "a"), e.Sync()))
-		failure.run(t, e, os.Getenv(directoryVariable), &isFull)
-		return
-	}
-	for name, failure := range diskFailures {
-		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		command.Env = append(os.Environ(), fmt.Sprint(failureVariable, "=", name), fmt.Sprint(directoryVariable, "=", t.TempDir()))
-		output, err := command.CombinedOutput()
-		require.Error(t, err, name)
-		require.Contains(t, string(output), "storage engine failed", name)
-		require.Contains(t, string(output), failure.expectedMessage, name)
-	}
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -39,8 +40,8 @@ type PebbleOptions struct {
 
 // OpenPebble opens or creates a database in directory.
 //
-// A failed write to Pebble's log or manifest, a failed flush or compaction and a corrupt block
-// cannot be returned to a caller. Each logs its cause and ends the process with exit code 1.
+// A failed read, write or sync of any file, a failed flush or compaction and a corrupt block are not
+// returned to a caller. Each logs its cause and ends the process with exit code 1.
 func OpenPebble(directory string, options PebbleOptions) (Engine, error) {
 	pebbleOptions := buildPebbleOptions(directory, options)
 	db, err := pebble.Open(directory, pebbleOptions)
@@ -78,7 +79,7 @@ func buildPebbleOptions(directory string, options PebbleOptions) *pebble.Options
 	}
 	logger := pebbleLogger{options.Logger.With("directory", directory)}
 	result := &pebble.Options{
-		FS:        options.FileSystem,
+		FS:        fatalFileSystem{cmp.Or(options.FileSystem, vfs.Default), logger},
 		CacheSize: options.BlockCacheBytes,
 		Logger:    logger,
 		// A fixed version, so that a library upgrade never changes the stored format.
@@ -108,9 +109,6 @@ func buildPebbleOptions(directory string, options PebbleOptions) *pebble.Options
 		},
 	}
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // inherited by the other levels
-	if result.FS == nil {
-		result.FS = vfs.Default
-	}
 	result.EnsureDefaults()
 	return result
 }
@@ -132,9 +130,9 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	os.Exit(1)
 }
 
-// exitOnDiskError ignores errors that are not the file system's, such as a cancelled compaction.
+// exitOnDiskError ignores errors that are not from a system call, such as a cancelled compaction.
 func (l pebbleLogger) exitOnDiskError(operation string, err error) {
-	if _, isDiskError := errors.AsType[*os.PathError](err); isDiskError {
+	if _, isDiskError := errors.AsType[syscall.Errno](err); isDiskError {
 		l.Fatalf("%s: %v", operation, err)
 	}
 }
