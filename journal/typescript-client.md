@@ -1,6 +1,6 @@
 # The TypeScript client
 
-These decisions were made by argument and checked by tests. None has a speed measurement.
+These decisions were made by argument and checked by tests. [offline-mutations.md](offline-mutations.md) has the queue.
 
 ## Optimistic updates and the push that precedes the reply
 
@@ -19,18 +19,6 @@ the reply, labels decide. The cost is that those subscriptions lag by one mutati
 `isStale`. `cluster.test.ts` appends 90 entries optimistically while one server is paused and another is killed, and
 checks every value shown.
 
-## One mutation in flight
-
-The server runs a connection's mutations concurrently, and may refuse the first and commit the second. Pipelining in order
-would need a per-client sequence in storage. The client sends one at a time instead, so its rate is one per commit latency.
-That is enough for a user interface, and bulk writers can batch rows in one mutation or use several clients.
-
-The request id is created at the first send. It expires by its own age, so an id created when the mutation was queued
-could be too old after a long time offline.
-
-Request records are keyed by identity. Retrying a mutation after the user changed would not find its record, and would run
-it again as the new user. The client therefore compares `iss` and `sub` of each token, and rejects the old user's requests.
-
 ## Pages as one group
 
 Pinning each page between two cursors removes gaps at any single timestamp. But as separate subscriptions, pages are at
@@ -40,6 +28,10 @@ A group's members are fixed, so `loadMore` opens a new one and receives the earl
 O(n^2) pages; later changes come as deltas. A protocol line that extends a group would fix it. At 64 members, the two
 smallest neighbors merge. Splitting a page that has grown was left out: the middle cursor would come from a separate query
 at another timestamp, and could lie past the page's end.
+
+Equal groups share one stream, so `loadMore` can join pages that another paginator opened earlier and that no commit has
+advanced since. Its timestamp then fell. A private stream for each paginator would avoid that, but doubles the traffic of
+two equal lists. The paginator instead keeps showing its previous pages, and asks the shared stream to `advance`.
 
 ## Dead sockets and large messages
 

@@ -1,9 +1,12 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { v7 } from "uuid";
 import type { ResultOf } from "readset/client";
 import { api } from "./api";
 import { startTestApp, type Cluster } from "./support/cluster";
 import { createClient } from "./support/mock-server";
+import { MemoryStorage } from "./support/storage";
 import { waitUntil } from "./support/wait";
 
 let cluster: Cluster;
@@ -107,6 +110,43 @@ test("a token is refreshed on the open connection before it expires", async (t) 
   assert.deepEqual([statuses, (await client.query(api.tasks.viewer)).value], [[], "ada"]);
   client.setAuth(undefined);
   await waitUntil(() => viewer.getState().value === null);
+});
+
+test("a requestId that two clients send takes effect once, also when it is 12 hours old", async (t) => {
+  const requestId = v7({ msecs: Date.now() - 12 * 3600_000 });
+  const clients = cluster.urls.map((url) => createClient(t, { urls: url }));
+  await clients[0]!.mutate(api.logs.append, { id: "own id", entry: 0 });
+  const replies = await Promise.all(
+    clients.map((client) => client.mutate(api.logs.append, { id: "own id", entry: 1 }, { requestId })),
+  );
+  assert.equal(new Set(replies.map(({ timestamp }) => timestamp)).size, 1);
+  assert.deepEqual((await clients[0]!.query(api.logs.read, { id: "own id" })).value, [0, 1]);
+});
+
+test("stored mutations take effect once and in order while their client crashes again and again", async (t) => {
+  let randomState = 7;
+  const pickRandom = (limit: number) => (randomState = (randomState * 48271) % 2147483647) % limit;
+  const items = new Map<string, string>();
+  const expected: number[] = [];
+  const errors: Error[] = [];
+  function startClient() {
+    const storage = new MemoryStorage(items);
+    const onRestoredOutcome = (_: unknown, outcome: unknown) => outcome instanceof Error && errors.push(outcome);
+    return { storage, client: createClient(t, { urls: cluster.urls, storage, onRestoredOutcome }) };
+  }
+  for (let round = 0; round < 30; round++) {
+    const { storage, client } = startClient();
+    for (let count = 0; count < 10; count++) {
+      client.mutate(api.logs.append, { id: "crashes", entry: expected.push(expected.length) - 1 }).catch(() => {});
+    }
+    await waitUntil(() => client.getPendingMutations().every(({ isStored }) => isStored));
+    await setTimeout(pickRandom(40));
+    storage.crash();
+    client.close();
+  }
+  const { client } = startClient();
+  await client.mutate(api.logs.append, { id: "crashes", entry: expected.push(expected.length) - 1 });
+  assert.deepEqual([(await client.query(api.logs.read, { id: "crashes" })).value, errors], [expected, []]);
 });
 
 test("mutations take effect once and in order while one server is paused and another is killed", async (t) => {

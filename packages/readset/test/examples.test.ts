@@ -1,11 +1,7 @@
 // Runs the examples of docs/typescript-client.md.
 
-import { build } from "esbuild";
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { readFile } from "node:fs/promises";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { after, before, test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
@@ -14,6 +10,7 @@ import { api } from "./api";
 import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, startTestApp, type Cluster } from "./support/cluster";
 import { createClient } from "./support/mock-server";
+import { servePage } from "./support/page";
 
 const TEST_DIRECTORY = join(REPOSITORY, "packages/readset/test");
 
@@ -26,7 +23,7 @@ after(() => cluster.stop());
 
 test("every example in the manual is code that these tests run", async () => {
   const collapseSpace = (text: string) => text.replace(/\s+/g, " ").trim();
-  const files = ["examples.test.ts", "api.ts", "app/tasks.ts", "page/main.tsx"];
+  const files = ["examples.test.ts", "api.ts", "app/tasks.ts", "page/main.tsx", "page/offline.tsx"];
   const code = collapseSpace(String(await Promise.all(files.map((file) => readFile(join(TEST_DIRECTORY, file))))));
   const manual = await readFile(join(REPOSITORY, "docs/typescript-client.md"), "utf8");
   const examples = [...manual.matchAll(/^```tsx?\n(.*?)^```/gms)].map((match) => collapseSpace(match[1]!));
@@ -84,24 +81,11 @@ test("identity", async (t) => {
   assert.equal((await client.query(api.tasks.viewer)).value, "ada");
 });
 
-/** Bundles a file of test/page, serves it on loopback and opens it in Chromium. */
 async function openPage(t: TestContext, file: string): Promise<Page> {
-  const { outputFiles } = await build({
-    entryPoints: [join(TEST_DIRECTORY, "page", file)],
-    bundle: true,
-    write: false,
-  });
-  const server = createServer((request, response) => {
-    const isScript = request.url === "/main.js";
-    response.setHeader("Content-Type", isScript ? "text/javascript" : "text/html");
-    response.end(isScript ? outputFiles[0]!.text : '<div id="root"></div><script src="/main.js"></script>');
-  }).listen(0, "127.0.0.1");
-  await once(server, "listening");
-  t.after(() => server.close());
   const browser = await launchBrowser();
   t.after(() => browser.close());
   const page = await browser.newPage();
-  await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}/?url=${urls[0]}`);
+  await page.goto(`${await servePage(t, file)}/?url=${urls[0]}`);
   return page;
 }
 

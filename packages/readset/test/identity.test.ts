@@ -56,7 +56,9 @@ for (const trigger of ["setAuth", "a refresh"]) {
   test(`when ${trigger} changes the user, results and mutations of the old one are dropped`, async (t) => {
     const { client, server, connection } = await connectToMock(t, scriptTokens(ada, ben));
     const subscription = client.subscribe("m:q", {});
-    const sent = assert.rejects(client.mutate("m:sent"), { code: "outcome_unknown" });
+    const sent = assert.rejects(client.mutate("m:sent", { fullWindow: "x".repeat(2 << 20) }), {
+      code: "outcome_unknown",
+    });
     const queued = assert.rejects(client.mutate("m:queued"), { code: "unauthenticated" });
     await connection.receive();
     await connection.send({ type: "authenticated" });

@@ -1,57 +1,99 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { createRequestId, type MutationOptions } from "readset/client";
 import { api } from "./api";
-import { connectToMock, makeErrorLine } from "./support/mock-server";
+import { connectToMock, makeErrorLine, makeReplyLine, type Line } from "./support/mock-server";
 import { waitUntil } from "./support/wait";
 
-test("mutations go one at a time, and each retry repeats the request id and home", async (t) => {
+function getRequestIds(lines: Line[]): unknown[] {
+  return lines.map((line) => line["requestId"]);
+}
+
+test("mutations are pipelined in one sequence, and a reconnect repeats their request ids", async (t) => {
   const { client, server, connection } = await connectToMock(t);
   const args = { id: "a", entry: 1 };
   const first = client.mutate(api.logs.append, args);
   args.entry = 2;
   const second = client.mutate(api.logs.append, args);
-  const firstLine = await connection.receive();
-  assert.deepEqual([firstLine["args"], firstLine["home"]], [{ id: "a", entry: 1 }, undefined]);
-  await connection.send({ type: "heartbeat" });
-  assert.deepEqual([connection.unreadLines, client.getConnectionState().pendingMutationCount], [[], 2]);
-  await connection.send({ type: "reply", id: firstLine.id, timestamp: 10, home: 42, value: null });
-  assert.deepEqual(await first, { value: null, timestamp: 10 });
-
-  const secondLine = await connection.receive();
-  assert.equal(secondLine["home"], 42);
-  assert.notEqual(secondLine["requestId"], firstLine["requestId"]);
-  await connection.send(makeErrorLine(secondLine.id, "outcome_unknown"));
-  assert.deepEqual(await connection.receive(), secondLine);
+  const lines = await connection.receiveMany(2);
+  assert.deepEqual(
+    lines.map((line) => [line["args"], line["sequence"]]),
+    [1, 2].map((entry) => [{ id: "a", entry }, 1]),
+  );
+  assert.notEqual(lines[0]!["requestId"], lines[1]!["requestId"]);
   connection.socket.terminate();
   const next = await server.accept();
-  assert.deepEqual(await next.receive(), secondLine);
-  await next.send({ type: "reply", id: secondLine.id, timestamp: 11, value: null });
-  assert.equal((await second).timestamp, 11);
+  assert.deepEqual(getRequestIds(await next.receiveMany(2)), getRequestIds(lines));
+  await next.send(makeReplyLine(lines[0]!.id, 10), makeReplyLine(lines[1]!.id, 11));
+  assert.deepEqual([(await first).timestamp, (await second).timestamp], [10, 11]);
 });
 
-test("a refused home is forgotten, but a request in doubt keeps it", async (t) => {
+test("after a retryable error, the failed mutation goes alone in a higher sequence, and then the rest", async (t) => {
   const { client, connection } = await connectToMock(t);
-  const replies = Promise.all([client.mutate("m:m"), client.mutate("m:m"), client.mutate("m:m"), client.mutate("m:m")]);
-  const sendReply = (id: number | undefined, home?: number) =>
-    connection.send({ type: "reply", id, timestamp: 1, home, value: null });
-  await sendReply((await connection.receive()).id, 42);
+  const replies = [client.mutate("m:a"), client.mutate("m:b"), client.mutate("m:c")];
+  const [a, b, c] = await connection.receiveMany(3);
+  t.mock.method(Math, "random", () => 0);
+  await connection.send(makeReplyLine(a!.id), makeErrorLine(b!.id, "outcome_unknown"));
+  replies.push(client.mutate("m:d"));
+  await connection.send({ type: "heartbeat" });
+  assert.deepEqual(connection.unreadLines, [], "m:c has no answer yet");
 
-  const refused = await connection.receive();
-  await connection.send(makeErrorLine(refused.id, "invalid_request"));
-  const replacement = await connection.receive();
-  assert.deepEqual([refused["home"], replacement["home"]], [42, undefined]);
-  assert.notEqual(replacement["requestId"], refused["requestId"]);
-  await sendReply(replacement.id, 43);
+  await connection.send(makeErrorLine(c!.id, "sequence_aborted"));
+  assert.deepEqual([await connection.receive(), connection.unreadLines], [{ ...b, sequence: 2 }, []]);
+  await connection.send(makeReplyLine(b!.id));
+  const rest = await connection.receiveMany(2);
+  assert.deepEqual([rest[0], rest[1]!["function"], rest[1]!["sequence"]], [{ ...c, sequence: 3 }, "m:d", 3]);
+  await connection.send(...rest.map(({ id }) => makeReplyLine(id)));
+  await Promise.all(replies);
+});
 
-  const inDoubt = await connection.receive();
-  for (const code of ["outcome_unknown", "unavailable"]) {
-    await connection.send(makeErrorLine(inDoubt.id, code));
-    assert.deepEqual(await connection.receive(), { ...inDoubt, home: 43 });
+for (const [limit, text, expectedCount] of [
+  ["256 mutations", "", 256],
+  ["1 MiB of arguments", "x".repeat(400 << 10), 3],
+] as const) {
+  test(`the client sends no further once ${limit} are in flight`, async (t) => {
+    const { client, connection } = await connectToMock(t);
+    for (let count = 0; count < expectedCount + 2; count++) client.mutate("m:m", { text }).catch(() => undefined);
+    const lines = await connection.receiveMany(expectedCount);
+    await connection.send({ type: "heartbeat" });
+    assert.equal(connection.unreadLines.length, 0);
+    await connection.send(makeReplyLine(lines[0]!.id));
+    await connection.receive();
+    assert.equal(connection.unreadLines.length, 0);
+  });
+}
+
+test("pending mutations are listed from the call to the answer", async (t) => {
+  const { client, connection } = await connectToMock(t, { getToken: () => "token" });
+  const shown: string[] = [];
+  client.subscribePendingMutations((pending) =>
+    shown.push(pending.map(({ functionName, status }) => `${functionName} ${status}`).join()),
+  );
+  const replies = Promise.all([client.mutate("m:a", { n: 1 }), client.mutate("m:b")]);
+  const [first] = client.getPendingMutations();
+  assert.deepEqual([first?.args, first?.requestId, first?.isStored], [{ n: 1 }, undefined, false]);
+  await connection.receive();
+  await connection.send({ type: "authenticated" });
+  for (const { id } of await connection.receiveMany(2)) await connection.send(makeReplyLine(id));
+  await replies;
+  assert.deepEqual(shown, ["m:a queued,m:b queued", "m:a sent,m:b sent", "m:b sent", ""]);
+});
+
+test("a caller's requestId is sent as it is, and must be a UUIDv7", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  for (const requestId of ["", "order-17", crypto.randomUUID()]) {
+    await assert.rejects(client.mutate("m:m", {}, { requestId }), { code: "invalid_request", message: /UUIDv7/ });
   }
-  await sendReply(inDoubt.id);
-  const last = await connection.receive();
-  assert.equal(last["home"], undefined);
-  await Promise.all([sendReply(last.id), replies]);
+  const requestId = createRequestId();
+  const rejection = assert.rejects(client.mutate("m:m", {}, { requestId }), {
+    code: "outcome_unknown",
+    message: /request_expired/,
+  });
+  const line = await connection.receive();
+  assert.equal(line["requestId"], requestId);
+  await connection.send(makeErrorLine(line.id, "request_expired"));
+  await rejection;
+  assert.deepEqual(connection.unreadLines, []);
 });
 
 test("a refusal after an attempt in doubt is reported as outcome_unknown", async (t) => {
@@ -70,7 +112,8 @@ test("a refusal after an attempt in doubt is reported as outcome_unknown", async
 test("an aborted mutation is in doubt only if it was sent", async (t) => {
   const { client, connection } = await connectToMock(t);
   const controller = new AbortController();
-  const sent = assert.rejects(client.mutate("m:sent", {}, controller), { code: "outcome_unknown" });
+  const fullWindow = { text: "x".repeat(2 << 20) };
+  const sent = assert.rejects(client.mutate("m:sent", fullWindow, controller), { code: "outcome_unknown" });
   const queued = assert.rejects(client.mutate("m:queued", {}, controller), { name: "AbortError" });
   const last = assert.rejects(client.mutate("m:last"), { code: "outcome_unknown" });
   await connection.receive();
@@ -95,15 +138,15 @@ async function startOptimisticAppend(t: TestContext) {
   });
   const { id } = await connection.receive();
   await connection.send({ type: "result", id, timestamp: 1, value: [1] });
-  const reply = client.mutate(
-    api.logs.append,
-    { id: "a", entry: 2 },
-    {
-      optimisticUpdate: (store) => store.updateQuery(api.logs.read, (entries) => [...entries, 2]),
-    },
-  );
+  const append = (entry: number, options: MutationOptions = {}) =>
+    client.mutate(
+      api.logs.append,
+      { id: "a", entry },
+      { ...options, optimisticUpdate: (store) => store.updateQuery(api.logs.read, (entries) => [...entries, entry]) },
+    );
+  const reply = append(2);
   assert.deepEqual([subscription.getState().value, subscription.getState().isOptimistic], [[1, 2], true]);
-  return { connection, subscription, shown, id, reply, mutationId: (await connection.receive()).id };
+  return { connection, subscription, shown, id, reply, append, mutationId: (await connection.receive()).id };
 }
 
 test("an optimistic update is not applied to a push that precedes the reply", async (t) => {
@@ -130,4 +173,18 @@ test("an optimistic update is undone when the mutation fails", async (t) => {
   await connection.send(makeErrorLine(mutationId, "function_error", { timestamp: 5 }));
   await rejection;
   assert.deepEqual(shown, ["1", "1,2", "1"]);
+});
+
+test("the optimistic updates of several mutations in flight each show once", async (t) => {
+  const { connection, subscription, shown, id, append, mutationId } = await startOptimisticAppend(t);
+  await connection.send({ type: "result", id, timestamp: 5, value: [1, 9, 2] });
+  const requestId = createRequestId();
+  const replies = Promise.all([append(3, { requestId }), append(3, { requestId })]);
+  const lines = await connection.receiveMany(2);
+  await connection.send({ type: "result", id, timestamp: 6, value: [1, 9, 2, 3] });
+  await connection.send(makeReplyLine(mutationId, 5));
+  assert.equal(subscription.getState().timestamp, 5);
+  await connection.send(...lines.map((line) => makeReplyLine(line.id, 6)));
+  await replies;
+  assert.deepEqual([shown, subscription.getState().isOptimistic], [["1", "1,2", "1,2,3", "1,9,2,3"], false]);
 });

@@ -69,6 +69,7 @@ test("a silent socket is abandoned, and the subscription resumes on the next ser
     url: healthy.url,
     error: undefined,
     pendingMutationCount: 0,
+    storageError: undefined,
   });
 });
 
@@ -98,6 +99,28 @@ for (const [name, line] of Object.entries({
     assert.deepEqual([subscription.getState().value, subscription.getState().timestamp], [[1], 7]);
   });
 }
+
+test("the client closes with code 1000, or 4002 after a protocol violation", async (t) => {
+  const { client, server, connection } = await connectToMock(t);
+  const firstClose = once(connection.socket, "close");
+  connection.socket.send("not JSON");
+  const secondClose = once((await server.accept()).socket, "close");
+  await waitUntil(() => client.getConnectionState().status === "connected");
+  client.close();
+  assert.deepEqual([(await firstClose)[0], (await secondClose)[0]], [4002, 1000]);
+});
+
+test("a query is retried through a refusal and a reconnect", async (t) => {
+  const { client, server, connection } = await connectToMock(t);
+  const reply = client.query("m:q");
+  const line = await connection.receive();
+  await connection.send(makeErrorLine(line.id, "overloaded"));
+  assert.deepEqual(await connection.receive(), line);
+  connection.socket.terminate();
+  const next = await server.accept();
+  await next.send({ type: "reply", id: (await next.receive()).id, timestamp: 3, value: "x" });
+  assert.deepEqual(await reply, { value: "x", timestamp: 3 });
+});
 
 test("a server with a newer protocol is refused with the cause", async (t) => {
   const client = createClient(t, { urls: (await startMockServer(t, { version: 2 })).url });

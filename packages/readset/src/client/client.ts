@@ -1,8 +1,10 @@
 import type { PaginationResult } from "../server/pagination.js";
 import type { FunctionReference } from "../server/reference.js";
 import { Connection } from "./connection.js";
-import { callIsolated, ReadsetError } from "./errors.js";
+import { callIsolated, createIdentityChangeError, ReadsetError } from "./errors.js";
+import { MutationQueue } from "./mutations.js";
 import { OptimisticLayer, type OptimisticStore } from "./optimistic.js";
+import { ClusterStorage } from "./outbox.js";
 import {
   Paginator,
   type ItemOf,
@@ -11,10 +13,11 @@ import {
   type PaginatedState,
   type PaginatedSubscription,
 } from "./pagination.js";
-import { copyCalls, type Call } from "./protocol.js";
+import { checkRequestId, copyCalls, type Call } from "./protocol.js";
+import { QueryRunner } from "./queries.js";
 import { SubscriptionRegistry } from "./registry.js";
-import { MAX_PENDING_REQUEST_COUNT, RequestQueue, type Identity, type RequestLine } from "./requests.js";
-import type { GetToken } from "./token.js";
+import { checkStorage, createDefaultStorage, type MutationStorage } from "./storage.js";
+import { getUserKey, type GetToken, type Identity } from "./token.js";
 import {
   getFunctionName,
   type ArgsOf,
@@ -22,6 +25,7 @@ import {
   type GroupQueries,
   type GroupResult,
   type MutationReference,
+  type PendingMutation,
   type QueryReference,
   type QueryState,
   type Reply,
@@ -31,6 +35,9 @@ import {
 } from "./types.js";
 import { isShallowEqual } from "./view.js";
 
+/** Bounds the queries and mutations that wait for a reply or a connection. */
+const MAX_PENDING_REQUEST_COUNT = 10_000;
+
 export interface ClientOptions {
   /** The servers' base URLs, such as "http://127.0.0.1:7411". The client moves to the next when one fails. */
   urls: string | readonly string[];
@@ -38,6 +45,10 @@ export interface ClientOptions {
   shuffle?: boolean;
   /** Omit it for an anonymous caller. */
   getToken?: GetToken;
+  /** Holds pending mutations across restarts. `null` keeps them in memory. Default: IndexedDB in browsers, else null. */
+  storage?: MutationStorage | null;
+  /** Receives the outcome of each mutation that was restored from `storage`. Default: logs failures to the console. */
+  onRestoredOutcome?: (mutation: PendingMutation, outcome: Reply<unknown> | Error) => void;
 }
 
 export interface QueryOptions {
@@ -48,47 +59,68 @@ export interface QueryOptions {
 export interface MutationOptions extends QueryOptions {
   /** Describes how subscriptions should look once the mutation has committed. They show that at once. */
   optimisticUpdate?: (store: OptimisticStore) => void;
+  /** A UUIDv7, as from `createRequestId`. All calls of one user with this id take effect once, and get one reply. */
+  requestId?: string;
 }
 
 /** A connection to a cluster. It connects in the background, and its methods work at once. */
 export class ReadsetClient {
   readonly #connection: Connection;
   readonly #registry: SubscriptionRegistry;
-  readonly #requests: RequestQueue;
+  readonly #queries: QueryRunner;
+  readonly #mutations: MutationQueue;
+  readonly #storage: ClusterStorage | undefined;
   readonly #paginators = new Set<{ forgetPreviousGroup(): void; reset(): void; close(): void }>();
   readonly #stateListeners = new Set<(state: ConnectionState) => void>();
+  readonly #pendingListeners = new Set<(mutations: readonly PendingMutation[]) => void>();
   #state: ConnectionState;
+  /** Computed on demand, since the queue may be long. */
+  #pendingMutations: readonly PendingMutation[] | undefined;
+  #isPendingDeliveryScheduled = false;
   #identity: Identity = {};
+  #hasTokenSource: boolean;
   #lastId = 0;
 
-  constructor({ urls, shuffle = true, getToken }: ClientOptions) {
-    if (typeof urls !== "string" && !Array.isArray(urls)) {
+  constructor(options: ClientOptions) {
+    const { shuffle = true, getToken, storage = createDefaultStorage(), onRestoredOutcome = logFailure } = options;
+    if (typeof options.urls !== "string" && !Array.isArray(options.urls)) {
       throw new TypeError('expected options such as { urls: "http://127.0.0.1:7411" }');
     }
-    this.#connection = new Connection(typeof urls === "string" ? [urls] : urls, shuffle, getToken, {
-      handleIdentity: (key) => {
-        if ((this.#identity.key ?? key) !== key) this.#startIdentity();
-        this.#identity.key = key;
-        this.#requests.handleIdentity(this.#identity);
-      },
+    const urls: readonly string[] = typeof options.urls === "string" ? [options.urls] : options.urls;
+    if (storage !== null) checkStorage(storage);
+    this.#hasTokenSource = getToken !== undefined;
+    this.#connection = new Connection(urls, shuffle, getToken, {
+      handleIdentity: (key) => this.#handleIdentity(key),
+      handleTokenFailure: () => void this.#presumeLastUser(),
       handleConnect: () => {
         this.#registry.handleConnect();
-        this.#requests.handleConnect();
+        this.#queries.handleConnect();
+        this.#mutations.handleConnect();
         this.#updateState({ status: "connected", error: undefined });
       },
       handleDisconnect: (error) => {
-        this.#requests.handleDisconnect();
+        this.#mutations.handleDisconnect();
         this.#updateState({ status: "connecting", error });
         this.#registry.handleDisconnect();
       },
       handleLine: (line, text) => {
-        this.#requests.handleLine(line);
+        this.#queries.handleLine(line);
+        this.#mutations.handleLine(line);
         this.#registry.handleLine(line, text);
       },
     });
-    this.#registry = new SubscriptionRegistry(this.#connection, () => ++this.#lastId);
-    this.#requests = new RequestQueue(this.#connection);
-    this.#state = { status: "connecting", url: this.#connection.url, error: undefined, pendingMutationCount: 0 };
+    const allocateId = () => ++this.#lastId;
+    this.#registry = new SubscriptionRegistry(this.#connection, allocateId);
+    this.#queries = new QueryRunner(this.#connection);
+    this.#storage = storage
+      ? new ClusterStorage(storage, urls, (storageError) => this.#updateState({ storageError }))
+      : undefined;
+    this.#mutations = new MutationQueue(this.#connection, this.#storage, allocateId, {
+      handleChange: () => this.#handlePendingChange(),
+      handleRestoredOutcome: (mutation, outcome) => callIsolated(() => onRestoredOutcome(mutation, outcome)),
+    });
+    const { url } = this.#connection;
+    this.#state = { status: "connecting", url, error: undefined, pendingMutationCount: 0, storageError: undefined };
   }
 
   /** Calls `listener` with each new state of a query. Labels never decrease, also across servers. */
@@ -141,20 +173,65 @@ export class ReadsetClient {
     query: Query,
     ...[args, options]: WithArgs<Query, ArgsOf<Query>, [options?: QueryOptions]>
   ): Promise<Reply<ResultOf<Query>>> {
-    return this.#sendRequest("query", query, args, options ?? {});
+    return new Promise((resolve, reject) => {
+      const signal = options?.signal;
+      this.#queries.add({
+        call: this.#admitRequest(query, args, signal),
+        id: ++this.#lastId,
+        identity: this.#identity,
+        signal,
+        onSettled: (outcome) => (outcome instanceof Error ? reject(outcome) : resolve(outcome as Reply<never>)),
+      });
+    });
   }
 
-  /** Runs a mutation once, after every earlier mutation of this client. While offline it waits in a queue. */
+  /** Runs a mutation once, after every earlier mutation of this client. While offline it waits in `storage`. */
   mutate<Mutation extends MutationReference>(
     mutation: Mutation,
     ...[args, options]: WithArgs<Mutation, ArgsOf<Mutation>, [options?: MutationOptions]>
   ): Promise<Reply<ResultOf<Mutation>>> {
-    return this.#sendRequest("mutation", mutation, args, options ?? {});
+    return new Promise((resolve, reject) => {
+      const { signal, optimisticUpdate, requestId } = options ?? {};
+      const call = this.#admitRequest(mutation, args, signal);
+      if (requestId !== undefined) checkRequestId(requestId);
+      // Two calls with one id have one effect, which must not show twice.
+      const isRepeated = requestId !== undefined && this.#mutations.hasRequestId(requestId);
+      const layer = optimisticUpdate && !isRepeated ? new OptimisticLayer(optimisticUpdate) : undefined;
+      this.#mutations.add({
+        record: { call, queuedAt: Date.now(), mayBeSent: false, ...(requestId && { requestId }) },
+        identity: this.#identity,
+        signal,
+        onFirstSend: () => layer && this.#registry.pinLayer(layer),
+        onSettled: (outcome) => {
+          if (layer) this.#registry.settleLayer(layer, outcome instanceof Error ? 0 : outcome.timestamp);
+          this.#updateState({});
+          if (outcome instanceof Error) reject(outcome);
+          else resolve(outcome as Reply<never>);
+        },
+      });
+      // Listeners run only now, so a mutation that one of them starts is queued behind this one.
+      if (layer) this.#registry.addLayer(layer);
+      this.#updateState({});
+    });
+  }
+
+  /** Returns the current user's mutations that have no answer yet, oldest first. */
+  getPendingMutations(): readonly PendingMutation[] {
+    return (this.#pendingMutations ??= this.#mutations.listPending(this.#identity));
+  }
+
+  /** Calls `listener` after the pending mutations have changed, until the returned function is called. */
+  subscribePendingMutations(listener: (mutations: readonly PendingMutation[]) => void): () => void {
+    this.#pendingListeners.add(listener);
+    return () => this.#pendingListeners.delete(listener);
   }
 
   /** Signs in, or with `undefined` signs out. Subscriptions drop their results and load again. */
   setAuth(getToken: GetToken | undefined): void {
     this.#checkOpen();
+    // Without a known user, this may be a page's first call, for the user of its last visit.
+    if (getToken === undefined || getUserKey(this.#identity)) this.#storage?.setLastUser("");
+    this.#hasTokenSource = getToken !== undefined;
     // Disconnecting notifies listeners, which must not see the old user's results again.
     this.#clearResults();
     this.#connection.setGetToken(getToken);
@@ -171,17 +248,39 @@ export class ReadsetClient {
     return () => this.#stateListeners.delete(listener);
   }
 
-  /** Closes the connection and every subscription, and rejects pending requests. */
+  /** Closes the connection and every subscription, and rejects pending requests. Stored mutations stay stored. */
   close(): void {
     this.#connection.close();
     this.#updateState({ status: "closed" });
     for (const paginator of this.#paginators) paginator.close();
     this.#registry.close();
-    this.#requests.close();
+    const cause = new ReadsetError("closed", "the client is closed");
+    this.#queries.rejectAll(cause);
+    this.#mutations.close(cause);
+  }
+
+  #handleIdentity(key: string): void {
+    if ((this.#identity.key ?? key) !== key) this.#startIdentity();
+    const identity = this.#identity;
+    identity.key = key;
+    if (this.#hasTokenSource) this.#storage?.setLastUser(key);
+    this.#mutations.handleIdentity(identity);
+    this.#queries.rejectAll(createIdentityChangeError(), identity);
+  }
+
+  /** An identity provider often fails offline. Mutations must be stored then too, and the last user's be shown. */
+  async #presumeLastUser(): Promise<void> {
+    const identity = this.#identity;
+    const presumedKey = await this.#storage?.getLastUser();
+    const isCurrent = identity === this.#identity && this.#state.status !== "closed";
+    if (!presumedKey || !isCurrent || getUserKey(identity) !== undefined) return;
+    identity.presumedKey = presumedKey;
+    this.#mutations.handleIdentity(identity);
   }
 
   #startIdentity(): void {
     this.#identity = {};
+    this.#handlePendingChange();
     this.#clearResults();
     for (const paginator of this.#paginators) paginator.reset();
   }
@@ -200,42 +299,36 @@ export class ReadsetClient {
     return { function: getFunctionName(reference), args: args ?? {} };
   }
 
-  #sendRequest<Value>(
-    type: RequestLine["type"],
-    reference: FunctionReference | string,
-    args: unknown,
-    { signal, optimisticUpdate }: MutationOptions,
-  ): Promise<Reply<Value>> {
-    return new Promise((resolve, reject) => {
-      signal?.throwIfAborted();
-      const call = copyCalls(this.#createCall(reference, args));
-      if (this.#requests.isFull) {
-        throw new ReadsetError("overloaded", `${MAX_PENDING_REQUEST_COUNT} requests are pending, which is the limit`);
-      }
-      const layer = optimisticUpdate && new OptimisticLayer(optimisticUpdate);
-      this.#requests.add({
-        line: { type, id: ++this.#lastId, ...call },
-        identity: this.#identity,
-        signal,
-        onFirstSend: () => layer && this.#registry.pinLayer(layer),
-        onSettled: (outcome) => {
-          if (layer) this.#registry.settleLayer(layer, outcome instanceof Error ? 0 : outcome.timestamp);
-          this.#updateState({});
-          if (outcome instanceof Error) reject(outcome);
-          else resolve(outcome as Reply<Value>);
-        },
-      });
-      // Listeners run only now, so a mutation that one of them starts is queued behind this one.
-      if (layer) this.#registry.addLayer(layer);
+  #admitRequest(reference: FunctionReference | string, args: unknown, signal: AbortSignal | undefined): Call {
+    signal?.throwIfAborted();
+    const call = copyCalls(this.#createCall(reference, args));
+    if (this.#queries.count + this.#mutations.count >= MAX_PENDING_REQUEST_COUNT) {
+      throw new ReadsetError("overloaded", `${MAX_PENDING_REQUEST_COUNT} requests are pending, which is the limit`);
+    }
+    return call;
+  }
+
+  /** Notifies listeners once for all the changes of a task. */
+  #handlePendingChange(): void {
+    this.#pendingMutations = undefined;
+    if (this.#isPendingDeliveryScheduled) return;
+    this.#isPendingDeliveryScheduled = true;
+    queueMicrotask(() => {
+      this.#isPendingDeliveryScheduled = false;
       this.#updateState({});
+      for (const listener of this.#pendingListeners) callIsolated(() => listener(this.getPendingMutations()));
     });
   }
 
   #updateState(change: Partial<ConnectionState>): void {
     const { url } = this.#connection;
-    const state = { ...this.#state, ...change, url, pendingMutationCount: this.#requests.mutationCount };
+    const state = { ...this.#state, ...change, url, pendingMutationCount: this.#mutations.count };
     if (isShallowEqual(state, this.#state)) return;
     this.#state = state;
     for (const listener of this.#stateListeners) callIsolated(() => listener(this.#state));
   }
+}
+
+function logFailure({ functionName }: PendingMutation, outcome: Reply<unknown> | Error): void {
+  if (outcome instanceof Error) console.error(`readset: the restored mutation ${functionName} failed`, outcome);
 }

@@ -27,10 +27,16 @@ const TOKEN_REFRESH_MARGIN_MS = 60_000;
 const MAX_TIMER_MS = 2 ** 31 - 1;
 /** Bounds a message that holds several lines. */
 const MAX_BATCH_LENGTH = 64 * 1024;
+/** Of the close codes of RFC 6455, a browser may send only 1000 and those from 3000. 4002 stands for 1002. */
+const NORMAL_CLOSURE = 1000;
+const PROTOCOL_ERROR = 4002;
+const CLOSE_TIMEOUT_MS = 1000;
 
 export interface ConnectionListener {
   /** Precedes each connection. See `getIdentityKey`. */
   handleIdentity(identityKey: string): void;
+  /** `getToken` has failed, so an attempt ends without an identity. */
+  handleTokenFailure(): void;
   /** The server has accepted the token, and `send` works. */
   handleConnect(): void;
   /** Reports each lost connection and each failed attempt. */
@@ -141,10 +147,16 @@ export class Connection {
     };
     this.#attempt = attempt;
     try {
-      if (this.#getToken)
+      if (this.#getToken) {
         attempt.token = await fetchToken(this.#getToken, this.#needsFreshToken, attempt.lifetime.signal);
-      if (this.#attempt !== attempt) return;
-      this.#needsFreshToken = false;
+      }
+    } catch (cause) {
+      if (this.#attempt === attempt) this.#listener.handleTokenFailure();
+      this.#failOver(attempt, toError(cause));
+    }
+    if (this.#attempt !== attempt) return;
+    this.#needsFreshToken = false;
+    try {
       this.#listener.handleIdentity(getIdentityKey(attempt.token));
       if (this.#attempt === attempt) this.#openSocket(attempt);
     } catch (cause) {
@@ -170,6 +182,7 @@ export class Connection {
           if (this.#attempt === attempt && text !== "") this.#handleLine(attempt, text);
         }
       } catch (cause) {
+        closeSocket(socket, PROTOCOL_ERROR);
         this.#failOver(attempt, new Error(`protocol violation by ${this.url}: ${toError(cause).message}`, { cause }));
       }
       if (this.#attempt === attempt) this.#restartSilenceTimer(attempt);
@@ -359,10 +372,13 @@ function isOpen(probe: Probe | undefined): boolean {
   return probe?.socket.readyState === WebSocket.OPEN;
 }
 
-function closeSocket(socket: { close(): void; terminate?(): void } | undefined): void {
-  socket?.close();
-  // In Node, `close` on a dead socket would keep the process alive while it waits for the peer.
-  socket?.terminate?.();
+function closeSocket(
+  socket: { close(code: number): void; terminate?(): void } | undefined,
+  code = NORMAL_CLOSURE,
+): void {
+  socket?.close(code);
+  // In Node, a dead socket would keep the process alive for 30 s, while it waits for the peer's close frame.
+  if (socket?.terminate) AbortSignal.timeout(CLOSE_TIMEOUT_MS).addEventListener("abort", () => socket.terminate?.());
 }
 
 function flush(attempt: Attempt): void {

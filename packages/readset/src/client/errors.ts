@@ -11,6 +11,7 @@ export type ErrorCode =
   | "function_error"
   | "function_timeout"
   | "conflict"
+  | "sequence_aborted"
   | "overloaded"
   | "unavailable"
   | "outcome_unknown"
@@ -18,7 +19,7 @@ export type ErrorCode =
   | "internal"
   | "closed";
 
-/** A failure of a function call. A mutation wrote nothing unless `code` is `outcome_unknown` or `request_expired`. */
+/** A failure of a function call. A mutation wrote nothing unless `code` is `outcome_unknown`. */
 export class ReadsetError extends Error {
   override readonly name = "ReadsetError";
   /** The `data` of the `ApplicationError` that the function threw. */
@@ -35,6 +36,10 @@ export class ReadsetError extends Error {
     this.data = options.data;
     this.detail = options.detail;
   }
+}
+
+export function createIdentityChangeError(): ReadsetError {
+  return new ReadsetError("unauthenticated", "the identity changed before the request completed");
 }
 
 export function toError(thrown: unknown): Error {

@@ -4,11 +4,14 @@ export { ReadsetClient, type ClientOptions, type MutationOptions, type QueryOpti
 export { ReadsetError, type ErrorCode } from "./errors.js";
 export type { OptimisticStore } from "./optimistic.js";
 export type { ItemOf, PaginatedQueryReference, PaginatedState, PaginatedSubscription } from "./pagination.js";
+export { createRequestId } from "./protocol.js";
+export type { MutationStorage } from "./storage.js";
 export type { GetToken } from "./token.js";
 export type {
   ArgsOf,
   ConnectionState,
   MutationReference,
+  PendingMutation,
   QueryReference,
   QueryState,
   Reply,

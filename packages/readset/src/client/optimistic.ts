@@ -21,13 +21,15 @@ type Update = (value: unknown, args: unknown) => unknown;
  *
  * An update must apply exactly to the snapshots that lack the commit. Before the mutation is sent, that is all of them,
  * and after the reply, those labeled below its timestamp. In between, a new snapshot may or may not include the commit,
- * so each affected subscription stays at the snapshot that it had when the mutation was sent.
+ * so each affected subscription stays at the snapshot that it had when the mutation was sent. With several in
+ * flight, that of the oldest lacks them all.
  */
 export class OptimisticLayer {
   /** Set from the first send until the reply. */
   pinnedSnapshots: Map<Stream, Snapshot | undefined> | undefined;
   /** The reply is so late that pinned subscriptions count as stale. */
   isOverdue = false;
+  overdueTimer: ReturnType<typeof setTimeout> | undefined;
   commitTimestamp = Infinity;
   readonly #updates: { functionName: string; update: Update }[] = [];
 

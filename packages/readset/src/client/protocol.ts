@@ -2,6 +2,7 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import { v7, validate, version } from "uuid";
 import type { JsonValue } from "../server/validators.js";
 import { ReadsetError, toError, type ErrorCode } from "./errors.js";
 
@@ -21,7 +22,8 @@ export type ClientLine =
   | { type: "unsubscribe"; id: number }
   | { type: "ping" }
   | { type: "advance"; id: number; timestamp: number }
-  | ({ type: "query" | "mutation"; id: number; requestId?: string; home?: number } & Call);
+  | ({ type: "query"; id: number } & Call)
+  | ({ type: "mutation"; id: number; requestId: string; sequence: number } & Call);
 
 export interface ErrorBody {
   code: ErrorCode;
@@ -38,7 +40,7 @@ export type AddressedLine =
   | { type: "delta"; id: number; timestamp: number; splices: (number | string)[] }
   | { type: "unchanged"; id: number; timestamp: number }
   | { type: "stale"; id: number; timestamp?: undefined }
-  | { type: "reply"; id: number; timestamp: number; home?: number; value: unknown }
+  | { type: "reply"; id: number; timestamp: number; value: unknown }
   | { type: "error"; id: number; timestamp?: number; ended?: boolean; error: ErrorBody };
 
 export type ConnectionLine = { id?: undefined } & (
@@ -50,6 +52,17 @@ export type ConnectionLine = { id?: undefined } & (
 
 const encoder = new TextEncoder();
 const decoder = new TextDecoder("utf-8", { fatal: true });
+
+/** Returns a new id for the `requestId` option. The servers accept it for 24 hours. */
+export function createRequestId(): string {
+  return v7();
+}
+
+export function checkRequestId(requestId: string): void {
+  if (!validate(requestId) || version(requestId) !== 7) {
+    throw new ReadsetError("invalid_request", `requestId must be a UUIDv7, got ${JSON.stringify(requestId)}`);
+  }
+}
 
 export function decodeError(body: ErrorBody): ReadsetError {
   return new ReadsetError(body.code, body.message, body);
@@ -121,4 +134,8 @@ export function parseValue(bytes: Uint8Array): unknown {
 
 export function hashValue(bytes: Uint8Array): string {
   return bytesToHex(sha256(bytes).subarray(0, 16));
+}
+
+export function hashText(text: string): string {
+  return hashValue(encoder.encode(text));
 }

@@ -13,9 +13,8 @@ const MAX_PINNED_MS = 2000;
 export class SubscriptionRegistry {
   readonly #viewsByKey = new Map<string, View>();
   readonly #viewsById = new Map<number, View>();
-  /** In the order of their mutations, of which at most one is in flight. */
+  /** In the order of their mutations. */
   #layers: OptimisticLayer[] = [];
-  #overdueTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     private readonly connection: Connection,
@@ -82,7 +81,7 @@ export class SubscriptionRegistry {
   /** Called when the layer's mutation is first sent. */
   pinLayer(layer: OptimisticLayer): void {
     layer.pinnedSnapshots = new Map(this.#listViews(layer).map(({ stream }) => [stream, stream.snapshot]));
-    this.#overdueTimer = setTimeout(() => {
+    layer.overdueTimer = setTimeout(() => {
       layer.isOverdue = true;
       this.#refreshViews(this.#listViews(layer));
     }, MAX_PINNED_MS);
@@ -90,7 +89,7 @@ export class SubscriptionRegistry {
 
   /** Keeps the layer until each affected view reaches `commitTimestamp`, which is 0 for a failed mutation. */
   settleLayer(layer: OptimisticLayer, commitTimestamp: number): void {
-    if (layer.pinnedSnapshots) clearTimeout(this.#overdueTimer);
+    clearTimeout(layer.overdueTimer);
     layer.pinnedSnapshots = undefined;
     layer.commitTimestamp = commitTimestamp;
     const views = this.#listViews(layer);

@@ -1,4 +1,5 @@
 import { toError } from "./errors.js";
+import { hashText } from "./protocol.js";
 
 /**
  * Returns the caller's JWT, or null for an anonymous caller. `forceRefresh` is true when the last token was refused or
@@ -32,13 +33,32 @@ export async function fetchToken(getToken: GetToken, forceRefresh: boolean, life
   }
 }
 
-/** Returns a string that is equal for two tokens of one user. A token that is not a JWT stands for itself. */
+/** The user for whom a request was made. */
+export interface Identity {
+  /** See `getIdentityKey`. It is unknown until `getToken` has returned. */
+  key?: string;
+  /** The key of the last user of this storage, for whom mutations are stored while `getToken` fails. */
+  presumedKey?: string;
+}
+
+export function getUserKey({ key, presumedKey }: Identity): string | undefined {
+  return key ?? presumedKey;
+}
+
+export function isSameUser(a: Identity, b: Identity): boolean {
+  return a === b || (getUserKey(a) !== undefined && getUserKey(a) === getUserKey(b));
+}
+
+/**
+ * Returns a hash that is equal for two tokens of one user, or "" for an anonymous caller. A token that is not a JWT
+ * stands for itself.
+ */
 export function getIdentityKey(token: string): string {
   try {
     const payload = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
     const { iss, sub } = JSON.parse(payload) as { iss?: unknown; sub?: unknown };
-    return JSON.stringify([iss, sub]);
+    return hashText(JSON.stringify([iss, sub]));
   } catch {
-    return token;
+    return token && hashText(token);
   }
 }

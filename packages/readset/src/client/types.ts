@@ -60,6 +60,26 @@ export interface ConnectionState {
   readonly error: Error | undefined;
   /** The mutations that have no reply yet. */
   readonly pendingMutationCount: number;
+  /** Why the storage of pending mutations last failed, until it has stored another. */
+  readonly storageError: Error | undefined;
+}
+
+/** A mutation that has no answer yet. It is immutable, and keeps its identity while it is unchanged. */
+export interface PendingMutation<Args = Record<string, unknown>> {
+  /** Unique within this client. */
+  readonly id: number;
+  readonly functionName: string;
+  readonly args: Args;
+  /** The caller's, or from the first attempt on a generated one. */
+  readonly requestId: string | undefined;
+  /** When `mutate` was called, in milliseconds since the epoch. */
+  readonly queuedAt: number;
+  /** A mutation that is "sent" may have committed. */
+  readonly status: "queued" | "sent";
+  /** It is in storage, and survives a reload. */
+  readonly isStored: boolean;
+  /** An earlier page or another tab made it. Its outcome goes to `onRestoredOutcome`. */
+  readonly isRestored: boolean;
 }
 
 export function getFunctionName(reference: FunctionReference | string): string {

@@ -28,15 +28,17 @@ export class View {
   refresh(allLayers: readonly OptimisticLayer[]): void {
     const { stream } = this;
     const affecting = allLayers.filter((layer) => layer.affects(stream));
-    const inFlight = affecting.find((layer) => layer.pinnedSnapshots);
-    const pinned = inFlight?.pinnedSnapshots?.get(stream);
-    const snapshot = pinned ?? stream.snapshot;
+    const pinning = affecting.find((layer) => layer.pinnedSnapshots?.get(stream));
+    const snapshot = pinning?.pinnedSnapshots?.get(stream) ?? stream.snapshot;
     const timestamp = snapshot?.timestamp ?? this.state.timestamp;
-    // A stream that had no snapshot to pin may already include the mutation in flight.
-    const layers = affecting.filter((layer) => timestamp < layer.commitTimestamp && (layer !== inFlight || pinned));
+    // A stream that had no snapshot to pin may already include a mutation in flight.
+    const layers = affecting.filter(
+      ({ commitTimestamp, pinnedSnapshots }) =>
+        timestamp < commitTimestamp && (!pinnedSnapshots || pinnedSnapshots.get(stream)),
+    );
     const error = stream.failure ?? snapshot?.thrown;
     const value = this.#computeValue(error ? undefined : snapshot, layers);
-    const isStale = stream.isStale || (snapshot !== stream.snapshot && inFlight?.isOverdue === true);
+    const isStale = stream.isStale || (snapshot !== stream.snapshot && pinning?.isOverdue === true);
     this.state = { value, error, timestamp, isStale, isOptimistic: value !== undefined && layers.length > 0 };
     for (const observer of [...this.observers]) observer.refresh();
   }

@@ -11,7 +11,7 @@ import {
   useSyncExternalStore,
   type ReactNode,
 } from "react";
-import type { QueryOptions, ReadsetClient } from "../client/client.js";
+import type { MutationOptions, ReadsetClient } from "../client/client.js";
 import type { OptimisticStore } from "../client/optimistic.js";
 import {
   FIRST_PAGE_STATE,
@@ -29,6 +29,7 @@ import {
   type GroupQueries,
   type GroupResult,
   type MutationReference,
+  type PendingMutation,
   type QueryReference,
   type QueryState,
   type Reply,
@@ -112,7 +113,9 @@ export function usePaginatedQuery<Query extends PaginatedQueryReference>(
 export function useMutation<Mutation extends MutationReference>(
   mutation: Mutation,
   options: { optimisticUpdate?: (store: OptimisticStore, args: ArgsOf<Mutation>) => void } = {},
-): (...rest: WithArgs<Mutation, ArgsOf<Mutation>, [options?: QueryOptions]>) => Promise<Reply<ResultOf<Mutation>>> {
+): (
+  ...rest: WithArgs<Mutation, ArgsOf<Mutation>, [options?: Omit<MutationOptions, "optimisticUpdate">]>
+) => Promise<Reply<ResultOf<Mutation>>> {
   const client = useReadset();
   const functionName = getFunctionName(mutation);
   const latestOptions = useRef(options);
@@ -129,6 +132,31 @@ export function useMutation<Mutation extends MutationReference>(
     },
     [client, functionName],
   );
+}
+
+/** Returns the calls of `mutation`, or of all mutations, that have no answer yet. It includes restored ones. */
+export function usePendingMutations<Mutation extends MutationReference = string>(
+  mutation?: Mutation,
+): readonly PendingMutation<ArgsOf<Mutation>>[] {
+  const client = useReadset();
+  const functionName = mutation === undefined ? undefined : getFunctionName(mutation);
+  const store = useMemo(() => createPendingStore(client, functionName), [client, functionName]);
+  return useSyncExternalStore(store.subscribe, store.getState, store.getState) as PendingMutation<ArgsOf<Mutation>>[];
+}
+
+/** The state keeps its identity while only the calls of other functions change. */
+function createPendingStore(client: ReadsetClient, functionName: string | undefined) {
+  let selected: readonly PendingMutation<unknown>[] = [];
+  return {
+    subscribe: (notify: () => void) => client.subscribePendingMutations(notify),
+    getState: () => {
+      const next = client
+        .getPendingMutations()
+        .filter((call) => (functionName ?? call.functionName) === call.functionName);
+      if (next.length !== selected.length || next.some((call, index) => call !== selected[index])) selected = next;
+      return selected;
+    },
+  };
 }
 
 /** A subscription that opens when React subscribes to it, so that a discarded render opens nothing. */

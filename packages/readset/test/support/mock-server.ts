@@ -21,6 +21,11 @@ export class MockConnection {
     return waitUntil(() => this.unreadLines.shift());
   }
 
+  async receiveMany(count: number): Promise<Line[]> {
+    await waitUntil(() => this.unreadLines.length >= count);
+    return this.unreadLines.splice(0, count);
+  }
+
   /** Resolves once the client has handled `lines`, and whatever it sent in response has arrived. */
   async send(...lines: object[]): Promise<void> {
     this.socket.send(lines.map((line) => JSON.stringify(line)).join("\n"));
@@ -62,7 +67,11 @@ export async function connectToMock(t: TestContext, options: Partial<ClientOptio
   return { server, client, connection: await server.accept() };
 }
 
+export function makeReplyLine(id: number | undefined, timestamp = 1): object {
+  return { type: "reply", id, timestamp, value: null };
+}
+
 export function makeErrorLine(id: number | undefined, code: string, fields: object = {}): object {
-  const retryable = ["overloaded", "unavailable", "outcome_unknown"].includes(code);
+  const retryable = ["overloaded", "unavailable", "outcome_unknown", "sequence_aborted"].includes(code);
   return { type: "error", id, ...fields, error: { code, message: code, retryable } };
 }

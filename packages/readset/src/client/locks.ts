@@ -1,0 +1,43 @@
+/** Releases a lock, and resolves once another client can take it. */
+export type ReleaseLock = () => Promise<void>;
+
+/** The locks of a runtime without Web Locks, such as React Native, whose clients all run in one process. */
+const processLocks = new Set<string>();
+
+export function getWebLocks(): LockManager | undefined {
+  return (globalThis.navigator as Partial<Navigator> | undefined)?.locks;
+}
+
+/**
+ * Takes those of the locks `names` that are free, in one step, so that two tabs that start together do not each get
+ * some. A browser releases a tab's locks when it closes, reloads or crashes.
+ */
+export async function acquireFreeLocks(names: readonly string[]): Promise<Map<string, ReleaseLock>> {
+  const webLocks = getWebLocks();
+  const releases = webLocks
+    ? await webLocks.request("readset", () => Promise.all(names.map((name) => tryWebLock(webLocks, name))))
+    : names.map(tryProcessLock);
+  return new Map(releases.flatMap((release, index) => (release ? [[names[index]!, release]] : [])));
+}
+
+function tryWebLock(webLocks: LockManager, name: string): Promise<ReleaseLock | undefined> {
+  return new Promise((resolve, reject) => {
+    const released: Promise<unknown> = webLocks
+      .request(name, { ifAvailable: true }, (lock) => {
+        if (!lock) return resolve(undefined);
+        return new Promise<void>((release) => {
+          resolve(async () => {
+            release();
+            await released;
+          });
+        });
+      })
+      .catch(reject);
+  });
+}
+
+function tryProcessLock(name: string): ReleaseLock | undefined {
+  if (processLocks.has(name)) return undefined;
+  processLocks.add(name);
+  return () => Promise.resolve(void processLocks.delete(name));
+}

@@ -1,0 +1,346 @@
+import { getBackoffMs } from "./backoff.js";
+import type { Connection } from "./connection.js";
+import { createIdentityChangeError, ReadsetError, toError } from "./errors.js";
+import { Outbox, OutboxEntry, type ClusterStorage, type MutationRecord } from "./outbox.js";
+import { createRequestId, decodeError, type AddressedLine } from "./protocol.js";
+import { getUserKey, isSameUser, type Identity } from "./token.js";
+import type { PendingMutation, Reply } from "./types.js";
+
+/** Bound what is sent ahead of the oldest answer, and so what a lost connection leaves in doubt. */
+const MAX_WINDOW_COUNT = 256;
+const MAX_WINDOW_LENGTH = 1024 * 1024;
+/** How often the queue looks for the mutations of closed tabs, and repeats writes that failed. */
+const STORAGE_INTERVAL_MS = 10_000;
+
+export interface MutationRequest {
+  record: MutationRecord;
+  identity: Identity;
+  signal?: AbortSignal | undefined;
+  /** Called before this client's first attempt. */
+  onFirstSend?(): void;
+  /** Called once. A restored mutation has none. */
+  onSettled?(outcome: Reply<unknown> | Error): void;
+}
+
+export interface MutationQueueListener {
+  /** The result of `listPending` may have changed. It must not call back into the queue synchronously. */
+  handleChange(): void;
+  handleRestoredOutcome(mutation: PendingMutation, outcome: Reply<unknown> | Error): void;
+}
+
+interface QueuedMutation extends MutationRequest {
+  readonly id: number;
+  /** Of the arguments' JSON. */
+  readonly length: number;
+  entry?: OutboxEntry | undefined;
+  /** This client has sent it. */
+  isAttempted: boolean;
+  /** An attempt that has no answer may have committed. */
+  isInDoubt: boolean;
+  /** It has failed, and only waits for the removal of its record. */
+  isCancelled: boolean;
+  readonly handleAbort: () => void;
+  /** What `listPending` last returned for it. */
+  description?: PendingMutation;
+}
+
+/**
+ * Runs mutations once and in order, through refusals, reconnects and restarts.
+ *
+ * Once: all attempts of a mutation carry one request id, which is stored before the first is sent.
+ * In order: the attempts in flight share a sequence number, so the server runs them one by one and stops at a retryable
+ * error. A new sequence starts only when none is in flight, and always with the oldest mutation.
+ */
+export class MutationQueue {
+  #mutations: QueuedMutation[] = [];
+  readonly #inFlight = new Map<number, QueuedMutation>();
+  #sequence = 0;
+  /** Of retryable errors since the last answer. While there are some, only the oldest mutation is sent. */
+  #failureCount = 0;
+  #retryTimer: ReturnType<typeof setTimeout> | undefined;
+
+  #outbox: Outbox | undefined;
+  #restoreCount = 0;
+  readonly #storageTimer: ReturnType<typeof setInterval> | undefined;
+
+  constructor(
+    private readonly connection: Connection,
+    private readonly storage: ClusterStorage | undefined,
+    private readonly allocateId: () => number,
+    private readonly listener: MutationQueueListener,
+  ) {
+    this.#storageTimer = storage && setInterval(() => this.#synchronizeStorage(), STORAGE_INTERVAL_MS);
+  }
+
+  get count(): number {
+    return this.#mutations.length;
+  }
+
+  hasRequestId(requestId: string): boolean {
+    return this.#mutations.some(({ record }) => record.requestId === requestId);
+  }
+
+  listPending(identity: Identity): PendingMutation[] {
+    return this.#mutations.filter((mutation) => isSameUser(mutation.identity, identity)).map(describeMutation);
+  }
+
+  add(request: MutationRequest): void {
+    const mutation = this.#createMutation(request);
+    this.#mutations.push(mutation);
+    this.listener.handleChange();
+    mutation.signal?.addEventListener("abort", mutation.handleAbort);
+    // If it can be sent now, one write stores both the mutation and its request id.
+    this.#sendWindow();
+    if (!mutation.entry) this.#save(mutation);
+  }
+
+  /** Precedes each connection. It drops the mutations of other users, which the server would run as this one. */
+  handleIdentity(identity: Identity): void {
+    const userKey = getUserKey(identity)!;
+    const previousOutbox = this.#outbox;
+    const cause = createIdentityChangeError();
+    const foreign = this.#mutations.filter((mutation) => !isSameUser(mutation.identity, identity));
+    if (this.storage && previousOutbox?.identityKey !== userKey) {
+      for (const mutation of this.#mutations) {
+        if (isSameUser(mutation.identity, identity)) this.#removePresumedRecord(mutation, cause);
+      }
+      this.#outbox = new Outbox(this.storage, userKey, previousOutbox?.close());
+      this.#restore();
+    }
+    for (const mutation of this.#mutations) if (!mutation.entry) this.#save(mutation);
+    this.listener.handleChange();
+    this.#abandon(foreign, cause);
+  }
+
+  handleConnect(): void {
+    this.#synchronizeStorage();
+    this.#sendWindow();
+  }
+
+  handleDisconnect(): void {
+    for (const mutation of this.#inFlight.values()) mutation.isInDoubt = true;
+    this.#inFlight.clear();
+  }
+
+  handleLine(line: AddressedLine): void {
+    const mutation = this.#inFlight.get(line.id);
+    if (!mutation || (line.type !== "reply" && line.type !== "error")) return;
+    this.#inFlight.delete(line.id);
+    if (line.type === "error" && line.error.retryable && line.timestamp === undefined) {
+      mutation.isInDoubt ||= line.error.code === "outcome_unknown";
+      if (line.error.code !== "sequence_aborted" || this.#failureCount === 0) this.#backOff(line.error.retryAfterMs);
+    } else {
+      this.#failureCount = 0;
+      if (line.type === "reply") this.#finish(mutation, { value: line.value, timestamp: line.timestamp });
+      else if (line.timestamp !== undefined) this.#finish(mutation, decodeError(line.error));
+      else this.#cancel(mutation, decodeError(line.error));
+    }
+    this.#sendWindow();
+  }
+
+  close(cause: Error): void {
+    clearTimeout(this.#retryTimer);
+    clearInterval(this.#storageTimer);
+    this.handleDisconnect();
+    void this.#outbox?.close();
+    this.#outbox = undefined;
+    this.#abandon([...this.#mutations], cause);
+  }
+
+  #createMutation(request: MutationRequest, entry?: OutboxEntry): QueuedMutation {
+    const mutation: QueuedMutation = {
+      ...request,
+      id: this.allocateId(),
+      length: JSON.stringify(request.record.call.args).length,
+      entry,
+      isAttempted: false,
+      isInDoubt: request.record.mayBeSent,
+      isCancelled: false,
+      handleAbort: () => {
+        this.#cancel(mutation, toError(request.signal?.reason));
+        this.#sendWindow();
+      },
+    };
+    return mutation;
+  }
+
+  #sendWindow(): void {
+    if (!this.connection.isConnected || this.#restoreCount > 0 || this.#retryTimer) return;
+    if (this.#failureCount > 0 && this.#inFlight.size > 0) return;
+    let windowLength = 0;
+    let isBlocked = false;
+    for (const mutation of this.#mutations.slice(0, this.#failureCount > 0 ? 1 : MAX_WINDOW_COUNT)) {
+      // Mutations that share a signal are aborted one by one, and the later ones must not be sent in between.
+      if (windowLength > MAX_WINDOW_LENGTH || mutation.isCancelled || mutation.signal?.aborted) return;
+      windowLength += mutation.length;
+      if (this.#inFlight.has(mutation.id)) continue;
+      if (!mutation.record.mayBeSent) {
+        // An id expires by its own age, so it is created now and not when the mutation was queued.
+        const requestId = mutation.record.requestId ?? createRequestId();
+        mutation.record = { ...mutation.record, requestId, mayBeSent: true };
+        this.#save(mutation);
+      }
+      const { entry } = mutation;
+      isBlocked ||= entry !== undefined && (entry.isWriting || entry.record?.mayBeSent === false);
+      if (!isBlocked) this.#send(mutation);
+    }
+  }
+
+  #send(mutation: QueuedMutation): void {
+    if (this.#inFlight.size === 0) this.#sequence++;
+    this.#inFlight.set(mutation.id, mutation);
+    const { call, requestId } = mutation.record;
+    this.connection.send({
+      type: "mutation",
+      id: mutation.id,
+      ...call,
+      requestId: requestId!,
+      sequence: this.#sequence,
+    });
+    if (mutation.isAttempted) return;
+    mutation.isAttempted = true;
+    mutation.onFirstSend?.();
+    this.listener.handleChange();
+  }
+
+  #backOff(retryAfterMs: number | undefined): void {
+    clearTimeout(this.#retryTimer);
+    this.#retryTimer = setTimeout(
+      () => {
+        this.#retryTimer = undefined;
+        this.#sendWindow();
+      },
+      getBackoffMs(this.#failureCount++, retryAfterMs),
+    );
+  }
+
+  /** Ends a mutation with an outcome that stays true if a restore sends it again. */
+  #finish(mutation: QueuedMutation, outcome: Reply<unknown> | Error): void {
+    void mutation.entry?.remove();
+    this.#settle(mutation, outcome);
+  }
+
+  /** Ends a mutation for which the server has no outcome. It certainly wrote nothing only once its record is gone. */
+  #cancel(mutation: QueuedMutation, cause: Error): void {
+    const { entry } = mutation;
+    const isExpired = cause instanceof ReadsetError && cause.code === "request_expired";
+    if (mutation.isInDoubt || isExpired || this.#inFlight.has(mutation.id)) {
+      this.#finish(mutation, createUnknownOutcome(mutation, "may have committed", cause));
+    } else if (!entry) {
+      this.#settle(mutation, cause);
+    } else if (!mutation.isCancelled) {
+      mutation.isCancelled = true;
+      void entry.remove().then(() => {
+        this.#settle(mutation, entry.record ? createUnknownOutcome(mutation, "is still stored", cause) : cause);
+        this.#sendWindow();
+      });
+    }
+  }
+
+  /** Stops working on mutations. Those that are stored remain for the next client of their user. */
+  #abandon(mutations: QueuedMutation[], cause: Error): void {
+    for (const mutation of mutations) {
+      const { entry } = mutation;
+      if (mutation.isCancelled) continue;
+      if (!entry?.record && !entry?.isWriting) {
+        this.#cancel(mutation, cause);
+      } else if (mutation.onSettled) {
+        this.#settle(
+          mutation,
+          createUnknownOutcome(mutation, "is stored, and runs when its user next connects", cause),
+        );
+      } else {
+        this.#remove(mutation);
+      }
+    }
+  }
+
+  #settle(mutation: QueuedMutation, outcome: Reply<unknown> | Error): void {
+    if (!this.#remove(mutation)) return;
+    if (mutation.onSettled) mutation.onSettled(outcome);
+    else this.listener.handleRestoredOutcome(describeMutation(mutation), outcome);
+  }
+
+  #remove(mutation: QueuedMutation): boolean {
+    const index = this.#mutations.indexOf(mutation);
+    if (index < 0) return false;
+    this.#mutations.splice(index, 1);
+    this.#inFlight.delete(mutation.id);
+    mutation.signal?.removeEventListener("abort", mutation.handleAbort);
+    this.listener.handleChange();
+    return true;
+  }
+
+  #save(mutation: QueuedMutation): void {
+    const outbox = this.#outbox;
+    if (!outbox || outbox.identityKey !== getUserKey(mutation.identity) || mutation.isCancelled) return;
+    mutation.entry ??= new OutboxEntry(outbox);
+    void mutation.entry.save(mutation.record).then(() => {
+      this.listener.handleChange();
+      this.#sendWindow();
+    });
+  }
+
+  /** Removes a record that was stored for the last user while `getToken` failed, now that the user is another. */
+  #removePresumedRecord(mutation: QueuedMutation, cause: Error): void {
+    const { entry } = mutation;
+    if (mutation.isCancelled) return;
+    mutation.entry = undefined;
+    // The next outbox writes nothing until the last has closed, so the mutation never has two records.
+    void entry?.remove().then(() => {
+      if (entry.record) this.#finish(mutation, createUnknownOutcome(mutation, "is stored for the last user", cause));
+    });
+  }
+
+  #synchronizeStorage(): void {
+    for (const mutation of this.#mutations) {
+      if (!mutation.entry?.isWriting && mutation.entry?.record !== mutation.record) this.#save(mutation);
+    }
+    // While offline, the mutations of a tab that reloads are left for its next page, which shows them and keeps order.
+    if (this.connection.isConnected) this.#restore();
+  }
+
+  #restore(): void {
+    const outbox = this.#outbox;
+    if (!outbox) return;
+    this.#restoreCount++;
+    void outbox.restore().then((entries) => {
+      this.#restoreCount--;
+      if (outbox === this.#outbox && entries.length > 0) this.#insertRestored(entries, { key: outbox.identityKey });
+      this.#sendWindow();
+    });
+  }
+
+  /** Merges `entries` by position with the mutations that this client has not attempted. */
+  #insertRestored(entries: OutboxEntry[], identity: Identity): void {
+    const restored = entries.map((entry) => this.#createMutation({ record: entry.record!, identity }, entry));
+    const getRank = ({ isAttempted, entry }: QueuedMutation) =>
+      isAttempted ? 0 : (entry?.position ?? Number.MAX_SAFE_INTEGER);
+    this.#mutations = [...this.#mutations, ...restored].sort((a, b) => getRank(a) - getRank(b));
+    this.listener.handleChange();
+  }
+}
+
+function createUnknownOutcome({ record }: QueuedMutation, state: string, cause: Error): ReadsetError {
+  return new ReadsetError("outcome_unknown", `mutation ${record.call.function} ${state}: ${cause.message}`, { cause });
+}
+
+/** Returns the same object for as long as its fields are unchanged. */
+function describeMutation(mutation: QueuedMutation): PendingMutation {
+  const { id, record, description: previous } = mutation;
+  const status = mutation.isAttempted || mutation.isInDoubt ? "sent" : "queued";
+  const isStored = mutation.entry?.record !== undefined;
+  if (previous?.status === status && previous.isStored === isStored && previous.requestId === record.requestId) {
+    return previous;
+  }
+  return (mutation.description = {
+    id,
+    functionName: record.call.function,
+    args: record.call.args as Record<string, unknown>,
+    requestId: record.requestId,
+    queuedAt: record.queuedAt,
+    status,
+    isStored,
+    isRestored: !mutation.onSettled,
+  });
+}

@@ -1,0 +1,93 @@
+import { openDB, type IDBPDatabase } from "idb";
+import { getWebLocks } from "./locks.js";
+
+/**
+ * A persistent map of strings that holds pending mutations. React Native's `AsyncStorage` is one. A write must be
+ * durable when it resolves, and must have no effect if it rejects.
+ */
+export interface MutationStorage {
+  getAllKeys(): Promise<readonly string[]>;
+  getItem(key: string): Promise<string | null | undefined>;
+  setItem(key: string, value: string): Promise<void>;
+  removeItem(key: string): Promise<void>;
+}
+
+const DATABASE_NAME = "readset";
+const STORE_NAME = "mutations";
+
+/** Returns IndexedDB in a browser's secure context. Elsewhere there are no Web Locks, which tabs need to share it. */
+export function createDefaultStorage(): MutationStorage | null {
+  return typeof indexedDB !== "undefined" && getWebLocks() ? new IndexedDbStorage() : null;
+}
+
+export function checkStorage(storage: MutationStorage): void {
+  for (const method of ["getAllKeys", "getItem", "setItem", "removeItem"] as const) {
+    if (typeof storage[method] !== "function") throw new TypeError(`storage has no method ${method}`);
+  }
+}
+
+/** The values to put, or `undefined` for each key to delete. */
+type Changes = Map<string, string | undefined>;
+
+/** Writes that arrive during a commit share the next one, so a burst costs two disk syncs. */
+class IndexedDbStorage implements MutationStorage {
+  #database: Promise<IDBPDatabase> | undefined;
+  /** Deletes have a batch of their own, which also commits when the quota is used up. */
+  readonly #nextBatches = new Map<"put" | "delete", { changes: Changes; committed: Promise<void> }>();
+  #lastCommit: Promise<unknown> = Promise.resolve();
+
+  getAllKeys(): Promise<string[]> {
+    return this.#useDatabase((database) => database.getAllKeys(STORE_NAME) as Promise<string[]>);
+  }
+
+  getItem(key: string): Promise<string | undefined> {
+    return this.#useDatabase((database) => database.get(STORE_NAME, key) as Promise<string | undefined>);
+  }
+
+  setItem(key: string, value: string): Promise<void> {
+    return this.#write(key, value);
+  }
+
+  removeItem(key: string): Promise<void> {
+    return this.#write(key, undefined);
+  }
+
+  #write(key: string, value: string | undefined): Promise<void> {
+    const kind = value === undefined ? "delete" : "put";
+    let batch = this.#nextBatches.get(kind);
+    if (!batch) {
+      const changes: Changes = new Map();
+      const committed = this.#lastCommit.then(() => {
+        this.#nextBatches.delete(kind);
+        return this.#useDatabase((database) => commitChanges(database, changes));
+      });
+      this.#nextBatches.set(kind, (batch = { changes, committed }));
+      this.#lastCommit = committed.catch(() => undefined);
+    }
+    batch.changes.set(key, value);
+    return batch.committed;
+  }
+
+  /** Opens the database again after a failure, since a browser may close it at any time. */
+  async #useDatabase<T>(operation: (database: IDBPDatabase) => Promise<T>): Promise<T> {
+    try {
+      this.#database ??= openDB(DATABASE_NAME, 1, { upgrade: (database) => database.createObjectStore(STORE_NAME) });
+      return await operation(await this.#database);
+    } catch (error) {
+      this.#database = undefined;
+      throw error;
+    }
+  }
+}
+
+async function commitChanges(database: IDBPDatabase, changes: Changes): Promise<void> {
+  // With relaxed durability, a power loss could drop the request id of a mutation that was sent.
+  const transaction = database.transaction(STORE_NAME, "readwrite", { durability: "strict" });
+  const { store } = transaction;
+  const requests = [...changes].map(([key, value]) =>
+    value === undefined ? store.delete(key) : store.put(value, key),
+  );
+  // A page that unloads aborts the transactions that wait for an automatic commit.
+  transaction.commit();
+  await Promise.all([...requests, transaction.done]);
+}

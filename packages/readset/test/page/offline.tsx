@@ -1,0 +1,35 @@
+import { createRoot } from "react-dom/client";
+import { ReadsetClient } from "readset/client";
+import { ReadsetProvider, useMutation, usePendingMutations } from "readset/react";
+import { api } from "../api";
+
+const parameters = new URLSearchParams(location.search);
+const [urls, id] = [parameters.getAll("url"), parameters.get("log")!];
+
+const client = new ReadsetClient({
+  urls,
+  onRestoredOutcome: ({ functionName }, outcome) => {
+    if (outcome instanceof Error) alert(`${functionName} failed: ${outcome.message}`);
+  },
+});
+
+function Outbox() {
+  const pending = usePendingMutations(api.logs.append);
+  return pending.map(({ id, args, isStored }) => (
+    <p key={id}>
+      {args.entry} is not saved yet{isStored ? "" : ": keep this page open"}
+    </p>
+  ));
+}
+
+function AppendField() {
+  const append = useMutation(api.logs.append);
+  return <input onChange={(event) => void append({ id, entry: Number(event.target.value) })} />;
+}
+
+createRoot(document.getElementById("root")!).render(
+  <ReadsetProvider client={client}>
+    <AppendField />
+    <Outbox />
+  </ReadsetProvider>,
+);

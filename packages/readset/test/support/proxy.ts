@@ -1,0 +1,40 @@
+import { once } from "node:events";
+import { connect, createServer, type AddressInfo, type Socket } from "node:net";
+
+/** Forwards TCP to a server on loopback, with `roundTripMs` of added delay. While down, it answers 503. */
+export async function startProxy(targetUrl: string, roundTripMs = 0) {
+  const sockets = new Set<Socket>();
+  let isDown = false;
+  function forward(from: Socket, to: Socket) {
+    sockets.add(from.setNoDelay());
+    from.on("data", (data) => setTimeout(() => to.write(data), roundTripMs / 2));
+    from.on("error", () => undefined); // "close" follows
+    from.on("close", () => {
+      sockets.delete(from);
+      setTimeout(() => to.end(), roundTripMs / 2);
+    });
+  }
+  const server = createServer((socket) => {
+    if (isDown) {
+      socket.on("error", () => undefined).resume();
+      socket.end("HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+      return;
+    }
+    const upstream = connect(Number(new URL(targetUrl).port), "127.0.0.1");
+    forward(socket, upstream);
+    forward(upstream, socket);
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  function setDown(value: boolean) {
+    isDown = value;
+    if (isDown) for (const socket of sockets) socket.destroy();
+  }
+  return {
+    url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    setDown,
+    close: () => {
+      setDown(true);
+      server.close();
+    },
+  };
+}

@@ -1,0 +1,39 @@
+import { setImmediate } from "node:timers/promises";
+import type { MutationStorage } from "readset/client";
+
+/** One process's view of `items`. */
+export class MemoryStorage implements MutationStorage {
+  /** Runs before each write, which it may delay or fail. */
+  beforeWrite: (value: string | undefined) => Promise<void> | void = () => undefined;
+  #hasCrashed = false;
+
+  constructor(readonly items = new Map<string, string>()) {}
+
+  /** Discards every write that has not completed. */
+  crash(): void {
+    this.#hasCrashed = true;
+  }
+
+  listRecords(): string[] {
+    return [...this.items].filter(([key]) => !key.includes("last-user")).map(([, value]) => value);
+  }
+
+  /** In reverse, since a storage promises no order. */
+  getAllKeys(): Promise<string[]> {
+    return setImmediate([...this.items.keys()].reverse());
+  }
+
+  getItem(key: string): Promise<string | null> {
+    return setImmediate(this.items.get(key) ?? null);
+  }
+
+  async setItem(key: string, value: string): Promise<void> {
+    await this.beforeWrite(value);
+    if (!this.#hasCrashed) this.items.set(key, value);
+  }
+
+  async removeItem(key: string): Promise<void> {
+    await this.beforeWrite(undefined);
+    if (!this.#hasCrashed) this.items.delete(key);
+  }
+}
