@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,15 +15,18 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/transfer"
 )
 
 func newImportCommand() *cobra.Command {
 	var (
-		flags      targetFlags
-		importer   transfer.Importer
-		template   transfer.Source
-		formatName string
+		flags                             targetFlags
+		importer                          transfer.Importer
+		template                          transfer.Source
+		formatName                        string
+		accepted                          []string
+		isMerge, isReplace, erasesOmitted bool
 	)
 	command := &cobra.Command{
 		Use:   "import FILE...",
@@ -30,9 +34,24 @@ func newImportCommand() *cobra.Command {
 		Long: "Load JSON Lines or CSV files into tables. FILE may be - for standard input.\n\n" +
 			"Every row is checked before any is written. Rows that the table already has are skipped, so an\n" +
 			"interrupted import can be repeated.",
-		Example: "  readset import loads.csv\n  readset import --table loads --replace monday.csv",
+		Example: "  readset import loads.csv\n  readset import --table loads --merge monday.csv",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			switch {
+			case isMerge && isReplace:
+				return errors.New("pass either --merge or --replace")
+			case erasesOmitted && !isReplace:
+				return errors.New("--erase-omitted needs --replace")
+			case erasesOmitted:
+				importer.Mode = bulk.Erase
+			case isReplace:
+				importer.Mode = bulk.Replace
+			case isMerge:
+				importer.Mode = bulk.Merge
+			}
+			for _, name := range accepted {
+				template.Accepted = append(template.Accepted, transfer.Ambiguity(name))
+			}
 			target, err := flags.resolve()
 			if err != nil {
 				return err
@@ -53,7 +72,7 @@ func newImportCommand() *cobra.Command {
 			importer.Send, importer.Report = target.sendRequest, newProgressPrinter(command.ErrOrStderr())
 			summaries, err := importer.Import(command.Context(), sources)
 			for index, summary := range summaries {
-				printImportSummary(command.OutOrStdout(), sources[index], summary, importer.IsDryRun)
+				printImportSummary(command.OutOrStdout(), sources[index], summary, &importer)
 			}
 			return describeFailure(err)
 		},
@@ -63,8 +82,12 @@ func newImportCommand() *cobra.Command {
 	command.Flags().StringVar(&formatName, "format", "", "jsonl or csv (default: by the file's extension, or else its content)")
 	command.Flags().StringVar(&template.Encoding, "encoding", "", "encoding of a file without a byte order mark, such as windows-1252 (default: utf-8)")
 	command.Flags().StringVar(&template.DecimalSeparator, "decimal", "", `decimal separator in CSV, "." or "," (default: the one that the file's numbers show)`)
-	command.Flags().StringArrayVar(&template.IgnoredColumns, "ignore-column", nil, "heading of a CSV column to leave out; may be repeated")
-	command.Flags().BoolVar(&importer.AllowsReplace, "replace", false, "overwrite rows that have the same primary key")
+	command.Flags().StringArrayVar(&template.IgnoredColumns, "ignore-column", nil, "CSV column or JSON member to leave out; may be repeated")
+	command.Flags().IntVar(&template.SkippedLineCount, "skip-lines", 0, "number of lines at the start of a CSV file to leave out")
+	command.Flags().StringSliceVar(&accepted, "accept", nil, "import CSV rows although they look like headers, totals or multiline (rows inside a quoted cell)")
+	command.Flags().BoolVar(&isMerge, "merge", false, "in rows that exist, set the fields that the file has and keep the others")
+	command.Flags().BoolVar(&isReplace, "replace", false, "overwrite rows that exist, unless they have a value in a field that the file omits")
+	command.Flags().BoolVar(&erasesOmitted, "erase-omitted", false, "let --replace erase the fields that the file omits")
 	command.Flags().BoolVar(&importer.IsDryRun, "dry-run", false, "check the files and write nothing")
 	return command
 }
@@ -103,14 +126,17 @@ func openSource(source *transfer.Source, path string, standardInput io.Reader) (
 	return spool, nil
 }
 
-func printImportSummary(output io.Writer, source *transfer.Source, summary transfer.ImportSummary, isDryRun bool) {
-	verb := "imported into"
-	if isDryRun {
+func printImportSummary(output io.Writer, source *transfer.Source, summary transfer.ImportSummary, importer *transfer.Importer) {
+	verb, updateVerb := "imported into", "replaced"
+	if importer.IsDryRun {
 		verb = "can be imported into"
 	}
-	fmt.Fprintf(output, "%s: %s %s %s: %s new, %s replaced, %s unchanged.\n", source.Name,
-		english.Plural(summary.InsertedCount+summary.ReplacedCount+summary.UnchangedCount, "row", ""), verb, source.TableName,
-		humanize.Comma(int64(summary.InsertedCount)), humanize.Comma(int64(summary.ReplacedCount)), humanize.Comma(int64(summary.UnchangedCount)))
+	if importer.Mode == bulk.Merge {
+		updateVerb = "merged"
+	}
+	fmt.Fprintf(output, "%s: %s %s %s: %s new, %s %s, %s unchanged.\n", source.Name,
+		english.Plural(summary.CountRows(), "row", ""), verb, source.TableName,
+		humanize.Comma(int64(summary.InsertedCount)), humanize.Comma(int64(summary.UpdatedCount)), updateVerb, humanize.Comma(int64(summary.UnchangedCount)))
 	if summary.TitleLineCount > 0 {
 		fmt.Fprintf(output, "%s: skipped %s above the header.\n", source.Name, english.Plural(summary.TitleLineCount, "line", ""))
 	}

@@ -2,11 +2,8 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
 func TestImportWritesNothingUnlessEveryRowFits(t *testing.T) {
@@ -16,7 +13,7 @@ func TestImportWritesNothingUnlessEveryRowFits(t *testing.T) {
 	for id := range 2500 { // several batches
 		fmt.Fprintf(&rows, "%d,d\n", id)
 	}
-	for path, content := range map[string]string{
+	writeFiles(t, map[string]string{
 		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";
 			export default defineSchema({
 				loads: defineTable({ id: v.integer(), depot: v.string() }).primaryKey(["id"]).index("by_depot", ["depot"]),
@@ -25,26 +22,23 @@ func TestImportWritesNothingUnlessEveryRowFits(t *testing.T) {
 		"loads.ts": `import { query, v } from "readset/server";
 			export const count = query({ args: { depot: v.string() }, handler: async (ctx, { depot }) =>
 				(await ctx.db.query("loads").withIndex("by_depot", (q) => q.eq("depot", depot)).collect()).length });`,
-		"loads.csv":     rows.String(),
-		"mistyped.csv":  rows.String() + "1.5,d\n",
-		"repeated.csv":  rows.String() + "7,d\n",
-		"oversized.csv": rows.String() + "2500," + strings.Repeat("d", 5000),
-		"moved.csv":     "id,depot\n2500,e\n7,e\n",
-		"notes.csv":     "text\nsame\nsame\n",
-	} {
-		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	}
+		"loads.csv":    rows.String(),
+		"mistyped.csv": rows.String() + "1.5,d\n7,d\n2500," + strings.Repeat("d", 5000),
+		"moved.csv":    "id,depot\n2500,e\n7,e\n",
+		"notes.csv":    "text\nsame\nsame\n",
+	})
 	requireTranscript(t, `{"text":"piped"}`, `
 $ readset deploy
 Deployed 1 function and 2 tables.
 $ readset import --table loads mistyped.csv
-readset: mistyped.csv: line 2502: field "id": expected an integer…. Nothing was imported
-$ readset import --table loads repeated.csv
-readset: repeated.csv: line 2502: line 9 of repeated.csv has the same primary key. Nothing was imported
-$ readset import --table loads oversized.csv
-readset: oversized.csv: line 2502: index "by_depot" of table "loads": the key of … bytes exceeds the limit of 4096. Nothing was imported
-$ readset import loads.csv moved.csv
-readset: moved.csv: the schema has no table "moved"…
+readset: nothing was imported, because of 3 errors:
+mistyped.csv: line 2502: "1.5": field "id": expected an integer…
+mistyped.csv: line 2503: line 9 of mistyped.csv has the same primary key
+mistyped.csv: line 2504: index "by_depot" of table "loads": the key of … bytes exceeds the limit of 4096
+$ readset import moved.csv loads.csv mistyped.csv
+readset: nothing was imported, because of 2 errors:
+moved.csv: the schema has no table "moved"…
+mistyped.csv: the schema has no table "mistyped"…
 $ readset import --dry-run loads.csv
 loads.csv: 2,500 rows can be imported into loads: 2,500 new, 0 replaced, 0 unchanged.
 $ readset export --output empty
@@ -57,7 +51,8 @@ notes.csv: 2 rows imported into notes: 0 new, 0 replaced, 2 unchanged.
 $ readset import --table notes -
 -: 1 row imported into notes: 1 new, 0 replaced, 0 unchanged.
 $ readset import --table loads moved.csv
-readset: moved.csv: line 3: the table has a different row with this primary key; pass --replace…
+readset: nothing was imported, because of 1 error:
+moved.csv: line 3: the table has a different row with this primary key; pass --merge or --replace…
 $ readset import --table loads --replace moved.csv
 moved.csv: 2 rows imported into loads: 1 new, 1 replaced, 0 unchanged.
 $ readset run loads:count '{"depot":"d"}'
@@ -71,4 +66,64 @@ Exported 2,504 rows of 2 tables at timestamp …
 $ readset import all/loads.csv all/notes.csv
 all/loads.csv: 2,501 rows imported into loads: 0 new, 0 replaced, 2,501 unchanged.
 all/notes.csv: 3 rows imported into notes: 0 new, 0 replaced, 3 unchanged.`)
+}
+
+func TestImportErasesNoFieldUnasked(t *testing.T) {
+	useNewServer(t)
+	writeFiles(t, map[string]string{
+		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";
+			const text = v.optional(v.string());
+			export default defineSchema({
+				loads: defineTable({ id: v.string(), rate: v.number(), note: text, driver: text }).primaryKey(["id"]).index("by_note", ["note"]),
+				notes: defineTable({ text }),
+			});`,
+		"loads.ts": `import { query } from "readset/server";
+			export const byNote = query({ args: {}, handler: async (ctx) =>
+				(await ctx.db.query("loads").withIndex("by_note").collect()).map((load) => load.id).join() });`,
+		"loads.csv":     "id,rate,note,driver\na,1,x,Ann\nb,2,y,Bob\nc,3,,\n",
+		"rates.csv":     "id,rate\na,10\nb,2\nc,30\n",
+		"notes.csv":     "id,note\na,z\nb,\nc,\n",
+		"new.csv":       "id,note\nd,z\n",
+		"drivers.jsonl": `{"id":"a","driver":null}` + "\n" + `{"id":"d","rate":4,"driver":"Dee","note":null}`,
+	})
+	requireTranscript(t, "text\nx", `
+$ readset deploy
+Deployed 1 function and 2 tables.
+$ readset import loads.csv
+loads.csv: 3 rows imported into loads: 3 new, 0 replaced, 0 unchanged.
+$ readset import --table loads --replace rates.csv
+readset: nothing was imported, because of 2 errors:
+rates.csv: line 2: the stored row has values that this row omits (note, driver); pass --merge to keep them, or add --erase-omitted
+rates.csv: line 3: the stored row has values that this row omits (note, driver); …
+$ readset import --table loads --merge rates.csv
+rates.csv: 3 rows imported into loads: 0 new, 2 merged, 1 unchanged.
+$ readset import --table loads --merge notes.csv new.csv
+readset: nothing was imported, because of 1 error:
+new.csv: line 2: table "loads": field "rate": expected a number, got no value
+$ readset import --table loads --merge notes.csv
+notes.csv: 3 rows imported into loads: 0 new, 2 merged, 1 unchanged.
+$ readset import --table loads --merge drivers.jsonl
+drivers.jsonl: 2 rows imported into loads: 1 new, 1 merged, 0 unchanged.
+$ readset export --table loads --format csv
+id,rate,note,driver
+a,10,z,
+b,2,,Bob
+c,30,,
+d,4,,Dee
+Exported…
+$ readset run loads:byNote
+"b,c,d,a"
+$ readset import --table loads --replace --erase-omitted rates.csv
+rates.csv: 3 rows imported into loads: 0 new, 2 replaced, 1 unchanged.
+$ readset export --table loads
+{"id":"a","rate":10}
+{"id":"b","rate":2}
+…
+$ readset import --table notes --merge -
+readset: nothing was imported, because of 1 error:
+-: line 1: the header has no column for the required field "_id"
+$ readset import --merge --replace loads.csv
+readset: pass either --merge or --replace
+$ readset import --accept everything loads.csv
+readset: --accept must be one of [headers totals multiline], got "everything"`)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/readset/readset/internal/server/schema"
@@ -20,15 +21,17 @@ var alteredNumberPattern = regexp.MustCompile(`^\s*(0\d+|\d{12,}|\d*\.\d*0|\d+(\
 // cellFormat converts between the values of one column and CSV cells. parse inverts format.
 type cellFormat struct {
 	*schema.Column
-	isKey bool
+	isKey    bool
+	shape    *recordShape
+	position int // in a record
 }
 
-func newCellFormat(table *schema.Table, column *schema.Column) cellFormat {
-	format := cellFormat{Column: column}
-	for _, keyColumn := range table.Primary.Columns {
-		format.isKey = format.isKey || keyColumn == column
+func newCellFormats(table *schema.Table, columns []*schema.Column, shape *recordShape) []cellFormat {
+	formats := make([]cellFormat, len(columns))
+	for position, column := range columns {
+		formats[position] = cellFormat{Column: column, isKey: slices.Contains(table.Primary.Columns, column), shape: shape, position: position}
 	}
-	return format
+	return formats
 }
 
 // isOnly reports whether the column holds nothing but kind, null and absent values.
@@ -67,12 +70,22 @@ func (f cellFormat) needsMarker(text string) bool {
 	}
 	_, isOtherKind := f.parseOtherKind(text)
 	return isOtherKind || strings.ContainsAny(text[:1], "\t\r\n") || strings.ContainsAny(trimmed[:1], "=+-@") ||
-		text == f.Name || alteredNumberPattern.MatchString(text) // the name could pass for a repeated header
+		alteredNumberPattern.MatchString(text)
+}
+
+// isSuspect reports whether text gets a marker in an ambiguous record.
+func (f cellFormat) isSuspect(text string) bool {
+	return f.shape.isSuspect(strings.TrimLeft(text, textMarker), f.position)
+}
+
+// hasMarker reports whether parse removes the first character of cell.
+func (f cellFormat) hasMarker(cell string) bool {
+	return strings.HasPrefix(cell, textMarker) && (f.needsMarker(cell) || f.isSuspect(cell))
 }
 
 func (f cellFormat) format(field value.Value) string {
 	switch {
-	case field.Kind == value.String && f.needsMarker(field.Text):
+	case field.Kind == value.String && (f.needsMarker(field.Text) || f.hasMarker(field.Text)):
 		return textMarker + field.Text
 	case field.Kind == value.String:
 		return field.Text
@@ -89,7 +102,7 @@ func (f cellFormat) parse(cell string, parseNumber func(string) (float64, error)
 	switch {
 	case cell == "" || trimmed == "" && !isText:
 		return f.getEmptyValue(), nil
-	case isText && strings.HasPrefix(cell, textMarker) && f.needsMarker(cell[1:]):
+	case isText && f.hasMarker(cell):
 		return value.NewString(cell[1:]), nil
 	case isText:
 		if parsed, isOtherKind := f.parseOtherKind(cell); isOtherKind {

@@ -1,15 +1,20 @@
 package transfer
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
 
@@ -17,9 +22,15 @@ import (
 type csvReader struct {
 	source  *Source
 	header  header
-	formats []cellFormat
+	shape   *recordShape
+	formats []cellFormat // by position; one that is ignored or has no heading has a nil Column
+	input   *lineEndReader
 	records *csv.Reader
-	decimal string // the decimal separator, once it is known
+
+	headerProblems []problem // until the first readRow
+	lacksColumn    bool      // so no row is complete
+	isEnded        bool      // the remaining records belong to another header
+	decimalErr     error
 }
 
 func newCSVReader(source *Source) (*csvReader, error) {
@@ -27,27 +38,46 @@ func newCSVReader(source *Source) (*csvReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &csvReader{source: source, decimal: source.DecimalSeparator}
-	if r.header, err = findHeader(input, source.table); err != nil {
+	r := &csvReader{source: source}
+	if r.header, err = findHeader(input, source); err != nil {
 		return nil, err
 	}
-	if r.formats, err = r.header.bindColumns(source.table, source.IgnoredColumns); err != nil {
-		return nil, &lineError{r.header.lineNumber, err}
+	var columns []*schema.Column
+	columns, r.headerProblems = r.header.bindColumns(source)
+	for _, column := range listColumns(source.table) {
+		if source.isRequired(column) && !slices.Contains(columns, column) {
+			r.lacksColumn = true
+			r.headerProblems = append(r.headerProblems, newProblem(r.header.lineNumber, "the header has no column for the required field %q", column.Name))
+		}
 	}
-	r.records = csv.NewReader(&lineEndReader{input: input, keepsCRLF: !r.header.isCRLF})
+	r.shape = newRecordShape(r.header.delimiter, r.header.cells, listFieldNames(source.table))
+	r.formats = newCellFormats(source.table, columns, r.shape)
+	r.input = &lineEndReader{input: input, keepsCRLF: !r.header.isCRLF}
+	r.records = csv.NewReader(r.input)
 	r.records.Comma, r.records.FieldsPerRecord, r.records.ReuseRecord = r.header.delimiter, -1, true
 	r.records.TrimLeadingSpace = r.header.isPadded && r.header.delimiter != '\t'
 	return r, nil
 }
 
+// checkTitle refuses each line above the header that has several cells, or would be a valid row.
+func (r *csvReader) checkTitle() (problems []problem) {
+	for index, line := range r.header.linesAbove {
+		cells := splitLine(line, r.header.delimiter)
+		hasSeveralCells := strings.ContainsFunc(delimiters, func(delimiter rune) bool { return countFilled(splitLine(line, delimiter)) > 1 })
+		if index >= r.source.SkippedLineCount && (hasSeveralCells || countFilled(cells) > 0 && r.convertCells(cells, 0).problems == nil) {
+			problems = append(problems, newProblem(index+1, "it may be a row, but is above the header at line %d; move it, or pass --skip-lines %d",
+				r.header.lineNumber, r.header.lineNumber-1).withCell(line))
+		}
+	}
+	return problems
+}
+
 // readRecord skips blank records and repetitions of the header.
 func (r *csvReader) readRecord() (cells []string, lineNumber int, err error) {
 	for {
+		r.input.recordBytes = 0
 		cells, err := r.records.Read()
-		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, 0, &lineError{r.header.lineNumber + malformed.StartLine,
-				fmt.Errorf("%w; put a cell that has quotes in quotes, and double those inside", malformed.Err)}
-		} else if err != nil {
+		if err != nil {
 			return nil, 0, err
 		}
 		if r.header.isPadded {
@@ -55,7 +85,8 @@ func (r *csvReader) readRecord() (cells []string, lineNumber int, err error) {
 				cells[position] = strings.TrimSpace(cell)
 			}
 		}
-		if slices.ContainsFunc(cells, hasContent) && !slices.Equal(cells, r.header.cells) {
+		// An export marks only the rows for which isHeader holds.
+		if isRepetition := r.header.isRepeatedBy(cells) && r.shape.isHeader(cells); !isRepetition && slices.ContainsFunc(cells, hasContent) {
 			line, _ := r.records.FieldPos(0)
 			return cells, r.header.lineNumber + line, nil
 		}
@@ -64,106 +95,178 @@ func (r *csvReader) readRecord() (cells []string, lineNumber int, err error) {
 
 func hasContent(cell string) bool { return strings.TrimSpace(cell) != "" }
 
-func (r *csvReader) readRow() (fields []value.Value, lineNumber int, err error) {
-	cells, lineNumber, err := r.readRecord()
-	if err != nil {
-		return nil, 0, err
-	}
-	if fields, err = r.convertCells(cells); err != nil {
-		return nil, 0, &lineError{lineNumber, err}
-	}
-	return fields, lineNumber, nil
-}
-
-func (r *csvReader) convertCells(cells []string) (fields []value.Value, err error) {
-	isRequired := func(format cellFormat) bool { return format.Column != nil && !format.IsOptional }
-	if len(cells) < len(r.formats) && slices.ContainsFunc(r.formats[len(cells):], isRequired) {
-		return nil, fmt.Errorf("the row has %d cells, but the header has %d", len(cells), len(r.formats))
-	}
-	fields = make([]value.Value, len(r.source.table.Columns))
-	for position, cell := range cells {
-		switch {
-		case !utf8.ValidString(cell):
-			return nil, errNotUTF8
-		case position < len(r.formats) && r.formats[position].Column != nil:
-			format := r.formats[position]
-			if fields[format.ID], err = format.parse(cell, r.parseNumber); err != nil {
-				return nil, fmt.Errorf("field %q: %.100q: %w", format.Name, cell, err)
-			}
-		case hasContent(cell) && (position >= len(r.formats) || r.header.cells[position] == ""):
-			return nil, fmt.Errorf("cell %d, %.100q, has no heading; if the cell before it contains %q, put it in quotes",
-				position+1, cell, r.header.delimiter)
+func countFilled(cells []string) (count int) {
+	for _, cell := range cells {
+		if hasContent(cell) {
+			count++
 		}
 	}
-	return fields, nil
+	return count
+}
+
+func (r *csvReader) readRow() (row, error) {
+	if problems := r.headerProblems; problems != nil {
+		r.headerProblems = nil
+		return row{problems: problems}, nil
+	}
+	if r.isEnded {
+		return row{}, io.EOF
+	}
+	cells, lineNumber, err := r.readRecord()
+	if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+		return row{problems: []problem{r.describeMalformed(malformed)}}, nil
+	} else if err != nil {
+		return row{}, err
+	}
+	var refusal problem
+	switch r.shape.findAmbiguity(cells, r.source.Accepted) {
+	case Headers:
+		r.isEnded = true
+		refusal = newProblem(lineNumber, "it looks like another header, so the rest was not checked; split the file here, "+
+			"pass --skip-lines %d if the lines above are a title, or pass --accept headers if it is a row", lineNumber-1)
+	case Totals:
+		refusal = newProblem(lineNumber, "it looks like a total; delete it, or pass --accept totals if it is a row")
+	case Multiline:
+		refusal = newProblem(lineNumber, "a quoted cell spans lines that look like rows; close or remove a stray quote, "+
+			"or pass --accept multiline if they are its text")
+	default:
+		return r.convertCells(cells, lineNumber), nil
+	}
+	return row{problems: []problem{refusal.withCell(strings.Join(cells, string(r.header.delimiter)))}}, nil
+}
+
+func (r *csvReader) describeMalformed(malformed *csv.ParseError) problem {
+	start, end := r.header.lineNumber+malformed.StartLine, r.header.lineNumber+malformed.Line
+	if end > start {
+		return newProblem(start, "a quoted cell is not closed correctly, so the lines up to %d were not checked", end)
+	}
+	return newProblem(start, "%v; put a cell that has quotes in quotes, and double those inside", malformed.Err)
+}
+
+// convertCells requires exactly one cell per column. With fewer the file may be cut off, and with
+// more an unquoted delimiter may have moved cells to the wrong fields.
+func (r *csvReader) convertCells(cells []string, lineNumber int) row {
+	if len(cells) != len(r.formats) {
+		hint := "it may be cut off"
+		if len(cells) > len(r.formats) {
+			hint = fmt.Sprintf("put a cell that contains %q in quotes", r.header.delimiter)
+		}
+		return row{problems: []problem{newProblem(lineNumber, "the row has %s, but the header has %d; %s",
+			english.Plural(len(cells), "cell", ""), len(r.formats), hint)}}
+	}
+	converted := row{lineNumber: lineNumber, fields: make([]value.Value, len(r.source.table.Columns)), isIncomplete: r.lacksColumn}
+	for position, cell := range cells {
+		var err error
+		switch format := r.formats[position]; {
+		case !utf8.ValidString(cell):
+			err = errNotUTF8
+		case format.Column != nil:
+			field := &converted.fields[format.ID]
+			if *field, err = format.parse(cell, r.parseNumber); err != nil {
+				*field, err = value.Value{}, fmt.Errorf("field %q: %w", format.Name, err)
+			} else {
+				err = r.source.checkField(format.Column, field)
+			}
+		case r.header.cells[position] == "" && hasContent(cell):
+			err = fmt.Errorf("column %d has no heading; name it, or leave it empty", position+1)
+		}
+		if err != nil {
+			converted.problems = append(converted.problems, newProblem(lineNumber, "%v", err).withCell(cell))
+		}
+	}
+	return converted
+}
+
+func (r *csvReader) listColumnNames() (names []string) {
+	for _, format := range r.formats {
+		if format.Column != nil {
+			names = append(names, format.Name)
+		}
+	}
+	return names
 }
 
 func (r *csvReader) parseNumber(text string) (float64, error) {
 	if integer, err := strconv.ParseInt(text, 10, 53); err == nil {
 		return float64(integer), nil
 	}
-	if r.decimal == "" && strings.ContainsAny(text, ".,") && isNumber(text) {
-		var err error
-		if r.decimal, err = r.detectDecimalSeparator(); err != nil {
-			return 0, err
+	if decimal := &r.source.DecimalSeparator; *decimal == "" && strings.ContainsAny(text, ".,") && isNumber(text) {
+		if r.decimalErr == nil {
+			*decimal, r.decimalErr = r.detectDecimalSeparator()
+		}
+		if r.decimalErr != nil {
+			return 0, r.decimalErr
 		}
 	}
-	return numberFormats[cmp.Or(r.decimal, ".")].parse(text)
+	return numberFormats[cmp.Or(r.source.DecimalSeparator, ".")].parse(text)
 }
 
-// detectDecimalSeparator reads the file once more, and returns the separator that its unambiguous
-// numbers agree on. Without any, a point in a comma-separated file is decimal.
+// detectDecimalSeparator returns the separator of the file's first unambiguous number; a number that
+// contradicts it fails to parse. Without one, a point in a comma-separated file is decimal.
 func (r *csvReader) detectDecimalSeparator() (string, error) {
 	other, err := newCSVReader(r.source)
 	if err != nil {
 		return "", err
 	}
-	decimal, hasComma := "", false
+	hasComma := false
 	for {
-		cells, lineNumber, err := other.readRecord()
-		if err != nil {
+		cells, _, err := other.readRecord()
+		if _, isMalformed := errors.AsType[*csv.ParseError](err); err != nil && !isMalformed {
 			break // the end, or an error that r reports when it gets there
 		}
 		for position, cell := range cells[:min(len(cells), len(r.formats))] {
 			if format := r.formats[position]; format.Column == nil || !format.isOnly(value.Number) || !strings.ContainsAny(cell, ".,") {
 				continue
 			}
-			hasComma = hasComma || strings.Contains(cell, ",")
-			switch found := findDecimalSeparator(strings.TrimSpace(cell)); {
-			case decimal == "":
-				decimal = found
-			case found != "" && found != decimal:
-				return "", fmt.Errorf("the file mixes decimal separators: line %d has %.100q after numbers with %q", lineNumber, cell, decimal)
+			if decimal := findDecimalSeparator(strings.TrimSpace(cell)); decimal != "" {
+				return decimal, nil
 			}
+			hasComma = hasComma || strings.Contains(cell, ",")
 		}
 	}
-	switch {
-	case decimal != "":
-		return decimal, nil
-	case r.header.delimiter == ',' && !hasComma:
+	if r.header.delimiter == ',' && !hasComma {
 		return ".", nil
 	}
 	return "", errors.New(`no number in the file shows whether the separator is decimal or groups thousands; pass --decimal "." or --decimal ","`)
 }
 
-// csvWriter writes rows that csvReader reads back exactly.
-type csvWriter struct {
-	records *csv.Writer
-	formats []cellFormat
+// lineEndReader prepares the line ends of a file for encoding/csv, which does not take a lone CR
+// as one, and drops the CR of a CR LF even inside a quoted cell.
+type lineEndReader struct {
+	input *bufio.Reader
+	// keepsCRLF is set if the file's lines end otherwise, so a CR LF in a cell is part of its text.
+	keepsCRLF bool
+	isQuoted  bool
+	isCRDue   bool
+	// recordBytes is reset for each record. Its limit keeps an unclosed quote from loading the whole file.
+	recordBytes int
 }
 
-func (w *csvWriter) writeHeader() error {
-	names := make([]string, len(w.formats))
-	for position, format := range w.formats {
-		names[position] = format.Name
+func (r *lineEndReader) Read(buffer []byte) (int, error) {
+	if r.recordBytes += len(buffer); r.recordBytes > maxLineBytes {
+		return 0, fmt.Errorf("the next row exceeds the limit of %d bytes; it may have an unclosed quote", maxLineBytes)
 	}
-	return w.records.Write(names)
-}
-
-func (w *csvWriter) writeRow(fields []value.Value) error {
-	cells := make([]string, len(w.formats))
-	for position, format := range w.formats {
-		cells[position] = format.format(fields[format.ID])
+	for count := range buffer {
+		if r.isCRDue {
+			buffer[count], r.isCRDue = '\r', false
+			continue
+		}
+		character, err := r.input.ReadByte()
+		if err != nil {
+			return count, err
+		}
+		switch character {
+		case '"':
+			r.isQuoted = !r.isQuoted
+		case '\r':
+			next, _ := r.input.Peek(1) // the next ReadByte repeats an error
+			if isCRLF := string(next) == "\n"; isCRLF {
+				r.isCRDue = r.isQuoted && r.keepsCRLF
+			} else if !r.isQuoted {
+				character = '\n'
+			}
+		}
+		buffer[count] = character
 	}
-	return w.records.Write(cells)
+	return len(buffer), nil
 }

@@ -1,19 +1,18 @@
 package transfer
 
 import (
-	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/text/encoding/unicode"
-	"pgregory.net/rapid"
 
 	"github.com/readset/readset/internal/server/schema"
-	"github.com/readset/readset/internal/server/value"
 )
 
 func defineTable(t require.TestingT, fields string) *schema.TableDefinition {
@@ -27,25 +26,24 @@ const loadFields = `,{"name":"ratePerMile","validator":{"type":"number"}},
 	{"name":"isOpen","validator":{"type":"boolean"}},
 	{"name":"note","validator":{"type":"string"},"optional":true}`
 
-// readRows returns the checked rows of a file as JSON Lines.
+// readRows returns the rows of a file as JSON Lines, and its problems as an error.
 func readRows(definition *schema.TableDefinition, source Source, content string) (string, error) {
 	source.table, source.Content = compileTable(definition), io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))
 	rows, err := source.openRows()
+	if err != nil {
+		return "", err
+	}
+	pass := importPass{source: &source, firstLines: map[xxh3.Uint128]position{}}
 	var lines []byte
 	for err == nil {
-		var fields []value.Value
-		if fields, _, err = rows.readRow(); err == nil {
-			err = source.table.CheckFields(fields)
-		}
-		if err == nil {
-			lines, err = source.table.AppendRowJSON(lines, value.AppendRow(nil, fields))
-			lines = append(lines, '\n')
-		}
+		var next batch
+		next, err = pass.readBatch(context.Background(), rows)
+		lines = append(lines, next.lines...)
 	}
-	if errors.Is(err, io.EOF) {
-		err = nil
+	if pass.problems.count > 0 {
+		return "", errors.New(strings.Join(pass.problems.listLines(), "\n"))
 	}
-	return string(lines), err
+	return string(lines), nil
 }
 
 const (
@@ -70,15 +68,14 @@ func TestSpreadsheetFormsLoadLikeCleanFiles(t *testing.T) {
 		"decimal commas":          "sep=;\n" + replace(", ", ", ", ",", ";", "1234.5", "1.234,5", ".", ","),
 		"grouped digits":          replace("1234.5", `"1,234.50"`),
 		"blank rows":              replace("\nb", "\n\n,,,\n \nb") + ",,,\n",
-		"title":                   "5\" \"Loads\" report,,,\nid\n\n" + cleanCSV,
+		"title":                   "5\" \"Loads\" report,,,\n\"Monday, early\"\n\n" + cleanCSV,
 		"header case":             replace("id,ratePerMile,isOpen", "ID,Rate per mile,IS_OPEN"),
 		"padding":                 replace(", ", ", ", ",", ", "),
-		"empty columns":           replace("id,", ",id,", "note", "note,,", "é1", ",é1", "\nb", "\n,b"),
-		"no empty trailing cell":  replace("false,", "false"),
-		"repeated header":         replace("\nb", "\nid,ratePerMile,isOpen,note\nb"),
+		"empty columns":           replace("id,", ",id,", "note", "note,,", "é1", ",é1", "\nb", ",,\n,b", "false,", "false,,,"),
+		"repeated header":         replace("\nb", "\n\ufeffid,ratePerMile,isOpen,note\nb"),
 		"spelled booleans":        replace("true", "YES", "false", "0"),
 		"JSON Lines":              expectedRows,
-		"JSON Lines with nulls":   strings.Replace(expectedRows, "false}", `false,"note":null}`, 1),
+		"ignored member":          strings.Replace(expectedRows, "false}", `false,"row":2}`, 1),
 		"ignored column":          replace("id,", "Row,id,", "é1", "1,é1", "\nb", "\n2,b"),
 		"JSON Lines from Windows": "\ufeff" + strings.ReplaceAll(expectedRows, "\n", "\r\n\r\n"),
 	} {
@@ -94,72 +91,96 @@ func TestSpreadsheetFormsLoadLikeCleanFiles(t *testing.T) {
 func TestAmbiguousFilesAreRefusedWithLineAndCause(t *testing.T) {
 	const header = "id,ratePerMile,isOpen,note\n"
 	for content, expected := range map[string]string{
-		"a,1,true\n":                                    "no header",
-		"PK\x03\x04":                                    "workbook",
-		"Title\nid,rate,isOpen\n":                       `line 2: column "rate" is not a field`,
-		"id,isOpen\n":                                   `no column for the required field "ratePerMile"`,
-		"id,ID,isOpen\n":                                `two columns name the field "id"`,
-		header + "\xe9,1,true,\n":                       "line 2: the text is not UTF-8",
-		header + "\na,$5,true,\n":                       `line 3: field "ratePerMile": "$5": expected a number`,
-		header + "a,NaN,true,\n":                        "expected a number",
-		header + "a,,true,\n":                           `field "ratePerMile": expected a number, got no value`,
-		header + ",1,true,\n":                           `field "id": expected a string, got no value`,
-		header + "a,9007199254740993,true,\n":           "more digits than a number holds",
-		header + "a,1,maybe,\n":                         "expected true, false",
-		header + "a,1,true,x,y\n":                       `cell 5, "y", has no heading`,
-		header + "Total,1\n":                            "the row has 2 cells, but the header has 4",
-		header + "a,1,true,\"open\nb,1,true\n":          "line 2: extraneous or missing",
-		header + "a,\"1,234\",true,\n":                  "pass --decimal",
-		"id;ratePerMile;isOpen\na;1.234;true":           "pass --decimal",
-		"id;ratePerMile;isOpen\na;1.5;true\nb;1,5;true": "mixes decimal separators: line 3",
-		`{"id":"a"}` + "\n":                             `field "ratePerMile"`,
-		"\n" + `{"id":"a",` + "\n":                      "line 2: invalid JSON",
+		"a,1,true\n":                          "no header",
+		`{"id":"a","id":"b"}`:                 "duplicate",
+		"PK\x03\x04":                          "workbook",
+		"Title\nid,rate,isOpen\n":             `line 2: column "rate" is not a field`,
+		"id,isOpen\n":                         `no column for the required field "ratePerMile"`,
+		"id,ID,isOpen\n":                      `two columns name the field "id"`,
+		header + "\xe9,1,true,\n":             `line 2: "\xe9": the text is not UTF-8`,
+		header + "\na,$5,true,\n":             `line 3: "$5": field "ratePerMile": expected a number`,
+		header + "a,NaN,true,\n":              "expected a number",
+		header + "a,,true,\n":                 `field "ratePerMile": expected a number, got no value`,
+		header + ",1,true,\n":                 `field "id": expected a string, got no value`,
+		header + "a,9007199254740993,true,\n": "more digits than a number holds",
+		header + "a,1,maybe,\n":               "expected true, false",
+		header + "a,1,true,x,y\n":             "the row has 5 cells, but the header has 4",
+		header + "a,1,true,x,\n":              "the row has 5 cells",
+		header + "a,1,true":                   "line 2: the row has 3 cells, but the header has 4; it may be cut off",
+		"id,,ratePerMile,isOpen\na,x,1,true":  `line 2: "x": column 2 has no heading`,
+		"i\x00d\x00\n\x00":                    "pass --encoding utf-16le",
+		header + "a,1,true,\"" + strings.Repeat("x\n", maxLineBytes/2): "it may have an unclosed quote",
+		header + "a,1,true,\"open\nb,1,true\n":                         "line 2: a quoted cell is not closed correctly, so the lines up to 3",
+		header + "a,\"1,234\",true,\n":                                 "pass --decimal",
+		"id;ratePerMile;isOpen\na;1.234;true":                          "pass --decimal",
+		"id;ratePerMile;isOpen\na;1.5;true\nb;1,5;true":                `line 3: "1,5": field "ratePerMile": the decimal separator of the file is "."`,
+		`{"id":"a"}` + "\n":                                            `field "ratePerMile"`,
+		"\n" + `{"id":"a",` + "\n":                                     "line 2: invalid JSON",
 	} {
 		_, err := readRows(defineTable(t, loadFields), Source{}, content)
-		require.ErrorContains(t, err, expected, content)
+		require.ErrorContains(t, err, expected, "%.200s", content)
 	}
 	rows, err := readRows(defineTable(t, loadFields), Source{DecimalSeparator: ","}, "id;ratePerMile;isOpen\na;1.234;true")
 	require.NoError(t, err)
 	require.Contains(t, rows, `"ratePerMile":1234,`)
 }
 
-func TestExportedCSVRoundTripsAndHoldsNoFormula(t *testing.T) {
-	definition := defineTable(t, loadFields+`,{"name":"text","validator":{"type":"string"}},
-		{"name":"nullable","validator":{"type":"union","members":[{"type":"string"},{"type":"null"}]}},
-		{"name":"mixed","validator":{"type":"any"},"optional":true}`)
-	texts := rapid.Map(rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]string{
-		"'", "=", "+", "-", "@", " ", "\t", "\r", "\n", "\r\n", `"`, ",", ";", "0", "7", "null", "true", "[]", "é", "id", "\ufeff",
-	}), 0, 3), func(parts []string) string { return strings.Join(parts, "") }), value.NewString)
-	numbers := rapid.Map(rapid.OneOf(rapid.Float64Range(-1e300, 1e300), rapid.Just(1.234)), value.NewNumber)
-	booleans, null, absent := rapid.Map(rapid.Bool(), value.NewBoolean), rapid.Just(value.Value{Kind: value.Null}), rapid.Just(value.Value{})
-	generators := []*rapid.Generator[value.Value]{
-		texts, numbers, booleans, rapid.OneOf(texts, absent), texts, rapid.OneOf(texts, null),
-		rapid.OneOf(texts, numbers, booleans, null, absent, rapid.Just(value.Value{Kind: value.Composite, Text: `{"a":["=1"]}`})),
-	}
-	rapid.Check(t, func(t *rapid.T) {
-		var file bytes.Buffer
-		exporter := Exporter{Format: CSV, HasByteOrderMark: rapid.Bool().Draw(t, "bom"), OpenOutput: func(string) (io.Writer, error) { return &file, nil }}
-		writer, err := exporter.openTable(definition)
-		require.NoError(t, err)
-		var expected []byte
-		for range 30 {
-			var fields []value.Value
-			for id, generator := range generators {
-				fields = append(fields, generator.Draw(t, "field"))
-				if cell := strings.TrimLeft(writer.csv.formats[id].format(fields[id]), " "); fields[id].Kind == value.String {
-					require.False(t, strings.ContainsAny(cell[:min(len(cell), 1)], "=+-@"), cell)
-				}
-			}
-			line, err := writer.table.AppendRowJSON(nil, value.AppendRow(nil, fields))
-			require.NoError(t, err)
-			require.NoError(t, writer.writeRow(line))
-			expected = slices.Concat(expected, line, []byte("\n"))
+// In this table nearly any record is a valid row, so no type error reveals a misread.
+const textFields = `,{"name":"city","validator":{"type":"string"},"optional":true},
+	{"name":"miles","validator":{"type":"any"},"optional":true},{"name":"note","validator":{"type":"string"},"optional":true}`
+
+func TestRecordsThatMayBeNoRowsAreRefusedUnlessAccepted(t *testing.T) {
+	const header = "id,city,miles\n"
+	for _, c := range []struct {
+		content, expected string
+		remedy            *Source // with which the file has rowCount rows
+		rowCount          int
+	}{
+		{header + "a,x,1\nid,city,miles,note\nb,y,2,z\n", `line 3: "id,city,miles,note": it looks like another header`, nil, 0},
+		{header + "a,x,1\nID,Miles,City\nb,2,y\n", "line 3: " + `"ID,Miles,City": it looks like another header`, &Source{Accepted: []Ambiguity{Headers}}, 3},
+		{"id\na\nid\n", `line 3: "id": it looks like another header`, &Source{Accepted: []Ambiguity{Headers}}, 2},
+		{"Miles\n\n" + header + "a,x,1\n", "pass --skip-lines 2", &Source{SkippedLineCount: 2}, 1},
+		{"a,x,1\n" + header + "b,y,2\n", `line 1: "a,x,1": it may be a row, but is above the header at line 2`, &Source{SkippedLineCount: 1}, 1},
+		{"a;x;1\n" + header, "line 1: " + `"a;x;1": it may be a row`, nil, 0},
+		{"a,,\n" + header, `line 1: "a,,": it may be a row`, nil, 0},
+		{header + "a,x,1\nTotal,,1\n", `line 3: "Total,,1": it looks like a total`, &Source{Accepted: []Ambiguity{Totals}}, 2},
+		{header + "SUBTOTAL: 1 load,x,1\nb,y,2\n", "line 2: " + `"SUBTOTAL: 1 load,x,1": it looks like a total`, nil, 0},
+		{header + "a,x,1\nTotal miles,,1\n", "it looks like a total", nil, 0},
+		{header + "a,\"x,1\nb,y,2\nc,12\",3\n", "a quoted cell spans lines that look like rows", &Source{Accepted: []Ambiguity{Multiline}}, 1},
+		{header + "a,x,\"1\r\nb,y,2\"\n", "a quoted cell spans lines", nil, 0},
+		{header + "a,\"x,1\nb,y,2\nc,Gary, IN\",3\n", "a quoted cell spans lines", nil, 0},
+	} {
+		_, err := readRows(defineTable(t, textFields), Source{}, c.content)
+		require.ErrorContains(t, err, c.expected, c.content)
+		if c.remedy != nil {
+			rows, err := readRows(defineTable(t, textFields), *c.remedy, c.content)
+			require.NoError(t, err, c.content)
+			require.Equal(t, c.rowCount, strings.Count(rows, "\n"), c.content)
 		}
-		require.NoError(t, writer.flush())
-		actual, err := readRows(definition, Source{}, file.String())
-		require.NoError(t, err)
-		require.Equal(t, string(expected), actual)
-	})
+	}
+	rows, err := readRows(defineTable(t, textFields), Source{},
+		header+"Total Freight,Gary,1\nsummer,total,2\nc,note,3\nd,\"1 Main St\nGary, IN\",4\n'Total,,5\n")
+	require.NoError(t, err)
+	require.Equal(t, 5, strings.Count(rows, "\n"))
+	require.Contains(t, rows, `{"id":"Total","miles":5}`)
+}
+
+func TestEveryErrorIsReportedAndOneCauseHidesNoOther(t *testing.T) {
+	content := "id,ratePerMile,isOpen,colour\n"
+	for id := range 500 {
+		content += fmt.Sprintf("%d,$%d,true,\n", id, id)
+	}
+	_, err := readRows(defineTable(t, loadFields), Source{}, content+"ok,1,true,\n7,x,maybe,\nb\"ad,1,true,\nshort\n")
+	lines := strings.Split(err.Error(), "\n")
+	require.Len(t, lines, 16)
+	for index, expected := range map[int]string{
+		0: `line 1: column "colour"`, 1: `line 2: "$0"`, 10: `line 11: "$9"`, 11: "491 more errors like this, at line 12-501, 503",
+		12: `line 503: "maybe"`, 13: "line 503: line 9 of", 14: `line 504: bare "`, 15: "line 505: the row has 1 cell,",
+	} {
+		require.Contains(t, lines[index], expected)
+	}
+	_, err = readRows(defineTable(t, loadFields), Source{}, `{"id":1,"a":1,"b":2,"isOpen":true}`+"\n{\n[]")
+	require.Len(t, strings.Split(err.Error(), "\n"), 6)
 }
 
 func FuzzReadRows(f *testing.F) {

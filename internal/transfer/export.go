@@ -15,6 +15,7 @@ import (
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
 )
 
 // Exporter writes tables as of one snapshot.
@@ -96,11 +97,10 @@ func (e *Exporter) openTable(definition *schema.TableDefinition) (*tableWriter, 
 	if e.HasByteOrderMark {
 		_, _ = w.output.WriteRune('\ufeff') // Flush reports an error
 	}
-	w.csv = &csvWriter{records: csv.NewWriter(w.output)}
-	for _, column := range listColumns(w.table) {
-		w.csv.formats = append(w.csv.formats, newCellFormat(w.table, column))
-	}
-	return w, w.csv.writeHeader()
+	names := listFieldNames(w.table)
+	shape := newRecordShape(',', names, names)
+	w.csv = &csvWriter{records: csv.NewWriter(w.output), shape: shape, formats: newCellFormats(w.table, listColumns(w.table), shape)}
+	return w, w.csv.records.Write(names)
 }
 
 func (w *tableWriter) writeRow(line []byte) error {
@@ -120,4 +120,26 @@ func (w *tableWriter) flush() error {
 		w.csv.records.Flush()
 	}
 	return w.output.Flush()
+}
+
+// csvWriter writes rows that csvReader reads back exactly.
+type csvWriter struct {
+	records *csv.Writer
+	shape   *recordShape
+	formats []cellFormat // by column id
+}
+
+func (w *csvWriter) writeRow(fields []value.Value) error {
+	cells := make([]string, len(w.formats))
+	for id, format := range w.formats {
+		cells[id] = format.format(fields[id])
+	}
+	if w.shape.findAmbiguity(cells, nil) != "" {
+		for id, format := range w.formats {
+			if fields[id].Kind == value.String && format.isSuspect(fields[id].Text) {
+				cells[id] = textMarker + fields[id].Text
+			}
+		}
+	}
+	return w.records.Write(cells)
 }

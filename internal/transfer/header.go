@@ -3,7 +3,6 @@ package transfer
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -20,65 +19,77 @@ import (
 const (
 	// The header is searched for in this much of a file.
 	maxHeaderLineCount = 100
-	maxHeaderBytes     = 256 << 10
+	maxHeaderBytes     = 512 << 10
+
+	delimiters = ",;\t|"
 )
 
 // header is the line that names the columns of a CSV file, and what it shows of the file's dialect.
 type header struct {
 	lineNumber int
-	endOffset  int // of the next line
 	delimiter  rune
 	cells      []string
-	matchCount int  // of cells that name a field
-	isCRLF     bool // the line ends with CR LF
-	isPadded   bool // its cells have white space around them, so the other cells do too
+	matchCount int      // of cells that name a field
+	isCRLF     bool     // the line ends with CR LF
+	isPadded   bool     // its cells have white space around them, so the other cells do too
+	linesAbove []string // from the first line of the file
 }
 
-// findHeader returns the first line that names the most fields of table, under any delimiter, and
-// advances input past it. Lines before it are a title.
-func findHeader(input *bufio.Reader, table *schema.Table) (header, error) {
+// findHeader returns the first line that names a field of the table, and advances input past it. Its
+// delimiter is the one with which it names the most.
+func findHeader(input *bufio.Reader, source *Source) (header, error) {
 	start, err := input.Peek(maxHeaderBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return header{}, err
 	}
-	var best header
-	for lineNumber, offset := 1, 0; lineNumber <= maxHeaderLineCount && offset < len(start); lineNumber++ {
+	var linesAbove []string
+	for offset := 0; len(linesAbove)-source.SkippedLineCount < maxHeaderLineCount && offset < len(start); {
 		line, isCRLF := start[offset:], false
 		if end := bytes.IndexAny(line, "\r\n"); end >= 0 {
 			line, isCRLF = line[:end], bytes.HasPrefix(line[end:], []byte("\r\n"))
+		} else if len(start) == maxHeaderBytes {
+			break
 		}
 		if offset += len(line) + 1; isCRLF {
 			offset++
 		}
-		for _, delimiter := range ",;\t|" {
-			candidate := header{lineNumber: lineNumber, endOffset: min(offset, len(start)), delimiter: delimiter, isCRLF: isCRLF}
-			if candidate.parse(line, table); candidate.matchCount > best.matchCount {
+		var best header
+		for _, delimiter := range delimiters {
+			if candidate := parseHeader(string(line), delimiter, source.table); candidate.matchCount > best.matchCount {
 				best = candidate
 			}
 		}
+		if best.matchCount > 0 && len(linesAbove) >= source.SkippedLineCount {
+			best.lineNumber, best.linesAbove, best.isCRLF = len(linesAbove)+1, linesAbove, isCRLF
+			_, err = input.Discard(min(offset, len(start)))
+			return best, err
+		}
+		linesAbove = append(linesAbove, string(line))
 	}
-	if best.matchCount == 0 {
-		return header{}, fmt.Errorf("no header: none of the first %d lines names a field of table %q, which has %s",
-			maxHeaderLineCount, table.Name, listFields(table))
-	}
-	_, err = input.Discard(best.endOffset)
-	return best, err
+	return header{}, fmt.Errorf("no header: none of the first %d lines names a field of table %q, which has %s",
+		maxHeaderLineCount, source.table.Name, strings.Join(listFieldNames(source.table), ", "))
 }
 
-func (h *header) parse(line []byte, table *schema.Table) {
-	reader := csv.NewReader(bytes.NewReader(line))
-	reader.Comma, reader.LazyQuotes = h.delimiter, true
-	h.cells, _ = reader.Read() // a line that is no record matches nothing
-	matched, paddedCount := map[*schema.Column]bool{}, 0
+func splitLine(line string, delimiter rune) []string {
+	reader := csv.NewReader(strings.NewReader(line))
+	reader.Comma, reader.LazyQuotes = delimiter, true
+	cells, _ := reader.Read() // fails only for an empty line
+	return cells
+}
+
+func parseHeader(line string, delimiter rune, table *schema.Table) header {
+	h := header{delimiter: delimiter, cells: splitLine(line, delimiter)}
+	paddedCount := 0
 	for position, cell := range h.cells {
 		if h.cells[position] = strings.TrimSpace(cell); h.cells[position] != cell {
 			paddedCount++
 		}
-		if column := matchColumn(table, h.cells[position]); column != nil {
-			matched[column] = true
+		if matchColumn(table, h.cells[position]) != nil {
+			h.matchCount++
 		}
 	}
-	h.matchCount, h.isPadded = len(matched), paddedCount > 0 && paddedCount >= len(h.cells)-1
+	h.isPadded = paddedCount > 0 && paddedCount >= len(h.cells)-1
+	return h
 }
 
 // matchColumn returns the column called name, or else the only one that differs from it just in
@@ -110,30 +121,30 @@ func foldName(name string) string {
 	}, norm.NFC.String(name))
 }
 
-// bindColumns returns the format of each cell. One that is ignored or has no heading has a nil Column.
-func (h *header) bindColumns(table *schema.Table, ignoredNames []string) ([]cellFormat, error) {
-	formats := make([]cellFormat, len(h.cells))
-	isBound := func(column *schema.Column) bool {
-		return slices.ContainsFunc(formats, func(format cellFormat) bool { return format.Column == column })
-	}
+// bindColumns returns the column of each cell, which is nil if the cell is ignored or has no heading.
+func (h *header) bindColumns(source *Source) (columns []*schema.Column, problems []problem) {
+	columns = make([]*schema.Column, len(h.cells))
 	for position, name := range h.cells {
-		switch column := matchColumn(table, name); {
-		case name == "" || slices.ContainsFunc(ignoredNames, func(ignored string) bool { return strings.EqualFold(ignored, name) }):
+		switch column := matchColumn(source.table, name); {
+		case name == "" || source.isIgnored(name):
 		case column == nil:
-			return nil, fmt.Errorf("column %.100q is not a field of table %q, which has %s; rename it, or pass --ignore-column %[1]q",
-				name, table.Name, listFields(table))
-		case isBound(column):
-			return nil, fmt.Errorf("two columns name the field %q", column.Name)
+			problems = append(problems, newProblem(h.lineNumber, "column %.100q is not a field of table %q, which has %s; "+
+				"rename it, or pass --ignore-column %[1]q", name, source.table.Name, strings.Join(listFieldNames(source.table), ", ")))
+		case slices.Contains(columns, column):
+			problems = append(problems, newProblem(h.lineNumber, "two columns name the field %q", column.Name))
 		default:
-			formats[position] = newCellFormat(table, column)
+			columns[position] = column
 		}
 	}
-	for _, column := range listColumns(table) {
-		if !column.IsOptional && column.Name != schema.GeneratedKeyField && !isBound(column) {
-			return nil, fmt.Errorf("the header has no column for the required field %q", column.Name)
-		}
-	}
-	return formats, nil
+	return columns, problems
+}
+
+// isRepeatedBy reports whether cells are the header again, as where two exports were joined. The only
+// heading of a file could as well be a value.
+func (h *header) isRepeatedBy(cells []string) bool {
+	return h.matchCount > 1 && slices.EqualFunc(cells, h.cells, func(cell, heading string) bool {
+		return strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")) == heading
+	})
 }
 
 // listColumns returns the columns in declaration order, as compileTable assigns their ids.
@@ -145,46 +156,9 @@ func listColumns(table *schema.Table) []*schema.Column {
 	return columns
 }
 
-func listFields(table *schema.Table) string {
-	var names []string
+func listFieldNames(table *schema.Table) (names []string) {
 	for _, column := range table.Columns {
 		names = append(names, column.Name)
 	}
-	return cmp.Or(strings.Join(names, ", "), "no fields")
-}
-
-// lineEndReader prepares the line ends of a file for encoding/csv, which does not take a lone CR
-// as one, and drops the CR of a CR LF even inside a quoted cell.
-type lineEndReader struct {
-	input *bufio.Reader
-	// keepsCRLF is set if the file's lines end otherwise, so a CR LF in a cell is part of its text.
-	keepsCRLF bool
-	isQuoted  bool
-	isCRDue   bool
-}
-
-func (r *lineEndReader) Read(buffer []byte) (int, error) {
-	for count := range buffer {
-		if r.isCRDue {
-			buffer[count], r.isCRDue = '\r', false
-			continue
-		}
-		character, err := r.input.ReadByte()
-		if err != nil {
-			return count, err
-		}
-		switch character {
-		case '"':
-			r.isQuoted = !r.isQuoted
-		case '\r':
-			next, _ := r.input.Peek(1) // the next ReadByte repeats an error
-			if isCRLF := string(next) == "\n"; isCRLF {
-				r.isCRDue = r.isQuoted && r.keepsCRLF
-			} else if !r.isQuoted {
-				character = '\n'
-			}
-		}
-		buffer[count] = character
-	}
-	return len(buffer), nil
+	return names
 }

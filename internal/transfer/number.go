@@ -36,7 +36,13 @@ func newNumberFormat(decimal, group string) numberFormat {
 }
 
 func (f numberFormat) parse(text string) (float64, error) {
+	if whole, fraction, _ := strings.Cut(text, f.decimal); len(whole) <= maxExactDigitCount && isDigits(whole) && isDigits(fraction) {
+		return strconv.ParseFloat(whole+"."+fraction, 64) // the usual case needs no pattern
+	}
 	if !f.pattern.MatchString(text) {
+		if isNumber(text) {
+			return 0, fmt.Errorf("the decimal separator of the file is %q, but this number has the other", f.decimal)
+		}
 		return 0, fmt.Errorf("expected a number such as 1234%s5, without a unit or currency", f.decimal)
 	}
 	literal := strings.TrimPrefix(f.replacer.Replace(text), "+")
@@ -46,6 +52,10 @@ func (f numberFormat) parse(text string) (float64, error) {
 	}
 	return number, nil
 }
+
+const maxExactDigitCount = 15
+
+func isDigits(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
 
 func isNumber(text string) bool {
 	return numberFormats["."].pattern.MatchString(text) || numberFormats[","].pattern.MatchString(text)

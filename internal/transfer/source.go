@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
@@ -50,25 +50,32 @@ type Source struct {
 	Content   *io.SectionReader
 	// ModificationTime and Content determine the generated keys, so repeating an import adds no rows.
 	ModificationTime time.Time
-	Format           Format   // if empty, a file that starts with "{" is JSON Lines
-	Encoding         string   // if empty, UTF-8; a byte order mark takes precedence
-	DecimalSeparator string   // if empty, that which the file's numbers show
-	IgnoredColumns   []string // headings of CSV columns to leave out
+	Format           Format      // if empty, a file that starts with "{" is JSON Lines
+	Encoding         string      // if empty, UTF-8; a byte order mark takes precedence
+	DecimalSeparator string      // if empty, that which the file's numbers show
+	IgnoredColumns   []string    // headings of CSV columns, or names of JSON members, to leave out
+	SkippedLineCount int         // of lines above the CSV header that are not checked
+	Accepted         []Ambiguity // records of these kinds are rows
 
 	table *schema.Table
+	mode  bulk.Mode
 }
 
-// rowReader returns rows by column id, and io.EOF after the last.
+// maxLineBytes limits a row in a file, and as JSON. It leaves room for the rest of a request.
+const maxLineBytes = bulk.MaxImportBytes - 2*batchBytes
+
+// row is a record of a file, or only the problems of a part that is none.
+type row struct {
+	lineNumber   int
+	fields       []value.Value // by column id; one that could not be parsed is Absent
+	problems     []problem
+	isIncomplete bool // for a reason that is reported with the header
+}
+
+// rowReader returns io.EOF after the last row. After any other error the file cannot be read on.
 type rowReader interface {
-	readRow() (fields []value.Value, lineNumber int, err error)
+	readRow() (row, error)
 }
-
-type lineError struct {
-	lineNumber int
-	cause      error
-}
-
-func (e *lineError) Error() string { return fmt.Sprintf("line %d: %v", e.lineNumber, e.cause) }
 
 var errNotUTF8 = errors.New("the text is not UTF-8; save the file as UTF-8, or name its encoding, as in --encoding windows-1252")
 
@@ -93,59 +100,66 @@ func (s *Source) openText() (*bufio.Reader, error) {
 	return bufio.NewReaderSize(transform.NewReader(s.openBytes(), unicode.BOMOverride(decoder)), maxHeaderBytes), nil
 }
 
-func (s *Source) openRows() (rowReader, error) {
+// checkOptions returns an error that names the first invalid flag.
+func (s *Source) checkOptions() error {
 	if _, exists := numberFormats[s.DecimalSeparator]; !exists && s.DecimalSeparator != "" {
-		return nil, fmt.Errorf(`--decimal must be "." or ",", got %q`, s.DecimalSeparator)
+		return fmt.Errorf(`--decimal must be "." or ",", got %q`, s.DecimalSeparator)
 	}
+	if s.SkippedLineCount < 0 {
+		return fmt.Errorf("--skip-lines must not be negative, got %d", s.SkippedLineCount)
+	}
+	for _, accepted := range s.Accepted {
+		if !slices.Contains(ambiguities, accepted) {
+			return fmt.Errorf("--accept must be one of %v, got %q", ambiguities, accepted)
+		}
+	}
+	return nil
+}
+
+func (s *Source) openRows() (rowReader, error) {
 	input, err := s.openText()
 	if err != nil {
 		return nil, err
 	}
 	start, _ := input.Peek(1024) // the next read repeats an error
+	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
 	switch start = bytes.TrimSpace(start); {
 	case bytes.HasPrefix(start, []byte("PK\x03\x04")) || bytes.HasPrefix(start, []byte("\x1f\x8b")):
 		return nil, errors.New("the file is a workbook or an archive; save or extract it as CSV or JSON Lines")
+	case bytes.IndexByte(firstLine, 0) >= 0:
+		return nil, errors.New("the first line has NUL bytes; if the file is UTF-16, pass --encoding utf-16le or utf-16be")
 	case s.Format == CSV || s.Format == "" && len(start) > 0 && start[0] != '{':
-		return newCSVReader(s)
+		reader, err := newCSVReader(s)
+		if err != nil {
+			return nil, err
+		}
+		reader.headerProblems = append(reader.headerProblems, reader.checkTitle()...)
+		return reader, nil
 	case bytes.HasPrefix(start, []byte("[")):
 		return nil, errors.New("the file is a JSON array; JSON Lines has one object per line, as `jq -c '.[]'` writes it")
 	}
 	lines := bufio.NewScanner(input)
-	lines.Buffer(nil, bulk.MaxImportBytes)
-	return &jsonReader{lines: lines, table: s.table}, nil
+	lines.Buffer(nil, maxLineBytes)
+	return &jsonReader{source: s, lines: lines}, nil
 }
 
-type jsonReader struct {
-	lines      *bufio.Scanner
-	table      *schema.Table
-	lineNumber int
+func (s *Source) isIgnored(name string) bool {
+	return slices.ContainsFunc(s.IgnoredColumns, func(ignored string) bool { return strings.EqualFold(ignored, name) })
 }
 
-func (r *jsonReader) readRow() (fields []value.Value, lineNumber int, err error) {
-	for r.lines.Scan() {
-		r.lineNumber++
-		line := bytes.TrimSpace(r.lines.Bytes())
-		if len(line) == 0 {
-			continue
-		}
-		if fields, err = r.table.ParseFields(line); !utf8.Valid(line) {
-			err = errNotUTF8
-		}
-		if err != nil {
-			return nil, 0, &lineError{r.lineNumber, err}
-		}
-		for id, field := range fields {
-			if column := &r.table.Columns[id]; field.Kind == value.Null && column.IsOptional && !column.Kinds.Has(value.Null) {
-				fields[id] = value.Value{} // as other databases export a field that is not set
-			}
-		}
-		return fields, r.lineNumber, nil
+// isRequired reports whether each row of the file needs a value for the column. A merge needs only
+// the primary key, but cannot match a row by one that it would generate.
+func (s *Source) isRequired(column *schema.Column) bool {
+	if s.mode == bulk.Merge {
+		return slices.Contains(s.table.Primary.Columns, column)
 	}
-	switch err := r.lines.Err(); {
-	case errors.Is(err, bufio.ErrTooLong):
-		return nil, 0, &lineError{r.lineNumber + 1, fmt.Errorf("the line exceeds the limit of %d bytes", bulk.MaxImportBytes)}
-	case err != nil:
-		return nil, 0, err
+	return !column.IsOptional && column.Name != schema.GeneratedKeyField
+}
+
+// checkField checks a field that a row gives, and lets it leave the key to be generated.
+func (s *Source) checkField(column *schema.Column, field *value.Value) error {
+	if column.Name == schema.GeneratedKeyField && field.Kind == value.Absent && !s.isRequired(column) {
+		return nil
 	}
-	return nil, 0, io.EOF
+	return column.Check(field)
 }

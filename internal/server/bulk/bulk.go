@@ -19,9 +19,10 @@ import (
 const (
 	// SchemaPath answers a GET with the current schema.Definition.
 	SchemaPath = "/admin/schema"
-	// ImportPath takes a POST of one row per line, and answers with an ImportResult. Its parameters
-	// are table, replace and dryRun. A request is one transaction, and is safe to repeat.
-	ImportPath = "/admin/import"
+	// ImportPath takes a POST of an ImportRequest and rows, and answers with an ImportResult. A request
+	// is one transaction, and is safe to repeat. The path has a version, since a client of another
+	// would overlook refusals.
+	ImportPath = "/admin/v2/import"
 	// ExportPath answers a GET with the rows of each table parameter, or of all tables, at one
 	// snapshot. Each line is a row, or an array that holds one ExportEvent.
 	ExportPath = "/admin/export"

@@ -64,7 +64,7 @@ func TestExportIsOneSnapshotOrFails(t *testing.T) {
 	}
 	writeRows := func(rows string) (isWritten bool) {
 		for _, table := range []string{"first", "second"} {
-			body, err := send(t.Context(), http.MethodPost, bulk.ImportPath+"?replace=true&table="+table, strings.NewReader(rows))
+			body, err := send(t.Context(), http.MethodPost, bulk.ImportPath, strings.NewReader(`{"mode":"replace","table":"`+table+"\"}\n"+rows))
 			if err != nil {
 				return false
 			}

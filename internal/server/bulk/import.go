@@ -3,8 +3,13 @@ package bulk
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -17,18 +22,48 @@ import (
 // MaxImportBytes limits one request. It holds a row of table.MaxRowBytes with every byte escaped.
 const MaxImportBytes = 16 << 20
 
-// ImportResult counts the rows of one request. After a Refusal, none was written.
-type ImportResult struct {
-	InsertedCount  int      `json:"insertedCount"`
-	ReplacedCount  int      `json:"replacedCount"`
-	UnchangedCount int      `json:"unchangedCount"`
-	Refusal        *Refusal `json:"refusal,omitempty"`
+// Mode says what happens to a stored row that has the primary key of an imported row.
+type Mode string
+
+// The modes. A row omits a field if it has no such member, and ImportRequest.Columns lacks it.
+const (
+	// Add refuses a row that differs from the stored one.
+	Add Mode = ""
+	// Merge keeps the stored value of each omitted field.
+	Merge Mode = "merge"
+	// Replace overwrites the stored row, unless that has a value in an omitted field.
+	Replace Mode = "replace"
+	// Erase overwrites the stored row.
+	Erase Mode = "erase"
+)
+
+// ImportRequest is the first line of a request. Each other line is a row.
+type ImportRequest struct {
+	Table    string `json:"table"`
+	Mode     Mode   `json:"mode,omitzero"`
+	IsDryRun bool   `json:"isDryRun,omitzero"`
+	// Columns are the fields of a CSV file. A row that lacks one of them clears it.
+	Columns []string `json:"columns,omitempty"`
 }
 
-// Refusal is the first row of a request that cannot be written.
+// ImportResult counts the rows of one request. If it has Refusals, none was written.
+type ImportResult struct {
+	InsertedCount  int       `json:"insertedCount"`
+	UpdatedCount   int       `json:"updatedCount"`
+	UnchangedCount int       `json:"unchangedCount"`
+	Refusals       []Refusal `json:"refusals,omitempty"`
+}
+
+// Refusal is a row that cannot be written.
 type Refusal struct {
 	RowIndex int    `json:"rowIndex"`
 	Message  string `json:"message"`
+}
+
+// IsClearedBy reports whether field is a null that stands for no value, as in the exports of other
+// databases.
+func IsClearedBy(column *schema.Column, field value.Value) bool {
+	return field.Kind == value.Null && column.IsOptional && !column.Kinds.Has(value.Null)
 }
 
 // errNoCommit ends a transaction that is a dry run, was refused or has no writes.
@@ -39,23 +74,27 @@ func (s *Service) serveImport(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	parameters := request.URL.Query()
+	var parameters ImportRequest
+	firstLine, lines, _ := bytes.Cut(body, []byte("\n"))
+	if err := json.Unmarshal(firstLine, &parameters, json.RejectUnknownMembers(true)); err != nil {
+		return function.NewError(function.CodeInvalidRequest, "the first line must be an import request: %v", err)
+	}
+	if !slices.Contains([]Mode{Add, Merge, Replace, Erase}, parameters.Mode) {
+		return function.NewError(function.CodeInvalidRequest, "unknown import mode %.100q", parameters.Mode)
+	}
 	var result ImportResult
 	_, err = s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-		current, err := s.Catalog.GetSchema(at)
+		batch, err := s.openBatch(&parameters, snapshot, at)
 		if err != nil {
 			return nil, err
 		}
-		batch := importBatch{allowsReplace: parameters.Get("replace") == "true"}
-		if batch.table, err = findTable(current, parameters.Get("table")); err != nil {
-			return nil, err
-		}
-		batch.session = table.Open(&function.Call{Snapshot: snapshot, WallClock: time.Now()}, function.Mutation)
-		if rowIndex, err := batch.writeRows(body); err != nil {
-			batch.result = ImportResult{Refusal: &Refusal{RowIndex: rowIndex, Message: function.GetMessage(err)}}
-		}
+		limitErr := batch.writeRows(lines)
 		outcome, err := batch.session.Finish(nil, nil)
-		if result = batch.result; err == nil && (result.Refusal != nil || len(outcome.Writes) == 0 || parameters.Get("dryRun") == "true") {
+		switch result = batch.result; {
+		case err != nil:
+		case limitErr != nil:
+			err = limitErr
+		case len(result.Refusals) > 0 || len(outcome.Writes) == 0 || parameters.IsDryRun:
 			err = errNoCommit
 		}
 		return outcome.Writes, err
@@ -67,53 +106,130 @@ func (s *Service) serveImport(writer http.ResponseWriter, request *http.Request)
 	return nil
 }
 
+// importBatch is one attempt of a request's transaction.
 type importBatch struct {
-	session       *table.Session
-	table         *schema.Table
-	allowsReplace bool
-	result        ImportResult
+	call     function.Call
+	session  *table.Session
+	table    *schema.Table
+	mode     Mode
+	isListed []bool // by column id: ImportRequest.Columns has it
+	result   ImportResult
 }
 
-func (b *importBatch) writeRows(body []byte) (failedIndex int, err error) {
-	var rows [][]value.Value
-	for line := range bytes.Lines(body) {
+func (s *Service) openBatch(parameters *ImportRequest, snapshot function.Snapshot, at kv.Stamp) (*importBatch, error) {
+	current, err := s.Catalog.GetSchema(at)
+	if err != nil {
+		return nil, err
+	}
+	target, err := findTable(current, parameters.Table)
+	if err != nil {
+		return nil, err
+	}
+	if target.LacksGoCode() {
+		return nil, function.NewError(function.CodeInvalidRequest,
+			"only a server with the current Go app can check the rows of table %q; use another server", target.Name)
+	}
+	b := &importBatch{
+		call: function.Call{Snapshot: snapshot, WallClock: time.Now()}, table: target, mode: parameters.Mode,
+		isListed: make([]bool, len(target.Columns)),
+	}
+	for _, name := range parameters.Columns {
+		if column := target.FindColumn(name); column != nil {
+			b.isListed[column.ID] = true
+		}
+	}
+	b.session = table.Open(&b.call, function.Mutation)
+	return b, nil
+}
+
+// writeRows records a Refusal for each row that cannot be written. It returns an error only if the
+// rows together exceed a limit of a transaction, so that the client can split them.
+func (b *importBatch) writeRows(lines []byte) error {
+	var rows [][]value.Value // nil for a refused row
+	for line := range bytes.Lines(lines) {
 		fields, err := b.table.ParseFields(line)
 		if err == nil {
-			err = b.table.CheckFields(fields) // also requires a generated key, which makes a retry safe
-		}
-		if err == nil {
-			err = b.session.AddPrefetch(b.table, b.table.GetPrimaryKey(fields))
+			err = b.queueKey(fields)
 		}
 		if err != nil {
-			return len(rows), err
+			b.refuse(len(rows), err)
+			fields = nil
 		}
 		rows = append(rows, fields)
 	}
-	if err := b.session.Prefetch(); err != nil {
-		return 0, err
-	}
+	_ = b.session.Prefetch() // a failure voids the session
 	for rowIndex, fields := range rows {
-		if err := b.writeRow(fields); err != nil {
-			return rowIndex, err
+		if fields == nil || b.session.Err() != nil {
+			continue
+		}
+		err := b.writeRow(b.session, fields, &b.result)
+		if err != nil && function.ToError(err).Code == function.CodeLimitExceeded {
+			alone := table.Open(&b.call, function.Mutation)
+			aloneErr := b.writeRow(alone, fields, &ImportResult{})
+			if _, voidErr := alone.Finish(nil, nil); voidErr != nil {
+				return voidErr
+			} else if aloneErr == nil || function.ToError(aloneErr).Code != function.CodeLimitExceeded {
+				return err
+			}
+			err = aloneErr
+		}
+		if err != nil {
+			b.refuse(rowIndex, err)
 		}
 	}
-	return 0, nil
+	return nil
 }
 
-func (b *importBatch) writeRow(fields []value.Value) error {
-	existing, err := b.session.Get(b.table, b.table.GetPrimaryKey(fields))
-	switch {
-	case err != nil:
-		return err
-	case existing == nil:
-		b.result.InsertedCount++
-	case bytes.Equal(existing, value.AppendRow(nil, fields)):
-		b.result.UnchangedCount++
-		return nil
-	case b.allowsReplace:
-		b.result.ReplacedCount++
-	default:
-		return errors.New("the table has a different row with this primary key; pass --replace to overwrite such rows")
+func (b *importBatch) refuse(rowIndex int, cause error) {
+	b.result.Refusals = append(b.result.Refusals, Refusal{RowIndex: rowIndex, Message: function.GetMessage(cause)})
+}
+
+// queueKey requires the whole primary key, even a generated one, which makes a retry safe.
+func (b *importBatch) queueKey(fields []value.Value) error {
+	for _, column := range b.table.Primary.Columns {
+		if err := column.Check(&fields[column.ID]); err != nil {
+			return err
+		}
 	}
-	return b.session.Put(b.table, fields)
+	return b.session.AddPrefetch(b.table, b.table.GetPrimaryKey(fields))
+}
+
+func (b *importBatch) writeRow(session *table.Session, given []value.Value, counts *ImportResult) error {
+	existing, err := session.Get(b.table, b.table.GetPrimaryKey(given))
+	if err != nil {
+		return err
+	}
+	fields := make([]value.Value, len(given))
+	if existing != nil {
+		if err := existing.Decode(fields); err != nil {
+			return session.AbortCorrupt(err)
+		}
+	}
+	var erasedNames []string
+	for id, field := range given {
+		column := &b.table.Columns[id]
+		if isOmitted := field.Kind == value.Absent && !b.isListed[id]; isOmitted && b.mode == Merge {
+			continue
+		} else if isOmitted && b.mode == Replace && fields[id].Kind != value.Absent {
+			erasedNames = append(erasedNames, column.Name)
+		}
+		if fields[id] = field; IsClearedBy(column, field) {
+			fields[id] = value.Value{}
+		}
+	}
+	switch {
+	case existing == nil:
+		counts.InsertedCount++
+	case bytes.Equal(existing, value.AppendRow(nil, fields)):
+		counts.UnchangedCount++
+		return nil
+	case b.mode == Add:
+		return errors.New("the table has a different row with this primary key; pass --merge or --replace to change such rows")
+	case erasedNames != nil:
+		return fmt.Errorf("the stored row has values that this row omits (%s); pass --merge to keep them, or add --erase-omitted",
+			strings.Join(erasedNames, ", "))
+	default:
+		counts.UpdatedCount++
+	}
+	return session.Put(b.table, fields)
 }

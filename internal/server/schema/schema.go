@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -202,18 +203,27 @@ func (t *Table) AppendRowJSON(dst []byte, row value.Row) ([]byte, error) {
 // ParseFields converts a JSON object to fields by column id. It refuses undeclared names, and
 // leaves the other checks to CheckFields.
 func (t *Table) ParseFields(text []byte) ([]value.Value, error) {
-	object, err := parseObject(text)
+	members, err := value.ParseRowObject(bytes.TrimSuffix(text, []byte("\n")), len(t.Columns))
 	if err != nil {
 		return nil, err
 	}
-	if name, exists := findUndeclared(object, func(name string) bool { return t.FindColumn(name) != nil }); exists {
-		return nil, newUndeclaredViolation(name)
-	}
 	fields := make([]value.Value, len(t.Columns))
-	for name, member := range object {
-		fields[t.FindColumn(name).ID] = value.ConvertTree(member)
+	for _, member := range members {
+		column := t.FindColumn(member.Name)
+		if column == nil {
+			return nil, newUndeclaredViolation(member.Name)
+		}
+		fields[column.ID] = member.Value
 	}
 	return fields, nil
+}
+
+// Check checks one field as CheckFields does, but for Field.CheckGoValue.
+func (c *Column) Check(field *value.Value) error {
+	if violation := c.check(field); violation != nil {
+		return violation.prependPath(c.Name)
+	}
+	return nil
 }
 
 // CheckFields checks fields, which are indexed by column id, and makes the text of each Composite

@@ -26,12 +26,40 @@ type Tree = any
 
 // ParseTree parses JSON. It refuses duplicate names, invalid Unicode, nesting beyond MaxDepth, and
 // integers that a float64 would round.
-func ParseTree(text []byte) (Tree, error) {
+func ParseTree(text []byte) (Tree, error) { return parseTree(text, MaxDepth) }
+
+// ParseRowObject parses a row as ParseTree does, except that MaxDepth applies to each field, as it
+// does when a function writes one. It returns the members sorted by name, and expects up to columnCount.
+func ParseRowObject(text []byte, columnCount int) ([]Member, error) {
+	compareNames := func(a, b Member) int { return strings.Compare(a.Name, b.Name) }
+	if members, isFlat := ParseFlatObject(make([]Member, 0, columnCount), string(text)); isFlat {
+		slices.SortFunc(members, compareNames)
+		if len(slices.CompactFunc(members, func(a, b Member) bool { return a.Name == b.Name })) == len(members) {
+			return members, nil
+		}
+	}
+	tree, err := parseTree(text, MaxDepth+1)
+	if err != nil {
+		return nil, err
+	}
+	object, isObject := tree.(map[string]Tree)
+	if !isObject {
+		return nil, errors.New("expected an object")
+	}
+	members := make([]Member, 0, columnCount)
+	for name, member := range object {
+		members = append(members, Member{name, ConvertTree(member)})
+	}
+	slices.SortFunc(members, compareNames)
+	return members, nil
+}
+
+func parseTree(text []byte, maxDepth int) (Tree, error) {
 	var tree Tree
 	if err := json.Unmarshal(text, &tree); err != nil {
 		return nil, describeParseError(err)
 	}
-	if exceedsDepth(tree, MaxDepth) {
+	if exceedsDepth(tree, maxDepth) {
 		return nil, fmt.Errorf("arrays and objects are nested deeper than the limit of %d levels", MaxDepth)
 	}
 	return tree, checkIntegers(text)

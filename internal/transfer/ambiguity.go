@@ -1,0 +1,112 @@
+package transfer
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// Ambiguity is a kind of CSV record that is well formed, but more likely a mistake than a row. Such a
+// record is refused, never skipped or repaired.
+type Ambiguity string
+
+// The ambiguities, as the flag --accept names them.
+const (
+	Headers   Ambiguity = "headers"   // the header of another file that was appended
+	Totals    Ambiguity = "totals"    // the sums of a report
+	Multiline Ambiguity = "multiline" // rows between two stray quotes
+)
+
+var ambiguities = []Ambiguity{Headers, Totals, Multiline}
+
+// totalPattern captures the text after the label of a total, unless that is only a count.
+var totalPattern = regexp.MustCompile(`(?is)^\s*(?:grand |sub[- ]?)?(?:totals?|totale|totaal|sum|summe|gesamt\pL*|somme|suma)(?:\s*$|\s*[:(]|\s+\d|\s+(.))`)
+
+// recordShape is what the header of a file says of its records. A cell that starts with textMarker
+// is never ambiguous, so an export can write any row.
+type recordShape struct {
+	delimiter rune
+	cellCount int
+	headings  map[string]bool // the folded names of the table's fields and of the file's columns
+}
+
+func newRecordShape(delimiter rune, headerCells, fieldNames []string) *recordShape {
+	shape := &recordShape{delimiter: delimiter, cellCount: len(headerCells), headings: map[string]bool{}}
+	for _, name := range slices.Concat(headerCells, fieldNames) {
+		shape.headings[foldName(name)] = true
+	}
+	delete(shape.headings, "")
+	return shape
+}
+
+// findAmbiguity returns the first ambiguity of a record that is not in accepted, or "".
+func (s *recordShape) findAmbiguity(cells []string, accepted []Ambiguity) Ambiguity {
+	switch {
+	case !slices.Contains(accepted, Headers) && s.isHeader(cells):
+		return Headers
+	case !slices.Contains(accepted, Totals) && isTotal(cells):
+		return Totals
+	case !slices.Contains(accepted, Multiline):
+		for position, cell := range cells {
+			if s.holdsRows(cell, position) {
+				return Multiline
+			}
+		}
+	}
+	return ""
+}
+
+// isSuspect reports whether a cell can make its record ambiguous.
+func (s *recordShape) isSuspect(cell string, position int) bool {
+	return s.isHeading(cell) || totalPattern.MatchString(cell) || s.holdsRows(cell, position)
+}
+
+// isHeader reports whether all filled cells are headings, or two or more that are at least half.
+func (s *recordShape) isHeader(cells []string) bool {
+	headingCount, otherCount := 0, 0
+	for position, cell := range cells {
+		if s.isHeading(cell) {
+			headingCount++
+		} else if hasContent(cell) {
+			otherCount++
+		}
+		if otherCount > headingCount+len(cells)-1-position {
+			return false
+		}
+	}
+	return headingCount >= 2 || headingCount == 1 && otherCount == 0
+}
+
+// isHeading excludes JSON such as ["id"] or true, which can have no marker.
+func (s *recordShape) isHeading(cell string) bool {
+	const maxHeadingBytes = 512
+	return len(cell) <= maxHeadingBytes && !strings.HasPrefix(cell, textMarker) && s.headings[foldName(cell)] && !jsontext.Value(cell).IsValid()
+}
+
+// isTotal reports whether the first filled cell is the label of a total. If other words follow it, as
+// in the name of a company, the remaining cells must have no text.
+func isTotal(cells []string) bool {
+	position := slices.IndexFunc(cells, hasContent)
+	if position < 0 {
+		return false
+	}
+	match := totalPattern.FindStringSubmatch(cells[position])
+	return match != nil && (match[1] == "" ||
+		!slices.ContainsFunc(cells[position+1:], func(cell string) bool { return strings.ContainsFunc(cell, unicode.IsLetter) }))
+}
+
+// holdsRows reports whether a record would be several complete rows without the quotes of this cell.
+func (s *recordShape) holdsRows(cell string, position int) bool {
+	if !strings.ContainsAny(cell, "\r\n") || strings.HasPrefix(cell, textMarker) {
+		return false
+	}
+	var counts []int // of delimiters, by line
+	for line := range strings.SplitSeq(strings.ReplaceAll(cell, "\r", "\n"), "\n") {
+		counts = append(counts, strings.Count(line, string(s.delimiter)))
+	}
+	last := len(counts) - 1
+	return counts[0] >= s.cellCount-1-position && (counts[last] == position || slices.Contains(counts[1:last], s.cellCount-1))
+}

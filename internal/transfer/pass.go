@@ -1,0 +1,202 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/bulk"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/table"
+	"github.com/readset/readset/internal/server/value"
+)
+
+// position is where a primary key first appeared.
+type position struct {
+	source     *Source
+	lineNumber int
+}
+
+// importPass reads a source once, and sends its rows. The check goes on after a problem; the pass
+// that writes ends at the first.
+type importPass struct {
+	*Importer
+	source *Source
+	// firstLines is keyed by a hash of the table and the primary key. It is set for the check, which
+	// writes nothing.
+	firstLines map[xxh3.Uint128]position
+
+	requestLine    []byte
+	ids            table.IDSequence
+	lastLineNumber int
+	problems       problemLog
+
+	mutex   sync.Mutex
+	summary ImportSummary
+}
+
+// batch is the rows of one request.
+type batch struct {
+	lines       []byte
+	lineNumbers []int // in the file
+}
+
+// errProblem ends the pass that writes.
+var errProblem = errors.New("a row has a problem")
+
+func (p *importPass) isCheck() bool { return p.firstLines != nil }
+
+func (p *importPass) addProblems(problems ...problem) error {
+	if p.problems.add(problems...); !p.isCheck() {
+		return errProblem
+	}
+	return nil
+}
+
+func (p *importPass) listProblems() []string {
+	lines := p.problems.listLines()
+	for index, line := range lines {
+		lines[index] = p.source.Name + ": " + line
+	}
+	return lines
+}
+
+// run returns errProblem or a failure of the server. What is wrong with the file goes to p.problems.
+func (p *importPass) run(ctx context.Context) error {
+	rows, err := p.source.openRows()
+	if err != nil {
+		return p.addProblems(newProblem(0, "%v", err))
+	}
+	request := bulk.ImportRequest{Table: p.source.TableName, Mode: p.Mode, IsDryRun: p.isCheck()}
+	if reader, isCSV := rows.(*csvReader); isCSV {
+		p.summary.TitleLineCount, p.lastLineNumber, request.Columns = reader.header.lineNumber-1, reader.header.lineNumber, reader.listColumnNames()
+	}
+	if p.requestLine, err = json.Marshal(request); err != nil {
+		return err
+	}
+	if p.source.table.HasGeneratedKey {
+		digest := sha256.New()
+		if _, err := io.Copy(digest, p.source.openBytes()); err != nil {
+			return err
+		}
+		p.ids = table.NewIDSequence(p.source.ModificationTime, digest.Sum(nil))
+	}
+	requests, requestContext := errgroup.WithContext(ctx)
+	requests.SetLimit(maxRequestCount)
+	for err == nil && requestContext.Err() == nil {
+		var next batch
+		if next, err = p.readBatch(requestContext, rows); len(next.lineNumbers) > 0 {
+			requests.Go(func() error { return p.sendBatch(requestContext, next) })
+		}
+	}
+	if requestErr := requests.Wait(); requestErr != nil {
+		return requestErr
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+// readBatch returns the next rows that have no problem, and io.EOF with the last of them.
+func (p *importPass) readBatch(ctx context.Context, rows rowReader) (next batch, err error) {
+	target := p.source.table
+	var encoded value.Row
+	for len(next.lineNumbers) < batchRowCount && len(next.lines) < batchBytes && ctx.Err() == nil {
+		current, err := rows.readRow()
+		if err != nil && !errors.Is(err, io.EOF) {
+			p.problems.add(newProblem(0, "after line %d: %v", p.lastLineNumber, err))
+			err = io.EOF
+		}
+		if err != nil {
+			return next, err
+		}
+		if current.fields != nil {
+			p.lastLineNumber = current.lineNumber
+			p.checkKey(&current)
+		}
+		start := len(next.lines)
+		if current.problems == nil && !current.isIncomplete {
+			encoded = value.AppendRow(encoded[:0], current.fields)
+			if next.lines, err = target.AppendRowJSON(next.lines, encoded); err != nil {
+				return batch{}, err
+			}
+			if len(next.lines)-start <= maxLineBytes {
+				next.lines, next.lineNumbers = append(next.lines, '\n'), append(next.lineNumbers, current.lineNumber)
+				continue
+			}
+			next.lines = next.lines[:start]
+			current.problems = []problem{newProblem(current.lineNumber, "the row exceeds the limit of %d bytes", table.MaxRowBytes)}
+		}
+		if err := p.addProblems(current.problems...); err != nil {
+			return batch{}, err
+		}
+	}
+	return next, nil
+}
+
+// checkKey generates the primary key of a row if it may, and refuses one that an earlier row has.
+func (p *importPass) checkKey(current *row) {
+	target := p.source.table
+	if key := &current.fields[target.Primary.Columns[0].ID]; target.HasGeneratedKey && key.Kind == value.Absent {
+		*key = p.ids.GenerateKey()
+	}
+	isAbsent := func(column *schema.Column) bool { return current.fields[column.ID].Kind == value.Absent }
+	if !p.isCheck() || slices.ContainsFunc(target.Primary.Columns, isAbsent) {
+		return
+	}
+	hash := xxh3.Hash128(target.Primary.AppendKey([]byte(p.source.TableName), current.fields))
+	if first, exists := p.firstLines[hash]; exists {
+		current.problems = append(current.problems, newProblem(current.lineNumber, "line %d of %s has the same primary key", first.lineNumber, first.source.Name))
+	} else {
+		p.firstLines[hash] = position{p.source, current.lineNumber}
+	}
+}
+
+// sendBatch splits rows that are too much for one transaction. Their size does not tell, since the
+// index entries and the stored rows count too.
+func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
+	var result bulk.ImportResult
+	err := p.call(ctx, http.MethodPost, bulk.ImportPath, slices.Concat(p.requestLine, []byte("\n"), rows.lines), &result)
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == function.CodeLimitExceeded && len(rows.lineNumbers) > 1 {
+		first, second := rows.split()
+		if err := p.sendBatch(ctx, first); err != nil {
+			return err
+		}
+		return p.sendBatch(ctx, second)
+	} else if err != nil {
+		return err
+	}
+	for _, refusal := range result.Refusals {
+		err = p.addProblems(newProblem(rows.lineNumbers[refusal.RowIndex], "%s", refusal.Message))
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	total := &p.summary
+	total.InsertedCount += result.InsertedCount
+	total.UpdatedCount += result.UpdatedCount
+	total.UnchangedCount += result.UnchangedCount
+	progress := Progress{Phase: "Writing", Name: p.source.Name, RowCount: total.CountRows()}
+	if p.isCheck() {
+		progress.Phase = "Checking"
+	}
+	p.Report(progress)
+	return err
+}
+
+func (b batch) split() (first, second batch) {
+	rowCount := len(b.lineNumbers) / 2
+	rest := bytes.SplitN(b.lines, []byte("\n"), rowCount+1)[rowCount]
+	return batch{b.lines[:len(b.lines)-len(rest)], b.lineNumbers[:rowCount]}, batch{rest, b.lineNumbers[rowCount:]}
+}
