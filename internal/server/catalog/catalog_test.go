@@ -82,6 +82,7 @@ var bundles = map[string]*readset.App{
 	"withoutNote": newItemApp[itemWithoutNote]("withoutNote", "id"),
 	"rekeyed":     newItemApp[item]("rekeyed", "rate"),
 	"empty":       {Version: "empty"},
+	"text":        newItemApp[typedItem[string]]("text", "id"),
 }
 
 func loadBundle(bundle []byte) (catalog.Code, error) {

@@ -91,3 +91,19 @@ func TestServerWithoutTheGoCodeRunsNoTypeScriptWriter(t *testing.T) {
 	_, err := c.startNode().Call("items:put", `{"Rows":[]}`)
 	require.True(t, strings.HasPrefix(fmt.Sprint(err), "unavailable: "), err)
 }
+
+func TestBundleThatSharesAGoTableIsBoundByItsTypes(t *testing.T) {
+	c := newCluster(t)
+	app := &readset.App{Version: "1"}
+	readset.NewTable[typedItem[time.Time]](app, "items", "id")
+	node := c.startGoNode(app)
+	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	require.NoError(t, c.deploy(node, "text"))
+	const rows = `{"Rows":[{"id":1,"value":"soon"}]}`
+	_, err := node.Call("items:put", rows)
+	require.ErrorContains(t, err, "expected an RFC 3339 time")
+
+	withoutTable := c.startGoNode(&readset.App{Version: "2"})
+	require.NoError(t, withoutTable.RegisterGoApp(t.Context(), false))
+	withoutTable.MustCall(t, "items:put", rows)
+}
