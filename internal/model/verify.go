@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-var isLarge = flag.Bool("large", false, "also check the large bounds, which take minutes and several GiB")
+var isLarge = flag.Bool("large", false, "also check the large bounds, which take minutes and up to 19 GiB per package")
 
 // SkipUnlessLarge skips the test without the -large flag.
 func SkipUnlessLarge(t *testing.T) {
