@@ -74,10 +74,16 @@ func (db *database) pruneCheckpoints(ctx *readset.MutationContext, args pruneArg
 	return len(expired), nil
 }
 
+type stopArguments struct {
+	Truck string  `json:"truck"`
+	Stop  *string `json:"stop,omitempty"`
+}
+
 // completeStop completes a truck's next stop and returns its id. Routes repeat weekly, so the stop moves to the end.
-func (db *database) completeStop(ctx *readset.MutationContext, args truckArguments) (*string, error) {
+// If args.Stop is given and another is next, it changes nothing and returns nil.
+func (db *database) completeStop(ctx *readset.MutationContext, args stopArguments) (*string, error) {
 	next, err := db.stopsByTruck.Query(ctx).Eq(args.Truck).First()
-	if err != nil || next == nil {
+	if err != nil || next == nil || (args.Stop != nil && *args.Stop != next.ID) {
 		return nil, err
 	}
 	return &next.ID, db.stops.Patch(ctx, readset.Fields{"arriveBy": next.ArriveBy + routePeriodSeconds}, next.ID)

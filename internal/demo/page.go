@@ -14,7 +14,7 @@ import (
 	"github.com/readset/readset/internal/bench/workload"
 )
 
-// static is examples/dispatch/web, bundled by `npm run build:demo`, so that the demo needs only Go.
+// static is examples/dispatch/web, bundled by `npm run build:embedded`, so that the demo needs only Go.
 //
 //go:embed static
 var static embed.FS

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,11 @@ const (
 	activeTruckCount = 100
 	seedConcurrency  = 4
 	mutationTimeout  = 10 * time.Second
+	// firstPostingNumber is above the numbers of the initial loads.
+	firstPostingNumber = workload.LoadsPerDepot
+	// postingsPerWeek moves the loads' schedules forward, since bookings stay and would fill a fixed week.
+	postingsPerWeek = 1000
+	weekSeconds     = 7 * 24 * 60 * 60
 )
 
 var (
@@ -58,28 +64,68 @@ func seedData(ctx context.Context, admin *client.Client) error {
 // simulateTraffic sends the workload's mutations until ctx ends. Each arrival waits for the one
 // before, so a slow or unavailable cluster slows the traffic down and no backlog builds up.
 func simulateTraffic(ctx context.Context, admin *client.Client, logger *slog.Logger) {
+	for call := range generateCalls {
+		time.Sleep(call.delay)
+		callContext, cancel := context.WithTimeout(ctx, mutationTimeout)
+		_, err := admin.Mutate(callContext, call.function, call.arguments)
+		cancel()
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			logger.Warn("a simulated mutation failed", "function", call.function, "error", err)
+		}
+	}
+}
+
+type simulatedCall struct {
+	delay     time.Duration // after the previous call
+	function  string
+	arguments any
+}
+
+// generateCalls yields the workload's traffic, changed so that it never undoes a visitor's action or
+// takes one for them. The active trucks are the visitors': they claim no loads and complete no stops.
+// The workload also posts each claimed load again under its id, which would release the booking and
+// turn a queued claim into one for another load. Here every posting has a new id.
+func generateCalls(yield func(simulatedCall) bool) {
 	traffic := workload.NewTraffic(district, workload.TrafficOptions{HasPruning: true})
+	postedIDs := map[string]string{} // by the workload's id
+	var postingCount int64
 	var delay time.Duration
-	for ctx.Err() == nil {
+	for {
 		gap, calls := traffic.GenerateArrival()
 		delay += gap
 		for _, call := range calls {
-			switch call.Mutation.Kind {
-			case workload.RecordCheckpoint, workload.PruneCheckpoints, workload.SetStatus, workload.CompleteStop:
-				if call.Mutation.Subject >= activeTruckCount {
+			mutation := call.Mutation
+			switch mutation.Kind {
+			case workload.CompleteStop:
+				continue
+			case workload.RecordCheckpoint, workload.PruneCheckpoints, workload.SetStatus:
+				if mutation.Subject >= activeTruckCount {
 					continue
 				}
+			case workload.ClaimLoad:
+				mutation.Subject = activeTruckCount + mutation.Subject%(workload.TruckCount-activeTruckCount)
 			default:
 			}
-			time.Sleep(delay)
-			delay = 0
-			function := call.Mutation.Kind.GetFunction()
-			callContext, cancel := context.WithTimeout(ctx, mutationTimeout)
-			_, err := admin.Mutate(callContext, function, fleet.GetMutationArguments(call.Mutation))
-			cancel()
-			if err != nil && ctx.Err() == nil {
-				logger.Warn("a simulated mutation failed", "function", function, "error", err)
+			arguments := fleet.GetMutationArguments(mutation)
+			switch typed := arguments.(type) {
+			case workload.ClaimArguments:
+				typed.Load = cmp.Or(postedIDs[typed.Load], typed.Load)
+				arguments = typed
+			case workload.Posting:
+				id := fmt.Sprintf("%s-L%d", typed.Depot, firstPostingNumber+postingCount)
+				postedIDs[typed.ID], typed.ID = id, id
+				offset := postingCount / postingsPerWeek * weekSeconds
+				typed.PickupAt, typed.DeliverBy = typed.PickupAt+offset, typed.DeliverBy+offset
+				arguments = typed
+				postingCount++
 			}
+			if !yield(simulatedCall{delay, mutation.Kind.GetFunction(), arguments}) {
+				return
+			}
+			delay = 0
 		}
 	}
 }

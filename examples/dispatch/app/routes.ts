@@ -58,15 +58,18 @@ export const pruneCheckpoints = mutation({
   },
 });
 
-/** Completes a truck's next stop and returns its id. Routes repeat weekly, so the stop moves to the end. */
+/**
+ * Completes a truck's next stop and returns its id. Routes repeat weekly, so the stop moves to the end. If `stop` is
+ * given and another is next, it changes nothing and returns null.
+ */
 export const completeStop = mutation({
-  args: { truck: v.string() },
-  handler: async (ctx, { truck }) => {
+  args: { truck: v.string(), stop: v.optional(v.string()) },
+  handler: async (ctx, { truck, stop: expectedId }) => {
     const stop = await ctx.db
       .query("stops")
       .withIndex("by_truck", (q) => q.eq("truck", truck))
       .first();
-    if (stop === null) return null;
+    if (stop === null || (expectedId ?? stop.id) !== stop.id) return null;
     await ctx.db.patch("stops", stop.id, { arriveBy: stop.arriveBy + ROUTE_PERIOD_SECONDS });
     return stop.id;
   },

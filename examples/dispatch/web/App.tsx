@@ -4,13 +4,12 @@ import { api, type Choice, type Config } from "./api";
 import { ConnectionStatus } from "./ConnectionStatus";
 import { DepotQueue } from "./DepotQueue";
 import { LoadBoard } from "./LoadBoard";
+import { Notices } from "./Notices";
 import { RouteView } from "./RouteView";
-import { useToast } from "./Toast";
 
 export function App({ config }: { config: Config }) {
   const [depot, setDepot] = useChoice("depot", config.depots);
   const [truck, setTruck] = useChoice("truck", config.trucks);
-  const [toast, showToast] = useToast();
 
   // A group moves to one timestamp as a whole, so a load is never both on the board and among the bookings.
   const group = useQueryGroup({
@@ -30,11 +29,11 @@ export function App({ config }: { config: Config }) {
         <ConnectionStatus serverUrls={config.serverUrls} otherTabParameters={{ depot, truck: otherTruck }} />
       </header>
       <main>
-        <LoadBoard key={depot} board={group.value?.board} state={group} truck={truck} showToast={showToast} />
-        <RouteView key={truck} truck={truck} bookedLoads={group.value?.history.bookedLoads} showToast={showToast} />
+        <LoadBoard key={depot} board={group.value?.board} state={group} truck={truck} />
+        <RouteView key={truck} truck={truck} bookedLoads={group.value?.history.bookedLoads} />
         <DepotQueue key={`queue ${depot}`} depot={depot} />
       </main>
-      {toast}
+      <Notices />
     </>
   );
 }

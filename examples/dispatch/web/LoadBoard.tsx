@@ -1,40 +1,25 @@
 import type { QueryState, ResultOf } from "readset/client";
-import { useMutation } from "readset/react";
+import { useMutation, usePendingMutations } from "readset/react";
+import { ActionButton } from "./ActionButton";
 import { api } from "./api";
 import { Card } from "./Card";
 import { formatId, formatRate, formatTime } from "./format";
-import type { ShowToast } from "./Toast";
+import { showOutcomeWhenSettled } from "./outcomes";
 
 interface LoadBoardProps {
   board: ResultOf<typeof api.loads.loadBoard> | undefined;
   state: QueryState<unknown>;
   truck: string;
-  showToast: ShowToast;
 }
 
-export function LoadBoard({ board, state, truck, showToast }: LoadBoardProps) {
-  const claimLoad = useMutation(api.loads.claimLoad, {
-    optimisticUpdate: (store, claim) => {
-      store.updateQuery(api.loads.loadBoard, (value) => ({
-        ...value,
-        loads: value.loads.filter(({ id }) => id !== claim.load),
-      }));
-      store.updateQuery(api.fleet.truckHistory, (value, args) =>
-        args.truck === claim.truck ? { ...value, bookedLoads: [...value.bookedLoads, claim.load].sort() } : value,
-      );
-    },
-  });
+export function LoadBoard({ board, state, truck }: LoadBoardProps) {
+  // A claim can be lost, so it has no optimistic update: only the server's answer makes it a booking.
+  const claimLoad = useMutation(api.loads.claimLoad);
+  const pendingClaims = usePendingMutations(api.loads.claimLoad);
 
-  async function claim(load: string) {
-    const name = formatId(load);
-    try {
-      const { value } = await claimLoad({ load, truck });
-      if (value === "claimed") showToast("success", `You claimed ${name}.`);
-      else if (value === "unavailable") showToast("failure", `Another truck claimed ${name} first.`);
-      else showToast("failure", `${name} overlaps a load that this truck has booked.`);
-    } catch (error) {
-      showToast("failure", `The claim of ${name} failed: ${String(error)}`);
-    }
+  function claim(load: string) {
+    const args = { load, truck };
+    showOutcomeWhenSettled({ functionName: api.loads.claimLoad.functionName, args }, claimLoad(args));
   }
 
   return (
@@ -44,7 +29,7 @@ export function LoadBoard({ board, state, truck, showToast }: LoadBoardProps) {
         <thead>
           <tr>
             <th>Load</th>
-            <th>Destination</th>
+            <th>To</th>
             <th className="optional">Shipper</th>
             <th className="optional">Pickup</th>
             <th className="optional numeric">Transit</th>
@@ -56,7 +41,7 @@ export function LoadBoard({ board, state, truck, showToast }: LoadBoardProps) {
           {board?.loads.map((load) => (
             <tr key={load.id} className="entering" data-load={load.id}>
               <td className="id">{formatId(load.id)}</td>
-              <td>{load.destination}</td>
+              <td className="destination">{load.destination}</td>
               <td className="optional">
                 {load.shipper} <span className="muted">★ {load.shipperRating.toFixed(1)}</span>
               </td>
@@ -64,9 +49,12 @@ export function LoadBoard({ board, state, truck, showToast }: LoadBoardProps) {
               <td className="optional numeric">{Math.round((load.deliverBy - load.pickupAt) / 3600)} h</td>
               <td className="numeric rate">{formatRate(load.rate)}</td>
               <td className="numeric">
-                <button aria-label={`Claim ${formatId(load.id)}`} onClick={() => void claim(load.id)}>
-                  Claim
-                </button>
+                <ActionButton
+                  label="Claim"
+                  subject={formatId(load.id)}
+                  pending={pendingClaims.find(({ args }) => args.load === load.id)}
+                  onAction={() => claim(load.id)}
+                />
               </td>
             </tr>
           ))}

@@ -1,30 +1,27 @@
-import { useMutation, useQueryState } from "readset/react";
+import { useMutation, usePendingMutations, useQueryState } from "readset/react";
+import { ActionButton } from "./ActionButton";
 import { api } from "./api";
 import { Card } from "./Card";
 import { formatId, formatTime } from "./format";
-import type { ShowToast } from "./Toast";
+import { showOutcomeWhenSettled } from "./outcomes";
 
 const SHOWN_STOP_COUNT = 5;
 
 interface RouteViewProps {
   truck: string;
   bookedLoads: string[] | undefined;
-  showToast: ShowToast;
 }
 
-export function RouteView({ truck, bookedLoads, showToast }: RouteViewProps) {
+export function RouteView({ truck, bookedLoads }: RouteViewProps) {
   const state = useQueryState(api.routes.routeView, { truck });
-  const completeStop = useMutation(api.routes.completeStop, {
-    optimisticUpdate: (store) =>
-      store.updateQuery(api.routes.routeView, (route, args) =>
-        args.truck === truck ? { ...route, stops: route.stops.slice(1) } : route,
-      ),
-  });
+  const completeStop = useMutation(api.routes.completeStop);
+  const pendingStops = usePendingMutations(api.routes.completeStop);
   const route = state.value;
   const position = route?.position;
 
-  function completeNextStop() {
-    completeStop({ truck }).catch((error: unknown) => showToast("failure", `The stop is still open: ${String(error)}`));
+  function complete(stop: string) {
+    const args = { truck, stop };
+    showOutcomeWhenSettled({ functionName: api.routes.completeStop.functionName, args }, completeStop(args));
   }
 
   return (
@@ -56,14 +53,21 @@ export function RouteView({ truck, bookedLoads, showToast }: RouteViewProps) {
       <h3>Next stops</h3>
       <ol className="rows stops">
         {route?.stops.slice(0, SHOWN_STOP_COUNT).map((stop, index) => (
-          <li key={stop.id}>
+          <li key={stop.id} data-stop={stop.id}>
             <span>
               {stop.facility}
               <small className="muted">
                 {stop.city}, by {formatTime(stop.arriveBy)}
               </small>
             </span>
-            {index === 0 && <button onClick={completeNextStop}>Complete</button>}
+            {index === 0 && (
+              <ActionButton
+                label="Complete"
+                subject={stop.facility}
+                pending={pendingStops.find(({ args }) => args.stop === stop.id)}
+                onAction={() => complete(stop.id)}
+              />
+            )}
           </li>
         ))}
       </ol>

@@ -1,15 +1,15 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import type { Browser, Page } from "playwright-core";
-import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
+import type { Browser, Page, WebSocketRoute } from "playwright-core";
+import { doubleClickSlowly, launchBrowser, NEEDS_BROWSER, waitForDoubleClickInterval } from "./support/browser";
 import { REPOSITORY, runCommand, startCluster, type Cluster } from "./support/cluster";
 import { waitUntil } from "./support/wait";
 
 let cluster: Cluster, browser: Browser, pageUrl: string;
 const pageErrors: Error[] = [];
 
-async function openTab(server: number, truck: number): Promise<Page> {
-  const tab = await browser.newPage();
+async function openTab(server: number, truck: number, width = 1280): Promise<Page> {
+  const tab = await browser.newPage({ viewport: { width, height: 720 } });
   tab.on("pageerror", (error) => pageErrors.push(error));
   await tab.goto(`${pageUrl}/?server=${server}&truck=000-T000${truck}`);
   await tab.getByText(`Live on server ${server}`).waitFor();
@@ -21,11 +21,43 @@ function readBoard(tab: Page): Promise<string[]> {
   return tab.locator("[data-load]").evaluateAll((rows) => rows.map((row) => row.getAttribute("data-load")!));
 }
 
+async function callFunction<Value>(kind: string, name: string, args: object, url = cluster.urls[1]): Promise<Value> {
+  const [body, headers] = [JSON.stringify({ function: name, args }), { "Content-Type": "application/json" }];
+  const response = await fetch(`${url}/v1/${kind}`, { method: "POST", headers, body });
+  assert.equal(response.status, 200);
+  return ((await response.json()) as { value: Value }).value;
+}
+
 async function queryBoard(): Promise<string[]> {
-  const body = JSON.stringify({ function: "loads:loadBoard", args: { depot: "000-D00" } });
-  const headers = { "Content-Type": "application/json" };
-  const response = await fetch(`${cluster.urls[1]}/v1/query`, { method: "POST", headers, body });
-  return ((await response.json()) as { value: { loads: { id: string }[] } }).value.loads.map(({ id }) => id);
+  const board = await callFunction<{ loads: { id: string }[] }>("query", "loads:loadBoard", { depot: "000-D00" });
+  return board.loads.map(({ id }) => id);
+}
+
+async function queryStops(truck: string): Promise<string[]> {
+  const route = await callFunction<{ stops: { id: string }[] }>("query", "routes:routeView", { truck });
+  return route.stops.map(({ id }) => id);
+}
+
+function readBookings(tab: Page): Promise<string[]> {
+  return tab.getByRole("list", { name: "Booked loads" }).locator(".badge").allInnerTexts();
+}
+
+/** Takes a tab offline, until the returned function is called. */
+async function disconnectTab(tab: Page): Promise<() => void> {
+  let isOffline = false;
+  const sockets: WebSocketRoute[] = [];
+  await tab.routeWebSocket(/\/v1\/sync/, (socket) => {
+    if (isOffline) return socket.close();
+    sockets.push(socket);
+    socket.connectToServer();
+  });
+  await tab.reload();
+  await tab.locator("[data-stop]").first().waitFor();
+  await tab.locator("[data-load]").first().waitFor();
+  isOffline = true;
+  await Promise.all(sockets.map((socket) => socket.close()));
+  await tab.getByText("Reconnecting").waitFor();
+  return () => (isOffline = false);
 }
 
 async function waitForBoard(tab: Page, expected: string[]): Promise<void> {
@@ -33,8 +65,8 @@ async function waitForBoard(tab: Page, expected: string[]): Promise<void> {
   await tab.getByText("May be out of date").first().waitFor({ state: "detached" });
 }
 
-test("the embedded page is built from the current sources", async () => {
-  await runCommand("npm", ["run", "build:demo", "--", "--check"], { cwd: REPOSITORY });
+test("the embedded page and client are built from the current sources", async () => {
+  await runCommand("npm", ["run", "build:embedded", "--", "--check"], { cwd: REPOSITORY });
 });
 
 describe("the demo", NEEDS_BROWSER, () => {
@@ -60,6 +92,60 @@ describe("the demo", NEEDS_BROWSER, () => {
     assert.ok(load!.endsWith(await claimer.getByRole("list", { name: "Booked loads" }).innerText()));
   });
 
+  test("a double-click claims one load and completes one stop", async () => {
+    const tab = await openTab(1, 4);
+    const [[load], stops] = [await readBoard(tab), await queryStops("000-T0004")];
+    await doubleClickSlowly(tab.locator(`[data-load="${load}"] button`), tab.locator(`[data-load="${load}"]`));
+    await waitForDoubleClickInterval();
+    await doubleClickSlowly(tab.getByRole("button", { name: /^Complete/ }), tab.locator(`[data-stop="${stops[0]}"]`));
+    await tab.getByRole("status", { name: "Pending actions", includeHidden: true }).waitFor({ state: "detached" });
+    assert.deepEqual(await readBookings(tab), [load!.slice(4)]);
+    assert.equal(await tab.getByText("overlaps").count(), 0);
+    assert.equal((await queryStops("000-T0004"))[0], stops[1]);
+  });
+
+  test("queued actions look queued, survive a reload, and each gets its own message", async () => {
+    const tab = await openTab(1, 5);
+    const reconnect = await disconnectTab(tab);
+    const [[lost, won], stops] = [await readBoard(tab), await queryStops("000-T0005")];
+    for (const name of [`Claim ${lost!.slice(4)}`, `Claim ${won!.slice(4)}`, /^Complete/]) {
+      await tab.getByRole("button", { name }).click();
+      await waitForDoubleClickInterval();
+    }
+    assert.equal(await tab.getByRole("button", { name: /^Queued/, disabled: true }).count(), 3);
+    assert.deepEqual([await readBookings(tab), await tab.getByRole("alert").count()], [[], 0]);
+    await tab.reload();
+    await tab.getByText("Offline, 3 queued").waitFor();
+    await tab.getByText(`Not confirmed yet: the claim of ${lost!.slice(4)}`).waitFor();
+
+    await callFunction("mutation", "loads:claimLoad", { load: lost, truck: "000-T0099" });
+    await callFunction("mutation", "routes:completeStop", { truck: "000-T0005" });
+    reconnect();
+    await tab.getByText(`You claimed ${won!.slice(4)}`).waitFor();
+    await tab.getByText("You claimed").waitFor({ state: "detached" });
+    assert.deepEqual(await tab.getByRole("alert").allInnerTexts(), [
+      "That stop of truck T0005 was already completed.",
+      `Another truck claimed ${lost!.slice(4)} first.`,
+    ]);
+    assert.deepEqual([await readBookings(tab), (await queryStops("000-T0005"))[0]], [[won!.slice(4)], stops[1]]);
+    await tab.getByRole("button", { name: "Dismiss" }).first().click();
+    assert.equal(await tab.getByRole("alert").count(), 1);
+  });
+
+  test("nothing is clipped on a narrow screen", async () => {
+    const tab = await openTab(1, 6, 320);
+    await disconnectTab(tab);
+    await tab.locator("[data-load] button").first().click();
+    await tab.getByText("Not confirmed yet").waitFor();
+    for (const width of [320, 400, 780, 1180]) {
+      await tab.setViewportSize({ width, height: 720 });
+      const clipped = await tab
+        .locator("html, .card, .toasts")
+        .evaluateAll((boxes) => boxes.filter((box) => box.scrollWidth > box.clientWidth).map((box) => box.ariaLabel));
+      assert.deepEqual([width, clipped], [width, []]);
+    }
+  });
+
   test("two tabs race for a load, their server is killed, and both resume with the right board", async () => {
     const tabs = [await openTab(1, 2), await openTab(1, 3)];
     const [load] = await readBoard(tabs[0]!);
@@ -82,13 +168,30 @@ describe("the demo", NEEDS_BROWSER, () => {
     }
   });
 
-  test("simulated traffic changes the board by itself", async (t) => {
+  test("simulated traffic changes the board by itself, and leaves a visitor's booking", async (t) => {
     const busyCluster = await startCluster("demo");
     t.after(() => busyCluster.stop());
     const tab = await browser.newPage();
     await tab.goto((await busyCluster.waitForOutput(/is live at (\S+)/))[1]!);
     await tab.locator("[data-load]").first().waitFor();
-    const initial = String(await readBoard(tab));
-    await waitUntil(async () => String(await readBoard(tab)) !== initial);
+    // Every load that is on the board now, each for another truck. The traffic tries to claim them too.
+    const bookings = new Map<string, string>();
+    for (const [index, load] of (await readBoard(tab)).entries()) {
+      const truck = `000-T${String(index).padStart(4, "0")}`;
+      const outcome = await callFunction("mutation", "loads:claimLoad", { load, truck }, busyCluster.urls[0]);
+      if (outcome === "claimed") bookings.set(truck, load);
+    }
+    assert.ok(bookings.size > 15);
+    // The workload would post claimed loads again, from a depot's sixth posting on.
+    await waitUntil(async () => !(await readBoard(tab)).includes([...bookings.values()].at(-1)!));
+    const seenLoads = new Set(await readBoard(tab));
+    await waitUntil(async () => {
+      for (const load of await readBoard(tab)) seenLoads.add(load);
+      return seenLoads.size >= 25 + 10;
+    });
+    for (const [truck, load] of bookings) {
+      const history = await callFunction("query", "fleet:truckHistory", { truck, since: 2 ** 52 }, busyCluster.urls[0]);
+      assert.deepEqual((history as { bookedLoads: string[] }).bookedLoads, [load]);
+    }
   });
 });

@@ -193,6 +193,21 @@ test("a client restores neither the mutations of a running client nor those of a
   assert.deepEqual(listPending(later.client), ["m:own", "m:later"]);
 });
 
+test("a running client takes over the queue of a closed one, but only while it is connected", async (t) => {
+  const { startClient } = await startDevice(t);
+  const intervals = t.mock.method(globalThis, "setInterval");
+  const [online, offline, closing] = [await startClient(), await startClient(), await startClient()];
+  const [runOnlineInterval, runOfflineInterval] = intervals.mock.calls.map((call) => call.arguments[0]);
+  const connection = await online.connect();
+  await storeMutations(closing.client, "m:a");
+  closing.client.close();
+  runOfflineInterval!();
+  await storeMutations(offline.client, "m:b");
+  assert.deepEqual(listPending(offline.client), ["m:b"]);
+  runOnlineInterval!();
+  assert.deepEqual([(await connection.receive())["function"], listPending(online.client)], ["m:a", ["m:a"]]);
+});
+
 test("an abort rejects once the record is gone, or with outcome_unknown if it stays", async (t) => {
   const { storage, startClient } = await startDevice(t);
   const { client } = await startClient();

@@ -1,56 +1,84 @@
-// This page uses the HTTP API, so it needs no build step. The package "readset" has a typed client
-// that adds failover, safe retries and React hooks.
+// readset.js is the client, bundled so that this page needs no build step. With a bundler, import "readset/client".
+// The client reconnects by itself. It stores each mutation in the browser and retries it until it has run, once.
+import { ReadsetClient } from "./readset.js";
 
-/* global document, EventSource, fetch */
+/* global document, location */
 
-const [status, form, message, board, template] = ["status", "post", "message", "board", "load"].map((id) =>
+const MAX_MESSAGE_COUNT = 5;
+const DOUBLE_CLICK_MS = 500;
+
+const [status, form, messages, board, template] = ["status", "post", "messages", "board", "load"].map((id) =>
   document.getElementById(id),
 );
 const truck = `truck-${Math.floor(Math.random() * 1000)}`;
+/** Of the loads that this page has claimed, by id. */
+const destinations = new Map();
+let shownLoads;
+let lastClaimTime = -Infinity;
 
-// The browser reconnects by itself, and resumes from the last result that it got.
-const subscription = new EventSource("/v1/subscribe?function=loads:board");
-subscription.addEventListener("result", (event) => {
-  status.textContent = "Live";
-  board.replaceChildren(...JSON.parse(event.data).value.map(renderLoad));
+// If another host serves this page, list the URLs of your servers here.
+const client = new ReadsetClient({ urls: location.origin, onRestoredOutcome: showOutcome });
+
+const subscription = client.subscribe("loads:board", {}, ({ value, error, isStale }) => {
+  const isConnected = client.getConnectionState().status === "connected";
+  status.textContent = error?.message ?? (isStale ? (isConnected ? "Delayed" : "Reconnecting") : "Live");
+  if (value !== shownLoads) renderBoard();
 });
-subscription.addEventListener("unchanged", () => (status.textContent = "Live"));
-subscription.addEventListener("stale", () => (status.textContent = "Delayed"));
-subscription.addEventListener("error", (event) => {
-  if (event.data) status.textContent = JSON.parse(event.data).error.message;
-  else status.textContent = subscription.readyState === EventSource.CLOSED ? "Disconnected" : "Reconnecting";
-});
+client.subscribePendingMutations(renderBoard);
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   const { destination, rate } = form.elements;
-  mutate("loads:post", { destination: destination.value, rate: rate.valueAsNumber }, () => form.reset());
+  mutate("loads:post", { destination: destination.value, rate: rate.valueAsNumber });
+  form.reset();
 });
 
-function renderLoad(load) {
+function mutate(functionName, args) {
+  const show = (outcome) => showOutcome({ functionName, args }, outcome);
+  client.mutate(functionName, args).then(show, show);
+}
+
+/** `outcome` is the mutation's reply or an error. */
+function showOutcome({ functionName, args }, outcome) {
+  const isClaim = functionName === "loads:claim";
+  if (outcome instanceof Error) {
+    const action = isClaim ? `The claim for ${args.truck}` : `The post to "${args.destination}"`;
+    showMessage(`${action} ${outcome.code === "outcome_unknown" ? "is not confirmed" : "failed"}: ${outcome.message}`);
+  } else if (isClaim) {
+    const name = destinations.get(args.id) ?? "the destination that you chose";
+    showMessage(outcome.value ? `${args.truck} is going to ${name}.` : `Another truck took the load to ${name}.`);
+  }
+}
+
+function showMessage(text) {
+  messages.prepend(Object.assign(document.createElement("p"), { textContent: text }));
+  messages.children[MAX_MESSAGE_COUNT]?.remove();
+}
+
+function renderBoard() {
+  shownLoads = subscription.getState().value;
+  const pending = client.getPendingMutations();
+  const posts = pending.filter(({ functionName }) => functionName === "loads:post");
+  const claimedIds = pending.map(({ args }) => args.id);
+  board.setAttribute("aria-busy", shownLoads === undefined);
+  board.replaceChildren(
+    ...(shownLoads ?? []).map((load) => renderLoad(load, claimedIds.includes(load._id) && "Claiming…")),
+    ...posts.map(({ args }) => renderLoad(args, "Posting…")),
+  );
+}
+
+function renderLoad(load, pendingText) {
   const item = template.content.cloneNode(true);
   item.querySelector(".destination").textContent = load.destination;
   item.querySelector(".rate").textContent = load.rate.toLocaleString("en-US", { style: "currency", currency: "USD" });
-  item.querySelector("button").addEventListener("click", () =>
-    mutate("loads:claim", { id: load._id, truck }, (isClaimed) => {
-      message.textContent = isClaimed ? `${truck} is going to ${load.destination}.` : "Another truck was faster.";
-    }),
-  );
+  const button = item.querySelector("button");
+  if (pendingText) Object.assign(button, { textContent: pendingText, disabled: true });
+  button.addEventListener("click", ({ detail: clickCount, timeStamp }) => {
+    // A claim removes its row, so the second click of a double-click hits another load.
+    if (clickCount > 1 || timeStamp - lastClaimTime < DOUBLE_CLICK_MS) return;
+    lastClaimTime = timeStamp;
+    destinations.set(load._id, load.destination);
+    mutate("loads:claim", { id: load._id, truck });
+  });
   return item;
-}
-
-async function mutate(name, args, onSuccess) {
-  message.textContent = "";
-  try {
-    const response = await fetch("/v1/mutation", {
-      method: "POST",
-      headers: { "Content-Type": "application/json" },
-      body: JSON.stringify({ function: name, args }),
-    });
-    const { value, error } = await response.json();
-    if (error) message.textContent = error.message;
-    else onSuccess(value);
-  } catch {
-    message.textContent = "The connection failed. Check the board before you try again.";
-  }
 }

@@ -4,7 +4,6 @@
 //   readset/1/last-user/SERVERS             the USER who was last signed in
 
 import { v4 as createQueueId } from "uuid";
-import { toError } from "./errors.js";
 import { acquireFreeLocks, type ReleaseLock } from "./locks.js";
 import { hashText, type Call } from "./protocol.js";
 import type { MutationStorage } from "./storage.js";
@@ -58,7 +57,7 @@ export class ClusterStorage {
   }
 
   reportFailure(action: string, cause: unknown): void {
-    this.reportError(new Error(`the storage failed to ${action}: ${toError(cause).message}`, { cause }));
+    this.reportError(new Error(`the storage failed to ${action}: ${String(cause)}`, { cause }));
   }
 }
 

@@ -1,6 +1,7 @@
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { chromium, type Browser } from "playwright-core";
+import { setTimeout } from "node:timers/promises";
+import { chromium, type Browser, type Locator } from "playwright-core";
 
 const MISSING_BROWSER = "needs chromium on PATH, or its path in CHROMIUM";
 
@@ -17,4 +18,18 @@ export const NEEDS_BROWSER = { skip: !executablePath && !process.env["CI"] && MI
 export function launchBrowser(): Promise<Browser> {
   if (!executablePath) throw new Error(`this test ${MISSING_BROWSER}`);
   return chromium.launch({ executablePath, args: ["--disable-quic"] });
+}
+
+/** Double-clicks `button` so slowly that its `row` is gone at the second click, which hits the row that took its place. */
+export async function doubleClickSlowly(button: Locator, row: Locator): Promise<void> {
+  const { mouse } = button.page();
+  await button.click();
+  await row.waitFor({ state: "detached" });
+  await mouse.down({ clickCount: 2 });
+  await mouse.up({ clickCount: 2 });
+}
+
+/** The pages ignore an action within 500 ms of the last. */
+export function waitForDoubleClickInterval(): Promise<void> {
+  return setTimeout(550);
 }
