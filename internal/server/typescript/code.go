@@ -174,6 +174,7 @@ var getRuntimeBytecode = sync.OnceValues(func() (bytecode quickjs.Bytecode, err 
 	}
 	defer vm.Close()
 	err = vm.Run(func() error {
+		vm.OmitDebugInformation()
 		bytecode, err = vm.Compile(runtimeFileName, outputs[runtimeFileName])
 		return err
 	})

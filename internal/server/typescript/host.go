@@ -51,6 +51,7 @@ func (i *instance) newHost() quickjs.Value {
 	add("getTime", 0, i.getTime)
 	add("getRandom", 0, i.getRandom)
 	add("log", 2, i.writeLog)
+	add("applyLocale", 5, i.newLocaleFunction())
 	return i.vm.NewObject(i.vm.NewShape(names), functions)
 }
 

@@ -28,13 +28,17 @@ func (vm *VM) GetCallSite() CallSite {
 	return CallSite{}
 }
 
-// FormatCallSite returns site as a line of a stack trace, or "" for the zero CallSite.
+// FormatCallSite returns site as a line of a stack trace, or "" for the zero CallSite and for code
+// without debug information.
 func (vm *VM) FormatCallSite(site CallSite) string {
 	if site.bytecode == 0 {
 		return ""
 	}
 	column := vm.allocate(4)
 	line := findLineNumber(vm.tls, vm.context, site.bytecode, site.offset, column)
+	if line == 0 {
+		return "" // the field Fdebug may not be allocated
+	}
 	fileName, _ := vm.getAtomString(Atom(at[engine.TJSFunctionBytecode](site.bytecode).Fdebug.Ffilename))
 	text, _ := decodeCodeUnits(getCodeUnits(fileName))
 	return fmt.Sprintf("    at %s:%d:%d\n", text, line, *at[int32](column))

@@ -68,6 +68,12 @@ func (vm *VM) Compile(fileName, source string) (Bytecode, error) {
 	return slices.Clone(getBytes(address, int(*at[engine.Tsize_t](size)))), nil
 }
 
+// OmitDebugInformation makes later calls of Compile leave out positions and the names of variables, which
+// every run would copy. Stack traces then show only the names of the functions.
+func (vm *VM) OmitDebugInformation() {
+	engine.XJS_SetStripInfo(vm.tls, vm.runtime, engine.MJS_STRIP_DEBUG)
+}
+
 // Evaluate runs a module to completion and returns its namespace object.
 func (vm *VM) Evaluate(bytecode Bytecode) (Value, error) {
 	// The copy is on the engine's stack, so that it is not part of a snapshot.

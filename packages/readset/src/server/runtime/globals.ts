@@ -1,10 +1,12 @@
 import type { Host } from "./host.js";
+import { installLocales } from "./locale.js";
 
-/** Replaces every source of nondeterminism, and adds `console` and `crypto.randomUUID`. */
+/** Replaces every source of nondeterminism, and adds `Intl`, `console` and `crypto.randomUUID`. */
 export function installGlobals(host: Host): void {
   const globals = globalThis as Record<string, unknown>;
   for (const name of ["Atomics", "SharedArrayBuffer", "WeakRef", "FinalizationRegistry"]) delete globals[name];
   globals["Date"] = createDate(host);
+  installLocales(host, host.getTime);
   Math.random = host.getRandom;
   globals["crypto"] = { randomUUID: () => generateUuid(host) };
   globals["console"] = Object.fromEntries(

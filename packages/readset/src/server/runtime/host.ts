@@ -1,6 +1,7 @@
 import type { DatabaseWriter } from "../database.js";
 import type { PaginationResult } from "../pagination.js";
 import type { JsonValue } from "../validators.js";
+import type { LocaleHost } from "./locale.js";
 
 export type RowFilter = (row: any) => boolean;
 
@@ -17,7 +18,7 @@ export type Selection = [
 ];
 
 /** The functions that the server implements in Go. */
-export interface Host extends Omit<DatabaseWriter, "query"> {
+export interface Host extends Omit<DatabaseWriter, "query">, LocaleHost {
   take(selection: Selection, rowCount: number): Promise<any[]>;
   first(selection: Selection): Promise<any>;
   unique(selection: Selection): Promise<any>;

@@ -1,0 +1,77 @@
+package locale
+
+import (
+	"archive/zip"
+	_ "embed"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+)
+
+// zoneArchive is used instead of package time/tzdata, which prefers the machine's files to its own.
+//
+//go:embed zoneinfo.zip
+var zoneArchive string
+
+// getZoneLoaders maps each lower-case zone name to the function that parses the zone once.
+var getZoneLoaders = sync.OnceValue(func() map[string]func() *time.Location {
+	archive := requireEmbedded(zip.NewReader(strings.NewReader(zoneArchive), int64(len(zoneArchive))))
+	loaders := map[string]func() *time.Location{}
+	for _, file := range archive.File {
+		loaders[strings.ToLower(file.Name)] = sync.OnceValue(func() *time.Location {
+			return requireEmbedded(time.LoadLocationFromTZData(file.Name, requireEmbedded(fs.ReadFile(archive, file.Name))))
+		})
+	}
+	delete(loaders, "factory") // a placeholder, not a zone
+	return loaders
+})
+
+// requireEmbedded panics if a file of this package cannot be parsed.
+func requireEmbedded[T any](result T, err error) T {
+	if err != nil {
+		panic(fmt.Errorf("parse embedded locale data: %w", err))
+	}
+	return result
+}
+
+func (r *optionReader) readTimeZone() *time.Location {
+	name, isPresent := readOption(r, "timeZone", `the name of an IANA time zone, such as "America/Chicago"`, func(name string) bool {
+		return getZoneLoaders()[strings.ToLower(name)] != nil
+	})
+	if !isPresent {
+		return time.UTC
+	}
+	return getZoneLoaders()[strings.ToLower(name)]()
+}
+
+// formatOffset returns a name such as GMT-6 or GMT+5:30, or if isLong, GMT-06:00.
+func formatOffset(offsetSeconds int, minusSign string, isLong bool) string {
+	sign := "+"
+	if offsetSeconds < 0 {
+		sign, offsetSeconds = minusSign, -offsetSeconds
+	}
+	hours, minutes, seconds := offsetSeconds/3600, offsetSeconds/60%60, offsetSeconds%60
+	name := fmt.Sprintf("GMT%s%d", sign, hours)
+	if isLong {
+		name = fmt.Sprintf("GMT%s%02d", sign, hours)
+	}
+	if isLong || minutes > 0 || seconds > 0 {
+		name += fmt.Sprintf(":%02d", minutes)
+	}
+	if seconds > 0 {
+		name += fmt.Sprintf(":%02d", seconds)
+	}
+	return name
+}
+
+// abbreviatedZone matches the zones whose abbreviations in the IANA database are also their short names in
+// American and Canadian English. Elsewhere they often are not: China has CST too.
+var abbreviatedZone = regexp.MustCompile(`^((Etc/)?UTC|Pacific/Honolulu|US/(Alaska|Arizona|Central|Eastern|Hawaii|Mountain|Pacific)|` +
+	`America/(Anchorage|Boise|Chicago|Denver|Detroit|Los_Angeles|Menominee|New_York|Phoenix|Puerto_Rico|(Indiana|Kentucky|North_Dakota)/.*|` +
+	`Edmonton|Halifax|Moncton|Regina|Toronto|Vancouver|Winnipeg|Matamoros|Mexico_City|Monterrey|Tijuana))$`)
+
+// shortZoneNames are the abbreviations of those zones that the CLDR has, for times from 1970 on.
+var shortZoneNames = strings.Fields("AST ADT EST EDT CST CDT MST MDT PST PDT AKST AKDT HST")
