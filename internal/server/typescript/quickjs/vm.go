@@ -98,6 +98,9 @@ var useUniversalTime = sync.OnceFunc(func() {
 
 // New returns a VM with the standard built-ins. The Go collector closes it if its owner does not.
 func New(limits Limits) (*VM, error) {
+	if err := checkLinkedVersions(); err != nil {
+		return nil, err
+	}
 	useUniversalTime()
 	memory, err := mapArena(limits.MemoryBytes)
 	if err != nil {
