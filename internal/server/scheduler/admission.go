@@ -120,12 +120,6 @@ func (s *Scheduler) retryBatch(admissions, advances []*Subscription, err error) 
 	s.stampRequests.signal.Notify()
 }
 
-func (s *Scheduler) joinQueryOrEnd(u *Subscription, program function.Program, stamp kv.Stamp) {
-	if err := s.joinQuery(u, program, stamp); err != nil {
-		u.deliverError(function.ToError(err), true)
-	}
-}
-
 // joinQuery validates a new subscription and adds it to a query, with stamp as its lowest label.
 func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp kv.Stamp) error {
 	callee, err := function.FindCallable(program, u.request.Function, function.Query, u.request.IsAdmin)
@@ -136,6 +130,7 @@ func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp k
 	if err != nil {
 		return err
 	}
+	argumentsKey := getArgumentsKey(arguments)
 	u.request.Arguments = nil
 	u.mutex.Lock()
 	u.lastLabel = stamp.Timestamp - 1
@@ -144,7 +139,7 @@ func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp k
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !u.isClosed.Load() {
-		called := invocation{s.getProfile(u.request.Function), arguments, callee.Version(), u.request.IsAdmin}
+		called := invocation{s.getProfile(u.request.Function), arguments, argumentsKey, callee.Version(), u.request.IsAdmin}
 		if u.member != nil {
 			u.member.invocation = called
 		}

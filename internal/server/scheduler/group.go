@@ -53,6 +53,7 @@ type Group struct {
 
 type groupMember struct {
 	group        *Group
+	index        int // in group.members
 	subscription *Subscription
 	invocation   invocation // set before the first result
 	latest       labeledResult
@@ -70,7 +71,7 @@ func (s *Scheduler) SubscribeGroup(requests []Request, sink GroupSink) (*Group, 
 	g := &Group{scheduler: s, sink: sink, roundSince: host.Forever, requiredSince: host.Forever}
 	subscriptions := make([]*Subscription, len(requests))
 	for index, request := range requests {
-		member := &groupMember{group: g}
+		member := &groupMember{group: g, index: index}
 		member.subscription = &Subscription{scheduler: s, request: request, member: member, status: member}
 		subscriptions[index] = member.subscription
 		g.members = append(g.members, member)
@@ -83,10 +84,13 @@ func (s *Scheduler) SubscribeGroup(requests []Request, sink GroupSink) (*Group, 
 
 // Close ends the group. It may be called more than once.
 func (g *Group) Close() {
-	g.isClosed.Store(true)
+	if g.isClosed.Swap(true) {
+		return
+	}
 	for _, member := range g.members {
 		member.subscription.Close()
 	}
+	g.scheduler.host.Go(g.releaseMemory) // the caller may hold g.mutex
 }
 
 // Advance requests a label above every commit acknowledged before the call.
@@ -143,6 +147,7 @@ func (m *groupMember) receiveResult(labeled labeledResult) {
 		changedAt = labeled.label.Timestamp
 	}
 	g.recordChange(changedAt, labeled.label, labeled.pendingSince)
+	m.observeResult(labeled.result)
 	m.latest, m.staleHolder, m.failure = labeled, "", nil
 	if m.chosen.label.Timestamp < g.round.Timestamp {
 		m.chosen = labeled
@@ -242,7 +247,9 @@ func (m *groupMember) runJob(w *worker) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isRunning = false
+	if g.isRunning = false; g.isClosed.Load() {
+		s.host.Go(g.releaseMemory)
+	}
 	if err != nil {
 		// The member has a result at a higher label, where the next round starts.
 		g.lastLabel = round.Timestamp

@@ -49,8 +49,9 @@ func (p *profile) recordClaimSet(names []string) {
 
 // invocation is the part of a query's key that does not depend on the caller's identity.
 type invocation struct {
-	profile   *profile
-	arguments []byte
+	profile      *profile
+	arguments    []byte
+	argumentsKey []byte // see getArgumentsKey
 	// argumentsVersion is the version of the function that validated arguments.
 	argumentsVersion uint64
 	isAdmin          bool
@@ -65,7 +66,7 @@ func (i invocation) formatKey(claimNames []string, identity function.Identity) s
 	if i.isAdmin {
 		key[0] = 1
 	}
-	key = appendField(appendField(key, i.profile.name), string(i.arguments))
+	key = appendField(appendField(key, i.profile.name), string(i.argumentsKey))
 	for _, name := range claimNames {
 		key = appendField(appendField(key, name), identity[name]) // JSON is never empty
 	}

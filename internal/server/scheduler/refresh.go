@@ -211,8 +211,8 @@ func (s *Scheduler) relabelResult(r *refresh) {
 func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome, runTime time.Duration) {
 	q := r.query
 	labeled := labeledResult{r.previous.result, r.stamp.Timestamp, r.stamp, r.pendingSince}
-	if labeled.result == nil || !labeled.result.isEqual(outcome) {
-		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsBulk: r.isBulk}
+	if readSetBytes := len(w.snapshot.GetReadSet()); labeled.result == nil || !labeled.result.isEqual(outcome) || labeled.result.isOutgrown(readSetBytes) {
+		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsBulk: r.isBulk, readSetBytes: readSetBytes}
 		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)
 	}
 	s.metrics.recordRun(runTime, r.previous.result == nil)

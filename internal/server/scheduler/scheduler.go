@@ -28,6 +28,7 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/interval"
+	"github.com/readset/readset/internal/server/workqueue"
 )
 
 // Config holds the dependencies of a Scheduler. Registerer and Logger may be nil.
@@ -66,6 +67,7 @@ type Scheduler struct {
 	registrar  registrar
 	stalls     stallDetector
 	isStalled  func(kv.Span) bool // stalls.isStalled, bound once
+	largeJoins *workqueue.Queue   // see joinQueryOrEnd
 
 	isClosed          atomic.Bool
 	requestedProgress atomic.Uint64 // the highest timestamp passed to Store.RequestProgress
@@ -119,6 +121,7 @@ func New(config Config) *Scheduler {
 	s.bulkPool = newPool(s.host, s.cache, &s.background, workerCount, workerCount)
 	s.bulkPool.isBulk = true
 	s.expensivePool = newPool(s.host, s.cache, &s.background, max(2, workerCount/2), 0)
+	s.largeJoins = workqueue.New(s.host, max(1, workerCount/2))
 	s.load.Store(&load{})
 	s.lastProbeTime.Store(int64(s.host.Now()))
 	s.recent.Store(&kv.Stamp{})
@@ -159,7 +162,7 @@ func (s *Scheduler) Query(request Request, timeout time.Duration) (*Result, kv.T
 	if err != nil {
 		return nil, 0, err
 	}
-	defer subscription.Close()
+	defer sink.closeQuery(subscription)
 	if !sink.signal.Wait(timeout) {
 		return nil, 0, function.NewError(function.CodeUnavailable, "query %s got no result within %v", request.Function, timeout)
 	}
@@ -169,7 +172,7 @@ func (s *Scheduler) Query(request Request, timeout time.Duration) (*Result, kv.T
 	return sink.result, sink.label, nil
 }
 
-// firstResultSink keeps the first result or error, and never changes after it has notified signal.
+// firstResultSink keeps the first result or error, and changes only in closeQuery after it has notified signal.
 type firstResultSink struct {
 	signal  host.Signal
 	result  *Result

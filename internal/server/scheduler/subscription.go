@@ -21,7 +21,7 @@ type Request struct {
 }
 
 // Result is the outcome of a run, shared by all subscribers. A re-run with an equal outcome keeps
-// the same *Result.
+// the same *Result, unless its read set has grown a lot.
 type Result struct {
 	Value  []byte // JSON; nil if the function threw
 	Thrown *function.Error
@@ -29,6 +29,8 @@ type Result struct {
 	IsBulk bool
 	// Encoding belongs to the sinks, which cache their wire form in it.
 	Encoding atomic.Value
+
+	readSetBytes int // of the run that made it
 }
 
 func (r *Result) isEqual(outcome *function.Outcome) bool {

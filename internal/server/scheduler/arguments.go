@@ -1,0 +1,47 @@
+package scheduler
+
+import (
+	"crypto/sha256"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/workqueue"
+)
+
+// maxSmallArgumentBytes take about 20 µs to validate at worst.
+const maxSmallArgumentBytes = 1 << 10
+
+// joinQueryOrEnd leaves large arguments to another task: all new subscriptions wait for the caller.
+func (s *Scheduler) joinQueryOrEnd(u *Subscription, program function.Program, stamp kv.Stamp) {
+	if pending := (pendingJoin{u, program, stamp}); len(u.request.Arguments) <= maxSmallArgumentBytes {
+		pending.RunJob(nil)
+	} else {
+		s.largeJoins.Add(pending)
+	}
+}
+
+type pendingJoin struct {
+	subscription *Subscription
+	program      function.Program
+	stamp        kv.Stamp
+}
+
+// RunJob implements workqueue.Job.
+func (j pendingJoin) RunJob(*workqueue.Worker) {
+	u := j.subscription
+	if u.isClosed.Load() {
+		u.request.Arguments = nil
+	} else if err := u.scheduler.joinQuery(u, j.program, j.stamp); err != nil {
+		u.deliverError(function.ToError(err), true)
+	}
+}
+
+// getArgumentsKey returns what stands for canonical arguments in the key of a query. Keys are built and
+// compared under Scheduler.mutex, so they must be short.
+func getArgumentsKey(arguments []byte) []byte {
+	if len(arguments) <= maxSmallArgumentBytes {
+		return arguments
+	}
+	digest := sha256.Sum256(arguments)
+	return digest[:]
+}
