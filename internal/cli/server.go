@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/process"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/gateway"
 )
@@ -29,7 +30,7 @@ type serverFlags struct {
 	config                        server.Config
 	adminTokenFile, jwtSecretFile string
 	certificateFile, keyFile      string
-	cacheSize                     byteSize
+	cacheSize, clientMemory       byteSize
 }
 
 func (f *serverFlags) register(command *cobra.Command) {
@@ -50,6 +51,7 @@ func (f *serverFlags) register(command *cobra.Command) {
 		"writes per second for large fan-outs and heartbeats, on a network that drops bursts of packets (default: no limit)")
 	f.cacheSize = 1 << 30
 	flags.Var(&f.cacheSize, "cache-size", "memory for cached rows")
+	flags.Var(&f.clientMemory, "client-memory", "memory for the requests, results and buffers of clients (default: a quarter of the machine's or container's)")
 }
 
 // loadConfig reads the files that the flags name. The caller sets Store.
@@ -62,7 +64,10 @@ func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (confi
 	if config.BulkWriteRate != 0 && config.BulkWriteRate < gateway.MinBulkWriteRate {
 		return config, fmt.Errorf("--bulk-write-rate must be 0 or at least %d, got %d", gateway.MinBulkWriteRate, config.BulkWriteRate)
 	}
-	config.CacheBytes = int(f.cacheSize)
+	if minimum := byteSize(budget.MinLimitBytes); f.clientMemory != 0 && f.clientMemory < minimum {
+		return config, fmt.Errorf("--client-memory must be at least %v, got %v", &minimum, &f.clientMemory)
+	}
+	config.CacheBytes, config.ClientMemoryBytes = int(f.cacheSize), int(f.clientMemory)
 	if config.Auth.AdminToken, err = readSecret(f.adminTokenFile, adminTokenVariable); err != nil {
 		return config, fmt.Errorf("--admin-token-file: %w", err)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/process"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/catalog"
@@ -50,6 +51,7 @@ type Config struct {
 	AllowedOrigins    []string
 	PublicFiles       fs.FS         // served at the paths that are no endpoint, or nil
 	CacheBytes        int           // 0 selects the cache's default
+	ClientMemoryBytes int           // 0 selects budget.GetDefaultLimitBytes
 	HeartbeatInterval time.Duration // 0 selects the gateway's default
 	BulkWriteRate     int           // see gateway.Config
 	// DrainDuration is the longest time over which clients are moved away at shutdown.
@@ -88,6 +90,11 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.ClientMemoryBytes == 0 {
+		if config.ClientMemoryBytes, err = budget.GetDefaultLimitBytes(); err != nil {
+			return nil, fmt.Errorf("set --client-memory: %w", err)
+		}
+	}
 	// The gateway's own heartbeats make TCP keep-alives redundant.
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address.String())
 	if err != nil {
@@ -114,6 +121,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Executor:          mutation.NewExecutor(transactor, s.catalog, s.scheduler.AdmitMutation),
 		Authenticator:     authenticator,
 		OriginPolicy:      originPolicy,
+		Memory:            budget.New(config.ClientMemoryBytes),
 		CheckReadiness:    s.checkReadiness,
 		GetBatchDelay:     config.Store.GetBatchDelay,
 		HeartbeatInterval: config.HeartbeatInterval,

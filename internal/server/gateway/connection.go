@@ -14,6 +14,7 @@ import (
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -23,7 +24,8 @@ type connection struct {
 	stream  net.Conn // socket, or TLS above it
 	socket  *socket
 
-	mutex sync.Mutex
+	memory budget.Account // beside mutex, since each push changes both
+	mutex  sync.Mutex
 	output
 	// Only the connection's job changes principal, so it reads it without the mutex.
 	principal     auth.Principal
@@ -62,7 +64,9 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 		}
 		return
 	}
+	c.memory.Open(g.config.Memory, getCallerKey(principal, request.RemoteAddr))
 	if err := c.open(stream); err != nil {
+		c.memory.Close()
 		g.config.Logger.Warn("cannot serve a WebSocket", "error", err)
 		g.limits.release(&c.account, usage{resourceConnections: 1})
 		_ = stream.Close()
@@ -71,7 +75,7 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 
 func (c *connection) open(stream net.Conn) error {
 	g := c.gateway
-	c.stream, c.upload = stream, uploadMeter{limits: g.limits, holder: &c.account}
+	c.stream = stream
 	c.reader = protocol.LineReader{Side: ws.StateServerSide, MaxMessageBytes: protocol.MaxRequestBytes}
 	if secure, ok := stream.(*tls.Conn); ok {
 		stream = secure.NetConn()
@@ -104,9 +108,14 @@ func (c *connection) open(stream net.Conn) error {
 func (c *connection) release() {
 	g := c.gateway
 	c.closeSubscriptions()
-	c.upload.reset()
+	c.reader = protocol.LineReader{}
+	c.memory.Release(&c.inputCharge)
 	g.rounds.removeConnection(c)
 	_ = c.stream.Close()
+	c.mutex.Lock()
+	c.discardOutput()
+	c.mutex.Unlock()
+	c.memory.Close()
 	g.registry.removeConnection(c)
 	g.limits.release(&c.account, usage{resourceConnections: 1})
 }
@@ -121,7 +130,10 @@ func (c *connection) HandlePing(payload []byte) {
 
 // HandleLine implements protocol.LineHandler. An error closes the connection.
 func (c *connection) HandleLine(line []byte) error {
-	request, failure := decodeRequest(line)
+	if len(line) > maxSmallLineBytes {
+		c.worker.Release()
+	}
+	request, failure := decodeRequest(&c.memory, &c.inputCharge, line)
 	isCall := request.Type == protocol.TypeSubscribe || request.Type == protocol.TypeQuery || request.Type == protocol.TypeMutation
 	hasID := request.ID != 0 && request.ID <= protocol.MaxInteger
 	switch {
@@ -192,40 +204,43 @@ func (c *connection) queueRefusal(requestType string, id uint64, failure *functi
 }
 
 func (c *connection) startRequest(request *protocol.Request) *function.Error {
-	amount, failure := c.admitRequest(request)
+	charge, failure := c.admitRequest(request)
 	if failure == nil {
-		c.runRequest(request, c.principal, amount)
+		c.runRequest(request, c.principal, charge)
 	}
 	return failure
 }
 
-// admitRequest returns the usage that it has acquired for a query or mutation.
-func (c *connection) admitRequest(request *protocol.Request) (usage, *function.Error) {
-	amount := usage{resourceRequests: 1, resourceArgumentBytes: len(request.Arguments)}
-	if failure := c.gateway.limits.acquire(&c.account, amount); failure != nil {
-		return usage{}, failure
+// admitRequest acquires what a query or mutation holds until releaseRequest.
+func (c *connection) admitRequest(request *protocol.Request) (budget.Charge, *function.Error) {
+	charge, failure := c.gateway.acquireRequest(&c.account, &c.memory, request.Call)
+	if failure == nil {
+		c.gateway.rounds.recordRequest(c.gateway.getTime() - time.Duration(c.lastReadTime.Load()))
 	}
-	c.gateway.rounds.recordRequest(c.gateway.getTime() - time.Duration(c.lastReadTime.Load()))
-	return amount, nil
+	return charge, failure
+}
+
+func (c *connection) releaseRequest(charge budget.Charge) {
+	c.gateway.releaseRequest(&c.account, &c.memory, charge)
 }
 
 // runRequest does not block. The caller does not hold the mutex.
-func (c *connection) runRequest(request *protocol.Request, principal auth.Principal, held usage) {
+func (c *connection) runRequest(request *protocol.Request, principal auth.Principal, charge budget.Charge) {
 	c.gateway.startRequest(request, principal, func(response protocol.Response) {
 		// This may be the goroutine that receives from a storage node, which must not wait for a large flush.
 		if c.mutex.TryLock() {
-			c.replyAndUnlock(request, response, held)
+			c.replyAndUnlock(request, response, charge)
 			return
 		}
 		go func() {
 			c.mutex.Lock()
-			c.replyAndUnlock(request, response, held)
+			c.replyAndUnlock(request, response, charge)
 		}()
 	})
 }
 
-func (c *connection) replyAndUnlock(request *protocol.Request, response protocol.Response, held usage) {
-	c.gateway.limits.release(&c.account, held)
+func (c *connection) replyAndUnlock(request *protocol.Request, response protocol.Response, charge budget.Charge) {
+	c.releaseRequest(charge)
 	c.queueResponse(&response)
 	if request.Sequence == nil {
 		c.queueFlushAndUnlock(inNextRound)
@@ -238,9 +253,13 @@ func (c *connection) replyAndUnlock(request *protocol.Request, response protocol
 func (c *connection) subscribe(request *protocol.Request) *function.Error {
 	s, failure := newSubscription(request)
 	if failure == nil {
-		failure = c.gateway.limits.acquire(&c.account, s.getUsage())
+		failure = s.chargeCalls(&c.memory)
 	}
 	if failure != nil {
+		return failure
+	}
+	if failure := c.gateway.limits.acquire(&c.account, s.getUsage()); failure != nil {
+		s.releaseMemory()
 		return failure
 	}
 	c.mutex.Lock()
@@ -266,7 +285,9 @@ func (c *connection) removeSubscription(s *subscription) schedulerHandle {
 	}
 	delete(c.subscriptions, s.id)
 	c.gateway.limits.release(&c.account, s.getUsage())
-	return s.unbind()
+	handle := s.unbind()
+	s.releaseMemory()
+	return handle
 }
 
 func (c *connection) closeSubscriptions() {
@@ -311,6 +332,7 @@ func (c *connection) authenticate(token string) error {
 	if failure := c.gateway.limits.transfer(&c.account, getIdentityKey(principal)); failure != nil {
 		return failure
 	}
+	c.memory.SetCaller(getCallerKey(principal, c.socket.RemoteAddr().String()))
 	var bindings []*binding
 	var previousHandles []schedulerHandle
 	c.mutex.Lock()

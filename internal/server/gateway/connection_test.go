@@ -8,15 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gobwas/ws"
 	"github.com/google/uuid"
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/scheduler"
 )
@@ -324,7 +323,7 @@ func TestClientThatStopsReadingIsDropped(t *testing.T) {
 	s.dial().send(formatSubscribe(1, "keys:get", "a"))
 	fillSocket(t, s, 100)
 	s.waitForUsage(usage{})
-	require.Equal(t, 1.0, testutil.ToFloat64(s.metrics.disconnections.WithLabelValues("slow_reader")))
+	require.Equal(t, 1, s.countDisconnections("slow_reader"))
 }
 
 func TestSilentClientIsDroppedAndAnIdleOneIsKept(t *testing.T) {
@@ -332,8 +331,8 @@ func TestSilentClientIsDroppedAndAnIdleOneIsKept(t *testing.T) {
 	idle := subscribe(t, newClient(t, client.Options{URLs: []string{s.url}}), "keys:get", "")
 	idle.expect(client.Changed, "null")
 	s.dial().send(formatSubscribe(1, "keys:get", "a")) // it never reads, so it answers no ping
-	waitUntil(t, func() bool { return testutil.ToFloat64(s.metrics.disconnections.WithLabelValues("silent")) == 1 })
-	s.waitForUsage(usage{resourceConnections: 1, resourceSubscriptions: 1, resourceArgumentBytes: len(`{"key":""}`)})
+	waitUntil(t, func() bool { return s.countDisconnections("silent") == 1 })
+	s.waitForUsage(usage{resourceConnections: 1, resourceSubscriptions: 1})
 	s.write("", "1")
 	idle.expect(client.Changed, "1")
 }
@@ -341,8 +340,10 @@ func TestSilentClientIsDroppedAndAnIdleOneIsKept(t *testing.T) {
 func FuzzDecodeRequest(f *testing.F) {
 	f.Add([]byte(`{"type":"subscribe","id":1,"group":[{"function":"a:b","args":{}}],"resume":{"timestamp":1}}`))
 	f.Add([]byte(`{"type":"mutation","id":1,"function":"a:b","args":null,"sequence":2}`))
+	var memory budget.Account
+	memory.Open(budget.New(budget.MinLimitBytes), budget.CallerKey{})
 	f.Fuzz(func(t *testing.T, line []byte) {
-		request, failure := decodeRequest(line)
+		request, failure := decodeRequest(&memory, new(budget.Charge), line)
 		if failure == nil {
 			_, failure = newSubscription(request)
 		}
@@ -351,19 +352,6 @@ func FuzzDecodeRequest(f *testing.F) {
 			require.Contains(t, statusByCode, failure.Code)
 		}
 	})
-}
-
-func TestIncompleteRequestsShareABudget(t *testing.T) {
-	s := startServer(t, newStore(), func(g *Gateway) { g.limits.quotas.server[resourceUploadBytes] = 1 << 20 })
-	large := `{"function":"keys:get","args":{"padding":"` + strings.Repeat("x", 600<<10) + `"}}`
-	holder := s.dial()
-	require.NoError(t, ws.WriteFrame(holder, ws.MaskFrame(ws.NewFrame(ws.OpText, false, []byte(large)))))
-	waitUntil(t, func() bool { return s.limits.getServerUsage()[resourceUploadBytes] > 530<<10 })
-	require.Contains(t, s.sendHTTP(http.MethodPost, "/v1/query", large).Error.Message, "bytes of incomplete requests")
-	require.Equal(t, http.StatusOK, s.sendHTTP(http.MethodPost, "/v1/query", `{"function":"keys:get"}`).status)
-	require.NoError(t, holder.Close())
-	s.waitForUsage(usage{})
-	require.Equal(t, http.StatusOK, s.sendHTTP(http.MethodPost, "/v1/query", large).status)
 }
 
 func TestBulkQueueDeliversToEverySubscriberOnce(t *testing.T) {

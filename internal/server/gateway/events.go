@@ -15,6 +15,7 @@ import (
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -24,6 +25,8 @@ type eventStream struct {
 	principal auth.Principal
 	changed   chan struct{}
 	hasDeltas bool
+	memory    budget.Account
+	charge    budget.Charge // for the events that are being written
 
 	mutex        sync.Mutex
 	subscription *subscription
@@ -44,6 +47,7 @@ func (e *eventStream) notify(*subscription, urgency) {
 func (e *eventStream) end(s *subscription, failure *function.Error) {
 	e.finalFailure = failure
 	handle := s.unbind()
+	s.releaseMemory()
 	e.notify(s, inNextRound)
 	closeHandles(handle)
 }
@@ -62,6 +66,13 @@ func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request,
 	}
 	defer g.limits.release(&holder, amount)
 	stream := &eventStream{gateway: g, principal: principal, changed: make(chan struct{}, 1), hasDeltas: hasDeltas, subscription: s}
+	stream.memory.Open(g.config.Memory, getCallerKey(principal, request.RemoteAddr))
+	defer stream.memory.Close()
+	defer stream.memory.Release(&stream.charge)
+	if failure := s.chargeCalls(&stream.memory); failure != nil {
+		WriteError(writer, failure, principal.IsAdmin)
+		return
+	}
 	s.rebind(stream, principal)
 	s.binding.start(g.config.Scheduler, principal)
 	defer func() {
@@ -168,6 +179,7 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 		if writeWithTimeout(writer, events, timeouts.Write) != nil || failure != nil {
 			return
 		}
+		e.memory.Release(&e.charge)
 		heartbeat.Reset(timeouts.Heartbeat)
 	}
 }
@@ -180,8 +192,12 @@ func (e *eventStream) appendUpdates(events []byte) ([]byte, *function.Error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	s := e.subscription
+	defer s.dropUnusedValues()
 	var response protocol.Response
 	for e.finalFailure == nil && s.takeUpdate(&response, e.hasDeltas, e.principal.IsAdmin) {
+		if failure := reserveOutput(&e.memory, &e.charge, 0, len(events)+getPayloadBytes(&response)); failure != nil {
+			return events, failure
+		}
 		if response.Type != protocol.TypeStale && s.sentLabel != 0 {
 			resume := protocol.Resume{Timestamp: s.sentLabel}
 			if s.sent != nil {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -19,6 +20,7 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
@@ -27,6 +29,7 @@ import (
 	"github.com/readset/readset/internal/kv/kvtest"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -67,6 +70,26 @@ var program = functiontest.Program{
 	}),
 	"keys:getLength": newKeyFunction(function.Query, func(_ *function.Call, _, value []byte) function.Outcome {
 		return function.Outcome{Value: []byte(strconv.Itoa(len(value)))}
+	}),
+	"keys:getMany": {Body: func(call *function.Call) (function.Outcome, error) {
+		var arguments keyArguments
+		err := json.Unmarshal(call.Arguments, &arguments)
+		if err != nil {
+			return function.Outcome{}, err
+		}
+		value, err := call.Snapshot.Get(getStorageKey(arguments.Key))
+		count, _ := strconv.Atoi(string(value))
+		for index := 0; index < count && err == nil; index++ {
+			_, err = call.Snapshot.Get(getStorageKey(strings.Repeat("k", 1000) + strconv.Itoa(index)))
+		}
+		return function.Outcome{Value: []byte("null")}, err
+	}},
+	"keys:fail": {Body: func(*function.Call) (function.Outcome, error) {
+		return function.Outcome{}, function.NewError(function.CodeFunctionTimeout, "the query never has a result")
+	}},
+	// Each run makes its own copy, as a real function does.
+	"keys:copy": newKeyFunction(function.Query, func(_ *function.Call, _, value []byte) function.Outcome {
+		return function.Outcome{Value: bytes.Clone(value)}
 	}),
 	"users:getSubject": newKeyFunction(function.Query, func(call *function.Call, _, value []byte) function.Outcome {
 		return function.Outcome{Value: encodeJSON([]string{strings.Trim(call.Identity["sub"], `"`), string(value)}), ClaimsRead: []string{"sub"}}
@@ -115,6 +138,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 	})
 	s.Gateway = New(Config{
 		Scheduler: queries, Executor: executor, Authenticator: authenticator, OriginPolicy: origins,
+		Memory:         budget.New(1 << 30),
 		GetBatchDelay:  func() time.Duration { return 0 },
 		CheckReadiness: func() error { return nil }, Registerer: registry, Logger: logger,
 	})
@@ -132,6 +156,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 		require.NoError(t, <-served)
 		s.waitForUsage(usage{})
 		require.Empty(t, s.limits.identities)
+		waitUntil(t, func() bool { return s.config.Memory.GetUsedBytes() == 0 })
 		queries.Close()
 		ranges.Close()
 	})
@@ -323,4 +348,8 @@ func (l *updateLog) waitForValue(value string) {
 	for update := (client.Update{}); string(update.Value) != value; {
 		update = receiveFrom(l.t, l.updates)
 	}
+}
+
+func (s *testServer) countDisconnections(reason string) int {
+	return int(testutil.ToFloat64(s.metrics.disconnections.WithLabelValues(reason)))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
@@ -32,6 +33,7 @@ type Config struct {
 	Executor      *mutation.Executor
 	Authenticator *auth.Authenticator
 	OriginPolicy  *auth.OriginPolicy
+	Memory        *budget.Budget
 	// CheckReadiness returns why the server cannot answer queries, or nil.
 	CheckReadiness func() error
 	// GetBatchDelay returns the time until commits next leave for storage, or 0 while they leave at once.
@@ -119,11 +121,12 @@ func New(config Config) *Gateway {
 	g.bulkQueue.setWriteRate(config.BulkWriteRate)
 	g.bulkFlushes.release, g.labelFlushes.release = g.bulkQueue.addConnections, g.bulkQueue.addConnections
 	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
-	g.metrics = newMetrics(config.Registerer, g.limits)
+	g.metrics = newMetrics(config.Registerer, g.limits, config.Memory)
 	g.registry.connections = map[*connection]struct{}{}
 	g.httpServer = &http.Server{
 		Handler:           g.newHandler(),
 		ReadHeaderTimeout: 10 * time.Second,
+		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -21,6 +22,8 @@ const (
 	requestIDHeader = "Readset-Request-Id"
 	// bodyTimeout bounds the upload of a request body.
 	bodyTimeout = time.Minute
+	// maxHTTPHeaderBytes holds a token, and the largest arguments of a subscription in percent-encoding.
+	maxHTTPHeaderBytes = 256 << 10
 )
 
 // crossOrigin allows every origin, because the origin policy has refused the others before it runs.
@@ -139,11 +142,7 @@ func (g *Gateway) serveReadiness(writer http.ResponseWriter, request *http.Reque
 
 func (g *Gateway) serveQuery(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
 	var call protocol.Call
-	if err := g.readJSONBody(writer, request, principal, &call); err != nil {
-		WriteError(writer, err, false)
-		return
-	}
-	g.serveCall(writer, &protocol.Request{Type: protocol.TypeQuery, Call: call}, principal)
+	g.serveCall(writer, request, principal, &call, func() *protocol.Request { return &protocol.Request{Type: protocol.TypeQuery, Call: call} })
 }
 
 func (g *Gateway) serveMutation(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
@@ -151,31 +150,45 @@ func (g *Gateway) serveMutation(writer http.ResponseWriter, request *http.Reques
 		protocol.Call
 		RequestID *string `json:"requestId"`
 	}
-	if err := g.readJSONBody(writer, request, principal, &body); err != nil {
+	g.serveCall(writer, request, principal, &body, func() *protocol.Request {
+		if body.RequestID == nil {
+			body.RequestID = new(uuid.Must(uuid.NewV7()).String())
+			writer.Header().Set(requestIDHeader, *body.RequestID)
+		}
+		return &protocol.Request{Type: protocol.TypeMutation, Call: body.Call, RequestID: *body.RequestID}
+	})
+}
+
+// serveCall decodes the request's body into body, and then runs the call that makeCall returns.
+func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, principal auth.Principal, body any, makeCall func() *protocol.Request) {
+	var memory budget.Account
+	memory.Open(g.config.Memory, getCallerKey(principal, request.RemoteAddr))
+	defer memory.Close()
+	if err := readJSONBody(writer, request, &memory, body); err != nil {
 		WriteError(writer, err, false)
 		return
 	}
-	if body.RequestID == nil {
-		body.RequestID = new(uuid.Must(uuid.NewV7()).String())
-		writer.Header().Set(requestIDHeader, *body.RequestID)
-	}
-	g.serveCall(writer, &protocol.Request{Type: protocol.TypeMutation, Call: body.Call, RequestID: *body.RequestID}, principal)
-}
-
-func (g *Gateway) serveCall(writer http.ResponseWriter, request *protocol.Request, principal auth.Principal) {
-	holder, amount := account{key: getIdentityKey(principal)}, usage{resourceRequests: 1, resourceArgumentBytes: len(request.Arguments)}
+	call, holder := makeCall(), account{key: getIdentityKey(principal)}
 	var response protocol.Response
-	if failure := g.limits.acquire(&holder, amount); failure != nil {
+	if charge, failure := g.acquireRequest(&holder, &memory, call.Call); failure != nil {
 		response.Error = toClientError(failure, false)
-		g.recordOutcome(request.Type, response.Error)
+		g.recordOutcome(call.Type, response.Error)
 	} else {
-		defer g.limits.release(&holder, amount)
+		defer g.releaseRequest(&holder, &memory, charge)
 		responses := make(chan protocol.Response, 1)
-		g.startRequest(request, principal, func(finished protocol.Response) { responses <- finished })
+		g.startRequest(call, principal, func(finished protocol.Response) { responses <- finished })
 		response = <-responses
 	}
+	var outputCharge budget.Charge
+	defer memory.Release(&outputCharge)
+	if failure := reserveOutput(&memory, &outputCharge, 0, getPayloadBytes(&response)); failure != nil {
+		if call.Type == protocol.TypeMutation { // any other code would say that it did not commit
+			failure = function.NewError(function.CodeOutcomeUnknown, "the reply cannot be sent now, because %s", failure.Message)
+		}
+		response = protocol.Response{Error: toClientError(failure, false)}
+	}
 	if response.Error != nil && response.Error.IsRetryable {
-		response.Error.RequestID = request.RequestID
+		response.Error.RequestID = call.RequestID
 	}
 	writeResponse(writer, &response)
 }
@@ -203,14 +216,14 @@ func readAll(writer http.ResponseWriter, source io.Reader, maxBytes int64) ([]by
 }
 
 // readJSONBody decodes a request's body into target. The error is a *function.Error.
-func (g *Gateway) readJSONBody(writer http.ResponseWriter, request *http.Request, principal auth.Principal, target any) error {
-	upload := &uploadMeter{source: request.Body, limits: g.limits, holder: &account{key: getIdentityKey(principal)}}
-	defer upload.reset()
+func readJSONBody(writer http.ResponseWriter, request *http.Request, memory *budget.Account, target any) error {
+	upload := &chargedReader{source: request.Body, memory: memory}
+	defer memory.Release(&upload.charge)
 	body, err := readAll(writer, upload, protocol.MaxRequestBytes)
 	if err != nil {
 		return err
 	}
-	if failure := decodeObject(body, target); failure != nil {
+	if failure := decodeWithinBudget(memory, &upload.charge, body, target); failure != nil {
 		return failure
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/workqueue"
 )
@@ -21,9 +22,9 @@ var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) 
 
 // input is the state of a connection's reading. Only its job uses it.
 type input struct {
-	worker *workqueue.Worker // the one that runs the job
-	reader protocol.LineReader
-	upload uploadMeter
+	worker      *workqueue.Worker // the one that runs the job
+	reader      protocol.LineReader
+	inputCharge budget.Charge // for the buffers of reader
 	// isDiscarding follows a failure. Closing with unread input would reset the connection, which may
 	// destroy the error line.
 	isDiscarding bool
@@ -84,13 +85,13 @@ func (c *connection) readInput() (err error) {
 			count, err = c.reader.ReadOnce(c.stream, buffer[:], c)
 		}
 		turnBytes += count
+		if failure := reserveInput(&c.memory, &c.inputCharge, c.reader.GetBufferedBytes()); failure != nil {
+			c.reader, err = protocol.LineReader{}, failure
+			c.memory.Release(&c.inputCharge)
+		}
 	}
 	if turnBytes > 0 {
 		c.lastReadTime.Store(int64(c.gateway.getTime()))
-	}
-	if failure := c.upload.setByteCount(c.reader.GetBufferedBytes()); failure != nil {
-		c.reader = protocol.LineReader{}
-		return failure
 	}
 	return err
 }

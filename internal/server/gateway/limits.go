@@ -7,19 +7,17 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
-// resource is something of which a caller can hold only a limited amount.
+// resource is something of which a caller can hold only a limited number. For bytes, see memory.go.
 type resource int
 
 const (
 	resourceConnections resource = iota
 	resourceSubscriptions
 	resourceRequests
-	resourceArgumentBytes // of subscriptions and of requests in flight
-	resourceUploadBytes   // see uploadMeter
 	resourceCount
 )
 
-var resourceNames = [resourceCount]string{"connections", "subscriptions", "requests in flight", "bytes of arguments", "bytes of incomplete requests"}
+var resourceNames = [resourceCount]string{"connections", "subscriptions", "requests in flight"}
 
 // usage is an amount of each resource.
 type usage [resourceCount]int
@@ -30,9 +28,9 @@ type quotas struct {
 }
 
 var defaultQuotas = quotas{
-	connection: usage{1, 20_000, 2_048, 64 << 20, 64 << 20},
-	identity:   usage{1_000, 100_000, 8_192, 256 << 20, 256 << 20},
-	server:     usage{1_000_000, 10_000_000, 65_536, 2 << 30, 1 << 30},
+	connection: usage{1, 20_000, 2_048},
+	identity:   usage{1_000, 100_000, 8_192},
+	server:     usage{1_000_000, 10_000_000, 65_536},
 }
 
 func (u *usage) add(amount usage, sign int) {
@@ -167,10 +165,4 @@ func (l *limiter) addUsage(holder *account, amount usage, sign int) {
 	}
 }
 
-func (s *subscription) getUsage() usage {
-	amount := usage{resourceSubscriptions: len(s.calls)}
-	for _, call := range s.calls {
-		amount[resourceArgumentBytes] += len(call.Arguments)
-	}
-	return amount
-}
+func (s *subscription) getUsage() usage { return usage{resourceSubscriptions: len(s.calls)} }

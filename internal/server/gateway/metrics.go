@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/budget"
 )
 
 type metrics struct {
@@ -14,12 +15,15 @@ type metrics struct {
 	requests, disconnections         *prometheus.CounterVec
 }
 
-func newMetrics(registerer prometheus.Registerer, limits *limiter) *metrics {
+func newMetrics(registerer prometheus.Registerer, limits *limiter, memory *budget.Budget) *metrics {
 	factory := promauto.With(registerer)
-	for index, name := range [resourceCount]string{"connections", "subscriptions", "requests_in_flight", "argument_bytes", "upload_bytes"} {
+	for index, name := range [resourceCount]string{"connections", "subscriptions", "requests_in_flight"} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "readset_gateway_" + name, Help: "Current " + resourceNames[index] + "."},
 			func() float64 { return float64(limits.getServerUsage()[index]) })
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "readset_gateway_memory_bytes", Help: "Memory charged to clients."},
+		func() float64 { return float64(memory.GetUsedBytes()) })
+	factory.NewGauge(prometheus.GaugeOpts{Name: "readset_gateway_memory_limit_bytes", Help: "Memory for clients."}).Set(float64(memory.GetLimitBytes()))
 	updates := factory.NewCounterVec(prometheus.CounterOpts{Name: "readset_gateway_pushes_total", Help: "Subscription updates sent, by type."}, []string{"type"})
 	return &metrics{
 		fullUpdates:      updates.WithLabelValues(protocol.TypeResult),

@@ -7,6 +7,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -25,6 +26,8 @@ const (
 type output struct {
 	lines         *[]byte // responses other than updates, after maxHeaderBytes unused bytes; or nil
 	controlFrames []byte
+	outputCharge  budget.Charge // for lines, the batch that is being written and the socket's backlog
+	backlogBytes  int           // the size of the write that left the backlog
 	// The dirty subscriptions are linked in the order of their first unsent update.
 	firstDirty, lastDirty *subscription
 	lastWriteTime         time.Duration
@@ -58,7 +61,39 @@ func (c *connection) queueResponse(response *protocol.Response) {
 		c.abort("slow_reader")
 		return
 	}
-	*c.lines = protocol.AppendResponse(*c.lines, response)
+	lines := c.lines
+	*lines = c.appendResponse(*lines, response)
+}
+
+// appendResponse closes the connection instead, if it has no memory for response. The client then
+// resumes and retries on another server.
+func (c *connection) appendResponse(buffer []byte, response *protocol.Response) []byte {
+	if reserveOutput(&c.memory, &c.outputCharge, c.backlogBytes, len(buffer)+getPayloadBytes(response)) != nil {
+		c.queueClose(string(function.CodeOverloaded), ws.StatusPolicyViolation)
+		return buffer
+	}
+	return protocol.AppendResponse(buffer, response)
+}
+
+// trimOutputCharge follows each write.
+func (c *connection) trimOutputCharge() {
+	if !c.isBlocked {
+		c.backlogBytes = 0
+	}
+	byteCount := c.backlogBytes
+	if c.lines != nil {
+		byteCount += outputCopyCount * len(*c.lines)
+	}
+	c.memory.Shrink(&c.outputCharge, byteCount)
+}
+
+// discardOutput requires that the socket is closed.
+func (c *connection) discardOutput() {
+	for c.firstDirty != nil {
+		c.takeDirty()
+	}
+	c.lines, c.controlFrames = nil, nil
+	c.memory.Release(&c.outputCharge)
 }
 
 func newMessageBuffer() *[]byte {
@@ -131,6 +166,7 @@ func (c *connection) writeBacklog() {
 	if c.isBlocked = c.socket.hasBacklog(); count > 0 {
 		c.blockTime = c.gateway.getTime()
 	}
+	c.trimOutputCharge()
 }
 
 // checkWriteTimeout drops a client that accepts no bytes.
@@ -164,29 +200,39 @@ func (c *connection) writeBatch() {
 			c.abort("closed")
 		}
 		if c.isBlocked = c.socket.hasBacklog(); c.isBlocked {
-			c.blockTime = c.gateway.getTime()
+			c.blockTime, c.backlogBytes = c.gateway.getTime(), len(frames)
 		}
 		c.gateway.metrics.writes.Inc()
 		c.gateway.metrics.writtenBytes.Add(float64(len(frames)))
 	}
 	putBuffer(buffer)
+	c.trimOutputCharge()
 }
 
 func (c *connection) appendUpdates(buffer []byte) []byte {
 	var response protocol.Response
-	for c.firstDirty != nil && len(buffer) < maxBatchBytes {
-		s := c.firstDirty
-		c.firstDirty, s.nextDirty, s.isDirty = s.nextDirty, nil, false
-		for s.binding != nil && s.takeUpdate(&response, true, c.principal.IsAdmin) {
+	for c.firstDirty != nil && len(buffer) < maxBatchBytes && !c.isClosing {
+		s := c.takeDirty()
+		for s.binding != nil && !c.isClosing && s.takeUpdate(&response, true, c.principal.IsAdmin) {
 			response.ID = s.id
-			buffer = protocol.AppendResponse(buffer, &response)
+			buffer = c.appendResponse(buffer, &response)
 			c.gateway.metrics.countUpdate(response.Type)
 		}
+		s.dropUnusedValues()
 	}
-	if c.hasRemainder = c.firstDirty != nil; !c.hasRemainder {
+	c.hasRemainder = c.firstDirty != nil && !c.isClosing
+	return buffer
+}
+
+func (c *connection) takeDirty() *subscription {
+	s := c.firstDirty
+	if c.firstDirty, s.nextDirty, s.isDirty = s.nextDirty, nil, false; c.firstDirty == nil {
 		c.lastDirty = nil
 	}
-	return buffer
+	if s.binding == nil {
+		s.releaseMemory()
+	}
+	return s
 }
 
 // putTextHeader writes the header of a text frame before the payload at maxHeaderBytes, and returns

@@ -15,6 +15,7 @@ import (
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
@@ -56,16 +57,17 @@ func describeField(pointer jsontext.Pointer) string {
 	return fmt.Sprintf("%.100s", strings.Join(slices.Collect(pointer.Tokens()), "."))
 }
 
-// decodeRequest decodes a line. After an error it still tries to find the type and the id, so that
-// only that request is refused: a client would send it again on its next connection.
-func decodeRequest(line []byte) (*protocol.Request, *function.Error) {
+// decodeRequest decodes a line. After an error it still tries to find the type, the id and the sequence,
+// so that only that request is refused: a client would send it again on its next connection.
+func decodeRequest(memory *budget.Account, inputCharge *budget.Charge, line []byte) (*protocol.Request, *function.Error) {
 	request := new(protocol.Request)
-	failure := decodeObject(line, request)
+	failure := decodeWithinBudget(memory, inputCharge, line, request)
 	if failure != nil && (request.Type == "" || request.ID == 0) {
 		header := struct {
-			Type *string `json:"type"`
-			ID   *uint64 `json:"id"`
-		}{&request.Type, &request.ID}
+			Type     *string  `json:"type"`
+			ID       *uint64  `json:"id"`
+			Sequence **uint64 `json:"sequence"`
+		}{&request.Type, &request.ID, &request.Sequence}
 		_ = json.Unmarshal(line, &header, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)) // failure is reported
 	}
 	return request, failure
@@ -121,6 +123,22 @@ func newSubscription(request *protocol.Request) (*subscription, *function.Error)
 		}
 	}
 	return s, nil
+}
+
+// acquireRequest returns the charge to pass to releaseRequest.
+func (g *Gateway) acquireRequest(holder *account, memory *budget.Account, call protocol.Call) (charge budget.Charge, failure *function.Error) {
+	if failure = memory.Resize(&charge, estimateCallBytes(call), budget.ForRequest); failure == nil {
+		failure = g.limits.acquire(holder, usage{resourceRequests: 1})
+	}
+	if failure != nil {
+		memory.Release(&charge)
+	}
+	return charge, failure
+}
+
+func (g *Gateway) releaseRequest(holder *account, memory *budget.Account, charge budget.Charge) {
+	memory.Release(&charge)
+	g.limits.release(holder, usage{resourceRequests: 1})
 }
 
 // startRequest runs a query or mutation without blocking, and passes done a reply or an error. done

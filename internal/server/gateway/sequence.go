@@ -5,6 +5,7 @@ import (
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -33,13 +34,13 @@ type sequences struct {
 	abortedFloor uint64
 }
 
-// sequencedMutation has either a refusal, or a request and the usage that it holds.
+// sequencedMutation has either a refusal, or a request and its charge.
 type sequencedMutation struct {
 	id        uint64
 	refusal   *function.Error
 	request   *protocol.Request
 	principal auth.Principal // at its arrival
-	held      usage
+	charge    budget.Charge
 }
 
 func (s *sequences) isAborted(number uint64) bool {
@@ -69,7 +70,7 @@ func (s *sequences) removeFirst(number uint64, isRetryable bool) {
 func (c *connection) enqueueMutation(request *protocol.Request, refusal *function.Error) error {
 	number, queued := *request.Sequence, sequencedMutation{id: request.ID, refusal: refusal}
 	if refusal == nil {
-		queued.held, queued.refusal = c.admitRequest(request)
+		queued.charge, queued.refusal = c.admitRequest(request)
 	}
 	if queued.refusal == nil {
 		queued.request, queued.principal = request, c.principal
@@ -81,7 +82,7 @@ func (c *connection) enqueueMutation(request *protocol.Request, refusal *functio
 	s := c.sequences
 	if s.queuedCount == maxSequencedCount {
 		c.mutex.Unlock()
-		c.gateway.limits.release(&c.account, queued.held)
+		c.releaseQueued(queued)
 		return function.NewLimitError("this connection has reached its limit of %d unanswered mutations with a sequence", maxSequencedCount)
 	}
 	s.queuedCount++
@@ -91,6 +92,12 @@ func (c *connection) enqueueMutation(request *protocol.Request, refusal *functio
 		c.mutex.Unlock()
 	}
 	return nil
+}
+
+func (c *connection) releaseQueued(queued sequencedMutation) {
+	if queued.request != nil {
+		c.releaseRequest(queued.charge)
+	}
 }
 
 // advanceSequenceAndUnlock answers the mutations at the front of a sequence that cannot run, and starts
@@ -107,7 +114,7 @@ func (c *connection) advanceSequenceAndUnlock(number uint64) {
 			next = first
 			continue
 		}
-		c.gateway.limits.release(&c.account, first.held)
+		c.releaseQueued(first)
 		c.queueRefusal(protocol.TypeMutation, first.id, first.refusal)
 		s.removeFirst(number, first.refusal.Code.IsRetryable())
 	}
@@ -117,6 +124,6 @@ func (c *connection) advanceSequenceAndUnlock(number uint64) {
 		c.mutex.Unlock()
 	}
 	if next.request != nil {
-		c.runRequest(next.request, next.principal, next.held)
+		c.runRequest(next.request, next.principal, next.charge)
 	}
 }

@@ -29,7 +29,7 @@ const (
 type slot struct {
 	latest      *encodedValue
 	latestLabel kv.Timestamp
-	sent        *encodedValue // the client's value; nil before the first one and after an error
+	sent        *encodedValue // the client's value; nil before the first one, after an error and after holdValue dropped it
 	sentLabel   kv.Timestamp  // at most latestLabel; starts as the resume label
 	resumeHash  string        // of the value that the client holds from an earlier subscription
 	// awaitedLabel is a label for which the client waits, even with an unchanged value.

@@ -7,6 +7,7 @@ import (
 	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/scheduler"
 )
@@ -26,11 +27,15 @@ type subscriber interface {
 type subscription struct {
 	slot
 	id        uint64
-	calls     []protocol.Call
 	isGroup   bool
 	isDirty   bool // it is in its connection's list
 	nextDirty *subscription
 	binding   *binding // nil once closed
+	memory    *budget.Account
+	heldValues
+
+	calls  []protocol.Call // nil once closed
+	charge budget.Charge   // for calls
 }
 
 // schedulerHandle is a *scheduler.Subscription or a *scheduler.Group.
@@ -49,8 +54,8 @@ type binding struct {
 	handle       schedulerHandle // guarded by the subscriber's lock
 
 	// Only DeliverResults uses these fields.
-	memberResults []*scheduler.Result
-	groupValue    *encodedValue
+	memberIDs  []uint64 // of the values in groupValue
+	groupValue *encodedValue
 }
 
 // rebind gives s a new binding, which the caller must start, and returns the previous handle,
@@ -68,6 +73,8 @@ func (s *subscription) unbind() (handle schedulerHandle) {
 	}
 	s.binding = nil
 	s.discardUnsent()
+	s.dropUnusedValues()
+	s.dropMemberValues()
 	return handle
 }
 
@@ -82,7 +89,12 @@ func closeHandles(handles ...schedulerHandle) {
 
 // start subscribes to the scheduler. The caller does not hold the subscriber's lock.
 func (b *binding) start(queries *scheduler.Scheduler, principal auth.Principal) {
-	handle, err := b.subscribe(queries, principal)
+	if !b.lockIfCurrent() {
+		return
+	}
+	calls := b.subscription.calls
+	b.subscriber.unlock()
+	handle, err := b.subscribe(queries, calls, principal)
 	if err != nil {
 		handle = nil // it holds a nil pointer
 	}
@@ -97,8 +109,7 @@ func (b *binding) start(queries *scheduler.Scheduler, principal auth.Principal) 
 	}
 }
 
-func (b *binding) subscribe(queries *scheduler.Scheduler, principal auth.Principal) (schedulerHandle, error) {
-	calls := b.subscription.calls
+func (b *binding) subscribe(queries *scheduler.Scheduler, calls []protocol.Call, principal auth.Principal) (schedulerHandle, error) {
 	if !b.subscription.isGroup {
 		return queries.Subscribe(b.newRequest(calls[0], principal), b)
 	}
@@ -135,11 +146,42 @@ func (b *binding) DeliverResult(result *scheduler.Result, label kv.Timestamp) {
 	b.deliverValue(getEncodedValue(result), label)
 }
 
+// ObserveMember implements scheduler.MemberObserver.
+func (b *binding) ObserveMember(index int, result *scheduler.Result) {
+	value := getEncodedValue(result)
+	if b.lockIfCurrent() {
+		b.unlockOrEnd(b.subscription.holdMemberValue(index, value))
+	}
+}
+
+func (b *binding) unlockOrEnd(failure *function.Error) {
+	if failure != nil {
+		b.subscriber.end(b.subscription, failure)
+	} else {
+		b.subscriber.unlock()
+	}
+}
+
 // DeliverResults implements scheduler.GroupSink.
 func (b *binding) DeliverResults(results []*scheduler.Result, label kv.Timestamp) {
-	if !slices.Equal(results, b.memberResults) {
-		b.memberResults, b.groupValue = slices.Clone(results), encodeGroup(results, b.isAdmin)
+	if slices.EqualFunc(results, b.memberIDs, func(result *scheduler.Result, id uint64) bool { return getEncodedValue(result).id == id }) {
+		b.deliverValue(b.groupValue, label)
+		return
 	}
+	if !b.lockIfCurrent() {
+		return
+	}
+	var charge budget.Charge
+	account := b.subscription.memory
+	failure := account.Resize(&charge, estimateGroupBytes(results), b.subscription.getPurpose())
+	if b.unlockOrEnd(failure); failure != nil {
+		return
+	}
+	b.groupValue, b.memberIDs = encodeGroup(results, b.isAdmin), b.memberIDs[:0]
+	for _, result := range results {
+		b.memberIDs = append(b.memberIDs, getEncodedValue(result).id)
+	}
+	account.Release(&charge)
 	b.deliverValue(b.groupValue, label)
 }
 
@@ -147,11 +189,18 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 	if !b.lockIfCurrent() {
 		return
 	}
-	if when, failure := b.subscription.setResult(value, label); failure != nil {
-		b.subscriber.end(b.subscription, failure)
-	} else {
-		b.subscriber.notify(b.subscription, when)
+	s := b.subscription
+	var when urgency
+	failure := s.holdValue(value)
+	if failure == nil {
+		when, failure = s.setResult(value, label)
 	}
+	if failure != nil {
+		b.subscriber.end(s, failure)
+		return
+	}
+	s.dropUnusedValues()
+	b.subscriber.notify(s, when)
 }
 
 // DeliverStale implements scheduler.Sink.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/scheduler"
 )
@@ -20,6 +21,9 @@ const maxCachedDeltas = 8
 
 // maxPrefetchedBytes is the start of a value, after which the processor prefetches by itself.
 const maxPrefetchedBytes = 1 << 10
+
+// valueBytes is the memory of an encodedValue, its scheduler.Result and a small delta.
+const valueBytes = 512
 
 var lastValueID atomic.Uint64
 
@@ -35,21 +39,25 @@ type encodedValue struct {
 	deltas    atomic.Pointer[cachedDelta]
 	mutex     sync.Mutex // held to compute a delta, and guards hash
 	hash      string
+	memory    budget.Shared
 }
 
 // cachedDelta is a node of an immutable list.
 type cachedDelta struct {
-	baseID  uint64
-	splices []byte // nil if the full value is about as short
-	next    *cachedDelta
-	length  int // of the list from this node
+	baseID            uint64
+	splices           []byte // nil if the full value is about as short
+	next              *cachedDelta
+	length, byteCount int // of the list from this node
 }
 
 func getEncodedValue(result *scheduler.Result) *encodedValue {
 	if result.Encoding.Load() == nil {
-		result.Encoding.CompareAndSwap(nil, &encodedValue{
-			id: lastValueID.Add(1), text: normalizeValue(result.Value), thrown: result.Thrown, isBulk: result.IsBulk,
-		})
+		value := &encodedValue{id: lastValueID.Add(1), text: normalizeValue(result.Value), thrown: result.Thrown, isBulk: result.IsBulk}
+		value.memory.ByteCount = valueBytes + result.GetRetainedBytes()
+		if len(value.text) > 0 && &value.text[0] != &result.Value[0] {
+			value.memory.ByteCount += cap(value.text)
+		}
+		result.Encoding.CompareAndSwap(nil, value)
 	}
 	return result.Encoding.Load().(*encodedValue)
 }
@@ -71,9 +79,20 @@ func normalizeValue(text []byte) []byte {
 	return text
 }
 
+// estimateGroupBytes returns the length of a group's value, apart from the escaping of errors.
+func estimateGroupBytes(members []*scheduler.Result) (byteCount int) {
+	for _, member := range members {
+		byteCount += len(`{"value":},[`) + len(member.Value)
+		if thrown := member.Thrown; thrown != nil {
+			byteCount += len(thrown.Message) + len(thrown.Data) + len(thrown.Detail)
+		}
+	}
+	return byteCount
+}
+
 // encodeGroup joins the results of a group's members into the group's value.
 func encodeGroup(members []*scheduler.Result, isAdmin bool) *encodedValue {
-	text := []byte{'['}
+	text := append(make([]byte, 0, estimateGroupBytes(members)), '[')
 	for _, member := range members {
 		if value := getEncodedValue(member); value.thrown != nil {
 			text = append(append(text, `{"error":`...), encodeJSON(toClientError(value.thrown, isAdmin))...)
@@ -83,7 +102,7 @@ func encodeGroup(members []*scheduler.Result, isAdmin bool) *encodedValue {
 		text = append(text, "},"...)
 	}
 	text[len(text)-1] = ']'
-	return &encodedValue{id: lastValueID.Add(1), text: text}
+	return &encodedValue{id: lastValueID.Add(1), text: text, memory: budget.Shared{ByteCount: valueBytes + cap(text)}}
 }
 
 func (v *encodedValue) getHash() string {
@@ -114,7 +133,10 @@ func (v *encodedValue) getDelta(base *encodedValue) []byte {
 	}
 	putBuffer(scratch)
 	if head := v.deltas.Load(); head != nil && head.length < maxCachedDeltas {
-		delta.next, delta.length = head, head.length+1
+		delta.next, delta.length, delta.byteCount = head, head.length+1, head.byteCount
+	}
+	if delta.byteCount += len(delta.splices); delta.byteCount > valueBytes {
+		v.memory.SetExtraBytes(delta.byteCount)
 	}
 	v.deltas.Store(delta)
 	return delta.splices

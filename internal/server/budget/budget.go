@@ -1,0 +1,208 @@
+// Package budget divides the memory that a server spends on its clients. Whoever is about to allocate or
+// retain memory for a client charges it to the Account of that client's connection first.
+//
+// One inequality decides: after a charge, the bytes of the caller plus those of the connection must not
+// exceed the bytes that remain free. A caller therefore gets at most half of what the others leave, and
+// of its connections the largest is refused first. No charge takes a lock. See journal/client-memory.md.
+package budget
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	// MinLimitBytes is the smallest Budget that has room to read a message of the largest size.
+	MinLimitBytes = 256 << 20
+	// maxAccountBytes bounds the new work of one connection.
+	maxAccountBytes = 512 << 20
+	// accountBytes is the memory of an idle connection.
+	accountBytes = 2 << 10
+	// reserveDivisor sets the part of a Budget that only updates may use.
+	reserveDivisor = 8
+)
+
+// Purpose selects the limits of a charge, and the error of its refusal.
+type Purpose uint8
+
+const (
+	// ForRequest is new work that ends by itself.
+	ForRequest Purpose = iota
+	// ForSubscription is new work that lasts. Above the connection's limit it is refused for good, since
+	// only the client's unsubscribe makes room.
+	ForSubscription
+	// ForUpdate continues admitted work. It may use the reserve, and twice the connection's limit.
+	ForUpdate
+)
+
+// Budget is the memory of one server. It is safe for concurrent use.
+type Budget struct {
+	limitBytes int64
+
+	mutex   sync.Mutex
+	callers map[CallerKey]*caller // those with usedBytes above 0
+
+	usedBytes atomic.Int64
+}
+
+// CallerKey names the connections that share one part of a Budget.
+type CallerKey struct{ Namespace, Name string }
+
+type caller struct {
+	key       CallerKey
+	budget    *Budget
+	usedBytes atomic.Int64
+}
+
+// New returns a Budget of limitBytes.
+func New(limitBytes int) *Budget {
+	return &Budget{limitBytes: int64(limitBytes), callers: map[CallerKey]*caller{}}
+}
+
+// GetDefaultLimitBytes returns a quarter of the memory of the process's control group, or else of the
+// machine. The heap grows to three times its live data between collections.
+func GetDefaultLimitBytes() (int, error) {
+	totalBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err != nil {
+		return 0, fmt.Errorf("get the size of the machine's memory: %w", err)
+	}
+	return max(int(totalBytes/4), MinLimitBytes), nil
+}
+
+// GetLimitBytes returns the argument of New.
+func (b *Budget) GetLimitBytes() int { return int(b.limitBytes) }
+
+// GetUsedBytes returns the sum of all charges.
+func (b *Budget) GetUsedBytes() int { return int(b.usedBytes.Load()) }
+
+// addAccount charges accountBytes to the caller of key, which keeps it in b.callers.
+func (b *Budget) addAccount(key CallerKey) *caller {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	found := b.callers[key]
+	if found == nil {
+		found = &caller{key: key, budget: b}
+		b.callers[key] = found
+	}
+	found.addBytes(accountBytes)
+	return found
+}
+
+// addBytes charges the caller and the server, or refunds them if byteCount is negative.
+func (c *caller) addBytes(byteCount int64) {
+	b := c.budget
+	b.usedBytes.Add(byteCount)
+	if c.usedBytes.Add(byteCount) == 0 {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if c.usedBytes.Load() == 0 && b.callers[c.key] == c {
+			delete(b.callers, c.key)
+		}
+	}
+}
+
+// Account is the memory of one connection or HTTP request. Between Open and Close it is safe for
+// concurrent use. Charges may be released after Close.
+type Account struct {
+	caller     atomic.Pointer[caller]
+	limitBytes int64
+	// usedBytes includes each held Shared in full, whoever pays for it.
+	usedBytes atomic.Int64
+}
+
+// Open attaches a new Account to b.
+func (a *Account) Open(b *Budget, key CallerKey) {
+	a.limitBytes = min(maxAccountBytes, b.limitBytes/4)
+	a.caller.Store(b.addAccount(key))
+}
+
+// SetCaller directs later charges to the caller of key. Earlier ones stay with their caller.
+func (a *Account) SetCaller(key CallerKey) {
+	if previous := a.caller.Load(); previous.key != key {
+		a.caller.Store(previous.budget.addAccount(key))
+		previous.addBytes(-accountBytes)
+	}
+}
+
+// Close ends the Account. Call it once, and not during SetCaller.
+func (a *Account) Close() { a.caller.Load().addBytes(-accountBytes) }
+
+// checkRoom returns an error unless addedBytes more fit the account and payer. chargeBytes is the full size
+// of the charge that grows.
+func (a *Account) checkRoom(payer *caller, addedBytes, chargeBytes int64, purpose Purpose) *function.Error {
+	b := payer.budget
+	accountLimit, freeBytes := a.limitBytes, b.limitBytes-b.usedBytes.Load()-addedBytes
+	if purpose == ForUpdate {
+		accountLimit *= 2
+	} else {
+		freeBytes -= b.limitBytes / reserveDivisor
+	}
+	switch heldBytes := a.usedBytes.Load() + addedBytes; {
+	case chargeBytes > accountLimit:
+		return function.NewLimitError("this needs about %s of memory; the limit of a connection is %s", formatBytes(chargeBytes), formatBytes(accountLimit))
+	case heldBytes > accountLimit && purpose == ForRequest:
+		return function.NewError(function.CodeOverloaded, "this connection has reached its limit of %s of memory", formatBytes(accountLimit))
+	case heldBytes > accountLimit:
+		return function.NewLimitError("this connection has reached its limit of %s of memory", formatBytes(accountLimit))
+	case heldBytes+payer.usedBytes.Load()+addedBytes > freeBytes:
+		return function.NewError(function.CodeOverloaded, "this caller has reached its share of the server's %s of memory for clients", formatBytes(b.limitBytes))
+	}
+	return nil
+}
+
+func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
+
+// Charge is the memory of one thing that belongs to one Account. The zero value is empty.
+type Charge struct {
+	payer     *caller
+	byteCount int64
+}
+
+// GetBytes returns the size of the charge.
+func (c *Charge) GetBytes() int { return int(c.byteCount) }
+
+// Resize makes charge byteCount bytes, or changes nothing and returns the refusal. Only growth is refused.
+func (a *Account) Resize(charge *Charge, byteCount int, purpose Purpose) *function.Error {
+	previous := charge.GetBytes()
+	addedBytes := int64(byteCount - previous)
+	if addedBytes <= 0 {
+		a.Shrink(charge, byteCount)
+		return nil
+	}
+	if previous == 0 {
+		charge.payer = a.caller.Load()
+	}
+	// The first check keeps a hopeless charge from displacing others for a moment. The second covers
+	// concurrent charges.
+	if failure := a.checkRoom(charge.payer, addedBytes, int64(byteCount), purpose); failure != nil {
+		return failure
+	}
+	a.addBytes(charge, addedBytes)
+	failure := a.checkRoom(charge.payer, 0, int64(byteCount), purpose)
+	if failure != nil {
+		a.Shrink(charge, previous)
+	}
+	return failure
+}
+
+// Shrink reduces charge to at most byteCount bytes.
+func (a *Account) Shrink(charge *Charge, byteCount int) {
+	if addedBytes := int64(byteCount) - charge.byteCount; addedBytes < 0 {
+		a.addBytes(charge, addedBytes)
+	}
+}
+
+// Release empties charge.
+func (a *Account) Release(charge *Charge) { a.Shrink(charge, 0) }
+
+func (a *Account) addBytes(charge *Charge, byteCount int64) {
+	charge.byteCount += byteCount
+	a.usedBytes.Add(byteCount)
+	charge.payer.addBytes(byteCount)
+}
