@@ -35,6 +35,7 @@ import (
 	"github.com/readset/readset/internal/cli"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/recurrence"
 	"github.com/readset/readset/internal/server/schema"
 )
 
@@ -44,9 +45,10 @@ type App struct {
 	// Servers with equal versions serve side by side, so they must give equal results.
 	Version string
 
-	tables    []*tableDeclaration
-	functions map[string]*functionDeclaration
-	failures  []error // of declarations, which Build reports
+	tables      []*tableDeclaration
+	functions   map[string]*functionDeclaration
+	recurrences []recurrence.Declaration
+	failures    []error // of declarations, which Build reports
 }
 
 // NewApp returns an app with no tables or functions.
@@ -74,8 +76,14 @@ func (a *App) Build() (*catalog.GoApp, error) {
 	if err == nil {
 		err = built.definition.Verify()
 	}
+	if err == nil {
+		built.recurrenceSet, err = recurrence.NewSet(a.recurrences, a.findMutationValidator)
+	}
 	if err == nil && built.version == "" {
 		built.version, err = hashExecutable()
+	} else if len(a.recurrences) > 0 {
+		// Servers with one version must agree on the recurring jobs, even if App.Version was not updated.
+		built.version += fmt.Sprintf("+%016x", xxhash.Sum64(fmt.Appendf(nil, "%q", built.recurrenceSet)))
 	}
 	if err != nil {
 		return nil, err
@@ -109,8 +117,9 @@ func hashExecutable() (string, error) {
 // builtApp implements catalog.Code.
 type builtApp struct {
 	*App
-	definition schema.Definition
-	version    string
+	definition    schema.Definition
+	version       string
+	recurrenceSet recurrence.Set
 }
 
 func (b *builtApp) GetDefinition() schema.Definition { return b.definition }
@@ -130,6 +139,7 @@ func (b *builtApp) Bind(tables *schema.Schema) (function.Program, error) {
 		bound.functions[name] = &boundFunction{
 			functionDeclaration: declaration,
 			program:             bound,
+			recurrences:         b.recurrenceSet[name],
 			version:             xxhash.Sum64(fmt.Appendf(nil, "%q %q %d", b.version, name, tables.Hash)),
 		}
 	}

@@ -83,14 +83,13 @@ type MutationContext struct {
 // Now returns the server's time at the start of the run.
 func (c *MutationContext) Now() time.Time { return c.getRun().call.WallClock }
 
-// RunAt schedules the mutation called name, if this transaction commits. It runs once, at dueTime
-// or later, with no identity. RunAt returns an id for Cancel.
+// RunAt schedules the mutation called name, if this transaction commits. It commits at most once, at
+// dueTime or later, with no identity. If it fails it is retried, and then kept for the admin. RunAt returns
+// an id for Cancel.
 func (c *MutationContext) RunAt(dueTime time.Time, name string, arguments any) (id string, err error) {
-	var encoded []byte
-	if arguments != nil {
-		if encoded, err = codec.Marshal(arguments); err != nil {
-			return "", fmt.Errorf("encode the arguments of %q: %w", name, err)
-		}
+	encoded, err := encodeArguments(name, arguments)
+	if err != nil {
+		return "", err
 	}
 	current := c.getRun()
 	return current.session.Schedule(current.program, name, encoded, dueTime)
@@ -101,5 +100,5 @@ func (c *MutationContext) RunAfter(delay time.Duration, name string, arguments a
 	return c.RunAt(c.Now().Add(delay), name, arguments)
 }
 
-// Cancel removes a scheduled mutation, and reports whether it was still waiting to run.
+// Cancel removes a scheduled mutation, and reports whether there was one: waiting to run, or failed.
 func (c *MutationContext) Cancel(id string) (bool, error) { return c.getRun().session.Cancel(id) }

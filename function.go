@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/recurrence"
 	"github.com/readset/readset/internal/server/schema"
 )
 
@@ -101,8 +102,9 @@ func declareFunction[Arguments, Result any](
 // boundFunction implements function.Function.
 type boundFunction struct {
 	*functionDeclaration
-	program *program
-	version uint64
+	program     *program
+	version     uint64
+	recurrences []recurrence.Declaration
 }
 
 func (f *boundFunction) Kind() function.Kind { return f.kind }

@@ -36,4 +36,6 @@ runs, on 4 cores of a shared Xeon.
 
 The remaining 0.5 us per row is what the language requires of the engine: a call of `next`, and suspending and resuming the function.
 
+Through HTTP on a local cluster, alternated, the medians are 4.2 and 4.3 ms for 10 rows, 58 and 97 ms for 100,000, and 0.71 and 0.92 s for 990,000.
+
 In Go (`go test -bench Iteration .`, through the cache), `All` takes 12.4 to 13.0 ms for 50,000 rows and `Collect` 16.2 to 17.1 ms.

@@ -38,4 +38,6 @@ loops' charge twelvefold. B is a goroutine that sleeps for a time slice and then
 in. It is too low when that queue is short. Without the factor for the CPU that the system grants, it charged 3.07 beside other processes.
 
 The clock's goroutine exists only while some run has lasted 0.2 s, so short runs pay nothing. That start is not charged: on an idle server
-a Go loop is stopped after 5.5 s.
+a Go loop is stopped after 5.5 s, and a TypeScript loop after 5.6 s.
+
+This clock alone did not let the 128 jobs commit; see [jobs.md](jobs.md).

@@ -109,6 +109,23 @@ groups:
         annotations:
           summary: "Clients of {{ $labels.instance }} send request ids that are too old to deduplicate. Check their clocks."
 
+  # A scheduled mutation stays until it commits or is canceled.
+  - name: readset-jobs
+    rules:
+      - alert: ReadsetJobsFailed
+        # Every server counts the same jobs.
+        expr: max(readset_scheduled_mutations_failed) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} scheduled mutations have failed. `readset job list --state failed` shows why."
+      - alert: ReadsetJobsOverdue
+        # Between two attempts, or two servers, no server may be holding the job.
+        expr: max(max_over_time(readset_scheduled_mutation_overdue_seconds[1m])) > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A scheduled mutation was due {{ $value | humanizeDuration }} ago, and has neither committed nor failed."
+
   # A region without a majority, or a leftover lock, delays only the queries that read it.
   - name: readset-isolation
     rules:

@@ -102,3 +102,29 @@ tests:
         exp_alerts:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations: { summary: "A frontier of bad is 5s behind, held by region 9." }
+
+  - name: jobs that fail, and are retried after 10 minutes
+    interval: 10s
+    input_series:
+      - { series: 'readset_scheduled_mutations_failed{instance="running"}', values: 0x30 20x60 0x30 }
+      - { series: 'readset_scheduled_mutations_failed{instance="restarted"}', values: 0x30 20x28 0 20x30 0x30 }
+    alert_rule_test:
+      - { alertname: ReadsetJobsFailed, eval_time: 4m }
+      - alertname: ReadsetJobsFailed
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "20 scheduled mutations have failed. `readset job list --state failed` shows why." }
+      - { alertname: ReadsetJobsFailed, eval_time: 17m }
+
+  - name: a burst of jobs, and later a job that stays overdue
+    interval: 10s
+    input_series:
+      - { series: 'readset_scheduled_mutation_overdue_seconds{instance="a"}', values: 0+10x12 0x46 0+10x20 0 220+10x40 }
+    alert_rule_test:
+      - { alertname: ReadsetJobsOverdue, eval_time: 7m }
+      - alertname: ReadsetJobsOverdue
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "A scheduled mutation was due 7m 0s ago, and has neither committed nor failed." }

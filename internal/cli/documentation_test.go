@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/servertest"
 )
 
@@ -18,12 +19,14 @@ var (
 )
 
 // useNewServer runs the test in an empty directory, with commands that reach a new, empty server.
-func useNewServer(t *testing.T) {
+func useNewServer(t *testing.T) server.Config {
+	config := servertest.NewConfig()
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	t.Setenv("READSET_URL", servertest.Start(t, servertest.NewConfig()).GetURL())
+	t.Setenv("READSET_URL", servertest.Start(t, config).GetURL())
 	t.Setenv(adminTokenVariable, servertest.AdminToken)
 	t.Chdir(t.TempDir())
+	return config
 }
 
 // requireTranscript runs each line that starts with "$ readset", and compares what a terminal would

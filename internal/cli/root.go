@@ -60,7 +60,7 @@ func NewRootCommand(options Options) *cobra.Command {
 	}
 	root.AddCommand(newStorageCommand(), newClusterCommand(options), newStatusCommand(), newRegionCommand(), newNodeCommand(), newCertsCommand())
 	root.AddCommand(newInitCommand(), newServerCommand(options), newDevCommand(options), newDeployCommand(), newRunCommand(), newWatchCommand())
-	root.AddCommand(newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
+	root.AddCommand(newJobCommand(), newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
 	root.AddCommand(options.ExtraCommands...)
 	addUsageToArgumentErrors(root)
 	return root

@@ -33,6 +33,7 @@ func (s *Server) addRoutes() {
 	s.gateway.HandleAdmin("/admin/", http.NotFoundHandler())
 	s.gateway.HandleAdmin("POST "+DeployPath, http.HandlerFunc(s.serveDeploy))
 	s.gateway.HandleAdmin("POST "+DeployDryRunPath, http.HandlerFunc(s.serveDeploy))
+	s.jobs.AddRoutes(s.gateway)
 	s.gateway.HandleAdmin("/debug/pprof/", http.HandlerFunc(pprof.Index))
 	s.gateway.HandleAdmin("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	s.gateway.HandleAdmin("/debug/pprof/trace", http.HandlerFunc(pprof.Trace))

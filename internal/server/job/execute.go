@@ -1,7 +1,7 @@
 package job
 
 import (
-	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -9,80 +9,94 @@ import (
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/table"
+	"github.com/readset/readset/internal/server/jobstore"
+	"github.com/readset/readset/internal/server/recurrence"
 )
-
-// maxTimeoutCount is how often a job may exceed its time limit on one server before it fails. A
-// single timeout may be due to a busy machine.
-const maxTimeoutCount = 3
 
 // outcome labels the result of one attempt.
 type outcome string
 
 const (
-	outcomeCommitted outcome = "committed"
-	outcomeFailed    outcome = "failed"  // the job is removed without its writes
-	outcomeLost      outcome = "lost"    // to another server or a cancellation
-	outcomeRetried   outcome = "retried" // it could not be decided
+	outcomeCommitted   outcome = "committed"
+	outcomeRescheduled outcome = "rescheduled" // the attempt failed, and another is due
+	outcomeFailed      outcome = "failed"      // the last attempt failed
+	outcomeLost        outcome = "lost"        // to another server or a cancellation
+	outcomeRetried     outcome = "retried"     // it could not be decided, which is no failure of the job
 )
 
 var errJobGone = errors.New("the job has run or was canceled")
 
-func (r *Runner) runJob(key []byte) outcome {
-	attempt := attempt{catalog: r.Catalog, key: key}
-	_, err := r.Transactor.Transact(storageTimeout, attempt.run)
-	if failure, ok := errors.AsType[*function.Error](err); ok && r.isPermanent(key, failure) {
-		attempt.failure, attempt.isAbandoned = failure, true
-		_, err = r.Transactor.Transact(storageTimeout, attempt.run)
+// attempt runs the job at one key of the queue.
+type attempt struct {
+	*Runner
+	key []byte
+
+	job      *jobstore.Job       // as last read
+	schedule recurrence.Schedule // of job, if it is recurring
+}
+
+func (r *Runner) runJob(ctx context.Context, key []byte) outcome {
+	a := attempt{Runner: r, key: key}
+	result, err := outcomeCommitted, a.commitJob(ctx)
+	if failure := findFailure(err); failure != nil {
+		result, err = a.commitFailure(failure)
 	}
 	switch {
+	case err == nil:
+		return result
 	case errors.Is(err, errJobGone):
 		return outcomeLost
-	case err != nil:
-		r.Logger.Warn("a scheduled mutation will be retried", "function", attempt.job.Function, "id", attempt.job.ID, "error", err)
-		return outcomeRetried
-	case attempt.failure != nil:
-		r.Logger.Error("a scheduled mutation failed", "function", attempt.job.Function, "id", attempt.job.ID,
-			"error", attempt.failure, "detail", attempt.failure.Detail)
-		return outcomeFailed
+	case ctx.Err() == nil && !errors.Is(err, errRecurrencesOutdated):
+		r.Logger.Warn("a scheduled mutation will be retried", append(a.describeJob(), "error", err)...)
 	}
-	return outcomeCommitted
+	return outcomeRetried
 }
 
-// isPermanent reports whether no further attempt should follow failure.
-func (r *Runner) isPermanent(key []byte, failure *function.Error) bool {
-	if failure.Code != function.CodeFunctionTimeout {
-		return !failure.Code.IsRetryable() && failure.Code != function.CodeInternal
+// findFailure returns nil unless err is due to the job, rather than to storage or to this server.
+func findFailure(err error) *function.Error {
+	if failure, ok := errors.AsType[*function.Error](err); ok && !failure.Code.IsRetryable() {
+		return failure
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.timeoutCounts[string(key)]++
-	return r.timeoutCounts[string(key)] >= maxTimeoutCount
+	if errors.Is(err, kv.ErrInvalid) {
+		return function.ToError(err)
+	}
+	return nil
 }
 
-// attempt is the transaction of one job.
-type attempt struct {
-	catalog     function.Catalog
-	key         []byte
-	isAbandoned bool // only remove the job
-
-	job     table.Job
-	failure *function.Error
+// commitJob tries again with a longer timeout if the function, with its waits for a CPU, used it up.
+func (a *attempt) commitJob(ctx context.Context) error {
+	for timeout := storageTimeout; ; {
+		pass := a.gate.newPass(ctx, a.key, timeout)
+		_, err := a.Transactor.Transact(timeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+			return a.runFunction(pass, snapshot, at)
+		})
+		pass.close()
+		if err == nil || findFailure(err) != nil || pass.busyTime < timeout/2 || ctx.Err() != nil {
+			return err
+		}
+		timeout = storageTimeout + 2*pass.busyTime
+	}
 }
 
-func (a *attempt) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-	stored, err := snapshot.Get(a.key)
+func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
+	job, err := jobstore.LoadQueued(snapshot.Get, a.key)
 	if err != nil {
+		return err
+	}
+	if job == nil {
+		return errJobGone
+	}
+	if a.job = job; job.State == jobstore.Recurring {
+		a.schedule, err = a.findSchedule(job.ID, at)
+	}
+	return err
+}
+
+func (a *attempt) runFunction(pass *pass, snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+	if err := a.loadJob(snapshot, at); err != nil {
 		return nil, err
 	}
-	if stored == nil {
-		return nil, errJobGone
-	}
-	removal := kv.Pair{Key: a.key}
-	if a.job, err = table.DecodeJob(kv.Pair{Key: a.key, Value: stored}); err != nil || a.isAbandoned {
-		return []kv.Pair{removal}, err
-	}
-	program, err := a.catalog.GetProgram(at)
+	program, err := a.Catalog.GetProgram(at)
 	if err != nil {
 		return nil, err
 	}
@@ -91,14 +105,88 @@ func (a *attempt) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error
 	if err != nil {
 		return nil, err
 	}
-	call := function.Call{Snapshot: snapshot, WallClock: time.Now()}
+	call := function.Call{Snapshot: snapshot}
 	if call.Arguments, err = callee.CanonicalizeArguments(a.job.Arguments); err != nil {
 		return nil, err
 	}
 	rand.Read(call.Seed[:])
-	result, err := callee.Run(&call)
-	a.failure = result.Thrown
+	result, err := pass.runFunction(callee, &call)
+	if err != nil {
+		return nil, err
+	}
+	if result.Thrown != nil {
+		return nil, result.Thrown
+	}
+	dequeue := a.listDequeueWrites()
 	// The job may have canceled itself, and a transaction writes each key once.
-	writes := slices.DeleteFunc(result.Writes, func(write kv.Pair) bool { return bytes.Equal(write.Key, a.key) })
-	return append(writes, removal), err
+	return append(slices.DeleteFunc(result.Writes, func(write kv.Pair) bool { return jobstore.ContainsKey(dequeue, write.Key) }), dequeue...), nil
+}
+
+// listDequeueWrites removes the job, or moves a recurring one to its next due time.
+func (a *attempt) listDequeueWrites() []kv.Pair {
+	if a.job.State != jobstore.Recurring {
+		return jobstore.ListWrites(a.job, nil)
+	}
+	next := *a.job
+	next.DueTime = a.schedule.GetNextTime(a.getTime())
+	return jobstore.ListWrites(a.job, &next)
+}
+
+// getTime is never before the due time, even if the clock is set back, so a job never returns to its key.
+func (a *attempt) getTime() time.Time {
+	if now := time.Now(); now.After(a.job.DueTime) {
+		return now
+	}
+	return a.job.DueTime
+}
+
+// commitFailure moves the job off its key, so an attempt counts once however many servers made it.
+func (a *attempt) commitFailure(failure *function.Error) (outcome, error) {
+	var failed jobstore.Job
+	_, err := a.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		if err := a.loadJob(snapshot, at); err != nil {
+			return nil, err
+		}
+		if a.job.State != jobstore.Recurring {
+			failed = a.applyFailure(*a.job, failure)
+			return jobstore.ListWrites(a.job, &failed), nil
+		}
+		// The run continues as a job of its own. An earlier run that has not committed stands for both.
+		earlier, err := jobstore.Load(snapshot.Get, a.job.GetRunID())
+		if earlier == nil {
+			failed = a.applyFailure(jobstore.Job{ID: a.job.GetRunID(), Function: a.job.Function, Arguments: a.job.Arguments, Name: a.job.Name}, failure)
+		} else {
+			failed = *earlier
+			failed.Failure, failed.FailureTime = failure, time.Now()
+		}
+		return append(jobstore.ListWrites(earlier, &failed), a.listDequeueWrites()...), err
+	})
+	if err != nil {
+		return outcomeRetried, err
+	}
+	attributes := []any{"function", failed.Function, "id", failed.ID, "failure_count", failed.FailureCount, "error", failure, function.DetailKey, failure.Detail}
+	if failed.State == jobstore.Failed {
+		a.Logger.Error("a scheduled mutation failed, and is kept until it is retried or canceled", attributes...)
+		return outcomeFailed, nil
+	}
+	a.Logger.Warn("a scheduled mutation failed, and will be retried", append(attributes, "due_time", failed.DueTime)...)
+	return outcomeRescheduled, nil
+}
+
+func (a *attempt) applyFailure(job jobstore.Job, failure *function.Error) jobstore.Job {
+	job.State, job.DueTime = jobstore.Failed, time.Time{}
+	if job.FailureCount < len(a.RetryDelays) {
+		job.State, job.DueTime = jobstore.Retrying, a.getTime().Add(a.RetryDelays[job.FailureCount])
+	}
+	job.FailureCount++
+	job.Failure, job.FailureTime = failure, time.Now()
+	return job
+}
+
+// describeJob returns log attributes.
+func (a *attempt) describeJob() []any {
+	if a.job == nil {
+		return nil
+	}
+	return []any{"function", a.job.Function, "id", a.job.ID}
 }

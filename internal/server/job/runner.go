@@ -1,8 +1,9 @@
 // Package job runs scheduled mutations.
 //
-// A job is a key that sorts by due time (see table.Session.Schedule). The transaction that runs it
-// reads and deletes that key, so it commits once however many servers try, and never after a
-// cancellation. Everything else here only saves work:
+// A job has a key that sorts by due time (see package jobstore). The transaction that runs it reads
+// and deletes that key, so it commits once however many servers try, and never after a cancellation.
+// An attempt that fails moves the job to a later key, or in the end to the failed jobs. Only a commit
+// or a cancellation deletes it. The rest of the Runner only saves work:
 //
 //   - A server sleeps until the lowest key that can hold a job is due. The change feed lowers that
 //     key, so an idle server reads nothing, and no scan passes the tombstones of earlier jobs.
@@ -20,12 +21,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/jobstore"
 	"github.com/readset/readset/internal/server/mutation"
-	"github.com/readset/readset/internal/server/table"
 )
 
 const (
@@ -33,26 +33,39 @@ const (
 	pageSize           = 512
 	maxLead            = 8
 	storageTimeout     = 10 * time.Second
-	// takeoverDelay is also the delay before a failed attempt is repeated.
+	// takeoverDelay is also the delay before an undecided attempt is repeated.
 	takeoverDelay = time.Second
 	// maxSleep bounds the effect of a step of the wall clock.
 	maxSleep = 10 * time.Second
+	// maintenanceInterval is how often a Runner looks for a deploy, and for changes to the failed jobs.
+	maintenanceInterval = time.Second
 )
+
+var defaultRetryDelays = []time.Duration{time.Second, 4 * time.Second, 16 * time.Second, 64 * time.Second}
+
+// Catalog is a function.Catalog that lists its functions.
+type Catalog interface {
+	function.Catalog
+	ListFunctions(at kv.Stamp) ([]string, error)
+}
 
 // Config holds the dependencies of a Runner. Registerer may be nil.
 type Config struct {
 	Watcher    *Watcher
 	Transactor *mutation.Transactor
-	Catalog    function.Catalog
+	Catalog    Catalog
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
+	// RetryDelays holds the delay after each failed attempt but the last. nil selects the default.
+	RetryDelays []time.Duration
 }
 
 // Runner runs the jobs that are due.
 type Runner struct {
 	Config
-	outcomes *prometheus.CounterVec
-	delay    prometheus.Histogram
+	metrics
+	gate        gate
+	recurrences atomic.Pointer[recurrences] // as last stored
 
 	slots chan struct{} // one element per running job
 	tasks sync.WaitGroup
@@ -60,9 +73,8 @@ type Runner struct {
 	// ±maxLead. Below zero, the server stands by. It is a heuristic, so updates may race.
 	lead atomic.Int64
 
-	mutex         sync.Mutex
-	isClaimed     map[string]bool // by key: running here, or waiting for a retry
-	timeoutCounts map[string]int
+	mutex     sync.Mutex
+	isClaimed map[string]bool // by key: running here, or waiting for a retry
 
 	// The task of Run owns these fields.
 	lowestKey  []byte // no unclaimed job is below it; nil if there is none at all
@@ -72,32 +84,30 @@ type Runner struct {
 
 // NewRunner returns a Runner on which Run has yet to be called.
 func NewRunner(config Config) *Runner {
-	metrics := promauto.With(config.Registerer)
-	return &Runner{
-		Config: config,
-		outcomes: metrics.NewCounterVec(prometheus.CounterOpts{
-			Name: "readset_scheduled_mutations_total", Help: "Attempts to run a scheduled mutation, by outcome.",
-		}, []string{"outcome"}),
-		delay: metrics.NewHistogram(prometheus.HistogramOpts{
-			Name: "readset_scheduled_mutation_delay_seconds", Help: "Time from the due time of a scheduled mutation to its commit.",
-			Buckets: prometheus.ExponentialBuckets(0.005, 4, 9),
-		}),
-		slots:         make(chan struct{}, maxConcurrentCount),
-		isClaimed:     map[string]bool{},
-		timeoutCounts: map[string]int{},
+	if config.RetryDelays == nil {
+		config.RetryDelays = defaultRetryDelays
 	}
+	r := &Runner{
+		Config: config, gate: gate{freeCount: getGateCapacity()},
+		slots: make(chan struct{}, maxConcurrentCount), isClaimed: map[string]bool{},
+	}
+	r.recurrences.Store(new(recurrences))
+	r.registerMetrics()
+	return r
 }
 
 // Run returns when ctx has ended and the running jobs have finished.
 func (r *Runner) Run(ctx context.Context) {
 	defer r.tasks.Wait()
+	r.tasks.Go(func() { r.maintainRecurrences(ctx) })
+	r.tasks.Go(func() { r.maintainFailedCount(ctx) })
 	timer := time.NewTimer(maxSleep)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		r.lowestKey = findLowerKey(r.lowestKey, r.Watcher.takeLowestKey())
 		delay := maxSleep
 		if r.lowestKey != nil {
-			delay = min(delay, max(time.Until(table.GetJobDueTime(r.lowestKey)), time.Until(r.nextLook)))
+			delay = min(delay, max(time.Until(jobstore.GetDueTime(r.lowestKey)), time.Until(r.nextLook)))
 		}
 		if delay <= 0 {
 			if err := r.dispatchPage(ctx); err != nil {
@@ -122,7 +132,7 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	page := kv.ReadRange{Span: kv.Span{Start: r.lowestKey, End: r.Watcher.span.End}, Limit: pageSize}
+	page := kv.ReadRange{Span: kv.Span{Start: r.lowestKey, End: jobstore.QueueSpan.End}, Limit: pageSize}
 	isStandby := r.lead.Load() < 0
 	if isStandby {
 		page.Limit = 1
@@ -132,7 +142,7 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 		return err
 	}
 	for _, pair := range results[0].Pairs {
-		if r.lowestKey = pair.Key; time.Until(table.GetJobDueTime(pair.Key)) > 0 {
+		if r.lowestKey = pair.Key; time.Until(jobstore.GetDueTime(pair.Key)) > 0 {
 			return nil
 		}
 		if isStandby && !bytes.Equal(pair.Key, r.watchedKey) {
@@ -166,7 +176,7 @@ func (r *Runner) startJob(ctx context.Context, key []byte) bool {
 		return false
 	}
 	r.tasks.Go(func() {
-		outcome := r.runJob(key)
+		outcome := r.runJob(ctx, key)
 		<-r.slots
 		r.recordOutcome(key, outcome)
 	})
@@ -186,16 +196,27 @@ func (r *Runner) recordOutcome(key []byte, result outcome) {
 		r.lead.Store(max(r.lead.Load()-1, -maxLead))
 	default:
 		r.lead.Store(min(r.lead.Load()+1, maxLead))
-		r.delay.Observe(time.Since(table.GetJobDueTime(key)).Seconds())
+	}
+	if result == outcomeCommitted {
+		r.delay.Observe(time.Since(jobstore.GetDueTime(key)).Seconds())
 	}
 	r.releaseClaim(key)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	delete(r.timeoutCounts, string(key))
 }
 
 func (r *Runner) releaseClaim(key []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.isClaimed, string(key))
+}
+
+// repeatUntilDone calls step every maintenanceInterval until ctx ends.
+func repeatUntilDone(ctx context.Context, step func()) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(maintenanceInterval):
+			step()
+		}
+	}
 }

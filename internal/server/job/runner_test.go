@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
@@ -17,7 +20,7 @@ import (
 	"github.com/readset/readset/internal/kv/kvtest"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/job"
-	"github.com/readset/readset/internal/server/table"
+	"github.com/readset/readset/internal/server/jobstore"
 )
 
 type execution struct {
@@ -44,7 +47,9 @@ func newApp() *readset.App {
 			_, err = blockers.Get(ctx, o.Name)
 		}
 		if o.Fails == "execute" {
-			err = errors.New("failed")
+			if repair, _ := blockers.Get(ctx, "repair"); repair == nil {
+				err = readset.NewError("no truck", []int{7})
+			}
 		}
 		return true, err
 	})
@@ -58,6 +63,9 @@ func newApp() *readset.App {
 			err = errors.New("failed")
 		}
 		return id, err
+	})
+	readset.Mutation(app, "jobs:repair", func(ctx *readset.MutationContext, _ struct{}) (bool, error) {
+		return true, blockers.Put(ctx, &execution{Name: "repair"})
 	})
 	readset.Mutation(app, "jobs:cancel", func(ctx *readset.MutationContext, o order) (bool, error) { return ctx.Cancel(o.Name) })
 	readset.Mutation(app, "jobs:misspell", func(ctx *readset.MutationContext, o order) (string, error) {
@@ -80,18 +88,35 @@ type cluster struct {
 	*testing.T
 	*catalogtest.Node
 	store *kvtest.Store
+
+	// startRunner uses these.
+	startNode   func(kv.Store) *catalogtest.Node
+	retryDelays []time.Duration
+	// startRunner sets these.
+	runner   *job.Runner
+	registry *prometheus.Registry
 }
 
-func newCluster(t *testing.T) *cluster {
+func newCluster(t *testing.T) *cluster { return newGoCluster(t, newApp) }
+
+func newGoCluster(t *testing.T, buildApp func() *readset.App) *cluster {
+	return newClusterOf(t, func(store kv.Store) *catalogtest.Node { return catalogtest.StartApp(t, store, buildApp()) })
+}
+
+func newClusterOf(t *testing.T, startNode func(kv.Store) *catalogtest.Node) *cluster {
 	t.Parallel()
 	store := kvtest.NewStore(host.NewSystem())
-	return &cluster{t, catalogtest.StartApp(t, store, newApp()), store}
+	return &cluster{T: t, Node: startNode(store), store: store, startNode: startNode, retryDelays: []time.Duration{time.Millisecond, 5 * time.Millisecond}}
 }
 
 func (c *cluster) startRunner() (stop func()) {
 	watcher := job.NewWatcher(c.store)
-	node := catalogtest.StartApp(c.T, watcher, newApp())
-	runner := job.NewRunner(job.Config{Watcher: watcher, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
+	node := c.startNode(watcher)
+	c.registry = prometheus.NewRegistry()
+	runner := job.NewRunner(job.Config{
+		Watcher: watcher, Transactor: node.Transactor, Catalog: node, Registerer: c.registry, Logger: slog.New(slog.DiscardHandler), RetryDelays: c.retryDelays,
+	})
+	c.runner = runner
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup
 	running.Go(func() { runner.Run(ctx) })
@@ -110,10 +135,37 @@ func (c *cluster) schedule(arguments string) string {
 // requireCounts waits until pendingCount jobs remain, and then compares the executions.
 func (c *cluster) requireCounts(pendingCount int, expected string) {
 	require.Eventually(c.T, func() bool {
-		results, err := c.store.Read(c.store.GetNewestStamp(), []kv.ReadRange{{Span: table.GetJobSpan()}}, catalogtest.Timeout)
+		results, err := c.store.Read(c.store.GetNewestStamp(), []kv.ReadRange{{Span: jobstore.QueueSpan}}, catalogtest.Timeout)
 		return err == nil && len(results[0].Pairs) == pendingCount
 	}, catalogtest.Timeout, 5*time.Millisecond)
 	require.JSONEq(c.T, expected, c.MustCall(c.T, "jobs:count", ""))
+}
+
+// waitForJobs returns the jobs in state once there are expectedCount.
+func (c *cluster) waitForJobs(state jobstore.State, expectedCount int) (jobs []*jobstore.Job) {
+	c.Helper()
+	require.Eventually(c.T, func() bool {
+		jobs = nil
+		err := c.runner.VisitJobs(job.Filter{State: state}, func(listed *jobstore.Job) bool {
+			jobs = append(jobs, listed)
+			return true
+		})
+		return err == nil && len(jobs) == expectedCount
+	}, catalogtest.Timeout, 5*time.Millisecond)
+	return jobs
+}
+
+func (c *cluster) waitForGauge(name string, isExpected func(float64) bool) {
+	c.Helper()
+	require.Eventually(c.T, func() bool {
+		families, _ := c.registry.Gather()
+		for _, family := range families {
+			if family.GetName() == name {
+				return isExpected(family.Metric[0].Gauge.GetValue())
+			}
+		}
+		return false
+	}, catalogtest.Timeout, 5*time.Millisecond)
 }
 
 func TestJobsRunOnceAndNeverEarly(t *testing.T) {
@@ -189,8 +241,10 @@ func TestJobOnStalledRegionDelaysNoOther(t *testing.T) {
 	c.schedule(`{"name":"blocked"}`)
 	c.schedule(`{"name":"other"}`)
 	c.requireCounts(1, `{"other":1}`)
+	c.waitForGauge("readset_scheduled_mutation_overdue_seconds", func(seconds float64) bool { return seconds > 0.1 })
 	resume()
 	c.requireCounts(0, `{"other":1,"blocked":1}`)
+	c.waitForGauge("readset_scheduled_mutation_overdue_seconds", func(seconds float64) bool { return seconds == 0 })
 }
 
 func TestIdleRunnerReadsNothing(t *testing.T) {
@@ -203,4 +257,44 @@ func TestIdleRunnerReadsNothing(t *testing.T) {
 		time.Sleep(quietPeriod)
 		return c.store.GetReadCount() == readCount
 	}, catalogtest.Timeout, time.Millisecond)
+}
+
+// The jobs stand in for computation with a sleep. Together they need the gate for longer than the timeout of a transaction.
+func TestBurstOfLongJobsCommits(t *testing.T) {
+	gateCapacity := max(2, runtime.GOMAXPROCS(0)-1)
+	jobCount := min(128, 15*gateCapacity)
+	var computingCount, maxComputingCount atomic.Int64
+	c := newGoCluster(t, func() *readset.App {
+		app := readset.NewApp()
+		app.Version = "1"
+		executions := readset.NewTable[execution](app, "executions")
+		readset.Mutation(app, "jobs:compute", func(ctx *readset.MutationContext, _ struct{}) (bool, error) {
+			for range 4 {
+				if _, err := executions.Get(ctx, "absent"); err != nil {
+					return false, err
+				}
+				if count := computingCount.Add(1); count > maxComputingCount.Load() {
+					maxComputingCount.Store(count)
+				}
+				time.Sleep(200 * time.Millisecond)
+				computingCount.Add(-1)
+			}
+			return true, executions.Insert(ctx, &execution{})
+		})
+		readset.Mutation(app, "jobs:schedule", func(ctx *readset.MutationContext, _ struct{}) (string, error) {
+			return ctx.RunAfter(0, "jobs:compute", nil)
+		})
+		readset.Query(app, "jobs:count", func(ctx *readset.QueryContext, _ struct{}) (int, error) {
+			rows, err := executions.Query(ctx).Collect()
+			return len(rows), err
+		})
+		return app
+	})
+	c.retryDelays = []time.Duration{} // a wait must not count as a failure
+	for range jobCount {
+		c.schedule("")
+	}
+	c.startRunner()
+	c.requireCounts(0, fmt.Sprint(jobCount))
+	require.LessOrEqual(t, int(maxComputingCount.Load()), gateCapacity)
 }

@@ -2,7 +2,6 @@ package table
 
 import (
 	"crypto/sha256"
-	"encoding/base32"
 	"encoding/binary"
 	"time"
 
@@ -12,9 +11,6 @@ import (
 // generatedID is 7 bytes of wall-clock microseconds and 9 random bytes. Ids sort by creation time,
 // as far as the servers' clocks agree, and in creation order within one mutation.
 type generatedID [16]byte
-
-// idEncoding preserves order, and omits the letters that resemble digits.
-var idEncoding = base32.NewEncoding("0123456789abcdefghjkmnpqrstvwxyz").WithPadding(base32.NoPadding)
 
 // IDSequence generates ids.
 type IDSequence struct {
@@ -34,7 +30,7 @@ func NewIDSequence(creationTime time.Time, seed []byte) IDSequence {
 // GenerateKey returns the next id, as the value of an _id field.
 func (s *IDSequence) GenerateKey() value.Value {
 	id := s.generateID()
-	return value.NewString(idEncoding.EncodeToString(id[:]))
+	return value.NewString(value.IDEncoding.EncodeToString(id[:]))
 }
 
 func (s *IDSequence) generateID() generatedID {

@@ -141,12 +141,3 @@ func FuzzCursor(f *testing.F) {
 		}
 	})
 }
-
-func FuzzDecodeJob(f *testing.F) {
-	f.Add(append(slices.Clone(jobPrefix), make([]byte, jobIDBytes)...), []byte(value.AppendRow(nil, []value.Value{value.NewString("a:b")})))
-	f.Fuzz(func(t *testing.T, key, stored []byte) {
-		if job, err := DecodeJob(kv.Pair{Key: key, Value: stored}); err == nil {
-			require.Len(t, job.ID, idEncoding.EncodedLen(jobIDBytes))
-		}
-	})
-}

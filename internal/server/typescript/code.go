@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/recurrence"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
@@ -24,10 +25,11 @@ const (
 
 // Code is a loaded bundle. It implements catalog.Code.
 type Code struct {
-	logger     *slog.Logger
-	limits     quickjs.Limits
-	definition schema.Definition
-	modules    []*module // those that export functions
+	logger      *slog.Logger
+	limits      quickjs.Limits
+	definition  schema.Definition
+	modules     []*module // those that export functions
+	recurrences recurrence.Set
 }
 
 // module is a compiled module and the functions that it exports.
@@ -67,19 +69,30 @@ func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Li
 	}
 	code := &Code{logger: logger, limits: limits}
 	hasSchema := false
+	var recurrences []recurrence.Declaration
 	for _, source := range decoded.Modules {
 		hasSchema = hasSchema || source.Name == schemaModule
-		if err := code.addModule(source); err != nil {
+		jobsText, err := code.addModule(source)
+		if err != nil {
 			return nil, err
 		}
+		declarations, err := parseRecurrences(jobsText)
+		if err != nil {
+			return nil, fmt.Errorf("module %q: %w", source.Name, err)
+		}
+		recurrences = append(recurrences, declarations...)
 	}
 	if !hasSchema {
 		return nil, errors.New("the bundle has no schema")
 	}
+	if code.recurrences, err = recurrence.NewSet(recurrences, code.findMutationValidator); err != nil {
+		return nil, err
+	}
 	return code, nil
 }
 
-func (c *Code) addModule(source bundledModule) error {
+// addModule returns the recurring jobs that the module exports, as JSON.
+func (c *Code) addModule(source bundledModule) (jobsText []byte, _ error) {
 	loaded := &module{name: source.Name, codeHash: xxh3.HashString(source.Code), stacks: newStackMapper(source)}
 	var functionsText, schemaText []byte
 	sandbox, err := newInstance(c, loaded, func(i *instance) error {
@@ -91,39 +104,42 @@ func (c *Code) addModule(source bundledModule) error {
 		if err == nil {
 			functionsText, err = i.describe("describeFunctions", exports)
 		}
+		if err == nil {
+			jobsText, err = i.describe("describeRecurringJobs", exports)
+		}
 		if err == nil && source.Name == schemaModule {
 			schemaText, err = i.describe("describeSchema", exports)
 		}
 		return err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	sandbox.vm.Close()
 	if schemaText != nil {
 		if c.definition, err = schema.ParseDefinition(schemaText); err != nil {
-			return fmt.Errorf("module %q: %w", source.Name, err)
+			return nil, fmt.Errorf("module %q: %w", source.Name, err)
 		}
 	}
 	if err := json.Unmarshal(functionsText, &loaded.functions); err != nil {
-		return fmt.Errorf("module %q: %w", source.Name, err)
+		return nil, fmt.Errorf("module %q: %w", source.Name, err)
 	}
 	for index := range loaded.functions {
 		declared := &loaded.functions[index]
 		if declared.validator, err = schema.ParseValidator(declared.Arguments); err != nil {
-			return fmt.Errorf("args of %s: %w", loaded.getFunctionName(index), err)
+			return nil, fmt.Errorf("args of %s: %w", loaded.getFunctionName(index), err)
 		}
 		if declared.Returns == nil {
 			continue
 		}
 		if declared.resultValidator, err = schema.ParseValidator(declared.Returns); err != nil {
-			return fmt.Errorf("returns of %s: %w", loaded.getFunctionName(index), err)
+			return nil, fmt.Errorf("returns of %s: %w", loaded.getFunctionName(index), err)
 		}
 	}
 	if len(loaded.functions) > 0 {
 		c.modules = append(c.modules, loaded)
 	}
-	return nil
+	return jobsText, nil
 }
 
 func (m *module) getFunctionName(index int) string { return m.name + ":" + m.functions[index].Name }

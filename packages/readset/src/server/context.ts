@@ -33,7 +33,10 @@ export interface Auth {
 /** A mutation, as a reference or as "module:export". */
 export type ScheduledFunction<Args> = FunctionReference<"mutation", Args> | string;
 
-/** Scheduling is part of the transaction: it takes effect only if the mutation commits. */
+/**
+ * Scheduling is part of the transaction: it takes effect only if the mutation commits. A scheduled
+ * mutation that fails is retried, and then kept for the admin.
+ */
 export interface Scheduler {
   /** Runs a mutation once, `delayMilliseconds` from now. Returns an id for `cancel`. */
   runAfter<Args extends object>(
@@ -47,7 +50,7 @@ export interface Scheduler {
     mutation: ScheduledFunction<Args>,
     args?: NoInfer<Args>,
   ): Promise<string>;
-  /** Returns whether the mutation was still waiting to run. */
+  /** Returns whether there was such a mutation: waiting to run, or failed. */
   cancel(id: string): Promise<boolean>;
 }
 

@@ -10,6 +10,7 @@
 export interface Register {}
 
 export type { Auth, MutationCtx, QueryCtx, Scheduler, UserIdentity } from "./context.js";
+export { cronJobs, type Crons, type CronSchedule, type Interval } from "./crons.js";
 export type { DatabaseReader, DatabaseWriter, FilterBuilder, Query, RangeBuilder, TableQuery } from "./database.js";
 export { ApplicationError } from "./errors.js";
 export { internalMutation, internalQuery, mutation, query } from "./functions.js";

@@ -2,6 +2,7 @@
 
 import {
   createApi,
+  cronJobs,
   defineSchema,
   defineTable,
   internalMutation,
@@ -99,6 +100,11 @@ export const schedule = mutation(async ({ scheduler }) => {
   // @ts-expect-error an argument of the wrong type
   await scheduler.runAfter(1, api.app.release, { id: 1 });
 });
+
+export const crons = cronJobs();
+crons.cron("release", { cron: "0 6 * * *", timeZone: "America/Chicago" }, api.app.release, { id: "l1" });
+// @ts-expect-error an argument of the wrong type
+crons.interval("release", { minutes: 5 }, api.app.release, { id: 1 });
 
 export type Checks = [
   Expect<IsEqual<NonNullable<(typeof declaredResults)[1]["types"]>["result"], "open">>,

@@ -1,6 +1,7 @@
 // The server evaluates this module in every VM, before the app's own code, and calls its exports.
 
 import type { MutationCtx, QueryCtx, ScheduledFunction, Scheduler } from "../context.js";
+import type { CronsDefinition } from "../crons.js";
 import { APPLICATION_ERROR_MARKER } from "../errors.js";
 import type { FunctionDefinition } from "../functions.js";
 import type { Schema } from "../schema.js";
@@ -42,6 +43,12 @@ export function describeFunctions(module: Record<string, FunctionDefinition | un
     const { kind, visibility, argumentFields, returns } = definition;
     return [{ name, kind, visibility, arguments: { type: "object", fields: argumentFields }, returns }];
   });
+}
+
+/** Lists the recurring jobs among a module's exports, one of which may have several names. */
+export function describeRecurringJobs(module: Record<string, CronsDefinition | undefined>) {
+  const lists = [...new Set(Object.values(module))].map((crons) => crons?.readsetRecurringJobs);
+  return lists.filter(Array.isArray).flat(); // the result of createApi has every property
 }
 
 /** Returns the schema in the server's format. */

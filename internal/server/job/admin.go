@@ -1,0 +1,102 @@
+package job
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/jobstore"
+)
+
+// Filter selects jobs. An empty field matches all.
+type Filter struct {
+	State    jobstore.State
+	Function string
+}
+
+// VisitJobs calls visit for the jobs that match filter at one snapshot, until it returns false. The
+// pending jobs come last, by due time.
+func (r *Runner) VisitJobs(filter Filter, visit func(*jobstore.Job) bool) error {
+	spans := []kv.Span{jobstore.RecordSpan, jobstore.QueueSpan}
+	switch {
+	case filter.State == "":
+	case filter.State == jobstore.Pending:
+		spans = spans[1:]
+	case slices.Contains(jobstore.States, filter.State):
+		spans = spans[:1]
+	default:
+		return function.NewError(function.CodeInvalidRequest, "the state must be one of %q, got %.100q", jobstore.States, filter.State)
+	}
+	return r.visitPairs(spans, func(pair kv.Pair) (bool, error) {
+		if jobstore.IsMarker(pair.Key) {
+			return true, nil
+		}
+		job, err := jobstore.Decode(pair)
+		if err != nil {
+			return false, err
+		}
+		isMatch := (filter.State == "" || job.State == filter.State) && (filter.Function == "" || job.Function == filter.Function)
+		return !isMatch || visit(job), nil
+	})
+}
+
+// visitPairs reads spans at one fresh snapshot, past the cache, until visit returns false.
+func (r *Runner) visitPairs(spans []kv.Span, visit func(kv.Pair) (bool, error)) error {
+	at, err := r.Watcher.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return err
+	}
+	for _, span := range spans {
+		for span.Start != nil {
+			results, err := r.Watcher.Read(at, []kv.ReadRange{{Span: span, Limit: pageSize}}, storageTimeout)
+			if err != nil {
+				return err
+			}
+			for _, pair := range results[0].Pairs {
+				if shouldContinue, err := visit(pair); !shouldContinue {
+					return err
+				}
+			}
+			span.Start = results[0].ResumeKey
+		}
+	}
+	return nil
+}
+
+// RetryJob makes a failed or retrying job due now, with all its attempts.
+func (r *Runner) RetryJob(id string) error {
+	return r.changeJob(id, func(job jobstore.Job) (*jobstore.Job, error) {
+		if job.State != jobstore.Failed && job.State != jobstore.Retrying {
+			return nil, fmt.Errorf("the job is %s; only a failed or retrying one can be retried", job.State)
+		}
+		job.State, job.DueTime, job.FailureCount = jobstore.Retrying, time.Now(), 0
+		return &job, nil
+	})
+}
+
+// CancelJob deletes a job, which then never commits.
+func (r *Runner) CancelJob(id string) error {
+	return r.changeJob(id, func(job jobstore.Job) (*jobstore.Job, error) { return nil, job.CheckCancelable() })
+}
+
+func (r *Runner) changeJob(idText string, derive func(jobstore.Job) (*jobstore.Job, error)) error {
+	id, err := jobstore.ParseID(idText)
+	if err != nil {
+		return err
+	}
+	_, err = r.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+		job, err := jobstore.Load(snapshot.Get, id)
+		if err != nil {
+			return nil, err
+		}
+		if job == nil {
+			return nil, errors.New("there is no such job; it may have committed or been canceled")
+		}
+		next, err := derive(*job)
+		return jobstore.ListWrites(job, next), err
+	})
+	return err
+}

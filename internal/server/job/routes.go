@@ -1,0 +1,109 @@
+package job
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/gateway"
+	"github.com/readset/readset/internal/server/jobstore"
+)
+
+// The endpoints behind `readset job`.
+const (
+	// ListPath answers a GET with one Description per line. Its parameters are state and function.
+	ListPath = "/admin/jobs"
+	// RetryPath and CancelPath take a POST of an array of ids. They answer with an object that maps each
+	// id for which they failed to the cause.
+	RetryPath  = "/admin/jobs/retry"
+	CancelPath = "/admin/jobs/cancel"
+	// MaxIDCount bounds the ids of one request, which are changed concurrently.
+	MaxIDCount = 256
+)
+
+// Description is a job as the admin sees it.
+type Description struct {
+	ID           string          `json:"id"`
+	State        jobstore.State  `json:"state"`
+	Function     string          `json:"function"`
+	Arguments    json.RawMessage `json:"args"`
+	DueTime      time.Time       `json:"dueTime,omitzero"`
+	Name         string          `json:"name,omitempty"`
+	Schedule     string          `json:"schedule,omitempty"`
+	FailureCount int             `json:"failureCount"`
+	FailureTime  time.Time       `json:"failureTime,omitzero"`
+	Error        *protocol.Error `json:"error,omitempty"`
+}
+
+func describeJob(job *jobstore.Job) Description {
+	description := Description{
+		ID: job.ID.String(), State: job.State, Function: job.Function, Arguments: job.Arguments, DueTime: job.DueTime.UTC(),
+		Name: job.Name, Schedule: job.Schedule, FailureCount: job.FailureCount, FailureTime: job.FailureTime.UTC(),
+	}
+	if job.Failure != nil {
+		description.Error = gateway.DescribeError(job.Failure, true)
+	}
+	return description
+}
+
+// AddRoutes registers the endpoints behind the admin credential.
+func (r *Runner) AddRoutes(routes *gateway.Gateway) {
+	routes.HandleAdmin("GET "+ListPath, http.HandlerFunc(r.serveList))
+	routes.HandleAdmin("POST "+RetryPath, newChangeHandler(r.RetryJob))
+	routes.HandleAdmin("POST "+CancelPath, newChangeHandler(r.CancelJob))
+}
+
+func (r *Runner) serveList(writer http.ResponseWriter, request *http.Request) {
+	parameters := request.URL.Query()
+	writer.Header().Set("Content-Type", "application/jsonl")
+	encoder, hasWritten := json.NewEncoder(writer), false
+	var encodeErr error
+	err := r.VisitJobs(Filter{jobstore.State(parameters.Get("state")), parameters.Get("function")}, func(job *jobstore.Job) bool {
+		hasWritten, encodeErr = true, encoder.Encode(describeJob(job))
+		return encodeErr == nil
+	})
+	switch _, isRefusal := errors.AsType[*function.Error](err); {
+	case err == nil && encodeErr == nil:
+	case hasWritten:
+		if err != nil {
+			r.Logger.Warn("could not list the scheduled mutations", "error", err)
+		}
+		panic(http.ErrAbortHandler) // the list must not look complete
+	case isRefusal:
+		gateway.WriteError(writer, err, true)
+	default:
+		gateway.WriteError(writer, function.NewError(function.CodeUnavailable, "%v", err), true)
+	}
+}
+
+func newChangeHandler(change func(id string) error) http.HandlerFunc {
+	const maxBodyBytes = 1 << 20
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var ids []string
+		body, err := gateway.ReadBody(writer, request, maxBodyBytes)
+		if err == nil && (json.Unmarshal(body, &ids) != nil || len(ids) > MaxIDCount) {
+			err = function.NewError(function.CodeInvalidRequest, "the body must be a JSON array of at most %d job ids", MaxIDCount)
+		}
+		if err != nil {
+			gateway.WriteError(writer, err, true)
+			return
+		}
+		errs := make([]error, len(ids))
+		var changes sync.WaitGroup
+		for index, id := range ids {
+			changes.Go(func() { errs[index] = change(id) })
+		}
+		changes.Wait()
+		causes := map[string]string{}
+		for index, err := range errs {
+			if err != nil {
+				causes[ids[index]] = function.GetMessage(err)
+			}
+		}
+		gateway.WriteJSON(writer, causes)
+	}
+}
