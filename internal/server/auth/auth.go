@@ -24,6 +24,8 @@ const (
 	// minJWTSecretBytes is the output size of HS256, which RFC 7518 requires of its key.
 	minJWTSecretBytes  = 32
 	minAdminTokenBytes = 16
+	// notBeforeLeeway is how far the issuer's clock may be ahead. exp has none: a client refreshes early.
+	notBeforeLeeway = time.Minute
 )
 
 // Config selects the credentials that a server accepts. The zero value accepts only anonymous
@@ -61,6 +63,7 @@ type Authenticator struct {
 	adminTokenHash [sha256.Size]byte
 	parser         *jwt.Parser // nil without an identity provider
 	findKey        jwt.Keyfunc
+	keys           *keySet // nil unless findKey uses it
 }
 
 // New returns an Authenticator, which refreshes a provider's keys until ctx ends.
@@ -75,9 +78,10 @@ func New(ctx context.Context, config Config, logger *slog.Logger) (*Authenticato
 		return a, nil
 	case config.JWTSecret == "":
 		var err error
-		if a.findKey, err = newProviderKeyfunc(ctx, config, logger); err != nil {
+		if a.keys, err = newProviderKeySet(ctx, config, logger); err != nil {
 			return nil, err
 		}
+		a.findKey = a.keys.findKey
 		algorithms = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA"}
 	case config.JWKSURL != "":
 		return nil, errors.New("set either a JWT secret or a JWKS URL, not both")
@@ -89,12 +93,21 @@ func New(ctx context.Context, config Config, logger *slog.Logger) (*Authenticato
 	}
 	options := []jwt.ParserOption{
 		jwt.WithValidMethods(algorithms), jwt.WithExpirationRequired(), jwt.WithJSONNumber(), jwt.WithIssuer(config.Issuer),
+		jwt.WithLeeway(notBeforeLeeway),
 	}
 	if config.Audience != "" {
 		options = append(options, jwt.WithAudience(config.Audience))
 	}
 	a.parser = jwt.NewParser(options...)
 	return a, nil
+}
+
+// CheckReady returns a retryable *function.Error while there is no key of the identity provider.
+func (a *Authenticator) CheckReady() error {
+	if a.keys == nil {
+		return nil
+	}
+	return a.keys.checkReady()
 }
 
 // Authenticate verifies the admin token or a JWT. An empty token is an anonymous caller. The error
@@ -113,7 +126,9 @@ func (a *Authenticator) Authenticate(token string) (Principal, error) {
 		return Principal{}, newRefusal("token is not the admin token, and this server has no JWT secret or identity provider")
 	}
 	claims := jwt.MapClaims{}
-	if _, err := a.parser.ParseWithClaims(token, claims, a.findKey); err != nil {
+	if _, err := a.parser.ParseWithClaims(token, claims, a.findKey); errors.Is(err, errKeysUnavailable) {
+		return Principal{}, errKeysUnavailable
+	} else if err != nil {
 		return Principal{}, newRefusal("%s", strings.ReplaceAll(err.Error(), "\n", ": "))
 	}
 	return newPrincipal(claims)
@@ -127,6 +142,9 @@ func newPrincipal(claims jwt.MapClaims) (Principal, error) {
 	expiration, err := claims.GetExpirationTime()
 	if err != nil {
 		return Principal{}, newRefusal("token claim exp: %v", err)
+	}
+	if !time.Now().Before(expiration.Time) { // the parser has applied notBeforeLeeway to exp too
+		return Principal{}, newRefusal("%v: %v", jwt.ErrTokenInvalidClaims, jwt.ErrTokenExpired)
 	}
 	identity := make(function.Identity, len(claims)+1)
 	for name, claim := range claims {

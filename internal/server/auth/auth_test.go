@@ -3,7 +3,6 @@ package auth
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/base64"
 	"encoding/json"
 	"log/slog"
 	"maps"
@@ -62,12 +61,18 @@ func TestValidTokenGivesCanonicalClaims(t *testing.T) {
 	}}, principal)
 }
 
+func TestTokenFromAClockThatIsAheadIsAccepted(t *testing.T) {
+	issueTime := time.Now().Add(notBeforeLeeway / 2).Unix()
+	_, err := newAuthenticator(t, Config{JWTSecret: testSecret}).Authenticate(signWithSecret(t, jwt.MapClaims{"nbf": issueTime, "iat": issueTime}))
+	require.NoError(t, err)
+}
+
 func TestInvalidTokensAreRefused(t *testing.T) {
 	authenticator := newAuthenticator(t, Config{JWTSecret: testSecret, Issuer: "issuer", Audience: "app", AdminToken: testAdminToken})
 	for _, test := range []struct{ token, message string }{
 		{signWithSecret(t, jwt.MapClaims{"exp": time.Now().Add(-time.Second).Unix()}), "expired"},
 		{signWithSecret(t, jwt.MapClaims{"exp": nil}), "exp claim is required"},
-		{signWithSecret(t, jwt.MapClaims{"nbf": time.Now().Add(time.Hour).Unix()}), "not valid yet"},
+		{signWithSecret(t, jwt.MapClaims{"nbf": time.Now().Add(2 * notBeforeLeeway).Unix()}), "not valid yet"},
 		{signWithSecret(t, jwt.MapClaims{"sub": nil}), "sub must be"},
 		{signWithSecret(t, jwt.MapClaims{"sub": 7}), "sub must be"},
 		{signWithSecret(t, jwt.MapClaims{"iss": "other"}), "invalid issuer"},
@@ -101,19 +106,14 @@ func TestUnsafeConfigurationsAreRefused(t *testing.T) {
 }
 
 func TestProviderKeysRotate(t *testing.T) {
-	keys := map[string]ed25519.PrivateKey{}
-	for _, keyID := range []string{"old", "new"} {
-		keys[keyID] = ed25519.NewKeyFromSeed([]byte(strings.Repeat(keyID, 11)[:ed25519.SeedSize]))
-	}
+	keys := map[string]ed25519.PrivateKey{"old": getPrivateKey("old"), "new": getPrivateKey("new")}
 	var publishedKeyID atomic.Value
 	publishedKeyID.Store("old")
 	provider := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		keyID := publishedKeyID.Load().(string)
 		documents := map[string]any{
 			"/.well-known/openid-configuration": map[string]string{"issuer": "http://" + request.Host, "jwks_uri": "http://" + request.Host + "/keys"},
-			"/keys": map[string]any{"keys": []map[string]string{{
-				"kty": "OKP", "crv": "Ed25519", "kid": keyID, "x": base64.RawURLEncoding.EncodeToString(keys[keyID].Public().(ed25519.PublicKey)),
-			}}},
+			"/keys":                             map[string]any{"keys": []json.RawMessage{json.RawMessage(formatKey(keyID))}},
 		}
 		assert.NoError(t, json.NewEncoder(writer).Encode(documents[request.URL.Path]))
 	}))

@@ -11,22 +11,14 @@ import (
 	"net/url"
 	"strings"
 	"time"
-
-	"github.com/MicahParks/keyfunc/v3"
-	"github.com/golang-jwt/jwt/v5"
-	"golang.org/x/time/rate"
 )
 
 const (
-	providerTimeout   = 5 * time.Second
-	maxDiscoveryBytes = 1 << 20
-	// keyRefreshInterval bounds how long a withdrawn key stays valid.
-	keyRefreshInterval = 5 * time.Minute
-	// unknownKeyRefreshInterval bounds the fetches that tokens with unknown key ids can cause.
-	unknownKeyRefreshInterval = 10 * time.Second
+	providerTimeout  = 5 * time.Second
+	maxDocumentBytes = 1 << 20
 )
 
-func newProviderKeyfunc(ctx context.Context, config Config, logger *slog.Logger) (jwt.Keyfunc, error) {
+func newProviderKeySet(ctx context.Context, config Config, logger *slog.Logger) (*keySet, error) {
 	if config.Issuer == "" || config.Audience == "" {
 		return nil, errors.New("an identity provider needs both --jwt-issuer and --jwt-audience")
 	}
@@ -40,50 +32,53 @@ func newProviderKeyfunc(ctx context.Context, config Config, logger *slog.Logger)
 	if err := checkProviderURL(keysURL); err != nil {
 		return nil, err
 	}
-	keys, err := keyfunc.NewDefaultOverrideCtx(ctx, []string{keysURL}, keyfunc.Override{
-		HTTPTimeout:       providerTimeout,
-		RateLimitWaitMax:  providerTimeout,
-		RefreshInterval:   keyRefreshInterval,
-		RefreshUnknownKID: rate.NewLimiter(rate.Every(unknownKeyRefreshInterval), 1),
-		RefreshErrorHandlerFunc: func(string) func(context.Context, error) {
-			return func(_ context.Context, err error) {
-				logger.Warn("cannot refresh the identity provider's keys", "url", keysURL, "error", err)
-			}
-		},
-	})
-	if err != nil {
-		return nil, err
+	return newKeySet(ctx, func(ctx context.Context) ([]json.RawMessage, error) { return fetchKeys(ctx, keysURL) }, logger)
+}
+
+func fetchKeys(ctx context.Context, keysURL string) ([]json.RawMessage, error) {
+	var document struct {
+		Keys []json.RawMessage `json:"keys"`
 	}
-	return keys.Keyfunc, nil
+	if err := fetchDocument(ctx, keysURL, &document); err != nil {
+		return nil, fmt.Errorf("fetch %s: %w", keysURL, err)
+	}
+	if document.Keys == nil {
+		return nil, fmt.Errorf(`the document at %s has no field "keys"`, keysURL)
+	}
+	return document.Keys, nil
 }
 
 func discoverKeysURL(ctx context.Context, issuer string) (string, error) {
 	if err := checkProviderURL(issuer); err != nil {
 		return "", err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(issuer, "/")+"/.well-known/openid-configuration", nil)
-	if err != nil {
-		return "", err
-	}
-	response, err := (&http.Client{Timeout: providerTimeout}).Do(request)
-	if err != nil {
-		return "", err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return "", fmt.Errorf("status %s", response.Status)
-	}
 	var document struct {
 		Issuer  string `json:"issuer"`
 		KeysURL string `json:"jwks_uri"`
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxDiscoveryBytes)).Decode(&document); err != nil {
+	if err := fetchDocument(ctx, strings.TrimSuffix(issuer, "/")+"/.well-known/openid-configuration", &document); err != nil {
 		return "", err
 	}
 	if document.Issuer != issuer {
 		return "", fmt.Errorf("the provider's issuer is %q", document.Issuer)
 	}
 	return document.KeysURL, nil
+}
+
+func fetchDocument(ctx context.Context, documentURL string, target any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, documentURL, nil)
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Client{Timeout: providerTimeout}).Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status %s", response.Status)
+	}
+	return json.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(target)
 }
 
 // checkProviderURL refuses a URL on whose path to the server the keys could be replaced.

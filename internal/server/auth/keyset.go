@@ -1,0 +1,156 @@
+package auth
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/MicahParks/jwkset"
+	"github.com/MicahParks/keyfunc/v3"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	// keyRefreshInterval bounds how long a withdrawn key stays valid.
+	keyRefreshInterval = 5 * time.Minute
+	// minFetchInterval bounds the fetches that tokens with unknown key ids can cause. It is also the
+	// delay after a failed fetch.
+	minFetchInterval = 2 * time.Second
+)
+
+// errKeysUnavailable is retryable, since the token may be valid. It does not show callers the cause.
+var errKeysUnavailable = function.NewError(function.CodeUnavailable, "this server cannot get the identity provider's keys")
+
+// keySet follows the public keys of an identity provider. The library's own HTTP client is not used: it
+// discards a whole set for one bad key, and reports a failed fetch as an unknown key.
+type keySet struct {
+	fetchKeys func(context.Context) ([]json.RawMessage, error)
+	logger    *slog.Logger
+	storage   *jwkset.MemoryJWKSet
+	finder    keyfunc.Keyfunc
+	requests  chan struct{} // asks for nextFetch to start
+
+	mutex     sync.Mutex
+	hasKeys   bool
+	nextFetch *keyFetch // has not started
+}
+
+// keyFetch is one attempt. err is set before done is closed.
+type keyFetch struct {
+	done chan struct{}
+	err  error
+}
+
+// newKeySet makes the first attempt to fetch the keys, and later ones until ctx ends.
+func newKeySet(ctx context.Context, fetchKeys func(context.Context) ([]json.RawMessage, error), logger *slog.Logger) (*keySet, error) {
+	s := &keySet{
+		fetchKeys: fetchKeys, logger: logger, storage: jwkset.NewMemoryStorage(),
+		requests: make(chan struct{}, 1), nextFetch: &keyFetch{done: make(chan struct{})},
+	}
+	var err error
+	if s.finder, err = keyfunc.New(keyfunc.Options{Storage: s.storage}); err != nil {
+		return nil, err
+	}
+	go s.refreshPeriodically(ctx, s.refreshKeys(ctx))
+	return s, nil
+}
+
+func (s *keySet) refreshPeriodically(ctx context.Context, isCurrent bool) {
+	for {
+		time.Sleep(minFetchInterval)
+		if isCurrent {
+			select {
+			case <-s.requests:
+			case <-time.After(keyRefreshInterval - minFetchInterval):
+			case <-ctx.Done():
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		isCurrent = s.refreshKeys(ctx)
+	}
+}
+
+// refreshKeys reports whether it got usable keys.
+func (s *keySet) refreshKeys(ctx context.Context) bool {
+	s.mutex.Lock()
+	fetch := s.nextFetch
+	s.nextFetch = &keyFetch{done: make(chan struct{})}
+	select {
+	case <-s.requests: // this fetch answers it
+	default:
+	}
+	s.mutex.Unlock()
+	defer close(fetch.done)
+	var encodedKeys []json.RawMessage
+	if encodedKeys, fetch.err = s.fetchKeys(ctx); fetch.err == nil {
+		fetch.err = s.replaceKeys(ctx, encodedKeys)
+	}
+	if fetch.err != nil {
+		s.logger.Warn("cannot refresh the identity provider's keys", "error", fetch.err)
+	}
+	return fetch.err == nil
+}
+
+// replaceKeys withdraws the previous keys even if none of the new ones is usable.
+func (s *keySet) replaceKeys(ctx context.Context, encodedKeys []json.RawMessage) error {
+	var keys []jwkset.JWK
+	for index, encoded := range encodedKeys {
+		key, err := jwkset.NewJWKFromRawJSON(encoded, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+		if err != nil {
+			s.logger.Warn("ignoring a key of the identity provider", "index", index, "error", err)
+		} else if key.Marshal().USE != jwkset.UseEnc {
+			keys = append(keys, key)
+		}
+	}
+	if err := s.storage.KeyReplaceAll(ctx, keys); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasKeys = len(keys) > 0; !s.hasKeys {
+		return fmt.Errorf("none of the %d keys can verify a signature", len(encodedKeys))
+	}
+	return nil
+}
+
+func (s *keySet) checkReady() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.hasKeys {
+		return errKeysUnavailable
+	}
+	return nil
+}
+
+// findKey is a jwt.Keyfunc. It calls a key unknown only if a fetch that began after the call lacks it.
+func (s *keySet) findKey(token *jwt.Token) (any, error) {
+	if err := s.checkReady(); err != nil {
+		return nil, err
+	}
+	if key, err := s.finder.Keyfunc(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
+		return key, err
+	}
+	s.mutex.Lock()
+	fetch := s.nextFetch
+	select {
+	case s.requests <- struct{}{}:
+	default:
+	}
+	s.mutex.Unlock()
+	select {
+	case <-fetch.done:
+		if fetch.err == nil {
+			return s.finder.Keyfunc(token)
+		}
+	case <-time.After(providerTimeout):
+	}
+	return nil, errKeysUnavailable
+}
