@@ -113,7 +113,7 @@ func newServerCommand(options Options) *cobra.Command {
 		Use:   "server",
 		Short: "Run a subscription server",
 		Long: "Run a subscription server, which serves clients and runs functions. It keeps no durable state.\n" +
-			"On SIGTERM it moves its clients to other servers gradually, then exits.",
+			"On SIGTERM it fails /readyz for --drain-delay, moves its clients to other servers gradually, then exits.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := flags.loadConfig(command, options)
@@ -144,6 +144,7 @@ func newServerCommand(options Options) *cobra.Command {
 	}
 	flags.register(command)
 	storage.register(command)
+	command.Flags().DurationVar(&flags.config.DrainDelay, "drain-delay", 10*time.Second, "time at shutdown in which /readyz fails but clients are still accepted, for a load balancer to notice")
 	command.Flags().DurationVar(&flags.config.DrainDuration, "drain-duration", 10*time.Second, "longest time over which clients are moved to other servers at shutdown")
 	if options.GoApp != nil {
 		command.Flags().BoolVar(&flags.config.IsRollbackAllowed, "rollback", false, "make this binary's Go functions current although a later version has replaced them")

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -60,7 +61,7 @@ func (n *Node) Start() error {
 	defer logFile.Close()
 	command := exec.Command(n.Command[0], n.Command[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
-	command.Env = append(os.Environ(), n.cluster.options.Environment...)
+	command.Env = slices.Concat([]string{"READSET_DRAIN_DELAY=0s"}, os.Environ(), n.cluster.options.Environment) // there is no load balancer
 	running, started := &process{exited: make(chan struct{})}, make(chan error)
 	go func() {
 		runtime.LockOSThread() // the child dies with this thread

@@ -54,6 +54,8 @@ type Config struct {
 	ClientMemoryBytes int           // 0 selects budget.GetDefaultLimitBytes
 	HeartbeatInterval time.Duration // 0 selects the gateway's default
 	BulkWriteRate     int           // see gateway.Config
+	// DrainDelay is how long /readyz fails at shutdown before anything else changes.
+	DrainDelay time.Duration
 	// DrainDuration is the longest time over which clients are moved away at shutdown.
 	DrainDuration time.Duration
 	Registry      *prometheus.Registry
@@ -147,18 +149,27 @@ func (s *Server) GetURL() string {
 	return "http://" + s.listener.Addr().String()
 }
 
-// Run serves until ctx ends, and then drains its clients.
-func (s *Server) Run(ctx context.Context) error {
+// Run serves until DrainDelay after lifetime ends, and then drains its clients.
+func (s *Server) Run(lifetime context.Context) error {
 	defer s.cache.Close()
 	defer s.catalog.Close()
 	defer s.scheduler.Close()
+	ctx, stopTasks := context.WithCancel(context.WithoutCancel(lifetime))
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.gateway.Serve(s.listener) })
 	tasks.Go(func() error { return s.maintainGoApp(ctx) })
 	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
 	tasks.Go(func() error { s.monitorIsolation(ctx); return nil })
 	tasks.Go(func() error { return s.dashboard.RecordHistory(ctx) })
-	<-ctx.Done()
+	select {
+	case <-lifetime.Done():
+		if s.config.DrainDelay > 0 {
+			s.config.Logger.Info("failing /readyz before the drain; a second signal exits at once", "delay", s.config.DrainDelay)
+		}
+		s.gateway.AnnounceShutdown(s.config.DrainDelay)
+	case <-ctx.Done():
+	}
+	stopTasks()
 	s.gateway.Shutdown(context.WithoutCancel(ctx), s.config.DrainDuration)
 	return tasks.Wait()
 }

@@ -2,12 +2,15 @@ package server_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -65,6 +68,69 @@ func waitForReadiness(t *testing.T, running *server.Server, expectedStatus int) 
 		status, _ := sendRequest(t, http.MethodGet, running.GetURL()+"/readyz", "", nil)
 		return status == expectedStatus
 	}, testTimeout, 5*time.Millisecond)
+}
+
+func TestIdleServerFailsReadinessButServesDuringItsDrainDelay(t *testing.T) {
+	t.Parallel()
+	config := newVersionConfig(t, "1")
+	config.DrainDelay = 3 * time.Second
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	running, err := server.New(ctx, config)
+	require.NoError(t, err)
+	stopped := make(chan error, 1)
+	go func() { stopped <- running.Run(ctx) }()
+	waitForReadiness(t, running, http.StatusOK)
+	startTime := time.Now()
+	cancel()
+	waitForReadiness(t, running, http.StatusServiceUnavailable)
+	connection, err := client.New(client.Options{URLs: []string{running.GetURL()}})
+	require.NoError(t, err)
+	defer connection.Close()
+	queryContext, cancelQuery := context.WithTimeout(t.Context(), testTimeout)
+	defer cancelQuery()
+	_, err = connection.Query(queryContext, "app:version", nil)
+	require.NoError(t, err)
+	require.NoError(t, <-stopped)
+	require.GreaterOrEqual(t, time.Since(startTime), config.DrainDelay)
+}
+
+func TestServerWithoutItsProvidersKeysIsNotReady(t *testing.T) {
+	t.Parallel()
+	var isUp atomic.Bool
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	provider := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if !isUp.Load() {
+			writer.WriteHeader(http.StatusBadGateway)
+		}
+		fmt.Fprintf(writer, `{"keys":[{"kty":"OKP","crv":"Ed25519","x":%q}]}`, base64.RawURLEncoding.EncodeToString(publicKey))
+	}))
+	defer provider.Close()
+	claims := jwt.MapClaims{"sub": "alice", "iss": "issuer", "aud": "app", "exp": time.Now().Add(time.Hour).Unix()}
+	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(privateKey)
+	require.NoError(t, err)
+	config := newVersionConfig(t, "1")
+	config.Auth = auth.Config{JWKSURL: provider.URL, Issuer: "issuer", Audience: "app"}
+	running := servertest.Start(t, config)
+	for _, path := range []string{"/readyz", server.GetFunctionPath("app:version")} {
+		status, body := sendRequest(t, http.MethodGet, running.GetURL()+path, token, nil)
+		require.Equal(t, http.StatusServiceUnavailable, status)
+		require.Contains(t, body, "the identity provider's keys")
+	}
+
+	connection, err := client.New(client.Options{
+		URLs:               []string{running.GetURL()},
+		GetToken:           func(context.Context) (string, error) { return token, nil },
+		OnConnectionChange: func(_ string, err error) { isUp.CompareAndSwap(false, err != nil) },
+	})
+	require.NoError(t, err)
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, err = connection.Query(ctx, "app:version", nil)
+	require.NoError(t, err)
+	waitForReadiness(t, running, http.StatusOK)
 }
 
 func TestEveryAdminRouteRefusesOtherCallers(t *testing.T) {

@@ -96,6 +96,7 @@ type Gateway struct {
 	draining   chan struct{} // closed when Shutdown starts
 	closed     chan struct{} // closed when Shutdown ends
 
+	isStopping                          atomic.Bool // see AnnounceShutdown
 	isRefusing                          atomic.Bool // see SetAccepting
 	isIsolated                          atomic.Bool // see SetIsolated
 	registry                            registry
@@ -147,6 +148,14 @@ func (g *Gateway) Serve(listener net.Listener) error {
 		return err
 	}
 	return nil
+}
+
+// AnnounceShutdown makes /readyz fail, and waits for delay. Callers are served as before,
+// since a load balancer sends them here until it has noticed.
+func (g *Gateway) AnnounceShutdown(delay time.Duration) {
+	g.isStopping.Store(true)
+	g.httpServer.SetKeepAlivesEnabled(false)
+	time.Sleep(delay)
 }
 
 // Shutdown refuses new subscribers, asks the connected ones to move to other servers over at most

@@ -118,7 +118,7 @@ func writeOK(writer http.ResponseWriter, _ *http.Request) {
 	_, _ = io.WriteString(writer, "ok\n") // the client has gone
 }
 
-// CheckReadiness returns the error that /readyz reports, or nil.
+// CheckReadiness returns why the server cannot answer the admin's calls, or nil.
 func (g *Gateway) CheckReadiness() error {
 	if g.isDraining() {
 		return errDraining
@@ -133,7 +133,13 @@ func (g *Gateway) CheckReadiness() error {
 }
 
 func (g *Gateway) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if err := g.CheckReadiness(); err != nil {
+	err := g.CheckReadiness()
+	if g.isStopping.Load() {
+		err = errDraining
+	} else if err == nil {
+		err = g.config.Authenticator.CheckReady()
+	}
+	if err != nil {
 		WriteError(writer, err, false)
 		return
 	}
