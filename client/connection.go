@@ -23,6 +23,7 @@ import (
 const (
 	dialTimeout      = 3 * time.Second
 	tokenTimeout     = 10 * time.Second
+	closeTimeout     = 100 * time.Millisecond
 	minBackoff       = 50 * time.Millisecond
 	maxBackoff       = 3 * time.Second
 	maxResponseBytes = 1 << 30
@@ -51,7 +52,7 @@ type dialedSocket struct {
 // discard closes d, unless it is nil. It does not block.
 func (d *dialedSocket) discard() {
 	if d != nil {
-		go func() { _ = d.socket.Close() }()
+		go closeSocket(d.socket, ws.StatusNormalClosure)
 	}
 }
 
@@ -246,8 +247,24 @@ func (c *connection) close(cause error) {
 			timer.Stop()
 		}
 	}
-	// Closing a TLS connection writes to it, which may block.
-	go func() { _ = c.socket.Close() }()
+	status, isFrameError := protocol.GetCloseStatus(cause)
+	switch {
+	case isFrameError:
+	case errors.Is(cause, ErrProtocolViolation):
+		status = ws.StatusProtocolError
+	case errors.Is(cause, ErrClosed):
+		status = ws.StatusNormalClosure
+	default:
+		status = ws.StatusGoingAway
+	}
+	go closeSocket(c.socket, status)
+}
+
+// closeSocket sends a close frame if the socket accepts it soon. It does not wait for the answer.
+func closeSocket(socket net.Conn, status ws.StatusCode) {
+	_ = socket.SetWriteDeadline(time.Now().Add(closeTimeout))
+	_, _ = socket.Write(ws.MustCompileFrame(ws.MaskFrameInPlace(protocol.NewCloseFrame(status, "")))) // the server may have gone
+	_ = socket.Close()
 }
 
 func (c *connection) sendPing() {

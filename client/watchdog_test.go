@@ -54,6 +54,7 @@ func TestWatchdogLeavesEarlyOnlyIfAnotherServerAnswers(t *testing.T) {
 				require.ErrorIs(t, err, test.expectedErr)
 				require.Equal(t, test.expectedDuration, time.Since(startTime))
 				require.Equal(t, test.expectedPingCount, pingCount)
+				time.Sleep(closeTimeout) // nobody reads the close frame of a discarded probe
 				synctest.Wait()
 				if err != nil {
 					require.Equal(t, probe, w.probe)

@@ -125,7 +125,7 @@ func (r *LineReader) decodeHeader(data []byte) (header ws.Header, rest []byte, e
 func (r *LineReader) handleFrame(header ws.Header, payload []byte, handler LineHandler) error {
 	switch header.OpCode {
 	case ws.OpClose:
-		return ErrClosedByPeer
+		return parseClosePayload(payload)
 	case ws.OpPing:
 		handler.HandlePing(payload)
 		return nil

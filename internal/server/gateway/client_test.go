@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -333,6 +334,6 @@ func TestIsolatedServerClosesOnlyWaitingConnectionsAtOnce(t *testing.T) {
 	waiting.send(formatMutation(1, "a"))
 	waitUntil(t, func() bool { return server.limits.getServerUsage()[resourceRequests] == 1 })
 	server.SetIsolated(true)
-	waiting.expectClose()
+	waiting.expectClose(ws.StatusGoingAway)
 	idle.expect("drain")
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/tls"
+	"errors"
 	"maps"
 	"net"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/gobwas/ws"
 
@@ -137,6 +139,8 @@ func (c *connection) HandleLine(line []byte) error {
 	isCall := request.Type == protocol.TypeSubscribe || request.Type == protocol.TypeQuery || request.Type == protocol.TypeMutation
 	hasID := request.ID != 0 && request.ID <= protocol.MaxInteger
 	switch {
+	case failure != nil && (!isCall || !hasID) && !utf8.Valid(line):
+		return errors.Join(failure, ws.ErrProtocolInvalidUTF8)
 	case failure != nil && (!isCall || !hasID):
 		return failure
 	case request.Type == protocol.TypeAuthenticate:

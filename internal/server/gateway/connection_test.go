@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
@@ -178,7 +179,11 @@ func TestMalformedLineClosesTheConnectionAndSkipsLaterLines(t *testing.T) {
 		socket := s.dial()
 		socket.send(test.line, formatMutation(1, "a"))
 		require.Zero(t, socket.expectError(test.code, test.message).ID)
-		socket.expectClose()
+		if test.code == function.CodeLimitExceeded {
+			socket.expectClose(ws.StatusMessageTooBig)
+		} else {
+			socket.expectClose(ws.StatusPolicyViolation)
+		}
 		require.NoError(t, socket.Close())
 	}
 	s.waitForUsage(usage{})
@@ -191,7 +196,7 @@ func TestDuplicateSubscriptionIDClosesTheConnection(t *testing.T) {
 	socket.expect(protocol.TypeResult)
 	socket.send(formatSubscribe(1, "keys:get", "b"))
 	socket.expectError(function.CodeInvalidRequest, "id 1")
-	socket.expectClose()
+	socket.expectClose(ws.StatusPolicyViolation)
 }
 
 func formatAuthenticate(token string) string {
@@ -237,7 +242,7 @@ func TestExpiredTokenEndsTheConnection(t *testing.T) {
 	require.InDelta(t, 1000, socket.expect(protocol.TypeAuthenticated).ExpiresInMillis, 1000)
 	socket.expect(protocol.TypeResult)
 	socket.expectError(function.CodeUnauthenticated, "expired")
-	socket.expectClose()
+	socket.expectClose(ws.StatusPolicyViolation)
 	s.waitForUsage(usage{})
 }
 

@@ -282,11 +282,12 @@ func (r *rawSocket) expectError(code function.Code, text string) protocol.Respon
 	return response
 }
 
-func (r *rawSocket) expectClose() {
+func (r *rawSocket) expectClose(status ws.StatusCode) {
 	r.t.Helper()
 	_, err := r.receive()
-	require.Error(r.t, err)
-	require.NotContains(r.t, err.Error(), "timeout")
+	var closed wsutil.ClosedError
+	require.ErrorAs(r.t, err, &closed)
+	require.Equal(r.t, status, closed.Code)
 }
 
 func formatSubscribe(id int, functionName, key string) string {

@@ -49,13 +49,18 @@ func (c *connection) RunJob(w *workqueue.Worker) {
 	err := c.readInput()
 	c.mutex.Lock()
 	hasMore := err == nil
-	if failure := describeInputFailure(err); failure != nil {
+	if failure, status := describeInputFailure(err); failure != nil {
 		c.isDiscarding, hasMore = true, true
-		c.failAndUnlock(failure)
+		c.queueFailure(failure, status)
+		c.flushAndUnlock()
 		c.closeSubscriptions()
 		c.mutex.Lock()
 	} else if c.isAborted || err != nil && !errors.Is(err, errWouldBlock) {
-		c.finishAndUnlock("closed", ws.StatusNormalClosure)
+		if errors.Is(err, protocol.ErrClosedByPeer) {
+			c.queueClose("closed", status)
+		}
+		c.markClosing("closed") // a peer that left without a close frame gets none
+		c.flushAndUnlock()
 		c.release() // eventCount stays above 0, so the job never runs again
 		return
 	}
@@ -96,11 +101,25 @@ func (c *connection) readInput() (err error) {
 	return err
 }
 
-// describeInputFailure returns what to tell the client of err, or nil if that is nothing.
-func describeInputFailure(err error) *function.Error {
-	if errors.Is(err, protocol.ErrMessageTooLarge) {
-		return function.NewError(function.CodeLimitExceeded, "the message exceeds the limit of %d bytes", protocol.MaxRequestBytes)
+// describeInputFailure returns the error line that answers err, or nil if there is none, and the code of
+// the close frame.
+func describeInputFailure(err error) (*function.Error, ws.StatusCode) {
+	if err == nil || errors.Is(err, errWouldBlock) {
+		return nil, 0
 	}
 	failure, _ := errors.AsType[*function.Error](err)
-	return failure
+	status, isFrameError := protocol.GetCloseStatus(err)
+	switch {
+	case errors.Is(err, protocol.ErrClosedByPeer):
+	case errors.Is(err, protocol.ErrMessageTooLarge):
+		failure = function.NewError(function.CodeLimitExceeded, "the message exceeds the limit of %d bytes", protocol.MaxRequestBytes)
+	case isFrameError && failure == nil:
+		failure = newInvalidRequest("the WebSocket frame is invalid: %v", err)
+	case isFrameError || failure == nil:
+	case failure.Code == function.CodeUnavailable:
+		status = ws.StatusGoingAway
+	default:
+		status = ws.StatusPolicyViolation
+	}
+	return failure, status
 }

@@ -115,7 +115,7 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 	isRefusing := c.gateway.isRefusing.Load() || c.gateway.isIsolated.Load()
 	c.mutex.Lock()
 	if readSilence >= timeouts.Silence {
-		c.abort("silent")
+		c.queueClose("silent", ws.StatusPolicyViolation)
 	}
 	c.checkWriteTimeout(now)
 	remaining, isOpen = c.lastWriteTime+timeouts.Heartbeat-now, !c.isClosing
@@ -136,7 +136,7 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 		c.queueControlFrame(ws.NewPingFrame(nil))
 	}
 	switch {
-	case isRefusing || hasExpired(c.principal):
+	case isRefusing || !isOpen || hasExpired(c.principal):
 		c.flushAndUnlock()
 	case isHeartbeatDue || isPingDue:
 		c.queueFlushAndUnlock(inBulk)

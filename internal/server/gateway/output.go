@@ -178,7 +178,7 @@ func (c *connection) checkWriteTimeout(now time.Duration) {
 
 func (c *connection) writeBatch() {
 	if hasExpired(c.principal) {
-		c.queueFailure(errTokenExpired)
+		c.queueFailure(errTokenExpired, ws.StatusPolicyViolation)
 	}
 	buffer := c.lines
 	if buffer == nil {
@@ -207,6 +207,9 @@ func (c *connection) writeBatch() {
 	}
 	putBuffer(buffer)
 	c.trimOutputCharge()
+	if c.isClosing && !c.isBlocked {
+		c.socket.endOutput() // RFC 6455 has the server close TCP first, and a browser waits for that
+	}
 }
 
 func (c *connection) appendUpdates(buffer []byte) []byte {
@@ -254,26 +257,21 @@ func putTextHeader(buffer []byte) (start int) {
 	return start
 }
 
-func (c *connection) failAndUnlock(failure *function.Error) {
-	c.queueFailure(failure)
-	c.flushAndUnlock()
-}
-
 func (c *connection) finishAndUnlock(reason string, status ws.StatusCode) {
 	c.queueClose(reason, status)
 	c.flushAndUnlock()
 }
 
-func (c *connection) queueFailure(failure *function.Error) {
+func (c *connection) queueFailure(failure *function.Error, status ws.StatusCode) {
 	if !c.isClosing {
 		c.queueResponse(&protocol.Response{Type: protocol.TypeError, Error: toClientError(failure, false)})
-		c.queueClose(string(failure.Code), ws.StatusPolicyViolation)
+		c.queueClose(string(failure.Code), status)
 	}
 }
 
 // queueClose starts the closing handshake. The connection ends within closeTimeout.
 func (c *connection) queueClose(reason string, status ws.StatusCode) {
-	c.queueControlFrame(ws.NewCloseFrame(ws.NewCloseFrameBody(status, reason)))
+	c.queueControlFrame(protocol.NewCloseFrame(status, reason))
 	if c.markClosing(reason) {
 		time.AfterFunc(closeTimeout, func() {
 			c.mutex.Lock()

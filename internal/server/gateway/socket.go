@@ -70,6 +70,13 @@ func (s *socket) Close() error {
 	return unix.Close(descriptor)
 }
 
+// endOutput half-closes a detached socket.
+func (s *socket) endOutput() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_ = unix.Shutdown(s.descriptor, unix.SHUT_WR) // fails only if the connection has ended
+}
+
 // CloseWrite lets net/http finish an error response to a client that is still sending.
 func (s *socket) CloseWrite() error {
 	return s.Conn.(interface{ CloseWrite() error }).CloseWrite()
