@@ -41,7 +41,7 @@ func newDeployCommand() *cobra.Command {
 
 func registerAllowBreaking(command *cobra.Command, isAllowed *bool) {
 	command.Flags().BoolVar(isAllowed, "allow-breaking", false,
-		"allow the app to remove functions, tables, fields and indexes, and to refuse calls that the current version accepts")
+		"allow the app to remove functions, recurring jobs, tables, fields and indexes, and to refuse calls that the current version accepts")
 }
 
 // deployApp returns once the app in appDirectory is live, and writes its progress to output.

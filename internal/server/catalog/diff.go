@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/recurrence"
 	"github.com/readset/readset/internal/server/schema"
 )
 
@@ -51,6 +52,14 @@ type signature struct {
 	IsMutation bool              `json:"isMutation,omitzero"`
 	IsInternal bool              `json:"isInternal,omitzero"`
 	Arguments  *schema.Validator `json:"arguments"` // nil if only the name is known
+	// RecurringJobs are those that run the function.
+	RecurringJobs []recurringJob `json:"recurringJobs,omitempty"`
+}
+
+type recurringJob struct {
+	Name          string `json:"name"`
+	Schedule      string `json:"schedule"`
+	ArgumentsHash string `json:"argumentsHash"`
 }
 
 // listSignatures returns a slice that is sorted by name, and not nil.
@@ -71,6 +80,11 @@ func listSignatures(code Code) ([]signature, error) {
 		described := signature{Name: name, IsMutation: found.Kind() == function.Mutation, IsInternal: found.IsInternal()}
 		if typed, ok := found.(interface{ GetArgumentValidator() *schema.Validator }); ok {
 			described.Arguments = typed.GetArgumentValidator()
+		}
+		if target, ok := found.(recurrence.Target); ok {
+			for _, job := range target.ListRecurrences() {
+				described.RecurringJobs = append(described.RecurringJobs, recurringJob{job.Name, job.Schedule.String(), hashContent(job.Arguments)})
+			}
 		}
 		signatures = append(signatures, described)
 	}
@@ -150,6 +164,15 @@ func (l *changeList) compareFunctions(subject string, previous, next signature) 
 	if previous.IsInternal != next.IsInternal {
 		l.addChanged(subject, map[bool]string{true: "becomes internal", false: "becomes public"}[next.IsInternal], next.IsInternal)
 	}
+	getJobSubject := func(job recurringJob) string { return fmt.Sprintf("recurring job %q of %s", job.Name, subject) }
+	compareByName(l, previous.RecurringJobs, next.RecurringJobs, getJobSubject, func(subject string, previous, next recurringJob) {
+		if previous.Schedule != next.Schedule {
+			l.addChanged(subject, "gets the schedule "+next.Schedule, false)
+		}
+		if previous.ArgumentsHash != next.ArgumentsHash {
+			l.addChanged(subject, "gets other arguments", false)
+		}
+	})
 	if previous.Arguments.Type != schema.TypeObject || next.Arguments.Type != schema.TypeObject {
 		l.compareTypes("arguments of "+subject, previous.Arguments, next.Arguments, true)
 		return

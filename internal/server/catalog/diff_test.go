@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,4 +41,18 @@ func TestGoAppNeedsPermissionForBreakingChanges(t *testing.T) {
 	require.NoError(t, upgraded.RegisterGoApp(t.Context(), false))
 	require.NoError(t, c.startGoNode(newItemApp[integerItem]("2", "id")).RegisterGoApp(t.Context(), false), "later servers need no flag")
 	require.ErrorContains(t, c.startGoNode(&readset.App{Version: "3"}).RegisterGoApp(t.Context(), false), "- table items")
+}
+
+func TestRemovingARecurringJobIsBreaking(t *testing.T) {
+	c := newCluster(t)
+	register := func(interval time.Duration) error {
+		app := newItemApp[item]("1", "id")
+		if interval > 0 {
+			app.RunEvery("expire", interval, "items:delete", itemKey{ID: 1})
+		}
+		return c.startGoNode(app).RegisterGoApp(t.Context(), false)
+	}
+	require.NoError(t, register(time.Hour))
+	require.NoError(t, register(time.Minute))
+	require.ErrorContains(t, register(0), "1 breaking change:\n"+`- recurring job "expire" of function items:delete`)
 }
