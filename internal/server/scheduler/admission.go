@@ -106,7 +106,7 @@ func (s *Scheduler) serveBatch(admissions, advances []*Subscription) error {
 func (s *Scheduler) retryBatch(admissions, advances []*Subscription, err error) {
 	admissions = slices.DeleteFunc(admissions, func(u *Subscription) bool { return u.isClosed.Load() })
 	for _, u := range admissions {
-		u.deliverStale(0, "timestamp or catalog: "+err.Error())
+		u.deliverStale(nil, 0, "timestamp or catalog: "+err.Error())
 	}
 	for _, u := range advances {
 		if !u.isClosed.Load() {

@@ -181,3 +181,46 @@ func TestGroupIsStaleWhenItsRoundIsLate(t *testing.T) {
 		})
 	})
 }
+
+// subscribeSharers returns two subscribers who share a query until "a" is written. Each then has a query of
+// their own, which takes runTime and reads the key of their name.
+func (f *fixture) subscribeSharers(firstName, secondName string, runTime time.Duration) (first, second *recorder) {
+	f.program["personal"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+		outcome, err := getValue(call)
+		if outcome.Value != nil {
+			time.Sleep(runTime)
+			outcome = function.Outcome{Value: []byte(call.Identity["sub"]), ClaimsRead: []string{"sub"}}
+			_, err = call.Snapshot.Get(outcome.Value)
+		}
+		return outcome, err
+	}}
+	subscribeAs := func(name string) *recorder {
+		request := newRequest("personal", "a")
+		request.Identity = function.Identity{"sub": name}
+		return f.subscribe(request)
+	}
+	return subscribeAs(firstName), subscribeAs(secondName)
+}
+
+func TestSubscriberThatMovesToAQueryOfALostRegionIsStale(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		ann, lost := f.subscribeSharers("ann", "lost", 0)
+		resume := f.store.StallSpan(lostSpan)
+		f.write("a", "1")
+		sleepFor(pushDeadline)
+		ann.requireEvents("", "ann")
+		requireStaleUntilResumed(t, []*recorder{lost}, resume)
+	})
+}
+
+func TestSubscriberThatMovesIsLateByTheRunsOfBothQueries(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		ann, bob := f.subscribeSharers("ann", "bob", 1200*time.Millisecond)
+		f.write("a", "1")
+		sleepFor(pushDeadline)
+		ann.requireEvents("", "ann")
+		bob.requireEvents("", "stale")
+		sleepFor(time.Second)
+		bob.requireEvents("", "stale", "bob")
+	})
+}

@@ -175,7 +175,7 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 		holder = frontier.DescribeHolder(cache.KeySpace)
 	}
 	for _, u := range recipients {
-		u.deliverStale(label, holder)
+		u.deliverStale(q, label, holder)
 	}
 }
 

@@ -168,6 +168,12 @@ func (q *query) needsRun() bool {
 	return q.current.result == nil || q.cell.changedAt.Load() > q.current.label.Timestamp
 }
 
+func (q *query) getLabel() kv.Timestamp {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.current.label.Timestamp
+}
+
 // prefetchInputs starts loading what a refresh will read, so that it waits for memory once.
 func (q *query) prefetchInputs() {
 	memory.PrefetchSlice(q.readSet, maxPrefetchBytes)
@@ -300,6 +306,11 @@ func (s *Scheduler) regroupMembers(q *query, claimNames []string, identity funct
 		if destination != q {
 			s.resizeQuery(q, q.memberCount-1, q.intervalCount)
 			s.addMember(destination, u, chooseNewer(label, q.target), q.cause)
+		}
+		if destination.key != q.key { // u has waited since then for the result that it still lacks
+			destination.mutex.Lock()
+			destination.pendingSince = min(destination.pendingSince, q.pendingSince)
+			destination.mutex.Unlock()
 		}
 	}
 	q.members, q.waiting = q.filterMembers(q.members), q.filterMembers(q.waiting)

@@ -88,6 +88,6 @@ func (s *Scheduler) reportLateResumes(now time.Duration) {
 	s.resumes.staleCount += len(late)
 	s.mutex.Unlock()
 	for _, u := range late {
-		u.deliverStale(0, "the subscription is waiting to resume")
+		u.deliverStale(nil, 0, "the subscription is waiting to resume")
 	}
 }

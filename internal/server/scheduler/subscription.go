@@ -134,11 +134,15 @@ func (u *Subscription) deliverResult(labeled labeledResult) {
 	}
 }
 
-// deliverStale reports that the subscription has not advanced beyond label, unless it now has.
-func (u *Subscription) deliverStale(label kv.Timestamp, holder string) {
+// deliverStale reports that q has not advanced beyond label, unless it now has. q is nil before admission.
+// A subscription that has changed queries may be ahead of label all the same.
+func (u *Subscription) deliverStale(q *query, label kv.Timestamp, holder string) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.isStale || u.failure != nil || u.hasResult && u.lastLabel > label || u.isClosed.Load() {
+	if u.isStale || u.failure != nil || u.isClosed.Load() {
+		return
+	}
+	if u.hasResult && u.lastLabel > label && (q == nil || q.getLabel() > label) {
 		return
 	}
 	u.isStale = true

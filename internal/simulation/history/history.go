@@ -143,7 +143,7 @@ func (h *History) Check() (Report, error) {
 		}
 	}
 	err = errors.Join(h.checkRealTimeOrder(), h.checkCatalogVersions(), h.checkReads(m), h.checkFeeds(m), h.checkPushes(m),
-		h.checkPushDelays(m, &report), h.checkMutationDelays(&report))
+		h.checkPushDelays(m, &report), h.checkStaleNotices(m), h.checkMutationDelays(&report))
 	return report, err
 }
 

@@ -70,6 +70,7 @@ func newValidHistory() *History {
 
 func delayLastPush(h *History, outages ...Outage) {
 	h.Subscriptions[0].Pushes[2].Time, h.Outages = 30*time.Second, outages
+	h.Subscriptions[0].StaleTimes = []time.Duration{22 * time.Second}
 }
 
 func replaceEventByReset(update *FeedUpdate) {
@@ -167,6 +168,10 @@ func TestInvalidHistories(t *testing.T) {
 		{"late after an outage", "push delay", func(h *History) { delayLastPush(h, Outage{EndTime: 27 * time.Second}) }},
 		{"outage of other keys", "push delay", func(h *History) { delayLastPush(h, longOutage(Outage{Span: new(application.GetTableSpan(1))})) }},
 		{"outage of another server", "push delay", func(h *History) { delayLastPush(h, longOutage(Outage{Server: "other"})) }},
+		{"late without a notice", "stale notice", func(h *History) {
+			delayLastPush(h, longOutage(Outage{}))
+			h.Subscriptions[0].StaleTimes = []time.Duration{11 * time.Second, 24 * time.Second}
+		}},
 		{"starved mutation", "mutation delay", func(h *History) { h.Mutations[0].Attempts[0].EndTime += MaxMutationDelay }},
 	} {
 		h := newValidHistory()
