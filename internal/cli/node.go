@@ -16,7 +16,8 @@ const progressPollInterval = 250 * time.Millisecond
 
 func newNodeCommand() *cobra.Command {
 	return newGroupCommand("node", "List, drain and remove storage nodes",
-		newReportCommand("list", "List the storage nodes", func(cluster *health.Cluster) any { return cluster.Nodes }, printNodes),
+		newReportCommand("list", "List the storage nodes",
+			(*adminSession).inspectCluster, func(cluster *health.Cluster) any { return cluster.Nodes }, printNodes),
 		newNodeStateCommand(nodeStateChange{
 			name: "drain", summary: "Move leadership off a node, and wait until it can be stopped without a pause",
 			state: wire.StoreRecord_DRAINING, timeout: 5 * time.Minute,
@@ -42,8 +43,11 @@ func newNodeCommand() *cobra.Command {
 func printNodes(session *adminSession, cluster *health.Cluster) error {
 	lines := []string{"ADDRESS\tSTORE\tZONE\tSTATE\tLIVE\tREPLICAS\tLEADERS"}
 	for _, node := range cluster.Nodes {
-		lines = append(lines, fmt.Sprintf("%s\t%s\t%s\t%s\t%t\t%d\t%d",
-			node.Address, node.StoreID, cmp.Or(node.Zone, "-"), node.State, node.IsLive, node.ReplicaCount, node.LeaderCount))
+		counts := "-\t-"
+		if cluster.OracleLeader != "" {
+			counts = fmt.Sprintf("%d\t%d", node.ReplicaCount, node.LeaderCount)
+		}
+		lines = append(lines, fmt.Sprintf("%s\t%s\t%s\t%s\t%t\t%s", node.Address, node.StoreID, cmp.Or(node.Zone, "-"), node.State, node.IsLive, counts))
 	}
 	return session.printTable(lines)
 }

@@ -20,7 +20,8 @@ import (
 
 func newRegionCommand() *cobra.Command {
 	return newGroupCommand("region", "List, split and move regions",
-		newReportCommand("list", "List the regions in key order", func(cluster *health.Cluster) any { return cluster.Regions }, printRegions),
+		newReportCommand("list", "List the regions in key order",
+			(*adminSession).getHealth, func(cluster *health.Cluster) any { return cluster.Regions }, printRegions),
 		newRegionSplitCommand(),
 		newRegionMoveCommand(),
 	)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -22,18 +23,19 @@ const (
 
 func newStatusCommand() *cobra.Command {
 	return newReportCommand("status", "Show the cluster's health, and what holds a frontier back",
-		func(cluster *health.Cluster) any { return cluster }, printStatus)
+		(*adminSession).inspectCluster, func(cluster *health.Cluster) any { return cluster }, printStatus)
 }
 
 // newReportCommand returns a command that prints the cluster's health as text, or with --json the
 // part of it that selectJSON returns.
 func newReportCommand(
-	name, summary string, selectJSON func(*health.Cluster) any, printText func(*adminSession, *health.Cluster) error,
+	name, summary string, getCluster func(*adminSession) (*health.Cluster, error),
+	selectJSON func(*health.Cluster) any, printText func(*adminSession, *health.Cluster) error,
 ) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	return makeAdminCommand(command, statusTimeout, func(session *adminSession, _ []string) error {
-		cluster, err := session.getHealth()
+		cluster, err := getCluster(session)
 		if err != nil {
 			return err
 		}
@@ -52,6 +54,14 @@ func printStatus(session *adminSession, cluster *health.Cluster) error {
 	} else {
 		session.printLine("Cluster %s is degraded:\n  %s", cluster.ClusterID, strings.Join(cluster.Problems, "\n  "))
 	}
+	if cluster.OracleLeader != "" {
+		printRegionSummary(session, cluster)
+	}
+	session.printLine("")
+	return printNodes(session, cluster)
+}
+
+func printRegionSummary(session *adminSession, cluster *health.Cluster) {
 	session.printLine("Regions: %d, with %s each", cluster.RegionCount, english.Plural(cluster.ReplicationFactor, "replica", ""))
 	session.printLine("Oracle: %s, at timestamp %d", cluster.OracleLeader, cluster.Timestamp)
 	if len(cluster.FrontierHolders) == 0 {
@@ -70,8 +80,6 @@ func printStatus(session *adminSession, cluster *health.Cluster) error {
 			session.printLine("  %s (%d ms)", holder.Description, holder.LagMillis)
 		}
 	}
-	session.printLine("")
-	return printNodes(session, cluster)
 }
 
 // printTable aligns lines whose columns are separated by tabs.
@@ -81,6 +89,13 @@ func (s *adminSession) printTable(lines []string) error {
 	return table.Flush()
 }
 
+// inspectCluster answers also without a majority of the system region.
+func (s *adminSession) inspectCluster() (*health.Cluster, error) {
+	cluster, err := health.Inspect(s.Client, s.timeout)
+	return cluster, cmp.Or(err, s.command.Context().Err())
+}
+
+// getHealth includes the regions, or fails.
 func (s *adminSession) getHealth() (*health.Cluster, error) {
 	status, err := s.GetStatus(s.timeout)
 	if err != nil {

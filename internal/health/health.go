@@ -25,8 +25,10 @@ type Cluster struct {
 	IsHealthy         bool     `json:"healthy"`
 	Problems          []string `json:"problems"`
 	Timestamp         uint64   `json:"timestamp"`
-	OracleLeader      string   `json:"oracleLeader"`
 	ReplicationFactor int      `json:"replicationFactor"`
+	// OracleLeader is empty if no leader of the system region has answered. Only Problems and the addresses,
+	// states and liveness of Nodes are known then.
+	OracleLeader string `json:"oracleLeader"`
 
 	// HasAllRegions is false if some keys belong to no reported region. All counts may then be too low.
 	HasAllRegions              bool `json:"hasAllRegions"`
@@ -81,23 +83,31 @@ type Region struct {
 // FormatStoreID returns the form in which operators see a store id.
 func FormatStoreID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
+func newCluster(info *wire.ClusterInfo) *Cluster {
+	return &Cluster{
+		ClusterID: FormatStoreID(info.GetClusterId()), ReplicationFactor: int(info.GetReplicationFactor()),
+		Problems: []string{}, FrontierHolders: []FrontierHolder{},
+	}
+}
+
+func newNode(record *wire.StoreRecord) Node {
+	return Node{StoreID: FormatStoreID(record.Id), Address: record.Address, Zone: record.Zone, State: strings.ToLower(record.State.String())}
+}
+
 // Assess finds the problems in status.
 func Assess(status *wire.Status) *Cluster {
 	info := status.Info
-	health := &Cluster{
-		ClusterID: FormatStoreID(info.GetClusterId()), Timestamp: status.Timestamp, OracleLeader: info.GetSystemLeaderAddress(),
-		ReplicationFactor: int(info.GetReplicationFactor()), RegionCount: len(status.Regions), HasAllRegions: kvclient.HasAllRegions(status),
-		Problems: []string{}, FrontierHolders: []FrontierHolder{}, Nodes: make([]Node, len(status.Stores)),
-	}
+	health := newCluster(info)
+	health.Timestamp, health.OracleLeader = status.Timestamp, info.GetSystemLeaderAddress()
+	health.RegionCount, health.HasAllRegions = len(status.Regions), kvclient.HasAllRegions(status)
+	health.Nodes = make([]Node, len(status.Stores))
 	nodesByID := map[uint64]*Node{}
 	for index, store := range status.Stores {
-		record := store.Record
-		health.Nodes[index] = Node{
-			StoreID: FormatStoreID(record.Id), Address: record.Address, Zone: record.Zone, State: strings.ToLower(record.State.String()),
-			IsLive:     store.SilenceMillis <= maxLiveSilenceMillis && record.State != wire.StoreRecord_REPLACED,
-			IsDiskSlow: store.Report.GetIsDiskSlow(), IsDiskFull: store.Report.GetIsDiskFull(), SilenceMillis: store.SilenceMillis,
-		}
-		nodesByID[record.Id] = &health.Nodes[index]
+		node := &health.Nodes[index]
+		*node = newNode(store.Record)
+		node.IsLive = store.SilenceMillis <= maxLiveSilenceMillis && store.Record.State != wire.StoreRecord_REPLACED
+		node.IsDiskSlow, node.IsDiskFull, node.SilenceMillis = store.Report.GetIsDiskSlow(), store.Report.GetIsDiskFull(), store.SilenceMillis
+		nodesByID[store.Record.Id] = node
 	}
 	for _, report := range status.Regions {
 		health.addRegion(report, nodesByID)

@@ -74,3 +74,17 @@ func TestAssessCountsTheRegionsThatNeedANode(t *testing.T) {
 	}
 	require.Equal(t, []int{3, 3, 0, 0}, counts)
 }
+
+func TestProbesTellALostMajorityFromAMissingLeader(t *testing.T) {
+	status := newStatus()
+	info := &wire.ClusterInfo{SystemRegion: status.Regions[0].Region}
+	for _, store := range status.Stores {
+		info.Stores = append(info.Stores, store.Record)
+	}
+	require.Equal(t, []string{"no leader of the system region answers, although 2 of its 3 voters do", "node n3 does not answer"},
+		assessProbes(info, map[string]bool{"n1": true, "n2": true, "n4": true}).Problems)
+
+	info.Stores[1].State, info.Stores[3].Address = wire.StoreRecord_REPLACED, "n2" // its successor is no voter
+	require.Equal(t, []string{"the system region has no majority, so nothing can be read or committed: 1 of its 3 voters answer", "node n3 does not answer"},
+		assessProbes(info, map[string]bool{"n1": true, "n2": true}).Problems)
+}

@@ -4,11 +4,15 @@ import (
 	"fmt"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
 )
@@ -222,5 +226,31 @@ func TestSubscriberThatMovesIsLateByTheRunsOfBothQueries(t *testing.T) {
 		bob.requireEvents("", "stale")
 		sleepFor(time.Second)
 		bob.requireEvents("", "stale", "bob")
+	})
+}
+
+func TestLagRisesWhileNoTimestampIsIssued(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		sleepFor(10 * time.Second)
+		require.Less(t, f.GetSummary().FrontierLagSeconds, 1.0)
+		f.store.stampDelay.Store(int64(30 * time.Second))
+		sleepFor(20 * time.Second)
+		require.InDelta(t, 20, f.GetSummary().FrontierLagSeconds, 1)
+		require.Contains(t, f.GetSummary().FrontierHolder, "oracle")
+	})
+}
+
+func TestLagRisesOnAServerThatStartsWithoutStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := host.NewSystem()
+		store := &laggingStore{Store: kvtest.NewStore(h)}
+		store.stampDelay.Store(int64(30 * time.Second))
+		c := cache.New(cache.Config{Host: h, Store: store})
+		s := New(Config{Host: h, Store: store, Cache: c})
+		sleepFor(20 * time.Second)
+		require.InDelta(t, 20, s.GetSummary().FrontierLagSeconds, 1)
+		s.Close()
+		c.Close()
+		sleepFor(time.Minute) // lets every task end
 	})
 }

@@ -82,7 +82,7 @@ func (c gaugeCollector) Collect(output chan<- prometheus.Metric) {
 	emit("readset_distinct_intervals", "Distinct intervals in the index.", float64(summary.DistinctIntervalCount))
 	emit("readset_interval_index_bytes", "Memory of the interval index.", float64(summary.IndexBytes))
 	emit("readset_push_queue_delay_seconds", "Age of the oldest re-run that waits for a worker.", summary.PushDelaySeconds)
-	emit("readset_frontier_lag_seconds", "Distance from the lowest frontier to the newest timestamp.", summary.FrontierLagSeconds)
+	emit("readset_frontier_lag_seconds", "How far the lowest frontier is behind the present. It also rises while the timestamp oracle is silent.", summary.FrontierLagSeconds)
 	holder := "none"
 	if summary.FrontierLagSeconds >= 1 {
 		holder = summary.FrontierHolder
@@ -91,4 +91,4 @@ func (c gaugeCollector) Collect(output chan<- prometheus.Metric) {
 }
 
 var holderDescription = prometheus.NewDesc("readset_frontier_holder_info",
-	"The region or transaction that holds the lowest frontier, if that is a second or more behind.", []string{"holder"}, nil)
+	"The region, transaction or oracle that holds the lowest frontier, if that is a second or more behind.", []string{"holder"}, nil)

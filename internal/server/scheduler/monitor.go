@@ -26,6 +26,12 @@ const (
 	unknownTimestamp kv.Timestamp = math.MaxInt64
 )
 
+// timestampSample is a timestamp, and when the server saw it.
+type timestampSample struct {
+	timestamp kv.Timestamp
+	time      time.Duration
+}
+
 // probeOracle keeps Store.GetNewestStamp advancing on an idle server, which reveals a deploy and
 // gives stalled frontiers something to fall behind. It asks even while frames advance the stamp, since only
 // an answer shows that they are not all delayed.
@@ -37,7 +43,7 @@ func (s *Scheduler) probeOracle() {
 		}
 		if stamp, err := s.store.GetFreshStamp(staleDelay); err == nil {
 			previous = stamp
-			s.lastProbeTime.Store(int64(s.host.Now()))
+			s.lastProbe.Store(&timestampSample{stamp.Timestamp, s.host.Now()})
 		}
 	}
 }
@@ -111,20 +117,16 @@ func (s *Scheduler) checkLongParked(queries []*query, now time.Duration) []*quer
 // span that it read has been unresolved for that long and may be hiding a commit. Without an answer from
 // the oracle that is so of every span: a feed that is delayed as a whole looks current.
 func (s *Scheduler) monitorStaleness() {
-	type sample struct {
-		timestamp kv.Timestamp
-		time      time.Duration
-	}
-	var samples fifo[sample]
+	var samples fifo[timestampSample]
 	var sampled kv.Timestamp // was the newest timestamp at least staleDelay ago
 	for !s.isClosed.Load() {
 		startTime := s.host.Now()
-		samples.push(sample{s.store.GetNewestStamp().Timestamp, startTime})
+		samples.push(timestampSample{s.store.GetNewestStamp().Timestamp, startTime})
 		for startTime-samples.getElements()[0].time >= staleDelay {
 			sampled = samples.pop().timestamp
 		}
 		overdue := sampled
-		if startTime-time.Duration(s.lastProbeTime.Load()) >= oracleProbePeriod+staleDelay {
+		if startTime-s.lastProbe.Load().time >= oracleProbePeriod+staleDelay {
 			overdue = unknownTimestamp
 		}
 		s.reportLateResumes(startTime)

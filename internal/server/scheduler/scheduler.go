@@ -53,6 +53,7 @@ type Scheduler struct {
 	catalog function.Catalog
 	logger  *slog.Logger
 
+	startTime time.Duration
 	thrownLog function.ThrownLog
 
 	metrics metrics
@@ -70,8 +71,8 @@ type Scheduler struct {
 	largeJoins *workqueue.Queue   // see joinQueryOrEnd
 
 	isClosed          atomic.Bool
-	requestedProgress atomic.Uint64 // the highest timestamp passed to Store.RequestProgress
-	lastProbeTime     atomic.Int64  // the time.Duration at which probeOracle last got a stamp
+	requestedProgress atomic.Uint64                   // the highest timestamp passed to Store.RequestProgress
+	lastProbe         atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
 	load              atomic.Pointer[load]
 
 	// recent trails the newest stamp by enough that frontiers have normally reached it. A run
@@ -108,6 +109,7 @@ func New(config Config) *Scheduler {
 		cache:          config.Cache,
 		catalog:        config.Catalog,
 		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		startTime:      config.Host.Now(),
 		admissionCause: cause{isBackground: true},
 		probeCause:     cause{isBackground: true},
 		stalls:         stallDetector{store: config.Store, cache: config.Cache},
@@ -123,7 +125,7 @@ func New(config Config) *Scheduler {
 	s.expensivePool = newPool(s.host, s.cache, &s.background, max(2, workerCount/2), 0)
 	s.largeJoins = workqueue.New(s.host, max(1, workerCount/2))
 	s.load.Store(&load{})
-	s.lastProbeTime.Store(int64(s.host.Now()))
+	s.lastProbe.Store(&timestampSample{time: s.startTime})
 	s.recent.Store(&kv.Stamp{})
 	s.deployed.Store(&kv.Stamp{})
 	s.stampRequests.signal = s.host.NewSignal()

@@ -13,6 +13,8 @@ import (
 const (
 	writeSampleCount = 4096
 	rankingLength    = 20
+	// maxOracleSilence is the time without an answer after which the oracle is named as the cause of a lag.
+	maxOracleSilence = 3 * oracleProbePeriod
 )
 
 // Summary is the size and the lag of a scheduler.
@@ -100,16 +102,26 @@ func (w *writeSamples) rankKeys() []KeyStatistics {
 	return ranked[:min(len(ranked), rankingLength)]
 }
 
+// measureLag returns how far the lowest frontier is behind the present, and what holds it. Timestamps stop
+// with the oracle, so the present is its last answer plus the time since.
+func (s *Scheduler) measureLag() (lag time.Duration, holder string) {
+	frontier, probe, now := s.cache.GetFrontier(), s.lastProbe.Load(), s.host.Now()
+	minimum, silence := frontier.GetMinimum(), now-probe.time
+	if holder = frontier.DescribeHolder(cache.KeySpace); silence >= maxOracleSilence {
+		holder = "the timestamp oracle, which does not answer"
+	}
+	if minimum == 0 || probe.timestamp == 0 {
+		return now - s.startTime, holder
+	}
+	present := max(s.store.GetNewestStamp().Timestamp, probe.timestamp+kv.Timestamp(silence.Microseconds()), minimum)
+	return time.Duration(present-minimum) * time.Microsecond, holder
+}
+
 // GetSummary takes constant time.
 func (s *Scheduler) GetSummary() Summary {
-	frontier, newest, current := s.cache.GetFrontier(), s.store.GetNewestStamp().Timestamp, s.load.Load()
-	summary := Summary{
-		PushDelaySeconds: max(current.pushDelay, current.herdDelay).Seconds(),
-		FrontierHolder:   frontier.DescribeHolder(cache.KeySpace),
-	}
-	if minimum := frontier.GetMinimum(); minimum != 0 && minimum < newest {
-		summary.FrontierLagSeconds = float64(newest-minimum) / 1e6
-	}
+	current := s.load.Load()
+	lag, holder := s.measureLag()
+	summary := Summary{PushDelaySeconds: max(current.pushDelay, current.herdDelay).Seconds(), FrontierLagSeconds: lag.Seconds(), FrontierHolder: holder}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := s.index.GetStatistics()

@@ -1,0 +1,63 @@
+package health
+
+import (
+	"errors"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/wire"
+)
+
+// probeTimeout is how long a node gets to answer by itself, once the system region has not.
+const probeTimeout = 500 * time.Millisecond
+
+// Source is the part of a kvclient.Client that describes nodes and regions.
+type Source interface {
+	GetStatus(timeout time.Duration) (*wire.Status, error)
+	ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, hasAnswered map[string]bool)
+}
+
+// Inspect assesses the status of the cluster. If the system region gives none within timeout, it asks the
+// nodes themselves, and knows nothing of regions. It fails only if no node of the cluster has ever answered.
+func Inspect(source Source, timeout time.Duration) (*Cluster, error) {
+	status, err := source.GetStatus(timeout)
+	if err == nil {
+		return Assess(status), nil
+	}
+	if !errors.Is(err, kv.ErrUnavailable) {
+		return nil, err
+	}
+	info, hasAnswered := source.ProbeStores(probeTimeout)
+	if info == nil {
+		return nil, err
+	}
+	return assessProbes(info, hasAnswered), nil
+}
+
+func assessProbes(info *wire.ClusterInfo, hasAnswered map[string]bool) *Cluster {
+	health := newCluster(info)
+	voterCount, liveVoterCount := 0, 0
+	for _, replica := range info.SystemRegion.GetReplicas() {
+		if store := info.FindStore(replica.StoreId); !replica.IsLearner {
+			if voterCount++; hasAnswered[store.GetAddress()] && store.State != wire.StoreRecord_REPLACED {
+				liveVoterCount++
+			}
+		}
+	}
+	if liveVoterCount > voterCount/2 {
+		health.addProblem("no leader of the system region answers, although %d of its %d voters do", liveVoterCount, voterCount)
+	} else {
+		health.addProblem("the system region has no majority, so nothing can be read or committed: %d of its %d voters answer", liveVoterCount, voterCount)
+	}
+	for _, record := range info.Stores {
+		if record.State == wire.StoreRecord_REPLACED {
+			continue
+		}
+		node := newNode(record)
+		if node.IsLive = hasAnswered[record.Address]; !node.IsLive {
+			health.addProblem("node %s does not answer", node.Address)
+		}
+		health.Nodes = append(health.Nodes, node)
+	}
+	return health
+}

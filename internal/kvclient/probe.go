@@ -1,0 +1,29 @@
+package kvclient
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/wire"
+)
+
+// ProbeStores asks every storage node directly, and so needs no majority. It returns the newest description
+// of the cluster, which is nil if no node has ever answered, and the addresses that answered within timeout.
+func (c *Client) ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, hasAnswered map[string]bool) {
+	operation := c.beginOperation(timeout)
+	defer operation.end()
+	probes, hasAnswered := map[string]*request{}, map[string]bool{}
+	for isWaiting := true; isWaiting; {
+		isWaiting = false
+		for _, address := range c.listStoreAddresses() {
+			if probes[address] == nil {
+				probes[address] = operation.newRequest(newClusterInfoQuery())
+			}
+			if hasAnswered[address] = probes[address].answer.GetClusterInfo().GetClusterId() == c.info.ClusterId; !hasAnswered[address] {
+				isWaiting = true
+				c.queueMessage(address, probes[address].message)
+			}
+		}
+		isWaiting = isWaiting && operation.sleepUntil(operation.now+adminRetryInterval)
+	}
+	return c.info, hasAnswered
+}
