@@ -40,3 +40,18 @@ run abort on any unresolved key, as a query does, would also skip rounds under h
 
 A group also measures its own lateness, from when the oldest undelivered change made a member's query pending. That covers every cause, the
 unknown ones too.
+
+## Other missing notices
+
+To find more of the kind, the simulation now requires a push or a `stale` within 2 s of every due push, in any outage but a fault of the
+subscriber's own server (`history/stale.go`). It found two causes that have nothing to do with groups:
+
+| Cause | Found in | Fix |
+|---|---|---|
+| A re-run reads a new claim, and moves subscribers to new queries. A notice is dropped if the subscriber is ahead of the query's label, and a new query has none. Had it read a lost region, they would never have been told | 1 of 3 `overload` seeds | Drop it only if the query has advanced too. The new query also inherits the time already waited |
+| A query with over 64 subscribers counts as current once it has its label, while the delivery still waits for workers | 6 of 20 `overload` seeds | The delivery has a timer of its own |
+
+I first blamed the moved subscribers' lateness on the restarted clock alone. Fixing that changed nothing, which exposed the dropped notice.
+
+A subscription without a first result is not checked. While the oracle is silent, its notice can take 3 s, since it may queue behind one request
+that is about to time out. It holds no data from this server meanwhile.

@@ -15,6 +15,9 @@ import (
 // MaxGroupSize limits the members of one group.
 const MaxGroupSize = 256
 
+// groupCheckPeriod adds to staleDelay and staleCheckPeriod, since a member's result may come just before its notice.
+const groupCheckPeriod = 100 * time.Millisecond
+
 // GroupSink receives the output of a group, under the same rules as a Sink. The staleness or error
 // of any member is that of the group.
 type GroupSink interface {
@@ -117,7 +120,7 @@ func (g *Group) recordChange(changedAt kv.Timestamp, label kv.Stamp, pendingSinc
 func (g *Group) scheduleCheck() {
 	if !g.isCheckScheduled && !g.isInterrupted && min(g.roundSince, g.requiredSince) != host.Forever {
 		g.isCheckScheduled = true
-		g.scheduler.host.AfterFunc(staleCheckPeriod, g.checkStaleness)
+		g.scheduler.host.AfterFunc(groupCheckPeriod, g.checkStaleness)
 	}
 }
 

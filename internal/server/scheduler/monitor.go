@@ -155,10 +155,10 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 		if q.needsBroadcast && q.state == idle {
 			s.raiseTarget(q, s.store.GetNewestStamp(), &s.admissionCause)
 		}
-	case q.needsBroadcast:
+	case q.areMembersNotified:
 		recipients = q.waiting
 	default:
-		recipients, q.needsBroadcast = q.members, true
+		recipients, q.needsBroadcast, q.areMembersNotified = q.members, true, true
 		q.cell.isPending.Store(true)
 	}
 	q.mutex.Unlock()

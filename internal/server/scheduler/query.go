@@ -157,11 +157,13 @@ type query struct {
 
 	// needsBroadcast means that members were told of staleness or an error, which a label ends.
 	needsBroadcast bool
-	failureCount   int
-	retryTimer     host.Timer
-	slowRunCount   int // consecutive runs above expensiveRunTime
-	runCount       uint64
-	runTime        time.Duration
+	// areMembersNotified means that all but the members in waiting are known to be stale.
+	areMembersNotified bool
+	failureCount       int
+	retryTimer         host.Timer
+	slowRunCount       int // consecutive runs above expensiveRunTime
+	runCount           uint64
+	runTime            time.Duration
 }
 
 func (q *query) needsRun() bool {

@@ -311,6 +311,12 @@ func (s *Scheduler) fanOut(q *query, recipients []*Subscription, labeled labeled
 func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled labeledResult, pending *registration) {
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(len(recipients)))
+	// The query has its label, so monitorStaleness no longer sees that some recipients still wait for it.
+	lateTimer := s.host.AfterFunc(max(labeled.pendingSince+staleDelay-s.host.Now(), 0), func() {
+		for _, u := range recipients {
+			u.deliverStale(nil, labeled.label.Timestamp-1, "the result is waiting for a worker")
+		}
+	})
 	reason := &cause{}
 	for chunk := range slices.Chunk(recipients, fanOutChunkSize) {
 		s.pool.submit(reason, jobFunc(func(*worker) {
@@ -318,6 +324,7 @@ func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled l
 				u.deliverResult(labeled)
 			}
 			if remainingCount.Add(-int64(len(chunk))) == 0 {
+				lateTimer.Stop()
 				s.endFanOut(q, len(recipients), labeled, pending)
 			}
 		}))
@@ -354,6 +361,7 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 		return
 	}
 	s.recordPush(q, label)
+	q.areMembersNotified = false // a notice may have preceded the delivery, which ended it
 	if missed.stamp.Timestamp != 0 {
 		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
 		s.scheduleChange(q, missed, &cause{}, false)

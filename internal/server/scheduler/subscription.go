@@ -134,8 +134,8 @@ func (u *Subscription) deliverResult(labeled labeledResult) {
 	}
 }
 
-// deliverStale reports that q has not advanced beyond label, unless it now has. q is nil before admission.
-// A subscription that has changed queries may be ahead of label all the same.
+// deliverStale reports that the subscription has not advanced beyond label, unless it now has. If label is
+// that of q, then q must have advanced too: a subscription that has changed queries may be ahead of it.
 func (u *Subscription) deliverStale(q *query, label kv.Timestamp, holder string) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
