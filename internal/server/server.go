@@ -132,7 +132,10 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Registerer:        metrics,
 		Logger:            config.Logger,
 	})
-	s.dashboard = dashboard.New(dashboard.Config{Store: config.Store, Catalog: s.catalog, Scheduler: s.scheduler, Metrics: metrics}, s.gateway)
+	s.dashboard = dashboard.New(dashboard.Config{
+		Address: listener.Addr().String(), Store: config.Store, Cache: s.cache, Transactor: transactor, Catalog: s.catalog,
+		Scheduler: s.scheduler, Metrics: metrics,
+	}, s.gateway)
 	config.Registry.MustRegister(metrics)
 	// Until they are registered, the Go functions would look missing.
 	s.gateway.SetAccepting(config.GoApp == nil)
@@ -160,7 +163,7 @@ func (s *Server) Run(lifetime context.Context) error {
 	tasks.Go(func() error { return s.maintainGoApp(ctx) })
 	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
 	tasks.Go(func() error { s.monitorIsolation(ctx); return nil })
-	tasks.Go(func() error { return s.dashboard.RecordHistory(ctx) })
+	tasks.Go(func() error { return s.dashboard.Run(ctx) })
 	select {
 	case <-lifetime.Done():
 		if s.config.DrainDelay > 0 {

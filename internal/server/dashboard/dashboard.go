@@ -5,58 +5,68 @@ package dashboard
 
 import (
 	"cmp"
+	"context"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/readset/readset/internal/health"
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/gateway"
+	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
-	"github.com/readset/readset/internal/server/schema"
-	"github.com/readset/readset/internal/wire"
 )
 
 // Path is where the page is served.
 const Path = "/dashboard/"
 
 const (
-	storageTimeout     = 2 * time.Second
+	// storageTimeout lets a report fail before the page gives up on the server, after 3 s.
+	storageTimeout     = 1500 * time.Millisecond
 	regionPageSize     = 50
 	hottestRegionCount = 10
 	maxHolderCount     = 20
-	maxArgumentRunes   = 200
 )
 
 // Config holds what a Dashboard reports on.
 type Config struct {
-	Store     kv.Store
-	Catalog   *catalog.Catalog
-	Scheduler *scheduler.Scheduler
+	// Address is where the server listens. With the host name, it identifies the server also after a restart.
+	Address    string
+	Store      kv.Store
+	Cache      *cache.Cache
+	Transactor *mutation.Transactor
+	Catalog    *catalog.Catalog
+	Scheduler  *scheduler.Scheduler
 	// Metrics holds those of the scheduler and the gateway. It is gathered every second.
 	Metrics prometheus.Gatherer
 }
 
-// statusSource is the part of a storage client that describes nodes and regions.
-type statusSource interface {
-	GetStatus(timeout time.Duration) (*wire.Status, error)
-}
-
 // Dashboard serves the page and its reports.
 type Dashboard struct {
-	config  Config
-	history history
+	config Config
+	name   string
+
+	mutex                   sync.Mutex
+	own                     serverReport
+	peers                   peerReports // only exchangeReports writes it, and so reads it without the mutex
+	samples                 []sample
+	viewTime, queryViewTime time.Time
 }
 
-// New adds the dashboard's routes to routes. The caller runs RecordHistory.
+// New adds the dashboard's routes to routes. The caller must call Run.
 func New(config Config, routes *gateway.Gateway) *Dashboard {
-	d := &Dashboard{config: config}
+	hostname, _ := os.Hostname() // without it, only servers with different addresses are told apart
+	name := hostname + " " + config.Address
+	d := &Dashboard{config: config, name: name, own: serverReport{Name: name}, peers: peerReports{readTime: time.Now()}}
 	routes.HandlePublic("GET "+Path, http.HandlerFunc(serveAsset))
 	for name, build := range map[string]func(*http.Request) (any, error){
 		"overview": d.buildOverview, "storage": d.buildStorageReport, "queries": d.buildQueryReport, "app": d.buildAppReport,
@@ -72,13 +82,48 @@ func New(config Config, routes *gateway.Gateway) *Dashboard {
 	return d
 }
 
-// The types of web/reports.ts mirror the reports below.
+// Run samples this server and exchanges reports with the others, until ctx ends.
+func (d *Dashboard) Run(ctx context.Context) error {
+	sampled := make(chan struct{}, 1)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return d.recordHistory(ctx, sampled) })
+	d.exchangeReports(ctx, sampled)
+	return tasks.Wait()
+}
+
+// The types of web/reports.ts mirror the reports of this package.
+
+type overview struct {
+	Servers []serverStatus `json:"servers"`
+	// CanReadPeers is false while the reports of the other servers cannot be read.
+	CanReadPeers bool     `json:"canReadPeers"`
+	Samples      []sample `json:"samples"`
+}
+
+type serverStatus struct {
+	Name           string  `json:"name"`
+	IsSelf         bool    `json:"self"`
+	Sample         *sample `json:"sample"` // nil without a current report
+	FrontierHolder string  `json:"frontierHolder"`
+	SilenceSeconds float64 `json:"silenceSeconds"`
+}
 
 func (d *Dashboard) buildOverview(*http.Request) (any, error) {
-	return struct {
-		scheduler.Summary
-		Samples []sample `json:"samples"`
-	}{d.config.Scheduler.GetSummary(), d.history.listSamples()}, nil
+	now := time.Now()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.viewTime = now
+	report := overview{CanReadPeers: d.peers.isCurrent(now), Samples: slices.Clone(d.samples)}
+	report.Servers = []serverStatus{{Name: d.own.Name, IsSelf: true, Sample: new(sumReports(now, d.own)), FrontierHolder: d.own.FrontierHolder}}
+	for _, peer := range d.peers.reports {
+		status := serverStatus{Name: peer.Name, FrontierHolder: peer.FrontierHolder, SilenceSeconds: d.peers.getAge(peer).Seconds()}
+		if report.CanReadPeers && !d.peers.isSilent(peer) {
+			status.Sample = new(sumReports(now, peer))
+		}
+		report.Servers = append(report.Servers, status)
+	}
+	slices.SortFunc(report.Servers, func(a, b serverStatus) int { return cmp.Compare(a.Name, b.Name) })
+	return report, nil
 }
 
 type region struct {
@@ -94,167 +139,29 @@ type storageReport struct {
 }
 
 func (d *Dashboard) buildStorageReport(request *http.Request) (any, error) {
-	source, ok := d.config.Store.(statusSource)
+	source, ok := d.config.Store.(health.Source)
 	if !ok {
 		return nil, function.NewError(function.CodeNotFound, "this server's store has no nodes")
 	}
-	status, err := source.GetStatus(storageTimeout)
-	if err != nil {
-		return nil, function.NewError(function.CodeUnavailable, "the leader of the system region does not answer: %v", err)
-	}
-	report := storageReport{Cluster: health.Assess(status), RegionPageSize: regionPageSize}
-	report.FrontierHolders = report.FrontierHolders[:min(len(report.FrontierHolders), maxHolderCount)]
-	keys := d.newKeyDescriber()
-	describeRegions := func(indexes []int, count int) (described []region) {
-		for _, index := range indexes[:min(len(indexes), count)] {
-			described = append(described, region{report.Cluster.Regions[index], keys.describeRegionStart(status.Regions[index].Region)})
-		}
-		return described
-	}
-	indexes := make([]int, len(status.Regions))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	offset, _ := strconv.Atoi(request.URL.Query().Get("regionOffset")) // the default is the first page
-	report.Regions = describeRegions(indexes[max(0, min(offset, len(indexes))):], regionPageSize)
-	slices.SortStableFunc(indexes, func(a, b int) int {
-		return cmp.Compare(status.Regions[b].WritesPerSecond, status.Regions[a].WritesPerSecond)
-	})
-	report.HottestRegions = describeRegions(indexes, hottestRegionCount)
-	return report, nil
-}
-
-type query struct {
-	scheduler.QueryStatistics
-	LastChange *change `json:"lastChange"`
-}
-
-type change struct {
-	Timestamp kv.Timestamp `json:"timestamp"`
-	Key       string       `json:"key"`      // empty after a feed reset
-	Interval  string       `json:"interval"` // empty if the query no longer reads Key
-}
-
-type hotKey struct {
-	scheduler.KeyStatistics
-	Key string `json:"key"`
-}
-
-type queryReport struct {
-	Functions []scheduler.FunctionStatistics `json:"functions"`
-	Queries   []query                        `json:"queries"`
-	Keys      []hotKey                       `json:"keys"`
-}
-
-func (d *Dashboard) buildQueryReport(*http.Request) (any, error) {
-	statistics, keys := d.config.Scheduler.GetStatistics(), d.newKeyDescriber()
-	report := queryReport{Functions: statistics.Functions}
-	for _, source := range statistics.CostliestQueries {
-		described := query{QueryStatistics: source}
-		described.Arguments = truncateText(source.Arguments, maxArgumentRunes)
-		if last := source.LastChange; last != nil {
-			described.LastChange = &change{last.Timestamp, keys.describeKey(last.Key), keys.describeInterval(last.Interval)}
-		}
-		report.Queries = append(report.Queries, described)
-	}
-	for _, source := range statistics.HottestKeys {
-		report.Keys = append(report.Keys, hotKey{source, keys.describeKey(source.Key)})
-	}
-	return report, nil
-}
-
-type appReport struct {
-	Tables    []tableDescription    `json:"tables"`
-	Functions []functionDescription `json:"functions"`
-}
-
-type tableDescription struct {
-	Name    string             `json:"name"`
-	Fields  []fieldDescription `json:"fields"`
-	Indexes []indexDescription `json:"indexes"` // the primary index first
-}
-
-type fieldDescription struct {
-	Name       string      `json:"name"`
-	Type       schema.Type `json:"type"`
-	IsOptional bool        `json:"optional"`
-}
-
-type indexDescription struct {
-	Name   string   `json:"name"`
-	Fields []string `json:"fields"`
-}
-
-type functionDescription struct {
-	Name       string             `json:"name"`
-	Kind       string             `json:"kind"`
-	IsInternal bool               `json:"internal"`
-	Arguments  []fieldDescription `json:"arguments"`
-}
-
-func (d *Dashboard) buildAppReport(*http.Request) (any, error) {
-	at, err := d.config.Store.GetFreshStamp(storageTimeout)
+	cluster, err := health.Inspect(source, storageTimeout)
 	if err != nil {
 		return nil, function.NewError(function.CodeUnavailable, "%v", err)
 	}
-	tables, err := d.config.Catalog.GetSchema(at)
-	if err != nil {
-		return nil, err
+	report := storageReport{Cluster: cluster, RegionPageSize: regionPageSize}
+	report.FrontierHolders = report.FrontierHolders[:min(len(report.FrontierHolders), maxHolderCount)]
+	if len(cluster.Regions) == 0 {
+		return report, nil
 	}
-	var report appReport
-	for _, table := range tables.Tables {
-		report.Tables = append(report.Tables, describeTable(table))
-	}
-	report.Functions, err = d.describeFunctions(at)
-	return report, err
-}
-
-func describeTable(table *schema.Table) tableDescription {
-	described := tableDescription{Name: table.Name}
-	for _, column := range table.Columns {
-		if column.Name != "" {
-			described.Fields = append(described.Fields, describeField(column.Field))
+	keys := d.newKeyDescriber()
+	describeRegions := func(regions []health.Region, count int) (described []region) {
+		for _, source := range regions[:min(len(regions), count)] {
+			described = append(described, region{source, keys.describeRegionStart(source.Start)})
 		}
+		return described
 	}
-	for _, index := range listIndexes(table) {
-		var fields []string
-		for _, column := range index.Columns {
-			fields = append(fields, column.Name)
-		}
-		described.Indexes = append(described.Indexes, indexDescription{index.Name, fields})
-	}
-	return described
-}
-
-func describeField(field schema.Field) fieldDescription {
-	return fieldDescription{field.Name, field.Validator.Type, field.IsOptional}
-}
-
-func listIndexes(table *schema.Table) []*schema.Index {
-	return append([]*schema.Index{table.Primary}, table.Indexes...)
-}
-
-func (d *Dashboard) describeFunctions(at kv.Stamp) (functions []functionDescription, err error) {
-	names, err := d.config.Catalog.ListFunctions(at)
-	if err != nil {
-		return nil, err
-	}
-	program, err := d.config.Catalog.GetProgram(at)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		found, err := program.FindFunction(name)
-		if err != nil {
-			return nil, err
-		}
-		described := functionDescription{Name: name, Kind: protocol.GetRequestType(found.Kind()), IsInternal: found.IsInternal()}
-		if typed, ok := found.(interface{ GetArgumentValidator() *schema.Validator }); ok {
-			for _, field := range typed.GetArgumentValidator().Fields {
-				described.Arguments = append(described.Arguments, describeField(field))
-			}
-		}
-		functions = append(functions, described)
-	}
-	return functions, nil
+	offset, _ := strconv.Atoi(request.URL.Query().Get("regionOffset")) // the default is the first page
+	report.Regions = describeRegions(cluster.Regions[max(0, min(offset, len(cluster.Regions))):], regionPageSize)
+	slices.SortStableFunc(cluster.Regions, func(a, b health.Region) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
+	report.HottestRegions = describeRegions(cluster.Regions, hottestRegionCount)
+	return report, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/scheduler"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -70,8 +71,58 @@ func TestSampleCoversOnlyItsInterval(t *testing.T) {
 	pushes.WithLabelValues("delta").Add(4)
 	pushes.WithLabelValues("result").Add(2)
 	second := readAt(2)
-	require.Equal(t, sample{TimeMillis: 2000, PushP50Seconds: new(3.0), PushP99Seconds: new(4.0), PushesPerSecond: 3}, computeSample(first, second))
+	computeSample := func(previous, current reading) sample {
+		var report serverReport
+		report.Activity, report.PushLatencies = computeActivity(previous, current)
+		return sumReports(current.time, report)
+	}
+	require.Equal(t, sample{activity{PushesPerSecond: 3}, 2000, new(3.0), new(4.0)}, computeSample(first, second))
 	require.Equal(t, sample{TimeMillis: 3000}, computeSample(second, readAt(3)))
+}
+
+func TestSampleOfSeveralServersHasTheQuantilesOfAllPushes(t *testing.T) {
+	busy := serverReport{Activity: activity{PushesPerSecond: 90, FrontierLagSeconds: 1}, PushLatencies: []bucket{{0, 1, 40}, {1, 2, 50}}}
+	slow := serverReport{Activity: activity{PushesPerSecond: 60, FrontierLagSeconds: 3}, PushLatencies: []bucket{{1, 2, 50}, {2, 4, 60}}}
+	sum := sumReports(time.UnixMilli(1), busy, slow)
+	require.Equal(t, activity{PushesPerSecond: 150, FrontierLagSeconds: 3}, sum.activity)
+	require.InDelta(t, 1+60.0/100, *sum.PushP50Seconds, 1e-9)
+	require.InDelta(t, 2+2*58.0/60, *sum.PushP99Seconds, 1e-9)
+}
+
+func TestIdleServerReportsOnlyChangesAndBeforeItCountsAsSilent(t *testing.T) {
+	earlier := serverReport{IsIdle: true, Timestamp: 1e6, Activity: activity{ConnectionCount: 1, FrontierLagSeconds: 0.1}}
+	later := serverReport{IsIdle: true, Timestamp: 30e6, Activity: activity{ConnectionCount: 1}}
+	require.True(t, later.isCoveredBy(earlier))
+	for name, change := range map[string]func(*serverReport){
+		"busy or viewed": func(r *serverReport) { r.IsIdle = false },
+		"a connection":   func(r *serverReport) { r.Activity.ConnectionCount++ },
+		"due":            func(r *serverReport) { r.Timestamp += 1e6 },
+	} {
+		changed := later
+		change(&changed)
+		require.False(t, changed.isCoveredBy(earlier), name)
+	}
+	require.False(t, peerReports{timestamp: 33e6}.isSilent(earlier))
+	require.True(t, peerReports{timestamp: 35e6}.isSilent(earlier))
+}
+
+func TestOnlyQueriesThatAreCertainlyEqualAreMerged(t *testing.T) {
+	newReport := func(runSeconds float64, changedAt kv.Timestamp) (report queryReport) {
+		cost := scheduler.FunctionStatistics{Function: "board", RunCount: 1, RunSeconds: runSeconds}
+		for _, statistics := range []scheduler.QueryStatistics{{Arguments: "{}"}, {Arguments: "{}", ClaimsRead: []string{"sub"}}, {Arguments: "{" + ellipsis}} {
+			statistics.FunctionStatistics, statistics.SubscriberCount = cost, 5
+			report.Queries = append(report.Queries, query{statistics, &change{Timestamp: changedAt}, 1})
+		}
+		report.Functions = []scheduler.FunctionStatistics{cost}
+		report.Keys = []hotKey{{scheduler.KeyStatistics{WriteCount: 7, MatchCount: 3, LastTimestamp: changedAt}, "key"}}
+		return report
+	}
+	merged := mergeQueryReports([]queryReport{newReport(1, 10), newReport(2, 20)})
+	cost := scheduler.FunctionStatistics{Function: "board", RunCount: 2, RunSeconds: 3}
+	require.Equal(t, []scheduler.FunctionStatistics{cost}, merged.Functions)
+	require.Len(t, merged.Queries, 5)
+	require.Equal(t, query{scheduler.QueryStatistics{FunctionStatistics: cost, Arguments: "{}", SubscriberCount: 10}, &change{Timestamp: 20}, 2}, merged.Queries[0])
+	require.Equal(t, []hotKey{{scheduler.KeyStatistics{WriteCount: 7, MatchCount: 6, LastTimestamp: 20}, "key"}}, merged.Keys)
 }
 
 func TestAssetsAreServed(t *testing.T) {

@@ -9,10 +9,12 @@ import (
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
-	"github.com/readset/readset/internal/wire"
 )
 
-const maxComponentRunes = 60
+const (
+	maxComponentRunes = 60
+	ellipsis          = "…"
+)
 
 // keyDescriber writes storage keys in terms of the schema, such as loads.by_depot("chicago", 12).
 type keyDescriber struct {
@@ -58,7 +60,7 @@ func (k keyDescriber) decodeKey(key []byte) (text string, isComplete bool) {
 	for len(rest) > 0 {
 		component, tail, ok := value.CutKey(rest)
 		if !ok {
-			components = append(components, "…")
+			components = append(components, ellipsis)
 			break
 		}
 		components, rest = append(components, truncateText(string(component.AppendJSON(nil)), maxComponentRunes)), tail
@@ -118,23 +120,23 @@ func (k keyDescriber) describeInterval(interval kv.Span) string {
 	return strings.Join([]string{startWord, start, endWord, end}, " ")
 }
 
-func (k keyDescriber) describeRegionStart(region *wire.Region) string {
+func (k keyDescriber) describeRegionStart(start []byte) string {
 	switch {
-	case len(region.Start) == 0:
+	case len(start) == 0:
 		return "timestamps and placement"
-	case region.Start[0] < kv.RequestPrefix:
+	case start[0] < kv.RequestPrefix:
 		return "the first key"
-	case region.Start[0] == kv.RequestPrefix:
-		return "request records " + k.describeKey(region.Start)
-	case region.Start[0] == kv.CatalogPrefix:
-		return "catalog " + k.describeKey(region.Start)
+	case start[0] == kv.RequestPrefix:
+		return "request records " + k.describeKey(start)
+	case start[0] == kv.CatalogPrefix:
+		return "catalog " + k.describeKey(start)
 	}
-	return k.describeKey(region.Start)
+	return k.describeKey(start)
 }
 
 func truncateText(text string, maxRunes int) string {
 	if prefix := fmt.Sprintf("%.*s", maxRunes, text); len(prefix) < len(text) {
-		return prefix + "…"
+		return prefix + ellipsis
 	}
 	return text
 }

@@ -234,6 +234,9 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 		}
 		s.mutex.Unlock()
 	}
+	if r.previous.result != nil && q.functionVersion != r.functionVersion && q.lastChange.Timestamp <= r.stamp.Timestamp {
+		q.lastChange = Change{Timestamp: r.stamp.Timestamp, IsDeploy: true}
+	}
 	q.functionVersion, q.readSet, q.isIndexWider = r.functionVersion, r.readSet, r.isIndexWider
 	q.recordRunTime(runTime, w.hasBlocked)
 	q.mutex.Unlock()

@@ -314,7 +314,7 @@ func TestStatisticsExplainARerun(t *testing.T) {
 		f.subscribe(newRequest("list", "p"))
 		timestamp := f.write("p1", "x")
 		statistics := f.GetStatistics()
-		require.Equal(t, &Change{timestamp, []byte("p1"), kv.Span{Start: []byte("p"), End: []byte("q")}}, statistics.CostliestQueries[0].LastChange)
+		require.Equal(t, &Change{Timestamp: timestamp, Key: []byte("p1"), Interval: kv.Span{Start: []byte("p"), End: []byte("q")}}, statistics.CostliestQueries[0].LastChange)
 		require.Equal(t, []KeyStatistics{{[]byte("p1"), 1, 1, timestamp}}, statistics.HottestKeys)
 		require.EqualValues(t, 2, statistics.Functions[0].RunCount)
 		_, err := f.registry.Gather()

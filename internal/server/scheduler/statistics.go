@@ -12,7 +12,8 @@ import (
 
 const (
 	writeSampleCount = 4096
-	rankingLength    = 20
+	// RankingLength limits the costliest queries and the hottest keys.
+	RankingLength = 20
 	// maxOracleSilence is the time without an answer after which the oracle is named as the cause of a lag.
 	maxOracleSilence = 3 * oracleProbePeriod
 )
@@ -55,7 +56,7 @@ type QueryStatistics struct {
 	IntervalCount   int          `json:"intervalCount"`
 	ResultBytes     int          `json:"resultBytes"`
 	Label           kv.Timestamp `json:"label"`
-	LastChange      *Change      `json:"lastChange"` // nil if no commit has hit the query
+	LastChange      *Change      `json:"lastChange"` // nil if no commit or deploy has hit the query
 }
 
 // Change is the reason for a re-run: the commit at Timestamp wrote Key, which is in Interval. Key
@@ -64,6 +65,8 @@ type Change struct {
 	Timestamp kv.Timestamp `json:"timestamp"`
 	Key       []byte       `json:"key"`
 	Interval  kv.Span      `json:"interval"`
+	// IsDeploy means instead that the run at Timestamp was the first of a new version of the function.
+	IsDeploy bool `json:"deploy"`
 }
 
 // KeyStatistics counts the recent writes of one key, and the queries that they invalidated.
@@ -99,7 +102,7 @@ func (w *writeSamples) rankKeys() []KeyStatistics {
 	ranked := slices.SortedFunc(maps.Values(byKey), func(a, b KeyStatistics) int {
 		return cmp.Or(cmp.Compare(b.MatchCount, a.MatchCount), slices.Compare(a.Key, b.Key))
 	})
-	return ranked[:min(len(ranked), rankingLength)]
+	return ranked[:min(len(ranked), RankingLength)]
 }
 
 // measureLag returns how far the lowest frontier is behind the present, and what holds it. Timestamps stop
@@ -137,8 +140,8 @@ func (s *Scheduler) GetStatistics() Statistics {
 	s.visitQueries(false, func(q *query) {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		if ranked := statistics.CostliestQueries; len(ranked) < rankingLength || q.runTime.Seconds() > ranked[rankingLength-1].RunSeconds {
-			ranked = append(ranked[:min(len(ranked), rankingLength-1)], q.describe())
+		if ranked := statistics.CostliestQueries; len(ranked) < RankingLength || q.runTime.Seconds() > ranked[RankingLength-1].RunSeconds {
+			ranked = append(ranked[:min(len(ranked), RankingLength-1)], q.describe())
 			slices.SortStableFunc(ranked, func(a, b QueryStatistics) int { return cmp.Compare(b.RunSeconds, a.RunSeconds) })
 			statistics.CostliestQueries = ranked
 		}
@@ -169,7 +172,7 @@ func (q *query) describe() QueryStatistics {
 		described.ResultBytes = len(q.current.result.Value)
 	}
 	if q.lastChange.Timestamp != 0 {
-		described.LastChange = &Change{Timestamp: q.lastChange.Timestamp, Key: slices.Clone(q.lastChange.Key)}
+		described.LastChange = &Change{Timestamp: q.lastChange.Timestamp, Key: slices.Clone(q.lastChange.Key), IsDeploy: q.lastChange.IsDeploy}
 		for span := range q.readSet.Spans() {
 			if span.Contains(q.lastChange.Key) {
 				described.LastChange.Interval = span

@@ -1,16 +1,21 @@
 import assert from "node:assert/strict";
-import { after, before, describe, test } from "node:test";
+import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, afterEach, before, describe, test, type TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
-import { startTestApp, type Cluster } from "./support/cluster";
+import { REPOSITORY, startTestApp, type Cluster } from "./support/cluster";
+import { startProxy } from "./support/proxy";
+import { waitUntil } from "./support/wait";
 
 let cluster: Cluster, browser: Browser;
 const pageErrors: Error[] = [];
 
-async function openDashboard(route: string, token = cluster.adminToken): Promise<Page> {
+async function openDashboard(route: string, token = cluster.adminToken, url = cluster.urls[0]): Promise<Page> {
   const tab = await browser.newPage();
   tab.on("pageerror", (error) => pageErrors.push(error));
-  await tab.goto(`${cluster.urls[0]}/#${route}`);
+  await tab.goto(`${url}/#${route}`);
   await tab.getByLabel("Admin token").fill(token);
   await tab.getByRole("button", { name: "Sign in" }).click();
   return tab;
@@ -21,11 +26,35 @@ async function putTask(id: string, list: string, rank: number): Promise<void> {
   assert.ok((await fetch(`${cluster.urls[0]}/v1/mutation`, { method: "POST", body })).ok);
 }
 
+/** Keeps a subscription to a list open on a server, until the test ends. */
+async function watchList(t: TestContext, serverIndex: number, list: string): Promise<void> {
+  const parameters = new URLSearchParams({ function: "tasks:list", args: JSON.stringify({ list }) });
+  const response = await fetch(`${cluster.urls[serverIndex]}/v1/subscribe?${parameters.toString()}`);
+  assert.ok(response.ok);
+  t.after(() => response.body?.cancel().catch(() => undefined));
+}
+
+async function openPagedList(): Promise<Page> {
+  await Promise.all(Array.from({ length: 51 }, (_, rank) => putTask(`paged-${rank}`, "paged", rank)));
+  const tab = await openDashboard("data/tasks");
+  await tab.getByLabel("Index").selectOption("by_list");
+  await tab.getByLabel("list").fill("paged");
+  await tab.getByLabel("Order").selectOption("descending");
+  await tab.getByRole("cell", { name: "paged-50" }).waitFor();
+  return tab;
+}
+
+const findVisible = (tab: Page, text: string | RegExp) =>
+  tab.getByText(text, { exact: true }).filter({ visible: true });
+const findRow = (tab: Page, text: string) => tab.getByRole("row").filter({ hasText: text });
+const getHost = (serverIndex: number) => new URL(cluster.urls[serverIndex]!).host;
+
 describe("the dashboard", NEEDS_BROWSER, () => {
   before(async () => {
-    cluster = await startTestApp(1);
+    cluster = await startTestApp(3);
     browser = await launchBrowser();
   });
+  afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
   after(async () => {
     await cluster.stop();
     await browser.close();
@@ -73,15 +102,185 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     await runner.getByText('all of tasks.by_list("runner")').waitFor();
   });
 
-  test("the table browser pages through a table", async () => {
-    await Promise.all(Array.from({ length: 51 }, (_, rank) => putTask(`paged-${rank}`, "paged", rank)));
-    const tab = await openDashboard("data/tasks");
-    await tab.getByLabel("Index").selectOption("by_list");
-    await tab.getByLabel("list").fill("paged");
-    await tab.getByLabel("Order").selectOption("descending");
-    await tab.getByRole("cell", { name: "paged-50" }).waitFor();
+  test("the table browser keeps its index, order, filters and page through a reload", async () => {
+    const tab = await openPagedList();
     await tab.getByRole("button", { name: "Next" }).click();
     await tab.getByRole("cell", { name: "paged-0" }).waitFor();
+    await tab.reload();
+    await tab.getByRole("cell", { name: "paged-0" }).waitFor();
     assert.equal(await tab.locator("tbody tr").count(), 1);
+    assert.equal(await tab.getByLabel("list").inputValue(), "paged");
+    await tab.getByRole("button", { name: "Previous" }).click();
+    await tab.getByRole("cell", { name: "paged-50" }).waitFor();
+  });
+
+  test("the rows of one page never show under the number of another", async () => {
+    const tab = await openPagedList();
+    await tab.route("**/v1/subscribe*", () => undefined); // never answered
+    await tab.getByRole("button", { name: "Next" }).click();
+    await tab.getByText("Page 2").waitFor();
+    assert.deepEqual(await tab.locator("tbody tr").allInnerTexts(), ["Loading…"]);
+  });
+
+  test("pages refresh and turn while text is selected, and keep the selection", async (t) => {
+    const getSelectedText = (tab: Page) => tab.evaluate(() => getSelection()?.toString());
+    await watchList(t, 0, "selected");
+    const queries = await openDashboard("queries");
+    await queries.getByText('{"list":"selected"}').selectText();
+    await putTask("while-selected", "selected", 1);
+    await findRow(queries, '{"list":"selected"}').getByText("while-selected").waitFor();
+    assert.equal(await getSelectedText(queries), '{"list":"selected"}');
+
+    const data = await openPagedList();
+    await data.getByRole("heading", { name: "tasks" }).selectText();
+    await data.getByRole("button", { name: "Next" }).dispatchEvent("click");
+    await data.getByRole("cell", { name: "paged-0" }).waitFor();
+    assert.equal(await getSelectedText(data), "tasks");
+  });
+
+  test("one server shows the subscriptions and queries of all", async (t) => {
+    await Promise.all([1, 2, 2].map((serverIndex) => watchList(t, serverIndex, "elsewhere")));
+    const tab = await openDashboard("overview");
+    await tab.getByText(/^Subscriptions3on 3 servers$/).waitFor();
+    await findRow(tab, getHost(0)).getByText("this server").waitFor();
+    assert.equal(await findRow(tab, getHost(2)).getByRole("cell").nth(2).innerText(), "2");
+    await tab.getByRole("link", { name: "queries" }).click();
+    await tab.getByText("by total run time, on 3 servers").waitFor();
+    const row = findRow(tab, "elsewhere").filter({ hasText: "on 2 servers" });
+    assert.equal(await row.getByRole("cell").nth(1).innerText(), "3");
+  });
+
+  test("long arguments and keys leave every column on the screen", async (t) => {
+    const list = "W".repeat(500);
+    await watchList(t, 0, list);
+    await putTask("X".repeat(100), list, 1);
+    const tab = await openDashboard("queries");
+    await findRow(tab, "tasks:list").getByText("XXXXX").waitFor();
+    const overflows = await tab
+      .locator(".scroller")
+      .evaluateAll((boxes) => boxes.map((box) => box.scrollWidth - box.clientWidth));
+    assert.deepEqual(overflows, [0, 0, 0]);
+  });
+
+  test("a double-click or a held key runs a mutation once", async () => {
+    const tab = await openDashboard("functions/tasks%3Aput");
+    let requestCount = 0;
+    tab.on("request", (request) => (requestCount += Number(request.url().endsWith("/v1/mutation"))));
+    const button = tab.getByRole("button", { name: "Run mutation" });
+    const waitForResult = () => tab.getByText("committed at").waitFor();
+    await button.hover();
+    for (const clickCount of [1, 2]) {
+      await tab.mouse.down({ clickCount });
+      await tab.mouse.up({ clickCount });
+      await waitForResult();
+    }
+    await tab.getByLabel("Arguments").focus();
+    for (const key of ["Control", "Enter", "Enter", "Enter"]) {
+      await tab.keyboard.down(key);
+      await waitForResult();
+    }
+    assert.equal(requestCount, 2);
+  });
+
+  test("a mutation whose reply was lost commits once, also after a reload", async () => {
+    const tab = await openDashboard("functions/tasks%3Aput");
+    await tab.getByLabel("Arguments").fill(JSON.stringify({ id: "lost-reply", list: "lost", rank: 1 }));
+    await tab.route("**/v1/mutation", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    const button = tab.getByRole("button", { name: "Run mutation" });
+    await button.click();
+    await tab.getByText("may have committed").waitFor();
+    await tab.reload();
+    await button.click();
+    await findVisible(tab, "true").waitFor(); // the task is new only to the first commit
+    await button.click();
+    await findVisible(tab, "false").waitFor();
+  });
+
+  test("open pages follow a deploy", async (t) => {
+    await watchList(t, 0, "deployed");
+    await putTask("before-deploy", "deployed", 1);
+    const queries = await openDashboard("queries");
+    const row = findRow(queries, '{"list":"deployed"}');
+    await row.getByText("before-deploy").waitFor();
+    const data = await openDashboard("data/tasks?index=by_list&equal=deployed");
+    await data.getByRole("cell", { name: "before-deploy" }).waitFor();
+    const runner = await openDashboard("functions/tasks%3Aput");
+    await runner.getByLabel("Arguments").fill("a draft");
+
+    const app = await mkdtemp(join(tmpdir(), "readset-test-"));
+    t.after(() => rm(app, { recursive: true }));
+    await cp(join(REPOSITORY, "packages/readset/test/app"), app, { recursive: true });
+    for (const file of ["schema.ts", "tasks.ts"].map((name) => join(app, name))) {
+      await writeFile(
+        file,
+        (await readFile(file, "utf8")).replace("rank: v.number()", "$&, note: v.optional(v.string())"),
+      );
+    }
+    await cluster.deploy(app);
+
+    await row.getByText("A deploy changed its code").waitFor();
+    await data.getByText("string, optional").waitFor();
+    await data.getByRole("cell", { name: "before-deploy" }).waitFor();
+    assert.equal(await data.locator("tbody tr").count(), 1);
+    await runner.getByText("note?: string").waitFor();
+    assert.equal(await runner.getByLabel("Arguments").inputValue(), "a draft");
+    await putTask("after-deploy", "deployed", 2);
+    await row.getByText("after-deploy").waitFor();
+  });
+
+  test("a paused server is neither healthy nor live, and another names it", async (t) => {
+    const [overview, data] = [await openDashboard("overview"), await openDashboard("data/tasks")];
+    const other = await openDashboard("overview", cluster.adminToken, cluster.urls[1]);
+    const claims = [findVisible(overview, "healthy"), findVisible(overview, "advancing"), findVisible(data, "live")];
+    for (const claim of claims) await claim.waitFor();
+    await other.getByText("on 3 servers").first().waitFor();
+    await watchList(t, 0, "paused"); // once this shows, the server is no longer idle, and is missed after 3 s
+    await findRow(other, getHost(0)).getByRole("cell", { name: "2", exact: true }).first().waitFor();
+    cluster.signalServer(0, "SIGSTOP");
+    t.after(() => cluster.signalServer(0, "SIGCONT"));
+    for (const claim of claims) await claim.waitFor({ state: "hidden", timeout: 10_000 });
+    for (const tab of [overview, data])
+      await findVisible(tab, /^Not updated since .*: the server does not answer/).waitFor();
+    await other.getByText(`${getHost(0)} has not reported for`).waitFor();
+    await other.getByText("on 2 of 3 servers").first().waitFor();
+    cluster.signalServer(0, "SIGCONT");
+    for (const claim of [...claims, findVisible(other, "advancing")]) await claim.waitFor();
+  });
+
+  test("a page that was opened while its server was unreachable loads once it is back", async (t) => {
+    const proxy = await startProxy(cluster.urls[0]!);
+    t.after(proxy.close);
+    const tab = await openDashboard("overview", cluster.adminToken, proxy.url);
+    await findVisible(tab, "healthy").waitFor();
+    proxy.setDown(true);
+    await tab.getByRole("link", { name: "functions" }).click();
+    await tab.getByText("Not loaded yet").waitFor();
+    proxy.setDown(false);
+    await tab.getByRole("link", { name: "tasks:put" }).waitFor();
+  });
+
+  test("without two of three storage nodes, both are named and the lag rises, and pages recover", async (t) => {
+    const [overview, storage] = [await openDashboard("overview"), await openDashboard("storage")];
+    await findVisible(overview, "advancing").waitFor();
+    await findVisible(storage, "oracle").waitFor();
+    cluster.signalStorageNode(0, "SIGKILL");
+    cluster.signalStorageNode(1, "SIGSTOP");
+    t.after(() => cluster.signalStorageNode(1, "SIGCONT"));
+    for (const address of cluster.storageAddresses.slice(0, 2)) {
+      await overview.getByText(`node ${address} does not answer`).waitFor();
+      await findRow(storage, address).getByText("silent", { exact: true }).waitFor();
+    }
+    assert.equal(await findVisible(storage, "active").count(), 1);
+    const getLag = async () => parseFloat(await findVisible(overview, /^[\d.]+ s behind$/).innerText());
+    const earlierLag = await getLag();
+    await waitUntil(async () => (await getLag()) > earlierLag + 1);
+    await overview.getByText("held by the timestamp oracle").waitFor();
+    assert.equal(await findVisible(overview, /^(advancing|healthy)$/).count(), 0);
+
+    const data = await openDashboard("data/tasks");
+    await data.getByText("Not loaded yet").waitFor();
+    cluster.signalStorageNode(1, "SIGCONT");
+    await findVisible(data, "live").waitFor();
+    await findVisible(overview, "advancing").waitFor();
   });
 });

@@ -1,40 +1,42 @@
 import type { Reports } from "./reports.js";
 
 const tokenKey = "readset-admin-token";
-const refreshIntervalMs = 1000;
+/** How long a server may be silent. It answers for a report within 2 s, even while storage does not. */
+const silenceTimeoutMs = 3000;
+/** The server's own timeout is 10 s. */
+const callTimeoutMs = 15_000;
 
 /** A body of the HTTP protocol, or the data of an event. */
 export interface Reply {
   value?: unknown;
   timestamp?: number;
-  error?: { code: string; message: string; data?: unknown; detail?: string };
+  error?: { code: string; message: string; retryable?: boolean; data?: unknown; detail?: string };
 }
 
 // The token lives in sessionStorage, which no other tab or origin can read, and is never a cookie.
 export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 
 export function signOut(): void {
-  sessionStorage.removeItem(tokenKey);
+  sessionStorage.clear();
   location.reload();
 }
 
 /** Stores token if the server accepts it. */
 export async function signIn(token: string): Promise<void> {
-  const response = await fetch("../admin/dashboard/overview", {
-    headers: { Authorization: `Bearer ${token}` },
-  });
+  const signal = AbortSignal.timeout(silenceTimeoutMs);
+  const response = await sendRequest("admin/dashboard/overview", { signal }, token);
   if (!response.ok) throw await readFailure(response);
   sessionStorage.setItem(tokenKey, token);
 }
 
-async function sendRequest(path: string, options: RequestInit): Promise<Response> {
-  const headers = {
-    Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`,
-  };
-  const response = await fetch(`../${path}`, { ...options, headers }).catch((cause: unknown) => {
-    throw new Error("The server does not answer.", { cause });
-  });
-  if (response.status === 401) signOut();
+function throwSilence(cause: unknown): never {
+  throw new Error("the server does not answer", { cause });
+}
+
+async function sendRequest(path: string, options: RequestInit, token = sessionStorage.getItem(tokenKey)) {
+  const headers = new Headers({ Authorization: `Bearer ${token}` });
+  const response = await fetch(`../${path}`, { ...options, headers }).catch(throwSilence);
+  if (response.status === 401 && hasToken()) signOut();
   return response;
 }
 
@@ -43,65 +45,66 @@ async function readFailure(response: Response): Promise<Error> {
   return new Error([error?.message ?? `HTTP status ${response.status}`, error?.detail].filter(Boolean).join(": "));
 }
 
-export async function fetchReport<Name extends keyof Reports>(
-  name: Name,
-  signal: AbortSignal,
-  parameters: Record<string, string> = {},
-): Promise<Reports[Name]> {
-  const response = await sendRequest(`admin/dashboard/${name}?${new URLSearchParams(parameters).toString()}`, {
-    signal,
-  });
-  if (!response.ok) throw await readFailure(response);
-  return (await response.json()) as Reports[Name];
+/** Returns the load function of a live section that shows a report. */
+export function createReportLoader<Name extends keyof Reports>(name: Name, getQueryString = () => "") {
+  return async (signal: AbortSignal, onReport: (report: Reports[Name]) => void): Promise<void> => {
+    const response = await sendRequest(`admin/dashboard/${name}?${getQueryString()}`, {
+      signal: AbortSignal.any([signal, AbortSignal.timeout(silenceTimeoutMs)]),
+    });
+    if (!response.ok) throw await readFailure(response);
+    onReport((await response.json().catch(throwSilence)) as Reports[Name]);
+  };
 }
 
-export async function callFunction(kind: "query" | "mutation", name: string, args: unknown): Promise<Reply> {
-  const response = await sendRequest(`v1/${kind}`, {
-    method: "POST",
-    body: JSON.stringify({ function: name, args }),
-  });
-  return (await response.json()) as Reply;
+/** Returns a UUIDv7. crypto.randomUUID makes another version, and needs HTTPS. */
+export function createRequestId(): string {
+  const digits = Array.from(crypto.getRandomValues(new Uint8Array(18)), (byte) => (byte % 16).toString(16)).join("");
+  const time = Date.now().toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${digits.slice(0, 3)}-8${digits.slice(3, 6)}-${digits.slice(6)}`;
 }
 
-/** Calls onEvent for each server-sent event, until the stream ends. EventSource cannot send a token. */
+export async function callFunction(
+  kind: "query" | "mutation",
+  call: { function: string; args: unknown; requestId?: string },
+): Promise<Reply> {
+  const signal = AbortSignal.timeout(callTimeoutMs);
+  const response = await sendRequest(`v1/${kind}`, { method: "POST", body: JSON.stringify(call), signal });
+  const reply = (await response.json().catch(() => ({}))) as Reply;
+  if (!reply.timestamp && !reply.error) throw new Error(`HTTP status ${response.status}, without a reply`);
+  return reply;
+}
+
+/**
+ * Calls onEvent with the data of each server-sent event, until the stream ends or has no heartbeats. It throws if the
+ * stream does not begin. EventSource cannot send a token.
+ */
 export async function readEvents(
   name: string,
   args: unknown,
   signal: AbortSignal,
-  onEvent: (type: string, reply: Reply) => void,
+  onEvent: (reply: Reply) => void,
 ): Promise<void> {
-  const parameters = new URLSearchParams({
-    function: name,
-    args: JSON.stringify(args),
-  });
+  const silence = new AbortController();
+  let timer = setTimeout(() => silence.abort(), silenceTimeoutMs);
+  const parameters = new URLSearchParams({ function: name, args: JSON.stringify(args) });
   const response = await sendRequest(`v1/subscribe?${parameters.toString()}`, {
-    signal,
+    signal: AbortSignal.any([signal, silence.signal]),
   });
   if (!response.ok || !response.body) throw await readFailure(response);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let incomplete = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+  for (;;) {
+    const chunk = await reader.read().catch(() => undefined);
+    if (!chunk || chunk.done) return;
+    clearTimeout(timer);
+    timer = setTimeout(() => silence.abort(), silenceTimeoutMs);
     const events = (incomplete + chunk.value).split("\n\n");
     incomplete = events.pop() ?? "";
     for (const event of events) {
-      const [, type, data] = /event: (\w+)\ndata: (.*)$/s.exec(event) ?? [];
-      if (type && data) onEvent(type, JSON.parse(data) as Reply);
+      const [, data] = /\ndata: (.*)$/s.exec(event) ?? [];
+      if (data) onEvent(JSON.parse(data) as Reply);
     }
   }
 }
 
 export const describeError = (error: unknown) => (error instanceof Error ? error.message : String(error));
-
-/** Runs task again after each pause until signal aborts, and shows its last failure in banner. */
-export function repeatTask(signal: AbortSignal, banner: HTMLElement, task: () => Promise<void>): void {
-  void (async () => {
-    while (!signal.aborted) {
-      // Replacing the page's content would drop what the user has selected.
-      if (!document.hidden && getSelection()?.type !== "Range") {
-        const failure = await task().then(() => "", describeError);
-        if (!signal.aborted) banner.textContent = failure;
-      }
-      await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
-    }
-  })();
-}

@@ -1,4 +1,5 @@
-import { readEvents, repeatTask } from "./api.js";
+import { readEvents } from "./api.js";
+import type { Reply } from "./api.js";
 import {
   createBadge,
   createBanner,
@@ -7,12 +8,14 @@ import {
   createElement,
   createMuted,
   createPager,
-  createSidebar,
   createTable,
+  updateChildren,
 } from "./dom.js";
 import type { Child } from "./dom.js";
 import { formatTimestamp } from "./format.js";
-import type { AppReport, Field, Table } from "./reports.js";
+import type { Field, Table } from "./reports.js";
+import { createChooser, readRoute, saveParameters } from "./route.js";
+import { createLiveSection } from "./section.js";
 
 const maxCellLength = 2000;
 
@@ -41,21 +44,23 @@ function parseFilter(field: Field | undefined, text: string): unknown {
   }
 }
 
-function renderBrowser(table: Table, pageSignal: AbortSignal): HTMLElement {
-  const banner = createBanner();
-  const status = createBox("badges");
-  const filters = createBox("filters");
-  const indexSelect = createElement(
+function createSelect(label: string, options: string[], selected: string | null): HTMLSelectElement {
+  return createElement(
     "select",
-    { ariaLabel: "Index" },
-    ...table.indexes.map(({ name }) => new Option(name)),
+    { ariaLabel: label },
+    ...options.map((name) => new Option(name, name, false, name === selected)),
   );
-  const orderSelect = createElement(
-    "select",
-    { ariaLabel: "Order" },
-    new Option("ascending"),
-    new Option("descending"),
+}
+
+function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
+  const { parameters } = readRoute();
+  const indexSelect = createSelect(
+    "Index",
+    table.indexes.map(({ name }) => name),
+    parameters.get("index"),
   );
+  const orderSelect = createSelect("Order", ["ascending", "descending"], parameters.get("order"));
+  const [banner, status, filters] = [createBanner(), createBox("badges"), createBox("filters")];
   const rows = createTable<Row>(
     table.fields.map(({ name, type, optional }) => ({
       title: createBox("stack", name, createMuted(optional ? `${type}, optional` : type)),
@@ -64,87 +69,99 @@ function renderBrowser(table: Table, pageSignal: AbortSignal): HTMLElement {
     })),
     "No rows.",
   );
-  let cursors = [""]; // of each page up to the current one
+  // A deploy may have removed the index that the filters and cursors belong to.
+  const getSaved = (name: string) => (parameters.get("index") === indexSelect.value ? parameters.getAll(name) : []);
+  let cursors = getSaved("cursor"); // of each page after the first, up to the current one
   let page: Page | undefined;
-  let subscription = new AbortController();
   const pager = createPager(
-    () => subscribeToPage(cursors.slice(0, -1)),
-    () => subscribeToPage([...cursors, page?.continueCursor ?? ""]),
+    () => selectPage(cursors.slice(0, -1)),
+    () => selectPage([...cursors, page?.continueCursor ?? ""]),
   );
 
-  /** An index can match only its leading fields, so each filter needs the one before it. */
-  function collectFilters(): unknown[] {
-    const equal: unknown[] = [];
-    filters.querySelectorAll("input").forEach((input, position) => {
-      input.disabled = position > equal.length;
-      const field = table.fields.find(({ name }) => name === input.name);
-      if (!input.disabled && input.value !== "") equal.push(parseFilter(field, input.value));
-    });
-    return equal;
-  }
-
-  function showPage(newest: Page): void {
-    const previousRows = page && new Set(page.rows.map((row) => JSON.stringify(row)));
-    page = newest;
-    rows.setRows(page.rows, (row) => previousRows?.has(JSON.stringify(row)) === false);
-    pager.setState(`Page ${cursors.length}`, cursors.length > 1, !page.isDone);
-  }
-
-  function subscribeToPage(pageCursors: string[]): void {
-    subscription.abort();
-    subscription = new AbortController();
-    [cursors, page] = [pageCursors, undefined];
-    pager.setState(`Page ${cursors.length}`, cursors.length > 1, false);
-    const signal = AbortSignal.any([pageSignal, subscription.signal]);
-    const args = {
-      table: table.name,
-      index: indexSelect.value,
-      equal: collectFilters(),
-      descending: orderSelect.value === "descending",
-      cursor: cursors.at(-1),
-    };
-    repeatTask(signal, banner, () =>
-      readEvents("_dashboard:listRows", args, signal, (type, { value, timestamp, error }) => {
-        banner.textContent = error?.message ?? "";
-        if (type === "result") showPage(value as Page);
-        if (type === "error") rows.setRows([]);
-        if (!timestamp) status.replaceChildren(createBadge("stale", "warning"));
-        else status.replaceChildren(`as of ${formatTimestamp(timestamp)}`, createBadge("live", "success"));
-      }).finally(() => {
-        if (!signal.aborted) status.replaceChildren(createBadge("reconnecting", "warning"));
-      }),
-    );
-  }
-
-  function selectIndex(): void {
+  function createFilters(texts: string[]): void {
     const fields = table.indexes[indexSelect.selectedIndex]?.fields ?? [];
     filters.replaceChildren(
-      ...fields.map((name) =>
-        createElement("input", {
-          name,
-          placeholder: `${name} equals`,
-          ariaLabel: name,
-        }),
+      ...fields.map((name, index) =>
+        createElement("input", { name, value: texts[index] ?? "", placeholder: `${name} equals`, ariaLabel: name }),
       ),
     );
-    subscribeToPage([""]);
   }
 
-  indexSelect.onchange = selectIndex;
-  orderSelect.onchange = filters.oninput = () => subscribeToPage([""]);
-  selectIndex();
+  /** Returns the filters in effect. An index can match only its leading fields, so each needs the one before it. */
+  function collectFilters(): HTMLInputElement[] {
+    const used: HTMLInputElement[] = [];
+    filters.querySelectorAll("input").forEach((input, index) => {
+      input.disabled = index > used.length;
+      if (!input.disabled && input.value !== "") used.push(input);
+    });
+    return used;
+  }
+
+  const getArguments = () => ({
+    table: table.name,
+    index: indexSelect.value,
+    equal: collectFilters().map((input) =>
+      parseFilter(
+        table.fields.find(({ name }) => name === input.name),
+        input.value,
+      ),
+    ),
+    descending: orderSelect.value === "descending",
+    cursor: cursors.at(-1) ?? "",
+  });
+
+  function showEvent({ value, timestamp, error }: Reply): void {
+    updateChildren(banner, error?.message ?? "");
+    if (!timestamp) updateChildren(status, createBadge("stale", "warning"));
+    else updateChildren(status, `as of ${formatTimestamp(timestamp)}`, createBadge("live", "success"));
+    if (error) rows.setRows([]);
+    if (value) {
+      const previousRows = page && new Set(page.rows.map((row) => JSON.stringify(row)));
+      page = value as Page;
+      rows.setRows(page.rows);
+      page.rows.forEach((row, index) => previousRows?.has(JSON.stringify(row)) === false && rows.highlightRow(index));
+    }
+    showPager();
+  }
+
+  const showPager = () => pager.setState(`Page ${cursors.length + 1}`, cursors.length > 0, page?.isDone === false);
+
+  function selectPage(pageCursors: string[]): void {
+    [cursors, page] = [pageCursors, undefined];
+    saveParameters([
+      ["index", indexSelect.value],
+      ["order", orderSelect.value],
+      ...collectFilters().map((input) => ["equal", input.value]),
+      ...cursors.map((cursor) => ["cursor", cursor]),
+    ]);
+    rows.setRows([], "Loading…");
+    updateChildren(status);
+    showPager();
+    section.restart();
+  }
+
+  createFilters(getSaved("equal"));
+  showPager();
+  const section = createLiveSection<Reply>(
+    signal,
+    (attemptSignal, onEvent) => readEvents("_dashboard:listRows", getArguments(), attemptSignal, onEvent),
+    showEvent,
+    rows.element,
+  );
+  indexSelect.onchange = () => {
+    createFilters([]);
+    selectPage([]);
+  };
+  orderSelect.onchange = filters.oninput = () => selectPage([]);
   const toolbar = createBox("toolbar", createMuted("Index"), indexSelect, orderSelect, filters);
-  return createCard(table.name, status, toolbar, banner, rows.element, pager.element);
+  return createCard(table.name, status, toolbar, banner, section.element, pager.element);
 }
 
-export function renderData(app: AppReport, selectedName: string, signal: AbortSignal): HTMLElement {
-  const tables = app.tables ?? [];
-  const selected = tables.find(({ name }) => name === selectedName) ?? tables[0];
-  if (!selected) return createBox("card empty", "There are no tables yet. Deploy an app with a schema.");
-  const links = tables.map(({ name }) => ({
-    href: `#data/${encodeURIComponent(name)}`,
-    isCurrent: name === selected.name,
-    content: [name],
-  }));
-  return createBox("split", createSidebar(links), renderBrowser(selected, signal));
+export function renderData(tables: Table[] | null, signal: AbortSignal): HTMLElement {
+  if (!tables) return createBox("card empty", "There are no tables yet. Deploy an app with a schema.");
+  return createChooser(
+    tables,
+    () => [],
+    (table) => renderBrowser(table, signal),
+  );
 }

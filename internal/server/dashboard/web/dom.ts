@@ -12,6 +12,17 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   return element;
 }
 
+/** Is replaceChildren, but keeps the nodes that have not changed, and with them what the user has selected. */
+export function updateChildren(parent: Element, ...children: Child[]): void {
+  children.forEach((child, index) => {
+    const [old, node] = [parent.childNodes[index], typeof child === "string" ? new Text(child) : child];
+    if (!old) parent.append(node);
+    else if (!old.cloneNode().isEqualNode(node.cloneNode())) old.replaceWith(node);
+    else if (old instanceof Element) updateChildren(old, ...node.childNodes);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+}
+
 export const createBox = (className: string, ...children: Child[]) => createElement("div", { className }, ...children);
 
 export const createCode = (text: string) => createElement("code", {}, text);
@@ -31,14 +42,6 @@ export function createCard(title: string, note: Child, ...children: Child[]): HT
 export const createTile = (label: string, value: string, note: string) =>
   createBox("card tile", createMuted(label), createElement("strong", {}, value), createMuted(note));
 
-/** A list of links beside a page, with the current one marked. */
-export function createSidebar(items: { href: string; isCurrent: boolean; content: Child[] }[]): HTMLElement {
-  const links = items.map(({ href, isCurrent, content }) =>
-    createElement("a", { href, ariaCurrent: isCurrent ? "page" : null }, ...content),
-  );
-  return createElement("nav", { className: "card sidebar" }, ...links);
-}
-
 export interface Column<Row> {
   title: Child;
   isNumeric?: boolean;
@@ -55,15 +58,15 @@ export function createTable<Row>(columns: Column<Row>[], emptyText: string) {
   const body = createElement("tbody", {}, createNote("Loading…"));
   return {
     element: createBox("scroller", createElement("table", {}, head, body)),
-    setRows(rows: Row[] | null, isHighlighted: (row: Row) => boolean = () => false): void {
+    /** Shows note if there are no rows. */
+    setRows(rows: Row[] | null, note = emptyText): void {
       const elements = (rows ?? []).map((row) =>
-        createElement(
-          "tr",
-          { className: isHighlighted(row) ? "changed" : "" },
-          ...createCells("td", (column) => column.render(row)),
-        ),
+        createElement("tr", {}, ...createCells("td", (column) => column.render(row))),
       );
-      body.replaceChildren(...(elements.length > 0 ? elements : [createNote(emptyText)]));
+      updateChildren(body, ...(elements.length > 0 ? elements : [createNote(note)]));
+    },
+    highlightRow(index: number): void {
+      body.rows[index]?.animate({ background: ["var(--highlight)", "transparent"] }, 2000);
     },
   };
 }
@@ -75,7 +78,7 @@ export function createPager(onPrevious: () => void, onNext: () => void) {
   return {
     element: createBox("toolbar pager", label, previous, next),
     setState(text: string, hasPrevious: boolean, hasNext: boolean): void {
-      label.textContent = text;
+      updateChildren(label, text);
       previous.disabled = !hasPrevious;
       next.disabled = !hasNext;
     },

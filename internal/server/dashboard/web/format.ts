@@ -30,3 +30,8 @@ export function formatTimestamp(timestamp: number): string {
   const timeMs = Math.floor(timestamp / 1000);
   return `${formatClock(timeMs)}.${String(timeMs % 1000).padStart(3, "0")}`;
 }
+
+export function formatServerScope(reportedCount: number, serverCount: number): string {
+  if (reportedCount < serverCount) return `on ${reportedCount} of ${serverCount} servers`;
+  return serverCount > 1 ? `on ${serverCount} servers` : "on 1 server";
+}

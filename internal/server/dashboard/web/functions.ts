@@ -1,8 +1,12 @@
-import { callFunction, describeError } from "./api.js";
+import { callFunction, createRequestId, describeError } from "./api.js";
 import type { Reply } from "./api.js";
-import { createBadge, createBox, createCard, createCode, createElement, createMuted, createSidebar } from "./dom.js";
+import { createBadge, createBox, createCard, createCode, createElement, createMuted } from "./dom.js";
 import { formatDuration, formatTimestamp } from "./format.js";
-import type { AppFunction, AppReport } from "./reports.js";
+import type { AppFunction } from "./reports.js";
+import { createChooser } from "./route.js";
+
+const retryAdvice =
+  "The mutation may have committed. Run it again with the same arguments to find out: it commits at most once.";
 
 const placeholders: Record<string, unknown> = {
   string: "",
@@ -29,6 +33,7 @@ function renderReply(callee: AppFunction, { value, timestamp, error }: Reply, se
   if (error) {
     note.append(createBadge(error.code, "failure"));
     const parts = [error.message, error.data === undefined ? "" : JSON.stringify(error.data, null, 2), error.detail];
+    if (error.code === "outcome_unknown") parts.push(retryAdvice);
     return createCard("Error", note, createElement("pre", {}, parts.filter(Boolean).join("\n\n")));
   }
   const verb = callee.kind === "mutation" ? "committed" : "read";
@@ -37,8 +42,9 @@ function renderReply(callee: AppFunction, { value, timestamp, error }: Reply, se
 }
 
 function renderRunner(callee: AppFunction): HTMLElement {
+  const draftKey = `arguments ${callee.name}`;
   const editor = createElement("textarea", {
-    value: formatTemplate(callee),
+    value: sessionStorage.getItem(draftKey) ?? formatTemplate(callee),
     rows: 8,
     spellcheck: false,
     ariaLabel: "Arguments",
@@ -46,24 +52,38 @@ function renderRunner(callee: AppFunction): HTMLElement {
   const button = createElement("button", { className: "primary" }, `Run ${callee.kind}`);
   const output = createElement("div", { ariaLive: "polite" });
 
-  async function runFunction(): Promise<void> {
-    button.disabled = true;
+  /** A mutation keeps its request id until its outcome is known, so running it again cannot commit it twice. */
+  async function runFunction(): Promise<HTMLElement> {
+    const call = { function: callee.name, args: JSON.parse(editor.value) as unknown };
+    const pendingKey = `request-id ${JSON.stringify(call)}`;
+    const requestId = sessionStorage.getItem(pendingKey) ?? createRequestId();
+    const isMutation = callee.kind === "mutation";
+    if (isMutation) sessionStorage.setItem(pendingKey, requestId);
     const startTime = performance.now();
-    try {
-      const reply = await callFunction(callee.kind, callee.name, JSON.parse(editor.value));
-      output.replaceChildren(renderReply(callee, reply, (performance.now() - startTime) / 1000));
-    } catch (error) {
-      let advice = callee.kind === "mutation" ? " The mutation may have committed." : "";
-      if (error instanceof SyntaxError) advice = ". The arguments must be JSON.";
-      output.replaceChildren(createCard("Error", "", createElement("pre", {}, describeError(error) + advice)));
-    }
-    button.disabled = false;
+    const reply = await callFunction(callee.kind, isMutation ? { ...call, requestId } : call);
+    if (!reply.error?.retryable) sessionStorage.removeItem(pendingKey);
+    return renderReply(callee, reply, (performance.now() - startTime) / 1000);
   }
 
-  button.onclick = () => void runFunction();
-  editor.onkeydown = (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) button.click();
+  function renderFailure(error: unknown): HTMLElement {
+    let advice = callee.kind === "mutation" ? retryAdvice : "";
+    if (error instanceof SyntaxError) advice = "The arguments must be JSON.";
+    return createCard("Error", "", createElement("pre", {}, `${describeError(error)}\n\n${advice}`.trim()));
+  }
+
+  // A run often ends before the second click of a double-click, or the repeat of a key that is held.
+  button.onclick = async (event) => {
+    if (event.detail > 1) return;
+    button.disabled = true;
+    output.replaceChildren(createBox("card empty", "Running…"));
+    output.replaceChildren(await runFunction().catch(renderFailure));
+    button.disabled = false;
   };
+  button.onkeydown = (event) => !event.repeat;
+  editor.onkeydown = (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) button.click();
+  };
+  editor.oninput = () => sessionStorage.setItem(draftKey, editor.value);
   const signature = (callee.arguments ?? []).map(
     ({ name, type, optional }) => `${name}${optional ? "?" : ""}: ${type}`,
   );
@@ -83,14 +103,7 @@ function renderRunner(callee: AppFunction): HTMLElement {
   return createBox("rows", card, output);
 }
 
-export function renderFunctions(app: AppReport, selectedName: string): HTMLElement {
-  const functions = app.functions ?? [];
-  const selected = functions.find(({ name }) => name === selectedName) ?? functions[0];
-  if (!selected) return createBox("card empty", "There are no functions yet. Deploy an app.");
-  const links = functions.map(({ name, kind }) => ({
-    href: `#functions/${encodeURIComponent(name)}`,
-    isCurrent: name === selected.name,
-    content: [name, createMuted(kind)],
-  }));
-  return createBox("split", createSidebar(links), renderRunner(selected));
+export function renderFunctions(functions: AppFunction[] | null): HTMLElement {
+  if (!functions) return createBox("card empty", "There are no functions yet. Deploy an app.");
+  return createChooser(functions, ({ kind }) => [createMuted(kind)], renderRunner);
 }

@@ -1,20 +1,42 @@
-import { describeError, fetchReport, hasToken, signIn, signOut } from "./api.js";
+import { createReportLoader, describeError, hasToken, signIn, signOut } from "./api.js";
 import { renderData } from "./data.js";
 import { createBanner, createBox, createCode, createElement, createMuted } from "./dom.js";
 import { renderFunctions } from "./functions.js";
 import { renderOverview } from "./overview.js";
 import { renderQueries } from "./queries.js";
+import type { AppReport } from "./reports.js";
+import { readRoute } from "./route.js";
+import { createLiveSection } from "./section.js";
 import { renderStorage } from "./storage.js";
 
 /** Renders a page, which keeps itself current until signal aborts. */
-type RenderPage = (signal: AbortSignal, selectedName: string) => HTMLElement[] | Promise<HTMLElement[]>;
+type RenderPage = (signal: AbortSignal) => HTMLElement;
+
+/** Returns a page that is rendered again after each deploy that changes the part of the app that it shows. */
+function createAppPage<Part extends keyof AppReport>(
+  part: Part,
+  render: (content: AppReport[Part], signal: AbortSignal) => HTMLElement,
+): RenderPage {
+  return (signal) => {
+    const box = createBox("", createBox("card empty", "Loading…"));
+    let shownText = "";
+    let shown = new AbortController();
+    function showApp(app: AppReport): void {
+      if (JSON.stringify(app[part]) === shownText) return;
+      shown.abort();
+      [shown, shownText] = [new AbortController(), JSON.stringify(app[part])];
+      box.replaceChildren(render(app[part], AbortSignal.any([signal, shown.signal])));
+    }
+    return createLiveSection(signal, createReportLoader("app"), showApp, box).element;
+  };
+}
 
 const pages = new Map<string, RenderPage>([
   ["overview", renderOverview],
   ["storage", renderStorage],
   ["queries", renderQueries],
-  ["data", async (signal, name) => [renderData(await fetchReport("app", signal), name, signal)]],
-  ["functions", async (signal, name) => [renderFunctions(await fetchReport("app", signal), name)]],
+  ["data", createAppPage("tables", renderData)],
+  ["functions", createAppPage("functions", renderFunctions)],
 ]);
 
 const createLogo = () => createBox("logo", createElement("img", { src: "icon.svg", alt: "" }), "readset");
@@ -29,27 +51,21 @@ function showDashboard(): void {
   );
   let current = new AbortController();
 
-  async function showPage(): Promise<void> {
+  function showPage(): void {
     current.abort();
-    const { signal } = (current = new AbortController());
-    const [requestedPage = "", selectedName = ""] = location.hash.slice(1).split("/");
-    const pageName = pages.has(requestedPage) ? requestedPage : "overview";
+    current = new AbortController();
+    const { page } = readRoute();
+    const pageName = pages.has(page) ? page : "overview";
     navigation.replaceChildren(
       ...[...pages.keys()].map((name) =>
         createElement("a", { href: `#${name}`, ariaCurrent: name === pageName ? "page" : null }, name),
       ),
     );
-    let elements: HTMLElement[];
-    try {
-      elements = await (pages.get(pageName) ?? renderOverview)(signal, decodeURIComponent(selectedName));
-    } catch (error) {
-      elements = [Object.assign(createBanner(), { textContent: describeError(error) })];
-    }
-    if (!signal.aborted) content.replaceChildren(...elements);
+    content.replaceChildren((pages.get(pageName) ?? renderOverview)(current.signal));
   }
 
-  onhashchange = () => void showPage();
-  void showPage();
+  onhashchange = showPage;
+  showPage();
 }
 
 function showSignIn(): void {

@@ -1,41 +1,118 @@
-import { fetchReport, repeatTask } from "./api.js";
-import { createBadge, createBanner, createBox, createCard, createElement, createTile } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatRate } from "./format.js";
+import { createReportLoader } from "./api.js";
+import {
+  createBadge,
+  createBox,
+  createCard,
+  createElement,
+  createMuted,
+  createTable,
+  createTile,
+  updateChildren,
+} from "./dom.js";
+import type { Column } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatRate, formatServerScope } from "./format.js";
 import { createPlot } from "./plot.js";
-import type { Overview, StorageReport } from "./reports.js";
+import type { Overview, Sample, Server, StorageReport } from "./reports.js";
+import { createLiveSection } from "./section.js";
 
 /** Below this lag, a frontier is waiting for commits in progress. */
 const maxHealthyLagSeconds = 1;
 
 const createLine = (badge: HTMLElement, text: string) => createElement("p", { className: "line" }, badge, text);
 
-function describeServerFrontier({ frontierLagSeconds, frontierHolder }: Overview): HTMLElement {
-  const lag = formatDuration(frontierLagSeconds);
-  return frontierLagSeconds < maxHealthyLagSeconds
-    ? createLine(createBadge("advancing", "success"), "Every frontier of this server is less than a second behind.")
-    : createLine(
-        createBadge(`${lag} behind`, "failure"),
-        `This server's lowest frontier is held by ${frontierHolder}.`,
-      );
-}
+const getLag = ({ sample }: Server) => sample?.frontierLagSeconds ?? 0;
 
-function describeHolders({ frontierHolders }: StorageReport): HTMLElement[] {
-  return frontierHolders
-    .filter(({ lagMs }) => lagMs === undefined || lagMs >= 100)
-    .map(({ description, lagMs }) =>
-      createLine(createBadge(lagMs ? formatDuration(lagMs / 1000) : "stalled", "warning"), `Held by ${description}.`),
+function describeServers({ servers, canReadPeers }: Overview): HTMLElement[] {
+  const lines: HTMLElement[] = [];
+  const [slowest, ...others] = servers
+    .filter((server) => getLag(server) >= maxHealthyLagSeconds)
+    .sort((a, b) => getLag(b) - getLag(a));
+  if (slowest) {
+    const rest = others.length > 0 ? ` Other servers that are behind: ${others.length}.` : "";
+    const text = `The lowest frontier of ${slowest.name} is held by ${slowest.frontierHolder}.${rest}`;
+    lines.push(createLine(createBadge(`${formatDuration(getLag(slowest))} behind`, "failure"), text));
+  }
+  if (!canReadPeers) {
+    const text = "Reports of other servers cannot be read from storage. The figures are of this server alone.";
+    return [...lines, createLine(createBadge("unknown", "warning"), text)];
+  }
+  for (const { name, silenceSeconds } of servers.filter(({ sample }) => !sample)) {
+    lines.push(
+      createLine(createBadge("silent", "failure"), `${name} has not reported for ${formatDuration(silenceSeconds)}.`),
     );
+  }
+  const text = "Every frontier of every server is less than a second behind.";
+  return lines.length > 0 ? lines : [createLine(createBadge("advancing", "success"), text)];
 }
 
-function describeHealth({ problems, nodes, regionCount, replicationFactor }: StorageReport): HTMLElement[] {
-  if (problems.length > 0) return problems.map((problem) => createLine(createBadge("degraded", "failure"), problem));
+function describeStorage({
+  problems,
+  nodes,
+  regionCount,
+  replicationFactor,
+  frontierHolders,
+}: StorageReport): HTMLElement[] {
   const text = `Storage nodes: ${nodes.length}. Regions: ${formatCount(regionCount)}. Replicas of each: ${replicationFactor}.`;
-  return [createLine(createBadge("healthy", "success"), text)];
+  return [
+    ...(problems.length === 0 ? [createLine(createBadge("healthy", "success"), text)] : []),
+    ...problems.map((problem) => createLine(createBadge("degraded", "failure"), problem)),
+    ...frontierHolders
+      .filter(({ lagMs }) => lagMs === undefined || lagMs >= 100)
+      .map(({ description, lagMs }) =>
+        createLine(
+          createBadge(lagMs ? formatDuration(lagMs / 1000) : "stalled", "warning"),
+          `A frontier is held by ${description}.`,
+        ),
+      ),
+  ];
 }
 
-export function renderOverview(signal: AbortSignal): HTMLElement[] {
-  const [serverBanner, storageBanner] = [createBanner(), createBanner()];
-  const [tiles, health, serverFrontier, holders] = [createBox("tiles"), createBox(""), createBox(""), createBox("")];
+function createSampleColumn(title: string, key: keyof Sample, format: (value: number) => string): Column<Server> {
+  return {
+    title,
+    isNumeric: true,
+    render: ({ sample }) => (typeof sample?.[key] === "number" ? format(sample[key]) : createMuted("–")),
+  };
+}
+
+const serverColumns: Column<Server>[] = [
+  {
+    title: "Server",
+    render: ({ name, self, sample }) =>
+      createBox(
+        "badges",
+        name,
+        self ? createBadge("this server", "accent") : "",
+        sample ? "" : createBadge("no report", "failure"),
+      ),
+  },
+  createSampleColumn("Connections", "connectionCount", formatCount),
+  createSampleColumn("Subscriptions", "subscriptionCount", formatCount),
+  createSampleColumn("Mutations/s", "mutationsPerSecond", formatRate),
+  createSampleColumn("Query runs/s", "runsPerSecond", formatRate),
+  createSampleColumn("Pushes/s", "pushesPerSecond", formatRate),
+  createSampleColumn("Commit to push, p99", "pushP99Seconds", formatDuration),
+  createSampleColumn("Frontier lag", "frontierLagSeconds", formatDuration),
+];
+
+function createTiles({ servers, samples }: Overview): HTMLElement[] {
+  const sample = samples?.at(-1);
+  const scope = formatServerScope(servers.filter((server) => server.sample).length, servers.length);
+  return [
+    createTile("Connections", formatCount(sample?.connectionCount ?? 0), scope),
+    createTile("Subscriptions", formatCount(sample?.subscriptionCount ?? 0), scope),
+    createTile("Queries", formatCount(sample?.queryCount ?? 0), "shared by the subscriptions of a server"),
+    createTile(
+      "Read intervals",
+      formatCount(sample?.intervalCount ?? 0),
+      `${formatBytes(sample?.indexBytes ?? 0)} in the index`,
+    ),
+  ];
+}
+
+export function renderOverview(signal: AbortSignal): HTMLElement {
+  const [tiles, storageState, serverState] = [createBox("tiles"), createBox(""), createBox("")];
+  const servers = createTable(serverColumns, "");
   const plots = [
     createPlot({
       title: "Commit to push",
@@ -47,7 +124,7 @@ export function renderOverview(signal: AbortSignal): HTMLElement[] {
       ],
     }),
     createPlot({
-      title: "Watermark lag",
+      title: "Frontier lag",
       format: formatDuration,
       minTop: 0.04,
       series: [
@@ -74,39 +151,28 @@ export function renderOverview(signal: AbortSignal): HTMLElement[] {
     }),
   ];
 
-  repeatTask(signal, serverBanner, async () => {
-    const overview = await fetchReport("overview", signal);
-    const samples = overview.samples ?? [];
-    tiles.replaceChildren(
-      createTile("Connections", formatCount(samples.at(-1)?.connectionCount ?? 0), "to this server"),
-      createTile("Subscriptions", formatCount(overview.subscriptionCount), "on this server"),
-      createTile("Distinct queries", formatCount(overview.queryCount), "shared by those subscriptions"),
-      createTile(
-        "Read intervals",
-        formatCount(overview.distinctIntervalCount),
-        `${formatBytes(overview.indexBytes)} in the index`,
-      ),
-    );
-    serverFrontier.replaceChildren(describeServerFrontier(overview));
-    for (const plot of plots) plot.setSamples(samples);
-  });
-  repeatTask(signal, storageBanner, async () => {
-    const storage = await fetchReport("storage", signal).catch((error: unknown) => {
-      health.replaceChildren();
-      holders.replaceChildren();
-      throw error;
-    });
-    health.replaceChildren(...describeHealth(storage));
-    holders.replaceChildren(...describeHolders(storage));
-  });
-  return [
-    serverBanner,
+  function showOverview(overview: Overview): void {
+    updateChildren(tiles, ...createTiles(overview));
+    updateChildren(serverState, ...describeServers(overview));
+    servers.setRows(overview.servers);
+    for (const plot of plots) plot.setSamples(overview.samples ?? []);
+  }
+  const showStorage = (report: StorageReport) => updateChildren(storageState, ...describeStorage(report));
+  return createLiveSection(
+    signal,
+    createReportLoader("overview"),
+    showOverview,
     tiles,
     createBox(
       "columns",
-      createCard("Cluster", "", storageBanner, health),
-      createCard("Frontiers", "a query waits for the frontiers of what it read", serverFrontier, holders),
+      createCard(
+        "Storage",
+        "",
+        createLiveSection(signal, createReportLoader("storage"), showStorage, storageState).element,
+      ),
+      createCard("Subscription servers", "a query waits for the frontiers of what it read", serverState),
       ...plots.map((plot) => plot.element),
     ),
-  ];
+    createCard("Load by server", "in the last second", servers.element),
+  ).element;
 }

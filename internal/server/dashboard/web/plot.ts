@@ -1,4 +1,4 @@
-import { createBox, createCard, createElement, createMuted } from "./dom.js";
+import { createBox, createCard, createElement, createMuted, updateChildren } from "./dom.js";
 import { formatClock } from "./format.js";
 import type { Sample } from "./reports.js";
 
@@ -6,6 +6,8 @@ const height = 190;
 const margin = { top: 10, right: 14, bottom: 24, left: 62 };
 const minWindowMs = 60_000;
 const gridLineCount = 4;
+/** Samples that are further apart, as around a pause of the server, are not joined. */
+const maxSampleDistanceMs = 2500;
 
 export interface Series {
   name: string;
@@ -70,8 +72,9 @@ export function createPlot({ title, series, format, minTop }: PlotOptions) {
     });
     series.forEach(({ getValue }, index) => {
       let isAfterGap = true;
-      const commands = samples.map((sample) => {
+      const commands = samples.map((sample, sampleIndex) => {
         const value = getValue(sample);
+        isAfterGap ||= sample.time - (samples[sampleIndex - 1]?.time ?? 0) > maxSampleDistanceMs;
         // "h0" draws a dot for a sample between two gaps.
         const command = value === null ? "" : `${isAfterGap ? "M" : "L"}${getX(sample.time)} ${getY(value)}h0`;
         isAfterGap = value === null;
@@ -99,7 +102,7 @@ export function createPlot({ title, series, format, minTop }: PlotOptions) {
       const text = createElement("b", {}, value === null ? "–" : format(value));
       return createElement("span", { className: `series-${index}` }, createMuted(`${name} `), text);
     });
-    legend.replaceChildren(pointed ? formatClock(pointed.time) : "", ...entries);
+    updateChildren(legend, pointed ? formatClock(pointed.time) : "", ...entries);
   }
 
   svg.onpointermove = svg.onpointerleave = (event) => {

@@ -1,17 +1,18 @@
-import { fetchReport, repeatTask } from "./api.js";
+import { createReportLoader } from "./api.js";
 import {
   createBadge,
-  createBanner,
   createBox,
   createCard,
   createCode,
   createElement,
   createMuted,
   createTable,
+  updateChildren,
 } from "./dom.js";
 import type { Child, Column } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatTimestamp } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatServerScope, formatTimestamp } from "./format.js";
 import type { FunctionCost, QueryCost, QueryReport } from "./reports.js";
+import { createLiveSection } from "./section.js";
 
 const costColumns: Column<FunctionCost>[] = [
   {
@@ -34,16 +35,18 @@ const costColumns: Column<FunctionCost>[] = [
 function describeQuery(query: QueryCost): Child {
   const claims = (query.claimsRead ?? []).filter((name) => !name.startsWith("readset:"));
   const badges = claims.map((name) => createBadge(`per ${name}`, "accent"));
+  const spread = query.serverCount > 1 ? createMuted(`on ${query.serverCount} servers`) : "";
   return createBox(
     "stack",
-    createBox("badges", createElement("b", {}, query.function), ...badges),
+    createBox("badges", createElement("b", {}, query.function), ...badges, spread),
     createCode(query.arguments),
   );
 }
 
 function describeLastRerun({ lastChange }: QueryCost): Child {
   if (!lastChange) return createMuted("No commit has touched what it read.");
-  const { timestamp, key, interval } = lastChange;
+  const { timestamp, deploy, key, interval } = lastChange;
+  if (deploy) return createMuted(`A deploy changed its code, and it re-ran at ${formatTimestamp(timestamp)}.`);
   if (!key) return createMuted("The change feed was reset, so commits may have been missed.");
   const commit = createElement("span", { title: `timestamp ${timestamp}` }, formatTimestamp(timestamp));
   let reason: Child[] = [createMuted("in a range that it reads: "), createCode(interval)];
@@ -56,8 +59,8 @@ function describeLastRerun({ lastChange }: QueryCost): Child {
   );
 }
 
-export function renderQueries(signal: AbortSignal): HTMLElement[] {
-  const banner = createBanner();
+export function renderQueries(signal: AbortSignal): HTMLElement {
+  const scope = createMuted();
   const queries = createTable<QueryCost>(
     [
       { title: "Query", render: describeQuery },
@@ -79,11 +82,11 @@ export function renderQueries(signal: AbortSignal): HTMLElement[] {
       ...costColumns,
       { title: "Why it last re-ran", render: describeLastRerun },
     ],
-    "This server has no subscriptions.",
+    "There are no subscriptions.",
   );
   const functions = createTable<FunctionCost>(
     [{ title: "Function", render: (cost) => cost.function }, ...costColumns],
-    "No query has run on this server.",
+    "No query has run.",
   );
   const keys = createTable<NonNullable<QueryReport["keys"]>[number]>(
     [
@@ -104,21 +107,24 @@ export function renderQueries(signal: AbortSignal): HTMLElement[] {
         render: ({ lastTimestamp }) => formatTimestamp(lastTimestamp),
       },
     ],
-    "No write has hit a query on this server.",
+    "No write has hit a query.",
   );
-  repeatTask(signal, banner, async () => {
-    const report = await fetchReport("queries", signal);
+  function showReport(report: QueryReport): void {
+    const { reportedCount, serverCount } = report;
+    updateChildren(scope, `by total run time, ${formatServerScope(reportedCount, serverCount)}`);
     queries.setRows(report.queries);
     functions.setRows(report.functions);
     keys.setRows(report.keys);
-  });
-  return [
-    banner,
-    createCard("Costliest queries", "on this server, by total run time", queries.element),
+  }
+  return createLiveSection(
+    signal,
+    createReportLoader("queries"),
+    showReport,
+    createCard("Costliest queries", scope, queries.element),
     createBox(
       "columns",
-      createCard("Cost by function", "since this server started", functions.element),
+      createCard("Cost by function", "since each server started", functions.element),
       createCard("Hottest keys", "among the recent writes that hit a query", keys.element),
     ),
-  ];
+  ).element;
 }

@@ -1,4 +1,4 @@
-// The JSON of dashboard.go and history.go. Go writes an empty list as null.
+// The JSON of the Go package. Go writes an empty list as null.
 
 export interface Sample {
   time: number;
@@ -6,18 +6,27 @@ export interface Sample {
   pushP99Seconds: number | null;
   frontierLagSeconds: number;
   connectionCount: number;
+  subscriptionCount: number;
+  queryCount: number;
+  intervalCount: number;
+  indexBytes: number;
   mutationsPerSecond: number;
   runsPerSecond: number;
   pushesPerSecond: number;
 }
 
-export interface Overview {
-  subscriptionCount: number;
-  queryCount: number;
-  distinctIntervalCount: number;
-  indexBytes: number;
-  frontierLagSeconds: number;
+export interface Server {
+  name: string;
+  self: boolean;
+  /** null without a current report. */
+  sample: Sample | null;
   frontierHolder: string;
+  silenceSeconds: number;
+}
+
+export interface Overview {
+  servers: Server[];
+  canReadPeers: boolean;
   samples: Sample[] | null;
 }
 
@@ -48,6 +57,7 @@ export interface Region {
 export interface StorageReport {
   clusterId: string;
   problems: string[];
+  /** Empty without a leader of the system region. Only problems and nodes are known then. */
   oracleLeader: string;
   replicationFactor: number;
   regionCount: number;
@@ -70,10 +80,13 @@ export interface QueryCost extends FunctionCost {
   subscriberCount: number;
   intervalCount: number;
   resultBytes: number;
-  lastChange: { timestamp: number; key: string; interval: string } | null;
+  serverCount: number;
+  lastChange: { timestamp: number; deploy: boolean; key: string; interval: string } | null;
 }
 
 export interface QueryReport {
+  reportedCount: number;
+  serverCount: number;
   functions: FunctionCost[] | null;
   queries: QueryCost[] | null;
   keys:

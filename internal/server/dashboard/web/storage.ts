@@ -1,4 +1,4 @@
-import { fetchReport, repeatTask } from "./api.js";
+import { createReportLoader } from "./api.js";
 import {
   createBadge,
   createBanner,
@@ -8,10 +8,13 @@ import {
   createMuted,
   createPager,
   createTable,
+  updateChildren,
 } from "./dom.js";
 import type { Column } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatRate } from "./format.js";
-import type { Region, StorageNode } from "./reports.js";
+import type { Region, StorageNode, StorageReport } from "./reports.js";
+import { readRoute, saveParameters } from "./route.js";
+import { createLiveSection } from "./section.js";
 
 const regionColumns: Column<Region>[] = [
   { title: "Region", render: (region) => String(region.id) },
@@ -43,72 +46,74 @@ const regionColumns: Column<Region>[] = [
 ];
 
 function describeNodeState(node: StorageNode): HTMLElement {
-  if (!node.live) return createBadge(`silent for ${formatDuration(node.silenceMs / 1000)}`, "failure");
+  if (!node.live)
+    return createBadge(node.silenceMs ? `silent for ${formatDuration(node.silenceMs / 1000)}` : "silent", "failure");
   if (node.diskFull) return createBadge("disk nearly full", "warning");
   if (node.diskSlow) return createBadge("slow disk", "warning");
   return createBadge(node.state, node.state === "active" ? "success" : "warning");
 }
 
-export function renderStorage(signal: AbortSignal): HTMLElement[] {
-  let oracleLeader = "";
-  let regionOffset = 0;
-  let regionPageSize = 0;
-  const banner = createBanner();
-  const clusterNote = createMuted();
-  const nodes = createTable<StorageNode>(
-    [
-      {
-        title: "Address",
-        render: ({ address }) =>
-          createBox("badges", address, address === oracleLeader ? createBadge("oracle", "accent") : ""),
-      },
-      { title: "State", render: describeNodeState },
-      { title: "Zone", render: (node) => node.zone || createMuted("–") },
-      { title: "Store", render: (node) => createCode(node.storeId) },
-      {
-        title: "Replicas",
-        isNumeric: true,
-        render: (node) => formatCount(node.replicaCount),
-      },
-      {
-        title: "Leaders",
-        isNumeric: true,
-        render: (node) => formatCount(node.leaderCount),
-      },
-    ],
+function createNodeColumns(getOracleLeader: () => string): Column<StorageNode>[] {
+  const renderCount = (count: number) => (getOracleLeader() ? formatCount(count) : createMuted("–"));
+  return [
+    {
+      title: "Address",
+      render: ({ address }) =>
+        createBox("badges", address, address === getOracleLeader() ? createBadge("oracle", "accent") : ""),
+    },
+    { title: "State", render: describeNodeState },
+    { title: "Zone", render: (node) => node.zone || createMuted("–") },
+    { title: "Store", render: (node) => createCode(node.storeId) },
+    { title: "Replicas", isNumeric: true, render: (node) => renderCount(node.replicaCount) },
+    { title: "Leaders", isNumeric: true, render: (node) => renderCount(node.leaderCount) },
+  ];
+}
+
+export function renderStorage(signal: AbortSignal): HTMLElement {
+  let offset = Math.max(0, Math.trunc(Number(readRoute().parameters.get("offset"))) || 0);
+  let shown: StorageReport | undefined;
+  const [clusterNote, problem] = [createMuted(), createBanner()];
+  const nodes = createTable(
+    createNodeColumns(() => shown?.oracleLeader ?? ""),
     "No storage node has joined.",
   );
   const hottestRegions = createTable(regionColumns, "No region is being written.");
   const regions = createTable(regionColumns, "There are no regions on this page.");
   const turnPage = (direction: number) => {
-    regionOffset = Math.max(0, regionOffset + direction * regionPageSize);
-    refreshTables().catch(() => undefined); // the next refresh shows the failure
+    offset = Math.max(0, offset + direction * (shown?.regionPageSize ?? 0));
+    saveParameters([["offset", String(offset)]]);
+    pager.setState("Loading…", false, false);
+    section.restart();
   };
   const pager = createPager(
     () => turnPage(-1),
     () => turnPage(1),
   );
 
-  async function refreshTables(): Promise<void> {
-    const offset = regionOffset;
-    const report = await fetchReport("storage", signal, {
-      regionOffset: String(offset),
-    });
-    if (offset !== regionOffset) return;
-    ({ oracleLeader, regionPageSize } = report);
+  function showReport(report: StorageReport): void {
+    shown = report;
     const end = offset + (report.regions?.length ?? 0);
-    clusterNote.textContent = `cluster ${report.clusterId}`;
+    const note = report.oracleLeader ? undefined : "Regions are unknown while the system region has no leader.";
+    updateChildren(problem, report.oracleLeader ? "" : (report.problems[0] ?? ""));
+    updateChildren(clusterNote, `cluster ${report.clusterId}`);
     nodes.setRows(report.nodes);
-    hottestRegions.setRows((report.hottestRegions ?? []).filter((region) => region.writesPerSecond >= 0.05));
-    regions.setRows(report.regions);
-    pager.setState(`${offset + 1}–${end} of ${formatCount(report.regionCount)}`, offset > 0, end < report.regionCount);
+    hottestRegions.setRows(
+      (report.hottestRegions ?? []).filter((region) => region.writesPerSecond >= 0.05),
+      note,
+    );
+    regions.setRows(report.regions, note);
+    const label = end > offset ? `${offset + 1}–${end} of ${formatCount(report.regionCount)}` : "";
+    pager.setState(label, offset > 0, end < report.regionCount);
   }
 
-  repeatTask(signal, banner, refreshTables);
-  return [
-    banner,
+  const section = createLiveSection(
+    signal,
+    createReportLoader("storage", () => `regionOffset=${offset}`),
+    showReport,
+    problem,
     createCard("Storage nodes", clusterNote, nodes.element),
     createCard("Hottest ranges", "regions by their write rate", hottestRegions.element),
     createCard("All regions", "in key order", regions.element, pager.element),
-  ];
+  );
+  return section.element;
 }

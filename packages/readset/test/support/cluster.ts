@@ -14,7 +14,7 @@ export const REPOSITORY = fileURLToPath(new URL("../../../..", import.meta.url))
 export const runCommand = promisify(execFile);
 
 interface Manifest {
-  nodes: { role: string; pid: number; url?: string }[];
+  nodes: { role: string; pid: number; address: string; url?: string }[];
   adminTokenFile: string;
   jwtSecretFile: string;
 }
@@ -49,10 +49,23 @@ export async function startCluster(...commandArguments: string[]) {
   const manifest = JSON.parse(await readFile(manifestFile, "utf8")) as Manifest;
   const jwtSecret = (await readFile(manifest.jwtSecretFile, "utf8")).trim();
   const servers = manifest.nodes.filter((node) => node.role === "server");
+  const storageNodes = manifest.nodes.filter((node) => node.role === "storage");
   return {
     urls: servers.map((server) => server.url!),
     adminToken: (await readFile(manifest.adminTokenFile, "utf8")).trim(),
     signalServer: (index: number, signal: NodeJS.Signals) => process.kill(servers[index]!.pid, signal),
+    signalStorageNode: (index: number, signal: NodeJS.Signals) => process.kill(storageNodes[index]!.pid, signal),
+    storageAddresses: storageNodes.map((node) => node.address),
+    deploy: (app: string) =>
+      runCommand(binary, [
+        "deploy",
+        "--app",
+        app,
+        "--url",
+        servers[0]!.url!,
+        "--admin-token-file",
+        manifest.adminTokenFile,
+      ]),
     signToken: (subject: string, lifetimeSeconds = 3600) => makeToken(subject, lifetimeSeconds, jwtSecret),
     waitForOutput: (pattern: RegExp) => waitWhileRunning(() => pattern.exec(output)),
     stop,

@@ -1,0 +1,106 @@
+package dashboard
+
+import (
+	"net/http"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+type appReport struct {
+	Tables    []tableDescription    `json:"tables"`
+	Functions []functionDescription `json:"functions"`
+}
+
+type tableDescription struct {
+	Name    string             `json:"name"`
+	Fields  []fieldDescription `json:"fields"`
+	Indexes []indexDescription `json:"indexes"` // the primary index first
+}
+
+type fieldDescription struct {
+	Name       string      `json:"name"`
+	Type       schema.Type `json:"type"`
+	IsOptional bool        `json:"optional"`
+}
+
+type indexDescription struct {
+	Name   string   `json:"name"`
+	Fields []string `json:"fields"`
+}
+
+type functionDescription struct {
+	Name       string             `json:"name"`
+	Kind       string             `json:"kind"`
+	IsInternal bool               `json:"internal"`
+	Arguments  []fieldDescription `json:"arguments"`
+}
+
+func (d *Dashboard) buildAppReport(*http.Request) (any, error) {
+	at, err := d.config.Store.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return nil, function.NewError(function.CodeUnavailable, "%v", err)
+	}
+	tables, err := d.config.Catalog.GetSchema(at)
+	if err != nil {
+		return nil, err
+	}
+	var report appReport
+	for _, table := range tables.Tables {
+		report.Tables = append(report.Tables, describeTable(table))
+	}
+	report.Functions, err = d.describeFunctions(at)
+	return report, err
+}
+
+func describeTable(table *schema.Table) tableDescription {
+	described := tableDescription{Name: table.Name}
+	for _, column := range table.Columns {
+		if column.Name != "" {
+			described.Fields = append(described.Fields, describeField(column.Field))
+		}
+	}
+	for _, index := range listIndexes(table) {
+		var fields []string
+		for _, column := range index.Columns {
+			fields = append(fields, column.Name)
+		}
+		described.Indexes = append(described.Indexes, indexDescription{index.Name, fields})
+	}
+	return described
+}
+
+func describeField(field schema.Field) fieldDescription {
+	return fieldDescription{field.Name, field.Validator.Type, field.IsOptional}
+}
+
+func listIndexes(table *schema.Table) []*schema.Index {
+	return append([]*schema.Index{table.Primary}, table.Indexes...)
+}
+
+func (d *Dashboard) describeFunctions(at kv.Stamp) (functions []functionDescription, err error) {
+	names, err := d.config.Catalog.ListFunctions(at)
+	if err != nil {
+		return nil, err
+	}
+	program, err := d.config.Catalog.GetProgram(at)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		found, err := program.FindFunction(name)
+		if err != nil {
+			return nil, err
+		}
+		described := functionDescription{Name: name, Kind: protocol.GetRequestType(found.Kind()), IsInternal: found.IsInternal()}
+		if typed, ok := found.(interface{ GetArgumentValidator() *schema.Validator }); ok {
+			for _, field := range typed.GetArgumentValidator().Fields {
+				described.Arguments = append(described.Arguments, describeField(field))
+			}
+		}
+		functions = append(functions, described)
+	}
+	return functions, nil
+}

@@ -1,0 +1,78 @@
+package server_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/server"
+	"github.com/readset/readset/internal/server/servertest"
+)
+
+type dashboardOverview struct {
+	Samples []struct{ ConnectionCount int }
+	Servers []struct{ Sample *struct{} }
+}
+
+// waitForOverview returns once isExpected holds for the overview of running.
+func waitForOverview(t *testing.T, running *server.Server, isExpected func(dashboardOverview) bool) {
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		var overview dashboardOverview
+		_, body := sendRequest(t, http.MethodGet, running.GetURL()+"/admin/dashboard/overview", servertest.AdminToken, nil)
+		require.NoError(collect, json.Unmarshal([]byte(body), &overview))
+		require.True(collect, isExpected(overview), body)
+	}, testTimeout, 50*time.Millisecond)
+}
+
+func TestDashboardListsRunningAndRecentlyLostServers(t *testing.T) {
+	t.Parallel()
+	store := servertest.NewConfig().Store.(*kvtest.Store)
+	startServer := func(t *testing.T) *server.Server {
+		app, config := readset.NewApp(), servertest.NewConfig()
+		app.Version, config.Store = "1", store
+		var err error
+		config.GoApp, err = app.Build()
+		require.NoError(t, err)
+		return servertest.Start(t, config)
+	}
+	for name, age := range map[string]time.Duration{"recent": time.Minute, "expired": time.Hour} {
+		report := fmt.Appendf(nil, `{"name": %q, "timestamp": %d, "activity": {"connectionCount": 7}}`, name, time.Now().Add(-age).UnixMicro())
+		store.Write(kv.Pair{Key: append([]byte{kv.CatalogPrefix, 's', 1}, name...), Value: report})
+	}
+	hasServers := func(currentCount int) func(dashboardOverview) bool {
+		return func(overview dashboardOverview) bool {
+			silentCount := 0
+			for _, listed := range overview.Servers {
+				if listed.Sample == nil {
+					silentCount++
+				}
+			}
+			return len(overview.Servers) == currentCount+1 && silentCount == 1 && overview.Samples[len(overview.Samples)-1].ConnectionCount == 0
+		}
+	}
+	first := startServer(t)
+	t.Run("until a second server shuts down", func(t *testing.T) {
+		waitForOverview(t, startServer(t), hasServers(2))
+		waitForOverview(t, first, hasServers(2))
+	})
+	waitForOverview(t, first, hasServers(1))
+}
+
+// A restore refuses a cluster that has any key.
+func TestServerWithoutAnAppStoresNoReport(t *testing.T) {
+	t.Parallel()
+	config := servertest.NewConfig()
+	waitForOverview(t, servertest.Start(t, config), func(overview dashboardOverview) bool { return len(overview.Samples) >= 2 })
+	everything := []kv.ReadRange{{Span: kv.Span{Start: []byte{0}, End: kv.MaxKey}}}
+	results, err := config.Store.Read(config.Store.GetNewestStamp(), everything, testTimeout)
+	require.NoError(t, err)
+	require.Empty(t, results[0].Pairs)
+}
