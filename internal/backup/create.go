@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
-	"github.com/readset/readset/internal/wire"
 )
 
 // creation is one run of Create.
@@ -44,6 +44,8 @@ func Create(ctx context.Context, client *kvclient.Client, location Location, opt
 	defer release()
 
 	manifest := &Manifest{Timestamp: c.stamp.Timestamp, CatalogVersion: c.stamp.CatalogVersion}
+	// Timestamps may be ahead of the clock, but a restored cluster must accept the requests that follow.
+	manifest.RequestFloorMillis = min(c.stamp.Timestamp/1000, uint64(host.GetWallClock().UnixMilli()))
 	if manifest.RegionStarts, err = c.listRegionStarts(); err != nil {
 		return nil, err
 	}
@@ -56,6 +58,9 @@ func Create(ctx context.Context, client *kvclient.Client, location Location, opt
 		return nil, err
 	}
 	manifest.Chunks = slices.Concat(chunks...)
+	if err := c.copyRequests(ctx, manifest); err != nil {
+		return nil, err
+	}
 	contents, err := encodeManifest(manifest)
 	if err != nil {
 		return nil, err
@@ -83,7 +88,7 @@ func (c *creation) listRegionStarts() ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	starts := [][]byte{kvclient.KeySpace.Start}
+	starts := [][]byte{kv.KeySpace.Start}
 	for _, report := range status.Regions {
 		if start := report.Region.Start; slices.Compare(start, starts[len(starts)-1]) > 0 {
 			starts = append(starts, start)
@@ -92,9 +97,9 @@ func (c *creation) listRegionStarts() ([][]byte, error) {
 	return starts, nil
 }
 
-func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, addBytes func(int64)) (chunks []Chunk, err error) {
-	var pairs []*wire.Pair
-	for byteCount := 0; span.Start != nil; {
+func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, addBytes func(int64)) ([]Chunk, error) {
+	writer := chunkWriter{location: c.location, namePrefix: fmt.Sprintf("%016x-%06d", c.id, spanIndex), addBytes: addBytes}
+	for span.Start != nil {
 		var results []kv.ReadResult
 		if err := c.retryRequest(ctx, func(timeout time.Duration) (err error) {
 			results, err = c.client.Read(c.stamp, []kv.ReadRange{{Span: span}}, timeout)
@@ -103,16 +108,32 @@ func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, ad
 			return nil, fmt.Errorf("read at timestamp %d: %w", c.stamp.Timestamp, err)
 		}
 		for _, pair := range results[0].Pairs {
-			pairs, byteCount = append(pairs, &wire.Pair{Key: pair.Key, Value: pair.Value}), byteCount+len(pair.Key)+len(pair.Value)
-		}
-		if span.Start = results[0].ResumeKey; byteCount >= targetChunkBytes || span.Start == nil && len(pairs) > 0 {
-			chunk, err := writeChunk(ctx, c.location, fmt.Sprintf("%016x-%06d-%04d.chunk", c.id, spanIndex, len(chunks)), pairs)
-			if err != nil {
+			if err := writer.addPair(ctx, pair); err != nil {
 				return nil, err
 			}
-			addBytes(chunk.DataBytes)
-			chunks, pairs, byteCount = append(chunks, chunk), nil, 0
+		}
+		span.Start = results[0].ResumeKey
+	}
+	err := writer.closeChunk(ctx)
+	return writer.chunks, err
+}
+
+// copyRequests follows the rows, whose reads have waited for every transaction at or below the stamp.
+func (c *creation) copyRequests(ctx context.Context, manifest *Manifest) error {
+	var requests []kv.CommittedRequest
+	if err := c.retryRequest(ctx, func(timeout time.Duration) (err error) {
+		requests, err = c.client.ReadRequests(c.stamp.Timestamp, manifest.RequestFloorMillis, timeout)
+		return err
+	}); err != nil {
+		return fmt.Errorf("read the request records: %w", err)
+	}
+	writer := chunkWriter{location: c.location, namePrefix: fmt.Sprintf("%016x-requests", c.id), addBytes: func(int64) {}}
+	for _, request := range requests {
+		if err := writer.addPair(ctx, encodeRequest(request)); err != nil {
+			return err
 		}
 	}
-	return chunks, nil
+	err := writer.closeChunk(ctx)
+	manifest.RequestChunks = writer.chunks
+	return err
 }

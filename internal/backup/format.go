@@ -1,7 +1,7 @@
 // Package backup copies the whole database, as of one timestamp, to a directory or an S3-compatible
 // bucket, and restores it into a new cluster.
 //
-// A backup is chunk files and a manifest. A chunk is a zstd-compressed wire.ReadResult. The manifest
+// A backup is chunk files and a manifest. The manifest
 // has the checksum of each chunk and of itself, and is written last: without it there is no backup.
 package backup
 
@@ -14,19 +14,13 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (
-	formatVersion = 1
-	manifestName  = "manifest.json"
-
-	// targetChunkBytes is the size, before compression, at which a chunk is closed.
-	targetChunkBytes = 16 << 20
-	maxChunkBytes    = 128 << 20
+	// Version 1 has no request records.
+	formatVersion    = 2
+	manifestName     = "manifest.json"
 	maxManifestBytes = 1 << 30
 )
 
@@ -40,6 +34,9 @@ type Manifest struct {
 	// RegionStarts lets a restored cluster begin with the splits that load had caused.
 	RegionStarts [][]byte `json:"regionStarts"`
 	Chunks       []Chunk  `json:"chunks"` // in key order
+	// RequestChunks hold the records of all requests with a time of at least RequestFloorMillis, which came from clocks that were ahead.
+	RequestFloorMillis uint64  `json:"requestFloorMillis"`
+	RequestChunks      []Chunk `json:"requestChunks"`
 }
 
 // Chunk describes one file of pairs.
@@ -83,8 +80,8 @@ func decodeManifest(contents []byte) (*Manifest, error) {
 	if err := json.Unmarshal(contents, &file); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
 	}
-	if file.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, and this binary supports only %d", manifestName, file.FormatVersion, formatVersion)
+	if file.FormatVersion < 1 || file.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, and this binary supports 1 to %d", manifestName, file.FormatVersion, formatVersion)
 	}
 	manifest := &Manifest{}
 	if computeChecksum(file.Backup) != file.SHA256 || json.Unmarshal(file.Backup, manifest) != nil {
@@ -101,38 +98,4 @@ func readManifest(ctx context.Context, location Location) (*Manifest, error) {
 		return nil, fmt.Errorf("read %s from %v: %w", manifestName, location, err)
 	}
 	return decodeManifest(contents)
-}
-
-func writeChunk(ctx context.Context, location Location, name string, pairs []*wire.Pair) (Chunk, error) {
-	encoded, err := (&wire.ReadResult{Pairs: pairs}).MarshalVT()
-	if err != nil {
-		return Chunk{}, err
-	}
-	compressed := zstd.EncodeTo(nil, encoded)
-	chunk := Chunk{Name: name, SHA256: computeChecksum(compressed), PairCount: len(pairs)}
-	for _, pair := range pairs {
-		chunk.DataBytes += int64(len(pair.Key) + len(pair.Value))
-	}
-	if err := location.writeFile(ctx, name, compressed); err != nil {
-		return Chunk{}, fmt.Errorf("write %s to %v: %w", name, location, err)
-	}
-	return chunk, nil
-}
-
-func readChunk(ctx context.Context, location Location, chunk Chunk) ([]*wire.Pair, error) {
-	compressed, err := readFile(ctx, location, chunk.Name, maxChunkBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, chunk.Name)
-	} else if err != nil {
-		return nil, fmt.Errorf("read %s from %v: %w", chunk.Name, location, err)
-	}
-	if computeChecksum(compressed) != chunk.SHA256 {
-		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, chunk.Name)
-	}
-	encoded, err := zstd.DecodeTo(nil, compressed)
-	decoded := &wire.ReadResult{}
-	if err != nil || decoded.UnmarshalVT(encoded) != nil || len(decoded.Pairs) != chunk.PairCount {
-		return nil, fmt.Errorf("%w: %s does not hold %d pairs", ErrDamaged, chunk.Name, chunk.PairCount)
-	}
-	return decoded.Pairs, nil
 }

@@ -1,22 +1,28 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (
 	// One transaction of a restore ends at the first of these limits.
-	batchBytes     = 1 << 20
-	batchPairCount = 4000
+	batchBytes        = 1 << 20
+	batchPairCount    = 4000
+	batchRequestCount = 256
+
+	// maxRequestLead is how far ahead the servers that wrote format version 1 let a request be dated.
+	maxRequestLead = 24 * time.Hour
 )
 
 var errNotEmpty = errors.New("the cluster is not empty: restore into a new cluster, before any server starts")
@@ -27,18 +33,18 @@ func Verify(ctx context.Context, location Location, options Options) (*Manifest,
 	if err != nil {
 		return nil, err
 	}
-	return manifest, options.visitChunks(ctx, "verifying chunks", location, manifest, func(context.Context, []*wire.Pair) error { return nil })
+	return manifest, options.visitChunks(ctx, "verifying chunks", location, slices.Concat(manifest.Chunks, manifest.RequestChunks), func(context.Context, []kv.Pair) error { return nil })
 }
 
 func (o Options) visitChunks(
-	ctx context.Context, phase string, location Location, manifest *Manifest, visit func(context.Context, []*wire.Pair) error,
+	ctx context.Context, phase string, location Location, chunks []Chunk, visit func(context.Context, []kv.Pair) error,
 ) error {
-	return o.runPhase(ctx, phase, len(manifest.Chunks), func(ctx context.Context, index int, addBytes func(int64)) error {
-		pairs, err := readChunk(ctx, location, manifest.Chunks[index])
+	return o.runPhase(ctx, phase, len(chunks), func(ctx context.Context, index int, addBytes func(int64)) error {
+		pairs, err := readChunk(ctx, location, chunks[index])
 		if err != nil {
 			return err
 		}
-		defer addBytes(manifest.Chunks[index].DataBytes)
+		defer addBytes(chunks[index].DataBytes)
 		return visit(ctx, pairs)
 	})
 }
@@ -88,7 +94,7 @@ func (r *restoration) checkClusterIsEmpty() error {
 	case stamp.CatalogVersion != 0:
 		return errNotEmpty
 	}
-	for span := kvclient.KeySpace; span.Start != nil; {
+	for span := kv.KeySpace; span.Start != nil; {
 		results, err := r.client.Read(stamp, []kv.ReadRange{{Span: span, Limit: 1}}, r.getTimeout())
 		if err != nil {
 			return err
@@ -105,38 +111,72 @@ func (r *restoration) writeBackup(ctx context.Context, location Location, manife
 	if err := r.client.SkipToTimestamp(manifest.Timestamp, r.getTimeout()); err != nil {
 		return err
 	}
-	// The backup has no request records, so a retry of an earlier request could commit a second time.
-	// Timestamps may be ahead of the clock, but requests from now on must be accepted.
-	if err := r.client.ExpireRequests(min(manifest.Timestamp/1000+1, uint64(host.GetWallClock().UnixMilli())), r.getTimeout()); err != nil {
+	// The backup has no records below its floor, so a retry of such a request could commit a second time. In format version 1 it
+	// has none at all, and a request may have been dated up to maxRequestLead ahead.
+	floorMillis := cmp.Or(manifest.RequestFloorMillis, min(manifest.Timestamp/1000+uint64(maxRequestLead.Milliseconds()), uint64(host.GetWallClock().UnixMilli())))
+	if err := r.client.ExpireRequests(floorMillis, r.getTimeout()); err != nil {
 		return err
 	}
 	if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.client.SplitRegions(manifest.RegionStarts, timeout) }); err != nil {
 		return err
 	}
-	if err := r.visitChunks(ctx, "writing chunks", location, manifest, r.writePairs); err != nil {
+	if err := r.visitChunks(ctx, "writing chunks", location, manifest.Chunks, r.writePairs); err != nil {
 		return err
+	}
+	for _, chunk := range manifest.RequestChunks {
+		if err := r.writeRequests(ctx, location, chunk); err != nil {
+			return err
+		}
 	}
 	return r.client.ActivateCatalog(r.version, manifest.CatalogVersion, r.getTimeout())
 }
 
-func (r *restoration) writePairs(ctx context.Context, pairs []*wire.Pair) error {
-	var writes []kv.Pair
-	byteCount := 0
-	for index, pair := range pairs {
-		writes, byteCount = append(writes, pair.ToKV()), byteCount+len(pair.Key)+len(pair.Value)
-		if byteCount < batchBytes && len(writes) < batchPairCount && index+1 < len(pairs) {
-			continue
+// splitBatches iterates over runs of pairs that each fit in a transaction.
+func splitBatches(pairs []kv.Pair, maxPairCount int) iter.Seq[[]kv.Pair] {
+	return func(yield func([]kv.Pair) bool) {
+		start, byteCount := 0, 0
+		for index, pair := range pairs {
+			if byteCount += len(pair.Key) + len(pair.Value); byteCount >= batchBytes || index+1-start == maxPairCount || index+1 == len(pairs) {
+				if !yield(pairs[start : index+1]) {
+					return
+				}
+				start, byteCount = index+1, 0
+			}
 		}
+	}
+}
+
+func (r *restoration) writePairs(ctx context.Context, pairs []kv.Pair) error {
+	for writes := range splitBatches(pairs, batchPairCount) {
 		// The writes depend on no read, so repeating them after an unknown outcome is harmless.
-		if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.commitWrites(writes, timeout) }); err != nil {
+		if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.commit(&kv.Transaction{Writes: writes}, timeout) }); err != nil {
 			return err
 		}
-		writes, byteCount = nil, 0
 	}
 	return nil
 }
 
-func (r *restoration) commitWrites(writes []kv.Pair, timeout time.Duration) error {
+func (r *restoration) writeRequests(ctx context.Context, location Location, chunk Chunk) error {
+	pairs, err := readChunk(ctx, location, chunk)
+	if err != nil {
+		return err
+	}
+	for batch := range splitBatches(pairs, batchRequestCount) {
+		transaction := &kv.Transaction{Requests: make([]kv.Request, len(batch))}
+		for index, pair := range batch {
+			if transaction.Requests[index], err = decodeRequest(pair); err != nil {
+				return err
+			}
+		}
+		if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.commit(transaction, timeout) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commit takes a duplicate for success: only the same batch can have written it.
+func (r *restoration) commit(contents *kv.Transaction, timeout time.Duration) error {
 	stamp, err := r.client.GetFreshStamp(timeout)
 	if err != nil {
 		return err
@@ -144,7 +184,8 @@ func (r *restoration) commitWrites(writes []kv.Pair, timeout time.Duration) erro
 	if stamp.CatalogVersion != r.version {
 		return errors.New("another restore has finished meanwhile")
 	}
-	priority := kv.Priority{Timestamp: stamp.Timestamp, Nonce: rand.Uint64()}
-	_, err = r.client.Commit(&kv.Transaction{Snapshot: stamp, Priority: priority, Writes: writes}, timeout)
+	transaction := *contents
+	transaction.Snapshot, transaction.Priority = stamp, kv.Priority{Timestamp: stamp.Timestamp, Nonce: rand.Uint64()}
+	_, err = r.client.Commit(&transaction, timeout)
 	return err
 }

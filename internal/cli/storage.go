@@ -24,9 +24,6 @@ import (
 )
 
 // storageCommand holds the flags of "readset storage".
-// maxBatchInterval keeps a resolve, which waits for a batch, well ahead of recovery.
-const maxBatchInterval = 50 * time.Millisecond
-
 type storageCommand struct {
 	storageFlags
 	node           daemon.Options
@@ -61,7 +58,7 @@ func newStorageCommand() *cobra.Command {
 	flags.Var(&s.snapshotRate, "snapshot-rate", "bytes per second of the snapshots that repair and balance replicas (default 32 MiB)")
 	flags.DurationVar(&s.node.Tuning.VersionRetention, "version-retention", 0, "how long overwritten versions stay readable (default 5m)")
 	flags.DurationVar(&s.node.Tuning.Placement.RepairDelay, "repair-delay", placement.DefaultRepairDelay, "how long a node may be silent before its replicas are rebuilt elsewhere")
-	flags.DurationVar(&s.node.Tuning.BatchInterval, "batch-interval", 0, "how often a busy node commits; shorter lowers latency and costs CPU (default 20ms)")
+	flags.DurationVar(&s.node.Tuning.RequestRetention, "request-retention", 0, "how long after its creation a request can be retried (default 24h)")
 	flags.DurationVar(&s.node.DrainTimeout, "drain-timeout", 3*time.Second, "how long to spend handing over leaderships at SIGTERM")
 	flags.StringVar(&s.httpAddress, "http-listen", "", "host:port for /metrics, /healthz and /debug/pprof; beyond loopback it is HTTPS and needs --certs-dir")
 	flags.StringVar(&s.adminTokenFile, "admin-token-file", "", "file with the admin token, which /debug/pprof needs (default: READSET_ADMIN_TOKEN)")
@@ -72,11 +69,8 @@ func (s *storageCommand) run(ctx context.Context, logger *slog.Logger) (err erro
 	process.Tune()
 	tuning := &s.node.Tuning
 	tuning.MaxRegionBytes, tuning.SnapshotBytesPerSecond = uint64(s.regionSize), int(s.snapshotRate)
-	if tuning.VersionRetention < 0 || tuning.Placement.RepairDelay < 0 {
-		return errors.New("--version-retention and --repair-delay must not be negative")
-	}
-	if tuning.BatchInterval < 0 || tuning.BatchInterval > maxBatchInterval {
-		return fmt.Errorf("--batch-interval is %v; it must be between 0 and %v", tuning.BatchInterval, maxBatchInterval)
+	if tuning.VersionRetention < 0 || tuning.RequestRetention < 0 || tuning.Placement.RepairDelay < 0 {
+		return errors.New("--version-retention, --request-retention and --repair-delay must not be negative")
 	}
 	registry := newProcessRegistry()
 	if s.node.Network, err = s.getTransportOptions(registry); err != nil {

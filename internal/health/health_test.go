@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -19,7 +19,7 @@ func newStatus() *wire.Status {
 		})
 	}
 	for index, region := range []*wire.Region{
-		{Id: 1}, {Id: 2, Start: kvclient.KeySpace.Start, End: []byte("m")}, {Id: 3, Start: []byte("m"), End: kvclient.KeySpace.End},
+		{Id: 1}, {Id: 2, Start: kv.KeySpace.Start, End: []byte("m")}, {Id: 3, Start: []byte("m"), End: kv.KeySpace.End},
 	} {
 		region.Replicas = []*wire.Replica{{StoreId: 1}, {StoreId: 2}, {StoreId: 3}}
 		status.Regions = append(status.Regions, &wire.RegionReport{Region: region, LeaderStoreId: uint64(index + 1)})

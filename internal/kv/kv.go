@@ -24,7 +24,7 @@ const RestoringFlag = 1 << 62
 
 // The first byte of a key selects its owner.
 const (
-	// RequestPrefix starts the default anchors of request records. No row is stored under it.
+	// RequestPrefix starts the anchors of request records. No row is stored under it.
 	RequestPrefix = 0x01
 	// CatalogPrefix starts schemas, function bundles and other server metadata.
 	CatalogPrefix = 0x02
@@ -41,6 +41,9 @@ const (
 
 // MaxKey is the exclusive upper bound of the key space.
 var MaxKey = []byte{0xff}
+
+// KeySpace holds every valid key.
+var KeySpace = Span{Start: []byte{0}, End: MaxKey}
 
 // Span is the key range [Start, End), or the single key Start if End is empty.
 type Span struct {
@@ -66,6 +69,31 @@ func (s Span) Covers(other Span) bool {
 // Overlaps reports whether the two spans share a key. Neither may be an empty range.
 func (s Span) Overlaps(other Span) bool {
 	return s.Contains(other.Start) || other.Contains(s.Start)
+}
+
+// IsEmpty reports whether the span is a range without keys.
+func (s Span) IsEmpty() bool { return !s.IsPoint() && bytes.Compare(s.Start, s.End) >= 0 }
+
+// GetEnd returns the exclusive upper bound of a point or a range.
+func (s Span) GetEnd() []byte {
+	if s.IsPoint() {
+		return GetSuccessor(s.Start)
+	}
+	return s.End
+}
+
+// Intersect returns the part of the span inside bounds, a range. A point is returned as it is.
+func (s Span) Intersect(bounds Span) Span {
+	if s.IsPoint() {
+		return s
+	}
+	if bytes.Compare(s.Start, bounds.Start) < 0 {
+		s.Start = bounds.Start
+	}
+	if bytes.Compare(s.End, bounds.End) > 0 {
+		s.End = bounds.End
+	}
+	return s
 }
 
 func (s Span) String() string {

@@ -19,33 +19,34 @@ type Store interface {
 	Read(at Stamp, ranges []ReadRange, timeout time.Duration) ([]ReadResult, error)
 	// Commit makes one attempt to commit the transaction.
 	Commit(transaction *Transaction, timeout time.Duration) (CommitResult, error)
-	// StartCommit is Commit without blocking. It calls done once, perhaps before it returns or on a task
-	// that receives from the network, so done must not block.
+	// StartCommit is Commit without blocking, and sends nothing before Flush. It calls done once, perhaps
+	// before it returns or on a task that receives from the network, so done must not block.
 	StartCommit(transaction *Transaction, timeout time.Duration, done func(CommitResult, error))
-	// FindRequest returns the result of the request's commit, with IsDuplicate set, or else the zero
-	// value. It waits for an attempt that has its commit timestamp, and writes nothing.
-	FindRequest(request Request, timeout time.Duration) (CommitResult, error)
-	// Reserve asks the leaders of spans to refuse writes of younger transactions for duration, or
-	// until a transaction of this priority arrives. It prevents starvation; safety never needs it.
-	Reserve(priority Priority, spans []Span, duration, timeout time.Duration) error
+	// Flush sends what the calls that do not block have queued.
+	Flush()
+	// FindRequest returns the request's commit, or nil. It waits for an attempt that has its commit
+	// timestamp, and writes nothing.
+	FindRequest(request Request, timeout time.Duration) (*CommittedRequest, error)
+	// Reserve queues at the leaders of the transaction's keys behind older transactions, and then keeps
+	// younger ones out for duration, or until a transaction of this priority arrives. It returns a timestamp
+	// at or above the commits that it waited for. A duration of 0 ends the reservation, without blocking.
+	// Reservations prevent starvation; safety never needs them.
+	Reserve(transaction *Transaction, duration, timeout time.Duration) (Timestamp, error)
 	// ActivateCatalog makes version the catalog version of all later stamps, or returns
 	// ErrCatalogChanged if the current one is neither expectedVersion nor version.
 	ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error
-	// Follow delivers every commit above from to observer, one update at a time. Call it once.
+	// Follow reports every commit above from to observer, one update at a time. Call it once.
 	Follow(from Timestamp, observer func(*FeedUpdate))
-	// RequestProgress asks the leaders of span to advance its frontier to the stamp soon. Without
-	// a request, an idle span advances a few times per second. It does not block, and repeated
-	// calls are coalesced.
-	RequestProgress(span Span, to Stamp)
-	// GetBatchDelay returns how long from now commits and requests for stamps next leave for storage, or 0
-	// while they leave at once. Starting one earlier does not make it finish sooner.
-	GetBatchDelay() time.Duration
+	// FetchValue asks what became of an intent on key. A later update has the answer. Only the observer may
+	// call it.
+	FetchValue(key []byte, intent Stamp)
 }
 
 // Errors of Store. After every error of Commit but ErrOutcomeUnknown and ErrRequestExpired, the
 // attempt has not committed and never will.
 var (
 	ErrConflict       = errors.New("transaction conflicts with another")
+	ErrKeyExists      = errors.New("a key that the transaction expected to be absent exists")
 	ErrCatalogChanged = errors.New("catalog version changed")
 	ErrSnapshotTooOld = errors.New("snapshot is below the garbage collection bound")
 	ErrUnavailable    = errors.New("storage is unavailable")
@@ -85,58 +86,112 @@ func (p Priority) Compare(other Priority) int {
 // IsOlder reports whether p takes precedence over other.
 func (p Priority) IsOlder(other Priority) bool { return p.Compare(other) < 0 }
 
-// Transaction commits Writes if nothing in Reads has changed since Snapshot. Snapshot may be
-// stale: the commit is serialized at its own, fresh timestamp.
-type Transaction struct {
-	Snapshot Stamp
-	Priority Priority
-	Reads    []Span
-	Writes   []Pair // distinct keys, in any order
-	Request  Request
+// TransactionID names one attempt to commit.
+type TransactionID struct {
+	SnapshotTimestamp Timestamp
+	Nonce             uint64
 }
 
-// Request identifies the client request that a transaction executes. Its record is stored
+// Transaction commits Writes if nothing in Reads has changed since Snapshot, and AbsentKeys have no
+// value. Snapshot may be stale: the commit is serialized at its own, fresh timestamp.
+type Transaction struct {
+	Snapshot   Stamp
+	Priority   Priority
+	Reads      SpanSet
+	Writes     []Pair   // sorted, with distinct keys
+	AbsentKeys [][]byte // sorted; each is among Writes
+	// Requests get consecutive timestamps, in this order. The writes of all have the last one, and no stamp
+	// lies between two of them.
+	Requests []Request
+}
+
+// GetByteCount returns the size that MaxTransactionBytes limits.
+func (t *Transaction) GetByteCount() (byteCount int) {
+	for _, write := range t.Writes {
+		byteCount += len(write.Key) + len(write.Value)
+	}
+	for _, span := range t.Reads {
+		byteCount += len(span.Start) + len(span.End)
+	}
+	for _, request := range t.Requests {
+		byteCount += len(request.Reply)
+	}
+	return byteCount
+}
+
+// Request identifies a client request that a transaction executes. Its record is stored
 // atomically with the commit, so at most one transaction per request ever commits.
 type Request struct {
 	Hash       [16]byte // of the caller's identity and the request id
 	TimeMillis uint64   // the request id's own time, by which the record expires
-	// Home is the id of the region that stores the record, or 0 for a region chosen by Hash.
-	// Every attempt of one request must name the same Home.
-	Home  uint64
-	Reply []byte // returned to later attempts
+	Reply      []byte   // returned to later attempts
+	// RestoredTimestamp, if not 0, is recorded as the request's commit timestamp.
+	RestoredTimestamp Timestamp
 }
 
-// CommitResult describes the transaction that committed for a request.
+// CommittedRequest is the record of a request.
+type CommittedRequest struct {
+	Hash       [16]byte
+	TimeMillis uint64
+	Timestamp  Timestamp
+	Reply      []byte
+}
+
+// CommitResult is the outcome of a transaction that has not failed.
 type CommitResult struct {
 	Timestamp Timestamp
-	// IsDuplicate means that an earlier attempt committed, and Reply is the one it stored.
-	IsDuplicate bool
-	Reply       []byte
-	// SuggestedHome is a region that the transaction wrote. Similar requests that name it as
-	// Request.Home commit with one participant fewer.
-	SuggestedHome uint64
+	// Duplicates are requests of the transaction that committed before, though perhaps not all of them. If
+	// there are any, the transaction has not committed, and Timestamp is 0.
+	Duplicates []CommittedRequest
 }
 
-// FeedUpdate is one step of the change feed. An observer processes Resets and Commits before it
-// relies on Frontier.
+// FeedUpdate is one step of the change feed. An observer processes the other fields before it relies on
+// Frontier.
 type FeedUpdate struct {
 	// Resets are spans on which commits may have been missed. Each missed commit is below any
-	// stamp requested after this update; commits above such a stamp are delivered.
+	// stamp requested after this update; commits above such a stamp are reported.
 	Resets []Span
-	// Commits are not in timestamp order, and one may be delivered more than once. A transaction
-	// that wrote several regions arrives as several commits with one stamp.
-	Commits  []Commit
+	// Intents are keys that may change at their stamps, in timestamp order.
+	Intents []Intent
+	// Commits stand in for intents that are missing or too large. They are not in timestamp order, and one may
+	// be delivered more than once.
+	Commits []Commit
+	// Values are the answers to FetchValue.
+	Values   []FetchedValue
 	Frontier Frontier
 }
 
-// Commit is the writes of one transaction in one region.
+// Intent says that a transaction which writes Key has got Stamp.
+type Intent struct {
+	Stamp Stamp
+	Key   []byte
+}
+
+// Commit is some of the writes of one transaction.
 type Commit struct {
 	Stamp  Stamp
 	Writes []Pair
 }
 
-// Frontier is an immutable map from keys to resolved timestamps: every commit on a key at or
-// below its resolved timestamp has been delivered, or is covered by a delivered reset.
+// FetchedValue is the outcome of an intent.
+type FetchedValue struct {
+	Intent
+	Outcome IntentOutcome
+	Value   []byte // if the intent has committed; empty for a delete
+}
+
+// IntentOutcome says whether an intent's key changed at its stamp.
+type IntentOutcome uint8
+
+// The outcomes of an intent. After IntentUnknown, only a read can tell.
+const (
+	IntentCommitted IntentOutcome = iota
+	IntentAborted
+	IntentUnknown
+)
+
+// Frontier is a map from keys to resolved timestamps: every commit on a key at or
+// below its resolved timestamp has been reported as an intent or a commit, or is covered by a reset.
 type Frontier interface {
 	// Get returns the lowest resolved timestamp in span.
 	Get(span Span) Timestamp

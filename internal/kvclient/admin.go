@@ -98,33 +98,6 @@ func (c *Client) SkipToTimestamp(timestamp kv.Timestamp, timeout time.Duration) 
 	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SkipToTimestamp{SkipToTimestamp: timestamp}}, timeout)
 }
 
-// ExpireRequests makes every region refuse requests with a time below timeMillis, with
-// kv.ErrRequestExpired.
-func (c *Client) ExpireRequests(timeMillis uint64, timeout time.Duration) error {
-	operation := c.beginOperation(timeout)
-	defer operation.end()
-	c.requireRoutes()
-	for key := KeySpace.Start; KeySpace.Contains(key); operation.forgetRequests() {
-		var sent *request
-		leader := c.findLeader(key)
-		if leader != nil {
-			body := &wire.ExpireRequests{RegionId: leader.region.Id, End: leader.region.End, TimeMillis: timeMillis}
-			sent = operation.newRequest(&wire.Message{Body: &wire.Message_ExpireRequests{ExpireRequests: body}})
-			sent.sendToLeader(leader)
-		}
-		isDone := func() bool { return sent != nil && sent.answer.GetDone() != nil }
-		for repeatTime := operation.now + adminRepeatInterval; !isDone() && operation.now < repeatTime && c.findLeader(key) == leader; {
-			if !operation.waitUntil(repeatTime) {
-				return operation.newTimeoutError(fmt.Sprintf("the region of key %q did not answer", key))
-			}
-		}
-		if isDone() {
-			key = leader.region.End
-		}
-	}
-	return nil
-}
-
 // Bootstrap creates a cluster on the first seed, which the other nodes then join. Every seed must
 // answer first: one that is down might belong to a cluster already. The new cluster serves requests
 // once it has replicationFactor nodes.
@@ -165,7 +138,7 @@ func (c *Client) GetStatus(timeout time.Duration) (*wire.Status, error) {
 // HasAllRegions reports whether status lists the system region and a region for every key. If not,
 // the absence of a region or a replica proves nothing.
 func HasAllRegions(status *wire.Status) bool {
-	covered := KeySpace.Start
+	covered := kv.KeySpace.Start
 	for _, report := range status.Regions {
 		if report.Region.Id == wire.SystemRegionID {
 			continue
@@ -175,7 +148,7 @@ func HasAllRegions(status *wire.Status) bool {
 		}
 		covered = report.Region.End
 	}
-	return bytes.Equal(covered, KeySpace.End) && FindRegion(status, wire.SystemRegionID) != nil
+	return bytes.Equal(covered, kv.KeySpace.End) && FindRegion(status, wire.SystemRegionID) != nil
 }
 
 func (o *operation) getStatus() (*wire.Status, error) {
@@ -233,8 +206,8 @@ func (c *Client) convergeStatus(
 // SplitRegions makes each of keys the start of a region.
 func (c *Client) SplitRegions(keys [][]byte, timeout time.Duration) error {
 	for _, key := range keys {
-		if !KeySpace.Contains(key) || len(key) > kv.MaxKeyBytes {
-			return fmt.Errorf("%w: split key %q must be in %v and have at most %d bytes", kv.ErrInvalid, key, KeySpace, kv.MaxKeyBytes)
+		if !kv.KeySpace.Contains(key) || len(key) > kv.MaxKeyBytes {
+			return fmt.Errorf("%w: split key %q must be in %v and have at most %d bytes", kv.ErrInvalid, key, kv.KeySpace, kv.MaxKeyBytes)
 		}
 	}
 	keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)

@@ -22,11 +22,11 @@ func (c *Client) StartCommit(transaction *kv.Transaction, timeout time.Duration,
 		return
 	}
 	operation := c.beginOperation(timeout)
-	defer c.unlockAndFlush()
+	defer c.mutex.Unlock()
 	c.requireRoutes()
-	started := &startedCommit{commit: commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount}, done: done}
+	started := &startedCommit{commit: commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount, listAnchors: listOwnAnchor}, done: done}
 	operation.started = started
-	if started.anchor = c.getAnchor(&transaction.Request); started.anchor != nil && !c.isClosed {
+	if !c.isClosed && !c.mayBeLegacy(transaction.Requests) {
 		started.startAttempt()
 	}
 	if !started.isSent {

@@ -1,32 +1,31 @@
 // Package kvclient is the client of the storage tier: it implements kv.Store, and administers the
 // cluster.
 //
-// One mutex guards all state. Answers and feed frames are processed on the task that received them,
-// and a blocked caller is woken only when it has something to decide: all its answers have arrived,
-// one is bad news, a route has changed, or a retry is due. Messages are queued under the mutex and
-// sent after it, in one envelope per node.
+// One mutex guards all state. Answers are processed on the task that received them, and a blocked caller is woken only
+// when it has something to decide: all its answers have arrived, one is bad news, a route has changed, or a retry is due.
+// Messages collect in an outbox, and leave in one envelope per node when a task has finished its batch or blocks.
 package kvclient
 
 import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/mesh"
-	"github.com/readset/readset/internal/storage/oracle"
+	"github.com/readset/readset/internal/oracleclient"
 	"github.com/readset/readset/internal/wire"
 )
 
 const (
-	tickInterval     = 25 * time.Millisecond
-	slowObserverTime = time.Millisecond
+	tickInterval = 25 * time.Millisecond
 	// maxPendingStampCount bounds the requests that pile up while the oracle has no majority.
 	maxPendingStampCount = 1 << 18
 )
@@ -39,8 +38,7 @@ type Options struct {
 	Registerer prometheus.Registerer // may be nil
 }
 
-// Client implements kv.Store. It opens feed streams when it first needs routes, so a client that
-// only administers the cluster receives no commits.
+// Client implements kv.Store.
 type Client struct {
 	host    host.Host
 	mesh    *mesh.Mesh
@@ -50,23 +48,30 @@ type Client struct {
 	// describeSeeds explains why no seed has answered; it may be nil.
 	describeSeeds func() error
 
-	mutex         sync.Mutex
-	isClosed      bool
-	timer         host.Timer
-	lastRequestID uint64
-	outbox        []outgoingMessage
-	batch         batch
+	outbox        *mesh.Outbox
+	flusher       *batch.Flusher
+	oracle        *oracleclient.Client
+	clock         oracleclient.Clock
+	newestStamp   atomic.Pointer[kv.Stamp]
+	lastRequestID atomic.Uint64
+
+	mutex    sync.Mutex
+	isClosed bool
+	timer    host.Timer
 
 	info              *wire.ClusterInfo // nil until a member of a cluster has answered
 	nextDiscoveryTime time.Duration
 	discoveryCount    int
 
-	oracle          *oracle.Client
-	follower        *follower
-	needsRoutes     bool
-	observer        func(*kv.FeedUpdate)
-	isDelivering    bool
-	wasObserverSlow bool // in its last call
+	needsRoutes       bool
+	nodes             []*node
+	nodesByAddress    map[string]*node
+	table             routeTable
+	haveRoutesChanged bool
+	refusalTime       time.Duration // when a node last said that a route was wrong
+
+	follower follower
+	fetches  fetchTable
 
 	requests        map[uint64]*request // by request id
 	operations      []*operation        // in progress
@@ -76,25 +81,21 @@ type Client struct {
 
 var _ kv.Store = (*Client)(nil)
 
-type outgoingMessage struct {
-	address string
-	message *wire.Message
-}
-
 // New returns a Client that listens on network and owns it.
 func New(h host.Host, network *mesh.Mesh, options Options) *Client {
 	c := &Client{
-		host:          h,
-		mesh:          network,
-		seeds:         options.Seeds,
-		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		metrics:       newMetrics(options.Registerer),
-		lastRequestID: h.Uint64() >> 16,
-		requests:      map[uint64]*request{},
+		host: h, mesh: network, seeds: options.Seeds, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		metrics: newMetrics(options.Registerer), outbox: mesh.NewOutbox(network.Send), refusalTime: -watchInterval,
+		nodesByAddress: map[string]*node{}, table: newRouteTable(), requests: map[uint64]*request{},
+		follower: follower{wake: h.NewSignal()}, fetches: fetchTable{byRequestID: map[uint64]*fetch{}},
 	}
-	c.oracle = oracle.NewClient(c.queueMessage, c.newRequestID)
-	c.oracle.CanWait = true
-	c.follower = newFollower(c.queueMessage, c.newRequestID, c.metrics)
+	c.lastRequestID.Store(h.Uint64() >> 16)
+	c.newestStamp.Store(&kv.Stamp{})
+	c.oracle = oracleclient.New(oracleclient.Config{Clock: &c.clock, Send: c.outbox.Queue, NewRequestID: c.newRequestID})
+	c.flusher = batch.NewFlusher(func() {
+		c.oracle.Flush(h.Now())
+		c.outbox.Flush()
+	})
 	network.Listen(c.receiveMessages)
 	c.runTick()
 	return c
@@ -105,6 +106,7 @@ func (c *Client) Close() {
 	c.mutex.Lock()
 	c.isClosed = true
 	c.timer.Stop()
+	c.follower.wake.Notify()
 	c.wakeOperations()
 	c.mutex.Unlock()
 	c.mesh.Close()
@@ -119,12 +121,11 @@ func (c *Client) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 	}
 	var stamp kv.Stamp
 	signal := operation.signal // a late notification only wakes the signal's next user needlessly
-	c.oracle.Request(func(issued kv.Stamp) {
+	c.oracle.RequestStamp(func(issued kv.Stamp) {
 		stamp = issued
-		c.follower.observeStamp(issued)
+		c.observeStamp(issued)
 		signal.Notify()
 	})
-	c.flushOracle(operation.now)
 	for stamp.Timestamp == 0 {
 		if !operation.waitUntil(host.Forever) {
 			return kv.Stamp{}, operation.newTimeoutError("the timestamp oracle did not answer")
@@ -134,57 +135,34 @@ func (c *Client) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 }
 
 // GetNewestStamp implements kv.Store.
-func (c *Client) GetNewestStamp() kv.Stamp { return *c.follower.newestStamp.Load() }
+func (c *Client) GetNewestStamp() kv.Stamp { return *c.newestStamp.Load() }
 
-// Follow implements kv.Store. The observer runs on a task that receives from the network, so it
-// must not wait for another call of the Client.
-func (c *Client) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
-	c.mutex.Lock()
-	defer c.unlockAndFlush()
-	if c.observer != nil {
-		panic("kvclient: Follow was called twice")
+// observeStamp requires c.mutex.
+func (c *Client) observeStamp(stamp kv.Stamp) {
+	if stamp.Timestamp > c.newestStamp.Load().Timestamp {
+		c.newestStamp.Store(new(stamp))
 	}
-	c.observer = observer
-	c.requireRoutes()
-	c.follower.startFollowing(from, c.host.Now())
 }
 
-// RequestProgress implements kv.Store.
-func (c *Client) RequestProgress(span kv.Span, to kv.Stamp) {
-	c.mutex.Lock()
-	defer c.unlockAndFlush()
-	c.follower.requestProgress(span, to, c.host.Now())
-}
+// Flush implements kv.Store.
+func (c *Client) Flush() { c.flusher.Flush() }
 
-func (c *Client) newRequestID() uint64 {
-	c.lastRequestID++
-	return c.lastRequestID
-}
+func (c *Client) newRequestID() uint64 { return c.lastRequestID.Add(1) }
 
 // queueMessage may be called again with the same message, while an earlier copy is being marshaled.
 func (c *Client) queueMessage(address string, message *wire.Message) {
 	if clusterID := c.info.GetClusterId(); message.ClusterId != clusterID {
 		message = &wire.Message{RequestId: message.RequestId, ClusterId: clusterID, Body: message.Body}
 	}
-	if outgoing := (outgoingMessage{address: address, message: message}); !c.deferMessage(outgoing) {
-		c.outbox = append(c.outbox, outgoing)
-	}
+	c.outbox.Queue(address, message)
 }
 
 // unlockAndFlush releases the mutex, sends the queued messages, and reports the finished commits.
 func (c *Client) unlockAndFlush() {
-	outbox, finishedCommits := c.outbox, c.finishedCommits
-	c.outbox, c.finishedCommits = nil, nil
+	finishedCommits := c.finishedCommits
+	c.finishedCommits = nil
 	c.mutex.Unlock()
-	slices.SortStableFunc(outbox, func(a, b outgoingMessage) int { return cmp.Compare(a.address, b.address) })
-	var messages []*wire.Message
-	for index, outgoing := range outbox {
-		messages = append(messages, outgoing.message)
-		if index+1 == len(outbox) || outbox[index+1].address != outgoing.address {
-			c.mesh.Send(outgoing.address, messages...)
-			messages = messages[:0]
-		}
-	}
+	c.Flush()
 	for _, finished := range finishedCommits {
 		finished.done(finished.result, nil)
 	}
@@ -192,69 +170,38 @@ func (c *Client) unlockAndFlush() {
 
 func (c *Client) receiveMessages(from string, messages []*wire.Message) {
 	c.mutex.Lock()
+	defer c.unlockAndFlush()
 	now := c.host.Now()
 	for _, message := range messages {
 		c.receiveMessage(from, message, now)
 	}
-	c.flushOracle(now)
-	c.wakeOnRouteChange()
-	if !c.awaitBatchFrames() {
-		c.startDelivery()
-	}
-	c.unlockAndFlush()
-}
-
-// startDelivery delivers one update itself, which saves a task switch. The sender's later messages and
-// pings wait meanwhile, so a backlog, or an update that is likely to be slow, goes to a task of its own.
-func (c *Client) startDelivery() {
-	if !c.isDelivering && !c.wasObserverSlow && len(c.follower.pending.Resets) == 0 {
-		c.deliverUpdate()
-	}
-	if !c.isDelivering && c.follower.isFollowing && c.follower.hasUpdate {
-		c.isDelivering = true
-		c.host.Go(c.deliverBacklog)
-	}
+	c.observeRoutes(now)
 }
 
 func (c *Client) receiveMessage(from string, message *wire.Message, now time.Duration) {
 	switch body := message.Body.(type) {
-	case *wire.Message_FeedFrame:
-		c.batch.observeFrame(body.FeedFrame, now)
-		c.follower.receiveFrame(from, body.FeedFrame, now)
-	case *wire.Message_CatchUpReply:
-		c.follower.receiveCatchUp(message.RequestId, body.CatchUpReply, now)
+	case *wire.Message_IntentFrame:
+		c.receiveFrame(message.RequestId, body.IntentFrame, now)
+		return
+	case *wire.Message_Timestamps:
+		c.oracle.Receive(from, message.RequestId, body.Timestamps, now)
+		c.checkFollow(now)
+		return
+	case *wire.Message_Routes:
+		c.receiveRoutes(from, body.Routes, now)
+		return
 	case *wire.Message_ClusterInfo:
-		c.adoptClusterInfo(from, body.ClusterInfo)
+		c.adoptClusterInfo(from, body.ClusterInfo, now)
+	case *wire.Message_Failure:
+		if code := body.Failure.GetCode(); code == wire.Failure_NOT_LEADER || code == wire.Failure_WRONG_REGION {
+			c.refusalTime = now
+		}
 	}
 	if pending := c.requests[message.RequestId]; pending != nil {
 		pending.receiveAnswer(message)
-	} else {
-		c.oracle.Receive(from, message)
+	} else if f := c.fetches.byRequestID[message.RequestId]; f != nil {
+		c.receiveChanges(f, message, now)
 	}
-}
-
-// deliverUpdate reports whether there was an update. It releases the mutex while the observer runs.
-func (c *Client) deliverUpdate() bool {
-	update := c.follower.takeUpdate()
-	if update == nil || c.isClosed {
-		return false
-	}
-	c.isDelivering = true
-	c.unlockAndFlush()
-	startTime := c.host.Now()
-	c.observer(update)
-	c.mutex.Lock()
-	c.isDelivering, c.wasObserverSlow = false, c.host.Now()-startTime > slowObserverTime
-	return true
-}
-
-func (c *Client) deliverBacklog() {
-	c.mutex.Lock()
-	defer c.unlockAndFlush()
-	for hasDelivered := true; hasDelivered; {
-		hasDelivered = c.deliverUpdate()
-	}
-	c.isDelivering = false
 }
 
 func (c *Client) runTick() {
@@ -266,38 +213,22 @@ func (c *Client) runTick() {
 	c.timer = c.host.AfterFunc(tickInterval, c.runTick)
 	now := c.host.Now()
 	c.discoverCluster(now)
-	c.checkReachability()
-	c.follower.runTimers(now)
-	c.flushOracle(now)
+	c.tickNodes(now)
+	c.oracle.Tick(now)
+	c.checkFollow(now)
 	c.continueLateCommits(now)
-	c.wakeOnRouteChange()
+	c.observeRoutes(now)
+	c.resendFetches(now, false)
 }
 
-func (c *Client) checkReachability() {
-	for _, stream := range c.follower.streams {
-		isReachable, pathVersion := c.mesh.IsReachable(stream.address), c.mesh.GetPathVersion(stream.address)
-		if pathVersion != stream.pathVersion {
-			stream.lossCount++
-		}
-		if isReachable != stream.isReachable || pathVersion != stream.pathVersion {
-			stream.isReachable, stream.pathVersion = isReachable, pathVersion
-			stream.requestedTimestamp = 0
-			c.follower.haveRoutesChanged = true
-		}
+// observeRoutes continues whatever waited for a change of the routes, if there was one.
+func (c *Client) observeRoutes(now time.Duration) {
+	if !c.haveRoutesChanged {
+		return
 	}
-	unreachableCount := 0
-	for _, store := range c.info.GetStores() {
-		isInService := store.State == wire.StoreRecord_ACTIVE || store.State == wire.StoreRecord_DRAINING
-		if stream := c.follower.streamsByAddress[store.Address]; isInService && stream != nil && !stream.isReachable {
-			unreachableCount++
-		}
-	}
-	c.metrics.unreachableNodes.Set(float64(unreachableCount))
-}
-
-func (c *Client) wakeOnRouteChange() {
-	if c.follower.haveRoutesChanged {
-		c.follower.haveRoutesChanged = false
-		c.wakeOperations()
-	}
+	c.haveRoutesChanged, c.follower.haveHoldsChanged = false, true
+	c.table.summarize(c.follower.position)
+	c.resendFetches(now, true)
+	c.follower.markUpdated()
+	c.wakeOperations()
 }

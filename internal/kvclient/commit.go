@@ -3,7 +3,6 @@ package kvclient
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/host"
@@ -12,18 +11,19 @@ import (
 )
 
 const (
-	// prepareTimeout is how long a Prepare may go unanswered, with no sign of a failure, before it is
-	// in doubt. Doubt costs a retry, so this is well above the latency of a loaded node.
+	// prepareTimeout is how long a leader lets a transaction wait for its locks and its timestamp. The leader of
+	// another participant may be dead, and the locks block others meanwhile.
 	prepareTimeout = 500 * time.Millisecond
-	// prepareTimePerByte extends prepareTimeout for large transactions.
+	// These extend it for large transactions.
 	prepareTimePerByte = 250 * time.Nanosecond
+	prepareTimePerItem = 20 * time.Microsecond
 	// maxExtraPrepareTimeout bounds how far a slow node extends it.
 	maxExtraPrepareTimeout = 5 * time.Second
-	queryInterval          = 100 * time.Millisecond
-	// homeSearchTimeout is how long a newly split region may take to be announced.
-	homeSearchTimeout = time.Second
-	// unusedCatalogVersion is never in force: versions are timestamps, perhaps with kv.RestoringFlag.
-	unusedCatalogVersion = 1 << 63
+	// doubtMargin is how much longer a Prepare may go unanswered, with no sign of a failure, before it is in doubt.
+	doubtMargin   = 100 * time.Millisecond
+	queryInterval = 100 * time.Millisecond
+	// partWindow is the number of parts that are in flight to a leader. More would delay the link's other messages.
+	partWindow = 4
 )
 
 // errMisrouted is the outcome of an attempt that aborted only because a route was out of date.
@@ -33,8 +33,8 @@ var errMisrouted = errors.New("transaction was sent to a former leader")
 type attempt struct {
 	*operation
 	plan
-	id       *wire.TransactionID
-	sendTime time.Duration
+	id                    *wire.TransactionID
+	sendTime, lockTimeout time.Duration
 	// doubtTime is when a participant that has not answered is in doubt, if no failure shows sooner.
 	doubtTime time.Duration
 }
@@ -44,8 +44,8 @@ type commit struct {
 	attempt     // the current one
 	transaction *kv.Transaction
 	byteCount   int
-	anchor      []byte // see findAnchor
-	isSent      bool   // the attempt awaits its outcome
+	listAnchors func(*kv.Request) [][]byte
+	isSent      bool // the attempt awaits its outcome
 }
 
 // Commit implements kv.Store. It sends nothing until every participant has a leader, so a region
@@ -58,23 +58,31 @@ func (c *Client) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.
 	operation := c.beginOperation(timeout)
 	defer operation.end()
 	c.requireRoutes()
-	current := commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount}
+	current := commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount, listAnchors: listOwnAnchor}
 	return current.run()
 }
 
 func (m *commit) startAttempt() {
-	m.attempt = attempt{operation: m.operation, plan: planTransaction(&m.client.follower.table, m.transaction, m.anchor)}
+	transaction := m.transaction
+	m.attempt = attempt{operation: m.operation, plan: planTransaction(&m.client.table, transaction, m.listAnchors)}
 	if m.isSent = m.problem == ""; m.isSent {
-		m.sendPrepares(m.transaction, prepareTimeout+time.Duration(m.byteCount)*prepareTimePerByte)
+		itemCount := len(transaction.Reads) + len(transaction.Writes)
+		m.sendPrepares(transaction, prepareTimeout+time.Duration(m.byteCount)*prepareTimePerByte+time.Duration(itemCount)*prepareTimePerItem)
 	}
 }
 
 // run blocks until the commit has an outcome. Its first attempt may have been sent already.
-func (m *commit) run() (_ kv.CommitResult, err error) {
+func (m *commit) run() (kv.CommitResult, error) {
 	if !m.isSent {
-		if m.anchor, err = m.findAnchor(&m.transaction.Request); err != nil {
-			return kv.CommitResult{}, err
+		if result, err := m.findLegacyRequests(m.transaction.Requests); err != nil || len(result.Duplicates) > 0 {
+			return result, err
 		}
+	}
+	return m.runAttempts()
+}
+
+func (m *commit) runAttempts() (kv.CommitResult, error) {
+	if !m.isSent {
 		m.startAttempt()
 	}
 	for ; ; m.startAttempt() {
@@ -95,66 +103,34 @@ func (m *commit) run() (_ kv.CommitResult, err error) {
 	}
 }
 
-// FindRequest implements kv.Store with a transaction that cannot commit. The leader checks its catalog
-// version last, after it has locked the request and found no record; the zero priority waits for any lock.
-func (c *Client) FindRequest(request kv.Request, timeout time.Duration) (kv.CommitResult, error) {
-	snapshot := kv.Stamp{Timestamp: c.GetNewestStamp().Timestamp, CatalogVersion: unusedCatalogVersion}
-	result, err := c.Commit(&kv.Transaction{Snapshot: snapshot, Request: request}, timeout)
-	if errors.Is(err, kv.ErrCatalogChanged) {
-		return kv.CommitResult{}, nil
-	}
-	return result, err
-}
-
-// getAnchor is findAnchor without waiting: it also returns nil if the request's home is not known.
-func (c *Client) getAnchor(request *kv.Request) []byte {
-	switch {
-	case request.Hash == [16]byte{}:
-		return nil
-	case request.Home == 0:
-		return []byte{kv.RequestPrefix, request.Hash[0]}
-	}
-	return c.follower.regionStarts[request.Home]
-}
-
-// findAnchor returns the key under which the request is recorded, or nil if there is no request.
-func (o *operation) findAnchor(request *kv.Request) ([]byte, error) {
-	if anchor := o.client.getAnchor(request); anchor != nil || request.Hash == [16]byte{} {
-		return anchor, nil
-	}
-	follower := o.client.follower
-	// A home exists before its request does, so routes that are resolved at a later stamp include it.
-	// Older routes may only be stale, as while their leader has yet to apply a split.
-	startTimestamp := maxTimestamp
-	o.client.oracle.Request(func(stamp kv.Stamp) { startTimestamp = stamp.Timestamp })
-	o.client.oracle.Flush(o.now)
-	searchEndTime := o.now + homeSearchTimeout
-	for follower.regionStarts[request.Home] == nil {
-		if o.now >= searchEndTime {
-			if follower.table.areRoutesResolved(startTimestamp) {
-				return nil, fmt.Errorf("%w: home %d is not a region of this cluster", kv.ErrInvalid, request.Home)
-			}
-			searchEndTime = o.now + homeSearchTimeout
-		}
-		if !o.waitUntil(searchEndTime) {
-			return nil, o.newTimeoutError(fmt.Sprintf("home region %d has not announced a leader", request.Home))
-		}
-	}
-	return follower.regionStarts[request.Home], nil
-}
-
 func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duration) {
-	a.sendTime = a.now
 	a.id = &wire.TransactionID{SnapshotTimestamp: transaction.Snapshot.Timestamp, Nonce: a.client.host.Uint64()}
-	priority := &wire.Priority{Timestamp: transaction.Priority.Timestamp, Nonce: transaction.Priority.Nonce}
-	participants := a.listParticipants()
+	priority, participants := wire.NewPriority(transaction.Priority), make([]*wire.Participant, len(a.participants))
+	var extraTimeout time.Duration
+	for index, member := range a.participants {
+		participants[index] = &wire.Participant{RegionId: member.leader.Region.Id, StoreId: member.leader.node.storeID}
+		extraTimeout = max(extraTimeout, member.leader.node.extraPrepareTimeout)
+	}
+	a.sendTime, a.lockTimeout = a.now, timeout+min(extraTimeout, prepareTimeout)
+	a.doubtTime = a.now + timeout + extraTimeout + doubtMargin
 	for _, member := range a.participants {
-		prepare := member.prepare
-		prepare.Id, prepare.Priority, prepare.Participants = a.id, priority, participants
-		prepare.CatalogVersion = transaction.Snapshot.CatalogVersion
-		member.request = a.newRequest(&wire.Message{Body: &wire.Message_Prepare{Prepare: prepare}})
-		member.sendToLeader(member.leader)
-		a.doubtTime = max(a.doubtTime, a.now+timeout+member.leader.stream.extraPrepareTimeout)
+		for _, part := range member.parts {
+			part.Id, part.Priority, part.Participants, part.PartCount = a.id, priority, participants, uint32(len(member.parts))
+			part.CatalogVersion, part.TimestampCount = transaction.Snapshot.CatalogVersion, uint32(len(transaction.Requests))
+			part.TimeoutMillis = uint32(a.lockTimeout.Milliseconds())
+		}
+		member.request, member.sentCount = a.newRequest(&wire.Message{Body: &wire.Message_Prepare{Prepare: member.parts[0]}}), 1
+		if member.sendToLeader(member.leader); len(member.parts) > 1 {
+			member.onReceiving = member.sendParts
+			member.sendParts(0)
+		}
+	}
+}
+
+// sendParts fills the window. All parts have the request id of the first.
+func (p *participant) sendParts(lockedPartCount int) {
+	for ; p.sentCount < min(len(p.parts), lockedPartCount+partWindow); p.sentCount++ {
+		p.operation.client.queueMessage(p.leader.node.address, &wire.Message{RequestId: p.message.RequestId, Body: &wire.Message_Prepare{Prepare: p.parts[p.sentCount]}})
 	}
 }
 
@@ -163,12 +139,12 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 func (a *attempt) adaptTimeouts() {
 	elapsed := a.now - a.sendTime
 	for _, member := range a.participants {
-		stream := member.leader.stream
+		node := member.leader.node
 		switch {
-		case member.answer == nil && a.now >= a.doubtTime:
-			stream.extraPrepareTimeout = min(max(stream.extraPrepareTimeout, 2*elapsed-prepareTimeout), maxExtraPrepareTimeout)
-		case member.answer.GetTransactionState() != nil && 2*elapsed < stream.extraPrepareTimeout:
-			stream.extraPrepareTimeout /= 2
+		case member.answer.GetTransactionState() == nil && elapsed >= a.lockTimeout:
+			node.extraPrepareTimeout = min(max(node.extraPrepareTimeout, 2*elapsed-prepareTimeout), maxExtraPrepareTimeout)
+		case member.answer.GetTransactionState() != nil && 2*elapsed < node.extraPrepareTimeout:
+			node.extraPrepareTimeout /= 2
 		}
 	}
 }
@@ -186,7 +162,7 @@ func (a *attempt) awaitOutcome() (kv.CommitResult, error) {
 				member.answer == nil && a.now < a.doubtTime && !member.isProbablyLost() {
 				continue
 			}
-			if len(a.participants) == 1 || member.answer.GetTransactionState().GetState() == wire.TransactionState_TOO_OLD {
+			if a.commitsAlone() || member.answer.GetTransactionState().GetState() == wire.TransactionState_TOO_OLD {
 				return kv.CommitResult{}, member.newUnknownOutcomeError()
 			}
 			if a.queryParticipant(member, isQueryDue) {
@@ -202,7 +178,6 @@ func (a *attempt) awaitOutcome() (kv.CommitResult, error) {
 
 // decideOutcome tells the participants the outcome, if their answers determine it.
 func (a *attempt) decideOutcome() (result kv.CommitResult, isDecided bool, err error) {
-	result.SuggestedHome = a.suggestedHome
 	preparedCount := 0
 	for _, member := range a.participants {
 		state, failure := member.answer.GetTransactionState(), member.answer.GetFailure()
@@ -215,16 +190,15 @@ func (a *attempt) decideOutcome() (result kv.CommitResult, isDecided bool, err e
 			a.sendResolves(result.Timestamp)
 			return result, true, nil
 		case state.GetState() == wire.TransactionState_DUPLICATE:
-			result.Timestamp, result.IsDuplicate, result.Reply = state.Timestamp, true, state.Reply
 			a.sendResolves(0)
-			return result, true, nil
+			return kv.CommitResult{Duplicates: appendCommittedRequests(nil, state.Duplicates)}, true, nil
 		case state.GetState() == wire.TransactionState_ABORTED && err == nil:
-			err = fmt.Errorf("%w: region %d aborted it during recovery", kv.ErrConflict, member.leader.region.Id)
+			err = fmt.Errorf("%w: region %d aborted it during recovery", kv.ErrConflict, member.leader.Region.Id)
 		// An expired request is never refused finally, since kv.ErrRequestExpired leaves its outcome open.
-		case failure.GetIsFinal() && !isTransient(failure), len(a.participants) == 1 && failure.GetCode() == wire.Failure_REQUEST_EXPIRED:
+		case failure.GetIsFinal() && !isTransient(failure), a.commitsAlone() && failure.GetCode() == wire.Failure_REQUEST_EXPIRED:
 			err = convertFailure(failure)
 		case failure.GetIsFinal() && err == nil:
-			err = fmt.Errorf("%w: region %d: %s", errMisrouted, member.leader.region.Id, failure.Message)
+			err = fmt.Errorf("%w: region %d: %s", errMisrouted, member.leader.Region.Id, failure.Message)
 		}
 	}
 	if err != nil {
@@ -245,10 +219,10 @@ func (a *attempt) sendResolves(commitTimestamp kv.Timestamp) {
 		if member.answer.GetFailure().GetIsFinal() || state != nil && state.State != wire.TransactionState_PREPARED {
 			continue
 		}
-		region := member.leader.region
-		if leader := a.client.findLeader(region.Start); leader != nil {
+		region := member.leader.Region
+		if leader := a.client.table.findLeader(region.Start); leader != nil {
 			resolve := &wire.Resolve{RegionId: region.Id, Id: a.id, CommitTimestamp: commitTimestamp}
-			a.client.queueMessage(leader.stream.address, &wire.Message{
+			a.client.queueMessage(leader.node.address, &wire.Message{
 				ClusterId: a.client.info.ClusterId, Body: &wire.Message_Resolve{Resolve: resolve},
 			})
 		}
@@ -258,13 +232,13 @@ func (a *attempt) sendResolves(commitTimestamp kv.Timestamp) {
 // queryParticipant asks a new leader at once, and the same leader again if isDue. It reports whether
 // it asked. The query has the request id of the Prepare, since either answer will do.
 func (a *attempt) queryParticipant(member *participant, isDue bool) bool {
-	region := member.leader.region
-	leader := a.client.findLeader(region.Start)
+	region := member.leader.Region
+	leader := a.client.table.findLeader(region.Start)
 	if leader == nil || leader == member.queriedRoute && !isDue {
 		return false
 	}
 	member.queriedRoute = leader
-	a.client.queueMessage(leader.stream.address, &wire.Message{
+	a.client.queueMessage(leader.node.address, &wire.Message{
 		RequestId: member.message.RequestId,
 		Body:      &wire.Message_QueryTransaction{QueryTransaction: &wire.QueryTransaction{RegionId: region.Id, Id: a.id}},
 	})
@@ -278,7 +252,7 @@ func (p *participant) newUnknownOutcomeError() error {
 	} else if p.answer != nil {
 		cause = "its record of the transaction has expired"
 	}
-	return fmt.Errorf("%w: region %d: %s", kv.ErrOutcomeUnknown, p.leader.region.Id, cause)
+	return fmt.Errorf("%w: region %d: %s", kv.ErrOutcomeUnknown, p.leader.Region.Id, cause)
 }
 
 func (a *attempt) recordOutcome(transaction *kv.Transaction, result kv.CommitResult, err error) {
@@ -286,43 +260,14 @@ func (a *attempt) recordOutcome(transaction *kv.Transaction, result kv.CommitRes
 	if errors.Is(err, kv.ErrOutcomeUnknown) {
 		c.metrics.unknownOutcomes.Inc()
 	}
-	if err != nil || result.IsDuplicate {
+	if err != nil || len(result.Duplicates) > 0 {
 		return
 	}
 	// Participants refuse a timestamp of another catalog version than the transaction's.
-	c.follower.observeStamp(kv.Stamp{Timestamp: result.Timestamp, CatalogVersion: transaction.Snapshot.CatalogVersion})
+	c.observeStamp(kv.Stamp{Timestamp: result.Timestamp, CatalogVersion: transaction.Snapshot.CatalogVersion})
 	if len(a.participants) == 1 {
 		c.metrics.singleRegionCommits.Inc()
 	} else {
 		c.metrics.multiRegionCommits.Inc()
 	}
-}
-
-// Reserve implements kv.Store. A reservation that a leader refuses or loses is not repeated.
-func (c *Client) Reserve(priority kv.Priority, spans []kv.Span, duration, timeout time.Duration) error {
-	operation := c.beginOperation(timeout)
-	defer operation.end()
-	c.requireRoutes()
-	reservation := plan{table: &c.follower.table}
-	for !reservation.addReads(spans) {
-		if !operation.waitUntil(host.Forever) {
-			return operation.newTimeoutError(reservation.problem)
-		}
-		reservation = plan{table: &c.follower.table}
-	}
-	for _, member := range reservation.participants {
-		operation.newRequest(&wire.Message{Body: &wire.Message_Reserve{Reserve: &wire.Reserve{
-			RegionId:       member.leader.region.Id,
-			Priority:       &wire.Priority{Timestamp: priority.Timestamp, Nonce: priority.Nonce},
-			Spans:          member.prepare.Reads,
-			DurationMillis: uint32(duration.Milliseconds()),
-		}}}).sendToLeader(member.leader)
-	}
-	isAwaited := func(sent *request) bool { return sent.answer == nil && !sent.isProbablyLost() }
-	for endTime := operation.now + prepareTimeout; operation.now < endTime && slices.ContainsFunc(operation.requests, isAwaited); {
-		if !operation.waitUntil(endTime) {
-			return operation.newTimeoutError("a region did not answer a reservation")
-		}
-	}
-	return nil
 }

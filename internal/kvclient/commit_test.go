@@ -59,8 +59,8 @@ func (n *scriptedNode) processMessage(message *wire.Message) (*wire.Message, tim
 		return &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: info}}, 0
 	case *wire.Message_FollowFeed:
 		return &wire.Message{Body: &wire.Message_FeedFrame{FeedFrame: &wire.FeedFrame{IsInitial: true, Announcements: []*wire.Announcement{
-			{Region: &wire.Region{Id: leftRegionID, Start: KeySpace.Start, End: []byte("m")}},
-			{Region: &wire.Region{Id: rightRegionID, Start: []byte("m"), End: KeySpace.End}},
+			{Region: &wire.Region{Id: leftRegionID, Start: kv.KeySpace.Start, End: []byte("m")}},
+			{Region: &wire.Region{Id: rightRegionID, Start: []byte("m"), End: kv.KeySpace.End}},
 		}}}}, 0
 	}
 	if n.received = append(n.received, message); message.GetResolve() != nil {

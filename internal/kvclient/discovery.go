@@ -10,7 +10,7 @@ import (
 const (
 	seedQueryInterval = 100 * time.Millisecond
 	// infoQueryInterval is how often one node is asked for changes. Nodes also send them unasked to
-	// their followers, but may lose them.
+	// those who watch their routes, but may lose them.
 	infoQueryInterval = 500 * time.Millisecond
 )
 
@@ -40,7 +40,7 @@ func (c *Client) discoverCluster(now time.Duration) {
 }
 
 // adoptClusterInfo keeps the newest description of the first cluster that answered.
-func (c *Client) adoptClusterInfo(from string, info *wire.ClusterInfo) {
+func (c *Client) adoptClusterInfo(from string, info *wire.ClusterInfo, now time.Duration) {
 	switch {
 	case info.ClusterId == 0:
 	case c.info != nil && info.ClusterId != c.info.ClusterId:
@@ -50,17 +50,10 @@ func (c *Client) adoptClusterInfo(from string, info *wire.ClusterInfo) {
 		c.info = info
 		c.oracle.SetClusterInfo(info)
 		if c.needsRoutes {
-			c.follower.setAddresses(c.listStoreAddresses(), c.host.Now())
+			c.updateNodes()
 		}
-		c.follower.haveRoutesChanged = true
-	}
-}
-
-// requireRoutes opens the feed streams, whose announcements are the routing table.
-func (c *Client) requireRoutes() {
-	if !c.needsRoutes {
-		c.needsRoutes = true
-		c.follower.setAddresses(c.listStoreAddresses(), c.host.Now())
+		c.checkFollow(now)
+		c.wakeOperations()
 	}
 }
 
@@ -72,18 +65,6 @@ func (c *Client) listStoreAddresses() []string {
 		}
 	}
 	return addresses
-}
-
-// findLeader returns the route of the region that contains key, or nil while it has no reachable leader.
-func (c *Client) findLeader(key []byte) *route {
-	return getIfUsable(c.follower.table.findRoute(key))
-}
-
-func getIfUsable(found *route) *route {
-	if found == nil || found.isWithdrawn || !found.stream.isReachable {
-		return nil
-	}
-	return found
 }
 
 // IsIsolated reports whether the client knows the cluster's nodes, and can reach none of them.

@@ -10,7 +10,8 @@ type metrics struct {
 	multiRegionCommits  prometheus.Counter
 	unknownOutcomes     prometheus.Counter
 	readRanges          prometheus.Counter
-	feedRestarts        prometheus.Counter
+	valueFetches        prometheus.Counter
+	feedGaps            prometheus.Counter
 	feedResets          prometheus.Counter
 	unreachableNodes    prometheus.Gauge
 }
@@ -26,7 +27,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		multiRegionCommits:  newCounter("multi_region_commits_total", "Transactions committed with several participants."),
 		unknownOutcomes:     newCounter("unknown_outcomes_total", "Commit attempts whose outcome was not learned."),
 		readRanges:          newCounter("read_ranges_total", "Ranges read from storage nodes."),
-		feedRestarts:        newCounter("feed_restarts_total", "Feed streams restarted after a gap or a node restart."),
+		valueFetches:        newCounter("value_fetches_total", "Values fetched for the intents on cached keys."),
+		feedGaps:            newCounter("feed_gaps_total", "Times that the oracle lacked intents, and every leader was asked for its changes."),
 		feedResets:          newCounter("feed_resets_total", "Spans on which commits may have been missed."),
 		unreachableNodes: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "readset_kv_unreachable_nodes", Help: "Storage nodes that are reachable neither directly nor through a relay.",

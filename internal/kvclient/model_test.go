@@ -43,7 +43,7 @@ func newModelCluster(addresses ...string) *modelCluster {
 		c.nodes = append(c.nodes, &modelNode{address: address, bootID: c.newID()})
 	}
 	c.regions = []*modelRegion{{}}
-	c.announce(c.regions[0], c.nodes[0], &wire.Region{Id: c.newID(), Start: KeySpace.Start, End: KeySpace.End}, 1)
+	c.announce(c.regions[0], c.nodes[0], &wire.Region{Id: c.newID(), Start: kv.KeySpace.Start, End: kv.KeySpace.End}, 1)
 	return c
 }
 
@@ -88,7 +88,7 @@ func (c *modelCluster) withdraw(region *modelRegion) {
 
 func (c *modelCluster) addHold(lock *modelLock, span kv.Span, bound kv.Timestamp) {
 	region := c.findRegion(lock.key)
-	span = intersectSpans(span, region.announcement.Region.GetSpan())
+	span = span.Intersect(region.announcement.Region.GetSpan())
 	lock.hold = &wire.Hold{
 		Id: c.newID(), Bound: bound, Spans: []*wire.Span{wire.NewSpan(span)}, Reason: wire.Hold_LOCK, RegionId: region.announcement.Region.Id,
 	}

@@ -37,6 +37,8 @@ type request struct {
 	message   *wire.Message
 	answer    *wire.Message // the first that is not a Failure or is final; until then, a Failure
 
+	// onReceiving gets the answers that only acknowledge parts of a Prepare.
+	onReceiving func(lockedPartCount int)
 	// Of the last copy that went to a region's leader:
 	route     *route
 	lossCount uint64
@@ -160,8 +162,8 @@ func (c *Client) describeMissingCluster() string {
 }
 
 func (r *request) sendToLeader(leader *route) {
-	r.route, r.lossCount = leader, leader.stream.lossCount
-	r.operation.client.queueMessage(leader.stream.address, r.message)
+	r.route, r.lossCount = leader, leader.node.lossCount
+	r.operation.client.queueMessage(leader.node.address, r.message)
 }
 
 // abandon stops waiting for an answer.
@@ -175,17 +177,23 @@ func (r *request) abandon() {
 // isProbablyLost reports whether the leader or the path to it has failed since sendToLeader. A
 // withdrawal alone is no reason: the node that sent it is alive, and answers.
 func (r *request) isProbablyLost() bool {
-	if r.route.stream.lossCount != r.lossCount {
+	if r.route.node.lossCount != r.lossCount {
 		return true
 	}
 	if !r.route.isWithdrawn {
 		return false
 	}
-	current := r.operation.client.follower.table.findRoute(r.route.region.Start)
-	return current.term != r.route.term
+	current := r.operation.client.table.findRoute(r.route.Region.Start)
+	return current.Term != r.route.Term
 }
 
 func (r *request) receiveAnswer(answer *wire.Message) {
+	if state := answer.GetTransactionState(); state.GetState() == wire.TransactionState_RECEIVING {
+		if r.onReceiving != nil {
+			r.onReceiving(int(state.LockedPartCount))
+		}
+		return
+	}
 	isFirst := r.answer == nil
 	if isFirst {
 		r.operation.unansweredCount--
@@ -217,6 +225,7 @@ func isTransient(failure *wire.Failure) bool {
 
 var errorsByCode = map[wire.Failure_Code]error{
 	wire.Failure_CONFLICT:         kv.ErrConflict,
+	wire.Failure_KEY_EXISTS:       kv.ErrKeyExists,
 	wire.Failure_CATALOG_CHANGED:  kv.ErrCatalogChanged,
 	wire.Failure_SNAPSHOT_TOO_OLD: kv.ErrSnapshotTooOld,
 	wire.Failure_REQUEST_EXPIRED:  kv.ErrRequestExpired,
@@ -233,5 +242,5 @@ func describeLeaderless(last *route) string {
 	if last == nil {
 		return "a region has not announced a leader"
 	}
-	return fmt.Sprintf("region %d has no reachable leader", last.region.Id)
+	return fmt.Sprintf("region %d has no reachable leader", last.Region.Id)
 }

@@ -8,114 +8,141 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// participant is the part of a transaction that lies in one region.
+// A part of a transaction ends at either limit. No message, log entry or turn of a region is then much larger, so
+// small transactions pass between the parts of a large one.
+const (
+	maxPartItemCount = 512
+	maxPartBytes     = 128 << 10
+)
+
+// participant is what a transaction does in one region.
 type participant struct {
-	*request // nil until the Prepare is sent
+	*request // nil until the first part is sent
 	leader   *route
-	prepare  *wire.Prepare
+	parts    []*wire.Prepare
+	// Of the last part:
+	itemCount, byteCount int
+	sentCount            int
 	// queriedRoute is where the last QueryTransaction went.
 	queriedRoute *route
 }
 
 // plan divides a transaction among the current leaders.
 type plan struct {
-	table         *spanTable
-	participants  []*participant
-	byRoute       map[*route]*participant
-	suggestedHome uint64
+	table        *routeTable
+	participants []*participant
+	byRoute      map[*route]*participant
 	// problem says why the transaction cannot be sent now; it is empty if it can.
 	problem string
 }
 
 // measureTransaction returns the size of a transaction, or kv.ErrInvalid if it exceeds a limit.
-func measureTransaction(transaction *kv.Transaction) (int, error) {
-	byteCount := len(transaction.Request.Reply)
-	for _, write := range transaction.Writes {
+func measureTransaction(transaction *kv.Transaction) (byteCount int, _ error) {
+	for index, write := range transaction.Writes {
 		switch {
 		case len(write.Key) > kv.MaxKeyBytes:
 			return 0, fmt.Errorf("%w: a key has %d bytes, and the limit is %d", kv.ErrInvalid, len(write.Key), kv.MaxKeyBytes)
 		case len(write.Value) > kv.MaxValueBytes:
 			return 0, fmt.Errorf("%w: a value has %d bytes, and the limit is %d", kv.ErrInvalid, len(write.Value), kv.MaxValueBytes)
-		case !KeySpace.Contains(write.Key):
-			return 0, fmt.Errorf("%w: key %q is outside %v", kv.ErrInvalid, write.Key, KeySpace)
+		case !kv.KeySpace.Contains(write.Key):
+			return 0, fmt.Errorf("%w: key %q is outside %v", kv.ErrInvalid, write.Key, kv.KeySpace)
+		case index > 0 && bytes.Compare(transaction.Writes[index-1].Key, write.Key) >= 0:
+			return 0, fmt.Errorf("%w: written key %q is not above the previous one", kv.ErrInvalid, write.Key)
 		}
-		byteCount += len(write.Key) + len(write.Value)
 	}
-	for _, span := range transaction.Reads {
-		byteCount += len(span.Start) + len(span.End)
-	}
-	if byteCount > kv.MaxTransactionBytes {
+	if byteCount = transaction.GetByteCount(); byteCount > kv.MaxTransactionBytes {
 		return 0, fmt.Errorf("%w: the transaction has %d bytes, and the limit is %d", kv.ErrInvalid, byteCount, kv.MaxTransactionBytes)
 	}
 	return byteCount, nil
 }
 
-// planTransaction stores the request record at anchor, unless it is nil.
-func planTransaction(table *spanTable, transaction *kv.Transaction, anchor []byte) plan {
-	p := plan{table: table}
-	pairs := make([]wire.Pair, len(transaction.Writes))
-	for index, write := range transaction.Writes {
-		owner := p.getParticipant(write.Key)
-		if owner == nil {
+// planTransaction stores each request at the anchors that listAnchors returns for it.
+func planTransaction(table *routeTable, transaction *kv.Transaction, listAnchors func(*kv.Request) [][]byte) plan {
+	p, absentKeys := plan{table: table}, transaction.AbsentKeys
+	for _, write := range transaction.Writes {
+		part := p.addItem(write.Key, len(write.Key)+len(write.Value))
+		if part == nil {
 			return p
 		}
-		pairs[index].Key, pairs[index].Value = write.Key, write.Value
-		owner.prepare.Writes = append(owner.prepare.Writes, &pairs[index])
+		if part.Writes = kv.PackedPairs(part.Writes).Append(write); len(absentKeys) > 0 && bytes.Equal(absentKeys[0], write.Key) {
+			part.AbsentKeys, absentKeys = kv.PackedSpans(part.AbsentKeys).Append(kv.Span{Start: write.Key}), absentKeys[1:]
+		}
 	}
 	if !p.addReads(transaction.Reads) {
 		return p
 	}
-	if len(p.participants) > 0 {
-		p.suggestedHome = p.participants[0].leader.region.Id
-	}
-	if anchor != nil {
-		if home := p.getParticipant(anchor); home != nil {
-			request := &transaction.Request
-			home.prepare.Record = &wire.RequestRecord{
-				Anchor: anchor, Hash: bytes.Clone(request.Hash[:]), TimeMillis: request.TimeMillis, Reply: request.Reply,
+	for index := range transaction.Requests {
+		request := &transaction.Requests[index]
+		for _, anchor := range listAnchors(request) {
+			part := p.addItem(anchor, len(request.Reply))
+			if part == nil {
+				return p
 			}
+			part.Records = append(part.Records, &wire.RequestRecord{
+				Anchor: anchor, Hash: bytes.Clone(request.Hash[:]), TimeMillis: request.TimeMillis, Reply: request.Reply,
+				TimestampOffset: uint32(len(transaction.Requests) - 1 - index), RestoredTimestamp: request.RestoredTimestamp,
+			})
 		}
-	} else if len(p.participants) == 0 {
-		p.getParticipant(KeySpace.Start) // an empty transaction still needs a timestamp
+	}
+	if len(p.participants) == 0 {
+		p.addItem(kv.KeySpace.Start, 0) // an empty transaction still needs a timestamp
 	}
 	return p
 }
 
+// listOwnAnchor returns the key at which a request is recorded, which depends on nothing but its id and its caller.
+func listOwnAnchor(request *kv.Request) [][]byte {
+	return [][]byte{{kv.RequestPrefix, request.Hash[0]}}
+}
+
 // addReads cuts spans at region boundaries, and reports whether all their regions have leaders.
-func (p *plan) addReads(spans []kv.Span) bool {
+func (p *plan) addReads(spans kv.SpanSet) bool {
 	for _, span := range spans {
-		for span = intersectSpans(span, KeySpace); hasKeys(span); {
-			owner := p.getParticipant(span.Start)
-			if owner == nil {
+		for span = span.Intersect(kv.KeySpace); hasKeys(span); {
+			part := p.addItem(span.Start, len(span.Start)+len(span.End))
+			if part == nil {
 				return false
 			}
-			region := owner.leader.region
-			owner.prepare.Reads = append(owner.prepare.Reads, wire.NewSpan(intersectSpans(span, region.GetSpan())))
-			if span.IsPoint() {
+			regionSpan := p.table.findRoute(span.Start).Region.GetSpan()
+			if part.Reads = kv.PackedSpans(part.Reads).Append(span.Intersect(regionSpan)); span.IsPoint() {
 				break
 			}
-			span.Start = region.End
+			span.Start = regionSpan.End
 		}
 	}
 	return true
 }
 
-// getParticipant returns nil, and sets problem, if the region of key has no reachable leader.
-func (p *plan) getParticipant(key []byte) *participant {
+// addItem returns the part that takes an item at key. It returns nil, and sets problem, if the region of key has no
+// reachable leader.
+func (p *plan) addItem(key []byte, byteCount int) *wire.Prepare {
 	leader := p.table.findRoute(key)
-	if getIfUsable(leader) == nil {
+	if !leader.isUsable() {
 		p.problem = describeLeaderless(leader)
 		return nil
 	}
-	if len(p.participants) > 0 && p.participants[0].leader == leader {
-		return p.participants[0]
+	owner := p.getParticipant(leader)
+	if len(owner.parts) == 0 || owner.itemCount >= maxPartItemCount || owner.byteCount >= maxPartBytes {
+		owner.parts = append(owner.parts, &wire.Prepare{RegionId: leader.Region.Id, Term: leader.Term, PartIndex: uint32(len(owner.parts))})
+		owner.itemCount, owner.byteCount = 0, 0
+	}
+	owner.itemCount++
+	owner.byteCount += byteCount
+	return owner.parts[len(owner.parts)-1]
+}
+
+func (p *plan) getParticipant(leader *route) *participant {
+	const maxScannedCount = 8 // the common transaction has a few participants, and needs no map
+	for _, existing := range p.participants[:min(len(p.participants), maxScannedCount)] {
+		if existing.leader == leader {
+			return existing
+		}
 	}
 	if existing := p.byRoute[leader]; existing != nil {
 		return existing
 	}
-	added := &participant{leader: leader, prepare: &wire.Prepare{RegionId: leader.region.Id, Term: leader.term}}
-	p.participants = append(p.participants, added)
-	if len(p.participants) > 1 { // the common transaction has one participant, and needs no map
+	added := &participant{leader: leader}
+	if p.participants = append(p.participants, added); len(p.participants) > maxScannedCount {
 		if p.byRoute == nil {
 			p.byRoute = map[*route]*participant{}
 		}
@@ -124,17 +151,7 @@ func (p *plan) getParticipant(key []byte) *participant {
 	return added
 }
 
-// listParticipants returns the value of Prepare.participants.
-func (p *plan) listParticipants() []*wire.Participant {
-	if len(p.participants) == 1 {
-		return nil
-	}
-	listed := make([]*wire.Participant, len(p.participants))
-	for index, member := range p.participants {
-		listed[index] = &wire.Participant{RegionId: member.leader.region.Id}
-		for _, replica := range member.leader.region.Replicas {
-			listed[index].StoreIds = append(listed[index].StoreIds, replica.StoreId)
-		}
-	}
-	return listed
+// commitsAlone reports whether the only answer will be COMMITTED, and not PREPARED.
+func (p *plan) commitsAlone() bool {
+	return len(p.participants) == 1 && len(p.participants[0].parts) == 1
 }

@@ -67,15 +67,15 @@ func (c *Client) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration)
 // hasKeys reports whether span contains a valid key.
 func hasKeys(span kv.Span) bool {
 	if span.IsPoint() {
-		return KeySpace.Contains(span.Start)
+		return kv.KeySpace.Contains(span.Start)
 	}
-	span = intersectSpans(span, KeySpace)
+	span = span.Intersect(kv.KeySpace)
 	return bytes.Compare(span.Start, span.End) < 0
 }
 
 // findScanStart returns the newest route of the key at which a scan begins, or nil.
 func (r *reader) findScanStart(readRange kv.ReadRange) *route {
-	table := &r.client.follower.table
+	table := &r.client.table
 	if !readRange.Reverse {
 		return table.findRoute(readRange.Span.Start)
 	}
@@ -107,13 +107,13 @@ func (r *reader) startReads() {
 	readsByRoute := map[*route]*regionRead{}
 	r.unsentIndexes = slices.DeleteFunc(r.unsentIndexes, func(index int) bool {
 		readRange := r.ranges[index]
-		leader := getIfUsable(r.findScanStart(readRange))
-		if leader == nil {
+		leader := r.findScanStart(readRange)
+		if !leader.isUsable() {
 			return false
 		}
 		read := readsByRoute[leader]
 		if read == nil || len(read.indexes) == maxRangesPerRead {
-			body := &wire.Message_Read{Read: &wire.Read{RegionId: leader.region.Id, Stamp: r.stamp}}
+			body := &wire.Message_Read{Read: &wire.Read{RegionId: leader.Region.Id, Stamp: r.stamp, RequiredConfirmation: r.client.clock.GetRequiredConfirmation(r.stamp.Timestamp)}}
 			read = &regionRead{request: r.newRequest(&wire.Message{Body: body})}
 			read.route = leader
 			readsByRoute[leader], r.inFlight = read, append(r.inFlight, read)
@@ -121,7 +121,7 @@ func (r *reader) startReads() {
 		body := read.message.GetRead()
 		read.indexes = append(read.indexes, index)
 		body.Ranges = append(body.Ranges, &wire.ReadRange{
-			Span:    wire.NewSpan(intersectSpans(readRange.Span, leader.region.GetSpan())),
+			Span:    wire.NewSpan(readRange.Span.Intersect(leader.Region.GetSpan())),
 			Reverse: readRange.Reverse,
 			Limit:   uint32(min(max(readRange.Limit, 0), 1<<30)),
 		})
@@ -139,13 +139,13 @@ func (r *reader) collectAnswers() error {
 		if failure := read.answer.GetFailure(); failure != nil && !isTransient(failure) {
 			err = convertFailure(failure)
 		} else if failure != nil {
-			r.lastProblem = fmt.Sprintf("region %d: %s", read.route.region.Id, failure.Message)
+			r.lastProblem = fmt.Sprintf("region %d: %s", read.route.Region.Id, failure.Message)
 			r.retryTime = r.getRetryTime()
 		}
 		results := read.answer.GetReadReply().GetResults()
 		answeredCount := min(len(results), len(read.indexes))
 		for position, index := range read.indexes[:answeredCount] {
-			r.results[index] = convertResult(results[position], r.ranges[index], read.route.region)
+			r.results[index] = convertResult(results[position], r.ranges[index], read.route.Region)
 		}
 		r.unsentIndexes = append(r.unsentIndexes, read.indexes[answeredCount:]...)
 		read.abandon()
@@ -156,11 +156,8 @@ func (r *reader) collectAnswers() error {
 
 // convertResult sets ResumeKey also if the range continues in another region.
 func convertResult(result *wire.ReadResult, readRange kv.ReadRange, region *wire.Region) kv.ReadResult {
-	converted := kv.ReadResult{Pairs: make([]kv.Pair, len(result.Pairs))}
-	for index, pair := range result.Pairs {
-		converted.Pairs[index] = pair.ToKV()
-	}
-	switch span := intersectSpans(readRange.Span, KeySpace); {
+	converted := kv.ReadResult{Pairs: slices.Collect(kv.PackedPairs(result.Pairs).All())}
+	switch span := readRange.Span.Intersect(kv.KeySpace); {
 	case len(result.ResumeKey) > 0:
 		converted.ResumeKey = result.ResumeKey
 	case span.IsPoint():
@@ -174,12 +171,12 @@ func convertResult(result *wire.ReadResult, readRange kv.ReadRange, region *wire
 
 func (r *reader) describeDelay() string {
 	for _, index := range r.unsentIndexes {
-		if last := r.findScanStart(r.ranges[index]); getIfUsable(last) == nil {
+		if last := r.findScanStart(r.ranges[index]); !last.isUsable() {
 			return describeLeaderless(last)
 		}
 	}
 	if r.lastProblem == "" && len(r.inFlight) > 0 {
-		return fmt.Sprintf("region %d did not answer a read", r.inFlight[0].route.region.Id)
+		return fmt.Sprintf("region %d did not answer a read", r.inFlight[0].route.Region.Id)
 	}
 	return r.lastProblem
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -22,7 +23,7 @@ func BenchmarkRestartUnderLargeHold(b *testing.B) {
 				table := newSpanTable()
 				table.segments[0].sourceIndex = table.addSource()
 				table.sources[0] = held
-				table.raiseFloors(KeySpace)
+				table.raiseFloors(kv.KeySpace)
 				table.sources[0] = &source{timestamp: 30, holds: newHoldIndex([]*wire.Hold{{Bound: 25, Spans: hold.Spans}})}
 				require.Len(b, table.publishFrontier().segments, 1)
 			}

@@ -39,7 +39,6 @@ type Mesh struct {
 	peersByAddress map[string]*peer
 	sequence       uint64
 	tickCount      uint64
-	roundTrip      roundTrip
 	timer          host.Timer
 	isClosed       bool
 }
@@ -204,8 +203,6 @@ func (m *Mesh) processEnvelope(hop *peer, envelope *wire.Envelope) transmission 
 		hop.resetFailureState()
 	case envelope.Kind == wire.Envelope_PONG && relay != nil:
 		sender.confirmRelay(relay)
-	case envelope.Kind == wire.Envelope_PONG:
-		m.roundTrip.receivePong(hop, envelope.Echo, m.host.Now())
 	}
 	return transmission{}
 }

@@ -118,7 +118,6 @@ func (m *Mesh) runTick() {
 			resetAddresses = append(resetAddresses, monitored.address)
 		}
 	}
-	pings = m.appendTimedPing(pings)
 	m.mutex.Unlock()
 	for _, address := range resetAddresses {
 		m.transport.Reset(address)

@@ -125,7 +125,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		OriginPolicy:      originPolicy,
 		Memory:            budget.New(config.ClientMemoryBytes),
 		CheckReadiness:    s.checkReadiness,
-		GetBatchDelay:     config.Store.GetBatchDelay,
+		GetBatchDelay:     func() time.Duration { return 0 },
 		HeartbeatInterval: config.HeartbeatInterval,
 		BulkWriteRate:     config.BulkWriteRate,
 		TLSConfig:         config.TLSConfig,

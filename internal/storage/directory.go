@@ -1,213 +1,88 @@
 package storage
 
 import (
-	"bytes"
-	"maps"
-	"slices"
-	"time"
+	"sync/atomic"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/storage/placement"
+	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/storage/actor"
+	"github.com/readset/readset/internal/storage/system"
 	"github.com/readset/readset/internal/wire"
 )
 
-const (
-	// reportTimeout is the silence after which a store's report no longer shows who leads. A new system
-	// leader collects reports for as long before it plans.
-	reportTimeout = 3 * reportInterval
-	planInterval  = 200 * time.Millisecond
-	// A plan visits every region. After settleDelay with no change but of sizes and loads, plans are spaced
-	// to visit settledPlanRate regions a second, so that their cost does not grow with idle regions.
-	settleDelay     = 3 * time.Second
-	settledPlanRate = 2000
-	// maxStatusRate bounds the regions a second that statuses list. Callers repeat a request until it is
-	// answered, so slow answers would otherwise keep the oracle's loop busy for good.
-	maxStatusRate = 20_000
-	statusBurst   = 100 * time.Millisecond
-)
-
-// directory is the system leader's picture of the cluster, rebuilt from store reports in each term.
-// Servers route by the feed instead, so no commit or push waits for it.
-type directory struct {
-	*leader
-	planner   *placement.Planner
-	startTime time.Duration
-	reports   map[uint64]receivedReport // by store id
-	// regions holds the best report of each region: the newest descriptor, and then a live leader.
-	regions map[uint64]*wire.RegionReport
-	// sortedIDs changes only with a split: no region disappears, or gets another start key.
-	sortedIDs []uint64
-	// settledRegions are the descriptors as of the plan before the last. Removal notices use these, so
-	// that a removed replica still votes until the others have surely heard of its removal.
-	settledRegions map[uint64]*wire.RegionReport
-
-	statusTime  time.Duration // until which the statuses sent have used maxStatusRate
-	planTime    time.Duration
-	planVersion uint64        // of the system state at planTime
-	changeTime  time.Duration // of the last operation, or change that may call for one
+// directoryService runs the directory while the store leads the system region. It is an actor of its own, since a plan or
+// a status visits every region of the cluster.
+type directoryService struct {
+	*actor.Environment
+	outbox    *outbox
+	mailbox   *batch.Mailbox[func()]
+	isActive  atomic.Bool
+	directory *system.Directory // or nil
 }
 
-type receivedReport struct {
-	*wire.StoreReport
-	time    time.Duration
-	entries map[uint64]*wire.RegionReport // by region id, with those of the report's base
-}
-
-func newDirectory(l *leader) *directory {
-	return &directory{
-		leader: l, planner: placement.New(l.node.tuning.Placement), startTime: l.node.now, changeTime: l.node.now,
-		reports: map[uint64]receivedReport{}, regions: map[uint64]*wire.RegionReport{},
-	}
-}
-
-// receiveReport returns false if it lacks the report's base.
-func (d *directory) receiveReport(from string, report *wire.StoreReport) bool {
-	n := d.node
-	if n.info.IsNewer(&wire.ClusterInfo{SystemTerm: report.GetInfoTerm(), Version: report.GetInfoVersion()}) {
-		n.sendClusterInfo(from)
-	}
-	notice := &wire.RemovalNotice{}
-	for _, name := range report.GetAuditedReplicas() {
-		descriptor := d.settledRegions[name.RegionId].GetRegion()
-		if name.ReplicaId < descriptor.GetNextReplicaId() && descriptor.FindReplica(report.StoreId).GetId() != name.ReplicaId {
-			notice.Replicas = append(notice.Replicas, name)
+func newDirectoryService(environment *actor.Environment, o *outbox) *directoryService {
+	return &directoryService{Environment: environment, outbox: o, mailbox: batch.NewMailbox(environment.Pool, func(calls []func()) {
+		for _, call := range calls {
+			call()
 		}
-	}
-	if len(notice.Replicas) > 0 {
-		n.send(from, &wire.Message{Body: &wire.Message_RemovalNotice{RemovalNotice: notice}})
-	}
-	return d.applyReport(report)
+	})}
 }
 
-func (d *directory) applyReport(report *wire.StoreReport) bool {
-	last := d.reports[report.GetStoreId()]
-	entries := last.entries
-	if report.GetBaseId() == 0 {
-		entries = make(map[uint64]*wire.RegionReport, len(report.GetRegions()))
-	} else if report.BaseId != last.GetId() {
+// setClusterInfo ends the term if info is nil.
+func (s *directoryService) setClusterInfo(info *wire.ClusterInfo) {
+	s.isActive.Store(info != nil)
+	s.mailbox.Post(func() {
+		switch {
+		case info == nil:
+			s.directory = nil
+		case s.directory == nil:
+			s.directory = system.NewDirectory(info, s.Tuning.Placement, s.Send, s.Host.Now())
+		default:
+			s.directory.Info = info
+		}
+	})
+}
+
+// isServing is false for a leader that has lost its quorum, whose picture may be outdated.
+func (s *directoryService) isServing() bool {
+	if s.directory == nil {
 		return false
 	}
-	isChanged := report.GetBaseId() == 0 || len(report.RemovedRegionIds) > 0 ||
-		report.IsDiskSlow != last.IsDiskSlow || report.IsDiskFull != last.IsDiskFull
-	for _, regionID := range report.GetRemovedRegionIds() {
-		delete(entries, regionID)
-	}
-	for _, entry := range report.GetRegions() {
-		old := entries[entry.Region.GetId()]
-		isChanged = isChanged || old == nil || !hasSamePlacement(entry, old)
-		entries[entry.Region.GetId()] = entry
-	}
-	if isChanged {
-		d.changeTime = d.node.now
-	}
-	d.reports[report.GetStoreId()] = receivedReport{report, d.node.now, entries}
-	return true
-}
-
-func (d *directory) getSilence(storeID uint64) time.Duration {
-	return d.node.now - max(d.reports[storeID].time, d.startTime)
-}
-
-// mergeReports returns every known region: the system region, then by start key.
-func (d *directory) mergeReports() []*wire.RegionReport {
-	merged := make(map[uint64]*wire.RegionReport, len(d.regions))
-	for _, store := range d.state.System.Stores {
-		if d.getSilence(store.Id) > reportTimeout {
+	liveCount, voterCount := 0, 0
+	for _, replica := range s.directory.Info.SystemRegion.Replicas {
+		if replica.IsLearner {
 			continue
 		}
-		for _, entry := range d.reports[store.Id].entries {
-			if best := merged[entry.Region.GetId()]; best == nil || isBetterReport(entry, best) {
-				merged[entry.Region.GetId()] = entry
+		if voterCount++; replica.StoreId == s.Peers.GetStoreID() || s.Peers.GetPeer(replica.StoreId).IsLive() {
+			liveCount++
+		}
+	}
+	return liveCount > voterCount/2
+}
+
+func (s *directoryService) tick() {
+	if s.isActive.Load() {
+		s.mailbox.PostUnlessFull(func() {
+			if s.isServing() {
+				s.directory.Tick(s.Host.Now())
 			}
-		}
-	}
-	for id, old := range d.regions {
-		if merged[id].GetRegion().GetGeneration() < old.Region.GetGeneration() {
-			merged[id] = &wire.RegionReport{Region: old.Region, Term: old.Term, ByteCount: old.ByteCount}
-		}
-	}
-	d.regions = merged
-	if len(d.sortedIDs) != len(merged) {
-		d.sortedIDs = d.sortedIDs[:0]
-		for _, entry := range slices.SortedFunc(maps.Values(merged), func(a, b *wire.RegionReport) int {
-			return bytes.Compare(a.Region.GetStart(), b.Region.GetStart())
-		}) {
-			d.sortedIDs = append(d.sortedIDs, entry.Region.GetId())
-		}
-	}
-	sorted := make([]*wire.RegionReport, len(merged))
-	for index, id := range d.sortedIDs {
-		sorted[index] = merged[id]
-	}
-	return sorted
-}
-
-func isBetterReport(entry, best *wire.RegionReport) bool {
-	if generation := entry.Region.GetGeneration(); generation != best.Region.GetGeneration() {
-		return generation > best.Region.GetGeneration()
-	}
-	return entry.LeaderStoreId != 0 && (best.LeaderStoreId == 0 || entry.Term > best.Term)
-}
-
-func (d *directory) isPlanDue() bool {
-	now, system := d.node.now, d.state.System
-	isSilent := func(store *wire.StoreRecord) bool {
-		return store.State != wire.StoreRecord_REPLACED && d.getSilence(store.Id) > reportTimeout
-	}
-	return now-d.changeTime < settleDelay || system.Version != d.planVersion || slices.ContainsFunc(system.Stores, isSilent) ||
-		now-d.planTime >= time.Duration(len(d.regions))*time.Second/settledPlanRate
-}
-
-func (d *directory) tick() {
-	n, system := d.node, d.state.System
-	if !n.isDue(planInterval) || system.IsFormed && (n.now-d.startTime < reportTimeout || !d.isPlanDue()) {
-		return
-	}
-	d.settledRegions, d.planTime, d.planVersion = d.regions, n.now, system.Version
-	view := placement.View{Now: n.now, ReplicationFactor: int(system.ReplicationFactor), Regions: d.mergeReports()}
-	for _, store := range system.Stores {
-		report := d.reports[store.Id]
-		view.Stores = append(view.Stores, placement.Store{
-			Record: store, Silence: d.getSilence(store.Id), IsDiskSlow: report.GetIsDiskSlow(),
-			IsDiskFull: report.GetIsDiskFull() && system.IsFormed, // the first regions are empty
-		})
-	}
-	for _, operation := range d.planner.Plan(view) {
-		d.changeTime = n.now
-		address := n.info.FindStore(d.regions[operation.RegionId].GetLeaderStoreId()).GetAddress()
-		n.send(address, &wire.Message{Body: &wire.Message_Operation{Operation: operation}})
-	}
-	isUnderReplicated := func(entry *wire.RegionReport) bool {
-		replicas := entry.Region.Replicas
-		return len(replicas) < view.ReplicationFactor || slices.ContainsFunc(replicas, (*wire.Replica).GetIsLearner)
-	}
-	if !system.IsFormed && len(view.Regions) > 1 && !slices.ContainsFunc(view.Regions, isUnderReplicated) {
-		d.proposeRequest(&wire.SystemRequest{Change: &wire.SystemRequest_MarkFormed{MarkFormed: true}}, nil)
+		}, maxControlMailboxLength)
 	}
 }
 
-func (d *directory) sendStatus(to requester, timestamp kv.Timestamp) {
-	n := d.node
-	if d.statusTime > n.now+statusBurst {
-		n.replyFailure(to, wire.NewFailure(wire.Failure_UNAVAILABLE, "statuses have reached the limit of %d regions a second", maxStatusRate))
-		return
-	}
-	status := d.getStatus(timestamp)
-	d.statusTime = max(d.statusTime, n.now) + time.Duration(len(status.Regions))*time.Second/maxStatusRate
-	n.reply(to, &wire.Message{Body: &wire.Message_Status{Status: status}})
-}
-
-func (d *directory) getStatus(timestamp kv.Timestamp) *wire.Status {
-	status := &wire.Status{Info: d.node.info, Timestamp: timestamp, Regions: d.mergeReports()}
-	for _, store := range d.state.System.Stores {
-		entry := &wire.StoreStatus{Record: store, SilenceMillis: uint64(d.getSilence(store.Id).Milliseconds())}
-		if report := d.reports[store.Id].StoreReport; report != nil {
-			entry.Report = &wire.StoreReport{
-				StoreId: store.Id, IsDiskSlow: report.IsDiskSlow, IsDiskFull: report.IsDiskFull, Holds: report.Holds,
-				ResolvedTimestamp: report.ResolvedTimestamp, ReplicaCount: report.ReplicaCount,
+func (s *directoryService) receive(to wire.Requester, message *wire.Message) {
+	s.mailbox.PostUnlessFull(func() {
+		newest, report := s.OracleServer.GetNewest(), message.GetStoreReport()
+		switch {
+		case !s.isServing():
+			s.Reply(to, wire.NewFailure(wire.Failure_NOT_LEADER, "store at %s does not lead the system region with a quorum", s.Address).ToMessage())
+		case report == nil:
+			s.Reply(to, s.directory.AnswerStatusRequest(newest.GetTimestamp(), s.Host.Now()))
+		case s.directory.ReceiveReport(to.Address, report, s.Host.Now()):
+			send := s.Send
+			if report.BaseId != 0 { // which shows that the last exchange worked
+				send = s.outbox.sendUnmonitored
 			}
+			send(to.Address, &wire.Message{Body: &wire.Message_ReportAck{ReportAck: &wire.ReportAck{ReportId: report.Id, Newest: newest}}})
 		}
-		status.Stores = append(status.Stores, entry)
-	}
-	return status
+	}, maxControlMailboxLength)
 }

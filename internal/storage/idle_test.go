@@ -132,7 +132,7 @@ func TestProgressRoundsSlowDownWithTheFollowerCount(t *testing.T) {
 		countFrames := func() int {
 			counts := c.countTraffic()
 			for endTime := c.host.Now() + time.Second; c.host.Now() < endTime; {
-				c.client.RequestProgress(kvclient.KeySpace, c.getStamp())
+				c.client.RequestProgress(kv.KeySpace, c.getStamp())
 			}
 			return counts.frameCounts["node0"]
 		}

@@ -5,84 +5,82 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/readset/readset/internal/stage"
+	"github.com/readset/readset/internal/storage/actor"
+	"github.com/readset/readset/internal/storage/system"
+	"github.com/readset/readset/internal/storage/txn"
 )
 
+const metricPrefix = "readset_storage_"
+
 type metrics struct {
-	commitCount, readCount, frameCount, electionCount  prometheus.Counter
-	recoveryCount, quorumHoldCount                     prometheus.Counter
-	snapshotBytes, sweptVersionCount                   prometheus.Counter
-	refusalCount                                       *prometheus.CounterVec
-	syncSeconds                                        prometheus.Histogram
-	replicaCount, leaderCount, leaderlessCount         prometheus.Gauge
-	underReplicatedCount, lockCount, isSheddingLeaders prometheus.Gauge
-	holdSeconds                                        *prometheus.GaugeVec
+	regions     actor.Metrics
+	syncSeconds prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
-	const prefix = "readset_storage_"
 	newCounter := func(name, help string) prometheus.Counter {
-		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
-	}
-	newGauge := func(name, help string) prometheus.Gauge {
-		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
 	return &metrics{
-		commitCount:       newCounter("commits_total", "Commits that changed rows, counted per region by its leader."),
-		readCount:         newCounter("reads_total", "Read requests served."),
-		frameCount:        newCounter("feed_frames_total", "Feed frames published."),
-		electionCount:     newCounter("leaderships_total", "Terms of leadership started."),
-		recoveryCount:     newCounter("recoveries_total", "Prepares that the leader had to recover without their coordinator."),
-		quorumHoldCount:   newCounter("quorum_holds_total", "Times that a region was held back in the feed for lack of confirmation."),
-		snapshotBytes:     newCounter("snapshot_sent_bytes_total", "Snapshot bytes sent."),
-		sweptVersionCount: newCounter("swept_versions_total", "Old versions deleted."),
-		refusalCount: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: prefix + "refusals_total", Help: "Transactions refused, by failure code.",
-		}, []string{"code"}),
+		regions: actor.Metrics{
+			Transactions: txn.Metrics{
+				CommitCount:   newCounter("commits_total", "Commits that changed rows, counted per region by its leader."),
+				RecoveryCount: newCounter("recoveries_total", "Prepares that the leader had to recover without their coordinator."),
+				RefusalCount: factory.NewCounterVec(prometheus.CounterOpts{
+					Name: metricPrefix + "refusals_total", Help: "Transactions refused, by failure code.",
+				}, []string{"code"}),
+				LockSeconds: stage.NewObserver(registerer, "lock"), TimestampSeconds: stage.NewObserver(registerer, "timestamp"),
+				ReplicateSeconds: stage.NewObserver(registerer, "replicate"), ResolveSeconds: stage.NewObserver(registerer, "resolve"),
+			},
+			ReadCount:         newCounter("reads_total", "Read requests served."),
+			ElectionCount:     newCounter("leaderships_total", "Terms of leadership started."),
+			ConfirmationCount: newCounter("confirmations_total", "Times that a leader had to ask a quorum before it could serve a read."),
+			SnapshotBytes:     newCounter("snapshot_sent_bytes_total", "Snapshot bytes sent."),
+			SweptVersionCount: newCounter("swept_versions_total", "Old versions deleted."),
+		},
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: prefix + "sync_seconds", Help: "Duration of log syncs.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
+			Name: metricPrefix + "sync_seconds", Help: "Duration of log syncs.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
 		}),
-		replicaCount:         newGauge("replicas", "Replicas on this store."),
-		leaderCount:          newGauge("leaders", "Regions that this store leads."),
-		leaderlessCount:      newGauge("leaderless_replicas", "Replicas that know no leader with a quorum."),
-		underReplicatedCount: newGauge("under_replicated_regions", "Regions led here with fewer live voters than the replication factor."),
-		lockCount:            newGauge("transactions", "Transactions that hold or await locks."),
-		isSheddingLeaders:    newGauge("shedding_leaders", "1 while the disk is slow or the node is shutting down."),
-		holdSeconds: factory.NewGaugeVec(prometheus.GaugeOpts{
-			Name: prefix + "frontier_hold_seconds", Help: "How far the oldest holds keep a frontier behind.",
-		}, []string{"region", "reason", "transaction"}),
 	}
 }
 
-func (m *metrics) update(n *Node) {
-	var leaderlessCount, underReplicatedCount, lockCount, isShedding float64
-	for _, r := range n.replicas.all {
-		if r.leaderPeer == nil && (r.leader == nil || !r.hasLiveQuorum()) {
-			leaderlessCount++
+// registerGauges adds the figures that are computed at each scrape.
+func (*metrics) registerGauges(registerer prometheus.Registerer, e *actor.Environment, listReplicas func() []*system.ReplicaStatus) {
+	if registerer == nil {
+		return
+	}
+	toCount := func(condition bool) int {
+		if condition {
+			return 1
 		}
+		return 0
 	}
-	for _, l := range n.replicas.leaders {
-		lockCount += float64(len(l.transactions))
-		if l.countLiveVoters() < int(n.info.ReplicationFactor) {
-			underReplicatedCount++
+	addSum := func(name, help string, count func(*system.ReplicaStatus) int) {
+		registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() (sum float64) {
+			for _, replica := range listReplicas() {
+				sum += float64(count(replica))
+			}
+			return sum
+		}))
+	}
+	addSum("replicas", "Replicas on this store.", func(*system.ReplicaStatus) int { return 1 })
+	addSum("leaders", "Regions that this store leads.", func(r *system.ReplicaStatus) int { return toCount(r.LiveVoterCount > 0) })
+	addSum("leaderless_replicas", "Replicas that know no leader with a quorum.", func(r *system.ReplicaStatus) int { return toCount(r.IsLeaderless) })
+	addSum("under_replicated_regions", "Regions led here with fewer live voters than the replication factor.", func(r *system.ReplicaStatus) int {
+		return toCount(r.LiveVoterCount > 0 && r.LiveVoterCount < int(e.GetClusterInfo().ReplicationFactor))
+	})
+	addSum("transactions", "Transactions in progress.", func(r *system.ReplicaStatus) int { return r.TransactionCount })
+	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "shedding_leaders", Help: "1 while the disk is slow or the node is shutting down.",
+	}, func() float64 { return float64(toCount(e.Peers.IsDiskSlow())) }))
+	holdSeconds := prometheus.NewDesc(metricPrefix+"frontier_hold_seconds", "How far the oldest holds keep a frontier behind.", []string{"region", "reason", "transaction"}, nil)
+	registerer.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		for _, hold := range system.ListHolds(listReplicas()) {
+			output <- prometheus.MustNewConstMetric(holdSeconds, prometheus.GaugeValue, float64(e.Clock.GetTimestamp()-hold.Bound)/1e6,
+				strconv.FormatUint(hold.RegionId, 10), hold.Reason.String(), strconv.FormatUint(hold.TransactionId.GetNonce(), 16))
 		}
-	}
-	if n.isSheddingLeaders() {
-		isShedding = 1
-	}
-	m.replicaCount.Set(float64(len(n.replicas.all)))
-	m.leaderCount.Set(float64(len(n.replicas.leaders)))
-	m.leaderlessCount.Set(leaderlessCount)
-	m.underReplicatedCount.Set(underReplicatedCount)
-	m.lockCount.Set(lockCount)
-	m.isSheddingLeaders.Set(isShedding)
-	m.holdSeconds.Reset()
-	holds := n.publisher.GetHolds()
-	for _, hold := range holds[:min(len(holds), reportedHoldCount)] {
-		// Short holds are normal, and each would be a time series of its own.
-		if lag := float64(n.newest.Timestamp-hold.Bound) / 1e6; lag >= recoveryDelay.Seconds() {
-			transaction := strconv.FormatUint(hold.TransactionId.GetNonce(), 16)
-			m.holdSeconds.WithLabelValues(strconv.FormatUint(hold.RegionId, 10), hold.Reason.String(), transaction).Set(lag)
-		}
-	}
+	}))
 }

@@ -1,259 +1,261 @@
-// Package storage is a storage node: the replicas of many regions on one engine, and the services
-// that their leaders provide.
+// Package storage is a storage node: the replicas of many regions on one engine, and the services that their leaders
+// provide. It only connects the state machines of its subpackages, none of which knows the node.
 //
-// One event loop owns all state. Each turn takes the messages and task completions that have
-// arrived, then flushes their effects together: one engine batch, at most one sync in flight, and one
-// envelope per destination. Reads, syncs and scans run as tasks beside the loop.
+// Regions run on a pool of workers (package actor). What they produce collects in three shared queues, which a worker
+// flushes when it runs out of work: the write-ahead log, the requests to the oracle, and one envelope per destination. The
+// oracle and the detection of failures run on the tasks that receive their messages, so no region can delay them.
 package storage
 
 import (
 	"fmt"
-	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/oracleclient"
+	"github.com/readset/readset/internal/storage/actor"
 	"github.com/readset/readset/internal/storage/disk"
-	"github.com/readset/readset/internal/storage/feed"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/oracle"
 	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/storage/system"
+	"github.com/readset/readset/internal/storage/wal"
 	"github.com/readset/readset/internal/wire"
 )
 
-// maxInboxLength bounds the deliveries that wait for the loop. Further ones are dropped, which the
-// protocol treats like any other loss.
-const maxInboxLength = 1 << 16
+const (
+	// positionSaveTicks is how long a position heard from a peer may stay unsynced on an idle node.
+	positionSaveTicks = int(100 * time.Millisecond / peer.TickInterval)
+	// checkpointBytes is the growth of the write-ahead log that starts a checkpoint early. It bounds the entries in memory,
+	// and the time that a restart takes.
+	checkpointBytes = 64 << 20
+)
 
-// Node is a running storage node.
+// Node is a running storage node. Its methods are safe for concurrent use.
 type Node struct {
-	config  Config
-	tuning  Tuning
-	host    host.Host
-	logger  *slog.Logger
-	metrics *metrics
+	actor.Environment
+	config     Config
+	identity   *peer.Identity
+	info       atomic.Pointer[wire.ClusterInfo] // empty until the store knows its cluster
+	outbox     *outbox
+	flusher    *batch.Flusher
+	regions    *actor.Table
+	member     *member
+	directory  *directoryService
+	watermarks watermarkTable
 
-	mutex      sync.Mutex
-	inbox      []event
-	deferred   deferredInbox
-	taskCount  int // the loop included
-	isStopping bool
-	wakeLoop   host.Signal
-	tasksEnded host.Signal
-
-	// Only the loop uses the fields below.
-	now       time.Duration
-	tickCount int
-	nextTick  time.Duration
-	disk      *disk.Disk
-	identity  *peer.Identity
-	info      *wire.ClusterInfo // empty until the store knows its cluster
-	// newest is the newest stamp that the node has seen. Every timestamp that the node requests from
-	// now on is above it.
-	newest    kv.Stamp
-	oracle    *oracle.Client
-	publisher *feed.Publisher
-
-	deferredTickCount int // from nextTick on
-
-	outbox   outbox
-	calls    callTable
-	peers    peerTable
-	replicas replicaTable
-	syncer   syncer
-	pacer    pacer
-	rounds   rounds
-	reads    readPool
-	transfer snapshotTransfers
-	reporter reporter
-	scanner  scanner
-	system   *systemService // while the node leads the system region
-
-	outcomeChecks []outcomeCheck // of all regions, oldest first
-}
-
-// event is a delivery of messages, or the completion of a task.
-type event struct {
-	from     string
-	messages []*wire.Message
-	complete func()
+	isDraining, isStopping         atomic.Bool
+	tickerSignal, checkpointSignal host.Signal
+	failOnce, stopOnce             sync.Once
 }
 
 // Start opens the store on config.Engine, formatting it if it is empty, and starts serving.
-func Start(config Config) (node *Node, err error) {
+func Start(config Config) (_ *Node, err error) {
 	defer disk.Recover(&err)
-	n := &Node{
-		config: config, tuning: config.Tuning.withDefaults(), host: config.Host, logger: config.Logger,
-		metrics: newMetrics(config.Registerer), wakeLoop: config.Host.NewSignal(), tasksEnded: config.Host.NewSignal(),
-		pacer: pacer{sleeper: config.Host.NewSignal()}, now: config.Host.Now(), disk: disk.New(config.Engine), taskCount: 1,
-	}
-	n.pacer.schedule.Interval = n.tuning.BatchInterval
-	if n.identity, err = peer.OpenIdentity(n.disk, n.newRandomID); err != nil {
+	h := config.Host
+	n := &Node{config: config, tickerSignal: h.NewSignal(), checkpointSignal: h.NewSignal()}
+	records, err := n.openStore()
+	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	n.calls = callTable{lastID: n.host.Uint64() >> 1, pending: map[uint64]call{}}
-	n.oracle = oracle.NewClient(n.send, n.newRequestID)
-	n.publisher = feed.NewPublisher(n.identity.GetBootID(), func(address string, frame *wire.FeedFrame) {
-		n.send(address, &wire.Message{Body: &wire.Message_FeedFrame{FeedFrame: frame}})
-	})
-	n.loadClusterInfo()
-	n.loadReplicas()
-	n.logger.Info("storage node started", "store", formatStoreID(n.getStoreID()), "address", config.Address, "replica_count", len(n.replicas.all))
-	config.Mesh.Listen(func(from string, messages []*wire.Message) { n.post(event{from: from, messages: messages}) })
-	n.host.Go(func() {
-		err := n.runLoop()
-		n.requestStop()
-		n.endTask()
-		if err != nil {
-			config.OnFailure(err)
-		}
-	})
+	n.connectComponents()
+	n.regions.Load(records)
+	config.Logger.Info("storage node started", "store", formatID(n.identity.GetStoreID()), "address", config.Address)
+	config.Mesh.Listen(n.receiveMessages)
+	n.regions.TickAll()
+	n.startTask(n.WAL.Run)
+	n.startTask(n.runTicker)
+	n.startTask(n.runCheckpoints)
 	return n, nil
 }
 
-// Stop returns once the node no longer uses its engine. Like a crash, it hands nothing over.
-func (n *Node) Stop() {
-	n.requestStop()
-	n.tasksEnded.Wait(host.Forever)
-	n.tasksEnded.Notify()
+// openStore starts a new boot, and returns the records of the write-ahead log by region id.
+func (n *Node) openStore() (records map[uint64][]*format.LogRecord, err error) {
+	d := disk.New(n.config.Engine)
+	if n.identity, err = peer.LoadIdentity(d, func() uint64 { return n.config.Host.Uint64() | 1 }); err != nil {
+		return nil, err
+	}
+	records = map[uint64][]*format.LogRecord{}
+	err = wal.Replay(n.config.Engine.GetLog(), func(frame *format.LogFrame) {
+		n.identity.ObservePositions(frame.Positions)
+		for _, record := range frame.Records {
+			records[record.RegionId] = append(records[record.RegionId], record)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	info := &format.ClusterInfo{}
+	d.Load(keys.ClusterInfo, info)
+	n.info.Store(info.ToWire())
+	return records, n.identity.StartBoot(d)
 }
+
+func (n *Node) connectComponents() {
+	config, h, tuning := n.config, n.config.Host, n.config.Tuning.WithDefaults()
+	metrics := newMetrics(config.Registerer)
+	n.outbox = newOutbox(config, n.info.Load)
+	n.flusher = batch.NewFlusher(n.sendQueued)
+	n.Environment = actor.Environment{
+		Host: h, Logger: config.Logger, Address: config.Address, Tuning: tuning, Metrics: metrics.regions, Engine: config.Engine,
+		Pool: batch.NewPool(h, tuning.WorkerCount, n.flush), ReadPool: batch.NewPool(h, tuning.WorkerCount, n.flusher.Flush), Tasks: host.NewGroup(h),
+		Clock: &oracleclient.Clock{}, OracleServer: oracle.NewServer(h, n.outbox.queue),
+		Send: n.outbox.queue, GetClusterInfo: n.info.Load, GetWatermark: n.watermarks.get, Fail: n.fail,
+	}
+	n.WAL = wal.NewWriter(wal.Config{Host: h, Log: config.Engine.GetLog(), Positions: n.identity, OnSync: func(duration time.Duration) {
+		if n.flusher.Flush(); duration > 0 {
+			metrics.syncSeconds.Observe(duration.Seconds())
+		}
+	}})
+	n.OracleClient = oracleclient.New(oracleclient.Config{Clock: n.Clock, Address: config.Address, Send: n.outbox.queue, NewRequestID: n.outbox.newRequestID})
+	if info := n.info.Load(); info.ClusterId != 0 {
+		n.OracleClient.SetClusterInfo(info)
+	}
+	n.regions = actor.NewTable(&n.Environment)
+	n.Peers = peer.NewTable(peer.Config{Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer}, n.info.Load())
+	n.member = newMember(&n.Environment, config, n.regions, n.outbox, &n.info, n.identity.GetBootID())
+	n.directory = newDirectoryService(&n.Environment, n.outbox)
+	n.AllocateRegionIDs, n.OnPlacementChange = n.member.allocateRegionIDs, n.member.observePlacementChange
+	n.OnSystemChange = func(info *wire.ClusterInfo) {
+		if n.directory.setClusterInfo(info); info != nil {
+			n.member.announceClusterInfo(info)
+		}
+	}
+	metrics.registerGauges(config.Registerer, &n.Environment, n.regions.ListReplicas)
+}
+
+func (n *Node) flush() {
+	n.WAL.Flush()
+	n.flusher.Flush()
+}
+
+func (n *Node) sendQueued() {
+	for hasDelivered := true; hasDelivered; {
+		n.OracleClient.Flush(n.Host.Now())
+		n.OracleServer.Flush()
+		n.Peers.Flush()
+		hasDelivered = n.outbox.deliverLocal(n.receiveMessage)
+	}
+	n.outbox.remote.Flush()
+}
+
+func (n *Node) startTask(run func() error) {
+	n.Tasks.Go(func() {
+		if err := func() (err error) {
+			defer disk.Recover(&err)
+			return run()
+		}(); err != nil {
+			n.fail(err)
+		}
+	})
+}
+
+// runTicker drives every timeout of the node.
+func (n *Node) runTicker() error {
+	for tickCount := 1; !n.tickerSignal.Wait(peer.TickInterval - n.Host.Now()%peer.TickInterval); tickCount++ {
+		now := n.Host.Now()
+		isSlow := n.WAL.Tick()
+		if isShedding := isSlow || n.isDraining.Load(); n.Peers.SetDiskSlow(isShedding) != isShedding {
+			if n.regions.TickAll(); isSlow {
+				n.Logger.Warn("disk is slow; handing over leaderships")
+			}
+			n.OnPlacementChange()
+		}
+		n.Peers.Tick()
+		n.OracleClient.Tick(now)
+		n.regions.Tick(now)
+		if tickCount%positionSaveTicks == 0 && n.identity.HasUnsavedPositions() {
+			n.WAL.RequestSync()
+		}
+		if tickCount%int(system.TickInterval/peer.TickInterval) == 0 {
+			n.member.tick()
+			n.directory.tick()
+			n.watermarks.tick(&n.Environment, n.outbox.sendUnmonitored)
+		}
+		n.flush()
+	}
+	return nil
+}
+
+// runCheckpoints moves what the write-ahead log holds to the engine, so that its segments can go.
+func (n *Node) runCheckpoints() error {
+	log, d := n.Engine.GetLog(), disk.New(n.Engine)
+	for {
+		dueTime, dueByteCount := n.Host.Now()+n.Tuning.CheckpointInterval, n.WAL.GetByteCount()+checkpointBytes
+		for n.Host.Now() < dueTime && n.WAL.GetByteCount() < dueByteCount {
+			if n.checkpointSignal.Wait(min(n.Tuning.CheckpointInterval, time.Second/4)); n.isStopping.Load() {
+				return nil
+			}
+		}
+		segment, err := log.StartSegment()
+		if err != nil {
+			return err
+		}
+		// The positions must include the last frame of the earlier segments.
+		var isSynced atomic.Bool
+		n.WAL.Append(nil, wal.WaiterFunc(func() {
+			isSynced.Store(true)
+			n.checkpointSignal.Notify()
+		}))
+		for n.WAL.Flush(); !isSynced.Load() && !n.isStopping.Load(); {
+			n.checkpointSignal.Wait(host.Forever)
+		}
+		if n.identity.WriteCheckpoint(d); n.isStopping.Load() || !n.regions.WriteCheckpoints() {
+			return nil
+		}
+		disk.Check(d.Flush().Sync())
+		disk.Check(log.RemoveSegments(segment))
+	}
+}
+
+// SetDiskFull tells placement whether the store lacks the space for more replicas.
+func (n *Node) SetDiskFull(isFull bool) { n.member.isDiskFull.Store(isFull) }
 
 // Drain hands the node's leaderships to other replicas, so that stopping it delays no request. It
 // returns when none is left that another replica could take, or after timeout.
 func (n *Node) Drain(timeout time.Duration) {
-	done := n.host.NewSignal()
-	n.post(event{complete: func() { n.syncer.onDrained = done.Notify }})
+	n.isDraining.Store(true)
+	deadline, done := n.Host.Now()+timeout, n.Host.NewSignal()
+	n.Tasks.Go(func() {
+		for n.Host.Now() < deadline && n.regions.CanHandOver() {
+			host.Sleep(n.Host, peer.TickInterval)
+		}
+		done.Notify()
+	})
 	done.Wait(timeout)
 }
 
-func (n *Node) requestStop() {
-	n.mutex.Lock()
-	n.isStopping = true
-	n.mutex.Unlock()
-	n.wakeLoop.Notify()
-}
-
-func (n *Node) post(e event) {
-	n.mutex.Lock()
-	isDeferred, mustWake := n.deferred.deferEvent(e)
-	if !isDeferred && !n.isStopping && (e.complete != nil || len(n.inbox) < maxInboxLength) {
-		n.inbox = append(n.inbox, e)
-	}
-	n.mutex.Unlock()
-	if mustWake {
-		n.wakeLoop.Notify()
-	}
-}
-
-// startTask runs work beside the loop, and then the function that it returns on the loop.
-func (n *Node) startTask(work func() (complete func())) {
-	n.mutex.Lock()
-	n.taskCount++
-	n.mutex.Unlock()
-	n.host.Go(func() {
-		n.post(event{complete: work()})
-		n.endTask()
+// Stop returns once the node no longer uses its engine. Like a crash, it hands nothing over.
+func (n *Node) Stop() {
+	n.interrupt()
+	n.stopOnce.Do(func() {
+		n.Pool.Close()
+		n.ReadPool.Close()
+		n.Tasks.Close()
+		n.regions.Close()
 	})
 }
 
-func (n *Node) endTask() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.taskCount--; n.taskCount == 0 {
-		n.tasksEnded.Notify()
-	}
+// interrupt makes the node fall silent. It does not block.
+func (n *Node) interrupt() {
+	n.isStopping.Store(true)
+	n.outbox.isClosed.Store(true)
+	n.regions.Interrupt()
+	n.WAL.Stop()
+	n.tickerSignal.Notify()
+	n.checkpointSignal.Notify()
 }
 
-func (n *Node) runLoop() (err error) {
-	defer disk.Recover(&err)
-	defer n.abortSnapshots()
-	var events []event
-	for {
-		n.now = n.host.Now()
-		n.mutex.Lock()
-		events, n.inbox = n.takeBatch(n.inbox), events[:0]
-		isStopping := n.isStopping
-		n.mutex.Unlock()
-		if isStopping {
-			return nil
+func (n *Node) fail(err error) {
+	n.failOnce.Do(func() {
+		if !n.isStopping.Load() {
+			n.interrupt()
+			n.Host.Go(func() { n.config.OnFailure(err) })
 		}
-		n.runDeferredTicks()
-		for _, e := range events {
-			if e.complete != nil {
-				e.complete()
-			}
-			for _, message := range e.messages {
-				n.receive(e.from, message)
-			}
-		}
-		clear(events)
-		n.releasePrepares()
-		if n.now >= n.nextTick {
-			n.nextTick = n.now + peer.TickInterval
-			n.tick()
-		}
-		n.flush()
-		n.pauseAfterTurn()
-		n.wakeLoop.Wait(min(n.deferTicks(), n.getRoundDeadline(), n.getBatchDeadline(), n.system.getProbeDeadline()) - n.host.Now())
-	}
+	})
 }
 
-func (n *Node) tick() {
-	n.tickCount++
-	n.tickPeers()
-	n.tickReplicas()
-	n.tickSyncer()
-	n.tickPacer()
-	n.tickRounds()
-	n.retryReads()
-	n.tickSnapshots()
-	n.tickReporter()
-	n.tickMaintenance()
-	if n.system != nil {
-		n.system.tick()
-	}
-	if n.isDue(time.Second) {
-		n.expireCalls()
-		n.metrics.update(n)
-	}
-}
-
-// isDue is true in one tick of every interval.
-func (n *Node) isDue(interval time.Duration) bool {
-	return n.tickCount%max(1, int(interval/peer.TickInterval)) == 0
-}
-
-func (n *Node) flush() {
-	for {
-		n.processChangedReplicas()
-		if n.system != nil {
-			n.system.flush()
-		}
-		n.flushRound()
-		n.flushOracle()
-		if !n.deliverLocalMessages() && len(n.replicas.changed) == 0 {
-			break
-		}
-	}
-	n.flushReads()
-	n.flushPeers()
-	n.flushOutbox()
-	n.flushDisk()
-}
-
-func (n *Node) observeStamp(stamp kv.Stamp) {
-	if stamp.Timestamp > n.newest.Timestamp {
-		n.newest = stamp
-	}
-}
-
-// getTimestampBefore returns the timestamp that was current duration ago, going by the oracle.
-func (n *Node) getTimestampBefore(duration time.Duration) kv.Timestamp {
-	return n.newest.Timestamp - min(n.newest.Timestamp, kv.Timestamp(duration.Microseconds()))
-}
-
-func (n *Node) getStoreID() uint64 { return n.identity.GetStoreID() }
-
-func (n *Node) newRandomID() uint64 { return n.host.Uint64() | 1 }
-
-func formatStoreID(storeID uint64) string { return fmt.Sprintf("%016x", storeID) }
+func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }

@@ -17,7 +17,7 @@ import (
 //	frame: uint32 length, wire.Envelope
 const (
 	// ProtocolVersion is the version of the node protocol. Any other is refused.
-	ProtocolVersion = 2
+	ProtocolVersion = 3
 	// MaxFrameBytes bounds one marshaled envelope.
 	MaxFrameBytes = 256 << 20
 

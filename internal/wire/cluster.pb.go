@@ -70,144 +70,59 @@ func (x StoreRecord_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StoreRecord_State.Descriptor instead.
 func (StoreRecord_State) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{3, 0}
 }
 
-// TimestampsRequest asks the leader of the system region for consecutive timestamps. Answer: Timestamps.
-type TimestampsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	CanWait       bool                   `protobuf:"varint,2,opt,name=can_wait,json=canWait,proto3" json:"can_wait,omitempty"` // for the next batch of a busy node
-	IsBatch       bool                   `protobuf:"varint,3,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"` // the other busy nodes are about to ask too
-	IsBusy        bool                   `protobuf:"varint,4,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`    // the sender's own load calls for batches
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
+type Hold_Reason int32
 
-func (x *TimestampsRequest) Reset() {
-	*x = TimestampsRequest{}
-	mi := &file_cluster_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
+const (
+	Hold_REASON_UNSPECIFIED Hold_Reason = 0
+	Hold_LOCK               Hold_Reason = 1
+	Hold_SPLIT              Hold_Reason = 2
+	Hold_NO_QUORUM          Hold_Reason = 3
+)
 
-func (x *TimestampsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimestampsRequest) ProtoMessage() {}
-
-func (x *TimestampsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+// Enum value maps for Hold_Reason.
+var (
+	Hold_Reason_name = map[int32]string{
+		0: "REASON_UNSPECIFIED",
+		1: "LOCK",
+		2: "SPLIT",
+		3: "NO_QUORUM",
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimestampsRequest.ProtoReflect.Descriptor instead.
-func (*TimestampsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *TimestampsRequest) GetCount() uint32 {
-	if x != nil {
-		return x.Count
+	Hold_Reason_value = map[string]int32{
+		"REASON_UNSPECIFIED": 0,
+		"LOCK":               1,
+		"SPLIT":              2,
+		"NO_QUORUM":          3,
 	}
-	return 0
+)
+
+func (x Hold_Reason) Enum() *Hold_Reason {
+	p := new(Hold_Reason)
+	*p = x
+	return p
 }
 
-func (x *TimestampsRequest) GetCanWait() bool {
-	if x != nil {
-		return x.CanWait
-	}
-	return false
+func (x Hold_Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (x *TimestampsRequest) GetIsBatch() bool {
-	if x != nil {
-		return x.IsBatch
-	}
-	return false
+func (Hold_Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[1].Descriptor()
 }
 
-func (x *TimestampsRequest) GetIsBusy() bool {
-	if x != nil {
-		return x.IsBusy
-	}
-	return false
+func (Hold_Reason) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[1]
 }
 
-type Timestamps struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         *Stamp                 `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
-	Newest        *Stamp                 `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`                                       // of all that were issued at the same time
-	ClockMicros   uint64                 `protobuf:"varint,3,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`         // the oracle's time of day, by which busy nodes align their batches
-	IsClusterBusy bool                   `protobuf:"varint,4,opt,name=is_cluster_busy,json=isClusterBusy,proto3" json:"is_cluster_busy,omitempty"` // at least half the stores are busy, so all should commit in batches
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+func (x Hold_Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
 }
 
-func (x *Timestamps) Reset() {
-	*x = Timestamps{}
-	mi := &file_cluster_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Timestamps) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Timestamps) ProtoMessage() {}
-
-func (x *Timestamps) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Timestamps.ProtoReflect.Descriptor instead.
-func (*Timestamps) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Timestamps) GetFirst() *Stamp {
-	if x != nil {
-		return x.First
-	}
-	return nil
-}
-
-func (x *Timestamps) GetNewest() *Stamp {
-	if x != nil {
-		return x.Newest
-	}
-	return nil
-}
-
-func (x *Timestamps) GetClockMicros() uint64 {
-	if x != nil {
-		return x.ClockMicros
-	}
-	return 0
-}
-
-func (x *Timestamps) GetIsClusterBusy() bool {
-	if x != nil {
-		return x.IsClusterBusy
-	}
-	return false
+// Deprecated: Use Hold_Reason.Descriptor instead.
+func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Bootstrap makes a store that belongs to no cluster the first of a new one, and fails with INVALID
@@ -222,7 +137,7 @@ type Bootstrap struct {
 
 func (x *Bootstrap) Reset() {
 	*x = Bootstrap{}
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +149,7 @@ func (x *Bootstrap) String() string {
 func (*Bootstrap) ProtoMessage() {}
 
 func (x *Bootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[2]
+	mi := &file_cluster_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +162,7 @@ func (x *Bootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bootstrap.ProtoReflect.Descriptor instead.
 func (*Bootstrap) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Bootstrap) GetReplicationFactor() uint32 {
@@ -267,7 +182,7 @@ type ClusterInfoRequest struct {
 
 func (x *ClusterInfoRequest) Reset() {
 	*x = ClusterInfoRequest{}
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +194,7 @@ func (x *ClusterInfoRequest) String() string {
 func (*ClusterInfoRequest) ProtoMessage() {}
 
 func (x *ClusterInfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[3]
+	mi := &file_cluster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,10 +207,10 @@ func (x *ClusterInfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfoRequest.ProtoReflect.Descriptor instead.
 func (*ClusterInfoRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_proto_rawDescGZIP(), []int{1}
 }
 
-// ClusterInfo is also sent unasked to feed followers when it changes. Keep the one with the highest
+// ClusterInfo is also sent unasked to the watchers of routes when it changes. Keep the one with the highest
 // (system_term, version).
 type ClusterInfo struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -308,13 +223,15 @@ type ClusterInfo struct {
 	ReplicationFactor   uint32                 `protobuf:"varint,7,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
 	IsFormed            bool                   `protobuf:"varint,8,opt,name=is_formed,json=isFormed,proto3" json:"is_formed,omitempty"` // every region has had replication_factor voters
 	GarbageHolds        []*GarbageHold         `protobuf:"bytes,9,rep,name=garbage_holds,json=garbageHolds,proto3" json:"garbage_holds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// No request that format version 1 recorded has a later time. It is 0 if the cluster never had that version.
+	MaxLegacyRequestMillis uint64 `protobuf:"varint,10,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +243,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +256,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClusterInfo) GetClusterId() uint64 {
@@ -405,6 +322,13 @@ func (x *ClusterInfo) GetGarbageHolds() []*GarbageHold {
 	return nil
 }
 
+func (x *ClusterInfo) GetMaxLegacyRequestMillis() uint64 {
+	if x != nil {
+		return x.MaxLegacyRequestMillis
+	}
+	return 0
+}
+
 // StoreRecord is one formatted disk. Its id is random.
 type StoreRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -418,7 +342,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +354,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +367,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -486,7 +410,7 @@ type GarbageHold struct {
 
 func (x *GarbageHold) Reset() {
 	*x = GarbageHold{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +422,7 @@ func (x *GarbageHold) String() string {
 func (*GarbageHold) ProtoMessage() {}
 
 func (x *GarbageHold) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +435,7 @@ func (x *GarbageHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageHold.ProtoReflect.Descriptor instead.
 func (*GarbageHold) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GarbageHold) GetId() uint64 {
@@ -546,7 +470,6 @@ type SystemRequest struct {
 	//	*SystemRequest_ActivateCatalog
 	//	*SystemRequest_HoldGarbage
 	//	*SystemRequest_SkipToTimestamp
-	//	*SystemRequest_RaiseCeiling
 	//	*SystemRequest_MarkFormed
 	Change        isSystemRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -555,7 +478,7 @@ type SystemRequest struct {
 
 func (x *SystemRequest) Reset() {
 	*x = SystemRequest{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +490,7 @@ func (x *SystemRequest) String() string {
 func (*SystemRequest) ProtoMessage() {}
 
 func (x *SystemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +503,7 @@ func (x *SystemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemRequest.ProtoReflect.Descriptor instead.
 func (*SystemRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SystemRequest) GetChange() isSystemRequest_Change {
@@ -644,15 +567,6 @@ func (x *SystemRequest) GetSkipToTimestamp() uint64 {
 	return 0
 }
 
-func (x *SystemRequest) GetRaiseCeiling() uint64 {
-	if x != nil {
-		if x, ok := x.Change.(*SystemRequest_RaiseCeiling); ok {
-			return x.RaiseCeiling
-		}
-	}
-	return 0
-}
-
 func (x *SystemRequest) GetMarkFormed() bool {
 	if x != nil {
 		if x, ok := x.Change.(*SystemRequest_MarkFormed); ok {
@@ -690,10 +604,6 @@ type SystemRequest_SkipToTimestamp struct {
 	SkipToTimestamp uint64 `protobuf:"varint,6,opt,name=skip_to_timestamp,json=skipToTimestamp,proto3,oneof"` // later timestamps are above this one
 }
 
-type SystemRequest_RaiseCeiling struct {
-	RaiseCeiling uint64 `protobuf:"varint,7,opt,name=raise_ceiling,json=raiseCeiling,proto3,oneof"` // proposed by the oracle itself
-}
-
 type SystemRequest_MarkFormed struct {
 	MarkFormed bool `protobuf:"varint,8,opt,name=mark_formed,json=markFormed,proto3,oneof"` // proposed by placement itself
 }
@@ -710,8 +620,6 @@ func (*SystemRequest_HoldGarbage) isSystemRequest_Change() {}
 
 func (*SystemRequest_SkipToTimestamp) isSystemRequest_Change() {}
 
-func (*SystemRequest_RaiseCeiling) isSystemRequest_Change() {}
-
 func (*SystemRequest_MarkFormed) isSystemRequest_Change() {}
 
 // ActivateCatalog fails with CATALOG_CHANGED if the current version is neither of the two.
@@ -725,7 +633,7 @@ type ActivateCatalog struct {
 
 func (x *ActivateCatalog) Reset() {
 	*x = ActivateCatalog{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +645,7 @@ func (x *ActivateCatalog) String() string {
 func (*ActivateCatalog) ProtoMessage() {}
 
 func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +658,7 @@ func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateCatalog.ProtoReflect.Descriptor instead.
 func (*ActivateCatalog) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ActivateCatalog) GetExpectedVersion() uint64 {
@@ -780,7 +688,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +700,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +713,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Split) GetRegionId() uint64 {
@@ -838,7 +746,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +758,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +771,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Operation) GetRegionId() uint64 {
@@ -910,8 +818,8 @@ type StoreReport struct {
 	InfoVersion       uint64                 `protobuf:"varint,3,opt,name=info_version,json=infoVersion,proto3" json:"info_version,omitempty"`
 	IsDiskSlow        bool                   `protobuf:"varint,4,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
 	Regions           []*RegionReport        `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`                                               // those that it leads, or that have no leader
-	Holds             []*Hold                `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`                                                   // the oldest few, without spans
-	ResolvedTimestamp uint64                 `protobuf:"varint,7,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"` // of its latest frame
+	Holds             []*Hold                `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`                                                   // the oldest few
+	ResolvedTimestamp uint64                 `protobuf:"varint,7,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"` // the newest that it has seen
 	ReplicaCount      uint32                 `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	AuditedReplicas   []*ReplicaName         `protobuf:"bytes,9,rep,name=audited_replicas,json=auditedReplicas,proto3" json:"audited_replicas,omitempty"` // a rotating sample of its followers
 	IsDiskFull        bool                   `protobuf:"varint,10,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`            // too full to receive replicas
@@ -925,7 +833,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +845,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +858,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreReport) GetStoreId() uint64 {
@@ -1044,17 +952,86 @@ func (x *StoreReport) GetRemovedRegionIds() []uint64 {
 	return nil
 }
 
+// Hold is something that has kept keys of a region from being read above bound for a while.
+type Hold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bound         uint64                 `protobuf:"varint,1,opt,name=bound,proto3" json:"bound,omitempty"`
+	Reason        Hold_Reason            `protobuf:"varint,2,opt,name=reason,proto3,enum=readset.Hold_Reason" json:"reason,omitempty"`
+	RegionId      uint64                 `protobuf:"varint,3,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	TransactionId *TransactionID         `protobuf:"bytes,4,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Hold) GetBound() uint64 {
+	if x != nil {
+		return x.Bound
+	}
+	return 0
+}
+
+func (x *Hold) GetReason() Hold_Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Hold_REASON_UNSPECIFIED
+}
+
+func (x *Hold) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *Hold) GetTransactionId() *TransactionID {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
+}
+
 type ReportAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReportId      uint64                 `protobuf:"varint,1,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
-	Oracle        *Timestamps            `protobuf:"bytes,2,opt,name=oracle,proto3" json:"oracle,omitempty"` // without first; for a store that requests no timestamps
+	Newest        *FencedStamp           `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"` // for a store that requests no timestamps
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportAck) Reset() {
 	*x = ReportAck{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1043,7 @@ func (x *ReportAck) String() string {
 func (*ReportAck) ProtoMessage() {}
 
 func (x *ReportAck) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1056,7 @@ func (x *ReportAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAck.ProtoReflect.Descriptor instead.
 func (*ReportAck) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportAck) GetReportId() uint64 {
@@ -1089,9 +1066,9 @@ func (x *ReportAck) GetReportId() uint64 {
 	return 0
 }
 
-func (x *ReportAck) GetOracle() *Timestamps {
+func (x *ReportAck) GetNewest() *FencedStamp {
 	if x != nil {
-		return x.Oracle
+		return x.Newest
 	}
 	return nil
 }
@@ -1106,7 +1083,7 @@ type ReplicaName struct {
 
 func (x *ReplicaName) Reset() {
 	*x = ReplicaName{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1095,7 @@ func (x *ReplicaName) String() string {
 func (*ReplicaName) ProtoMessage() {}
 
 func (x *ReplicaName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1108,7 @@ func (x *ReplicaName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaName.ProtoReflect.Descriptor instead.
 func (*ReplicaName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaName) GetRegionId() uint64 {
@@ -1158,7 +1135,7 @@ type RemovalNotice struct {
 
 func (x *RemovalNotice) Reset() {
 	*x = RemovalNotice{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1147,7 @@ func (x *RemovalNotice) String() string {
 func (*RemovalNotice) ProtoMessage() {}
 
 func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1160,7 @@ func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovalNotice.ProtoReflect.Descriptor instead.
 func (*RemovalNotice) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemovalNotice) GetReplicas() []*ReplicaName {
@@ -1208,7 +1185,7 @@ type RegionReport struct {
 
 func (x *RegionReport) Reset() {
 	*x = RegionReport{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1197,7 @@ func (x *RegionReport) String() string {
 func (*RegionReport) ProtoMessage() {}
 
 func (x *RegionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1210,7 @@ func (x *RegionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionReport.ProtoReflect.Descriptor instead.
 func (*RegionReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegionReport) GetRegion() *Region {
@@ -1294,7 +1271,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1283,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1296,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type Status struct {
@@ -1334,7 +1311,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1323,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1336,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Status) GetInfo() *ClusterInfo {
@@ -1401,7 +1378,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1390,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1403,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreStatus) GetRecord() *StoreRecord {
@@ -1455,22 +1432,10 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\areadset\x1a\n" +
-	"data.proto\x1a\n" +
-	"feed.proto\"x\n" +
-	"\x11TimestampsRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\x12\x19\n" +
-	"\bcan_wait\x18\x02 \x01(\bR\acanWait\x12\x19\n" +
-	"\bis_batch\x18\x03 \x01(\bR\aisBatch\x12\x17\n" +
-	"\ais_busy\x18\x04 \x01(\bR\x06isBusy\"\xa5\x01\n" +
-	"\n" +
-	"Timestamps\x12$\n" +
-	"\x05first\x18\x01 \x01(\v2\x0e.readset.StampR\x05first\x12&\n" +
-	"\x06newest\x18\x02 \x01(\v2\x0e.readset.StampR\x06newest\x12!\n" +
-	"\fclock_micros\x18\x03 \x01(\x04R\vclockMicros\x12&\n" +
-	"\x0fis_cluster_busy\x18\x04 \x01(\bR\risClusterBusy\":\n" +
+	"data.proto\x1a\foracle.proto\x1a\x11transaction.proto\":\n" +
 	"\tBootstrap\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"\x14\n" +
-	"\x12ClusterInfoRequest\"\x86\x03\n" +
+	"\x12ClusterInfoRequest\"\xc1\x03\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1482,7 +1447,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06stores\x18\x06 \x03(\v2\x14.readset.StoreRecordR\x06stores\x12-\n" +
 	"\x12replication_factor\x18\a \x01(\rR\x11replicationFactor\x12\x1b\n" +
 	"\tis_formed\x18\b \x01(\bR\bisFormed\x129\n" +
-	"\rgarbage_holds\x18\t \x03(\v2\x14.readset.GarbageHoldR\fgarbageHolds\"\xc3\x01\n" +
+	"\rgarbage_holds\x18\t \x03(\v2\x14.readset.GarbageHoldR\fgarbageHolds\x129\n" +
+	"\x19max_legacy_request_millis\x18\n" +
+	" \x01(\x04R\x16maxLegacyRequestMillis\"\xc3\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1497,15 +1464,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\vGarbageHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xb1\x03\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\x8a\x03\n" +
 	"\rSystemRequest\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.readset.StoreRecordH\x00R\x04join\x12>\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x14.readset.StoreRecordH\x00R\rsetStoreState\x120\n" +
 	"\x13allocate_region_ids\x18\x03 \x01(\rH\x00R\x11allocateRegionIds\x12E\n" +
 	"\x10activate_catalog\x18\x04 \x01(\v2\x18.readset.ActivateCatalogH\x00R\x0factivateCatalog\x129\n" +
 	"\fhold_garbage\x18\x05 \x01(\v2\x14.readset.GarbageHoldH\x00R\vholdGarbage\x12,\n" +
-	"\x11skip_to_timestamp\x18\x06 \x01(\x04H\x00R\x0fskipToTimestamp\x12%\n" +
-	"\rraise_ceiling\x18\a \x01(\x04H\x00R\fraiseCeiling\x12!\n" +
+	"\x11skip_to_timestamp\x18\x06 \x01(\x04H\x00R\x0fskipToTimestamp\x12!\n" +
 	"\vmark_formed\x18\b \x01(\bH\x00R\n" +
 	"markFormedB\b\n" +
 	"\x06change\"V\n" +
@@ -1539,10 +1505,20 @@ const file_cluster_proto_rawDesc = "" +
 	"isDiskFull\x12\x0e\n" +
 	"\x02id\x18\v \x01(\x04R\x02id\x12\x17\n" +
 	"\abase_id\x18\f \x01(\x04R\x06baseId\x12,\n" +
-	"\x12removed_region_ids\x18\r \x03(\x04R\x10removedRegionIds\"U\n" +
+	"\x12removed_region_ids\x18\r \x03(\x04R\x10removedRegionIds\"\xec\x01\n" +
+	"\x04Hold\x12\x14\n" +
+	"\x05bound\x18\x01 \x01(\x04R\x05bound\x12,\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x14.readset.Hold.ReasonR\x06reason\x12\x1b\n" +
+	"\tregion_id\x18\x03 \x01(\x04R\bregionId\x12=\n" +
+	"\x0etransaction_id\x18\x04 \x01(\v2\x16.readset.TransactionIDR\rtransactionId\"D\n" +
+	"\x06Reason\x12\x16\n" +
+	"\x12REASON_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04LOCK\x10\x01\x12\t\n" +
+	"\x05SPLIT\x10\x02\x12\r\n" +
+	"\tNO_QUORUM\x10\x03\"V\n" +
 	"\tReportAck\x12\x1b\n" +
-	"\treport_id\x18\x01 \x01(\x04R\breportId\x12+\n" +
-	"\x06oracle\x18\x02 \x01(\v2\x13.readset.TimestampsR\x06oracle\"I\n" +
+	"\treport_id\x18\x01 \x01(\x04R\breportId\x12,\n" +
+	"\x06newest\x18\x02 \x01(\v2\x14.readset.FencedStampR\x06newest\"I\n" +
 	"\vReplicaName\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1d\n" +
 	"\n" +
@@ -1582,22 +1558,22 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cluster_proto_goTypes = []any{
 	(StoreRecord_State)(0),     // 0: readset.StoreRecord.State
-	(*TimestampsRequest)(nil),  // 1: readset.TimestampsRequest
-	(*Timestamps)(nil),         // 2: readset.Timestamps
-	(*Bootstrap)(nil),          // 3: readset.Bootstrap
-	(*ClusterInfoRequest)(nil), // 4: readset.ClusterInfoRequest
-	(*ClusterInfo)(nil),        // 5: readset.ClusterInfo
-	(*StoreRecord)(nil),        // 6: readset.StoreRecord
-	(*GarbageHold)(nil),        // 7: readset.GarbageHold
-	(*SystemRequest)(nil),      // 8: readset.SystemRequest
-	(*ActivateCatalog)(nil),    // 9: readset.ActivateCatalog
-	(*Split)(nil),              // 10: readset.Split
-	(*Operation)(nil),          // 11: readset.Operation
-	(*StoreReport)(nil),        // 12: readset.StoreReport
+	(Hold_Reason)(0),           // 1: readset.Hold.Reason
+	(*Bootstrap)(nil),          // 2: readset.Bootstrap
+	(*ClusterInfoRequest)(nil), // 3: readset.ClusterInfoRequest
+	(*ClusterInfo)(nil),        // 4: readset.ClusterInfo
+	(*StoreRecord)(nil),        // 5: readset.StoreRecord
+	(*GarbageHold)(nil),        // 6: readset.GarbageHold
+	(*SystemRequest)(nil),      // 7: readset.SystemRequest
+	(*ActivateCatalog)(nil),    // 8: readset.ActivateCatalog
+	(*Split)(nil),              // 9: readset.Split
+	(*Operation)(nil),          // 10: readset.Operation
+	(*StoreReport)(nil),        // 11: readset.StoreReport
+	(*Hold)(nil),               // 12: readset.Hold
 	(*ReportAck)(nil),          // 13: readset.ReportAck
 	(*ReplicaName)(nil),        // 14: readset.ReplicaName
 	(*RemovalNotice)(nil),      // 15: readset.RemovalNotice
@@ -1605,32 +1581,32 @@ var file_cluster_proto_goTypes = []any{
 	(*StatusRequest)(nil),      // 17: readset.StatusRequest
 	(*Status)(nil),             // 18: readset.Status
 	(*StoreStatus)(nil),        // 19: readset.StoreStatus
-	(*Stamp)(nil),              // 20: readset.Stamp
-	(*Region)(nil),             // 21: readset.Region
-	(*Hold)(nil),               // 22: readset.Hold
+	(*Region)(nil),             // 20: readset.Region
+	(*TransactionID)(nil),      // 21: readset.TransactionID
+	(*FencedStamp)(nil),        // 22: readset.FencedStamp
 }
 var file_cluster_proto_depIdxs = []int32{
-	20, // 0: readset.Timestamps.first:type_name -> readset.Stamp
-	20, // 1: readset.Timestamps.newest:type_name -> readset.Stamp
-	21, // 2: readset.ClusterInfo.system_region:type_name -> readset.Region
-	6,  // 3: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
-	7,  // 4: readset.ClusterInfo.garbage_holds:type_name -> readset.GarbageHold
-	0,  // 5: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
-	6,  // 6: readset.SystemRequest.join:type_name -> readset.StoreRecord
-	6,  // 7: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
-	9,  // 8: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
-	7,  // 9: readset.SystemRequest.hold_garbage:type_name -> readset.GarbageHold
-	16, // 10: readset.StoreReport.regions:type_name -> readset.RegionReport
-	22, // 11: readset.StoreReport.holds:type_name -> readset.Hold
-	14, // 12: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
-	2,  // 13: readset.ReportAck.oracle:type_name -> readset.Timestamps
+	20, // 0: readset.ClusterInfo.system_region:type_name -> readset.Region
+	5,  // 1: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
+	6,  // 2: readset.ClusterInfo.garbage_holds:type_name -> readset.GarbageHold
+	0,  // 3: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
+	5,  // 4: readset.SystemRequest.join:type_name -> readset.StoreRecord
+	5,  // 5: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
+	8,  // 6: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
+	6,  // 7: readset.SystemRequest.hold_garbage:type_name -> readset.GarbageHold
+	16, // 8: readset.StoreReport.regions:type_name -> readset.RegionReport
+	12, // 9: readset.StoreReport.holds:type_name -> readset.Hold
+	14, // 10: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
+	1,  // 11: readset.Hold.reason:type_name -> readset.Hold.Reason
+	21, // 12: readset.Hold.transaction_id:type_name -> readset.TransactionID
+	22, // 13: readset.ReportAck.newest:type_name -> readset.FencedStamp
 	14, // 14: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
-	21, // 15: readset.RegionReport.region:type_name -> readset.Region
-	5,  // 16: readset.Status.info:type_name -> readset.ClusterInfo
+	20, // 15: readset.RegionReport.region:type_name -> readset.Region
+	4,  // 16: readset.Status.info:type_name -> readset.ClusterInfo
 	19, // 17: readset.Status.stores:type_name -> readset.StoreStatus
 	16, // 18: readset.Status.regions:type_name -> readset.RegionReport
-	6,  // 19: readset.StoreStatus.record:type_name -> readset.StoreRecord
-	12, // 20: readset.StoreStatus.report:type_name -> readset.StoreReport
+	5,  // 19: readset.StoreStatus.record:type_name -> readset.StoreRecord
+	11, // 20: readset.StoreStatus.report:type_name -> readset.StoreReport
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -1644,15 +1620,15 @@ func file_cluster_proto_init() {
 		return
 	}
 	file_data_proto_init()
-	file_feed_proto_init()
-	file_cluster_proto_msgTypes[7].OneofWrappers = []any{
+	file_oracle_proto_init()
+	file_transaction_proto_init()
+	file_cluster_proto_msgTypes[5].OneofWrappers = []any{
 		(*SystemRequest_Join)(nil),
 		(*SystemRequest_SetStoreState)(nil),
 		(*SystemRequest_AllocateRegionIds)(nil),
 		(*SystemRequest_ActivateCatalog)(nil),
 		(*SystemRequest_HoldGarbage)(nil),
 		(*SystemRequest_SkipToTimestamp)(nil),
-		(*SystemRequest_RaiseCeiling)(nil),
 		(*SystemRequest_MarkFormed)(nil),
 	}
 	type x struct{}
@@ -1660,8 +1636,8 @@ func file_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

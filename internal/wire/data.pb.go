@@ -127,59 +127,6 @@ func (x *Span) GetEnd() []byte {
 	return nil
 }
 
-// Pair is a kv.Pair. An empty value is a delete.
-type Pair struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Pair) Reset() {
-	*x = Pair{}
-	mi := &file_data_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Pair) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Pair) ProtoMessage() {}
-
-func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Pair.ProtoReflect.Descriptor instead.
-func (*Pair) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Pair) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *Pair) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
 // Region describes a Raft group and the keys that it stores. Regions never merge, and a split
 // leaves the id with the left part, so an id keeps its start key forever. The system region has
 // id 1 and no keys.
@@ -199,7 +146,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_data_proto_msgTypes[3]
+	mi := &file_data_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +158,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[3]
+	mi := &file_data_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +171,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{3}
+	return file_data_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Region) GetId() uint64 {
@@ -281,7 +228,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_data_proto_msgTypes[4]
+	mi := &file_data_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +240,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[4]
+	mi := &file_data_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +253,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{4}
+	return file_data_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -333,17 +280,20 @@ func (x *Replica) GetIsLearner() bool {
 // Read asks the leader for ranges, which all lie inside the region, as of stamp. The leader holds
 // the request for up to a second while it is unconfirmed, or a lock covers the first key of a range.
 type Read struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	Stamp         *Stamp                 `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Ranges        []*ReadRange           `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RegionId uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Stamp    *Stamp                 `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Ranges   []*ReadRange           `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// A quorum must have confirmed the leader after this timestamp was issued. It is that of stamp, or a lower
+	// fence of a FencedStamp at or above stamp.
+	RequiredConfirmation uint64 `protobuf:"varint,4,opt,name=required_confirmation,json=requiredConfirmation,proto3" json:"required_confirmation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_data_proto_msgTypes[5]
+	mi := &file_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +305,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[5]
+	mi := &file_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +318,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{5}
+	return file_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Read) GetRegionId() uint64 {
@@ -392,6 +342,13 @@ func (x *Read) GetRanges() []*ReadRange {
 	return nil
 }
 
+func (x *Read) GetRequiredConfirmation() uint64 {
+	if x != nil {
+		return x.RequiredConfirmation
+	}
+	return 0
+}
+
 type ReadRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -403,7 +360,7 @@ type ReadRange struct {
 
 func (x *ReadRange) Reset() {
 	*x = ReadRange{}
-	mi := &file_data_proto_msgTypes[6]
+	mi := &file_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +372,7 @@ func (x *ReadRange) String() string {
 func (*ReadRange) ProtoMessage() {}
 
 func (x *ReadRange) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[6]
+	mi := &file_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +385,7 @@ func (x *ReadRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRange.ProtoReflect.Descriptor instead.
 func (*ReadRange) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{6}
+	return file_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadRange) GetSpan() *Span {
@@ -462,7 +419,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_data_proto_msgTypes[7]
+	mi := &file_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +431,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[7]
+	mi := &file_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +444,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{7}
+	return file_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadReply) GetResults() []*ReadResult {
@@ -500,7 +457,7 @@ func (x *ReadReply) GetResults() []*ReadResult {
 // ReadResult is a kv.ReadResult. A scan also stops early just before a locked key.
 type ReadResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pairs         []*Pair                `protobuf:"bytes,1,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	Pairs         []byte                 `protobuf:"bytes,1,opt,name=pairs,proto3" json:"pairs,omitempty"` // kv.PackedPairs
 	ResumeKey     []byte                 `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -508,7 +465,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_data_proto_msgTypes[8]
+	mi := &file_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +477,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[8]
+	mi := &file_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,10 +490,10 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{8}
+	return file_data_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ReadResult) GetPairs() []*Pair {
+func (x *ReadResult) GetPairs() []byte {
 	if x != nil {
 		return x.Pairs
 	}
@@ -561,10 +518,7 @@ const file_data_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\".\n" +
-	"\x04Pair\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb6\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xb6\x01\n" +
 	"\x06Region\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -578,20 +532,21 @@ const file_data_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x03 \x01(\bR\tisLearner\"u\n" +
+	"is_learner\x18\x03 \x01(\bR\tisLearner\"\xaa\x01\n" +
 	"\x04Read\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12$\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0e.readset.StampR\x05stamp\x12*\n" +
-	"\x06ranges\x18\x03 \x03(\v2\x12.readset.ReadRangeR\x06ranges\"^\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x12.readset.ReadRangeR\x06ranges\x123\n" +
+	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"^\n" +
 	"\tReadRange\x12!\n" +
 	"\x04span\x18\x01 \x01(\v2\r.readset.SpanR\x04span\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\":\n" +
 	"\tReadReply\x12-\n" +
-	"\aresults\x18\x01 \x03(\v2\x13.readset.ReadResultR\aresults\"P\n" +
+	"\aresults\x18\x01 \x03(\v2\x13.readset.ReadResultR\aresults\"A\n" +
 	"\n" +
-	"ReadResult\x12#\n" +
-	"\x05pairs\x18\x01 \x03(\v2\r.readset.PairR\x05pairs\x12\x1d\n" +
+	"ReadResult\x12\x14\n" +
+	"\x05pairs\x18\x01 \x01(\fR\x05pairs\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x02 \x01(\fR\tresumeKeyB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
@@ -607,30 +562,28 @@ func file_data_proto_rawDescGZIP() []byte {
 	return file_data_proto_rawDescData
 }
 
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_data_proto_goTypes = []any{
 	(*Stamp)(nil),      // 0: readset.Stamp
 	(*Span)(nil),       // 1: readset.Span
-	(*Pair)(nil),       // 2: readset.Pair
-	(*Region)(nil),     // 3: readset.Region
-	(*Replica)(nil),    // 4: readset.Replica
-	(*Read)(nil),       // 5: readset.Read
-	(*ReadRange)(nil),  // 6: readset.ReadRange
-	(*ReadReply)(nil),  // 7: readset.ReadReply
-	(*ReadResult)(nil), // 8: readset.ReadResult
+	(*Region)(nil),     // 2: readset.Region
+	(*Replica)(nil),    // 3: readset.Replica
+	(*Read)(nil),       // 4: readset.Read
+	(*ReadRange)(nil),  // 5: readset.ReadRange
+	(*ReadReply)(nil),  // 6: readset.ReadReply
+	(*ReadResult)(nil), // 7: readset.ReadResult
 }
 var file_data_proto_depIdxs = []int32{
-	4, // 0: readset.Region.replicas:type_name -> readset.Replica
+	3, // 0: readset.Region.replicas:type_name -> readset.Replica
 	0, // 1: readset.Read.stamp:type_name -> readset.Stamp
-	6, // 2: readset.Read.ranges:type_name -> readset.ReadRange
+	5, // 2: readset.Read.ranges:type_name -> readset.ReadRange
 	1, // 3: readset.ReadRange.span:type_name -> readset.Span
-	8, // 4: readset.ReadReply.results:type_name -> readset.ReadResult
-	2, // 5: readset.ReadResult.pairs:type_name -> readset.Pair
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 4: readset.ReadReply.results:type_name -> readset.ReadResult
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -644,7 +597,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,181 +21,78 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Hold_Reason int32
-
-const (
-	Hold_REASON_UNSPECIFIED Hold_Reason = 0
-	Hold_LOCK               Hold_Reason = 1 // spans are the keys that a transaction writes
-	Hold_SPLIT              Hold_Reason = 2
-	Hold_NO_QUORUM          Hold_Reason = 3
-)
-
-// Enum value maps for Hold_Reason.
-var (
-	Hold_Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "LOCK",
-		2: "SPLIT",
-		3: "NO_QUORUM",
-	}
-	Hold_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED": 0,
-		"LOCK":               1,
-		"SPLIT":              2,
-		"NO_QUORUM":          3,
-	}
-)
-
-func (x Hold_Reason) Enum() *Hold_Reason {
-	p := new(Hold_Reason)
-	*p = x
-	return p
-}
-
-func (x Hold_Reason) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Hold_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_feed_proto_enumTypes[0].Descriptor()
-}
-
-func (Hold_Reason) Type() protoreflect.EnumType {
-	return &file_feed_proto_enumTypes[0]
-}
-
-func (x Hold_Reason) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Hold_Reason.Descriptor instead.
-func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{5, 0}
-}
-
-// FollowFeed starts the stream, keeps it alive (send one every second; it expires after five),
-// acknowledges frames and asks for progress. It has no answer but frames.
-type FollowFeed struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Asks for a frame with is_initial: at first, and after a new boot_id. A node also sends one to a
-	// follower that it does not know, or that lacks a frame which the node has discarded.
-	Restart bool `protobuf:"varint,1,opt,name=restart,proto3" json:"restart,omitempty"`
-	// Asks for a frame at or above this stamp soon. Without requests, a node sends a frame with a
-	// fresh stamp about every 100 ms.
-	Progress *Stamp `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
-	// The last frame that the follower has applied. A node sends no frame that is over a second newer
-	// than an unacknowledged one with commits or prepare notices, and at most 1,024 unacknowledged ones.
-	BootId          uint64 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	AppliedSequence uint64 `protobuf:"varint,4,opt,name=applied_sequence,json=appliedSequence,proto3" json:"applied_sequence,omitempty"`
-	ResendCount     uint32 `protobuf:"varint,5,opt,name=resend_count,json=resendCount,proto3" json:"resend_count,omitempty"` // asks again for this many frames after applied_sequence
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *FollowFeed) Reset() {
-	*x = FollowFeed{}
-	mi := &file_feed_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FollowFeed) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FollowFeed) ProtoMessage() {}
-
-func (x *FollowFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FollowFeed.ProtoReflect.Descriptor instead.
-func (*FollowFeed) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *FollowFeed) GetRestart() bool {
-	if x != nil {
-		return x.Restart
-	}
-	return false
-}
-
-func (x *FollowFeed) GetProgress() *Stamp {
-	if x != nil {
-		return x.Progress
-	}
-	return nil
-}
-
-func (x *FollowFeed) GetBootId() uint64 {
-	if x != nil {
-		return x.BootId
-	}
-	return 0
-}
-
-func (x *FollowFeed) GetAppliedSequence() uint64 {
-	if x != nil {
-		return x.AppliedSequence
-	}
-	return 0
-}
-
-func (x *FollowFeed) GetResendCount() uint32 {
-	if x != nil {
-		return x.ResendCount
-	}
-	return 0
-}
-
-// FeedFrame is applied in field order: withdrawn regions keep what the previous frame resolved.
-type FeedFrame struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	BootId   uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"` // the previous frame's plus 1, unless is_initial
-	// The frame restates all announcements and holds as of frame `sequence`, and has no commits.
-	// Everything announced before on this stream is withdrawn.
-	IsInitial          bool            `protobuf:"varint,3,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`
-	WithdrawnRegionIds []uint64        `protobuf:"varint,4,rep,packed,name=withdrawn_region_ids,json=withdrawnRegionIds,proto3" json:"withdrawn_region_ids,omitempty"`
-	Announcements      []*Announcement `protobuf:"bytes,5,rep,name=announcements,proto3" json:"announcements,omitempty"`
-	Commits            []*Commit       `protobuf:"bytes,6,rep,name=commits,proto3" json:"commits,omitempty"`
-	ReleasedHoldIds    []uint64        `protobuf:"varint,7,rep,packed,name=released_hold_ids,json=releasedHoldIds,proto3" json:"released_hold_ids,omitempty"`
-	Holds              []*Hold         `protobuf:"bytes,8,rep,name=holds,proto3" json:"holds,omitempty"`
-	Stamp              *Stamp          `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"` // never falls within a boot; its timestamp is 0 before the node has seen one
-	// Set while the node commits in batches. It then sends a frame with a fresh stamp for each, so a
-	// request for progress gains nothing.
-	BatchIntervalMicros uint32           `protobuf:"varint,11,opt,name=batch_interval_micros,json=batchIntervalMicros,proto3" json:"batch_interval_micros,omitempty"`
-	OracleClockMicros   uint64           `protobuf:"varint,12,opt,name=oracle_clock_micros,json=oracleClockMicros,proto3" json:"oracle_clock_micros,omitempty"` // the node's estimate; batches start at multiples of their interval
-	PrepareNotices      []*PrepareNotice `protobuf:"bytes,13,rep,name=prepare_notices,json=prepareNotices,proto3" json:"prepare_notices,omitempty"`             // applied with the commits
-	// The message is not applied. It says only that the frames up to `sequence` have been sent.
-	IsProbe       bool `protobuf:"varint,14,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+// FollowIntents asks the oracle for the intents above `from`. The oracle answers as soon as it has issued a
+// later timestamp, which is within 100 ms. Answer: IntentFrame, or Timestamps from a follower.
+type FollowIntents struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FeedFrame) Reset() {
-	*x = FeedFrame{}
+func (x *FollowIntents) Reset() {
+	*x = FollowIntents{}
+	mi := &file_feed_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowIntents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowIntents) ProtoMessage() {}
+
+func (x *FollowIntents) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowIntents.ProtoReflect.Descriptor instead.
+func (*FollowIntents) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FollowIntents) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+// IntentFrame has every intent in (from, to]. An intent says that some keys may change at exactly its
+// timestamp, and no key changes without one. If `from` exceeds that of the request, the oracle lacks the
+// intents in between, and the leaders have to be asked for their Changes.
+type IntentFrame struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            *FencedStamp           `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`           // its catalog version is that of all the intents
+	Intents       []byte                 `protobuf:"bytes,3,opt,name=intents,proto3" json:"intents,omitempty"` // kv.PackedIntents
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IntentFrame) Reset() {
+	*x = IntentFrame{}
 	mi := &file_feed_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FeedFrame) String() string {
+func (x *IntentFrame) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FeedFrame) ProtoMessage() {}
+func (*IntentFrame) ProtoMessage() {}
 
-func (x *FeedFrame) ProtoReflect() protoreflect.Message {
+func (x *IntentFrame) ProtoReflect() protoreflect.Message {
 	mi := &file_feed_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -207,131 +104,60 @@ func (x *FeedFrame) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FeedFrame.ProtoReflect.Descriptor instead.
-func (*FeedFrame) Descriptor() ([]byte, []int) {
+// Deprecated: Use IntentFrame.ProtoReflect.Descriptor instead.
+func (*IntentFrame) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *FeedFrame) GetBootId() uint64 {
+func (x *IntentFrame) GetFrom() uint64 {
 	if x != nil {
-		return x.BootId
+		return x.From
 	}
 	return 0
 }
 
-func (x *FeedFrame) GetSequence() uint64 {
+func (x *IntentFrame) GetTo() *FencedStamp {
 	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *FeedFrame) GetIsInitial() bool {
-	if x != nil {
-		return x.IsInitial
-	}
-	return false
-}
-
-func (x *FeedFrame) GetWithdrawnRegionIds() []uint64 {
-	if x != nil {
-		return x.WithdrawnRegionIds
+		return x.To
 	}
 	return nil
 }
 
-func (x *FeedFrame) GetAnnouncements() []*Announcement {
+func (x *IntentFrame) GetIntents() []byte {
 	if x != nil {
-		return x.Announcements
+		return x.Intents
 	}
 	return nil
 }
 
-func (x *FeedFrame) GetCommits() []*Commit {
-	if x != nil {
-		return x.Commits
-	}
-	return nil
+// Changes asks a leader for the commits on span, which lies inside the region, in (from, to].
+// Answer: ChangesReply.
+type Changes struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	RegionId             uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Span                 *Span                  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	From                 uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	To                   uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	RequiredConfirmation uint64                 `protobuf:"varint,5,opt,name=required_confirmation,json=requiredConfirmation,proto3" json:"required_confirmation,omitempty"` // as in Read
+	CanWait              bool                   `protobuf:"varint,6,opt,name=can_wait,json=canWait,proto3" json:"can_wait,omitempty"`                                        // for up to a second, until one of the locks on span ends
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
-func (x *FeedFrame) GetReleasedHoldIds() []uint64 {
-	if x != nil {
-		return x.ReleasedHoldIds
-	}
-	return nil
-}
-
-func (x *FeedFrame) GetHolds() []*Hold {
-	if x != nil {
-		return x.Holds
-	}
-	return nil
-}
-
-func (x *FeedFrame) GetStamp() *Stamp {
-	if x != nil {
-		return x.Stamp
-	}
-	return nil
-}
-
-func (x *FeedFrame) GetBatchIntervalMicros() uint32 {
-	if x != nil {
-		return x.BatchIntervalMicros
-	}
-	return 0
-}
-
-func (x *FeedFrame) GetOracleClockMicros() uint64 {
-	if x != nil {
-		return x.OracleClockMicros
-	}
-	return 0
-}
-
-func (x *FeedFrame) GetPrepareNotices() []*PrepareNotice {
-	if x != nil {
-		return x.PrepareNotices
-	}
-	return nil
-}
-
-func (x *FeedFrame) GetIsProbe() bool {
-	if x != nil {
-		return x.IsProbe
-	}
-	return false
-}
-
-// PrepareNotice says that a region has applied the prepare of a transaction with several participants.
-// With a notice from each of them, the transaction is committed at their highest stamp, and the follower
-// may take the writes for its commit and disregard its holds. Notices are optional, and the commit is
-// sent as well once it is resolved.
-type PrepareNotice struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Id               *TransactionID         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	RegionId         uint64                 `protobuf:"varint,2,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	ParticipantCount uint32                 `protobuf:"varint,3,opt,name=participant_count,json=participantCount,proto3" json:"participant_count,omitempty"`
-	Stamp            *Stamp                 `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Writes           []*Pair                `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"` // all of them in this region
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *PrepareNotice) Reset() {
-	*x = PrepareNotice{}
+func (x *Changes) Reset() {
+	*x = Changes{}
 	mi := &file_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PrepareNotice) String() string {
+func (x *Changes) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PrepareNotice) ProtoMessage() {}
+func (*Changes) ProtoMessage() {}
 
-func (x *PrepareNotice) ProtoReflect() protoreflect.Message {
+func (x *Changes) ProtoReflect() protoreflect.Message {
 	mi := &file_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -343,73 +169,76 @@ func (x *PrepareNotice) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PrepareNotice.ProtoReflect.Descriptor instead.
-func (*PrepareNotice) Descriptor() ([]byte, []int) {
+// Deprecated: Use Changes.ProtoReflect.Descriptor instead.
+func (*Changes) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *PrepareNotice) GetId() *TransactionID {
-	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
-func (x *PrepareNotice) GetRegionId() uint64 {
+func (x *Changes) GetRegionId() uint64 {
 	if x != nil {
 		return x.RegionId
 	}
 	return 0
 }
 
-func (x *PrepareNotice) GetParticipantCount() uint32 {
+func (x *Changes) GetSpan() *Span {
 	if x != nil {
-		return x.ParticipantCount
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Changes) GetFrom() uint64 {
+	if x != nil {
+		return x.From
 	}
 	return 0
 }
 
-func (x *PrepareNotice) GetStamp() *Stamp {
+func (x *Changes) GetTo() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.To
 	}
-	return nil
+	return 0
 }
 
-func (x *PrepareNotice) GetWrites() []*Pair {
+func (x *Changes) GetRequiredConfirmation() uint64 {
 	if x != nil {
-		return x.Writes
+		return x.RequiredConfirmation
 	}
-	return nil
+	return 0
 }
 
-// Announcement says that this node leads a region, and that later frames carry all its commits.
-// The follower must CatchUp before it relies on frames for the span. Of announcements that overlap,
-// prefer the higher (term, generation) for one region id, and otherwise the higher generation. A
-// changed descriptor is withdrawn and announced again. The system region is not announced.
-type Announcement struct {
+func (x *Changes) GetCanWait() bool {
+	if x != nil {
+		return x.CanWait
+	}
+	return false
+}
+
+type ChangesReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // unique within a boot
-	Region        *Region                `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Commits       []*Commit              `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
+	LockedSpans   []byte                 `protobuf:"bytes,2,opt,name=locked_spans,json=lockedSpans,proto3" json:"locked_spans,omitempty"` // sorted kv.PackedSpans, for which commits may be incomplete
+	IsReset       bool                   `protobuf:"varint,3,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`            // the leader no longer has the commits, or they exceed one reply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Announcement) Reset() {
-	*x = Announcement{}
+func (x *ChangesReply) Reset() {
+	*x = ChangesReply{}
 	mi := &file_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Announcement) String() string {
+func (x *ChangesReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Announcement) ProtoMessage() {}
+func (*ChangesReply) ProtoMessage() {}
 
-func (x *Announcement) ProtoReflect() protoreflect.Message {
+func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 	mi := &file_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -421,36 +250,36 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
-func (*Announcement) Descriptor() ([]byte, []int) {
+// Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
+func (*ChangesReply) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Announcement) GetId() uint64 {
+func (x *ChangesReply) GetCommits() []*Commit {
 	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Announcement) GetRegion() *Region {
-	if x != nil {
-		return x.Region
+		return x.Commits
 	}
 	return nil
 }
 
-func (x *Announcement) GetTerm() uint64 {
+func (x *ChangesReply) GetLockedSpans() []byte {
 	if x != nil {
-		return x.Term
+		return x.LockedSpans
 	}
-	return 0
+	return nil
+}
+
+func (x *ChangesReply) GetIsReset() bool {
+	if x != nil {
+		return x.IsReset
+	}
+	return false
 }
 
 type Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stamp         *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Writes        []*Pair                `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	Writes        []byte                 `protobuf:"bytes,2,opt,name=writes,proto3" json:"writes,omitempty"` // kv.PackedPairs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,40 +321,37 @@ func (x *Commit) GetStamp() *Stamp {
 	return nil
 }
 
-func (x *Commit) GetWrites() []*Pair {
+func (x *Commit) GetWrites() []byte {
 	if x != nil {
 		return x.Writes
 	}
 	return nil
 }
 
-// Hold keeps spans of one region resolved at no more than bound until it is released.
-type Hold struct {
+// WatchRoutes asks a node for the regions that it leads with a quorum, as soon as they differ from those of
+// the version given. The node forgets it after five seconds. Answer: Routes.
+type WatchRoutes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Bound         uint64                 `protobuf:"varint,2,opt,name=bound,proto3" json:"bound,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
-	Reason        Hold_Reason            `protobuf:"varint,4,opt,name=reason,proto3,enum=readset.Hold_Reason" json:"reason,omitempty"`
-	RegionId      uint64                 `protobuf:"varint,5,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	TransactionId *TransactionID         `protobuf:"bytes,6,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	BootId        uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Hold) Reset() {
-	*x = Hold{}
+func (x *WatchRoutes) Reset() {
+	*x = WatchRoutes{}
 	mi := &file_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Hold) String() string {
+func (x *WatchRoutes) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Hold) ProtoMessage() {}
+func (*WatchRoutes) ProtoMessage() {}
 
-func (x *Hold) ProtoReflect() protoreflect.Message {
+func (x *WatchRoutes) ProtoReflect() protoreflect.Message {
 	mi := &file_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -537,145 +363,119 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
-func (*Hold) Descriptor() ([]byte, []int) {
+// Deprecated: Use WatchRoutes.ProtoReflect.Descriptor instead.
+func (*WatchRoutes) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Hold) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Hold) GetBound() uint64 {
-	if x != nil {
-		return x.Bound
-	}
-	return 0
-}
-
-func (x *Hold) GetSpans() []*Span {
-	if x != nil {
-		return x.Spans
-	}
-	return nil
-}
-
-func (x *Hold) GetReason() Hold_Reason {
-	if x != nil {
-		return x.Reason
-	}
-	return Hold_REASON_UNSPECIFIED
-}
-
-func (x *Hold) GetRegionId() uint64 {
-	if x != nil {
-		return x.RegionId
-	}
-	return 0
-}
-
-func (x *Hold) GetTransactionId() *TransactionID {
-	if x != nil {
-		return x.TransactionId
-	}
-	return nil
-}
-
-// CatchUp asks for the region's commits above `from`. It fails with NOT_LEADER if the announcement
-// is no longer current. Answer: CatchUpReply.
-type CatchUp struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	RegionId       uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	BootId         uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	AnnouncementId uint64                 `protobuf:"varint,3,opt,name=announcement_id,json=announcementId,proto3" json:"announcement_id,omitempty"`
-	From           uint64                 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *CatchUp) Reset() {
-	*x = CatchUp{}
-	mi := &file_feed_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CatchUp) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CatchUp) ProtoMessage() {}
-
-func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
-func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *CatchUp) GetRegionId() uint64 {
-	if x != nil {
-		return x.RegionId
-	}
-	return 0
-}
-
-func (x *CatchUp) GetBootId() uint64 {
+func (x *WatchRoutes) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
 	}
 	return 0
 }
 
-func (x *CatchUp) GetAnnouncementId() uint64 {
+func (x *WatchRoutes) GetVersion() uint64 {
 	if x != nil {
-		return x.AnnouncementId
+		return x.Version
 	}
 	return 0
 }
 
-func (x *CatchUp) GetFrom() uint64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-type CatchUpReply struct {
+// Routes only direct requests: safety never depends on them. Of two that overlap, prefer the higher
+// generation, and then the higher term. The system region is not listed.
+type Routes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commits       []*Commit              `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
-	IsReset       bool                   `protobuf:"varint,2,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"` // commits above `from` are missing: reset the region's span. It has no commits
+	BootId        uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	StoreId       uint64                 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Routes        []*Route               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CatchUpReply) Reset() {
-	*x = CatchUpReply{}
+func (x *Routes) Reset() {
+	*x = Routes{}
+	mi := &file_feed_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Routes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Routes) ProtoMessage() {}
+
+func (x *Routes) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Routes.ProtoReflect.Descriptor instead.
+func (*Routes) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Routes) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *Routes) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Routes) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *Routes) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+type Route struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region *Region                `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// No record that format version 1 stored at the region's start key has a later time.
+	MaxLegacyRequestMillis uint64 `protobuf:"varint,3,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *Route) Reset() {
+	*x = Route{}
 	mi := &file_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CatchUpReply) String() string {
+func (x *Route) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CatchUpReply) ProtoMessage() {}
+func (*Route) ProtoMessage() {}
 
-func (x *CatchUpReply) ProtoReflect() protoreflect.Message {
+func (x *Route) ProtoReflect() protoreflect.Message {
 	mi := &file_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -687,23 +487,30 @@ func (x *CatchUpReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CatchUpReply.ProtoReflect.Descriptor instead.
-func (*CatchUpReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use Route.ProtoReflect.Descriptor instead.
+func (*Route) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *CatchUpReply) GetCommits() []*Commit {
+func (x *Route) GetRegion() *Region {
 	if x != nil {
-		return x.Commits
+		return x.Region
 	}
 	return nil
 }
 
-func (x *CatchUpReply) GetIsReset() bool {
+func (x *Route) GetTerm() uint64 {
 	if x != nil {
-		return x.IsReset
+		return x.Term
 	}
-	return false
+	return 0
+}
+
+func (x *Route) GetMaxLegacyRequestMillis() uint64 {
+	if x != nil {
+		return x.MaxLegacyRequestMillis
+	}
+	return 0
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -712,62 +519,39 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"feed.proto\x12\areadset\x1a\n" +
-	"data.proto\x1a\x11transaction.proto\"\xb9\x01\n" +
-	"\n" +
-	"FollowFeed\x12\x18\n" +
-	"\arestart\x18\x01 \x01(\bR\arestart\x12*\n" +
-	"\bprogress\x18\x02 \x01(\v2\x0e.readset.StampR\bprogress\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12)\n" +
-	"\x10applied_sequence\x18\x04 \x01(\x04R\x0fappliedSequence\x12!\n" +
-	"\fresend_count\x18\x05 \x01(\rR\vresendCount\"\xb0\x04\n" +
-	"\tFeedFrame\x12\x17\n" +
-	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
-	"\n" +
-	"is_initial\x18\x03 \x01(\bR\tisInitial\x120\n" +
-	"\x14withdrawn_region_ids\x18\x04 \x03(\x04R\x12withdrawnRegionIds\x12;\n" +
-	"\rannouncements\x18\x05 \x03(\v2\x15.readset.AnnouncementR\rannouncements\x12)\n" +
-	"\acommits\x18\x06 \x03(\v2\x0f.readset.CommitR\acommits\x12*\n" +
-	"\x11released_hold_ids\x18\a \x03(\x04R\x0freleasedHoldIds\x12#\n" +
-	"\x05holds\x18\b \x03(\v2\r.readset.HoldR\x05holds\x12$\n" +
-	"\x05stamp\x18\t \x01(\v2\x0e.readset.StampR\x05stamp\x122\n" +
-	"\x15batch_interval_micros\x18\v \x01(\rR\x13batchIntervalMicros\x12.\n" +
-	"\x13oracle_clock_micros\x18\f \x01(\x04R\x11oracleClockMicros\x12?\n" +
-	"\x0fprepare_notices\x18\r \x03(\v2\x16.readset.PrepareNoticeR\x0eprepareNotices\x12\x19\n" +
-	"\bis_probe\x18\x0e \x01(\bR\aisProbe\"\xce\x01\n" +
-	"\rPrepareNotice\x12&\n" +
-	"\x02id\x18\x01 \x01(\v2\x16.readset.TransactionIDR\x02id\x12\x1b\n" +
-	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12+\n" +
-	"\x11participant_count\x18\x03 \x01(\rR\x10participantCount\x12$\n" +
-	"\x05stamp\x18\x04 \x01(\v2\x0e.readset.StampR\x05stamp\x12%\n" +
-	"\x06writes\x18\x05 \x03(\v2\r.readset.PairR\x06writes\"[\n" +
-	"\fAnnouncement\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
-	"\x06region\x18\x02 \x01(\v2\x0f.readset.RegionR\x06region\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"U\n" +
+	"data.proto\x1a\foracle.proto\"#\n" +
+	"\rFollowIntents\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\"a\n" +
+	"\vIntentFrame\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12$\n" +
+	"\x02to\x18\x02 \x01(\v2\x14.readset.FencedStampR\x02to\x12\x18\n" +
+	"\aintents\x18\x03 \x01(\fR\aintents\"\xbd\x01\n" +
+	"\aChanges\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12!\n" +
+	"\x04span\x18\x02 \x01(\v2\r.readset.SpanR\x04span\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\x04R\x02to\x123\n" +
+	"\x15required_confirmation\x18\x05 \x01(\x04R\x14requiredConfirmation\x12\x19\n" +
+	"\bcan_wait\x18\x06 \x01(\bR\acanWait\"w\n" +
+	"\fChangesReply\x12)\n" +
+	"\acommits\x18\x01 \x03(\v2\x0f.readset.CommitR\acommits\x12!\n" +
+	"\flocked_spans\x18\x02 \x01(\fR\vlockedSpans\x12\x19\n" +
+	"\bis_reset\x18\x03 \x01(\bR\aisReset\"F\n" +
 	"\x06Commit\x12$\n" +
-	"\x05stamp\x18\x01 \x01(\v2\x0e.readset.StampR\x05stamp\x12%\n" +
-	"\x06writes\x18\x02 \x03(\v2\r.readset.PairR\x06writes\"\xa1\x02\n" +
-	"\x04Hold\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05bound\x18\x02 \x01(\x04R\x05bound\x12#\n" +
-	"\x05spans\x18\x03 \x03(\v2\r.readset.SpanR\x05spans\x12,\n" +
-	"\x06reason\x18\x04 \x01(\x0e2\x14.readset.Hold.ReasonR\x06reason\x12\x1b\n" +
-	"\tregion_id\x18\x05 \x01(\x04R\bregionId\x12=\n" +
-	"\x0etransaction_id\x18\x06 \x01(\v2\x16.readset.TransactionIDR\rtransactionId\"D\n" +
-	"\x06Reason\x12\x16\n" +
-	"\x12REASON_UNSPECIFIED\x10\x00\x12\b\n" +
-	"\x04LOCK\x10\x01\x12\t\n" +
-	"\x05SPLIT\x10\x02\x12\r\n" +
-	"\tNO_QUORUM\x10\x03\"|\n" +
-	"\aCatchUp\x12\x1b\n" +
-	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12'\n" +
-	"\x0fannouncement_id\x18\x03 \x01(\x04R\x0eannouncementId\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\x04R\x04from\"T\n" +
-	"\fCatchUpReply\x12)\n" +
-	"\acommits\x18\x01 \x03(\v2\x0f.readset.CommitR\acommits\x12\x19\n" +
-	"\bis_reset\x18\x02 \x01(\bR\aisResetB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"\x05stamp\x18\x01 \x01(\v2\x0e.readset.StampR\x05stamp\x12\x16\n" +
+	"\x06writes\x18\x02 \x01(\fR\x06writes\"@\n" +
+	"\vWatchRoutes\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"~\n" +
+	"\x06Routes\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
+	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12&\n" +
+	"\x06routes\x18\x04 \x03(\v2\x0e.readset.RouteR\x06routes\"\x7f\n" +
+	"\x05Route\x12'\n" +
+	"\x06region\x18\x01 \x01(\v2\x0f.readset.RegionR\x06region\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x129\n" +
+	"\x19max_legacy_request_millis\x18\x03 \x01(\x04R\x16maxLegacyRequestMillisB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -781,46 +565,33 @@ func file_feed_proto_rawDescGZIP() []byte {
 	return file_feed_proto_rawDescData
 }
 
-var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_feed_proto_goTypes = []any{
-	(Hold_Reason)(0),      // 0: readset.Hold.Reason
-	(*FollowFeed)(nil),    // 1: readset.FollowFeed
-	(*FeedFrame)(nil),     // 2: readset.FeedFrame
-	(*PrepareNotice)(nil), // 3: readset.PrepareNotice
-	(*Announcement)(nil),  // 4: readset.Announcement
-	(*Commit)(nil),        // 5: readset.Commit
-	(*Hold)(nil),          // 6: readset.Hold
-	(*CatchUp)(nil),       // 7: readset.CatchUp
-	(*CatchUpReply)(nil),  // 8: readset.CatchUpReply
-	(*Stamp)(nil),         // 9: readset.Stamp
-	(*TransactionID)(nil), // 10: readset.TransactionID
-	(*Pair)(nil),          // 11: readset.Pair
-	(*Region)(nil),        // 12: readset.Region
-	(*Span)(nil),          // 13: readset.Span
+	(*FollowIntents)(nil), // 0: readset.FollowIntents
+	(*IntentFrame)(nil),   // 1: readset.IntentFrame
+	(*Changes)(nil),       // 2: readset.Changes
+	(*ChangesReply)(nil),  // 3: readset.ChangesReply
+	(*Commit)(nil),        // 4: readset.Commit
+	(*WatchRoutes)(nil),   // 5: readset.WatchRoutes
+	(*Routes)(nil),        // 6: readset.Routes
+	(*Route)(nil),         // 7: readset.Route
+	(*FencedStamp)(nil),   // 8: readset.FencedStamp
+	(*Span)(nil),          // 9: readset.Span
+	(*Stamp)(nil),         // 10: readset.Stamp
+	(*Region)(nil),        // 11: readset.Region
 }
 var file_feed_proto_depIdxs = []int32{
-	9,  // 0: readset.FollowFeed.progress:type_name -> readset.Stamp
-	4,  // 1: readset.FeedFrame.announcements:type_name -> readset.Announcement
-	5,  // 2: readset.FeedFrame.commits:type_name -> readset.Commit
-	6,  // 3: readset.FeedFrame.holds:type_name -> readset.Hold
-	9,  // 4: readset.FeedFrame.stamp:type_name -> readset.Stamp
-	3,  // 5: readset.FeedFrame.prepare_notices:type_name -> readset.PrepareNotice
-	10, // 6: readset.PrepareNotice.id:type_name -> readset.TransactionID
-	9,  // 7: readset.PrepareNotice.stamp:type_name -> readset.Stamp
-	11, // 8: readset.PrepareNotice.writes:type_name -> readset.Pair
-	12, // 9: readset.Announcement.region:type_name -> readset.Region
-	9,  // 10: readset.Commit.stamp:type_name -> readset.Stamp
-	11, // 11: readset.Commit.writes:type_name -> readset.Pair
-	13, // 12: readset.Hold.spans:type_name -> readset.Span
-	0,  // 13: readset.Hold.reason:type_name -> readset.Hold.Reason
-	10, // 14: readset.Hold.transaction_id:type_name -> readset.TransactionID
-	5,  // 15: readset.CatchUpReply.commits:type_name -> readset.Commit
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 0: readset.IntentFrame.to:type_name -> readset.FencedStamp
+	9,  // 1: readset.Changes.span:type_name -> readset.Span
+	4,  // 2: readset.ChangesReply.commits:type_name -> readset.Commit
+	10, // 3: readset.Commit.stamp:type_name -> readset.Stamp
+	7,  // 4: readset.Routes.routes:type_name -> readset.Route
+	11, // 5: readset.Route.region:type_name -> readset.Region
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -829,20 +600,19 @@ func file_feed_proto_init() {
 		return
 	}
 	file_data_proto_init()
-	file_transaction_proto_init()
+	file_oracle_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      0,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_feed_proto_goTypes,
 		DependencyIndexes: file_feed_proto_depIdxs,
-		EnumInfos:         file_feed_proto_enumTypes,
 		MessageInfos:      file_feed_proto_msgTypes,
 	}.Build()
 	File_feed_proto = out.File

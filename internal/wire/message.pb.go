@@ -34,21 +34,23 @@ const (
 	Failure_OVERLOADED       Failure_Code = 7
 	Failure_UNAVAILABLE      Failure_Code = 8
 	Failure_INVALID          Failure_Code = 9
+	Failure_KEY_EXISTS       Failure_Code = 10 // one of Prepare.absent_keys has a value
 )
 
 // Enum value maps for Failure_Code.
 var (
 	Failure_Code_name = map[int32]string{
-		0: "CODE_UNSPECIFIED",
-		1: "NOT_LEADER",
-		2: "WRONG_REGION",
-		3: "CONFLICT",
-		4: "CATALOG_CHANGED",
-		5: "SNAPSHOT_TOO_OLD",
-		6: "REQUEST_EXPIRED",
-		7: "OVERLOADED",
-		8: "UNAVAILABLE",
-		9: "INVALID",
+		0:  "CODE_UNSPECIFIED",
+		1:  "NOT_LEADER",
+		2:  "WRONG_REGION",
+		3:  "CONFLICT",
+		4:  "CATALOG_CHANGED",
+		5:  "SNAPSHOT_TOO_OLD",
+		6:  "REQUEST_EXPIRED",
+		7:  "OVERLOADED",
+		8:  "UNAVAILABLE",
+		9:  "INVALID",
+		10: "KEY_EXISTS",
 	}
 	Failure_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED": 0,
@@ -61,6 +63,7 @@ var (
 		"OVERLOADED":       7,
 		"UNAVAILABLE":      8,
 		"INVALID":          9,
+		"KEY_EXISTS":       10,
 	}
 )
 
@@ -112,12 +115,12 @@ type Message struct {
 	//	*Message_TransactionState
 	//	*Message_Read
 	//	*Message_ReadReply
-	//	*Message_FollowFeed
-	//	*Message_FeedFrame
+	//	*Message_FollowIntents
+	//	*Message_IntentFrame
 	//	*Message_QueryTransaction
 	//	*Message_Reserve
-	//	*Message_CatchUp
-	//	*Message_CatchUpReply
+	//	*Message_Changes
+	//	*Message_ChangesReply
 	//	*Message_Bootstrap
 	//	*Message_ClusterInfoRequest
 	//	*Message_ClusterInfo
@@ -129,8 +132,14 @@ type Message struct {
 	//	*Message_Status
 	//	*Message_RemovalNotice
 	//	*Message_ExpireRequests
-	//	*Message_LargeEntryNotice
+	//	*Message_RecoveryAnswer
 	//	*Message_ReportAck
+	//	*Message_WatchRoutes
+	//	*Message_Routes
+	//	*Message_WatermarksRequest
+	//	*Message_Watermarks
+	//	*Message_ReadRequests
+	//	*Message_Requests
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -277,19 +286,19 @@ func (x *Message) GetReadReply() *ReadReply {
 	return nil
 }
 
-func (x *Message) GetFollowFeed() *FollowFeed {
+func (x *Message) GetFollowIntents() *FollowIntents {
 	if x != nil {
-		if x, ok := x.Body.(*Message_FollowFeed); ok {
-			return x.FollowFeed
+		if x, ok := x.Body.(*Message_FollowIntents); ok {
+			return x.FollowIntents
 		}
 	}
 	return nil
 }
 
-func (x *Message) GetFeedFrame() *FeedFrame {
+func (x *Message) GetIntentFrame() *IntentFrame {
 	if x != nil {
-		if x, ok := x.Body.(*Message_FeedFrame); ok {
-			return x.FeedFrame
+		if x, ok := x.Body.(*Message_IntentFrame); ok {
+			return x.IntentFrame
 		}
 	}
 	return nil
@@ -313,19 +322,19 @@ func (x *Message) GetReserve() *Reserve {
 	return nil
 }
 
-func (x *Message) GetCatchUp() *CatchUp {
+func (x *Message) GetChanges() *Changes {
 	if x != nil {
-		if x, ok := x.Body.(*Message_CatchUp); ok {
-			return x.CatchUp
+		if x, ok := x.Body.(*Message_Changes); ok {
+			return x.Changes
 		}
 	}
 	return nil
 }
 
-func (x *Message) GetCatchUpReply() *CatchUpReply {
+func (x *Message) GetChangesReply() *ChangesReply {
 	if x != nil {
-		if x, ok := x.Body.(*Message_CatchUpReply); ok {
-			return x.CatchUpReply
+		if x, ok := x.Body.(*Message_ChangesReply); ok {
+			return x.ChangesReply
 		}
 	}
 	return nil
@@ -430,10 +439,10 @@ func (x *Message) GetExpireRequests() *ExpireRequests {
 	return nil
 }
 
-func (x *Message) GetLargeEntryNotice() *LargeEntryNotice {
+func (x *Message) GetRecoveryAnswer() *RecoveryAnswer {
 	if x != nil {
-		if x, ok := x.Body.(*Message_LargeEntryNotice); ok {
-			return x.LargeEntryNotice
+		if x, ok := x.Body.(*Message_RecoveryAnswer); ok {
+			return x.RecoveryAnswer
 		}
 	}
 	return nil
@@ -443,6 +452,60 @@ func (x *Message) GetReportAck() *ReportAck {
 	if x != nil {
 		if x, ok := x.Body.(*Message_ReportAck); ok {
 			return x.ReportAck
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetWatchRoutes() *WatchRoutes {
+	if x != nil {
+		if x, ok := x.Body.(*Message_WatchRoutes); ok {
+			return x.WatchRoutes
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetRoutes() *Routes {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Routes); ok {
+			return x.Routes
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetWatermarksRequest() *WatermarksRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_WatermarksRequest); ok {
+			return x.WatermarksRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetWatermarks() *Watermarks {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Watermarks); ok {
+			return x.Watermarks
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetReadRequests() *ReadRequests {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ReadRequests); ok {
+			return x.ReadRequests
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetRequests() *Requests {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Requests); ok {
+			return x.Requests
 		}
 	}
 	return nil
@@ -492,12 +555,12 @@ type Message_ReadReply struct {
 	ReadReply *ReadReply `protobuf:"bytes,12,opt,name=read_reply,json=readReply,proto3,oneof"`
 }
 
-type Message_FollowFeed struct {
-	FollowFeed *FollowFeed `protobuf:"bytes,13,opt,name=follow_feed,json=followFeed,proto3,oneof"`
+type Message_FollowIntents struct {
+	FollowIntents *FollowIntents `protobuf:"bytes,13,opt,name=follow_intents,json=followIntents,proto3,oneof"`
 }
 
-type Message_FeedFrame struct {
-	FeedFrame *FeedFrame `protobuf:"bytes,14,opt,name=feed_frame,json=feedFrame,proto3,oneof"`
+type Message_IntentFrame struct {
+	IntentFrame *IntentFrame `protobuf:"bytes,14,opt,name=intent_frame,json=intentFrame,proto3,oneof"`
 }
 
 type Message_QueryTransaction struct {
@@ -508,12 +571,12 @@ type Message_Reserve struct {
 	Reserve *Reserve `protobuf:"bytes,17,opt,name=reserve,proto3,oneof"`
 }
 
-type Message_CatchUp struct {
-	CatchUp *CatchUp `protobuf:"bytes,18,opt,name=catch_up,json=catchUp,proto3,oneof"`
+type Message_Changes struct {
+	Changes *Changes `protobuf:"bytes,18,opt,name=changes,proto3,oneof"`
 }
 
-type Message_CatchUpReply struct {
-	CatchUpReply *CatchUpReply `protobuf:"bytes,19,opt,name=catch_up_reply,json=catchUpReply,proto3,oneof"`
+type Message_ChangesReply struct {
+	ChangesReply *ChangesReply `protobuf:"bytes,19,opt,name=changes_reply,json=changesReply,proto3,oneof"`
 }
 
 type Message_Bootstrap struct {
@@ -560,12 +623,36 @@ type Message_ExpireRequests struct {
 	ExpireRequests *ExpireRequests `protobuf:"bytes,15,opt,name=expire_requests,json=expireRequests,proto3,oneof"`
 }
 
-type Message_LargeEntryNotice struct {
-	LargeEntryNotice *LargeEntryNotice `protobuf:"bytes,30,opt,name=large_entry_notice,json=largeEntryNotice,proto3,oneof"`
+type Message_RecoveryAnswer struct {
+	RecoveryAnswer *RecoveryAnswer `protobuf:"bytes,30,opt,name=recovery_answer,json=recoveryAnswer,proto3,oneof"`
 }
 
 type Message_ReportAck struct {
 	ReportAck *ReportAck `protobuf:"bytes,31,opt,name=report_ack,json=reportAck,proto3,oneof"`
+}
+
+type Message_WatchRoutes struct {
+	WatchRoutes *WatchRoutes `protobuf:"bytes,32,opt,name=watch_routes,json=watchRoutes,proto3,oneof"`
+}
+
+type Message_Routes struct {
+	Routes *Routes `protobuf:"bytes,33,opt,name=routes,proto3,oneof"`
+}
+
+type Message_WatermarksRequest struct {
+	WatermarksRequest *WatermarksRequest `protobuf:"bytes,34,opt,name=watermarks_request,json=watermarksRequest,proto3,oneof"`
+}
+
+type Message_Watermarks struct {
+	Watermarks *Watermarks `protobuf:"bytes,35,opt,name=watermarks,proto3,oneof"`
+}
+
+type Message_ReadRequests struct {
+	ReadRequests *ReadRequests `protobuf:"bytes,36,opt,name=read_requests,json=readRequests,proto3,oneof"`
+}
+
+type Message_Requests struct {
+	Requests *Requests `protobuf:"bytes,37,opt,name=requests,proto3,oneof"`
 }
 
 func (*Message_Done) isMessage_Body() {}
@@ -588,17 +675,17 @@ func (*Message_Read) isMessage_Body() {}
 
 func (*Message_ReadReply) isMessage_Body() {}
 
-func (*Message_FollowFeed) isMessage_Body() {}
+func (*Message_FollowIntents) isMessage_Body() {}
 
-func (*Message_FeedFrame) isMessage_Body() {}
+func (*Message_IntentFrame) isMessage_Body() {}
 
 func (*Message_QueryTransaction) isMessage_Body() {}
 
 func (*Message_Reserve) isMessage_Body() {}
 
-func (*Message_CatchUp) isMessage_Body() {}
+func (*Message_Changes) isMessage_Body() {}
 
-func (*Message_CatchUpReply) isMessage_Body() {}
+func (*Message_ChangesReply) isMessage_Body() {}
 
 func (*Message_Bootstrap) isMessage_Body() {}
 
@@ -622,9 +709,21 @@ func (*Message_RemovalNotice) isMessage_Body() {}
 
 func (*Message_ExpireRequests) isMessage_Body() {}
 
-func (*Message_LargeEntryNotice) isMessage_Body() {}
+func (*Message_RecoveryAnswer) isMessage_Body() {}
 
 func (*Message_ReportAck) isMessage_Body() {}
+
+func (*Message_WatchRoutes) isMessage_Body() {}
+
+func (*Message_Routes) isMessage_Body() {}
+
+func (*Message_WatermarksRequest) isMessage_Body() {}
+
+func (*Message_Watermarks) isMessage_Body() {}
+
+func (*Message_ReadRequests) isMessage_Body() {}
+
+func (*Message_Requests) isMessage_Body() {}
 
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -744,8 +843,8 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"\rmessage.proto\x12\areadset\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\n" +
-	"feed.proto\x1a\n" +
-	"peer.proto\x1a\x11transaction.proto\"\xb7\r\n" +
+	"feed.proto\x1a\foracle.proto\x1a\n" +
+	"peer.proto\x1a\x11transaction.proto\"\x96\x10\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
@@ -765,15 +864,13 @@ const file_message_proto_rawDesc = "" +
 	" \x01(\v2\x19.readset.TransactionStateH\x00R\x10transactionState\x12#\n" +
 	"\x04read\x18\v \x01(\v2\r.readset.ReadH\x00R\x04read\x123\n" +
 	"\n" +
-	"read_reply\x18\f \x01(\v2\x12.readset.ReadReplyH\x00R\treadReply\x126\n" +
-	"\vfollow_feed\x18\r \x01(\v2\x13.readset.FollowFeedH\x00R\n" +
-	"followFeed\x123\n" +
-	"\n" +
-	"feed_frame\x18\x0e \x01(\v2\x12.readset.FeedFrameH\x00R\tfeedFrame\x12H\n" +
+	"read_reply\x18\f \x01(\v2\x12.readset.ReadReplyH\x00R\treadReply\x12?\n" +
+	"\x0efollow_intents\x18\r \x01(\v2\x16.readset.FollowIntentsH\x00R\rfollowIntents\x129\n" +
+	"\fintent_frame\x18\x0e \x01(\v2\x14.readset.IntentFrameH\x00R\vintentFrame\x12H\n" +
 	"\x11query_transaction\x18\x10 \x01(\v2\x19.readset.QueryTransactionH\x00R\x10queryTransaction\x12,\n" +
-	"\areserve\x18\x11 \x01(\v2\x10.readset.ReserveH\x00R\areserve\x12-\n" +
-	"\bcatch_up\x18\x12 \x01(\v2\x10.readset.CatchUpH\x00R\acatchUp\x12=\n" +
-	"\x0ecatch_up_reply\x18\x13 \x01(\v2\x15.readset.CatchUpReplyH\x00R\fcatchUpReply\x122\n" +
+	"\areserve\x18\x11 \x01(\v2\x10.readset.ReserveH\x00R\areserve\x12,\n" +
+	"\achanges\x18\x12 \x01(\v2\x10.readset.ChangesH\x00R\achanges\x12<\n" +
+	"\rchanges_reply\x18\x13 \x01(\v2\x15.readset.ChangesReplyH\x00R\fchangesReply\x122\n" +
 	"\tbootstrap\x18\x14 \x01(\v2\x12.readset.BootstrapH\x00R\tbootstrap\x12O\n" +
 	"\x14cluster_info_request\x18\x15 \x01(\v2\x1b.readset.ClusterInfoRequestH\x00R\x12clusterInfoRequest\x129\n" +
 	"\fcluster_info\x18\x16 \x01(\v2\x14.readset.ClusterInfoH\x00R\vclusterInfo\x12?\n" +
@@ -784,18 +881,26 @@ const file_message_proto_rawDesc = "" +
 	"\x0estatus_request\x18\x1b \x01(\v2\x16.readset.StatusRequestH\x00R\rstatusRequest\x12)\n" +
 	"\x06status\x18\x1c \x01(\v2\x0f.readset.StatusH\x00R\x06status\x12?\n" +
 	"\x0eremoval_notice\x18\x1d \x01(\v2\x16.readset.RemovalNoticeH\x00R\rremovalNotice\x12B\n" +
-	"\x0fexpire_requests\x18\x0f \x01(\v2\x17.readset.ExpireRequestsH\x00R\x0eexpireRequests\x12I\n" +
-	"\x12large_entry_notice\x18\x1e \x01(\v2\x19.readset.LargeEntryNoticeH\x00R\x10largeEntryNotice\x123\n" +
+	"\x0fexpire_requests\x18\x0f \x01(\v2\x17.readset.ExpireRequestsH\x00R\x0eexpireRequests\x12B\n" +
+	"\x0frecovery_answer\x18\x1e \x01(\v2\x17.readset.RecoveryAnswerH\x00R\x0erecoveryAnswer\x123\n" +
 	"\n" +
-	"report_ack\x18\x1f \x01(\v2\x12.readset.ReportAckH\x00R\treportAckB\x06\n" +
+	"report_ack\x18\x1f \x01(\v2\x12.readset.ReportAckH\x00R\treportAck\x129\n" +
+	"\fwatch_routes\x18  \x01(\v2\x14.readset.WatchRoutesH\x00R\vwatchRoutes\x12)\n" +
+	"\x06routes\x18! \x01(\v2\x0f.readset.RoutesH\x00R\x06routes\x12K\n" +
+	"\x12watermarks_request\x18\" \x01(\v2\x1a.readset.WatermarksRequestH\x00R\x11watermarksRequest\x125\n" +
+	"\n" +
+	"watermarks\x18# \x01(\v2\x13.readset.WatermarksH\x00R\n" +
+	"watermarks\x12<\n" +
+	"\rread_requests\x18$ \x01(\v2\x15.readset.ReadRequestsH\x00R\freadRequests\x12/\n" +
+	"\brequests\x18% \x01(\v2\x11.readset.RequestsH\x00R\brequestsB\x06\n" +
 	"\x04body\"\x1c\n" +
 	"\x04Done\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xcd\x02\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xdd\x02\n" +
 	"\aFailure\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.readset.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x19\n" +
-	"\bis_final\x18\x04 \x01(\bR\aisFinal\"\xba\x01\n" +
+	"\bis_final\x18\x04 \x01(\bR\aisFinal\"\xca\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -808,7 +913,10 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"OVERLOADED\x10\a\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\b\x12\v\n" +
-	"\aINVALID\x10\tB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"\aINVALID\x10\t\x12\x0e\n" +
+	"\n" +
+	"KEY_EXISTS\x10\n" +
+	"B*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_message_proto_rawDescOnce sync.Once
@@ -837,12 +945,12 @@ var file_message_proto_goTypes = []any{
 	(*TransactionState)(nil),   // 9: readset.TransactionState
 	(*Read)(nil),               // 10: readset.Read
 	(*ReadReply)(nil),          // 11: readset.ReadReply
-	(*FollowFeed)(nil),         // 12: readset.FollowFeed
-	(*FeedFrame)(nil),          // 13: readset.FeedFrame
+	(*FollowIntents)(nil),      // 12: readset.FollowIntents
+	(*IntentFrame)(nil),        // 13: readset.IntentFrame
 	(*QueryTransaction)(nil),   // 14: readset.QueryTransaction
 	(*Reserve)(nil),            // 15: readset.Reserve
-	(*CatchUp)(nil),            // 16: readset.CatchUp
-	(*CatchUpReply)(nil),       // 17: readset.CatchUpReply
+	(*Changes)(nil),            // 16: readset.Changes
+	(*ChangesReply)(nil),       // 17: readset.ChangesReply
 	(*Bootstrap)(nil),          // 18: readset.Bootstrap
 	(*ClusterInfoRequest)(nil), // 19: readset.ClusterInfoRequest
 	(*ClusterInfo)(nil),        // 20: readset.ClusterInfo
@@ -854,8 +962,14 @@ var file_message_proto_goTypes = []any{
 	(*Status)(nil),             // 26: readset.Status
 	(*RemovalNotice)(nil),      // 27: readset.RemovalNotice
 	(*ExpireRequests)(nil),     // 28: readset.ExpireRequests
-	(*LargeEntryNotice)(nil),   // 29: readset.LargeEntryNotice
+	(*RecoveryAnswer)(nil),     // 29: readset.RecoveryAnswer
 	(*ReportAck)(nil),          // 30: readset.ReportAck
+	(*WatchRoutes)(nil),        // 31: readset.WatchRoutes
+	(*Routes)(nil),             // 32: readset.Routes
+	(*WatermarksRequest)(nil),  // 33: readset.WatermarksRequest
+	(*Watermarks)(nil),         // 34: readset.Watermarks
+	(*ReadRequests)(nil),       // 35: readset.ReadRequests
+	(*Requests)(nil),           // 36: readset.Requests
 }
 var file_message_proto_depIdxs = []int32{
 	2,  // 0: readset.Message.done:type_name -> readset.Done
@@ -868,12 +982,12 @@ var file_message_proto_depIdxs = []int32{
 	9,  // 7: readset.Message.transaction_state:type_name -> readset.TransactionState
 	10, // 8: readset.Message.read:type_name -> readset.Read
 	11, // 9: readset.Message.read_reply:type_name -> readset.ReadReply
-	12, // 10: readset.Message.follow_feed:type_name -> readset.FollowFeed
-	13, // 11: readset.Message.feed_frame:type_name -> readset.FeedFrame
+	12, // 10: readset.Message.follow_intents:type_name -> readset.FollowIntents
+	13, // 11: readset.Message.intent_frame:type_name -> readset.IntentFrame
 	14, // 12: readset.Message.query_transaction:type_name -> readset.QueryTransaction
 	15, // 13: readset.Message.reserve:type_name -> readset.Reserve
-	16, // 14: readset.Message.catch_up:type_name -> readset.CatchUp
-	17, // 15: readset.Message.catch_up_reply:type_name -> readset.CatchUpReply
+	16, // 14: readset.Message.changes:type_name -> readset.Changes
+	17, // 15: readset.Message.changes_reply:type_name -> readset.ChangesReply
 	18, // 16: readset.Message.bootstrap:type_name -> readset.Bootstrap
 	19, // 17: readset.Message.cluster_info_request:type_name -> readset.ClusterInfoRequest
 	20, // 18: readset.Message.cluster_info:type_name -> readset.ClusterInfo
@@ -885,14 +999,20 @@ var file_message_proto_depIdxs = []int32{
 	26, // 24: readset.Message.status:type_name -> readset.Status
 	27, // 25: readset.Message.removal_notice:type_name -> readset.RemovalNotice
 	28, // 26: readset.Message.expire_requests:type_name -> readset.ExpireRequests
-	29, // 27: readset.Message.large_entry_notice:type_name -> readset.LargeEntryNotice
+	29, // 27: readset.Message.recovery_answer:type_name -> readset.RecoveryAnswer
 	30, // 28: readset.Message.report_ack:type_name -> readset.ReportAck
-	0,  // 29: readset.Failure.code:type_name -> readset.Failure.Code
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	31, // 29: readset.Message.watch_routes:type_name -> readset.WatchRoutes
+	32, // 30: readset.Message.routes:type_name -> readset.Routes
+	33, // 31: readset.Message.watermarks_request:type_name -> readset.WatermarksRequest
+	34, // 32: readset.Message.watermarks:type_name -> readset.Watermarks
+	35, // 33: readset.Message.read_requests:type_name -> readset.ReadRequests
+	36, // 34: readset.Message.requests:type_name -> readset.Requests
+	0,  // 35: readset.Failure.code:type_name -> readset.Failure.Code
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -903,6 +1023,7 @@ func file_message_proto_init() {
 	file_cluster_proto_init()
 	file_data_proto_init()
 	file_feed_proto_init()
+	file_oracle_proto_init()
 	file_peer_proto_init()
 	file_transaction_proto_init()
 	file_message_proto_msgTypes[0].OneofWrappers = []any{
@@ -916,12 +1037,12 @@ func file_message_proto_init() {
 		(*Message_TransactionState)(nil),
 		(*Message_Read)(nil),
 		(*Message_ReadReply)(nil),
-		(*Message_FollowFeed)(nil),
-		(*Message_FeedFrame)(nil),
+		(*Message_FollowIntents)(nil),
+		(*Message_IntentFrame)(nil),
 		(*Message_QueryTransaction)(nil),
 		(*Message_Reserve)(nil),
-		(*Message_CatchUp)(nil),
-		(*Message_CatchUpReply)(nil),
+		(*Message_Changes)(nil),
+		(*Message_ChangesReply)(nil),
 		(*Message_Bootstrap)(nil),
 		(*Message_ClusterInfoRequest)(nil),
 		(*Message_ClusterInfo)(nil),
@@ -933,8 +1054,14 @@ func file_message_proto_init() {
 		(*Message_Status)(nil),
 		(*Message_RemovalNotice)(nil),
 		(*Message_ExpireRequests)(nil),
-		(*Message_LargeEntryNotice)(nil),
+		(*Message_RecoveryAnswer)(nil),
 		(*Message_ReportAck)(nil),
+		(*Message_WatchRoutes)(nil),
+		(*Message_Routes)(nil),
+		(*Message_WatermarksRequest)(nil),
+		(*Message_Watermarks)(nil),
+		(*Message_ReadRequests)(nil),
+		(*Message_Requests)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

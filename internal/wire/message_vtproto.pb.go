@@ -131,21 +131,21 @@ func (m *Message_ReadReply) CloneVT() isMessage_Body {
 	return r
 }
 
-func (m *Message_FollowFeed) CloneVT() isMessage_Body {
+func (m *Message_FollowIntents) CloneVT() isMessage_Body {
 	if m == nil {
-		return (*Message_FollowFeed)(nil)
+		return (*Message_FollowIntents)(nil)
 	}
-	r := new(Message_FollowFeed)
-	r.FollowFeed = m.FollowFeed.CloneVT()
+	r := new(Message_FollowIntents)
+	r.FollowIntents = m.FollowIntents.CloneVT()
 	return r
 }
 
-func (m *Message_FeedFrame) CloneVT() isMessage_Body {
+func (m *Message_IntentFrame) CloneVT() isMessage_Body {
 	if m == nil {
-		return (*Message_FeedFrame)(nil)
+		return (*Message_IntentFrame)(nil)
 	}
-	r := new(Message_FeedFrame)
-	r.FeedFrame = m.FeedFrame.CloneVT()
+	r := new(Message_IntentFrame)
+	r.IntentFrame = m.IntentFrame.CloneVT()
 	return r
 }
 
@@ -167,21 +167,21 @@ func (m *Message_Reserve) CloneVT() isMessage_Body {
 	return r
 }
 
-func (m *Message_CatchUp) CloneVT() isMessage_Body {
+func (m *Message_Changes) CloneVT() isMessage_Body {
 	if m == nil {
-		return (*Message_CatchUp)(nil)
+		return (*Message_Changes)(nil)
 	}
-	r := new(Message_CatchUp)
-	r.CatchUp = m.CatchUp.CloneVT()
+	r := new(Message_Changes)
+	r.Changes = m.Changes.CloneVT()
 	return r
 }
 
-func (m *Message_CatchUpReply) CloneVT() isMessage_Body {
+func (m *Message_ChangesReply) CloneVT() isMessage_Body {
 	if m == nil {
-		return (*Message_CatchUpReply)(nil)
+		return (*Message_ChangesReply)(nil)
 	}
-	r := new(Message_CatchUpReply)
-	r.CatchUpReply = m.CatchUpReply.CloneVT()
+	r := new(Message_ChangesReply)
+	r.ChangesReply = m.ChangesReply.CloneVT()
 	return r
 }
 
@@ -284,12 +284,12 @@ func (m *Message_ExpireRequests) CloneVT() isMessage_Body {
 	return r
 }
 
-func (m *Message_LargeEntryNotice) CloneVT() isMessage_Body {
+func (m *Message_RecoveryAnswer) CloneVT() isMessage_Body {
 	if m == nil {
-		return (*Message_LargeEntryNotice)(nil)
+		return (*Message_RecoveryAnswer)(nil)
 	}
-	r := new(Message_LargeEntryNotice)
-	r.LargeEntryNotice = m.LargeEntryNotice.CloneVT()
+	r := new(Message_RecoveryAnswer)
+	r.RecoveryAnswer = m.RecoveryAnswer.CloneVT()
 	return r
 }
 
@@ -299,6 +299,60 @@ func (m *Message_ReportAck) CloneVT() isMessage_Body {
 	}
 	r := new(Message_ReportAck)
 	r.ReportAck = m.ReportAck.CloneVT()
+	return r
+}
+
+func (m *Message_WatchRoutes) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_WatchRoutes)(nil)
+	}
+	r := new(Message_WatchRoutes)
+	r.WatchRoutes = m.WatchRoutes.CloneVT()
+	return r
+}
+
+func (m *Message_Routes) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_Routes)(nil)
+	}
+	r := new(Message_Routes)
+	r.Routes = m.Routes.CloneVT()
+	return r
+}
+
+func (m *Message_WatermarksRequest) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_WatermarksRequest)(nil)
+	}
+	r := new(Message_WatermarksRequest)
+	r.WatermarksRequest = m.WatermarksRequest.CloneVT()
+	return r
+}
+
+func (m *Message_Watermarks) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_Watermarks)(nil)
+	}
+	r := new(Message_Watermarks)
+	r.Watermarks = m.Watermarks.CloneVT()
+	return r
+}
+
+func (m *Message_ReadRequests) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_ReadRequests)(nil)
+	}
+	r := new(Message_ReadRequests)
+	r.ReadRequests = m.ReadRequests.CloneVT()
+	return r
+}
+
+func (m *Message_Requests) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_Requests)(nil)
+	}
+	r := new(Message_Requests)
+	r.Requests = m.Requests.CloneVT()
 	return r
 }
 
@@ -622,15 +676,15 @@ func (m *Message_ReadReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Message_FollowFeed) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Message_FollowIntents) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Message_FollowFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Message_FollowIntents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.FollowFeed != nil {
-		size, err := m.FollowFeed.MarshalToSizedBufferVT(dAtA[:i])
+	if m.FollowIntents != nil {
+		size, err := m.FollowIntents.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -645,15 +699,15 @@ func (m *Message_FollowFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Message_FeedFrame) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Message_IntentFrame) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Message_FeedFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Message_IntentFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.FeedFrame != nil {
-		size, err := m.FeedFrame.MarshalToSizedBufferVT(dAtA[:i])
+	if m.IntentFrame != nil {
+		size, err := m.IntentFrame.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -745,15 +799,15 @@ func (m *Message_Reserve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Message_CatchUp) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Message_Changes) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Message_CatchUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Message_Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.CatchUp != nil {
-		size, err := m.CatchUp.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Changes != nil {
+		size, err := m.Changes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -772,15 +826,15 @@ func (m *Message_CatchUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Message_CatchUpReply) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Message_ChangesReply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Message_CatchUpReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Message_ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.CatchUpReply != nil {
-		size, err := m.CatchUpReply.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ChangesReply != nil {
+		size, err := m.ChangesReply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1069,15 +1123,15 @@ func (m *Message_RemovalNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Message_LargeEntryNotice) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Message_RecoveryAnswer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Message_LargeEntryNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Message_RecoveryAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.LargeEntryNotice != nil {
-		size, err := m.LargeEntryNotice.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RecoveryAnswer != nil {
+		size, err := m.RecoveryAnswer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1120,6 +1174,168 @@ func (m *Message_ReportAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_WatchRoutes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_WatchRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.WatchRoutes != nil {
+		size, err := m.WatchRoutes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_Routes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_Routes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Routes != nil {
+		size, err := m.Routes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_WatermarksRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_WatermarksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.WatermarksRequest != nil {
+		size, err := m.WatermarksRequest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x92
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_Watermarks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_Watermarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Watermarks != nil {
+		size, err := m.Watermarks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x9a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x9a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_ReadRequests) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_ReadRequests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReadRequests != nil {
+		size, err := m.ReadRequests.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Message_Requests) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Requests != nil {
+		size, err := m.Requests.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xaa
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xaa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1382,28 +1598,28 @@ func (m *Message_ReadReply) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Message_FollowFeed) SizeVT() (n int) {
+func (m *Message_FollowIntents) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.FollowFeed != nil {
-		l = m.FollowFeed.SizeVT()
+	if m.FollowIntents != nil {
+		l = m.FollowIntents.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
 	}
 	return n
 }
-func (m *Message_FeedFrame) SizeVT() (n int) {
+func (m *Message_IntentFrame) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.FeedFrame != nil {
-		l = m.FeedFrame.SizeVT()
+	if m.IntentFrame != nil {
+		l = m.IntentFrame.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -1452,28 +1668,28 @@ func (m *Message_Reserve) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Message_CatchUp) SizeVT() (n int) {
+func (m *Message_Changes) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.CatchUp != nil {
-		l = m.CatchUp.SizeVT()
+	if m.Changes != nil {
+		l = m.Changes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
 	}
 	return n
 }
-func (m *Message_CatchUpReply) SizeVT() (n int) {
+func (m *Message_ChangesReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.CatchUpReply != nil {
-		l = m.CatchUpReply.SizeVT()
+	if m.ChangesReply != nil {
+		l = m.ChangesReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -1620,14 +1836,14 @@ func (m *Message_RemovalNotice) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Message_LargeEntryNotice) SizeVT() (n int) {
+func (m *Message_RecoveryAnswer) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.LargeEntryNotice != nil {
-		l = m.LargeEntryNotice.SizeVT()
+	if m.RecoveryAnswer != nil {
+		l = m.RecoveryAnswer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -1642,6 +1858,90 @@ func (m *Message_ReportAck) SizeVT() (n int) {
 	_ = l
 	if m.ReportAck != nil {
 		l = m.ReportAck.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Message_WatchRoutes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WatchRoutes != nil {
+		l = m.WatchRoutes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Message_Routes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Routes != nil {
+		l = m.Routes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Message_WatermarksRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WatermarksRequest != nil {
+		l = m.WatermarksRequest.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Message_Watermarks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Watermarks != nil {
+		l = m.Watermarks.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Message_ReadRequests) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReadRequests != nil {
+		l = m.ReadRequests.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Message_Requests) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Requests != nil {
+		l = m.Requests.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -2155,7 +2455,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FollowFeed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowIntents", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2182,21 +2482,21 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Message_FollowFeed); ok {
-				if err := oneof.FollowFeed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Message_FollowIntents); ok {
+				if err := oneof.FollowIntents.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &FollowFeed{}
+				v := &FollowIntents{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Message_FollowFeed{FollowFeed: v}
+				m.Body = &Message_FollowIntents{FollowIntents: v}
 			}
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FeedFrame", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentFrame", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2223,16 +2523,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Message_FeedFrame); ok {
-				if err := oneof.FeedFrame.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Message_IntentFrame); ok {
+				if err := oneof.IntentFrame.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &FeedFrame{}
+				v := &IntentFrame{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Message_FeedFrame{FeedFrame: v}
+				m.Body = &Message_IntentFrame{IntentFrame: v}
 			}
 			iNdEx = postIndex
 		case 15:
@@ -2360,7 +2660,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 18:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CatchUp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Changes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2387,21 +2687,21 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Message_CatchUp); ok {
-				if err := oneof.CatchUp.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Message_Changes); ok {
+				if err := oneof.Changes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &CatchUp{}
+				v := &Changes{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Message_CatchUp{CatchUp: v}
+				m.Body = &Message_Changes{Changes: v}
 			}
 			iNdEx = postIndex
 		case 19:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CatchUpReply", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangesReply", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2428,16 +2728,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Message_CatchUpReply); ok {
-				if err := oneof.CatchUpReply.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Message_ChangesReply); ok {
+				if err := oneof.ChangesReply.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &CatchUpReply{}
+				v := &ChangesReply{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Message_CatchUpReply{CatchUpReply: v}
+				m.Body = &Message_ChangesReply{ChangesReply: v}
 			}
 			iNdEx = postIndex
 		case 20:
@@ -2852,7 +3152,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LargeEntryNotice", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryAnswer", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2879,16 +3179,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Message_LargeEntryNotice); ok {
-				if err := oneof.LargeEntryNotice.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Message_RecoveryAnswer); ok {
+				if err := oneof.RecoveryAnswer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &LargeEntryNotice{}
+				v := &RecoveryAnswer{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Message_LargeEntryNotice{LargeEntryNotice: v}
+				m.Body = &Message_RecoveryAnswer{RecoveryAnswer: v}
 			}
 			iNdEx = postIndex
 		case 31:
@@ -2930,6 +3230,252 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_ReportAck{ReportAck: v}
+			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchRoutes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_WatchRoutes); ok {
+				if err := oneof.WatchRoutes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &WatchRoutes{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_WatchRoutes{WatchRoutes: v}
+			}
+			iNdEx = postIndex
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Routes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_Routes); ok {
+				if err := oneof.Routes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Routes{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_Routes{Routes: v}
+			}
+			iNdEx = postIndex
+		case 34:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatermarksRequest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_WatermarksRequest); ok {
+				if err := oneof.WatermarksRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &WatermarksRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_WatermarksRequest{WatermarksRequest: v}
+			}
+			iNdEx = postIndex
+		case 35:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watermarks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_Watermarks); ok {
+				if err := oneof.Watermarks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Watermarks{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_Watermarks{Watermarks: v}
+			}
+			iNdEx = postIndex
+		case 36:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadRequests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_ReadRequests); ok {
+				if err := oneof.ReadRequests.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReadRequests{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_ReadRequests{ReadRequests: v}
+			}
+			iNdEx = postIndex
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Requests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_Requests); ok {
+				if err := oneof.Requests.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Requests{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_Requests{Requests: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -22,7 +22,8 @@ const (
 )
 
 // PeerBatch carries everything between two stores that speaks for a replica: votes,
-// acknowledgements and leadership confirmations. Its header lets each store prove that its disk is
+// acknowledgements and snapshots. An empty one is a heartbeat.
+// Its header lets each store prove that its disk is
 // not older than what the other has heard from it.
 type PeerBatch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -34,10 +35,10 @@ type PeerBatch struct {
 	IsHearing       bool                   `protobuf:"varint,6,opt,name=is_hearing,json=isHearing,proto3" json:"is_hearing,omitempty"`                      // the sender has heard from the recipient recently
 	IsDiskSlow      bool                   `protobuf:"varint,7,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
 	RaftMessages    []*RaftMessage         `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	Probe           *Probe                 `protobuf:"bytes,9,opt,name=probe,proto3" json:"probe,omitempty"`
-	ProbeReplies    []*ProbeReply          `protobuf:"bytes,10,rep,name=probe_replies,json=probeReplies,proto3" json:"probe_replies,omitempty"`
-	SnapshotChunks  []*SnapshotChunk       `protobuf:"bytes,11,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
-	SnapshotAcks    []*SnapshotAck         `protobuf:"bytes,12,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
+	SnapshotChunks  []*SnapshotChunk       `protobuf:"bytes,9,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
+	SnapshotAcks    []*SnapshotAck         `protobuf:"bytes,10,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
+	NeedsHeartbeats bool                   `protobuf:"varint,11,opt,name=needs_heartbeats,json=needsHeartbeats,proto3" json:"needs_heartbeats,omitempty"` // the sender has a replica that depends on the recipient
+	WallClockMicros uint64                 `protobuf:"varint,12,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -128,20 +129,6 @@ func (x *PeerBatch) GetRaftMessages() []*RaftMessage {
 	return nil
 }
 
-func (x *PeerBatch) GetProbe() *Probe {
-	if x != nil {
-		return x.Probe
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetProbeReplies() []*ProbeReply {
-	if x != nil {
-		return x.ProbeReplies
-	}
-	return nil
-}
-
 func (x *PeerBatch) GetSnapshotChunks() []*SnapshotChunk {
 	if x != nil {
 		return x.SnapshotChunks
@@ -154,6 +141,20 @@ func (x *PeerBatch) GetSnapshotAcks() []*SnapshotAck {
 		return x.SnapshotAcks
 	}
 	return nil
+}
+
+func (x *PeerBatch) GetNeedsHeartbeats() bool {
+	if x != nil {
+		return x.NeedsHeartbeats
+	}
+	return false
+}
+
+func (x *PeerBatch) GetWallClockMicros() uint64 {
+	if x != nil {
+		return x.WallClockMicros
+	}
+	return 0
 }
 
 // Boot is one run of a store, and how far it has made its Raft state durable.
@@ -410,220 +411,6 @@ func (x *LogEntry) GetData() []byte {
 	return nil
 }
 
-// Probe is the heartbeat between stores, and confirms all the sender's leaderships at once.
-type Probe struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Sequence           uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Claims             []*Leadership          `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`                                                      // those that the recipient has not accepted in its current epoch
-	Stamp              *Stamp                 `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`                                                        // the sender's newest
-	CanWait            bool                   `protobuf:"varint,4,opt,name=can_wait,json=canWait,proto3" json:"can_wait,omitempty"`                                    // the reply may wait for the acknowledgement of entries in the same batch
-	IdleRoundTimestamp uint64                 `protobuf:"varint,5,opt,name=idle_round_timestamp,json=idleRoundTimestamp,proto3" json:"idle_round_timestamp,omitempty"` // of the idle round that sent the probe, for the recipient to join; or 0
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *Probe) Reset() {
-	*x = Probe{}
-	mi := &file_peer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Probe) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Probe) ProtoMessage() {}
-
-func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
-func (*Probe) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Probe) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Probe) GetClaims() []*Leadership {
-	if x != nil {
-		return x.Claims
-	}
-	return nil
-}
-
-func (x *Probe) GetStamp() *Stamp {
-	if x != nil {
-		return x.Stamp
-	}
-	return nil
-}
-
-func (x *Probe) GetCanWait() bool {
-	if x != nil {
-		return x.CanWait
-	}
-	return false
-}
-
-func (x *Probe) GetIdleRoundTimestamp() uint64 {
-	if x != nil {
-		return x.IdleRoundTimestamp
-	}
-	return 0
-}
-
-type Leadership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"` // the recipient's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Leadership) Reset() {
-	*x = Leadership{}
-	mi := &file_peer_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Leadership) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Leadership) ProtoMessage() {}
-
-func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
-func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Leadership) GetRegionId() uint64 {
-	if x != nil {
-		return x.RegionId
-	}
-	return 0
-}
-
-func (x *Leadership) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Leadership) GetReplicaId() uint64 {
-	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
-}
-
-// ProbeReply says that the replicas of all claims accepted in this epoch are still in their terms.
-type ProbeReply struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Sequence        uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // rises when such a replica leaves its term
-	Accepted        []*Leadership          `protobuf:"bytes,3,rep,name=accepted,proto3" json:"accepted,omitempty"`
-	WallClockMicros uint64                 `protobuf:"varint,4,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
-	Timestamp       uint64                 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"` // of the probe's stamp
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *ProbeReply) Reset() {
-	*x = ProbeReply{}
-	mi := &file_peer_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProbeReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProbeReply) ProtoMessage() {}
-
-func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
-func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *ProbeReply) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *ProbeReply) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ProbeReply) GetAccepted() []*Leadership {
-	if x != nil {
-		return x.Accepted
-	}
-	return nil
-}
-
-func (x *ProbeReply) GetWallClockMicros() uint64 {
-	if x != nil {
-		return x.WallClockMicros
-	}
-	return 0
-}
-
-func (x *ProbeReply) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
 // SnapshotChunk carries engine pairs in key order. One chunk is in flight at a time.
 type SnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -631,16 +418,17 @@ type SnapshotChunk struct {
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"` // from 1
 	Message       *RaftMessage           `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`    // first chunk only; index and log_term are the snapshot's
 	Region        *Region                `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`      // first chunk only
-	Pairs         []*Pair                `protobuf:"bytes,5,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	Pairs         []byte                 `protobuf:"bytes,5,opt,name=pairs,proto3" json:"pairs,omitempty"`        // kv.PackedPairs
 	IsLast        bool                   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	FirstLogIndex uint64                 `protobuf:"varint,7,opt,name=first_log_index,json=firstLogIndex,proto3" json:"first_log_index,omitempty"` // first chunk only; of the sender's log
+	RegionId      uint64                 `protobuf:"varint,8,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +440,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +453,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -696,7 +484,7 @@ func (x *SnapshotChunk) GetRegion() *Region {
 	return nil
 }
 
-func (x *SnapshotChunk) GetPairs() []*Pair {
+func (x *SnapshotChunk) GetPairs() []byte {
 	if x != nil {
 		return x.Pairs
 	}
@@ -717,18 +505,26 @@ func (x *SnapshotChunk) GetFirstLogIndex() uint64 {
 	return 0
 }
 
+func (x *SnapshotChunk) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
 type SnapshotAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransferId    uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	IsRefused     bool                   `protobuf:"varint,3,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	RegionId      uint64                 `protobuf:"varint,4,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +536,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +549,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -777,55 +573,9 @@ func (x *SnapshotAck) GetIsRefused() bool {
 	return false
 }
 
-// LargeEntryNotice tells a peer that the sender will be silent while it works on a log entry.
-type LargeEntryNotice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	ByteCount     uint32                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"` // 0 withdraws the notices of store_id, whose address the sender now has
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LargeEntryNotice) Reset() {
-	*x = LargeEntryNotice{}
-	mi := &file_peer_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LargeEntryNotice) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LargeEntryNotice) ProtoMessage() {}
-
-func (x *LargeEntryNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+func (x *SnapshotAck) GetRegionId() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LargeEntryNotice.ProtoReflect.Descriptor instead.
-func (*LargeEntryNotice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *LargeEntryNotice) GetStoreId() uint64 {
-	if x != nil {
-		return x.StoreId
-	}
-	return 0
-}
-
-func (x *LargeEntryNotice) GetByteCount() uint32 {
-	if x != nil {
-		return x.ByteCount
+		return x.RegionId
 	}
 	return 0
 }
@@ -836,7 +586,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\x9b\x04\n" +
+	"data.proto\"\x92\x04\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -847,12 +597,12 @@ const file_peer_proto_rawDesc = "" +
 	"is_hearing\x18\x06 \x01(\bR\tisHearing\x12 \n" +
 	"\fis_disk_slow\x18\a \x01(\bR\n" +
 	"isDiskSlow\x129\n" +
-	"\rraft_messages\x18\b \x03(\v2\x14.readset.RaftMessageR\fraftMessages\x12$\n" +
-	"\x05probe\x18\t \x01(\v2\x0e.readset.ProbeR\x05probe\x128\n" +
-	"\rprobe_replies\x18\n" +
-	" \x03(\v2\x13.readset.ProbeReplyR\fprobeReplies\x12?\n" +
-	"\x0fsnapshot_chunks\x18\v \x03(\v2\x16.readset.SnapshotChunkR\x0esnapshotChunks\x129\n" +
-	"\rsnapshot_acks\x18\f \x03(\v2\x14.readset.SnapshotAckR\fsnapshotAcks\"M\n" +
+	"\rraft_messages\x18\b \x03(\v2\x14.readset.RaftMessageR\fraftMessages\x12?\n" +
+	"\x0fsnapshot_chunks\x18\t \x03(\v2\x16.readset.SnapshotChunkR\x0esnapshotChunks\x129\n" +
+	"\rsnapshot_acks\x18\n" +
+	" \x03(\v2\x14.readset.SnapshotAckR\fsnapshotAcks\x12)\n" +
+	"\x10needs_heartbeats\x18\v \x01(\bR\x0fneedsHeartbeats\x12*\n" +
+	"\x11wall_clock_micros\x18\f \x01(\x04R\x0fwallClockMicros\"M\n" +
 	"\x04Boot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1d\n" +
@@ -876,45 +626,24 @@ const file_peer_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xc3\x01\n" +
-	"\x05Probe\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
-	"\x06claims\x18\x02 \x03(\v2\x13.readset.LeadershipR\x06claims\x12$\n" +
-	"\x05stamp\x18\x03 \x01(\v2\x0e.readset.StampR\x05stamp\x12\x19\n" +
-	"\bcan_wait\x18\x04 \x01(\bR\acanWait\x120\n" +
-	"\x14idle_round_timestamp\x18\x05 \x01(\x04R\x12idleRoundTimestamp\"\\\n" +
-	"\n" +
-	"Leadership\x12\x1b\n" +
-	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
-	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xb9\x01\n" +
-	"\n" +
-	"ProbeReply\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
-	"\baccepted\x18\x03 \x03(\v2\x13.readset.LeadershipR\baccepted\x12*\n" +
-	"\x11wall_clock_micros\x18\x04 \x01(\x04R\x0fwallClockMicros\x12\x1c\n" +
-	"\ttimestamp\x18\x05 \x01(\x04R\ttimestamp\"\x8b\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x99\x02\n" +
 	"\rSnapshotChunk\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
 	"\amessage\x18\x03 \x01(\v2\x14.readset.RaftMessageR\amessage\x12'\n" +
-	"\x06region\x18\x04 \x01(\v2\x0f.readset.RegionR\x06region\x12#\n" +
-	"\x05pairs\x18\x05 \x03(\v2\r.readset.PairR\x05pairs\x12\x17\n" +
+	"\x06region\x18\x04 \x01(\v2\x0f.readset.RegionR\x06region\x12\x14\n" +
+	"\x05pairs\x18\x05 \x01(\fR\x05pairs\x12\x17\n" +
 	"\ais_last\x18\x06 \x01(\bR\x06isLast\x12&\n" +
-	"\x0ffirst_log_index\x18\a \x01(\x04R\rfirstLogIndex\"i\n" +
+	"\x0ffirst_log_index\x18\a \x01(\x04R\rfirstLogIndex\x12\x1b\n" +
+	"\tregion_id\x18\b \x01(\x04R\bregionId\"\x86\x01\n" +
 	"\vSnapshotAck\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x03 \x01(\bR\tisRefused\"L\n" +
-	"\x10LargeEntryNotice\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
-	"\n" +
-	"byte_count\x18\x02 \x01(\rR\tbyteCountB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"is_refused\x18\x03 \x01(\bR\tisRefused\x12\x1b\n" +
+	"\tregion_id\x18\x04 \x01(\x04R\bregionIdB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -928,42 +657,30 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_peer_proto_goTypes = []any{
-	(*PeerBatch)(nil),        // 0: readset.PeerBatch
-	(*Boot)(nil),             // 1: readset.Boot
-	(*RaftMessage)(nil),      // 2: readset.RaftMessage
-	(*LogEntry)(nil),         // 3: readset.LogEntry
-	(*Probe)(nil),            // 4: readset.Probe
-	(*Leadership)(nil),       // 5: readset.Leadership
-	(*ProbeReply)(nil),       // 6: readset.ProbeReply
-	(*SnapshotChunk)(nil),    // 7: readset.SnapshotChunk
-	(*SnapshotAck)(nil),      // 8: readset.SnapshotAck
-	(*LargeEntryNotice)(nil), // 9: readset.LargeEntryNotice
-	(*Stamp)(nil),            // 10: readset.Stamp
-	(*Region)(nil),           // 11: readset.Region
-	(*Pair)(nil),             // 12: readset.Pair
+	(*PeerBatch)(nil),     // 0: readset.PeerBatch
+	(*Boot)(nil),          // 1: readset.Boot
+	(*RaftMessage)(nil),   // 2: readset.RaftMessage
+	(*LogEntry)(nil),      // 3: readset.LogEntry
+	(*SnapshotChunk)(nil), // 4: readset.SnapshotChunk
+	(*SnapshotAck)(nil),   // 5: readset.SnapshotAck
+	(*Region)(nil),        // 6: readset.Region
 }
 var file_peer_proto_depIdxs = []int32{
-	1,  // 0: readset.PeerBatch.boot:type_name -> readset.Boot
-	1,  // 1: readset.PeerBatch.heard:type_name -> readset.Boot
-	2,  // 2: readset.PeerBatch.raft_messages:type_name -> readset.RaftMessage
-	4,  // 3: readset.PeerBatch.probe:type_name -> readset.Probe
-	6,  // 4: readset.PeerBatch.probe_replies:type_name -> readset.ProbeReply
-	7,  // 5: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
-	8,  // 6: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
-	3,  // 7: readset.RaftMessage.entries:type_name -> readset.LogEntry
-	5,  // 8: readset.Probe.claims:type_name -> readset.Leadership
-	10, // 9: readset.Probe.stamp:type_name -> readset.Stamp
-	5,  // 10: readset.ProbeReply.accepted:type_name -> readset.Leadership
-	2,  // 11: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
-	11, // 12: readset.SnapshotChunk.region:type_name -> readset.Region
-	12, // 13: readset.SnapshotChunk.pairs:type_name -> readset.Pair
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1, // 0: readset.PeerBatch.boot:type_name -> readset.Boot
+	1, // 1: readset.PeerBatch.heard:type_name -> readset.Boot
+	2, // 2: readset.PeerBatch.raft_messages:type_name -> readset.RaftMessage
+	4, // 3: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
+	5, // 4: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
+	3, // 5: readset.RaftMessage.entries:type_name -> readset.LogEntry
+	2, // 6: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
+	6, // 7: readset.SnapshotChunk.region:type_name -> readset.Region
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -978,7 +695,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,8 +28,9 @@ const (
 	TransactionState_PREPARED          TransactionState_State = 1 // timestamp is this participant's
 	TransactionState_COMMITTED         TransactionState_State = 2 // timestamp is the commit's
 	TransactionState_ABORTED           TransactionState_State = 3
-	TransactionState_DUPLICATE         TransactionState_State = 4 // the request committed before, at timestamp, with reply
+	TransactionState_DUPLICATE         TransactionState_State = 4 // the requests in duplicates committed before
 	TransactionState_TOO_OLD           TransactionState_State = 5 // the region has no record, and the transaction is below its floor
+	TransactionState_RECEIVING         TransactionState_State = 6 // it has locked locked_part_count parts, and awaits the others
 )
 
 // Enum value maps for TransactionState_State.
@@ -41,6 +42,7 @@ var (
 		3: "ABORTED",
 		4: "DUPLICATE",
 		5: "TOO_OLD",
+		6: "RECEIVING",
 	}
 	TransactionState_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -49,6 +51,7 @@ var (
 		"ABORTED":           3,
 		"DUPLICATE":         4,
 		"TOO_OLD":           5,
+		"RECEIVING":         6,
 	}
 )
 
@@ -76,7 +79,7 @@ func (x TransactionState_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionState_State.Descriptor instead.
 func (TransactionState_State) EnumDescriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7, 0}
+	return file_transaction_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // TransactionID names one attempt.
@@ -185,23 +188,27 @@ func (x *Priority) GetNonce() uint64 {
 	return 0
 }
 
-// Prepare is the part of a transaction that lies in one region. Answer: TransactionState.
+// Prepare is one part of what a transaction does in one region. Answer: TransactionState.
 type Prepare struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RegionId uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	// The leader's term, from its Announcement. No other term accepts this message, so a leader can
-	// refuse for good without writing to its log.
-	Term           uint64         `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Id             *TransactionID `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	Priority       *Priority      `protobuf:"bytes,4,opt,name=priority,proto3" json:"priority,omitempty"`
-	CatalogVersion uint64         `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	Reads          []*Span        `protobuf:"bytes,6,rep,name=reads,proto3" json:"reads,omitempty"`
-	Writes         []*Pair        `protobuf:"bytes,7,rep,name=writes,proto3" json:"writes,omitempty"`
-	Record         *RequestRecord `protobuf:"bytes,8,opt,name=record,proto3" json:"record,omitempty"` // in exactly one participant
-	// Every participant, this one included; empty if there is only one.
-	Participants  []*Participant `protobuf:"bytes,9,rep,name=participants,proto3" json:"participants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The leader's term, from its Route. No other term accepts this message, so a leader can refuse for good
+	// without writing to its log.
+	Term           uint64           `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Id             *TransactionID   `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Priority       *Priority        `protobuf:"bytes,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	CatalogVersion uint64           `protobuf:"varint,5,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	Reads          []byte           `protobuf:"bytes,6,opt,name=reads,proto3" json:"reads,omitempty"`                             // kv.PackedSpans, sorted and disjoint
+	Writes         []byte           `protobuf:"bytes,7,opt,name=writes,proto3" json:"writes,omitempty"`                           // kv.PackedPairs, sorted
+	AbsentKeys     []byte           `protobuf:"bytes,8,opt,name=absent_keys,json=absentKeys,proto3" json:"absent_keys,omitempty"` // kv.PackedSpans of written keys that must have no value yet
+	Records        []*RequestRecord `protobuf:"bytes,9,rep,name=records,proto3" json:"records,omitempty"`
+	Participants   []*Participant   `protobuf:"bytes,10,rep,name=participants,proto3" json:"participants,omitempty"` // this one included
+	PartIndex      uint32           `protobuf:"varint,11,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	PartCount      uint32           `protobuf:"varint,12,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	TimestampCount uint32           `protobuf:"varint,13,opt,name=timestamp_count,json=timestampCount,proto3" json:"timestamp_count,omitempty"` // as in GrantRequest
+	TimeoutMillis  uint32           `protobuf:"varint,14,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`    // for the locks and the timestamp
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -269,23 +276,30 @@ func (x *Prepare) GetCatalogVersion() uint64 {
 	return 0
 }
 
-func (x *Prepare) GetReads() []*Span {
+func (x *Prepare) GetReads() []byte {
 	if x != nil {
 		return x.Reads
 	}
 	return nil
 }
 
-func (x *Prepare) GetWrites() []*Pair {
+func (x *Prepare) GetWrites() []byte {
 	if x != nil {
 		return x.Writes
 	}
 	return nil
 }
 
-func (x *Prepare) GetRecord() *RequestRecord {
+func (x *Prepare) GetAbsentKeys() []byte {
 	if x != nil {
-		return x.Record
+		return x.AbsentKeys
+	}
+	return nil
+}
+
+func (x *Prepare) GetRecords() []*RequestRecord {
+	if x != nil {
+		return x.Records
 	}
 	return nil
 }
@@ -297,10 +311,38 @@ func (x *Prepare) GetParticipants() []*Participant {
 	return nil
 }
 
+func (x *Prepare) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
+func (x *Prepare) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *Prepare) GetTimestampCount() uint32 {
+	if x != nil {
+		return x.TimestampCount
+	}
+	return 0
+}
+
+func (x *Prepare) GetTimeoutMillis() uint32 {
+	if x != nil {
+		return x.TimeoutMillis
+	}
+	return 0
+}
+
 type Participant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	StoreIds      []uint64               `protobuf:"fixed64,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"` // where recovery looks first
+	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"` // where recovery looks first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,23 +384,25 @@ func (x *Participant) GetRegionId() uint64 {
 	return 0
 }
 
-func (x *Participant) GetStoreIds() []uint64 {
+func (x *Participant) GetStoreId() uint64 {
 	if x != nil {
-		return x.StoreIds
+		return x.StoreId
 	}
-	return nil
+	return 0
 }
 
-// RequestRecord is stored with the region that contains anchor. The anchor is the start key of the
-// request's home region, or else {kv.RequestPrefix, hash[0]}.
+// RequestRecord is stored with the region that contains anchor, which is {kv.RequestPrefix, hash[0]}. Format
+// version 1 also stored records at the start keys of regions.
 type RequestRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Anchor        []byte                 `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	TimeMillis    uint64                 `protobuf:"varint,3,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
-	Reply         []byte                 `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Anchor            []byte                 `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Hash              []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	TimeMillis        uint64                 `protobuf:"varint,3,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
+	Reply             []byte                 `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
+	TimestampOffset   uint32                 `protobuf:"varint,5,opt,name=timestamp_offset,json=timestampOffset,proto3" json:"timestamp_offset,omitempty"`       // how far the request's timestamp is below the transaction's
+	RestoredTimestamp uint64                 `protobuf:"varint,6,opt,name=restored_timestamp,json=restoredTimestamp,proto3" json:"restored_timestamp,omitempty"` // replaces that timestamp, for a record from a backup
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RequestRecord) Reset() {
@@ -419,14 +463,30 @@ func (x *RequestRecord) GetReply() []byte {
 	return nil
 }
 
+func (x *RequestRecord) GetTimestampOffset() uint32 {
+	if x != nil {
+		return x.TimestampOffset
+	}
+	return 0
+}
+
+func (x *RequestRecord) GetRestoredTimestamp() uint64 {
+	if x != nil {
+		return x.RestoredTimestamp
+	}
+	return 0
+}
+
 // QueryTransaction makes a region report its part of a transaction, or refuse it for good.
 // Answer: TransactionState.
 type QueryTransaction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	Id            *TransactionID         `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RegionId uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Id       *TransactionID         `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Set by a participant that recovers. The answer is then a RecoveryAnswer for that region, or nothing.
+	AskingRegionId uint64 `protobuf:"varint,3,opt,name=asking_region_id,json=askingRegionId,proto3" json:"asking_region_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *QueryTransaction) Reset() {
@@ -473,8 +533,66 @@ func (x *QueryTransaction) GetId() *TransactionID {
 	return nil
 }
 
-// Resolve tells a participant the outcome. Answer, if requested: TransactionState, once the region
-// holds no prepare of the transaction and never will.
+func (x *QueryTransaction) GetAskingRegionId() uint64 {
+	if x != nil {
+		return x.AskingRegionId
+	}
+	return 0
+}
+
+type RecoveryAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Query         *QueryTransaction      `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	State         *TransactionState      `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryAnswer) Reset() {
+	*x = RecoveryAnswer{}
+	mi := &file_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryAnswer) ProtoMessage() {}
+
+func (x *RecoveryAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryAnswer.ProtoReflect.Descriptor instead.
+func (*RecoveryAnswer) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecoveryAnswer) GetQuery() *QueryTransaction {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *RecoveryAnswer) GetState() *TransactionState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+// Resolve tells a participant the outcome. It has no answer.
 type Resolve struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RegionId        uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
@@ -486,7 +604,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +616,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +629,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Resolve) GetRegionId() uint64 {
@@ -536,17 +654,18 @@ func (x *Resolve) GetCommitTimestamp() uint64 {
 }
 
 type TransactionState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         TransactionState_State `protobuf:"varint,1,opt,name=state,proto3,enum=readset.TransactionState_State" json:"state,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Reply         []byte                 `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	State           TransactionState_State `protobuf:"varint,1,opt,name=state,proto3,enum=readset.TransactionState_State" json:"state,omitempty"`
+	Timestamp       uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Duplicates      []*CommittedRequest    `protobuf:"bytes,3,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
+	LockedPartCount uint32                 `protobuf:"varint,4,opt,name=locked_part_count,json=lockedPartCount,proto3" json:"locked_part_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TransactionState) Reset() {
 	*x = TransactionState{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +677,7 @@ func (x *TransactionState) String() string {
 func (*TransactionState) ProtoMessage() {}
 
 func (x *TransactionState) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +690,7 @@ func (x *TransactionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionState.ProtoReflect.Descriptor instead.
 func (*TransactionState) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TransactionState) GetState() TransactionState_State {
@@ -588,28 +707,105 @@ func (x *TransactionState) GetTimestamp() uint64 {
 	return 0
 }
 
-func (x *TransactionState) GetReply() []byte {
+func (x *TransactionState) GetDuplicates() []*CommittedRequest {
+	if x != nil {
+		return x.Duplicates
+	}
+	return nil
+}
+
+func (x *TransactionState) GetLockedPartCount() uint32 {
+	if x != nil {
+		return x.LockedPartCount
+	}
+	return 0
+}
+
+type CommittedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	TimeMillis    uint64                 `protobuf:"varint,2,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Reply         []byte                 `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommittedRequest) Reset() {
+	*x = CommittedRequest{}
+	mi := &file_transaction_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedRequest) ProtoMessage() {}
+
+func (x *CommittedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedRequest.ProtoReflect.Descriptor instead.
+func (*CommittedRequest) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CommittedRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *CommittedRequest) GetTimeMillis() uint64 {
+	if x != nil {
+		return x.TimeMillis
+	}
+	return 0
+}
+
+func (x *CommittedRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *CommittedRequest) GetReply() []byte {
 	if x != nil {
 		return x.Reply
 	}
 	return nil
 }
 
-// Reserve makes younger transactions that write spans fail, until duration_millis has passed or a
-// Prepare of this priority has its locks. Spans outside the region are ignored. Answer: Done.
+// Reserve makes younger transactions and reservations that conflict with it fail or wait, until
+// duration_millis has passed or a Prepare of this priority has its locks. A duration of 0 ends it.
+// Answer: Done, with a timestamp at or above the region's commits, once no older one conflicts.
 type Reserve struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	RegionId       uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	Priority       *Priority              `protobuf:"bytes,2,opt,name=priority,proto3" json:"priority,omitempty"`
-	Spans          []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
-	DurationMillis uint32                 `protobuf:"varint,4,opt,name=duration_millis,json=durationMillis,proto3" json:"duration_millis,omitempty"`
+	Reads          []byte                 `protobuf:"bytes,3,opt,name=reads,proto3" json:"reads,omitempty"`                                // kv.PackedSpans, sorted and disjoint
+	WrittenKeys    []byte                 `protobuf:"bytes,4,opt,name=written_keys,json=writtenKeys,proto3" json:"written_keys,omitempty"` // kv.PackedSpans, sorted
+	DurationMillis uint32                 `protobuf:"varint,5,opt,name=duration_millis,json=durationMillis,proto3" json:"duration_millis,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +817,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +830,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reserve) GetRegionId() uint64 {
@@ -651,9 +847,16 @@ func (x *Reserve) GetPriority() *Priority {
 	return nil
 }
 
-func (x *Reserve) GetSpans() []*Span {
+func (x *Reserve) GetReads() []byte {
 	if x != nil {
-		return x.Spans
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Reserve) GetWrittenKeys() []byte {
+	if x != nil {
+		return x.WrittenKeys
 	}
 	return nil
 }
@@ -678,7 +881,7 @@ type ExpireRequests struct {
 
 func (x *ExpireRequests) Reset() {
 	*x = ExpireRequests{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +893,7 @@ func (x *ExpireRequests) String() string {
 func (*ExpireRequests) ProtoMessage() {}
 
 func (x *ExpireRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +906,7 @@ func (x *ExpireRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequests.ProtoReflect.Descriptor instead.
 func (*ExpireRequests) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExpireRequests) GetRegionId() uint64 {
@@ -727,65 +930,328 @@ func (x *ExpireRequests) GetTimeMillis() uint64 {
 	return 0
 }
 
+// ReadRequests asks a leader for its records with a time of at least min_time_millis that committed at or
+// below timestamp. It fails with WRONG_REGION unless the region ends at `end`. Answer: Requests.
+type ReadRequests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	MinTimeMillis uint64                 `protobuf:"varint,4,opt,name=min_time_millis,json=minTimeMillis,proto3" json:"min_time_millis,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"` // of the previous answer
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRequests) Reset() {
+	*x = ReadRequests{}
+	mi := &file_transaction_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRequests) ProtoMessage() {}
+
+func (x *ReadRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRequests.ProtoReflect.Descriptor instead.
+func (*ReadRequests) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReadRequests) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *ReadRequests) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ReadRequests) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ReadRequests) GetMinTimeMillis() uint64 {
+	if x != nil {
+		return x.MinTimeMillis
+	}
+	return 0
+}
+
+func (x *ReadRequests) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type Requests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*CommittedRequest    `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // empty after the last page
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Requests) Reset() {
+	*x = Requests{}
+	mi := &file_transaction_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Requests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Requests) ProtoMessage() {}
+
+func (x *Requests) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Requests.ProtoReflect.Descriptor instead.
+func (*Requests) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Requests) GetRequests() []*CommittedRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *Requests) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// WatermarksRequest asks a node how far the regions that it leads have resolved. Answer: Watermarks.
+type WatermarksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatermarksRequest) Reset() {
+	*x = WatermarksRequest{}
+	mi := &file_transaction_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatermarksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatermarksRequest) ProtoMessage() {}
+
+func (x *WatermarksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatermarksRequest.ProtoReflect.Descriptor instead.
+func (*WatermarksRequest) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{14}
+}
+
+// Watermarks says that every transaction that committed at or below timestamps[i] has its resolve in the log
+// of region_ids[i].
+type Watermarks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionIds     []uint64               `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
+	Timestamps    []uint64               `protobuf:"fixed64,2,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watermarks) Reset() {
+	*x = Watermarks{}
+	mi := &file_transaction_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watermarks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watermarks) ProtoMessage() {}
+
+func (x *Watermarks) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
+func (*Watermarks) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Watermarks) GetRegionIds() []uint64 {
+	if x != nil {
+		return x.RegionIds
+	}
+	return nil
+}
+
+func (x *Watermarks) GetTimestamps() []uint64 {
+	if x != nil {
+		return x.Timestamps
+	}
+	return nil
+}
+
 var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\areadset\x1a\n" +
-	"data.proto\"T\n" +
+	"\x11transaction.proto\x12\areadset\"T\n" +
 	"\rTransactionID\x12-\n" +
 	"\x12snapshot_timestamp\x18\x01 \x01(\x04R\x11snapshotTimestamp\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\">\n" +
 	"\bPriority\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xf0\x02\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x83\x04\n" +
 	"\aPrepare\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12&\n" +
 	"\x02id\x18\x03 \x01(\v2\x16.readset.TransactionIDR\x02id\x12-\n" +
 	"\bpriority\x18\x04 \x01(\v2\x11.readset.PriorityR\bpriority\x12'\n" +
-	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x12#\n" +
-	"\x05reads\x18\x06 \x03(\v2\r.readset.SpanR\x05reads\x12%\n" +
-	"\x06writes\x18\a \x03(\v2\r.readset.PairR\x06writes\x12.\n" +
-	"\x06record\x18\b \x01(\v2\x16.readset.RequestRecordR\x06record\x128\n" +
-	"\fparticipants\x18\t \x03(\v2\x14.readset.ParticipantR\fparticipants\"G\n" +
+	"\x0fcatalog_version\x18\x05 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
+	"\x05reads\x18\x06 \x01(\fR\x05reads\x12\x16\n" +
+	"\x06writes\x18\a \x01(\fR\x06writes\x12\x1f\n" +
+	"\vabsent_keys\x18\b \x01(\fR\n" +
+	"absentKeys\x120\n" +
+	"\arecords\x18\t \x03(\v2\x16.readset.RequestRecordR\arecords\x128\n" +
+	"\fparticipants\x18\n" +
+	" \x03(\v2\x14.readset.ParticipantR\fparticipants\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\v \x01(\rR\tpartIndex\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\f \x01(\rR\tpartCount\x12'\n" +
+	"\x0ftimestamp_count\x18\r \x01(\rR\x0etimestampCount\x12%\n" +
+	"\x0etimeout_millis\x18\x0e \x01(\rR\rtimeoutMillis\"E\n" +
 	"\vParticipant\x12\x1b\n" +
-	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1b\n" +
-	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\"r\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x19\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xcc\x01\n" +
 	"\rRequestRecord\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1f\n" +
 	"\vtime_millis\x18\x03 \x01(\x04R\n" +
 	"timeMillis\x12\x14\n" +
-	"\x05reply\x18\x04 \x01(\fR\x05reply\"W\n" +
+	"\x05reply\x18\x04 \x01(\fR\x05reply\x12)\n" +
+	"\x10timestamp_offset\x18\x05 \x01(\rR\x0ftimestampOffset\x12-\n" +
+	"\x12restored_timestamp\x18\x06 \x01(\x04R\x11restoredTimestamp\"\x81\x01\n" +
 	"\x10QueryTransaction\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12&\n" +
-	"\x02id\x18\x02 \x01(\v2\x16.readset.TransactionIDR\x02id\"y\n" +
+	"\x02id\x18\x02 \x01(\v2\x16.readset.TransactionIDR\x02id\x12(\n" +
+	"\x10asking_region_id\x18\x03 \x01(\x04R\x0easkingRegionId\"r\n" +
+	"\x0eRecoveryAnswer\x12/\n" +
+	"\x05query\x18\x01 \x01(\v2\x19.readset.QueryTransactionR\x05query\x12/\n" +
+	"\x05state\x18\x02 \x01(\v2\x19.readset.TransactionStateR\x05state\"y\n" +
 	"\aResolve\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.readset.TransactionIDR\x02id\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"\xe3\x01\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"\xc3\x02\n" +
 	"\x10TransactionState\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.readset.TransactionState.StateR\x05state\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x14\n" +
-	"\x05reply\x18\x03 \x01(\fR\x05reply\"d\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x129\n" +
+	"\n" +
+	"duplicates\x18\x03 \x03(\v2\x19.readset.CommittedRequestR\n" +
+	"duplicates\x12*\n" +
+	"\x11locked_part_count\x18\x04 \x01(\rR\x0flockedPartCount\"s\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bPREPARED\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
 	"\aABORTED\x10\x03\x12\r\n" +
 	"\tDUPLICATE\x10\x04\x12\v\n" +
-	"\aTOO_OLD\x10\x05\"\xa3\x01\n" +
+	"\aTOO_OLD\x10\x05\x12\r\n" +
+	"\tRECEIVING\x10\x06\"{\n" +
+	"\x10CommittedRequest\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
+	"\vtime_millis\x18\x02 \x01(\x04R\n" +
+	"timeMillis\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x14\n" +
+	"\x05reply\x18\x04 \x01(\fR\x05reply\"\xb7\x01\n" +
 	"\aReserve\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12-\n" +
-	"\bpriority\x18\x02 \x01(\v2\x11.readset.PriorityR\bpriority\x12#\n" +
-	"\x05spans\x18\x03 \x03(\v2\r.readset.SpanR\x05spans\x12'\n" +
-	"\x0fduration_millis\x18\x04 \x01(\rR\x0edurationMillis\"`\n" +
+	"\bpriority\x18\x02 \x01(\v2\x11.readset.PriorityR\bpriority\x12\x14\n" +
+	"\x05reads\x18\x03 \x01(\fR\x05reads\x12!\n" +
+	"\fwritten_keys\x18\x04 \x01(\fR\vwrittenKeys\x12'\n" +
+	"\x0fduration_millis\x18\x05 \x01(\rR\x0edurationMillis\"`\n" +
 	"\x0eExpireRequests\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1f\n" +
 	"\vtime_millis\x18\x03 \x01(\x04R\n" +
-	"timeMillisB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"timeMillis\"\x9b\x01\n" +
+	"\fReadRequests\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12&\n" +
+	"\x0fmin_time_millis\x18\x04 \x01(\x04R\rminTimeMillis\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"Y\n" +
+	"\bRequests\x125\n" +
+	"\brequests\x18\x01 \x03(\v2\x19.readset.CommittedRequestR\brequests\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x13\n" +
+	"\x11WatermarksRequest\"K\n" +
+	"\n" +
+	"Watermarks\x12\x1d\n" +
+	"\n" +
+	"region_ids\x18\x01 \x03(\x04R\tregionIds\x12\x1e\n" +
+	"\n" +
+	"timestamps\x18\x02 \x03(\x06R\n" +
+	"timestampsB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_transaction_proto_rawDescOnce sync.Once
@@ -800,7 +1266,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_transaction_proto_goTypes = []any{
 	(TransactionState_State)(0), // 0: readset.TransactionState.State
 	(*TransactionID)(nil),       // 1: readset.TransactionID
@@ -809,30 +1275,35 @@ var file_transaction_proto_goTypes = []any{
 	(*Participant)(nil),         // 4: readset.Participant
 	(*RequestRecord)(nil),       // 5: readset.RequestRecord
 	(*QueryTransaction)(nil),    // 6: readset.QueryTransaction
-	(*Resolve)(nil),             // 7: readset.Resolve
-	(*TransactionState)(nil),    // 8: readset.TransactionState
-	(*Reserve)(nil),             // 9: readset.Reserve
-	(*ExpireRequests)(nil),      // 10: readset.ExpireRequests
-	(*Span)(nil),                // 11: readset.Span
-	(*Pair)(nil),                // 12: readset.Pair
+	(*RecoveryAnswer)(nil),      // 7: readset.RecoveryAnswer
+	(*Resolve)(nil),             // 8: readset.Resolve
+	(*TransactionState)(nil),    // 9: readset.TransactionState
+	(*CommittedRequest)(nil),    // 10: readset.CommittedRequest
+	(*Reserve)(nil),             // 11: readset.Reserve
+	(*ExpireRequests)(nil),      // 12: readset.ExpireRequests
+	(*ReadRequests)(nil),        // 13: readset.ReadRequests
+	(*Requests)(nil),            // 14: readset.Requests
+	(*WatermarksRequest)(nil),   // 15: readset.WatermarksRequest
+	(*Watermarks)(nil),          // 16: readset.Watermarks
 }
 var file_transaction_proto_depIdxs = []int32{
 	1,  // 0: readset.Prepare.id:type_name -> readset.TransactionID
 	2,  // 1: readset.Prepare.priority:type_name -> readset.Priority
-	11, // 2: readset.Prepare.reads:type_name -> readset.Span
-	12, // 3: readset.Prepare.writes:type_name -> readset.Pair
-	5,  // 4: readset.Prepare.record:type_name -> readset.RequestRecord
-	4,  // 5: readset.Prepare.participants:type_name -> readset.Participant
-	1,  // 6: readset.QueryTransaction.id:type_name -> readset.TransactionID
+	5,  // 2: readset.Prepare.records:type_name -> readset.RequestRecord
+	4,  // 3: readset.Prepare.participants:type_name -> readset.Participant
+	1,  // 4: readset.QueryTransaction.id:type_name -> readset.TransactionID
+	6,  // 5: readset.RecoveryAnswer.query:type_name -> readset.QueryTransaction
+	9,  // 6: readset.RecoveryAnswer.state:type_name -> readset.TransactionState
 	1,  // 7: readset.Resolve.id:type_name -> readset.TransactionID
 	0,  // 8: readset.TransactionState.state:type_name -> readset.TransactionState.State
-	2,  // 9: readset.Reserve.priority:type_name -> readset.Priority
-	11, // 10: readset.Reserve.spans:type_name -> readset.Span
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 9: readset.TransactionState.duplicates:type_name -> readset.CommittedRequest
+	2,  // 10: readset.Reserve.priority:type_name -> readset.Priority
+	10, // 11: readset.Requests.requests:type_name -> readset.CommittedRequest
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -840,14 +1311,13 @@ func file_transaction_proto_init() {
 	if File_transaction_proto != nil {
 		return
 	}
-	file_data_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,5 +1,4 @@
-// Package wire holds the node protocol and the stored format of storage nodes. The comments of the
-// .proto files specify both.
+// Package wire holds the protocol between processes. The comments of the .proto files specify it.
 package wire
 
 //go:generate buf generate
@@ -29,9 +28,6 @@ func NewSpan(span kv.Span) *Span { return &Span{Start: span.Start, End: span.End
 // ToKV converts the span.
 func (s *Span) ToKV() kv.Span { return kv.Span{Start: s.GetStart(), End: s.GetEnd()} }
 
-// ToKV converts the pair.
-func (p *Pair) ToKV() kv.Pair { return kv.Pair{Key: p.GetKey(), Value: p.GetValue()} }
-
 // ToKV converts the priority.
 func (p *Priority) ToKV() kv.Priority {
 	return kv.Priority{Timestamp: p.GetTimestamp(), Nonce: p.GetNonce()}
@@ -60,6 +56,16 @@ func (c *ClusterInfo) FindStore(storeID uint64) *StoreRecord {
 	return nil
 }
 
+// CountActiveStores returns the number of stores that take replicas and leaderships.
+func (c *ClusterInfo) CountActiveStores() (count int) {
+	for _, store := range c.GetStores() {
+		if store.State == StoreRecord_ACTIVE {
+			count++
+		}
+	}
+	return count
+}
+
 // IsNewer reports whether c supersedes other, which may be nil.
 func (c *ClusterInfo) IsNewer(other *ClusterInfo) bool {
 	if c.GetSystemTerm() != other.GetSystemTerm() {
@@ -73,9 +79,39 @@ func NewFailure(code Failure_Code, format string, arguments ...any) *Failure {
 	return &Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// MaxUnacknowledgedFrameCount bounds the frames in flight on one stream, and thus those that a follower must
-// keep behind a gap.
-const MaxUnacknowledgedFrameCount = 1024
+// NewTransactionID converts an id to its wire form.
+func NewTransactionID(id kv.TransactionID) *TransactionID {
+	return &TransactionID{SnapshotTimestamp: id.SnapshotTimestamp, Nonce: id.Nonce}
+}
 
-// HasWrites reports whether the frame has commits or prepare notices.
-func (f *FeedFrame) HasWrites() bool { return len(f.Commits) > 0 || len(f.PrepareNotices) > 0 }
+// ToKV converts the id.
+func (id *TransactionID) ToKV() kv.TransactionID {
+	return kv.TransactionID{SnapshotTimestamp: id.GetSnapshotTimestamp(), Nonce: id.GetNonce()}
+}
+
+// NewPriority converts a priority to its wire form.
+func NewPriority(priority kv.Priority) *Priority {
+	return &Priority{Timestamp: priority.Timestamp, Nonce: priority.Nonce}
+}
+
+// ToKV converts the stamp, without its fence.
+func (s *FencedStamp) ToKV() kv.Stamp {
+	return kv.Stamp{Timestamp: s.GetTimestamp(), CatalogVersion: s.GetCatalogVersion()}
+}
+
+// ToMessage wraps the failure.
+func (f *Failure) ToMessage() *Message { return &Message{Body: &Message_Failure{Failure: f}} }
+
+// NewDone returns the answer with value, or with failure if that is not nil.
+func NewDone(value uint64, failure *Failure) *Message {
+	if failure != nil {
+		return failure.ToMessage()
+	}
+	return &Message{Body: &Message_Done{Done: &Done{Value: value}}}
+}
+
+// Requester is where the answer to a request goes. The zero value expects none.
+type Requester struct {
+	Address   string
+	RequestID uint64
+}

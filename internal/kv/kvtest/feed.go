@@ -2,7 +2,6 @@ package kvtest
 
 import (
 	"slices"
-	"time"
 
 	"github.com/readset/readset/internal/kv"
 )
@@ -12,12 +11,15 @@ const StalledHolder = "stalled region"
 
 // feed is guarded by Store.mutex.
 type feed struct {
-	commits      []kv.Commit
-	observers    []func(*kv.FeedUpdate)
-	stalls       []*stall // copied on write, since frontiers share it
-	deliveries   []delivery
-	isPaused     bool
-	isDelivering bool
+	commits         []kv.Commit
+	observers       []*observer
+	current         *observer  // that is being called
+	answers         []delivery // to FetchValue
+	areValuesPaused bool
+	stalls          []*stall // copied on write, since frontiers share it
+	deliveries      []delivery
+	isPaused        bool
+	isDelivering    bool
 }
 
 type stall struct {
@@ -25,8 +27,13 @@ type stall struct {
 	timestamp kv.Timestamp
 }
 
+type observer struct {
+	observe  func(*kv.FeedUpdate)
+	frontier kv.Frontier // of its last update
+}
+
 type delivery struct {
-	observer func(*kv.FeedUpdate)
+	observer *observer
 	update   *kv.FeedUpdate
 }
 
@@ -34,8 +41,9 @@ func (f *feed) isStalled(span kv.Span) bool {
 	return slices.ContainsFunc(f.stalls, func(s *stall) bool { return s.span.Overlaps(span) })
 }
 
-// Follow implements kv.Store. The frontier advances only on a commit or a request.
-func (s *Store) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
+// Follow implements kv.Store. The frontier advances with every stamp.
+func (s *Store) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) {
+	observer := &observer{observe: observe}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update := &kv.FeedUpdate{Frontier: frontier{s.newest.Timestamp, s.feed.stalls}}
@@ -49,15 +57,37 @@ func (s *Store) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
 	s.startDelivery()
 }
 
-// RequestProgress implements kv.Store.
-func (s *Store) RequestProgress(_ kv.Span, _ kv.Stamp) {
+// FetchValue implements kv.Store.
+func (s *Store) FetchValue(key []byte, intent kv.Stamp) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.publishUpdate(&kv.FeedUpdate{})
+	fetched := kv.FetchedValue{Intent: kv.Intent{Stamp: intent, Key: key}, Outcome: kv.IntentAborted}
+	versions, _ := s.versions.Get(string(key))
+	if index := slices.IndexFunc(versions, func(v version) bool { return v.timestamp == intent.Timestamp }); index >= 0 {
+		fetched.Outcome, fetched.Value = kv.IntentCommitted, versions[index].value
+	}
+	s.feed.answers = append(s.feed.answers, delivery{s.feed.current, &kv.FeedUpdate{Values: []kv.FetchedValue{fetched}}})
 }
 
-// GetBatchDelay implements kv.Store.
-func (*Store) GetBatchDelay() time.Duration { return 0 }
+// WriteAbortedIntent publishes an intent on key that commits nothing.
+func (s *Store) WriteAbortedIntent(key []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.publishUpdate(&kv.FeedUpdate{Intents: []kv.Intent{{Stamp: s.issueStamp(), Key: key}}})
+}
+
+// PauseValues withholds the answers to FetchValue until resume is called.
+func (s *Store) PauseValues() (resume func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.feed.areValuesPaused = true
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.feed.areValuesPaused = false
+		s.startDelivery()
+	}
+}
 
 // StallSpan acts like a region without a majority until resume is called: the frontier of span
 // stops, reads of it block and commits that touch it fail. Do not Write to it meanwhile.
@@ -109,19 +139,33 @@ func (s *Store) publishUpdate(update *kv.FeedUpdate) {
 	s.startDelivery()
 }
 
+// getQueue returns the deliveries of which the first is next, or nil.
+func (f *feed) getQueue() *[]delivery {
+	switch {
+	case !f.areValuesPaused && len(f.answers) > 0:
+		return &f.answers
+	case !f.isPaused && len(f.deliveries) > 0:
+		return &f.deliveries
+	}
+	return nil
+}
+
 func (s *Store) startDelivery() {
-	if s.feed.isDelivering || s.feed.isPaused || len(s.feed.deliveries) == 0 {
+	if s.feed.isDelivering || s.feed.getQueue() == nil {
 		return
 	}
 	s.feed.isDelivering = true
 	s.host.Go(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		for !s.feed.isPaused && len(s.feed.deliveries) > 0 {
-			next := s.feed.deliveries[0]
-			s.feed.deliveries = s.feed.deliveries[1:]
+		for queue := s.feed.getQueue(); queue != nil; queue = s.feed.getQueue() {
+			next := (*queue)[0]
+			if *queue, s.feed.current = (*queue)[1:], next.observer; next.update.Frontier == nil {
+				next.update.Frontier = next.observer.frontier
+			}
+			next.observer.frontier = next.update.Frontier
 			s.mutex.Unlock()
-			next.observer(next.update)
+			next.observer.observe(next.update)
 			s.mutex.Lock()
 		}
 		s.feed.isDelivering = false

@@ -31,7 +31,7 @@ type Store struct {
 	mutex     sync.Mutex
 	newest    kv.Stamp
 	versions  btree.Map[string, []version] // in ascending timestamp order
-	requests  map[[16]byte]kv.CommitResult
+	requests  map[[16]byte]kv.CommittedRequest
 	readCount int
 	feed      feed
 }
@@ -41,7 +41,7 @@ func NewStore(h host.Host) *Store {
 	return &Store{
 		host:     h,
 		newest:   kv.Stamp{Timestamp: kv.Timestamp(h.WallClock().UnixMicro())},
-		requests: map[[16]byte]kv.CommitResult{},
+		requests: map[[16]byte]kv.CommittedRequest{},
 	}
 }
 
@@ -63,6 +63,7 @@ func (s *Store) GetReadCount() int {
 func (s *Store) GetFreshStamp(time.Duration) (kv.Stamp, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.publishUpdate(&kv.FeedUpdate{})
 	return s.issueStamp(), nil
 }
 
@@ -144,12 +145,18 @@ func (s *Store) visitSpan(span kv.Span, reverse bool, visit func(key []byte, ver
 	})
 }
 
-// Commit implements kv.Store. A transaction with a zero Request.Hash leaves no request record.
+// Commit implements kv.Store.
 func (s *Store) Commit(transaction *kv.Transaction, _ time.Duration) (kv.CommitResult, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if recorded, ok := s.requests[transaction.Request.Hash]; ok {
-		return recorded, nil
+	var result kv.CommitResult
+	for _, request := range transaction.Requests {
+		if recorded, ok := s.requests[request.Hash]; ok {
+			result.Duplicates = append(result.Duplicates, recorded)
+		}
+	}
+	if len(result.Duplicates) > 0 {
+		return result, nil
 	}
 	if transaction.Snapshot.CatalogVersion != s.newest.CatalogVersion {
 		return kv.CommitResult{}, kv.ErrCatalogChanged
@@ -167,12 +174,22 @@ func (s *Store) Commit(transaction *kv.Transaction, _ time.Duration) (kv.CommitR
 			return kv.CommitResult{}, kv.ErrConflict
 		}
 	}
-	timestamp := s.applyWrites(transaction.Writes)
-	if request := transaction.Request; request.Hash != [16]byte{} {
-		s.requests[request.Hash] = kv.CommitResult{Timestamp: timestamp, IsDuplicate: true, Reply: bytes.Clone(request.Reply)}
+	for _, key := range transaction.AbsentKeys {
+		if versions, _ := s.versions.Get(string(key)); len(findValue(versions, s.newest.Timestamp)) > 0 {
+			return kv.CommitResult{}, kv.ErrKeyExists
+		}
 	}
-	return kv.CommitResult{Timestamp: timestamp}, nil
+	s.newest.Timestamp += kv.Timestamp(len(transaction.Requests))
+	result.Timestamp = s.applyWrites(transaction.Writes)
+	for index, request := range transaction.Requests {
+		timestamp := result.Timestamp - kv.Timestamp(len(transaction.Requests)-1-index)
+		s.requests[request.Hash] = kv.CommittedRequest{Hash: request.Hash, TimeMillis: request.TimeMillis, Timestamp: timestamp, Reply: bytes.Clone(request.Reply)}
+	}
+	return result, nil
 }
+
+// Flush implements kv.Store.
+func (*Store) Flush() {}
 
 // StartCommit implements kv.Store.
 func (s *Store) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
@@ -180,10 +197,13 @@ func (s *Store) StartCommit(transaction *kv.Transaction, timeout time.Duration, 
 }
 
 // FindRequest implements kv.Store.
-func (s *Store) FindRequest(request kv.Request, _ time.Duration) (kv.CommitResult, error) {
+func (s *Store) FindRequest(request kv.Request, _ time.Duration) (*kv.CommittedRequest, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.requests[request.Hash], nil
+	if recorded, ok := s.requests[request.Hash]; ok {
+		return &recorded, nil
+	}
+	return nil, nil //nolint:nilnil // as kv.Store specifies
 }
 
 func (s *Store) isChanged(span kv.Span, since kv.Timestamp) bool {
@@ -196,7 +216,9 @@ func (s *Store) isChanged(span kv.Span, since kv.Timestamp) bool {
 }
 
 // Reserve implements kv.Store. It reserves nothing.
-func (*Store) Reserve(kv.Priority, []kv.Span, time.Duration, time.Duration) error { return nil }
+func (*Store) Reserve(*kv.Transaction, time.Duration, time.Duration) (kv.Timestamp, error) {
+	return 0, nil
+}
 
 // ActivateCatalog implements kv.Store.
 func (s *Store) ActivateCatalog(expectedVersion, catalogVersion uint64, _ time.Duration) error {
@@ -217,16 +239,14 @@ func (s *Store) issueStamp() kv.Stamp {
 }
 
 func (s *Store) applyWrites(writes []kv.Pair) kv.Timestamp {
-	commit := kv.Commit{Stamp: s.issueStamp()}
+	commit, update := kv.Commit{Stamp: s.issueStamp()}, &kv.FeedUpdate{}
 	for _, write := range writes {
 		write = kv.Pair{Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value)}
 		versions, _ := s.versions.Get(string(write.Key))
 		s.versions.Set(string(write.Key), append(versions, version{commit.Stamp.Timestamp, write.Value}))
-		commit.Writes = append(commit.Writes, write)
+		commit.Writes, update.Intents = append(commit.Writes, write), append(update.Intents, kv.Intent{Stamp: commit.Stamp, Key: write.Key})
 	}
-	if len(writes) > 0 {
-		s.feed.commits = append(s.feed.commits, commit)
-		s.publishUpdate(&kv.FeedUpdate{Commits: []kv.Commit{commit}})
-	}
+	s.feed.commits = append(s.feed.commits, commit)
+	s.publishUpdate(update)
 	return commit.Stamp.Timestamp
 }

@@ -2,13 +2,14 @@
 // the change feed. Re-runs read it instead of storage, so storage load follows the number of
 // distinct uncached ranges and not the number of subscribers.
 //
-// An entry answers a snapshot at timestamp T if its base is at most T and the frontier of the keys
-// read is at least T. Three orderings make that exact:
+// The feed names the keys that are about to change. The cache fetches the value of each that it holds, and keeps that key's
+// frontier back meanwhile, so no other process needs to know what it holds. An entry answers a snapshot at timestamp T if it
+// is valid at T and the frontier of the keys read is at least T. Three orderings make that exact:
 //
 //  1. A feed update is applied to the entries before its frontier is published.
 //  2. A reader loads the frontier before the entry.
-//  3. A fill read at T is installed together with the logged writes above T, atomically with
-//     respect to feed updates, and is not installed if the log no longer reaches back to T.
+//  3. A fill read at T is installed together with the logged writes above T, atomically with respect to feed updates. It is
+//     valid only below the first logged intent that was skipped, and is not installed if the log no longer reaches back to T.
 package cache
 
 import (
@@ -65,6 +66,11 @@ type Cache struct {
 	frontierMutex          sync.Mutex
 	delivered              kv.Frontier // of the last feed update that was applied
 	activeReset, nextReset *reset
+	frontierWaiters        []host.Signal
+
+	// Only the observer of the feed uses the fields below.
+	fetches fetchTable
+	intents []kv.Intent // scratch space
 }
 
 // New returns an empty cache, which starts to follow the feed of the store in the background.
@@ -80,7 +86,7 @@ func New(config Config) *Cache {
 		delivered:   emptyFrontier{},
 		flights:     map[string]*flight{},
 	}
-	c.log.floor = beforeFollowing
+	c.log.floor, c.fetches.hashSeed = beforeFollowing, c.hashSeed
 	c.metrics = newMetrics(config.Registerer, c)
 	c.host.Go(c.startFollowing)
 	c.host.Go(c.sweepIdleEntries)
@@ -132,9 +138,9 @@ func (c *Cache) FindChange(readSet ReadSet, since kv.Timestamp) (stamp kv.Stamp,
 			spans = append(spans, span)
 		}
 	}
-	c.log.visitWrites(spans, since, func(written kv.Stamp, write kv.Pair) {
-		if written.Timestamp > stamp.Timestamp {
-			stamp, key = written, write.Key
+	c.log.visitWrites(spans, since, func(write *loggedWrite) {
+		if write.stamp.Timestamp > stamp.Timestamp {
+			stamp, key = write.stamp, write.Key
 		}
 	})
 	clear(spans)
@@ -147,13 +153,13 @@ func (c *Cache) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, c.hashSee
 // findPair returns an immutable copy of key with its cached value, or a nil Key on a miss. The value
 // is exact if the frontier of key had reached at before the call.
 func (c *Cache) findPair(key []byte, hash uint64, at kv.Timestamp, level usageLevel) kv.Pair {
-	if found, e := c.points.findSlot(key, hash); found != nil && e.getBase() <= at {
+	if found, e := c.points.findSlot(key, hash); found != nil && e.isValidAt(at) {
 		found.usage.raise(level)
 		index := e.findVersion(at)
 		return kv.Pair{Key: e.getKey(index), Value: e.getValue(index)}
 	}
 	if found := c.segments.findSegment(key, false); found != nil {
-		if e := found.entry.load(); e.getBase() <= at {
+		if e := found.entry.load(); e.isValidAt(at) {
 			found.usage.raise(level)
 			return e.findPair(key, at)
 		}

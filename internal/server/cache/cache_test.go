@@ -168,7 +168,7 @@ func TestEntriesOfTransactionsExpire(t *testing.T) {
 	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
 		require.NoError(t, c.View(writeRows(store, 0, 20, "a"), time.Second, func(snapshot function.Snapshot) error {
 			_, err := snapshot.Get([]byte("absent"))
-			return errors.Join(err, snapshot.Scan(KeySpace, true, 0, func(_, _ []byte) bool { return true }))
+			return errors.Join(err, snapshot.Scan(kv.KeySpace, true, 0, func(_, _ []byte) bool { return true }))
 		}))
 		require.Positive(t, measureBytes(c))
 		time.Sleep(3 * sweepPeriod)

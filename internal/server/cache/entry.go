@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -22,7 +23,7 @@ const (
 	maxEntryVersionCount = 1024
 	maxEntryBytes        = 4 * kv.MaxValueBytes
 
-	entryHeaderBytes   = 16 // size (4), version count (4), base (8); then one offset per version
+	entryHeaderBytes   = 24 // size (4), version count (4), base (8), limit (8); then one offset per version
 	offsetBytes        = 4
 	versionHeaderBytes = 10 // timestamp (8), key length (2); then the key and the value
 )
@@ -42,19 +43,28 @@ func compareVersions(a, b version) int {
 	return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.timestamp, a.timestamp))
 }
 
-// entry holds the exact content of a span at a base timestamp, and every delivered write to the
-// span above the base. It therefore answers any snapshot from the base up to the span's frontier.
+// validity is the timestamps [base, limit) that an entry can answer, as far as its span's frontier has reached them.
+type validity struct {
+	base kv.Timestamp
+	// limit is that of the first intent above the base whose value nobody has fetched, or noLimit.
+	limit kv.Timestamp
+}
+
+const noLimit = kv.Timestamp(math.MaxUint64)
+
+// entry holds the exact content of a span at a base timestamp, and every delivered write to the span above the base.
 //
 // An entry is one immutable allocation without pointers: readers need no lock, and the collector
 // does not scan it. A write replaces the whole entry.
 type entry []byte
 
 // newEntry packs versions, which are in compareVersions order.
-func newEntry(base kv.Timestamp, versions []version) entry {
+func newEntry(valid validity, versions []version) entry {
 	e := make(entry, entryHeaderBytes+sumSizes(versions))
 	binary.LittleEndian.PutUint32(e, uint32(len(e)))
 	binary.LittleEndian.PutUint32(e[4:], uint32(len(versions)))
-	binary.LittleEndian.PutUint64(e[8:], base)
+	binary.LittleEndian.PutUint64(e[8:], valid.base)
+	binary.LittleEndian.PutUint64(e[16:], valid.limit)
 	offset := entryHeaderBytes + offsetBytes*len(versions)
 	for index, v := range versions {
 		binary.LittleEndian.PutUint32(e[entryHeaderBytes+offsetBytes*index:], uint32(offset))
@@ -77,6 +87,14 @@ func sumSizes(versions []version) int {
 
 func (e entry) getCount() int         { return int(binary.LittleEndian.Uint32(e[4:])) }
 func (e entry) getBase() kv.Timestamp { return binary.LittleEndian.Uint64(e[8:]) }
+
+func (e entry) getValidity() validity {
+	return validity{e.getBase(), binary.LittleEndian.Uint64(e[16:])}
+}
+
+func (e entry) isValidAt(at kv.Timestamp) bool {
+	return e.getBase() <= at && at < binary.LittleEndian.Uint64(e[16:])
+}
 
 func (e entry) getOffset(index int) int {
 	return int(binary.LittleEndian.Uint32(e[entryHeaderBytes+offsetBytes*index:]))
@@ -186,13 +204,13 @@ func expandEntry(firstByte *byte) entry {
 
 // draft is the mutable form of an entry.
 type draft struct {
-	base     kv.Timestamp
+	validity
 	versions []version
 }
 
 // loadEntry replaces the content of the draft with that of e.
 func (d *draft) loadEntry(e entry) {
-	d.base, d.versions = e.getBase(), e.appendVersions(d.versions[:0], 0, e.getCount())
+	d.validity, d.versions = e.getValidity(), e.appendVersions(d.versions[:0], 0, e.getCount())
 }
 
 // addVersion reports whether the write was new. Writes arrive in any order, and may repeat.

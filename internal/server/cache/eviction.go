@@ -106,7 +106,7 @@ func (c *Cache) foldIdleHistory(target *atomicEntry, span kv.Span) int {
 	if len(c.draft.versions) == e.getCount() {
 		return 0
 	}
-	folded := newEntry(c.draft.base, c.draft.versions)
+	folded := newEntry(c.draft.validity, c.draft.versions)
 	target.store(folded)
 	return len(e) - len(folded)
 }

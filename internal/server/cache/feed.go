@@ -13,13 +13,11 @@ const (
 	stampRetryDelay = 20 * time.Millisecond
 )
 
-// KeySpace is the span of all keys.
-var KeySpace = kv.Span{Start: []byte{0}, End: kv.MaxKey}
-
 // Listener observes the feed after the cache has applied it. The calls of each method are serialized.
 type Listener interface {
-	// ObserveCommits is called before the frontier that covers commits is published.
-	ObserveCommits(commits []kv.Commit)
+	// ObserveIntents is called before the frontier that covers intents is published. Those of one transaction are mostly
+	// adjacent, and one may be reported more than once.
+	ObserveIntents(intents []kv.Intent)
 	// ObserveReset reports that any key in spans, which are sorted and disjoint ranges, may have changed
 	// at any timestamp up to stamp. It is called after FindChange has begun to report that too, and
 	// before the frontier of spans advances. It does not delay the feed.
@@ -63,17 +61,26 @@ func (c *Cache) observeUpdate(update *kv.FeedUpdate) {
 
 // applyUpdate reports whether a task has to call applyResets.
 func (c *Cache) applyUpdate(update *kv.FeedUpdate) (needsTask bool) {
-	if len(update.Commits) > 0 {
-		c.applyCommits(update.Commits)
-		// A listener set after this load registers its read sets later, and finds changes in the log.
-		if listener := c.listener.Load(); listener != nil {
-			(*listener).ObserveCommits(update.Commits)
+	if len(update.Intents)+len(update.Commits)+len(update.Values) > 0 {
+		c.applyWrites(update)
+	}
+	c.intents = append(c.intents, update.Intents...)
+	for _, commit := range update.Commits {
+		for _, write := range commit.Writes {
+			c.intents = append(c.intents, kv.Intent{Stamp: commit.Stamp, Key: write.Key})
 		}
 	}
+	// A listener set after this load registers its read sets later, and finds changes in the log.
+	if listener := c.listener.Load(); listener != nil && len(c.intents) > 0 {
+		(*listener).ObserveIntents(c.intents)
+	}
+	clear(c.intents)
+	c.intents = c.intents[:0]
+	delivered := c.fetches.applyTo(update.Frontier)
 	c.frontierMutex.Lock()
 	defer c.frontierMutex.Unlock()
 	needsTask = len(update.Resets) > 0 && c.queueReset(update.Resets)
-	c.delivered = update.Frontier
+	c.delivered = delivered
 	c.publishFrontier()
 	return needsTask
 }
@@ -90,29 +97,65 @@ func (c *Cache) publishFrontier() {
 	if listener := c.listener.Load(); listener != nil {
 		(*listener).ObserveFrontier(frontier)
 	}
+	for _, waiter := range c.frontierWaiters {
+		waiter.Notify()
+	}
+	c.frontierWaiters = c.frontierWaiters[:0]
 }
 
-func (c *Cache) applyCommits(commits []kv.Commit) {
+func (c *Cache) applyWrites(update *kv.FeedUpdate) {
 	now := c.host.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, commit := range commits {
-		for _, write := range commit.Writes[:min(len(commit.Writes), maxLookupCount)] {
-			hash := c.hashKey(write.Key)
-			memory.Prefetch(c.points.getHomeSlot(hash))
-			memory.Prefetch(&c.log.newestWrites[hash%keyFilterSize])
+	for _, intent := range update.Intents[:min(len(update.Intents), maxLookupCount)] {
+		hash := c.hashKey(intent.Key)
+		memory.Prefetch(c.points.getHomeSlot(hash))
+		memory.Prefetch(&c.log.newestWrites[hash%keyFilterSize])
+	}
+	for _, intent := range update.Intents {
+		hash, state := c.hashKey(intent.Key), valueSkipped
+		if found, _ := c.points.findSlot(intent.Key, hash); found != nil || c.segments.findContaining(intent.Key) != nil {
+			state = valueRequested
+			c.fetches.add(intent, hash, now)
+			c.store.FetchValue(intent.Key, intent.Stamp)
+		}
+		c.log.appendWrite(loggedWrite{kv.Pair{Key: intent.Key}, intent.Stamp, state}, hash, now)
+	}
+	for _, commit := range update.Commits {
+		for _, write := range commit.Writes {
+			c.applyWrite(commit.Stamp, write, now)
 		}
 	}
-	for _, commit := range commits {
-		for _, write := range commit.Writes {
-			hash := c.hashKey(write.Key)
-			c.log.appendWrite(loggedWrite{write, commit.Stamp}, hash, now)
-			c.writePoint(commit.Stamp, write, hash)
-			c.writeSegment(commit.Stamp, write)
+	for _, fetched := range update.Values {
+		c.metrics.fetchSeconds.Observe((now - c.fetches.remove(fetched.Intent)).Seconds())
+		switch fetched.Outcome {
+		case kv.IntentCommitted:
+			c.applyWrite(fetched.Stamp, kv.Pair{Key: fetched.Key, Value: fetched.Value}, now)
+		case kv.IntentUnknown:
+			c.uncacheKey(fetched.Intent, now)
 		}
 	}
 	c.log.discardOldCommits(now)
 	c.enforceMemoryLimit()
+}
+
+func (c *Cache) applyWrite(stamp kv.Stamp, write kv.Pair, now time.Duration) {
+	hash := c.hashKey(write.Key)
+	c.log.appendWrite(loggedWrite{write, stamp, valueKnown}, hash, now)
+	c.writePoint(stamp, write, hash)
+	c.writeSegment(stamp, write)
+}
+
+// uncacheKey treats an intent as if the key had not been cached.
+func (c *Cache) uncacheKey(intent kv.Intent, now time.Duration) {
+	hash := c.hashKey(intent.Key)
+	c.log.appendWrite(loggedWrite{kv.Pair{Key: intent.Key}, intent.Stamp, valueSkipped}, hash, now)
+	if found, _ := c.points.findSlot(intent.Key, hash); found != nil {
+		c.points.removeKey(intent.Key, hash)
+	}
+	if found := c.segments.findContaining(intent.Key); found != nil {
+		c.segments.replaceRange(found.span, nil, 0)
+	}
 }
 
 func (c *Cache) writePoint(stamp kv.Stamp, write kv.Pair, hash uint64) {
@@ -125,7 +168,7 @@ func (c *Cache) writePoint(stamp kv.Stamp, write kv.Pair, hash uint64) {
 		if len(write.Value) == 0 {
 			found.usage.expireUnlessRead()
 		}
-		c.points.putEntry(newEntry(c.draft.base, c.draft.versions), hash, 0)
+		c.points.putEntry(newEntry(c.draft.validity, c.draft.versions), hash, 0)
 	}
 }
 

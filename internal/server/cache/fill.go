@@ -122,7 +122,7 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 		s.fetched[string(fetched.key)] = fetched.value
 		s.fetchedBytes += len(fetched.key) + len(fetched.value)
 		if s.isResolved(frontier, ranges[index].Span) {
-			entries = append(entries, newEntry(own.timestamp, []version{fetched}))
+			entries = append(entries, newEntry(validity{own.timestamp, noLimit}, []version{fetched}))
 		}
 	}
 	s.checkLimits()
@@ -141,7 +141,7 @@ func (c *Cache) installPoints(entries []entry, timestamp kv.Timestamp, level usa
 	for _, e := range entries {
 		key := e.getKey(0)
 		hash := c.hashKey(key)
-		if existing, old := c.points.findSlot(key, hash); existing != nil && old.getBase() <= timestamp {
+		if existing, old := c.points.findSlot(key, hash); existing != nil && old.isValidAt(timestamp) {
 			continue
 		}
 		if !c.log.mayHaveWrite(hash, timestamp) {
@@ -150,7 +150,7 @@ func (c *Cache) installPoints(entries []entry, timestamp kv.Timestamp, level usa
 		}
 		// Readers must never see the entry without its logged writes.
 		if c.draftFill(e, kv.Span{Start: key}) {
-			c.points.putEntry(newEntry(c.draft.base, c.draft.versions), hash, level)
+			c.points.putEntry(newEntry(c.draft.validity, c.draft.versions), hash, level)
 		}
 	}
 	c.enforceMemoryLimit()
@@ -161,10 +161,15 @@ func (c *Cache) installPoints(entries []entry, timestamp kv.Timestamp, level usa
 func (c *Cache) draftFill(e entry, span kv.Span) bool {
 	c.draft.loadEntry(e)
 	writeCount, byteCount := 0, 0
-	c.log.visitWrites([]kv.Span{span}, e.getBase(), func(stamp kv.Stamp, write kv.Pair) {
-		byteCount += len(write.Value)
-		if writeCount++; writeCount < maxEntryVersionCount {
-			c.draft.addVersion(version{write.Key, write.Value, stamp.Timestamp})
+	c.log.visitWrites([]kv.Span{span}, e.getBase(), func(write *loggedWrite) {
+		switch write.state {
+		case valueKnown:
+			byteCount += len(write.Value)
+			if writeCount++; writeCount < maxEntryVersionCount {
+				c.draft.addVersion(version{write.Key, write.Value, write.stamp.Timestamp})
+			}
+		case valueSkipped:
+			c.draft.limit = min(c.draft.limit, write.stamp.Timestamp)
 		}
 	})
 	return writeCount < maxEntryVersionCount && byteCount < maxEntryBytes
@@ -222,7 +227,7 @@ func packRange(request kv.ReadRange, result kv.ReadResult, timestamp kv.Timestam
 	if result.ResumeKey != nil {
 		covered = getLeadingPart(covered, result.ResumeKey, request.Reverse)
 	}
-	return covered, newEntry(timestamp, versions)
+	return covered, newEntry(validity{timestamp, noLimit}, versions)
 }
 
 // readStorage returns nil if it failed the snapshot.

@@ -23,7 +23,7 @@ const (
 // commitLog buffers recent feed events. It closes the gap between reading a span at a timestamp
 // and starting to follow it, for both cache fills and read sets. It is guarded by Cache.mutex.
 type commitLog struct {
-	// floor bounds what is missing: the log holds every delivered commit above it.
+	// floor bounds what is missing: the log holds every delivered intent and commit above it.
 	floor     kv.Stamp
 	chunks    []*logChunk // in arrival order; only the last one grows
 	byteCount int
@@ -44,7 +44,18 @@ type logChunk struct {
 type loggedWrite struct {
 	kv.Pair
 	stamp kv.Stamp
+	state valueState
 }
+
+type valueState uint8
+
+const (
+	valueKnown valueState = iota
+	// valueRequested is an intent whose value follows later, if it commits.
+	valueRequested
+	// valueSkipped is an intent whose value the server will not get.
+	valueSkipped
+)
 
 // beforeFollowing is the floor until the feed starts.
 var beforeFollowing = kv.Stamp{Timestamp: math.MaxUint64}
@@ -94,26 +105,27 @@ func (l *commitLog) mayHaveWrite(hash uint64, since kv.Timestamp) bool {
 }
 
 // visitWrites visits the logged writes above since whose keys are in spans, which it reorders.
-func (l *commitLog) visitWrites(spans []kv.Span, since kv.Timestamp, visit func(kv.Stamp, kv.Pair)) {
+func (l *commitLog) visitWrites(spans []kv.Span, since kv.Timestamp, visit func(*loggedWrite)) {
 	if len(spans) == 0 {
 		return
 	}
-	spans = MergeSpans(spans)
+	set := kv.NewSpanSet(spans)
 	last := len(l.chunks) - 1
 	for index := last; index >= 0 && l.chunks[index].newest.Timestamp > since; index-- {
 		chunk := l.chunks[index]
-		if index == last || len(spans) > len(chunk.writes)/8 {
+		if index == last || len(set) > len(chunk.writes)/8 {
 			for position := range chunk.writes {
-				if write := &chunk.writes[position]; write.stamp.Timestamp > since && containsKey(spans, write.Key) {
-					visit(write.stamp, write.Pair)
+				if write := &chunk.writes[position]; write.stamp.Timestamp > since && set.Contains(write.Key) {
+					visit(write)
 				}
 			}
 			continue
 		}
-		for _, span := range spans {
-			for _, write := range chunk.findWrites(span) {
-				if write.stamp.Timestamp > since {
-					visit(write.stamp, write.Pair)
+		for _, span := range set {
+			writes := chunk.findWrites(span)
+			for position := range writes {
+				if write := &writes[position]; write.stamp.Timestamp > since {
+					visit(write)
 				}
 			}
 		}
@@ -131,24 +143,4 @@ func (c *logChunk) findWrites(span kv.Span) []loggedWrite {
 		end++
 	}
 	return c.writes[start:end]
-}
-
-// containsKey requires sorted, disjoint spans.
-func containsKey(spans []kv.Span, key []byte) bool {
-	next := sort.Search(len(spans), func(index int) bool { return bytes.Compare(spans[index].Start, key) > 0 })
-	return next > 0 && spans[next-1].Contains(key)
-}
-
-// MergeSpans returns sorted, disjoint spans with the same keys as spans, whose memory it reuses.
-func MergeSpans(spans []kv.Span) []kv.Span {
-	slices.SortFunc(spans, func(a, b kv.Span) int { return bytes.Compare(a.Start, b.Start) })
-	merged := spans[:0]
-	for _, span := range spans {
-		if len(merged) == 0 || !merged[len(merged)-1].Contains(span.Start) {
-			merged = append(merged, span)
-		} else if last := &merged[len(merged)-1]; bytes.Compare(span.End, last.End) > 0 {
-			last.End = span.End
-		}
-	}
-	return merged
 }

@@ -36,7 +36,7 @@ func (s *Snapshot) lookUpKeys(lookups []lookup) {
 	for index := range lookups {
 		current := &lookups[index]
 		if found := slots[index]; found != nil {
-			if e := found.entry.load(); e != nil && e.getBase() <= at && bytes.Equal(e.getKey(0), current.key) {
+			if e := found.entry.load(); e != nil && e.isValidAt(at) && bytes.Equal(e.getKey(0), current.key) {
 				found.usage.raise(s.level)
 				current.value, current.isHit = e.getValue(e.findVersion(at)), true
 				continue

@@ -52,6 +52,6 @@ func (c *Cache) mergeEmptySegment(neighbor *segment, span kv.Span, index int) bo
 	if frontier.GetMinimum() < base && frontier.Get(raised) < base {
 		return false
 	}
-	c.draft.base, c.draft.versions = base, slices.Insert(c.draft.versions, index, other.versions...)
+	c.draft.validity, c.draft.versions = validity{base, min(c.draft.limit, other.limit)}, slices.Insert(c.draft.versions, index, other.versions...)
 	return true
 }

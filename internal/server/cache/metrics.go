@@ -3,10 +3,12 @@ package cache
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/readset/readset/internal/stage"
 )
 
 type metrics struct {
 	storageReads, storageRequests, evictions, resets prometheus.Counter
+	fetchSeconds                                     prometheus.Observer
 }
 
 func newMetrics(registerer prometheus.Registerer, c *Cache) metrics {
@@ -20,6 +22,7 @@ func newMetrics(registerer prometheus.Registerer, c *Cache) metrics {
 		return float64(c.getMemoryBytes())
 	})
 	return metrics{
+		fetchSeconds:    stage.NewObserver(registerer, "fetch"),
 		storageReads:    newCounter("readset_storage_reads_total", "Keys and ranges read from storage."),
 		storageRequests: newCounter("readset_storage_read_batches_total", "Batches of reads sent to storage."),
 		evictions:       newCounter("readset_cache_evictions_total", "Keys and ranges evicted at the memory limit."),

@@ -55,7 +55,7 @@ func (f lockedFrontier) IsResolved(span kv.Span, timestamp kv.Timestamp) bool {
 	return f.Get(span) >= timestamp
 }
 
-func (f lockedFrontier) GetMinimum() kv.Timestamp    { return f.Get(KeySpace) }
+func (f lockedFrontier) GetMinimum() kv.Timestamp    { return f.Get(kv.KeySpace) }
 func (lockedFrontier) DescribeHolder(kv.Span) string { return "test" }
 
 // model drives a cache with a feed that reorders, repeats and loses commits.

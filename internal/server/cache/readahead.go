@@ -46,7 +46,7 @@ func (s *Snapshot) findAhead(key []byte) ([]byte, bool) {
 	if ahead.content == nil || !ahead.span.Contains(key) {
 		pairCount := ahead.choosePairCount(s.keyCount)
 		// Below every frontier, the read cannot wait for a lock on a key that the run does not need.
-		if pairCount == 0 || s.cache.GetFrontier().GetMinimum() < s.options.At.Timestamp || !KeySpace.Contains(key) {
+		if pairCount == 0 || s.cache.GetFrontier().GetMinimum() < s.options.At.Timestamp || !kv.KeySpace.Contains(key) {
 			ahead.keyCount = 0
 			return nil, false
 		}

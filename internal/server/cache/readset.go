@@ -45,7 +45,7 @@ func (r ReadSet) Spans() iter.Seq[kv.Span] {
 // OverlapsAny reports whether the read set has a key in ranges, which are sorted and disjoint.
 func (r ReadSet) OverlapsAny(ranges []kv.Span) bool {
 	for span := range r.Spans() {
-		if overlapsAny(ranges, span) {
+		if kv.SpanSet(ranges).Overlaps(span) {
 			return true
 		}
 	}

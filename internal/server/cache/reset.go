@@ -1,9 +1,7 @@
 package cache
 
 import (
-	"bytes"
 	"slices"
-	"sort"
 
 	"github.com/readset/readset/internal/kv"
 )
@@ -12,7 +10,7 @@ import (
 // finding their readers visits every read set, so a background task does both. Meanwhile the published
 // frontier of the spans stays where it was, and that of all other keys advances.
 type reset struct {
-	spans []kv.Span // sorted, disjoint ranges
+	spans kv.SpanSet // ranges
 	// previous is a frontier from before the first missed commit.
 	previous kv.Frontier
 }
@@ -24,14 +22,14 @@ type heldFrontier struct {
 }
 
 func (f *heldFrontier) Get(span kv.Span) kv.Timestamp {
-	if overlapsAny(f.spans, span) {
+	if f.spans.Overlaps(span) {
 		return min(f.previous.Get(span), f.delivered.Get(span))
 	}
 	return f.delivered.Get(span)
 }
 
 func (f *heldFrontier) IsResolved(span kv.Span, timestamp kv.Timestamp) bool {
-	return f.delivered.IsResolved(span, timestamp) && (!overlapsAny(f.spans, span) || f.previous.IsResolved(span, timestamp))
+	return f.delivered.IsResolved(span, timestamp) && (!f.spans.Overlaps(span) || f.previous.IsResolved(span, timestamp))
 }
 
 func (f *heldFrontier) GetMinimum() kv.Timestamp {
@@ -45,12 +43,6 @@ func (f *heldFrontier) DescribeHolder(span kv.Span) string {
 	return f.delivered.DescribeHolder(span)
 }
 
-// overlapsAny requires sorted, disjoint ranges.
-func overlapsAny(ranges []kv.Span, span kv.Span) bool {
-	next := sort.Search(len(ranges), func(index int) bool { return bytes.Compare(ranges[index].End, span.Start) > 0 })
-	return next < len(ranges) && ranges[next].Overlaps(span)
-}
-
 // queueReset adds spans to the next reset, whose frontier may thereby fall back to that of its first
 // spans. It reports whether no task is applying resets yet, and requires c.frontierMutex.
 func (c *Cache) queueReset(spans []kv.Span) (needsTask bool) {
@@ -62,7 +54,7 @@ func (c *Cache) queueReset(spans []kv.Span) (needsTask bool) {
 	for _, span := range spans {
 		merged = append(merged, toRange(span))
 	}
-	c.nextReset.spans = MergeSpans(merged)
+	c.nextReset.spans = kv.NewSpanSet(merged)
 	return needsTask
 }
 
@@ -106,7 +98,7 @@ func (c *Cache) removeSpans(spans []kv.Span, resetStamp kv.Stamp) {
 	for shard := range uint64(shardCount) {
 		c.points.prefetchKeys(shard)
 		c.mutex.Lock()
-		c.points.removeMatching(shard, func(s *slot) bool { return containsKey(spans, s.entry.load().getKey(0)) })
+		c.points.removeMatching(shard, func(s *slot) bool { return kv.SpanSet(spans).Contains(s.entry.load().getKey(0)) })
 		c.mutex.Unlock()
 	}
 }

@@ -81,6 +81,9 @@ func (s *Snapshot) loadLeadingPart(progress *scan) (kv.Span, entry) {
 			if part, isResolved = s.trimToResolved(frontier, part, e, progress.reverse); isResolved {
 				return part, e
 			}
+			if s.awaitResolved(part) {
+				continue
+			}
 		} else {
 			part = getLeadingKey(progress.remaining, progress.reverse)
 			isResolved = s.isResolved(frontier, part)
@@ -113,7 +116,7 @@ func (s *Snapshot) findSegment(span kv.Span, reverse bool) (kv.Span, entry) {
 		return kv.Span{}, nil
 	}
 	e := found.entry.load()
-	if e.getBase() > s.options.At.Timestamp {
+	if !e.isValidAt(s.options.At.Timestamp) {
 		return kv.Span{}, nil
 	}
 	found.usage.raise(s.level)

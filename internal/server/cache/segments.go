@@ -51,6 +51,14 @@ func (t *segmentTree) findSegment(key []byte, isBefore bool) *segment {
 	return found
 }
 
+// findContaining is findSegment for a writer that does not need the content.
+func (t *segmentTree) findContaining(key []byte) *segment {
+	if found := t.root.findLast(key, true); found != nil && bytes.Compare(key, found.span.End) < 0 {
+		return found
+	}
+	return nil
+}
+
 // replaceRange makes content the cached form of the range span, or uncaches span if content is nil.
 // Segments that overlap span keep their parts outside it.
 func (t *segmentTree) replaceRange(span kv.Span, content *draft, level usageLevel) {
@@ -67,26 +75,26 @@ func (t *segmentTree) replaceRange(span kv.Span, content *draft, level usageLeve
 		t.insertPart(old, kv.Span{Start: span.End, End: old.span.End})
 	}
 	if content != nil {
-		t.insertSplit(span, content.base, content.versions, level)
+		t.insertSplit(span, content.validity, content.versions, level)
 	}
 }
 
 func (t *segmentTree) insertPart(old *segment, part kv.Span) {
 	if bytes.Compare(part.Start, part.End) < 0 {
 		e := old.entry.load()
-		t.insertSplit(part, e.getBase(), e.appendVersions(nil, e.seekKey(part.Start), e.seekKey(part.End)), old.usage.level.Load())
+		t.insertSplit(part, e.getValidity(), e.appendVersions(nil, e.seekKey(part.Start), e.seekKey(part.End)), old.usage.level.Load())
 	}
 }
 
 // insertSplit inserts the content of span as segments of at most maxSegmentBytes.
-func (t *segmentTree) insertSplit(span kv.Span, base kv.Timestamp, versions []version, level usageLevel) {
+func (t *segmentTree) insertSplit(span kv.Span, valid validity, versions []version, level usageLevel) {
 	if index := findSplitIndex(versions); index > 0 {
-		t.insertSplit(kv.Span{Start: span.Start, End: versions[index].key}, base, versions[:index], level)
-		t.insertSplit(kv.Span{Start: versions[index].key, End: span.End}, base, versions[index:], level)
+		t.insertSplit(kv.Span{Start: span.Start, End: versions[index].key}, valid, versions[:index], level)
+		t.insertSplit(kv.Span{Start: versions[index].key, End: span.End}, valid, versions[index:], level)
 		return
 	}
 	added := &segment{span: cloneSpan(span)}
-	added.entry.store(newEntry(base, versions))
+	added.entry.store(newEntry(valid, versions))
 	added.usage.raise(level)
 	t.root = updateRoot(t.root, added.span.Start, added)
 	t.count++
@@ -119,7 +127,7 @@ func (t *segmentTree) updateSegment(target *segment, content *draft) {
 		t.replaceRange(target.span, content, usedByTransaction)
 		return
 	}
-	updated := newEntry(content.base, content.versions)
+	updated := newEntry(content.validity, content.versions)
 	t.byteCount += len(updated) - len(target.entry.load())
 	target.entry.store(updated)
 }

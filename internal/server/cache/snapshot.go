@@ -18,6 +18,8 @@ const (
 
 	// maxBoundBytes leaves room for the successor of the longest key.
 	maxBoundBytes = kv.MaxKeyBytes + 1
+	// resolveTimeout bounds the wait for a frontier, after which storage is asked instead.
+	resolveTimeout = 50 * time.Millisecond
 	// maxRetainedBytes bounds the read set buffer that a Snapshot keeps between runs.
 	maxRetainedBytes = 1 << 20
 )
@@ -27,7 +29,8 @@ type Options struct {
 	At      kv.Stamp
 	Timeout time.Duration // of all waits for storage, from Begin
 	// IsQuery selects what a read does while its span's frontier is below At. A query fails with
-	// *UnresolvedError, so that it holds nothing while it waits. Any other run reads storage.
+	// *UnresolvedError, so that it holds nothing while it waits. Any other run waits briefly if the span is cached, and
+	// then reads storage.
 	IsQuery bool
 	// Previous is the read set of the last run. A miss also loads the keys that follow in it.
 	Previous ReadSet
@@ -79,6 +82,7 @@ type runState struct {
 	prefetchFrontier kv.Frontier
 	err              error
 	readAhead        readAhead
+	hasWaitedInVain  bool
 	isAssuming       bool // during GetBeforeWrite
 	assumedKeys      [][]byte
 	// fetched holds what this run read from storage, which the cache may refuse or evict.
@@ -195,7 +199,7 @@ func (s *Snapshot) loadValue(key []byte, isRepeated, isResolved bool) []byte {
 	if value, isFetched := s.fetched[string(key)]; isFetched {
 		return value
 	}
-	if isResolved {
+	if isResolved || s.findPair(key).Key != nil && s.awaitResolved(kv.Span{Start: key}) {
 		if pair := s.findPair(key); pair.Key != nil {
 			return pair.Value
 		}
@@ -203,13 +207,13 @@ func (s *Snapshot) loadValue(key []byte, isRepeated, isResolved bool) []byte {
 		s.err = &UnresolvedError{cloneSpan(kv.Span{Start: key})}
 		return nil
 	}
+	if s.assumeAbsent(key) {
+		return nil
+	}
 	if !isRepeated {
 		if value, isFound := s.findAhead(key); isFound {
 			return value
 		}
-	}
-	if s.assumeAbsent(key) {
-		return nil
 	}
 	s.loadKeys([][]byte{key}, isRepeated)
 	return s.fetched[string(key)]
@@ -280,6 +284,25 @@ func (s *Snapshot) findPair(key []byte) kv.Pair {
 
 func (s *Snapshot) isResolved(frontier kv.Frontier, span kv.Span) bool {
 	return s.isFullyResolved || frontier.IsResolved(span, s.options.At.Timestamp)
+}
+
+// awaitResolved reports whether the frontier of a cached span has reached the snapshot of a run that may wait. The value that
+// it waits for is on its way, and a read of storage would wait for the same lock.
+func (s *Snapshot) awaitResolved(span kv.Span) bool {
+	c := s.cache
+	for deadline := min(s.deadline, c.host.Now()+resolveTimeout); !s.options.IsQuery && !s.hasWaitedInVain; {
+		c.frontierMutex.Lock()
+		isResolved := s.isResolved(c.GetFrontier(), span)
+		if !isResolved {
+			c.frontierWaiters = append(c.frontierWaiters, s.signal)
+		}
+		if c.frontierMutex.Unlock(); isResolved {
+			return true
+		}
+		s.reportBlocking()
+		s.hasWaitedInVain = !s.signal.Wait(max(0, deadline-c.host.Now())) || c.host.Now() >= deadline
+	}
+	return false
 }
 
 func (s *Snapshot) reportBlocking() {

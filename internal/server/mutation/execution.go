@@ -6,105 +6,99 @@ import (
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/workqueue"
 )
 
-// execution is one request. Its first attempt runs as a job of the Executor's queue, and no
-// task waits for that attempt's commit. It takes a task only to block or to try again.
+// execution is one request of a client. Its first attempt is a job of the Executor's pool, and no
+// task waits for that attempt's commit.
 type execution struct {
 	invocation
-	transaction
+	member    member
+	first     transaction
+	members   [1]*member // of first
 	startTime time.Duration
 	done      func(Reply, error)
 }
 
-func (x *execution) handleAdmission(refusal error) {
+func (e *execution) handleAdmission(refusal error) {
 	if refusal != nil {
-		x.done(Reply{}, x.executor.transactor.recordFailure(refusal))
+		e.done(Reply{}, e.executor.transactor.recordFailure(refusal))
 	} else {
-		x.executor.queue.Add(x)
+		e.executor.pool.Add(e)
 	}
 }
 
-// RunJob implements workqueue.Job.
-func (x *execution) RunJob(w *workqueue.Worker) {
-	if err := x.beginTransaction(w); err != nil {
-		x.finish(Reply{}, err)
+// RunJob implements batch.Job.
+func (e *execution) RunJob() {
+	t, x := e.executor.transactor, &e.first
+	t.metrics.queueSeconds.Observe((t.host.Now() - e.startTime).Seconds())
+	var err error
+	if e.member.request, err = identifyRequest(&e.request, t.host.WallClock()); err != nil {
+		e.finish(Reply{}, err)
 		return
 	}
-	x.ticket.onBlock = w.Release
-	attempt, err := x.prepareAttempt()
-	x.ticket.onBlock = nil
-	if err != nil {
-		w.Release()
-		x.continueAfterAttempt(kv.CommitResult{}, err)
-		return
-	}
-	x.store.StartCommit(attempt, x.deadline-x.commitStartTime, x.receiveOutcome)
-}
-
-func (x *execution) beginTransaction(w *workqueue.Worker) error {
-	t := x.executor.transactor
-	identified, err := identifyRequest(&x.request, t.host.WallClock())
-	if err != nil {
-		return err
-	}
+	e.member.operation, e.member.priority, e.members[0] = e, t.newPriority(), &e.member
+	x.Transactor, x.members, x.stamp = t, e.members[:], t.store.GetNewestStamp()
 	// The newest stamp may precede a deploy that the caller has seen, so only a fresh one can refuse.
-	stamp := t.chooseRecentStamp()
-	if !t.cache.IsReady() || x.resolveFunction(t.store.GetNewestStamp()) != nil {
-		w.Release()
-		if stamp, err = t.store.GetFreshStamp(x.deadline - t.host.Now()); err != nil {
-			return err
-		}
+	if !t.cache.IsReady() || e.resolveFunction(x.stamp) != nil {
+		t.restartMember(&e.member, "")
+		return
 	}
-	x.transaction = t.newTransaction(identified, stamp, x.deadline, x.runFunction)
-	return nil
+	isBlocking := false
+	err = x.prepareAttempt(func() {
+		isBlocking = true
+		e.executor.pool.BeginBlocking()
+	})
+	if isBlocking {
+		e.executor.pool.EndBlocking()
+	}
+	if err != nil {
+		t.host.Go(func() { x.retryUntilDone(err) })
+	} else if len(x.members) > 0 {
+		t.store.StartCommit(x.attempt, x.getTimeout(), e.receiveOutcome)
+	}
 }
 
-// receiveOutcome does not block.
-func (x *execution) receiveOutcome(result kv.CommitResult, err error) {
-	x.recordAttempt(result, err)
-	if err == nil {
-		x.continueAfterAttempt(result, nil)
+func (e *execution) receiveOutcome(result kv.CommitResult, err error) {
+	x := &e.first
+	if err = x.recordOutcome(result, err); err != nil {
+		x.host.Go(func() { x.retryUntilDone(err) })
 	} else {
-		x.host.Go(func() { x.continueAfterAttempt(result, err) })
+		x.passKeys()
 	}
 }
 
-// continueAfterAttempt blocks only if the first attempt ended in an error.
-func (x *execution) continueAfterAttempt(result kv.CommitResult, err error) {
-	result, err = x.retryUntilDone(result, err)
-	if refusal, ok := errors.AsType[*function.Error](err); ok && !refusal.Code.IsRetryable() {
-		x.finish(x.executor.findEarlierReply(&x.request, x.Request, refusal, max(x.getTimeout(), minLookupTimeout)))
-	} else if err != nil {
-		x.finish(Reply{}, err)
-	} else {
-		x.finish(x.makeReply(result))
-	}
+func (e *execution) handleCommit(timestamp kv.Timestamp) {
+	e.finish(Reply{e.record.value, e.record.thrown, timestamp}, nil)
 }
 
-func (x *execution) makeReply(result kv.CommitResult) (Reply, error) {
-	if result.IsDuplicate {
-		x.metrics.duplicates.Inc()
-		stored, err := decodeRecord(result.Reply)
-		if err != nil {
-			return Reply{}, err
-		}
-		if stored.fingerprint != x.record.fingerprint {
-			return Reply{}, function.NewError(function.CodeInvalidRequest, "requestId %s was already used with another function or other arguments", x.request.ID)
-		}
-		x.record = stored
+func (e *execution) handleDuplicate(committed kv.CommittedRequest) {
+	e.executor.transactor.metrics.duplicates.Inc()
+	stored, err := decodeRecord(committed.Reply)
+	if err == nil && stored.fingerprint != e.record.fingerprint {
+		err = function.NewError(function.CodeInvalidRequest, "requestId %s was already used with another function or other arguments", e.request.ID)
 	}
-	return Reply{x.record.value, x.record.thrown, result.Timestamp, result.SuggestedHome}, nil
+	e.finish(Reply{stored.value, stored.thrown, committed.Timestamp}, err)
 }
 
-func (x *execution) finish(reply Reply, err error) {
-	t := x.executor.transactor
+func (e *execution) handleFailure(err error) {
+	refusal, isRefusal := errors.AsType[*function.Error](err)
+	if !isRefusal || refusal.Code.IsRetryable() {
+		e.finish(Reply{}, err)
+		return
+	}
+	h := e.executor.transactor.host
+	h.Go(func() {
+		e.finish(e.executor.findEarlierReply(&e.request, e.member.request, refusal, max(e.member.deadline-h.Now(), minLookupTimeout)))
+	})
+}
+
+func (e *execution) finish(reply Reply, err error) {
+	t := e.executor.transactor
 	t.limiter.release()
 	if err != nil {
-		x.done(Reply{}, t.recordFailure(err))
+		e.done(Reply{}, t.recordFailure(err))
 		return
 	}
-	t.metrics.latency.Observe((t.host.Now() - x.startTime).Seconds())
-	x.done(reply, nil)
+	t.metrics.latency.Observe((t.host.Now() - e.startTime).Seconds())
+	e.done(reply, nil)
 }

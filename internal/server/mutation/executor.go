@@ -9,11 +9,11 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
-	"github.com/readset/readset/internal/server/workqueue"
 )
 
 // Limits of mutations.
@@ -35,15 +35,13 @@ type Request struct {
 	Identity  function.Identity
 	IsAdmin   bool      // permits internal functions
 	ID        uuid.UUID // version 7
-	Home      uint64    // see kv.Request
 }
 
 // Reply is the committed outcome of a request. If the function threw, it wrote nothing.
 type Reply struct {
-	Value         []byte
-	Thrown        *function.Error
-	Timestamp     kv.Timestamp
-	SuggestedHome uint64
+	Value     []byte
+	Thrown    *function.Error
+	Timestamp kv.Timestamp
 }
 
 // Executor runs the mutations of clients. It is safe for concurrent use.
@@ -51,12 +49,12 @@ type Executor struct {
 	transactor *Transactor
 	catalog    function.Catalog
 	admit      func() error
-	queue      *workqueue.Queue // of first attempts
+	pool       *batch.Pool // for first attempts
 }
 
 // NewExecutor returns an Executor that refuses a mutation if admit returns an error.
 func NewExecutor(transactor *Transactor, catalog function.Catalog, admit func() error) *Executor {
-	return &Executor{transactor: transactor, catalog: catalog, admit: admit, queue: workqueue.New(transactor.host, runtime.GOMAXPROCS(0))}
+	return &Executor{transactor: transactor, catalog: catalog, admit: admit, pool: batch.NewPool(transactor.host, runtime.GOMAXPROCS(0), transactor.store.Flush)}
 }
 
 // Execute runs the mutation at most once across all calls with the same request, on any server, and
@@ -80,7 +78,7 @@ func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply
 	}
 	now := t.host.Now()
 	t.limiter.acquire(now, &execution{
-		invocation: invocation{executor: e, request: request}, transaction: transaction{deadline: now + timeout}, startTime: now, done: done,
+		invocation: invocation{executor: e, request: request}, member: member{deadline: now + timeout}, startTime: now, done: done,
 	})
 }
 
@@ -96,7 +94,7 @@ func (e *Executor) findEarlierReply(request *Request, identified kv.Request, ref
 	if err != nil {
 		return Reply{}, err
 	}
-	if !found.IsDuplicate {
+	if found == nil {
 		return Reply{}, refusal
 	}
 	stored, err := decodeRecord(found.Reply)
@@ -125,7 +123,7 @@ func identifyRequest(request *Request, now time.Time) (kv.Request, error) {
 		subject = "admin" // a claim is JSON, so no user has this subject
 	}
 	hash := hashFields(request.ID[:], []byte(request.Identity["iss"]), []byte(subject))
-	return kv.Request{Hash: hash, TimeMillis: timeMillis, Home: request.Home}, nil
+	return kv.Request{Hash: hash, TimeMillis: timeMillis}, nil
 }
 
 func hashFields(fields ...[]byte) [16]byte {
@@ -168,7 +166,7 @@ func (i *invocation) resolveFunction(at kv.Stamp) error {
 	return nil
 }
 
-func (i *invocation) runFunction(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
+func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
 	t := i.executor.transactor
 	if err := i.resolveFunction(at); err != nil {
 		return nil, nil, err
@@ -189,20 +187,6 @@ func (i *invocation) runFunction(snapshot function.Snapshot, at kv.Stamp) ([]kv.
 	return outcome.Writes, reply, nil
 }
 
-func checkLimits(transaction *kv.Transaction) error {
-	size := len(transaction.Request.Reply)
-	for _, write := range transaction.Writes {
-		size += len(write.Key) + len(write.Value)
-	}
-	for _, span := range transaction.Reads {
-		size += len(span.Start) + len(span.End)
-	}
-	if size > kv.MaxTransactionBytes {
-		return function.NewError(function.CodeLimitExceeded, "the writes and the keys read total %d bytes; the limit of a transaction is %d bytes", size, kv.MaxTransactionBytes)
-	}
-	return nil
-}
-
 // recordFailure counts err, and returns toFailure(err).
 func (t *Transactor) recordFailure(err error) *function.Error {
 	failure := toFailure(err)
@@ -221,7 +205,7 @@ func toFailure(err error) *function.Error {
 		failure.Code, failure.Message = function.CodeOutcomeUnknown, "the mutation may have committed; retry with the same requestId"
 	case errors.Is(err, kv.ErrRequestExpired):
 		failure.Code, failure.Message = function.CodeRequestExpired, "requestId is older than the retained request records; whether it committed earlier is unknown"
-	case errors.Is(err, kv.ErrConflict):
+	case errors.Is(err, kv.ErrConflict), errors.Is(err, kv.ErrKeyExists):
 		failure.Code, failure.Message = function.CodeConflict, "the mutation kept conflicting with others until its timeout, and did not commit"
 	case errors.Is(err, kv.ErrOverloaded):
 		failure.Code, failure.Message = function.CodeOverloaded, "storage is overloaded; the mutation did not commit"

@@ -3,12 +3,15 @@ package mutation
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/readset/readset/internal/stage"
 )
 
 type metrics struct {
-	latency           prometheus.Histogram
-	duplicates        prometheus.Counter
-	retries, failures *prometheus.CounterVec
+	latency                                 prometheus.Histogram
+	duplicates                              prometheus.Counter
+	queueSeconds, runSeconds, commitSeconds prometheus.Observer
+	retries, failures                       *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer, concurrency *limiter) metrics {
@@ -20,6 +23,9 @@ func newMetrics(registerer prometheus.Registerer, concurrency *limiter) metrics 
 		Name: "readset_mutations_waiting", Help: "Mutations that wait because the concurrency limit is reached.",
 	}, func() float64 { return float64(concurrency.getWaitingCount()) })
 	return metrics{
+		queueSeconds:  stage.NewObserver(registerer, "queue"),
+		runSeconds:    stage.NewObserver(registerer, "run"),
+		commitSeconds: stage.NewObserver(registerer, "commit"),
 		latency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "readset_mutation_seconds",
 			Help:    "Duration of committed mutations, retries included.",

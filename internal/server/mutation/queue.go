@@ -1,168 +1,143 @@
 package mutation
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/readset/readset/internal/host"
+	"github.com/zeebo/xxh3"
+
 	"github.com/readset/readset/internal/kv"
 )
 
 const (
-	maxQueuedKeyCount = 16
-	// holdTimeout is how long a queue waits for one attempt of its holder, which may be stuck on a
-	// region that the others do not use. It halves with each holder in a row that exceeds it.
+	// A mutation with more keys or bytes than these neither waits for others nor makes them wait.
+	maxQueuedKeyCount = 128
+	maxQueuedBytes    = maxGroupBytes / 8
+	// holdTimeout is how long waiters wait for one transaction, which may be stuck on a region that they do not need.
 	holdTimeout = 500 * time.Millisecond
 )
 
-// keyQueues lets one transaction at a time update a key from this server. Of n concurrent
-// read-modify-write transactions on one key only one can commit, so without a queue they make
-// n*n/2 attempts. The queues save work only: safety never depends on them.
+// keyQueues names, for each key that this server is writing, the transaction that others wait for. Of n concurrent
+// transactions on one key only one can commit, so without a queue they make n*n/2 attempts and n commits. The queues
+// save work only: safety never depends on them.
 type keyQueues struct {
-	host  host.Host
-	mutex sync.Mutex
-	byKey map[string]*keyQueue // an entry exists while the key is held
+	mutex   sync.Mutex
+	holders map[uint64]*transaction // by the hash of the key
 }
 
-type keyQueue struct {
-	key          string
-	holder       *ticket
-	holdTime     time.Duration // when the holder began its last attempt
-	timeoutCount int           // of consecutive holders
-	waiters      []*ticket
-	// stamp is the last holder's. An older snapshot would probably conflict.
-	stamp kv.Stamp
+// queueState is the part of a transaction that keyQueues.mutex guards.
+type queueState struct {
+	heldKeys []uint64
+	waiters  []*member
+	isTimed  bool // holdTimeout is running
 }
 
-// ticket is one transaction's membership in the queues.
-type ticket struct {
-	held    []*keyQueue
-	signal  host.Signal
-	onBlock func() // if set, it is called before the transaction waits
-	// stamp is the snapshot of the attempt, or a later commit on the held keys.
-	stamp kv.Stamp
-}
-
-// findUpdatedKeys returns, in order, the first keys that are both written and read as points.
-// reads is sorted.
-func findUpdatedKeys(reads []kv.Span, writes []kv.Pair) [][]byte {
-	var keys [][]byte
-	for _, write := range writes {
-		index, isRead := slices.BinarySearchFunc(reads, write.Key, func(span kv.Span, key []byte) int { return bytes.Compare(span.Start, key) })
-		if isRead && reads[index].IsPoint() {
-			keys = append(keys, write.Key)
-		}
+// canQueue reports whether the only member of x would not delay a group.
+func (x *transaction) canQueue() bool {
+	attempt := x.attempt
+	if x.members[0].isAlone || x.runTime > maxGroupRunTime || attempt == nil ||
+		len(attempt.Reads)+len(attempt.Writes) > maxQueuedKeyCount || attempt.GetByteCount() > maxQueuedBytes {
+		return false
 	}
-	slices.SortFunc(keys, bytes.Compare)
-	return keys[:min(len(keys), maxQueuedKeyCount)]
+	frontier, overdue := x.cache.GetFrontier(), attempt.Snapshot.Timestamp-kv.Timestamp(holdTimeout.Microseconds())
+	isStalled := func(span kv.Span) bool { return !frontier.IsResolved(span, overdue) }
+	return frontier.GetMinimum() >= overdue ||
+		!slices.ContainsFunc(attempt.Reads, isStalled) && !slices.ContainsFunc(attempt.Writes, func(write kv.Pair) bool { return isStalled(kv.Span{Start: write.Key}) })
 }
 
-// acquire makes t hold exactly keys, as far as it can within timeout. It stops early if it raises
-// t.stamp. Taking keys in order prevents deadlock.
-func (q *keyQueues) acquire(t *ticket, keys [][]byte, timeout time.Duration) {
-	keptCount := 0
-	for keptCount < min(len(keys), len(t.held)) && t.held[keptCount].key == string(keys[keptCount]) {
-		keptCount++
-	}
-	if q.releaseFrom(t, keptCount); len(keys) == 0 {
+// holdKeysOrQueue makes x the holder of the free keys that its attempt writes. If x is no group and a key that it needs
+// has another holder, its member waits for that one instead.
+func (x *transaction) holdKeysOrQueue() {
+	if !x.isGroup && !x.canQueue() {
+		x.passKeys()
 		return
 	}
-	now := q.host.Now()
-	deadline := now + timeout
+	written := make([]uint64, len(x.attempt.Writes))
+	for index, write := range x.attempt.Writes {
+		written[index] = xxh3.Hash(write.Key)
+	}
+	q := &x.queues
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, queue := range t.held {
-		if queue.holder == t {
-			queue.holdTime = now
+	if !x.isGroup {
+		if holder := x.findHolder(written); holder != nil {
+			x.members[0].soloAttempt = x.attempt
+			holder.addWaiters(x.members)
+			x.members = nil
+			x.metrics.retries.WithLabelValues(retryQueued).Inc()
+			return
 		}
 	}
-	for _, key := range keys[keptCount:] {
-		queue := q.byKey[string(key)]
-		if queue == nil {
-			queue = &keyQueue{key: string(key), holder: t, holdTime: q.host.Now()}
-			q.byKey[queue.key] = queue
-		} else if !q.awaitTurn(queue, t, deadline) {
-			return
+	x.releaseKeys()
+	x.holdKeys(written)
+}
+
+func (x *transaction) findHolder(written []uint64) *transaction {
+	for _, key := range written {
+		if holder := x.queues.holders[key]; holder != nil && holder != x {
+			return holder
 		}
-		t.held = append(t.held, queue)
-		if queue.stamp.Timestamp > t.stamp.Timestamp {
-			t.stamp = queue.stamp
-			return
+	}
+	for _, span := range x.attempt.Reads {
+		if holder := x.queues.holders[xxh3.Hash(span.Start)]; holder != nil && holder != x && span.IsPoint() {
+			return holder
 		}
+	}
+	return nil
+}
+
+func (x *transaction) holdKeys(keys []uint64) {
+	x.heldKeys = slices.DeleteFunc(keys, func(key uint64) bool { return x.queues.holders[key] != nil })
+	for _, key := range x.heldKeys {
+		x.queues.holders[key] = x
 	}
 }
 
-// awaitTurn reports whether t became the holder. It releases q.mutex while it waits.
-func (q *keyQueues) awaitTurn(queue *keyQueue, t *ticket, deadline time.Duration) bool {
-	if t.onBlock != nil {
-		t.onBlock()
+func (x *transaction) releaseKeys() (released []uint64) {
+	for _, key := range x.heldKeys {
+		delete(x.queues.holders, key)
 	}
-	if t.signal == nil {
-		t.signal = q.host.NewSignal()
+	released, x.heldKeys = x.heldKeys, nil
+	return released
+}
+
+func (x *transaction) addWaiters(waiters []*member) {
+	if x.waiters = append(x.waiters, waiters...); len(x.waiters) > 0 && !x.isTimed {
+		x.isTimed = true
+		x.host.AfterFunc(holdTimeout, func() { x.startSuccessor(kv.Stamp{}, true) })
 	}
-	queue.waiters = append(queue.waiters, t)
-	for queue.holder != t {
-		now, wakeTime := q.host.Now(), deadline
-		index := slices.Index(queue.waiters, t)
-		if index < 0 {
-			return false // it became the holder, and timed out before it woke
-		}
-		if index == 0 {
-			wakeTime = min(deadline, queue.holdTime+holdTimeout>>min(queue.timeoutCount, 10))
-		}
-		switch {
-		case now >= deadline:
-			queue.waiters = slices.Delete(queue.waiters, index, index+1)
-			queue.notifyFirstWaiter()
-			return false
-		case now >= wakeTime:
-			queue.timeoutCount++
-			queue.passToFirstWaiter(now)
-		default:
-			q.mutex.Unlock()
-			t.signal.Wait(wakeTime - now)
-			q.mutex.Lock()
-		}
+}
+
+// takeWaiter adds a member, unless nobody waits but retries of the members.
+func (x *transaction) takeWaiter() bool {
+	x.queues.mutex.Lock()
+	defer x.queues.mutex.Unlock()
+	index := slices.IndexFunc(x.waiters, func(waiter *member) bool {
+		return !slices.ContainsFunc(x.members, func(m *member) bool { return m.request.Hash == waiter.request.Hash })
+	})
+	if index < 0 {
+		return false
 	}
+	x.members = append(x.members, x.waiters[index])
+	copy(x.waiters[1:], x.waiters[:index])
+	x.waiters[0], x.waiters = nil, x.waiters[1:]
 	return true
 }
 
-func (k *keyQueue) passToFirstWaiter(now time.Duration) {
-	k.notifyFirstWaiter()
-	k.holder, k.holdTime, k.waiters = k.waiters[0], now, k.waiters[1:]
-	k.notifyFirstWaiter() // it watches the hold time from now on
-}
+// passKeys ends the hold of x. It does not block.
+func (x *transaction) passKeys() { x.startSuccessor(x.stamp, x.isContended) }
 
-func (k *keyQueue) notifyFirstWaiter() {
-	if len(k.waiters) > 0 {
-		k.waiters[0].signal.Notify()
-	}
-}
-
-func (q *keyQueues) release(t *ticket) { q.releaseFrom(t, 0) }
-
-func (q *keyQueues) releaseFrom(t *ticket, index int) {
-	if len(t.held) == index {
+// startSuccessor makes a group of the waiters, which reads at or above stamp.
+func (x *transaction) startSuccessor(stamp kv.Stamp, isContended bool) {
+	x.queues.mutex.Lock()
+	defer x.queues.mutex.Unlock()
+	keys, waiters := x.releaseKeys(), x.waiters
+	if x.waiters, x.isTimed = nil, false; len(waiters) == 0 {
 		return
 	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for _, queue := range t.held[index:] {
-		if queue.holder != t {
-			continue
-		}
-		if len(queue.waiters) == 0 {
-			queue.holder = nil
-			delete(q.byKey, queue.key)
-			continue
-		}
-		if t.stamp.Timestamp > queue.stamp.Timestamp {
-			queue.stamp = t.stamp
-		}
-		queue.timeoutCount = 0
-		queue.passToFirstWaiter(q.host.Now())
-	}
-	t.held = t.held[:index]
+	successor := &transaction{Transactor: x.Transactor, members: []*member{waiters[0]}, isGroup: true, isContended: isContended, stamp: stamp}
+	successor.holdKeys(keys)
+	successor.addWaiters(waiters[1:])
+	x.host.Go(func() { successor.runAfter(retryQueued) })
 }

@@ -77,7 +77,6 @@ func (s *Scheduler) serveBatch(admissions, advances []*Subscription) error {
 	if err != nil {
 		return err
 	}
-	s.requestProgress(stamp)
 	program, err := s.catalog.GetProgram(stamp)
 	var failure *function.Error
 	if err != nil && (!errors.As(err, &failure) || failure.Code.IsRetryable()) {

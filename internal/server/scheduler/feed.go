@@ -31,11 +31,10 @@ type change struct {
 // feedListener is the cache.Listener of a Scheduler. Its own fields are scratch space.
 type feedListener struct {
 	*Scheduler
-	keys          [][]byte
-	commitIndexes []int // by index in keys
-	markedIDs     []uint32
-	ready         []*query
-	inline        []markedQuery
+	keys      [][]byte
+	markedIDs []uint32
+	ready     []*query
+	inline    []markedQuery
 }
 
 // markedQuery is a query that the feed task schedules itself.
@@ -45,38 +44,30 @@ type markedQuery struct {
 	reason *cause
 }
 
-// ObserveCommits marks every matching query before it returns, and so before the frontier moves.
-func (l *feedListener) ObserveCommits(commits []kv.Commit) {
-	var stamp, newestMarked kv.Stamp
-	markQuery := func(id uint32) {
-		if raiseTimestamp(&l.cells.getCell(id).changedAt, stamp.Timestamp) {
-			l.markedIDs, newestMarked = append(l.markedIDs, id), chooseNewer(newestMarked, stamp)
-		}
+// ObserveIntents marks every matching query before it returns, and so before the frontier moves.
+func (l *feedListener) ObserveIntents(intents []kv.Intent) {
+	for _, intent := range intents {
+		l.keys = append(l.keys, intent.Key)
 	}
 	l.mutex.Lock()
-	for index := range commits {
-		for _, write := range commits[index].Writes {
-			l.keys, l.commitIndexes = append(l.keys, write.Key), append(l.commitIndexes, index)
-		}
-	}
+	defer l.mutex.Unlock()
+	var stamp kv.Stamp
 	var reason *cause
-	commitIndex := -1
-	for keyIndex, ids := range l.index.MatchKeys(l.keys) {
-		if commitIndex != l.commitIndexes[keyIndex] {
-			commitIndex, reason = l.commitIndexes[keyIndex], nil
-			stamp = commits[commitIndex].Stamp
+	for index, ids := range l.index.MatchKeys(l.keys) {
+		if stamp != intents[index].Stamp {
+			stamp, reason = intents[index].Stamp, nil
 		}
 		for _, id := range ids {
-			markQuery(id)
+			if raiseTimestamp(&l.cells.getCell(id).changedAt, stamp.Timestamp) {
+				l.markedIDs = append(l.markedIDs, id)
+			}
 		}
-		l.recentWrites.add(l.keys[keyIndex], stamp.Timestamp, len(ids))
-		reason = l.scheduleMarked(change{stamp, l.keys[keyIndex]}, reason)
+		l.recentWrites.add(l.keys[index], stamp.Timestamp, len(ids))
+		reason = l.scheduleMarked(change{stamp, l.keys[index]}, reason)
 	}
 	clear(l.keys)
-	l.keys, l.commitIndexes = l.keys[:0], l.commitIndexes[:0]
+	l.keys = l.keys[:0]
 	l.scheduleInline()
-	l.mutex.Unlock()
-	l.requestProgress(newestMarked)
 }
 
 // scheduleMarked consumes l.markedIDs. It returns reason, which it creates if it is nil and needed.
@@ -133,7 +124,6 @@ func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
 			l.scheduleChange(q, change{stamp: stamp}, reason, true)
 		}
 	})
-	l.requestProgress(stamp)
 }
 
 // ObserveFrontier queues the parked queries that have nothing left to wait for.

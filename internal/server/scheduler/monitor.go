@@ -7,7 +7,6 @@ import (
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/server/cache"
 )
 
 const (
@@ -36,13 +35,8 @@ type timestampSample struct {
 // gives stalled frontiers something to fall behind. It asks even while frames advance the stamp, since only
 // an answer shows that they are not all delayed.
 func (s *Scheduler) probeOracle() {
-	var previous kv.Stamp
 	for ; !s.isClosed.Load(); host.Sleep(s.host, oracleProbePeriod) {
-		if s.cache.GetFrontier().GetMinimum() < previous.Timestamp {
-			s.store.RequestProgress(cache.KeySpace, previous)
-		}
 		if stamp, err := s.store.GetFreshStamp(staleDelay); err == nil {
-			previous = stamp
 			s.lastProbe.Store(&timestampSample{stamp.Timestamp, s.host.Now()})
 		}
 	}
@@ -87,11 +81,9 @@ func (s *Scheduler) monitorQueues(getCPUTime func() time.Duration, workerCount i
 // checkLongParked returns the queries that remain parked.
 func (s *Scheduler) checkLongParked(queries []*query, now time.Duration) []*query {
 	frontier := s.cache.GetFrontier()
-	var newestPinned kv.Stamp
-	queries = slices.DeleteFunc(queries, func(q *query) bool {
+	return slices.DeleteFunc(queries, func(q *query) bool {
 		isReady := q.advanceUnresolved(frontier)
 		if !isReady && now-q.parkTime < probePeriod {
-			newestPinned = chooseNewer(newestPinned, q.pinned)
 			return false
 		}
 		q.mutex.Lock()
@@ -107,10 +99,6 @@ func (s *Scheduler) checkLongParked(queries []*query, now time.Duration) []*quer
 		s.enqueueQuery(q)
 		return true
 	})
-	if newestPinned.Timestamp != 0 {
-		s.store.RequestProgress(cache.KeySpace, newestPinned)
-	}
-	return queries
 }
 
 // monitorStaleness tells subscribers when their query has been pending for staleDelay, or when a
@@ -174,7 +162,7 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 		span, _ := unresolved.SplitFirst()
 		holder = frontier.DescribeHolder(span)
 	case frontier.GetMinimum() <= overdue:
-		holder = frontier.DescribeHolder(cache.KeySpace)
+		holder = frontier.DescribeHolder(kv.KeySpace)
 	}
 	for _, u := range recipients {
 		u.deliverStale(q, label, holder)

@@ -172,7 +172,6 @@ func (s *Scheduler) awaitFrontier(r *refresh, spans cache.ReadSet) {
 	}
 	s.parkQuery(q, spans)
 	q.mutex.Unlock()
-	s.requestProgress(r.stamp)
 }
 
 // resolveFunction returns the function in force at stamp, and arguments that are valid for it.

@@ -70,10 +70,9 @@ type Scheduler struct {
 	isStalled  func(kv.Span) bool // stalls.isStalled, bound once
 	largeJoins *workqueue.Queue   // see joinQueryOrEnd
 
-	isClosed          atomic.Bool
-	requestedProgress atomic.Uint64                   // the highest timestamp passed to Store.RequestProgress
-	lastProbe         atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
-	load              atomic.Pointer[load]
+	isClosed  atomic.Bool
+	lastProbe atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
+	load      atomic.Pointer[load]
 
 	// recent trails the newest stamp by enough that frontiers have normally reached it. A run
 	// prefers it to an older stamp, which the cache might no longer answer.
@@ -197,14 +196,6 @@ func (f *firstResultSink) DeliverError(failure *function.Error, _ bool) {
 }
 
 func (*firstResultSink) DeliverStale(string) {}
-
-// requestProgress asks every node for its frontier: a typical read set spans most of them, and a
-// re-run may read spans that the last run did not.
-func (s *Scheduler) requestProgress(to kv.Stamp) {
-	if raiseTimestamp(&s.requestedProgress, to.Timestamp) {
-		s.store.RequestProgress(cache.KeySpace, to)
-	}
-}
 
 func chooseNewer(a, b kv.Stamp) kv.Stamp {
 	if b.Timestamp > a.Timestamp {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/server/cache"
 )
 
 const (
@@ -110,7 +109,7 @@ func (w *writeSamples) rankKeys() []KeyStatistics {
 func (s *Scheduler) measureLag() (lag time.Duration, holder string) {
 	frontier, probe, now := s.cache.GetFrontier(), s.lastProbe.Load(), s.host.Now()
 	minimum, silence := frontier.GetMinimum(), now-probe.time
-	if holder = frontier.DescribeHolder(cache.KeySpace); silence >= maxOracleSilence {
+	if holder = frontier.DescribeHolder(kv.KeySpace); silence >= maxOracleSilence {
 		holder = "the timestamp oracle, which does not answer"
 	}
 	if minimum == 0 || probe.timestamp == 0 {

@@ -1,12 +1,14 @@
-// Package disk gives a node's event loop its view of the engine: one batch that collects all
+// Package disk gives a task its view of the engine: one batch that collects its
 // writes, and reads that see them.
 //
 // A node cannot continue after an engine error or an undecodable record, and every one has the same
-// remedy, so they are not returned. They unwind the loop as a panic that Recover turns into an error.
+// remedy, so they are not returned. They unwind the task as a panic that Recover turns into an error.
 package disk
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/engine"
@@ -23,7 +25,6 @@ type Record interface {
 type Disk struct {
 	engine.Batch
 	engine engine.Engine
-	buffer []byte
 }
 
 // New returns a Disk on store.
@@ -31,15 +32,16 @@ func New(store engine.Engine) *Disk {
 	return &Disk{Batch: store.NewBatch(), engine: store}
 }
 
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // Put writes a record and returns its size.
 func (d *Disk) Put(key []byte, record Record) int {
-	size := record.SizeVT()
-	if size > cap(d.buffer) {
-		d.buffer = make([]byte, size)
-	}
-	_, err := record.MarshalToSizedBufferVT(d.buffer[:size])
+	size, buffer := record.SizeVT(), bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	_, err := record.MarshalToSizedBufferVT(*buffer)
 	Check(err)
-	d.Set(key, d.buffer[:size])
+	d.Set(key, *buffer)
 	return size
 }
 

@@ -18,7 +18,22 @@ type Engine interface {
 	NewSnapshot() Snapshot
 	// NewIngestion prepares to replace all contents of spans, which are sorted, disjoint ranges.
 	NewIngestion(spans []kv.Span) (Ingestion, error)
+	// GetLog returns the write-ahead log, whose durability is independent of that of the batches.
+	GetLog() Log
 	Close() error
+}
+
+// Log is a sequence of frames, divided into numbered segments. One task may call Append while another calls
+// the other methods.
+type Log interface {
+	// Replay visits the frames from before the engine was opened. They stay valid.
+	Replay(visit func(frame []byte) error) error
+	// Append returns when frame is durable. It does not keep frame.
+	Append(frame []byte) error
+	// StartSegment puts later frames in a new segment, and returns its number.
+	StartSegment() (uint64, error)
+	// RemoveSegments discards the segments below number. A crash may bring any of them back.
+	RemoveSegments(number uint64) error
 }
 
 // Reader reads committed batches.

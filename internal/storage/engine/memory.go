@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +18,9 @@ var errClosed = errors.New("engine is closed")
 
 // Image is the immutable contents of a disk. Any number of engines may start from one.
 type Image struct {
-	mutex sync.Mutex // copying a tree modifies its header
-	tree  *tree
+	mutex  sync.Mutex // copying a tree modifies its header
+	tree   *tree
+	frames []memoryFrame
 }
 
 // Memory is a deterministic Engine with injectable faults. It blocks only through its host.
@@ -32,6 +34,7 @@ type Memory struct {
 	// unsynced holds the batches in current that are not in durable, in commit order.
 	unsynced     [][]operation
 	durableCount int
+	log          memoryLog
 	syncDelay    time.Duration
 	isStalled    bool
 	writeError   error
@@ -40,12 +43,18 @@ type Memory struct {
 // NewMemory returns an engine that holds the contents of image, or nothing if image is nil.
 func NewMemory(h host.Host, image *Image) *Memory {
 	durable := newTree()
+	var frames []memoryFrame
 	if image != nil {
 		image.mutex.Lock()
 		defer image.mutex.Unlock()
-		durable = image.tree.Copy()
+		durable, frames = image.tree.Copy(), slices.Clone(image.frames)
 	}
-	return &Memory{host: h, current: durable.Copy(), durable: durable}
+	m := &Memory{host: h, current: durable.Copy(), durable: durable}
+	m.log = memoryLog{engine: m, frames: frames}
+	if len(frames) > 0 {
+		m.log.segment = frames[len(frames)-1].segment + 1
+	}
+	return m
 }
 
 // SetSyncDelay makes each later Sync take between half and one and a half times delay.
@@ -73,11 +82,11 @@ func (m *Memory) FailWrites(err error) {
 func (m *Memory) GetImage() *Image {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &Image{tree: m.current.Copy()}
+	return &Image{tree: m.current.Copy(), frames: slices.Clone(m.log.frames)}
 }
 
 // Crash closes the engine and returns what a power loss leaves: the synced batches and a random
-// prefix of the others, which is empty half of the time.
+// prefix of the others, which is empty half of the time. So is the log's unsynced frame lost.
 func (m *Memory) Crash() *Image {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -88,7 +97,11 @@ func (m *Memory) Crash() *Image {
 			applyOperations(contents, batch)
 		}
 	}
-	return &Image{tree: contents}
+	frames := slices.Clone(m.log.frames)
+	if m.log.unsynced != nil && m.host.Uint64()&1 == 1 {
+		frames = append(frames, *m.log.unsynced)
+	}
+	return &Image{tree: contents, frames: frames}
 }
 
 // Close implements Engine. Reads and GetImage still work afterwards.
@@ -100,22 +113,27 @@ func (m *Memory) Close() error {
 // Sync implements Engine.
 func (m *Memory) Sync() error {
 	m.mutex.Lock()
-	batchCount, delay := m.durableCount+len(m.unsynced), m.syncDelay
-	m.mutex.Unlock()
-	if delay > 0 {
-		host.Sleep(m.host, delay/2+time.Duration(m.host.Uint64()%uint64(delay)))
-	}
-	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for m.isStalled && m.writeError == nil {
-		m.mutex.Unlock()
-		host.Sleep(m.host, stallPollInterval)
-		m.mutex.Lock()
-	}
-	if m.writeError == nil {
+	batchCount := m.durableCount + len(m.unsynced)
+	if m.waitForDisk(); m.writeError == nil {
 		m.makeDurable(batchCount)
 	}
 	return m.writeError
+}
+
+// waitForDisk requires m.mutex, which it releases while it waits.
+func (m *Memory) waitForDisk() {
+	sleep := func(duration time.Duration) {
+		m.mutex.Unlock()
+		host.Sleep(m.host, duration)
+		m.mutex.Lock()
+	}
+	if delay := m.syncDelay; delay > 0 {
+		sleep(delay/2 + time.Duration(m.host.Uint64()%uint64(delay)))
+	}
+	for m.isStalled && m.writeError == nil {
+		sleep(stallPollInterval)
+	}
 }
 
 func (m *Memory) makeDurable(batchCount int) {

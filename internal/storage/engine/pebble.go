@@ -64,6 +64,9 @@ func OpenPebble(directory string, options PebbleOptions) (Engine, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("reset %s: %w", e.stagingDirectory, err), db.Close())
 	}
+	if e.log, err = openFileLog(fileSystem, directory); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the write-ahead log in %s: %w", directory, err), db.Close())
+	}
 	if options.Registerer != nil {
 		options.Registerer.MustRegister(e.collector)
 	}
@@ -141,16 +144,19 @@ type pebbleEngine struct {
 	pebbleReader
 	db               *pebble.DB
 	options          *pebble.Options
+	log              *fileLog
 	stagingDirectory string
 	collector        *pebbleCollector
 }
 
 func (e *pebbleEngine) Close() error {
 	e.collector.detach()
-	return e.db.Close()
+	return errors.Join(e.log.close(), e.db.Close())
 }
 
-func (e *pebbleEngine) NewBatch() Batch { return pebbleBatch{e.db.NewBatch()} }
+func (e *pebbleEngine) GetLog() Log { return e.log }
+
+func (e *pebbleEngine) NewBatch() Batch { return &pebbleBatch{db: e.db} }
 
 // Sync relies on Pebble syncing each log file before it starts the next.
 func (e *pebbleEngine) Sync() error { return e.db.LogData(nil, pebble.Sync) }
@@ -226,21 +232,31 @@ func (i *pebbleIterator) Close() error {
 	return i.err
 }
 
-// pebbleBatch discards the errors of Pebble's write methods: only an indexed batch returns any.
+// pebbleBatch discards the errors of Pebble's write methods: only an indexed batch returns any. It holds memory only
+// while it has writes, since each region has one.
 type pebbleBatch struct {
+	db    *pebble.DB
 	batch *pebble.Batch
 }
 
-func (b pebbleBatch) Set(key, value []byte)           { _ = b.batch.Set(key, value, nil) }
-func (b pebbleBatch) Delete(key []byte)               { _ = b.batch.Delete(key, nil) }
-func (b pebbleBatch) DeleteRange(lower, upper []byte) { _ = b.batch.DeleteRange(lower, upper, nil) }
-func (b pebbleBatch) IsEmpty() bool                   { return b.batch.Empty() }
+func (b *pebbleBatch) getBatch() *pebble.Batch {
+	if b.batch == nil {
+		b.batch = b.db.NewBatch()
+	}
+	return b.batch
+}
 
-func (b pebbleBatch) Commit() error {
-	if b.batch.Empty() {
+func (b *pebbleBatch) Set(key, value []byte) { _ = b.getBatch().Set(key, value, nil) }
+func (b *pebbleBatch) Delete(key []byte)     { _ = b.getBatch().Delete(key, nil) }
+func (b *pebbleBatch) DeleteRange(lower, upper []byte) {
+	_ = b.getBatch().DeleteRange(lower, upper, nil)
+}
+func (b *pebbleBatch) IsEmpty() bool { return b.batch == nil }
+
+func (b *pebbleBatch) Commit() error {
+	batch := b.batch
+	if b.batch = nil; batch == nil {
 		return nil
 	}
-	err := b.batch.Commit(pebble.NoSync)
-	b.batch.Reset()
-	return err
+	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
 }

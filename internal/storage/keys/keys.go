@@ -1,7 +1,7 @@
 // Package keys lays out a store's engine. The first byte of a key selects its kind:
 //
 //	d  versions of user keys (package mvcc)
-//	l  region id, index: Raft log entries
+//	l  region id, index: the Raft log entries that a checkpoint had to keep
 //	m  region id, kind: the replicated state of a region, other than its rows and requests
 //	q  anchor, time, hash: request records
 //	r  region id: the Raft state of a replica
@@ -28,6 +28,9 @@ var (
 // LogStates contains the GetLogState key of every replica and tombstone.
 var LogStates = getPrefixSpan([]byte{'r'})
 
+// RegionStates contains the m keys of all regions.
+var RegionStates = getPrefixSpan([]byte{'m'})
+
 // SpansByKind names the parts of the engine that grow with the load.
 var SpansByKind = map[string]kv.Span{
 	"rows": getPrefixSpan([]byte{'d'}), "raft_log": getPrefixSpan([]byte{'l'}),
@@ -40,10 +43,13 @@ type StateKind byte
 // The kinds of replicated state.
 const (
 	AppliedState StateKind = 'a'
-	Outcome      StateKind = 'o'
-	Prepare      StateKind = 'p'
+	Outcomes     StateKind = 'O' // followed by the number of their chunk
+	Prepare      StateKind = 'P' // followed by the transaction id and the part index
 	RegionState  StateKind = 'r'
 	SystemState  StateKind = 's'
+	// Of format version 1; followed by the transaction id.
+	LegacyOutcome StateKind = 'o'
+	LegacyPrepare StateKind = 'p'
 )
 
 const (
@@ -64,13 +70,13 @@ func getPrefixSpan(prefix []byte) kv.Span {
 // GetRegionID returns the region of an l, m or r key.
 func GetRegionID(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
 
-// GetLogState returns the key of a replica's wire.LogState.
+// GetLogState returns the key of a replica's format.LogState.
 func GetLogState(regionID uint64) []byte { return getRegionPrefix('r', regionID) }
 
 // GetLogStateSpan returns a range that contains only GetLogState(regionID).
 func GetLogStateSpan(regionID uint64) kv.Span { return getPrefixSpan(GetLogState(regionID)) }
 
-// GetLogEntry returns the key of a wire.LogEntry.
+// GetLogEntry returns the key of a format.LogEntry.
 func GetLogEntry(regionID, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(getRegionPrefix('l', regionID), index)
 }
@@ -83,10 +89,15 @@ func GetState(regionID uint64, kind StateKind) []byte {
 	return append(getRegionPrefix('m', regionID), byte(kind))
 }
 
-// GetTransactionState returns the key of a transaction's Prepare or Outcome.
-func GetTransactionState(regionID uint64, kind StateKind, id *wire.TransactionID) []byte {
-	key := binary.BigEndian.AppendUint64(GetState(regionID, kind), id.GetSnapshotTimestamp())
-	return binary.BigEndian.AppendUint64(key, id.GetNonce())
+// GetPrepare returns the key of a format.Prepare.
+func GetPrepare(regionID uint64, id kv.TransactionID, partIndex uint32) []byte {
+	key := binary.BigEndian.AppendUint64(GetState(regionID, Prepare), id.SnapshotTimestamp)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key, id.Nonce), partIndex)
+}
+
+// GetOutcomes returns the key of a format.Outcomes.
+func GetOutcomes(regionID, chunkNumber uint64) []byte {
+	return binary.BigEndian.AppendUint64(GetState(regionID, Outcomes), chunkNumber)
 }
 
 // GetStateKind returns the kind of an m key.
@@ -101,10 +112,17 @@ func GetRequestSpan(span kv.Span) kv.Span {
 	return kv.Span{Start: append([]byte{'q'}, encoded.Start[1:]...), End: append([]byte{'q'}, encoded.End[1:]...)}
 }
 
-// GetRequest returns the key of a wire.StoredRequest.
-func GetRequest(record *wire.RequestRecord) []byte {
-	prefix := GetRequestSpan(kv.Span{Start: record.Anchor}).Start
-	return append(AppendRequestTime(prefix, record.TimeMillis), record.Hash...)
+// GetRequest returns the key of a format.StoredRequest.
+func GetRequest(anchor []byte, timeMillis uint64, hash []byte) []byte {
+	key := mvcc.AppendBound(make([]byte, 0, 1+2*len(anchor)+requestSuffixLength), anchor)
+	key[0] = 'q'
+	return append(AppendRequestTime(key, timeMillis), hash...)
+}
+
+// DecodeRequest returns the time and the hash in the key of a request.
+func DecodeRequest(key []byte) (timeMillis uint64, hash []byte) {
+	suffix := key[len(key)-requestSuffixLength:]
+	return binary.BigEndian.Uint64(suffix), suffix[8:]
 }
 
 // GetRequestPrefix returns the part of a request key that all records of its anchor share.

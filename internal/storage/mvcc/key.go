@@ -23,9 +23,9 @@ const (
 	suffixBytes    = 2 + timestampBytes
 )
 
-// appendBound appends an engine key above every version of smaller user keys, and below every
+// AppendBound appends an engine key above every version of smaller user keys, and below every
 // version of key.
-func appendBound(output, key []byte) []byte {
+func AppendBound(output, key []byte) []byte {
 	output = append(output, dataPrefix)
 	for _, character := range key {
 		output = append(output, character)
@@ -56,7 +56,7 @@ func splitEngineKey(engineKey []byte) (bound []byte, timestamp kv.Timestamp, err
 	return engineKey[:length], ^binary.BigEndian.Uint64(engineKey[length+2:]), nil
 }
 
-// appendUserKey reverses appendBound.
+// appendUserKey reverses AppendBound.
 func appendUserKey(output, bound []byte) ([]byte, error) {
 	for rest := bound[1:]; ; {
 		index := bytes.IndexByte(rest, 0)
@@ -81,11 +81,11 @@ func GetEngineSpan(span kv.Span) kv.Span {
 }
 
 func appendEngineSpan(output, span kv.Span) kv.Span {
-	output.Start = appendBound(output.Start, span.Start)
+	output.Start = AppendBound(output.Start, span.Start)
 	if span.IsPoint() {
 		output.End = appendLimit(append(output.End, output.Start...))
 	} else {
-		output.End = appendBound(output.End, span.End)
+		output.End = AppendBound(output.End, span.End)
 	}
 	return output
 }
@@ -95,7 +95,7 @@ var keyBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // Put adds the version of pair.Key at timestamp to batch. An empty pair.Value is a tombstone.
 func Put(batch engine.Batch, pair kv.Pair, timestamp kv.Timestamp) {
 	buffer := keyBufferPool.Get().(*[]byte)
-	*buffer = appendSuffix(appendBound((*buffer)[:0], pair.Key), timestamp)
+	*buffer = appendSuffix(AppendBound((*buffer)[:0], pair.Key), timestamp)
 	batch.Set(*buffer, pair.Value)
 	keyBufferPool.Put(buffer)
 }

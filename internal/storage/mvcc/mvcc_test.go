@@ -256,9 +256,9 @@ func TestCorruptKeyIsAnError(t *testing.T) {
 // FuzzDecodeKey checks that the decoder accepts exactly the encoder's outputs.
 func FuzzDecodeKey(f *testing.F) {
 	f.Add([]byte("d\x00\x00\x01timestmp"))
-	f.Add(appendSuffix(appendBound(nil, []byte("a\x00b")), 7))
+	f.Add(appendSuffix(AppendBound(nil, []byte("a\x00b")), 7))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		bound, timestamp, err := splitEngineKey(appendSuffix(appendBound(nil, input), 7))
+		bound, timestamp, err := splitEngineKey(appendSuffix(AppendBound(nil, input), 7))
 		require.NoError(t, err)
 		key, err := appendUserKey(nil, bound)
 		require.NoError(t, err)
@@ -270,7 +270,7 @@ func FuzzDecodeKey(f *testing.F) {
 			return
 		}
 		if key, err = appendUserKey(nil, bound); err == nil {
-			require.Equal(t, input, appendSuffix(appendBound(nil, key), timestamp))
+			require.Equal(t, input, appendSuffix(AppendBound(nil, key), timestamp))
 		}
 	})
 }

@@ -147,3 +147,17 @@ func HasVersionAfter(reader engine.Reader, spans []kv.Span, timestamp kv.Timesta
 	})
 	return isFound, err
 }
+
+// HasValue reports whether the newest version of any of keys, which are points, is not a tombstone.
+func HasValue(reader engine.Reader, keys kv.PackedSpans) (bool, error) {
+	isFound := false
+	err := runWithCursor(reader, func(c *cursor) {
+		for key := range keys.All() {
+			c.seekFirst(key)
+			if isFound = c.isValid && len(c.iterator.Value()) > 0; isFound {
+				return
+			}
+		}
+	})
+	return isFound, err
+}

@@ -1,9 +1,13 @@
-// Package raftlog stores the Raft log and vote of one replica in the store's shared engine.
+// Package raftlog holds the Raft log and the vote of one replica.
+//
+// Changes become durable through the store's write-ahead log, and recent entries are served from memory. A
+// checkpoint copies to the engine what the write-ahead log is about to lose. That is normally the vote and a few
+// unapplied entries, and the others only while some replica needs them.
 package raftlog
 
 import (
 	"fmt"
-	"math"
+	"slices"
 	"sort"
 
 	"go.etcd.io/raft/v3"
@@ -11,67 +15,77 @@ import (
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
-	"github.com/readset/readset/internal/wire"
 )
 
-// entryOverhead approximates the bytes that an entry occupies besides its data.
-const entryOverhead = 32
+const (
+	// entryOverhead approximates the bytes that an entry occupies besides its data.
+	entryOverhead = 32
+	// maxPointDeleteCount is the number of stored entries above which a range tombstone is cheaper.
+	maxPointDeleteCount = 64
+)
 
-// Log implements the log methods of raft.Storage. It writes to the disk's batch; the caller syncs.
+// Log implements the log methods of raft.Storage.
 type Log struct {
 	disk     *disk.Disk
 	regionID uint64
-	// State.Commit is saved only with a vote or a membership change, and otherwise recovered from
-	// the applied index. Raft needs no more: it must only never forget that one membership change
-	// was committed while its log holds the next.
-	State *wire.LogState
+	// State.Commit is saved only along with entries or a vote, and otherwise recovered from the applied index.
+	// Raft needs no more: it must only never forget that one membership change was committed while its log holds
+	// the next.
+	State *format.LogState
 
 	lastIndex uint64
-	terms     []termRun       // ascending; covers [State.TruncatedIndex, lastIndex]
-	tail      []*raftpb.Entry // the entries not yet applied; ends at lastIndex
-	byteCount int             // estimated
+	terms     []termRun // ascending; covers [State.TruncatedIndex, lastIndex]
+	byteCount int       // estimated
+	// tail ends at lastIndex, and includes every entry that is unapplied or not in the engine.
+	tail []*raftpb.Entry
+	// The engine has keys for the indexes in (storedFloor, storedLast]. Those above validLast are outdated.
+	storedFloor, validLast, storedLast uint64
 }
 
 type termRun struct {
 	firstIndex, term uint64
 }
 
-// Open reads the log that state describes.
-func Open(d *disk.Disk, regionID uint64, state *wire.LogState) *Log {
-	log := New(d, regionID, state)
-	d.Scan(keys.GetLogSpan(regionID), func(key, value []byte) bool {
-		log.recordEntry(decodeEntry(key, value, log.lastIndex+1))
-		return true
-	})
-	return log
+// New returns a log without entries. It writes nothing.
+func New(d *disk.Disk, regionID uint64, state *format.LogState) *Log {
+	index := state.TruncatedIndex
+	return &Log{
+		disk: d, regionID: regionID, State: state, lastIndex: index, terms: []termRun{{index, state.TruncatedTerm}},
+		storedFloor: index, validLast: index, storedLast: index,
+	}
 }
 
-// New returns a log without entries. It writes nothing.
-func New(d *disk.Disk, regionID uint64, state *wire.LogState) *Log {
-	return &Log{
-		disk: d, regionID: regionID, State: state, lastIndex: state.TruncatedIndex,
-		terms: []termRun{{state.TruncatedIndex, state.TruncatedTerm}},
-	}
+// Open reads the checkpoint that state describes.
+func Open(d *disk.Disk, regionID uint64, state *format.LogState, appliedIndex uint64) *Log {
+	l := New(d, regionID, state)
+	d.Scan(keys.GetLogSpan(regionID), func(key, value []byte) bool {
+		entry := decodeEntry(key, value, l.lastIndex+1)
+		if l.recordEntry(entry); l.lastIndex > appliedIndex {
+			l.tail = append(l.tail, entry)
+		}
+		return true
+	})
+	l.validLast, l.storedLast = l.lastIndex, l.lastIndex
+	return l
 }
 
 func decodeEntry(key, value []byte, index uint64) *raftpb.Entry {
 	if expected := keys.GetLogEntry(keys.GetRegionID(key), index); string(key) != string(expected) {
 		disk.Check(fmt.Errorf("corrupt Raft log: found engine key %q, expected %q", key, expected))
 	}
-	var stored wire.LogEntry
+	var stored format.LogEntry
 	disk.Decode(key, value, &stored)
-	return ToRaftEntry(&stored, index)
+	return toRaftEntry(&stored, index)
 }
 
-// ToRaftEntry converts an entry from its stored and transmitted form.
-func ToRaftEntry(entry *wire.LogEntry, index uint64) *raftpb.Entry {
+func toRaftEntry(entry *format.LogEntry, index uint64) *raftpb.Entry {
 	return &raftpb.Entry{Term: &entry.Term, Index: &index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data}
 }
 
-// ToWireEntry converts an entry to its stored and transmitted form.
-func ToWireEntry(entry *raftpb.Entry) *wire.LogEntry {
-	return &wire.LogEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data}
+func toStoredEntry(entry *raftpb.Entry) *format.LogEntry {
+	return &format.LogEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data}
 }
 
 func (l *Log) recordEntry(entry *raftpb.Entry) {
@@ -82,70 +96,116 @@ func (l *Log) recordEntry(entry *raftpb.Entry) {
 	}
 }
 
-// SaveState writes State.
-func (l *Log) SaveState() { l.disk.Put(keys.GetLogState(l.regionID), l.State) }
-
-// Append writes a MsgStorageAppend, and reports whether its responses must wait for a sync.
-func (l *Log) Append(message *raftpb.Message) bool {
-	mustSaveState := false
+// Append takes a MsgStorageAppend, and returns what its responses must wait for, or nil.
+func (l *Log) Append(message *raftpb.Message) *format.LogRecord {
+	hasNewVote := false
 	if message.Term != nil {
-		mustSaveState = message.GetTerm() != l.State.Term || message.GetVote() != l.State.Vote
+		hasNewVote = message.GetTerm() != l.State.Term || message.GetVote() != l.State.Vote
 		l.State.Term, l.State.Vote, l.State.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
 	}
-	if len(message.Entries) > 0 {
-		l.removeSuffix(message.Entries[0].GetIndex())
+	if !hasNewVote && len(message.Entries) == 0 {
+		return nil
 	}
-	for _, entry := range message.Entries {
-		l.disk.Put(keys.GetLogEntry(l.regionID, entry.GetIndex()), ToWireEntry(entry))
-		l.recordEntry(entry)
-		mustSaveState = mustSaveState || entry.GetType() != raftpb.EntryNormal
+	l.State.Sequence++
+	record := &format.LogRecord{
+		RegionId: l.regionID, ReplicaId: l.State.ReplicaId, Sequence: l.State.Sequence,
+		Term: l.State.Term, Vote: l.State.Vote, Commit: l.State.Commit, Entries: make([]*format.LogEntry, len(message.Entries)),
 	}
-	l.tail = append(l.tail, message.Entries...)
-	if mustSaveState {
-		l.SaveState()
+	for offset, entry := range message.Entries {
+		record.FirstIndex, record.Entries[offset] = message.Entries[0].GetIndex(), toStoredEntry(entry)
+		l.appendEntry(entry)
 	}
-	return mustSaveState || len(message.Entries) > 0
+	return record
 }
 
-// removeSuffix drops the entries from index on, which a new leader has overwritten.
-func (l *Log) removeSuffix(index uint64) {
-	if index > l.lastIndex {
+// Replay takes a record of the write-ahead log, unless the checkpoint includes it.
+func (l *Log) Replay(record *format.LogRecord) {
+	if record.Sequence <= l.State.Sequence {
 		return
 	}
-	l.disk.DeleteRange(keys.GetLogEntry(l.regionID, index), keys.GetLogEntry(l.regionID, math.MaxUint64))
-	keptCount := max(0, len(l.tail)-int(l.lastIndex+1-index))
-	l.tail = l.tail[:keptCount:keptCount] // Raft may still hold a slice of the old suffix
-	l.terms = l.terms[:l.findTermRun(index-1)+1]
-	l.lastIndex = index - 1
-}
-
-// ReleaseApplied drops the entries up to appliedIndex from memory.
-func (l *Log) ReleaseApplied(appliedIndex uint64) {
-	if keptCount := int(l.lastIndex - appliedIndex); keptCount == 0 {
-		l.tail = nil
-	} else if keptCount < len(l.tail) {
-		l.tail = l.tail[len(l.tail)-keptCount:]
+	if record.Sequence != l.State.Sequence+1 || len(record.Entries) > 0 && (record.FirstIndex > l.lastIndex+1 || record.FirstIndex <= l.State.TruncatedIndex) {
+		disk.Check(fmt.Errorf("corrupt Raft log: record %d of region %d starts at index %d, but follows record %d with the indexes (%d, %d]",
+			record.Sequence, l.regionID, record.FirstIndex, l.State.Sequence, l.State.TruncatedIndex, l.lastIndex))
+	}
+	l.State.Sequence, l.State.Term, l.State.Vote, l.State.Commit = record.Sequence, record.Term, record.Vote, record.Commit
+	for offset, entry := range record.Entries {
+		l.appendEntry(toRaftEntry(entry, record.FirstIndex+uint64(offset)))
 	}
 }
 
-// GetByteCount estimates the size of the log.
-func (l *Log) GetByteCount() int { return l.byteCount }
+// appendEntry first drops the entries from its index on, which a new leader has overwritten.
+func (l *Log) appendEntry(entry *raftpb.Entry) {
+	if index := entry.GetIndex(); index <= l.lastIndex {
+		keptCount := len(l.tail) - int(l.lastIndex+1-index)
+		l.tail = l.tail[:keptCount:keptCount] // Raft may still hold a slice of the old suffix
+		l.terms, l.validLast = l.terms[:l.findTermRun(index-1)+1], min(l.validLast, index-1)
+	}
+	l.recordEntry(entry)
+	l.tail = append(l.tail, entry)
+}
 
-// Truncate deletes the entries up to index, which must be applied.
+// getTailFloor returns the index before the first entry in memory.
+func (l *Log) getTailFloor() uint64 { return l.lastIndex - uint64(len(l.tail)) }
+
+func (l *Log) releaseTail(index uint64) {
+	if floor := l.getTailFloor(); index > floor {
+		l.tail = slices.Clone(l.tail[index-floor:])
+	}
+}
+
+// Truncate drops the entries up to index, which must be applied. A checkpoint has to follow.
 func (l *Log) Truncate(index uint64) {
 	if index <= l.State.TruncatedIndex {
 		return
 	}
 	l.byteCount = int(float64(l.byteCount) * float64(l.lastIndex-index) / float64(l.lastIndex-l.State.TruncatedIndex))
-	l.disk.DeleteRange(keys.GetLogEntry(l.regionID, l.State.TruncatedIndex), keys.GetLogEntry(l.regionID, index+1))
 	l.terms = l.terms[l.findTermRun(index):]
 	l.State.TruncatedIndex, l.State.TruncatedTerm = index, l.terms[0].term
-	l.SaveState()
+	l.releaseTail(index)
+}
+
+// WriteCheckpoint writes the log to the disk's batch, which must also get the region's state at appliedIndex. With
+// keepsApplied, the applied entries move to the engine. Otherwise those in memory stay there, and do not survive
+// a restart.
+func (l *Log) WriteCheckpoint(appliedIndex uint64, keepsApplied bool) {
+	floor := l.State.TruncatedIndex
+	if !keepsApplied {
+		l.Truncate(min(l.getTailFloor(), appliedIndex))
+		floor = max(appliedIndex, l.State.TruncatedIndex)
+	}
+	l.deleteStored(l.storedFloor, min(floor, l.storedLast))
+	l.deleteStored(l.lastIndex, l.storedLast)
+	for _, entry := range l.tail {
+		if index := entry.GetIndex(); index > floor && (index <= l.storedFloor || index > l.validLast) {
+			l.disk.Put(keys.GetLogEntry(l.regionID, index), toStoredEntry(entry))
+		}
+	}
+	l.storedFloor, l.validLast, l.storedLast = floor, l.lastIndex, l.lastIndex
+	stored := l.State.CloneVT()
+	stored.TruncatedIndex, stored.TruncatedTerm = floor, l.terms[l.findTermRun(floor)].term
+	l.disk.Put(keys.GetLogState(l.regionID), stored)
+	if keepsApplied {
+		l.releaseTail(appliedIndex)
+	}
+}
+
+// deleteStored deletes the engine's entries in (floor, last].
+func (l *Log) deleteStored(floor, last uint64) {
+	if last > floor+maxPointDeleteCount {
+		l.disk.DeleteRange(keys.GetLogEntry(l.regionID, floor+1), keys.GetLogEntry(l.regionID, last+1))
+		return
+	}
+	for index := floor + 1; index <= last; index++ {
+		l.disk.Delete(keys.GetLogEntry(l.regionID, index))
+	}
 }
 
 func (l *Log) findTermRun(index uint64) int {
 	return sort.Search(len(l.terms), func(i int) bool { return l.terms[i].firstIndex > index }) - 1
 }
+
+// GetByteCount estimates the size of the log.
+func (l *Log) GetByteCount() int { return l.byteCount }
 
 // GetLastIndex returns the index of the last entry.
 func (l *Log) GetLastIndex() uint64 { return l.lastIndex }
@@ -174,26 +234,24 @@ func (l *Log) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	var entries []*raftpb.Entry
 	var byteCount uint64
+	hasRoom := true
 	addEntry := func(entry *raftpb.Entry) bool {
 		byteCount += uint64(len(entry.Data) + entryOverhead)
-		if len(entries) > 0 && byteCount > maxBytes {
-			return false
+		if hasRoom = len(entries) == 0 || byteCount <= maxBytes; hasRoom {
+			entries = append(entries, entry)
 		}
-		entries = append(entries, entry)
-		return true
+		return hasRoom
 	}
-	if tailIndex := l.lastIndex + 1 - uint64(len(l.tail)); low >= tailIndex {
-		for index := low; index < high && addEntry(l.tail[index-tailIndex]); {
-			index++
+	tailIndex := l.getTailFloor() + 1
+	if storedEnd := min(high, tailIndex); low < storedEnd {
+		span := kv.Span{Start: keys.GetLogEntry(l.regionID, low), End: keys.GetLogEntry(l.regionID, storedEnd)}
+		l.disk.Scan(span, func(key, value []byte) bool { return addEntry(decodeEntry(key, value, low+uint64(len(entries)))) })
+		if next := low + uint64(len(entries)); hasRoom && next < storedEnd {
+			disk.Check(fmt.Errorf("corrupt Raft log: region %d lacks entry %d", l.regionID, next))
 		}
-		return entries, nil
 	}
-	span := kv.Span{Start: keys.GetLogEntry(l.regionID, low), End: keys.GetLogEntry(l.regionID, high)}
-	l.disk.Scan(span, func(key, value []byte) bool {
-		return addEntry(decodeEntry(key, value, low+uint64(len(entries))))
-	})
-	if len(entries) == 0 {
-		disk.Check(fmt.Errorf("corrupt Raft log: region %d lacks entry %d", l.regionID, low))
+	for index := max(low, tailIndex); hasRoom && index < high; index++ {
+		addEntry(l.tail[index-tailIndex])
 	}
 	return entries, nil
 }

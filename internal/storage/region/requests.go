@@ -1,24 +1,70 @@
 package region
 
 import (
-	"encoding/binary"
+	"bytes"
+	"cmp"
 	"slices"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/wire"
 )
 
-// findMaxRequestMillis returns the latest time of the region's request records, with one seek per anchor.
-// Stores of format version 1 exist with and without AppliedState.MaxRequestMillis, so the stored value
-// alone does not bound the records, and FindRequest would skip some.
-func (s *State) findMaxRequestMillis() (maxMillis uint64) {
+// FindRequest returns what an earlier attempt of the request stored, or nil. A new request is often later than
+// every record, which spares the disk read.
+func (s *State) FindRequest(record *format.RequestRecord) *wire.CommittedRequest {
+	stored := &format.StoredRequest{}
+	if record.TimeMillis > s.Applied.MaxRequestMillis || !s.disk.Load(keys.GetRequest(record.Anchor, record.TimeMillis, record.Hash), stored) {
+		return nil
+	}
+	return &wire.CommittedRequest{Hash: record.Hash, TimeMillis: record.TimeMillis, Timestamp: stored.CommitTimestamp, Reply: stored.Reply}
+}
+
+func (s *State) writeRequest(record *format.RequestRecord, timestamp kv.Timestamp) {
+	key := keys.GetRequest(record.Anchor, record.TimeMillis, record.Hash)
+	timestamp = cmp.Or(record.RestoredTimestamp, timestamp-kv.Timestamp(record.TimestampOffset))
+	s.Applied.WrittenByteCount += uint64(len(key) + s.disk.Put(key, &format.StoredRequest{CommitTimestamp: timestamp, Reply: record.Reply}))
+	s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, record.TimeMillis)
+}
+
+// ReadRequests returns a page of the answer to request, of about maxBytes.
+func (s *State) ReadRequests(request *wire.ReadRequests, maxBytes int) *wire.Requests {
+	page, span := &wire.Requests{}, keys.GetRequestSpan(s.Region.GetSpan())
+	iterator, err := s.disk.Flush().NewIterator(span.Start, span.End)
+	disk.Check(err)
+	for isValid := iterator.SeekGE(request.Cursor); isValid && page.Cursor == nil; {
+		key := bytes.Clone(iterator.Key())
+		timeMillis, hash := keys.DecodeRequest(key)
+		if timeMillis < request.MinTimeMillis {
+			isValid = iterator.SeekGE(keys.AppendRequestTime(keys.GetRequestPrefix(key), request.MinTimeMillis))
+			continue
+		}
+		stored := &format.StoredRequest{}
+		if disk.Decode(key, iterator.Value(), stored); stored.CommitTimestamp <= request.Timestamp {
+			page.Requests = append(page.Requests, &wire.CommittedRequest{Hash: hash, TimeMillis: timeMillis, Timestamp: stored.CommitTimestamp, Reply: stored.Reply})
+		}
+		if maxBytes -= len(key) + len(stored.Reply); maxBytes <= 0 {
+			page.Cursor = kv.GetSuccessor(key)
+		}
+		isValid = iterator.Next()
+	}
+	disk.Check(iterator.Close())
+	return page
+}
+
+// DeleteExpiredRequests deletes the records below the floor, with one seek per anchor.
+func (s *State) DeleteExpiredRequests() {
 	span := keys.GetRequestSpan(s.Region.GetSpan())
 	iterator, err := s.disk.Flush().NewIterator(span.Start, span.End)
 	disk.Check(err)
-	for prefix := span.End; iterator.SeekLT(prefix); {
-		prefix = slices.Clone(keys.GetRequestPrefix(iterator.Key()))
-		maxMillis = max(maxMillis, binary.BigEndian.Uint64(iterator.Key()[len(prefix):]))
+	for isValid := iterator.First(); isValid; {
+		prefix := slices.Clip(bytes.Clone(keys.GetRequestPrefix(iterator.Key())))
+		if floor := keys.AppendRequestTime(prefix, s.Floors.GetRequestMillis()); bytes.Compare(iterator.Key(), floor) < 0 {
+			s.disk.DeleteRange(iterator.Key(), floor)
+		}
+		isValid = iterator.SeekGE(keys.AppendRequestTime(prefix, 1<<63))
 	}
 	disk.Check(iterator.Close())
-	return maxMillis
 }

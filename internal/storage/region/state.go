@@ -1,15 +1,21 @@
 // Package region is the replicated state machine of one region. Every replica applies the same
-// commands in the same order, so nothing here may depend on time, leadership or the local store.
+// commands in the same order, so no result may depend on time, leadership or the local store.
+//
+// Rows and request records go to the engine as they commit. The rest of the state stays in memory until
+// WriteCheckpoint, and a restart recovers it by applying the log again.
 package region
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/history"
 	"github.com/readset/readset/internal/storage/keys"
-	"github.com/readset/readset/internal/storage/txn"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -22,97 +28,114 @@ const (
 // State is a region as of one log index. Its descriptor, floors and system state are replaced, never
 // modified, so messages and other tasks may share them.
 type State struct {
-	disk *disk.Disk
-	*wire.RegionState
-	Applied  *wire.AppliedState
-	System   *wire.SystemState // of the system region only
-	Prepares map[txn.ID]*wire.PreparedTransaction
-	Outcomes map[txn.ID]*wire.TransactionOutcome
+	disk    *disk.Disk
+	Region  *wire.Region
+	Floors  *format.Floors
+	Applied *format.AppliedState
+	System  *format.SystemState // of the system region only
+	// The size at the last measurement, and Applied.WrittenByteCount then.
+	MeasuredByteCount, MeasuredAtWrittenByteCount uint64
 
-	isAppliedUnsaved bool
+	Prepares map[kv.TransactionID]*Prepared
+	outcomes outcomeTable
+	History  *history.History
+	Load     LoadSample
+
+	hasUnsavedRegionState bool
+	obsoleteKeys          [][]byte // for the next checkpoint to delete
 }
 
-func newState(d *disk.Disk) *State {
+// New returns the first state of a region, and writes nothing. system is nil but for the system region.
+func New(descriptor *wire.Region, system *format.SystemState) *State {
 	return &State{
-		disk: d, RegionState: &wire.RegionState{}, Applied: &wire.AppliedState{},
-		Prepares: map[txn.ID]*wire.PreparedTransaction{}, Outcomes: map[txn.ID]*wire.TransactionOutcome{},
+		Region: descriptor, System: system, Applied: &format.AppliedState{Index: InitialIndex, FormatVersion: format.Version},
+		Prepares: map[kv.TransactionID]*Prepared{}, History: history.New(0), hasUnsavedRegionState: true,
 	}
 }
 
-// Create writes the first state of a region. parent is that of the region that split, or nil. system
-// is nil but for the system region.
-func Create(d *disk.Disk, stored *wire.RegionState, parent *wire.AppliedState, system *wire.SystemState) *State {
-	s := newState(d)
-	s.RegionState = stored
-	s.Applied.MaxCommitTimestamp, s.Applied.MaxRequestMillis = parent.GetMaxCommitTimestamp(), parent.GetMaxRequestMillis()
-	s.saveRegionState()
-	s.SaveAppliedAt(InitialIndex)
-	if system != nil {
-		s.saveSystem(system)
-	}
-	return s
-}
+// SetDisk hands the state to the task that uses d.
+func (s *State) SetDisk(d *disk.Disk) { s.disk = d }
 
-// Load reads a region's state, or returns nil if the store has none.
+// Load reads a region's last checkpoint, or returns nil if the store has none.
 func Load(d *disk.Disk, regionID uint64) *State {
-	s := newState(d)
+	s, stored := New(nil, nil), &format.RegionState{}
+	s.disk, s.Applied = d, &format.AppliedState{}
 	d.Scan(keys.GetStateSpan(regionID), func(key, value []byte) bool {
 		switch keys.GetStateKind(key) {
 		case keys.AppliedState:
 			disk.Decode(key, value, s.Applied)
 		case keys.RegionState:
-			disk.Decode(key, value, s.RegionState)
+			disk.Decode(key, value, stored)
 		case keys.SystemState:
-			s.System = &wire.SystemState{}
+			s.System = &format.SystemState{}
 			disk.Decode(key, value, s.System)
 		case keys.Prepare:
-			prepared := &wire.PreparedTransaction{}
-			disk.Decode(key, value, prepared)
-			s.Prepares[txn.NewID(prepared.Prepare.GetId())] = prepared
-		case keys.Outcome:
-			outcome := &wire.TransactionOutcome{}
-			disk.Decode(key, value, outcome)
-			s.Outcomes[txn.NewID(outcome.Id)] = outcome
+			prepare := &format.Prepare{}
+			disk.Decode(key, value, prepare)
+			s.addPart(&Part{Prepare: prepare, isStored: true})
+		case keys.Outcomes:
+			s.outcomes.loadChunk(key, value)
+		case keys.LegacyPrepare, keys.LegacyOutcome:
+			s.loadLegacyTransaction(key, value)
 		default:
 			disk.Check(fmt.Errorf("corrupt region %d: unknown engine key %q", regionID, key))
 		}
 		return true
 	})
-	if s.Region == nil {
+	if stored.Region == nil {
 		return nil
 	}
-	if regionID != wire.SystemRegionID {
-		s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, s.findMaxRequestMillis())
+	s.Region, s.Floors, s.History = stored.Region.ToWire(), stored.Floors, history.New(s.Applied.MaxCommitTimestamp)
+	s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = stored.MeasuredByteCount, stored.MeasuredAtWrittenByteCount
+	if s.hasUnsavedRegionState = false; s.Applied.FormatVersion < format.Version {
+		s.upgradeLegacyState()
 	}
 	return s
 }
 
-// SetApplied notes that the entries up to index are applied. Call SaveApplied before the disk commits
-// their writes.
-func (s *State) SetApplied(index uint64) { s.Applied.Index, s.isAppliedUnsaved = index, true }
-
-// SaveApplied writes Applied, if it has changed.
-func (s *State) SaveApplied() {
-	if s.isAppliedUnsaved {
-		s.isAppliedUnsaved = false
-		s.disk.Put(keys.GetState(s.Region.Id, keys.AppliedState), s.Applied)
+// WriteCheckpoint writes what has changed in memory to the disk's batch.
+func (s *State) WriteCheckpoint() {
+	id := s.Region.Id
+	for _, key := range s.obsoleteKeys {
+		s.disk.Delete(key)
 	}
+	s.obsoleteKeys = nil
+	s.disk.Put(keys.GetState(id, keys.AppliedState), s.Applied)
+	if s.hasUnsavedRegionState {
+		s.hasUnsavedRegionState = false
+		s.disk.Put(keys.GetState(id, keys.RegionState), &format.RegionState{
+			Region: format.NewRegion(s.Region), Floors: s.Floors,
+			MeasuredByteCount: s.MeasuredByteCount, MeasuredAtWrittenByteCount: s.MeasuredAtWrittenByteCount,
+		})
+	}
+	if s.System != nil {
+		s.disk.Put(keys.GetState(id, keys.SystemState), s.System)
+	}
+	for transactionID, prepared := range s.Prepares {
+		for _, part := range prepared.Parts {
+			if !part.isStored {
+				part.isStored = true
+				s.disk.Put(keys.GetPrepare(id, transactionID, part.PartIndex), part.Prepare)
+			}
+		}
+	}
+	s.outcomes.writeChunks(s.disk, id)
 }
 
-// SaveAppliedAt is SetApplied and SaveApplied in one step.
-func (s *State) SaveAppliedAt(index uint64) {
-	s.SetApplied(index)
-	s.SaveApplied()
-}
-
-func (s *State) saveRegionState() {
-	s.disk.Put(keys.GetState(s.Region.Id, keys.RegionState), s.RegionState)
+// ListPrepares returns the transactions that have parts in the state, oldest first.
+func (s *State) ListPrepares() []*Prepared {
+	prepares := make([]*Prepared, 0, len(s.Prepares))
+	for _, prepared := range s.Prepares {
+		prepares = append(prepares, prepared)
+	}
+	slices.SortFunc(prepares, comparePrepares)
+	return prepares
 }
 
 // GetByteCount estimates the size of the region. It counts overwritten and deleted data until the
 // next measurement.
 func (s *State) GetByteCount() uint64 {
-	return s.MeasuredByteCount + s.Applied.WrittenByteCount - s.MeasuredAtWrittenByteCount
+	return s.MeasuredByteCount + s.Applied.WrittenByteCount - min(s.MeasuredAtWrittenByteCount, s.Applied.WrittenByteCount)
 }
 
 // GetConfState returns a region's members in Raft's form. region may be nil.
@@ -134,7 +157,24 @@ func (s *State) ApplyMembership(next *wire.Region) bool {
 	if next.Generation != s.Region.Generation+1 {
 		return false
 	}
-	s.Region = next
-	s.saveRegionState()
+	s.Region, s.hasUnsavedRegionState = next, true
 	return true
+}
+
+// ApplyCollect raises the floors, and records a measurement.
+func (s *State) ApplyCollect(collect *format.Collect) {
+	// A successor may delete a key before the prepare that wrote it is resolved. If that tombstone were
+	// collected, the resolve would bring the key back.
+	versionFloor := collect.Floors.GetVersion()
+	for _, prepared := range s.Prepares {
+		versionFloor = min(versionFloor, prepared.Timestamp-1)
+	}
+	s.hasUnsavedRegionState, s.Floors = true, &format.Floors{
+		Transaction:   max(s.Floors.GetTransaction(), collect.Floors.GetTransaction()),
+		Version:       max(s.Floors.GetVersion(), versionFloor),
+		RequestMillis: max(s.Floors.GetRequestMillis(), collect.Floors.GetRequestMillis()),
+	}
+	if measurement := collect.Measurement; measurement.GetGeneration() == s.Region.Generation {
+		s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = measurement.ByteCount, measurement.AtWrittenByteCount
+	}
 }

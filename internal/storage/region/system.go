@@ -3,60 +3,69 @@ package region
 import (
 	"slices"
 
-	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/wire"
 )
 
 // maxGarbageHoldCount bounds the backups and exports that run at once.
 const maxGarbageHoldCount = 256
 
-// ApplySystem applies a request to the system region, and returns the value of its wire.Done.
-func (s *State) ApplySystem(request *wire.SystemRequest) (uint64, *wire.Failure) {
+const replacedState = int32(wire.StoreRecord_REPLACED)
+
+// ApplySystem applies a request to the system region.
+func (s *State) ApplySystem(request *format.SystemChange) *wire.Failure {
 	next := s.System.CloneVT()
-	var value uint64
 	switch change := request.Change.(type) {
-	case *wire.SystemRequest_RaiseCeiling:
+	case *format.SystemChange_RaiseCeiling:
 		next.Ceiling = max(next.Ceiling, change.RaiseCeiling)
-	case *wire.SystemRequest_SkipToTimestamp:
+	case *format.SystemChange_SkipToTimestamp:
 		next.Ceiling = max(next.Ceiling, change.SkipToTimestamp)
 		next.SkippedTo = max(next.SkippedTo, change.SkipToTimestamp)
-	case *wire.SystemRequest_AllocateRegionIds:
-		value = next.NextRegionId
+	case *format.SystemChange_AllocateRegionIds:
 		next.NextRegionId += uint64(change.AllocateRegionIds)
-	case *wire.SystemRequest_ActivateCatalog:
+	case *format.SystemChange_ActivateCatalog:
 		activation := change.ActivateCatalog
 		if next.CatalogVersion != activation.GetExpectedVersion() && next.CatalogVersion != activation.GetVersion() {
-			return 0, wire.NewFailure(wire.Failure_CATALOG_CHANGED, "catalog version is %d, not %d", next.CatalogVersion, activation.GetExpectedVersion())
+			return wire.NewFailure(wire.Failure_CATALOG_CHANGED, "catalog version is %d, not %d", next.CatalogVersion, activation.GetExpectedVersion())
 		}
 		next.CatalogVersion = activation.GetVersion()
 	default:
 		if failure := changeClusterInfo(next, request); failure != nil {
-			return 0, failure
+			return failure
 		}
 		next.Version++
 	}
-	s.saveSystem(next)
-	return value, nil
+	s.System = next
+	return nil
 }
 
-func (s *State) saveSystem(system *wire.SystemState) {
-	s.System = system
-	s.disk.Put(keys.GetState(s.Region.Id, keys.SystemState), system)
+// NewClusterInfo describes the cluster on behalf of the system region's leader.
+func (s *State) NewClusterInfo(term uint64, leaderAddress string) *wire.ClusterInfo {
+	system := s.System
+	info := &format.ClusterInfo{
+		ClusterId: system.ClusterId, SystemTerm: term, Version: s.GetClusterInfoVersion(), SystemLeaderAddress: leaderAddress,
+		SystemRegion: format.NewRegion(s.Region), Stores: system.Stores, ReplicationFactor: system.ReplicationFactor,
+		IsFormed: system.IsFormed, GarbageHolds: system.GarbageHolds, MaxLegacyRequestMillis: s.Applied.MaxLegacyRequestMillis,
+	}
+	return info.ToWire()
 }
+
+// GetClusterInfoVersion returns a number that rises with every change that NewClusterInfo shows.
+func (s *State) GetClusterInfoVersion() uint64 { return s.System.Version + s.Region.Generation }
 
 // changeClusterInfo applies the requests whose effect every process learns through wire.ClusterInfo.
-func changeClusterInfo(system *wire.SystemState, request *wire.SystemRequest) *wire.Failure {
+func changeClusterInfo(system *format.SystemState, request *format.SystemChange) *wire.Failure {
 	findStore := func(id uint64) int {
-		return slices.IndexFunc(system.Stores, func(store *wire.StoreRecord) bool { return store.Id == id })
+		return slices.IndexFunc(system.Stores, func(store *format.StoreRecord) bool { return store.Id == id })
 	}
 	switch change := request.Change.(type) {
-	case *wire.SystemRequest_MarkFormed:
+	case *format.SystemChange_MarkFormed:
 		system.IsFormed = true
-	case *wire.SystemRequest_Join:
+	case *format.SystemChange_Join:
 		joined := change.Join.CloneVT()
 		for _, store := range system.Stores {
 			if store.Id != joined.Id && store.Address == joined.Address {
-				store.State = wire.StoreRecord_REPLACED
+				store.State = replacedState
 			}
 		}
 		index := findStore(joined.Id)
@@ -64,18 +73,18 @@ func changeClusterInfo(system *wire.SystemState, request *wire.SystemRequest) *w
 			system.Stores = append(system.Stores, joined)
 			break
 		}
-		if state := system.Stores[index].State; state != wire.StoreRecord_REPLACED {
+		if state := system.Stores[index].State; state != replacedState {
 			joined.State = state
 		}
 		system.Stores[index] = joined
-	case *wire.SystemRequest_SetStoreState:
+	case *format.SystemChange_SetStoreState:
 		index := findStore(change.SetStoreState.GetId())
 		if index < 0 {
 			return wire.NewFailure(wire.Failure_INVALID, "the cluster has no store %016x", change.SetStoreState.GetId())
 		}
 		system.Stores[index].State = change.SetStoreState.GetState()
-	case *wire.SystemRequest_HoldGarbage:
-		system.GarbageHolds = slices.DeleteFunc(system.GarbageHolds, func(hold *wire.GarbageHold) bool {
+	case *format.SystemChange_HoldGarbage:
+		system.GarbageHolds = slices.DeleteFunc(system.GarbageHolds, func(hold *format.GarbageHold) bool {
 			return hold.Id == change.HoldGarbage.GetId() || hold.Expiry < system.Ceiling
 		})
 		if len(system.GarbageHolds) >= maxGarbageHoldCount {

@@ -1,12 +1,14 @@
 package region
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/history"
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/mvcc"
-	"github.com/readset/readset/internal/storage/txn"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -14,165 +16,188 @@ import (
 // turns a whole row into garbage.
 const deleteWeight = 256
 
+// Prepared is a transaction with parts in the log that are not resolved there.
+type Prepared struct {
+	ID        kv.TransactionID
+	Timestamp kv.Timestamp
+	// Parts are logged and resolved in order, so these are consecutive.
+	Parts []*Part
+}
+
+// Part is one part of a Prepared.
+type Part struct {
+	*format.Prepare
+	isStored  bool // in a checkpoint
+	isWritten bool // its rows, ahead of its resolve
+}
+
+// IsComplete reports whether the transaction is prepared. Otherwise its last part has not been applied.
+func (p *Prepared) IsComplete() bool {
+	last := p.Parts[len(p.Parts)-1]
+	return last.PartIndex+1 == last.PartCount
+}
+
+func comparePrepares(a, b *Prepared) int {
+	return cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.ID.Nonce, b.ID.Nonce))
+}
+
+func (s *State) addPart(part *Part) {
+	id := part.Id.ToKV()
+	prepared := s.Prepares[id]
+	if prepared == nil {
+		prepared = &Prepared{ID: id, Timestamp: part.Timestamp}
+		s.Prepares[id] = prepared
+	}
+	prepared.Parts = append(prepared.Parts, part)
+}
+
+// removeParts removes the first count parts of prepared.
+func (s *State) removeParts(prepared *Prepared, count int) {
+	for _, part := range prepared.Parts[:count] {
+		if part.isStored {
+			s.obsoleteKeys = append(s.obsoleteKeys, keys.GetPrepare(s.Region.Id, prepared.ID, part.PartIndex))
+		}
+	}
+	if prepared.Parts = prepared.Parts[count:]; len(prepared.Parts) == 0 {
+		delete(s.Prepares, prepared.ID)
+	}
+}
+
 // FindTransaction returns what the region has recorded about a transaction, or nil if it may still
 // be prepared. An answer is a fact about the log, so any replica may give it.
-func (s *State) FindTransaction(id txn.ID) *wire.TransactionState {
-	if prepared := s.Prepares[id]; prepared != nil {
-		return &wire.TransactionState{State: wire.TransactionState_PREPARED, Timestamp: prepared.Timestamp}
-	}
-	switch outcome := s.Outcomes[id]; {
-	case outcome != nil && outcome.CommitTimestamp != 0:
-		return &wire.TransactionState{State: wire.TransactionState_COMMITTED, Timestamp: outcome.CommitTimestamp}
-	case outcome != nil:
+func (s *State) FindTransaction(id kv.TransactionID) *wire.TransactionState {
+	commitTimestamp, hasOutcome := s.outcomes.find(id)
+	switch prepared := s.Prepares[id]; {
+	case hasOutcome && commitTimestamp != 0:
+		return &wire.TransactionState{State: wire.TransactionState_COMMITTED, Timestamp: commitTimestamp}
+	case hasOutcome:
 		return &wire.TransactionState{State: wire.TransactionState_ABORTED}
+	case prepared != nil && prepared.IsComplete():
+		return &wire.TransactionState{State: wire.TransactionState_PREPARED, Timestamp: prepared.Timestamp}
 	case id.SnapshotTimestamp < s.Floors.GetTransaction():
 		return &wire.TransactionState{State: wire.TransactionState_TOO_OLD}
 	}
 	return nil
 }
 
-// FindRequest returns what an earlier attempt of the request stored, or nil. record may be nil. A new
-// request is usually later than every record, which spares the disk read.
-func (s *State) FindRequest(record *wire.RequestRecord) *wire.StoredRequest {
-	if record == nil || record.TimeMillis > s.Applied.MaxRequestMillis {
-		return nil
+// IsInside reports whether span contains every key of the prepare, the anchors of its records included.
+func IsInside(prepare *format.Prepare, span kv.Span) bool {
+	for _, record := range prepare.Records {
+		if !span.Contains(record.Anchor) {
+			return false
+		}
 	}
-	if stored := (&wire.StoredRequest{}); s.disk.Load(keys.GetRequest(record), stored) {
-		return stored
-	}
-	return nil
+	return kv.PackedSpans(prepare.Reads).IsValid(span.Covers) &&
+		kv.PackedPairs(prepare.Writes).IsValid(func(write kv.Pair) bool { return span.Contains(write.Key) })
 }
 
 // CheckPrepare returns the reason, if any, for which the region's span or floors exclude a prepare.
-func (s *State) CheckPrepare(prepare *wire.Prepare) *wire.Failure {
+func (s *State) CheckPrepare(prepare *format.Prepare) *wire.Failure {
 	snapshotTimestamp := prepare.Id.GetSnapshotTimestamp()
-	switch floor := max(s.Floors.GetTransaction(), s.Floors.GetVersion()); {
-	case !txn.IsInside(prepare, s.Region.GetSpan()):
+	if !IsInside(prepare, s.Region.GetSpan()) {
 		return wire.NewFailure(wire.Failure_WRONG_REGION, "region %d no longer contains all keys of the transaction", s.Region.Id)
-	case snapshotTimestamp < floor:
+	}
+	if floor := max(s.Floors.GetTransaction(), s.Floors.GetVersion()); snapshotTimestamp < floor {
 		return wire.NewFailure(wire.Failure_SNAPSHOT_TOO_OLD, "snapshot %d is below floor %d of region %d", snapshotTimestamp, floor, s.Region.Id)
-	case prepare.Record != nil && prepare.Record.TimeMillis < s.Floors.GetRequestMillis():
-		return wire.NewFailure(wire.Failure_REQUEST_EXPIRED, "request time %d ms is below floor %d ms of region %d",
-			prepare.Record.TimeMillis, s.Floors.GetRequestMillis(), s.Region.Id)
+	}
+	for _, record := range prepare.Records {
+		if floor := s.Floors.GetRequestMillis(); record.TimeMillis < floor {
+			return wire.NewFailure(wire.Failure_REQUEST_EXPIRED, "request time %d ms is below floor %d ms of region %d", record.TimeMillis, floor, s.Region.Id)
+		}
 	}
 	return nil
 }
 
-// ApplyPrepare commits a transaction with one participant, and stores the prepare of any other. The
-// commit is nil unless rows changed.
-func (s *State) ApplyPrepare(prepared *wire.PreparedTransaction) (*wire.Commit, *wire.Failure) {
-	prepare := prepared.Prepare
-	if failure := s.CheckPrepare(prepare); failure != nil {
-		return nil, failure
+// ApplyPrepare commits a transaction without participants, and stores the part of any other. After a failure the
+// region has nothing of the transaction, and never will.
+func (s *State) ApplyPrepare(prepare *format.Prepare) *wire.Failure {
+	id := prepare.Id.ToKV()
+	failure, partCount := s.CheckPrepare(prepare), 0
+	if prepared := s.Prepares[id]; prepared != nil {
+		partCount = len(prepared.Parts)
 	}
-	id := txn.NewID(prepare.Id)
+	if _, hasOutcome := s.outcomes.find(id); failure == nil && (hasOutcome || int(prepare.PartIndex) != partCount) {
+		failure = wire.NewFailure(wire.Failure_CONFLICT, "region %d refused the transaction during recovery", s.Region.Id)
+	}
 	switch {
-	case s.FindTransaction(id) != nil:
-		return nil, wire.NewFailure(wire.Failure_CONFLICT, "region %d refused the transaction during recovery", s.Region.Id)
+	case failure != nil && partCount > 0:
+		s.ApplyRefuse(id)
+	case failure != nil:
 	case len(prepare.Participants) == 0:
-		return s.writeCommit(prepare, prepared.Timestamp), nil
+		s.writeCommit(prepare, prepare.Timestamp)
+	default:
+		s.addPart(&Part{Prepare: prepare})
 	}
-	s.Prepares[id] = prepared
-	s.disk.Put(keys.GetTransactionState(s.Region.Id, keys.Prepare, prepare.Id), prepared)
-	return nil, nil
+	return failure
 }
 
-// ApplyResolve ends a prepared transaction, or refuses one that is not prepared. The commit is nil
-// unless rows changed.
-func (s *State) ApplyResolve(resolve *wire.Resolve) *wire.Commit {
-	id := txn.NewID(resolve.Id)
+// ApplyResolve commits one part of a prepared transaction, or aborts a transaction, prepared or not.
+func (s *State) ApplyResolve(resolve *format.Resolve) {
+	id, timestamp := resolve.Id.ToKV(), resolve.CommitTimestamp
 	prepared := s.Prepares[id]
-	if prepared == nil {
-		state := s.FindTransaction(id)
-		if resolve.CommitTimestamp == 0 {
-			s.ApplyRefuse(resolve.Id)
-		} else if state.GetState() != wire.TransactionState_TOO_OLD && state.GetTimestamp() != resolve.CommitTimestamp {
-			panic(fmt.Sprintf("region %d: transaction %v committed at %d, but its state is %v", s.Region.Id, id, resolve.CommitTimestamp, state))
+	switch {
+	case timestamp == 0 && prepared != nil && prepared.Parts[0].PartIndex > 0:
+		panic(fmt.Sprintf("region %d: transaction %v is aborted after a part of it committed", s.Region.Id, id))
+	case timestamp == 0 && prepared != nil:
+		s.removeParts(prepared, len(prepared.Parts))
+		s.outcomes.add(id, 0, nil)
+	case timestamp == 0:
+		s.ApplyRefuse(id)
+	case prepared == nil:
+		if state := s.FindTransaction(id); state.GetState() != wire.TransactionState_TOO_OLD && state.GetTimestamp() != timestamp {
+			panic(fmt.Sprintf("region %d: transaction %v committed at %d, but its state is %v", s.Region.Id, id, timestamp, state))
 		}
-		return nil
+	case prepared.Parts[0].PartIndex == resolve.PartIndex:
+		s.WritePart(prepared, prepared.Parts[0], timestamp)
+		if resolve.PartIndex == 0 {
+			s.outcomes.add(id, timestamp, prepared.Parts[0].Participants)
+		}
+		s.removeParts(prepared, 1)
 	}
-	delete(s.Prepares, id)
-	s.disk.Delete(keys.GetTransactionState(s.Region.Id, keys.Prepare, resolve.Id))
-	if resolve.CommitTimestamp == 0 {
-		s.saveOutcome(&wire.TransactionOutcome{Id: resolve.Id})
-		return nil
+}
+
+// WritePart writes the rows and records of a transaction that is known to have committed at timestamp, once. A leader
+// need not wait for the resolve, since every replica will write the same.
+func (s *State) WritePart(prepared *Prepared, part *Part, timestamp kv.Timestamp) {
+	if timestamp < prepared.Timestamp || !prepared.IsComplete() {
+		panic(fmt.Sprintf("region %d: transaction %v committed at %d, but is not prepared at or below that", s.Region.Id, prepared.ID, timestamp))
 	}
-	if resolve.CommitTimestamp < prepared.Timestamp {
-		panic(fmt.Sprintf("region %d: transaction %v committed at %d, below its prepare at %d", s.Region.Id, id, resolve.CommitTimestamp, prepared.Timestamp))
+	if !part.isWritten {
+		part.isWritten = true
+		s.writeCommit(part.Prepare, timestamp)
 	}
-	s.saveOutcome(&wire.TransactionOutcome{Id: resolve.Id, CommitTimestamp: resolve.CommitTimestamp, Participants: prepared.Prepare.Participants})
-	return s.writeCommit(prepared.Prepare, resolve.CommitTimestamp)
 }
 
 // ApplyRefuse ensures that a transaction which is not prepared here never will be.
-func (s *State) ApplyRefuse(id *wire.TransactionID) {
-	if s.FindTransaction(txn.NewID(id)) == nil {
-		s.saveOutcome(&wire.TransactionOutcome{Id: id})
+func (s *State) ApplyRefuse(id kv.TransactionID) {
+	if prepared := s.Prepares[id]; prepared != nil && !prepared.IsComplete() {
+		s.removeParts(prepared, len(prepared.Parts))
+	}
+	if s.FindTransaction(id) == nil {
+		s.outcomes.add(id, 0, nil)
 	}
 }
 
-func (s *State) saveOutcome(outcome *wire.TransactionOutcome) {
-	s.Outcomes[txn.NewID(outcome.Id)] = outcome
-	s.disk.Put(keys.GetTransactionState(s.Region.Id, keys.Outcome, outcome.Id), outcome)
-}
-
-func (s *State) writeCommit(prepare *wire.Prepare, timestamp kv.Timestamp) *wire.Commit {
-	if record := prepare.Record; record != nil {
-		key := keys.GetRequest(record)
-		size := s.disk.Put(key, &wire.StoredRequest{CommitTimestamp: timestamp, Reply: record.Reply})
-		s.Applied.WrittenByteCount += uint64(len(key) + size)
-		s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, record.TimeMillis)
+func (s *State) writeCommit(prepare *format.Prepare, timestamp kv.Timestamp) {
+	for _, record := range prepare.Records {
+		s.writeRequest(record, timestamp)
 	}
-	if len(prepare.Writes) == 0 {
-		return nil
-	}
-	for _, write := range prepare.Writes {
-		mvcc.Put(s.disk, write.ToKV(), timestamp)
-		s.Applied.WrittenByteCount += uint64(len(write.Key) + len(write.Value))
-		if len(write.Value) == 0 {
+	commit := history.Commit{Stamp: kv.Stamp{Timestamp: timestamp, CatalogVersion: prepare.CatalogVersion}, Writes: prepare.Writes}
+	for write := range commit.Writes.All() {
+		mvcc.Put(s.disk, write, timestamp)
+		if s.Applied.WrittenByteCount += uint64(len(write.Key) + len(write.Value)); len(write.Value) == 0 {
 			s.Applied.WrittenByteCount += deleteWeight
 		}
-	}
-	s.Applied.MaxCommitTimestamp = max(s.Applied.MaxCommitTimestamp, timestamp)
-	return &wire.Commit{Stamp: &wire.Stamp{Timestamp: timestamp, CatalogVersion: prepare.CatalogVersion}, Writes: prepare.Writes}
-}
-
-// ApplyCollect raises the floors, and drops the outcomes that nobody can still need: aborts below
-// the floor, since a missing record below it means the same, and commits that every participant has
-// resolved.
-func (s *State) ApplyCollect(collect *wire.Collect) {
-	hasNewFloor := collect.Floors.GetTransaction() > s.Floors.GetTransaction()
-	// A successor may delete a key before the prepare that wrote it is resolved. If that tombstone were
-	// collected, the resolve would bring the key back.
-	versionFloor := collect.Floors.GetVersion()
-	for _, prepared := range s.Prepares {
-		versionFloor = min(versionFloor, prepared.Timestamp-1)
-	}
-	s.Floors = &wire.Floors{
-		Transaction:   max(s.Floors.GetTransaction(), collect.Floors.GetTransaction()),
-		Version:       max(s.Floors.GetVersion(), versionFloor),
-		RequestMillis: max(s.Floors.GetRequestMillis(), collect.Floors.GetRequestMillis()),
-	}
-	if measurement := collect.Measurement; measurement.GetGeneration() == s.Region.Generation {
-		s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = measurement.ByteCount, measurement.AtWrittenByteCount
-	}
-	s.saveRegionState()
-	for _, resolvedID := range collect.ResolvedIds {
-		if id := txn.NewID(resolvedID); id.SnapshotTimestamp < s.Floors.Transaction && s.Outcomes[id] != nil {
-			s.deleteOutcome(resolvedID)
+		if commit.LastKey = write.Key; commit.FirstKey == nil {
+			commit.FirstKey = write.Key
 		}
 	}
-	// A busy region applies many entries with one floor, and a scan for each would take quadratic time.
-	if hasNewFloor {
-		for id, outcome := range s.Outcomes {
-			if id.SnapshotTimestamp < s.Floors.Transaction && outcome.CommitTimestamp == 0 {
-				s.deleteOutcome(outcome.Id)
-			}
-		}
+	switch {
+	case commit.FirstKey != nil:
+		s.Applied.MaxCommitTimestamp = max(s.Applied.MaxCommitTimestamp, timestamp)
+		s.History.Add(commit)
+		s.Load.recordCommit(commit.FirstKey, commit.LastKey, timestamp)
+	case len(prepare.Records) > 0: // a record alone is in no history, but costs as much
+		s.Load.recordCommit(prepare.Records[0].Anchor, prepare.Records[0].Anchor, timestamp)
 	}
-}
-
-func (s *State) deleteOutcome(id *wire.TransactionID) {
-	delete(s.Outcomes, txn.NewID(id))
-	s.disk.Delete(keys.GetTransactionState(s.Region.Id, keys.Outcome, id))
 }

@@ -58,7 +58,6 @@ func (n *Node) WaitForFeed(t testing.TB) {
 	at, err := n.Store.GetFreshStamp(Timeout)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
-		n.Store.RequestProgress(cache.KeySpace, at)
 		return n.Cache.GetFrontier().GetMinimum() >= at.Timestamp
 	}, Timeout, time.Millisecond)
 }

@@ -1,0 +1,80 @@
+package batch
+
+import "sync"
+
+// Mailbox passes events to a handler that runs on a Pool, one call at a time. Each call gets all the events
+// that arrived since the last. It is safe for concurrent use.
+type Mailbox[Event any] struct {
+	pool   *Pool
+	handle func([]Event)
+
+	mutex       sync.Mutex
+	events      []Event
+	spare       []Event
+	needsRun    bool
+	isScheduled bool
+}
+
+// maxRetainedEventCount bounds the buffers that a burst leaves to each of thousands of mailboxes.
+const maxRetainedEventCount = 256
+
+// NewMailbox returns a Mailbox. handle must not keep its slice.
+func NewMailbox[Event any](pool *Pool, handle func([]Event)) *Mailbox[Event] {
+	return &Mailbox[Event]{pool: pool, handle: handle}
+}
+
+// Post adds an event.
+func (m *Mailbox[Event]) Post(event Event) { m.PostUnlessFull(event, -1) }
+
+// PostUnlessFull drops the event instead if maxCount are waiting.
+func (m *Mailbox[Event]) PostUnlessFull(event Event, maxCount int) {
+	m.mutex.Lock()
+	if maxCount < 0 || len(m.events) < maxCount {
+		m.events = append(m.events, event)
+	}
+	m.scheduleAndUnlock()
+}
+
+// PostLazily adds an event that can wait until the handler runs for another reason.
+func (m *Mailbox[Event]) PostLazily(event Event) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.events = append(m.events, event)
+}
+
+// Wake runs the handler, with no event if none arrives.
+func (m *Mailbox[Event]) Wake() {
+	m.mutex.Lock()
+	m.scheduleAndUnlock()
+}
+
+func (m *Mailbox[Event]) scheduleAndUnlock() {
+	wasScheduled := m.isScheduled
+	m.needsRun, m.isScheduled = true, true
+	m.mutex.Unlock()
+	if !wasScheduled {
+		m.pool.Add(m)
+	}
+}
+
+// RunJob implements Job.
+func (m *Mailbox[Event]) RunJob() {
+	m.mutex.Lock()
+	events := m.events
+	m.events, m.spare, m.needsRun = m.spare, nil, false
+	m.mutex.Unlock()
+
+	m.handle(events)
+
+	clear(events)
+	m.mutex.Lock()
+	if cap(events) <= maxRetainedEventCount {
+		m.spare = events[:0]
+	}
+	m.isScheduled = m.needsRun
+	isScheduled := m.isScheduled
+	m.mutex.Unlock()
+	if isScheduled {
+		m.pool.Add(m)
+	}
+}

@@ -1,0 +1,165 @@
+package kvclient
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// A leader answers when the lock ends, so an unanswered request is repeated only after a delay between these.
+	minFetchResendDelay = 250 * time.Millisecond
+	maxFetchResendDelay = time.Second
+)
+
+// fetch asks a leader for the changes of span in (from, to], until it has them. That of a point is for FetchValue. That of
+// a range stands in for intents that are missing or name no keys, and holds the range's frontier meanwhile.
+type fetch struct {
+	span       kv.Span
+	from, to   kv.Timestamp
+	intent     kv.Stamp   // of a point
+	lockedKeys kv.SpanSet // of a range, as of the last answer
+	index      int        // in its list
+
+	requestID uint64 // 0 while no request is in flight
+	route     *route // of the last request
+	lossCount uint64
+	// sendTime is when to send it again.
+	sendTime, resendDelay time.Duration
+}
+
+type fetchTable struct {
+	points, spans []*fetch
+	byRequestID   map[uint64]*fetch
+}
+
+func (t *fetchTable) getList(f *fetch) *[]*fetch {
+	if f.span.IsPoint() {
+		return &t.points
+	}
+	return &t.spans
+}
+
+func (t *fetchTable) add(f *fetch) {
+	list := t.getList(f)
+	f.index, *list = len(*list), append(*list, f)
+}
+
+func (t *fetchTable) remove(f *fetch) {
+	list := *t.getList(f)
+	last := list[len(list)-1]
+	list[f.index], last.index = last, f.index
+	list[len(list)-1] = nil
+	*t.getList(f) = list[:len(list)-1]
+}
+
+// FetchValue implements kv.Store.
+func (c *Client) FetchValue(key []byte, intent kv.Stamp) {
+	f := &fetch{span: kv.Span{Start: key}, from: intent.Timestamp - 1, to: intent.Timestamp, intent: intent}
+	now := c.host.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.metrics.valueFetches.Inc()
+	c.fetches.add(f)
+	c.sendFetch(f, now)
+}
+
+// startSpanFetch gives each segment of the span a fetch of its own, so that none waits for another.
+func (c *Client) startSpanFetch(whole *fetch, now time.Duration) {
+	first, end := c.table.findSegments(whole.span)
+	for index := first; index < end; index++ {
+		part := &fetch{span: whole.span.Intersect(c.table.getSegmentSpan(index)), from: whole.from, to: whole.to, lockedKeys: whole.lockedKeys}
+		c.fetches.add(part)
+		c.sendFetch(part, now)
+	}
+	c.follower.haveHoldsChanged = true
+}
+
+func (c *Client) sendFetch(f *fetch, now time.Duration) {
+	leader := c.table.findLeader(f.span.Start)
+	if leader != f.route || leader == nil {
+		delete(c.fetches.byRequestID, f.requestID)
+		f.requestID, f.resendDelay = 0, 0
+	}
+	if f.route, f.sendTime = leader, now+maxFetchResendDelay; leader == nil {
+		return
+	}
+	if f.requestID == 0 {
+		f.requestID = c.newRequestID()
+		c.fetches.byRequestID[f.requestID] = f
+	}
+	f.resendDelay = min(max(2*f.resendDelay, minFetchResendDelay), maxFetchResendDelay)
+	f.lossCount, f.sendTime = leader.node.lossCount, now+f.resendDelay
+	c.queueMessage(leader.node.address, &wire.Message{RequestId: f.requestID, ClusterId: c.info.ClusterId, Body: &wire.Message_Changes{Changes: &wire.Changes{
+		RegionId: leader.Region.Id, Span: wire.NewSpan(f.span), From: f.from, To: f.to,
+		RequiredConfirmation: c.clock.GetRequiredConfirmation(f.to), CanWait: f.span.IsPoint() || f.lockedKeys != nil,
+	}}})
+}
+
+// resendFetches sends those that are due, and after a change of routes those whose leader or path has changed.
+func (c *Client) resendFetches(now time.Duration, haveRoutesChanged bool) {
+	for _, f := range slices.Concat(c.fetches.points, c.fetches.spans) {
+		if haveRoutesChanged && !f.span.IsPoint() {
+			if first, end := c.table.findSegments(f.span); end-first > 1 {
+				c.endFetch(f)
+				c.startSpanFetch(f, now)
+				continue
+			}
+		}
+		if now >= f.sendTime || haveRoutesChanged && (c.table.findLeader(f.span.Start) != f.route || f.route != nil && f.route.node.lossCount != f.lossCount) {
+			c.sendFetch(f, now)
+		}
+	}
+}
+
+func (c *Client) endFetch(f *fetch) {
+	delete(c.fetches.byRequestID, f.requestID)
+	c.fetches.remove(f)
+}
+
+func (c *Client) receiveChanges(f *fetch, answer *wire.Message, now time.Duration) {
+	reply, update := answer.GetChangesReply(), &c.follower.pending
+	if reply == nil {
+		f.sendTime, f.resendDelay = now+tickInterval, 0
+		return
+	}
+	if f.span.IsPoint() && len(reply.LockedSpans) > 0 {
+		c.sendFetch(f, now)
+		return
+	}
+	c.endFetch(f)
+	if c.follower.markUpdated(); f.span.IsPoint() {
+		update.Values = append(update.Values, newFetchedValue(f, reply))
+		return
+	}
+	if c.follower.haveHoldsChanged = true; reply.IsReset {
+		c.metrics.feedResets.Inc()
+		update.Resets = append(update.Resets, f.span)
+		return
+	}
+	for _, commit := range reply.Commits {
+		update.Commits = append(update.Commits, kv.Commit{Stamp: commit.Stamp.ToKV(), Writes: slices.Collect(kv.PackedPairs(commit.Writes).All())})
+	}
+	if keys := kv.SpanSet(slices.Collect(kv.PackedSpans(reply.LockedSpans).All())); len(keys) > 0 {
+		span := kv.Span{Start: keys[0].Start, End: keys[len(keys)-1].GetEnd()}
+		c.startSpanFetch(&fetch{span: span, from: f.from, to: f.to, lockedKeys: keys}, now)
+	}
+}
+
+func newFetchedValue(f *fetch, reply *wire.ChangesReply) kv.FetchedValue {
+	fetched := kv.FetchedValue{Intent: kv.Intent{Stamp: f.intent, Key: f.span.Start}, Outcome: kv.IntentAborted}
+	if reply.IsReset {
+		fetched.Outcome = kv.IntentUnknown
+	}
+	for _, commit := range reply.Commits {
+		for write := range kv.PackedPairs(commit.Writes).All() {
+			if bytes.Equal(write.Key, f.span.Start) {
+				fetched.Outcome, fetched.Value = kv.IntentCommitted, write.Value
+			}
+		}
+	}
+	return fetched
+}

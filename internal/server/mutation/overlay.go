@@ -1,0 +1,83 @@
+package mutation
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// overlay is a snapshot with the writes of a group's earlier members applied.
+type overlay struct {
+	function.Snapshot
+	writes    *btree.BTreeG[kv.Pair]
+	byteCount int // of the writes, replaced ones included, and the replies
+}
+
+func newOverlay(base function.Snapshot) *overlay {
+	isLess := func(a, b kv.Pair) bool { return bytes.Compare(a.Key, b.Key) < 0 }
+	return &overlay{Snapshot: base, writes: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+}
+
+func (o *overlay) addWrites(writes []kv.Pair, replyByteCount int) {
+	o.byteCount += replyByteCount
+	for _, write := range writes {
+		o.writes.Set(write)
+		o.byteCount += len(write.Key) + len(write.Value)
+	}
+}
+
+// Get implements function.Snapshot.
+func (o *overlay) Get(key []byte) ([]byte, error) { return o.getValue(key, o.Snapshot.Get) }
+
+// GetBeforeWrite implements function.Snapshot.
+func (o *overlay) GetBeforeWrite(key []byte) ([]byte, error) {
+	return o.getValue(key, o.Snapshot.GetBeforeWrite)
+}
+
+func (o *overlay) getValue(key []byte, getFromBase func([]byte) ([]byte, error)) ([]byte, error) {
+	write, isWritten := o.writes.Get(kv.Pair{Key: key})
+	switch {
+	case !isWritten:
+		return getFromBase(key)
+	case len(write.Value) == 0:
+		return nil, nil
+	}
+	return write.Value, nil
+}
+
+// Scan implements function.Snapshot.
+func (o *overlay) Scan(span kv.Span, reverse bool, expectedCount int, visit func(key, value []byte) bool) error {
+	var pending []kv.Pair // in scan order
+	o.writes.Ascend(kv.Pair{Key: span.Start}, func(write kv.Pair) bool {
+		if span.Contains(write.Key) {
+			pending = append(pending, write)
+		}
+		return span.Contains(write.Key)
+	})
+	direction := 1
+	if reverse {
+		direction = -1
+		slices.Reverse(pending)
+	}
+	wantsMore := true
+	visitWrite := func() {
+		wantsMore, pending = len(pending[0].Value) == 0 || visit(pending[0].Key, pending[0].Value), pending[1:]
+	}
+	err := o.Snapshot.Scan(span, reverse, expectedCount, func(key, value []byte) bool {
+		isReplaced := false
+		for wantsMore && len(pending) > 0 && direction*bytes.Compare(pending[0].Key, key) <= 0 {
+			isReplaced = bytes.Equal(pending[0].Key, key)
+			visitWrite()
+		}
+		wantsMore = wantsMore && (isReplaced || visit(key, value))
+		return wantsMore
+	})
+	for err == nil && wantsMore && len(pending) > 0 {
+		visitWrite()
+	}
+	return err
+}

@@ -1,0 +1,277 @@
+package actor
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/storage/oracle"
+	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/storage/region"
+	"github.com/readset/readset/internal/storage/replica"
+	"github.com/readset/readset/internal/storage/system"
+	"github.com/readset/readset/internal/storage/txn"
+	"github.com/readset/readset/internal/wire"
+)
+
+// actor is one region on one store, through all the replicas that the store has of it. It is the replica.Machine of each.
+type actor struct {
+	table    *Table
+	regionID uint64
+	mailbox  *batch.Mailbox[event]
+	status   atomic.Pointer[system.ReplicaStatus] // nil without a replica
+	wakeTick atomic.Int64                         // 0 unless the region is in Table.timers
+	// dataVersion rises before rows that a read could have needed leave the engine.
+	dataVersion atomic.Uint64
+
+	// Only the region's turns use the fields below.
+	now, deadline time.Duration
+	disk          *disk.Disk
+	replica       *replica.Replica // or nil
+	// destroyedID is that of the last destroyed replica. Neither it nor a lower one is created again, since the new replica
+	// would have forgotten its votes.
+	destroyedID uint64
+	// leader is set once the replica has applied an entry of a term in which it still leads.
+	leader          *leader
+	transfers       transfers
+	maintenance     maintenance
+	checkpoint      checkpoint
+	isStatusChanged bool
+}
+
+// event is a request, a Raft message, or a call.
+type event struct {
+	to          wire.Requester
+	message     *wire.Message
+	peer        *peer.Peer
+	raftMessage *wire.RaftMessage
+	call        func()
+}
+
+func newActor(table *Table, regionID uint64) *actor {
+	a := &actor{table: table, regionID: regionID, now: table.Host.Now(), deadline: host.Forever, disk: disk.New(table.Engine)}
+	a.mailbox = batch.NewMailbox(table.Pool, func(events []event) {
+		if err := a.runTurn(events); err != nil {
+			table.Fail(err)
+		}
+	})
+	return a
+}
+
+// runTurn takes the events that have arrived, and then carries out their effects together.
+func (a *actor) runTurn(events []event) (err error) {
+	defer disk.Recover(&err)
+	if a.table.isClosed.Load() {
+		return nil // its state may be inconsistent after a failure
+	}
+	a.now = a.table.Host.Now()
+	for index := range events {
+		switch e := &events[index]; {
+		case e.raftMessage != nil:
+			if r := a.getReplica(e.raftMessage.To); r != nil {
+				r.Receive(e.peer, e.raftMessage)
+			}
+		case e.message != nil:
+			a.receiveRequest(e.to, e.message)
+		case e.call != nil:
+			e.call()
+		}
+	}
+	if a.now >= a.deadline {
+		a.deadline = host.Forever
+		a.tick()
+	}
+	for a.replica != nil && (a.leader.advance() || a.replica.Process()) { //nolint:revive // the condition does the work
+	}
+	if a.disk.Flush(); a.isStatusChanged {
+		a.publishStatus()
+	}
+	if a.deadline <= a.now {
+		a.mailbox.Wake()
+	} else if a.deadline != host.Forever {
+		a.table.schedule(a, a.deadline)
+	}
+	return nil
+}
+
+func (a *actor) tick() {
+	if a.replica == nil {
+		return
+	}
+	a.replica.Tick()
+	a.tickTransfers()
+	if a.leader != nil {
+		a.leader.tick()
+	}
+	a.tickMaintenance()
+}
+
+// Now implements replica.Machine.
+func (a *actor) Now() time.Duration { return a.now }
+
+// WakeBy implements replica.Machine.
+func (a *actor) WakeBy(deadline time.Duration) { a.deadline = min(a.deadline, deadline) }
+
+// Uint64 implements replica.Machine.
+func (a *actor) Uint64() uint64 { return a.table.Host.Uint64() }
+
+// Post implements replica.Machine.
+func (a *actor) Post(call func(), isUrgent bool) {
+	if isUrgent {
+		a.mailbox.Post(event{call: call})
+	} else {
+		a.mailbox.PostLazily(event{call: call})
+	}
+}
+
+// getState returns nil unless the region has a replica that is not empty.
+func (a *actor) getState() *region.State {
+	if a.replica == nil {
+		return nil
+	}
+	return a.replica.State
+}
+
+func (a *actor) receiveRequest(to wire.Requester, message *wire.Message) {
+	switch body := message.Body.(type) {
+	case *wire.Message_QueryTransaction:
+		if query := body.QueryTransaction; a.answerQuery(to, query) {
+			return
+		}
+	case *wire.Message_Operation:
+		// A leader that must leave passes the operation to its successor, which does not lead yet.
+		if body.Operation.GetGeneration() == 0 && to.RequestID == 0 && a.replica != nil {
+			a.receiveOperation(to, body.Operation)
+			return
+		}
+	}
+	if a.leader == nil || !a.leader.receiveRequest(to, message) {
+		var leaderAddress string
+		if a.replica != nil && a.replica.LeaderPeer != nil {
+			leaderAddress = a.replica.LeaderPeer.GetAddress()
+		}
+		a.table.replyNotLeader(to, message, a.regionID, leaderAddress)
+	}
+}
+
+// answerQuery reports whether the local replica has applied anything of the transaction.
+func (a *actor) answerQuery(to wire.Requester, query *wire.QueryTransaction) bool {
+	if a.getState() == nil {
+		return false
+	}
+	state := a.getState().FindTransaction(query.GetId().ToKV())
+	if state != nil {
+		a.table.Reply(to, txn.NewQueryAnswer(query, state))
+	}
+	return state != nil
+}
+
+func (a *actor) observePeer(change peer.Change) {
+	if a.replica != nil {
+		a.replica.ObservePeer(change)
+		a.isStatusChanged = true
+	}
+}
+
+// ObserveRole implements replica.Machine.
+func (a *actor) ObserveRole() {
+	a.stopLeading()
+	if r := a.replica; a.regionID == wire.SystemRegionID {
+		role := oracle.Role{ReplicaID: r.ID}
+		if r.KnowsLeader() {
+			role.Term = r.Term
+		}
+		if r.LeaderPeer != nil {
+			role.LeaderAddress = r.LeaderPeer.GetAddress()
+		}
+		a.table.OracleServer.SetRole(role)
+	}
+	a.isStatusChanged = true
+	a.WakeBy(a.now)
+}
+
+// ObserveMembership implements replica.Machine.
+func (a *actor) ObserveMembership() { a.isStatusChanged = true }
+
+// Confirm implements replica.Machine.
+func (a *actor) Confirm(timestamp kv.Timestamp) { a.leader.closed.Confirm(timestamp) }
+
+// Apply implements replica.Machine.
+func (a *actor) Apply(entry *raftpb.Entry) {
+	state := a.replica.State
+	var own proposedEntry
+	isLegacy := false
+	switch {
+	case len(entry.Data) == 0:
+	case a.leader != nil:
+		own = a.leader.takeProposedEntry()
+	default:
+		own.proposal = &format.Proposal{}
+		disk.Decode(keys.GetLogEntry(a.regionID, entry.GetIndex()), entry.Data, own.proposal)
+		isLegacy = own.proposal.UpgradeLegacy()
+	}
+	if own.proposal != nil && own.proposal.Term != entry.GetTerm() {
+		panic(fmt.Sprintf("region %d: entry %d has term %d, but was evaluated in term %d", a.regionID, entry.GetIndex(), entry.GetTerm(), own.proposal.Term))
+	}
+	var effects entryEffects
+	for index, command := range own.proposal.GetCommands() {
+		if failure := a.applyCommand(command, &effects); own.callbacks != nil && own.callbacks[index] != nil {
+			own.callbacks[index](failure)
+		}
+		if isLegacy {
+			state.ObserveLegacyPrepare(command.GetPrepare())
+			state.ObserveLegacyEntry()
+		}
+	}
+	state.Applied.Index = entry.GetIndex()
+	// Applying earlier entries again would undo a sweep, or write rows that have gone to another region.
+	if effects.startsSweep || len(effects.created) > 0 {
+		a.writeCheckpoint()
+	}
+	if len(effects.created) > 0 {
+		a.finishSplit(&effects)
+	}
+	if a.leader != nil {
+		a.leader.closed.Confirm(own.timestamp)
+	}
+	a.markActive()
+}
+
+// entryEffects is what the commands of an entry leave to do after the last.
+type entryEffects struct {
+	startsSweep bool
+	split       *format.Split
+	created     []*region.State
+}
+
+func (a *actor) applyCommand(command *format.Command, effects *entryEffects) (failure *wire.Failure) {
+	switch state := a.replica.State; body := command.Body.(type) {
+	case *format.Command_Prepare:
+		a.table.Clock.ObserveTimestamp(body.Prepare.Timestamp)
+		return state.ApplyPrepare(body.Prepare)
+	case *format.Command_Resolve:
+		state.ApplyResolve(body.Resolve)
+	case *format.Command_Refuse:
+		state.ApplyRefuse(body.Refuse.ToKV())
+	case *format.Command_Split:
+		effects.split = body.Split
+		effects.created, failure = state.ApplySplit(body.Split)
+	case *format.Command_Collect:
+		state.ApplyCollect(body.Collect)
+		a.observeCollect(body.Collect)
+		effects.startsSweep = effects.startsSweep || body.Collect.Sweep
+	case *format.Command_System:
+		return state.ApplySystem(body.System)
+	default:
+		disk.Check(fmt.Errorf("region %d: the log holds a command that this release does not know", a.regionID))
+	}
+	return failure
+}

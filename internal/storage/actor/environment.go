@@ -1,0 +1,133 @@
+package actor
+
+import (
+	"cmp"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/oracleclient"
+	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/oracle"
+	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/storage/placement"
+	"github.com/readset/readset/internal/storage/txn"
+	"github.com/readset/readset/internal/storage/wal"
+	"github.com/readset/readset/internal/wire"
+)
+
+// Environment is what the regions of a store share. All of it is safe for concurrent use.
+type Environment struct {
+	Host    host.Host
+	Logger  *slog.Logger
+	Address string
+	Tuning  Tuning
+	Metrics Metrics
+
+	Engine engine.Engine
+	WAL    *wal.Writer
+	Peers  *peer.Table
+	// Pool runs the regions, ReadPool their reads, and Tasks their long scans and syncs.
+	Pool, ReadPool *batch.Pool
+	Tasks          *host.Group
+
+	Clock        *oracleclient.Clock
+	OracleClient *oracleclient.Client
+	OracleServer *oracle.Server
+
+	// Send queues a message for the end of the worker's batch.
+	Send           func(address string, message *wire.Message)
+	GetClusterInfo func() *wire.ClusterInfo
+	// GetWatermark returns the highest timestamp that a leader of a region has reported in wire.Watermarks.
+	GetWatermark func(regionID uint64) kv.Timestamp
+	// AllocateRegionIDs asks the system region once. onDone must not block.
+	AllocateRegionIDs func(count int, onDone func(firstID uint64))
+	// OnPlacementChange follows a change of a replica's status, other than of its figures.
+	OnPlacementChange func()
+	// OnSystemChange gets each description of the cluster while the store leads the system region, and then nil.
+	OnSystemChange func(*wire.ClusterInfo)
+	// Fail stops the node.
+	Fail func(error)
+}
+
+// Metrics are those that regions count.
+type Metrics struct {
+	Transactions                                               txn.Metrics
+	ReadCount, ElectionCount, SnapshotBytes, SweptVersionCount prometheus.Counter
+	ConfirmationCount                                          prometheus.Counter
+}
+
+// Tuning holds the limits that trade resources for speed. Safety depends on none. Zero values
+// select the defaults.
+type Tuning struct {
+	// WorkerCount is the number of regions that work at a time.
+	WorkerCount int
+	// MaxRegionBytes is the size above which a region splits.
+	MaxRegionBytes uint64
+	// MaxRegionWritesPerSecond is the load above which a region splits, if a key divides the load or
+	// the region has enough cold rows.
+	MaxRegionWritesPerSecond float64
+	// MaxSmallReplicaCount is the number of replicas below an eighth of MaxRegionBytes at which the node
+	// stops splitting by load.
+	MaxSmallReplicaCount int
+	// MinLogBytes is how much Raft log even the smallest region keeps for a replica that is down.
+	MinLogBytes int
+	// CheckpointInterval is the longest time between two checkpoints. Applied entries stay in the Raft log for one more
+	// while every replica is live.
+	CheckpointInterval time.Duration
+	// SnapshotChunkBytes is the size of one snapshot message.
+	SnapshotChunkBytes int
+	// SnapshotBytesPerSecond limits the snapshots that the node sends.
+	SnapshotBytesPerSecond int
+	// HistoryRetention and MaxHistoryBytes bound the recent commits that the node keeps in memory.
+	HistoryRetention time.Duration
+	MaxHistoryBytes  int
+	// TransactionRetention is the greatest age of a transaction's snapshot at its commit.
+	TransactionRetention time.Duration
+	// VersionRetention is how long overwritten and deleted versions stay readable.
+	VersionRetention time.Duration
+	// RequestRetention is how long after the time in its id a request can be retried.
+	RequestRetention time.Duration
+	Placement        placement.Options
+}
+
+// WithDefaults replaces the zero values.
+func (t Tuning) WithDefaults() Tuning {
+	t.WorkerCount = cmp.Or(t.WorkerCount, max(2, runtime.GOMAXPROCS(0)))
+	t.MaxRegionBytes = cmp.Or(t.MaxRegionBytes, 512<<20)
+	t.MaxRegionWritesPerSecond = cmp.Or(t.MaxRegionWritesPerSecond, 2500)
+	t.MaxSmallReplicaCount = cmp.Or(t.MaxSmallReplicaCount, 2000)
+	t.Placement.HotWritesPerSecond = cmp.Or(t.Placement.HotWritesPerSecond, t.MaxRegionWritesPerSecond/4)
+	t.MinLogBytes = cmp.Or(t.MinLogBytes, 1<<20)
+	t.CheckpointInterval = cmp.Or(t.CheckpointInterval, 10*time.Second)
+	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 256<<10)
+	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)
+	t.HistoryRetention = cmp.Or(t.HistoryRetention, 10*time.Second)
+	t.MaxHistoryBytes = cmp.Or(t.MaxHistoryBytes, 128<<20)
+	t.TransactionRetention = cmp.Or(t.TransactionRetention, 20*time.Second)
+	t.VersionRetention = cmp.Or(t.VersionRetention, 5*time.Minute)
+	t.RequestRetention = cmp.Or(t.RequestRetention, 24*time.Hour)
+	return t
+}
+
+// Reply answers a request, unless its sender expects no answer.
+func (e *Environment) Reply(to wire.Requester, message *wire.Message) {
+	if to.RequestID != 0 {
+		message.RequestId = to.RequestID
+		e.Send(to.Address, message)
+	}
+}
+
+// replyNotLeader fails a request. Recovery asks many stores, and needs no answer from those that do not know.
+func (e *Environment) replyNotLeader(to wire.Requester, request *wire.Message, regionID uint64, leaderAddress string) {
+	if request.GetQueryTransaction().GetAskingRegionId() == 0 && request.GetRecoveryAnswer() == nil {
+		failure := wire.NewFailure(wire.Failure_NOT_LEADER, "store at %s does not lead region %d with a quorum", e.Address, regionID)
+		failure.LeaderAddress = leaderAddress
+		e.Reply(to, failure.ToMessage())
+	}
+}

@@ -1,0 +1,197 @@
+package actor
+
+import (
+	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/storage/oracle"
+	"github.com/readset/readset/internal/storage/raftlog"
+	"github.com/readset/readset/internal/storage/region"
+	"github.com/readset/readset/internal/storage/replica"
+	"github.com/readset/readset/internal/wire"
+)
+
+// maxLogBytes bounds a region's log, however far a replica lags.
+const maxLogBytes = 256 << 20
+
+// checkpoint is how far the replica had come at its last periodic checkpoint.
+type checkpoint struct {
+	appliedIndex, sequence uint64
+	// keepsLog says that some member needed the entries of the checkpoint before.
+	keepsLog bool
+}
+
+// load restores the region from its checkpoint and its records in the write-ahead log.
+func (a *actor) load(records []*format.LogRecord) {
+	stored, state := &format.LogState{}, region.Load(a.disk, a.regionID)
+	a.disk.Load(keys.GetLogState(a.regionID), stored)
+	if stored.IsDestroyed {
+		a.destroyedID, stored = stored.ReplicaId, &format.LogState{}
+	}
+	if count := len(records); count > 0 && records[count-1].ReplicaId > max(stored.ReplicaId, a.destroyedID) {
+		stored = &format.LogState{ReplicaId: records[count-1].ReplicaId}
+	}
+	if state != nil && stored.TruncatedIndex == 0 { // it is from a split, and no checkpoint of the log has followed
+		if replicaID := a.findOwnReplicaID(state); replicaID >= stored.ReplicaId && replicaID > a.destroyedID {
+			if replicaID > stored.ReplicaId {
+				stored = &format.LogState{ReplicaId: replicaID}
+			}
+			startLogAtInitialIndex(stored)
+		} else {
+			a.deleteRegionData(state.Region)
+			disk.Check(a.disk.Flush().Sync())
+			state = nil
+		}
+	}
+	if stored.ReplicaId == 0 {
+		return
+	}
+	var appliedIndex uint64
+	if state != nil {
+		appliedIndex = state.Applied.Index
+		a.table.setSpan(a.regionID, state.Region)
+	}
+	log := raftlog.Open(a.disk, a.regionID, stored, appliedIndex)
+	for _, record := range records {
+		if record.ReplicaId == stored.ReplicaId {
+			log.Replay(record)
+		}
+	}
+	a.startReplica(log, state)
+}
+
+func (a *actor) findOwnReplicaID(state *region.State) uint64 {
+	return state.Region.FindReplica(a.table.Peers.GetStoreID()).GetId()
+}
+
+func startLogAtInitialIndex(state *format.LogState) {
+	state.Term, state.TruncatedIndex, state.TruncatedTerm = max(state.Term, region.InitialTerm), region.InitialIndex, region.InitialTerm
+}
+
+func (a *actor) startReplica(log *raftlog.Log, state *region.State) {
+	a.replica = replica.New(replica.Config{Machine: a, Peers: a.table.Peers, WAL: a.table.WAL, RegionID: a.regionID}, log, state)
+	a.checkpoint, a.isStatusChanged = checkpoint{}, true
+	a.resetMaintenance()
+	a.replica.Start()
+}
+
+// getReplica returns the replica with an id, creating an empty one if the store has had none as new.
+// It returns nil for a replica that has been removed.
+func (a *actor) getReplica(replicaID uint64) *replica.Replica {
+	switch r := a.replica; {
+	case r != nil && r.ID == replicaID:
+		return r
+	case r != nil && r.ID > replicaID, replicaID <= a.destroyedID:
+		return nil
+	case r != nil:
+		a.destroyReplica() // a store has one replica of a region, so the region has removed this one
+	}
+	a.startReplica(raftlog.New(a.disk, a.regionID, &format.LogState{ReplicaId: replicaID}), nil)
+	return a.replica
+}
+
+// adoptState gives the replica of a new region its first state, which is durable. It reports false, and deletes the
+// region's rows, if the region has removed the replica since.
+func (a *actor) adoptState(state *region.State) bool {
+	r := a.getReplica(a.findOwnReplicaID(state))
+	if r == nil {
+		a.deleteRegionData(state.Region)
+		a.syncEngine()
+		a.table.setSpan(a.regionID, nil)
+		return false
+	}
+	r.Process()
+	startLogAtInitialIndex(r.Log.State)
+	state.SetDisk(a.disk)
+	r.SetState(raftlog.New(a.disk, a.regionID, r.Log.State), state)
+	r.Start()
+	a.checkpoint, a.isStatusChanged = checkpoint{}, true
+	return true
+}
+
+func (a *actor) deleteRegionData(descriptor *wire.Region) {
+	a.dataVersion.Add(1)
+	for _, span := range keys.GetReplicatedSpans(descriptor) {
+		a.disk.DeleteRange(span.Start, span.End)
+	}
+}
+
+func (a *actor) syncEngine() {
+	store := a.disk.Flush()
+	a.table.Pool.RunBlocking(func() { disk.Check(store.Sync()) })
+	a.now = a.table.Host.Now()
+}
+
+func (a *actor) observeRemoval(replicaID uint64) {
+	if r := a.replica; r != nil && r.ID == replicaID {
+		if a.isStatusChanged = true; r.ObserveRemoval() {
+			a.destroyReplica()
+		}
+	}
+}
+
+// destroyReplica deletes a replica that its region has removed. That is durable before the keys or the region can get
+// another.
+func (a *actor) destroyReplica() {
+	r := a.replica
+	a.stopLeading()
+	a.closeTransfers()
+	a.resetMaintenance()
+	if a.regionID == wire.SystemRegionID {
+		a.table.OracleServer.SetRole(oracle.Role{})
+	}
+	if r.State != nil {
+		a.deleteRegionData(r.State.Region)
+		log := keys.GetLogSpan(a.regionID)
+		a.disk.DeleteRange(log.Start, log.End)
+	}
+	a.disk.Put(keys.GetLogState(a.regionID), &format.LogState{ReplicaId: r.ID, IsDestroyed: true})
+	r.Close()
+	a.replica, a.destroyedID, a.isStatusChanged = nil, r.ID, true
+	if a.syncEngine(); r.State != nil {
+		a.table.setSpan(a.regionID, nil)
+	}
+}
+
+// writePeriodicCheckpoint also drops what has outlived its use, and skips a replica that has not changed.
+func (a *actor) writePeriodicCheckpoint() {
+	r, previous := a.replica, a.checkpoint
+	if r == nil {
+		return
+	}
+	keepsLog, _ := r.IsLogNeeded(previous.appliedIndex)
+	a.checkpoint = checkpoint{r.GetAppliedIndex(), r.Log.State.Sequence, keepsLog}
+	truncatedIndex := r.Log.State.TruncatedIndex
+	if keepsLog {
+		a.limitLog()
+	} else {
+		r.Log.Truncate(previous.appliedIndex)
+	}
+	hasOutcomes := r.State != nil && r.State.HasOutcomes()
+	if hasOutcomes {
+		r.State.DropOutcomes(a.table.GetWatermark)
+	}
+	if a.checkpoint != previous || hasOutcomes || r.Log.State.TruncatedIndex > truncatedIndex {
+		a.writeCheckpoint()
+	}
+}
+
+// limitLog halves a log that has outgrown its region, since a snapshot is then cheaper.
+func (a *actor) limitLog() {
+	r := a.replica
+	for r.State != nil && r.Log.GetByteCount() >= min(maxLogBytes, max(2*a.table.Tuning.MinLogBytes, int(r.State.GetByteCount()/8))) {
+		halfIndex := min((r.Log.State.TruncatedIndex+r.Log.GetLastIndex()+1)/2, r.GetAppliedIndex())
+		if _, isNeededNow := r.IsLogNeeded(halfIndex); halfIndex <= r.Log.State.TruncatedIndex || isNeededNow && r.Log.GetByteCount() < maxLogBytes {
+			return
+		}
+		r.Log.Truncate(halfIndex)
+	}
+}
+
+// writeCheckpoint writes the log and the state to the disk's batch, in one piece.
+func (a *actor) writeCheckpoint() {
+	r := a.replica
+	if r.Log.WriteCheckpoint(r.GetAppliedIndex(), a.checkpoint.keepsLog); r.State != nil {
+		r.State.WriteCheckpoint()
+	}
+}

@@ -1,0 +1,140 @@
+package actor
+
+import (
+	"bytes"
+	"math/bits"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/mvcc"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// loadWindow is the period over which a region's write rate is measured.
+	loadWindow = 5 * time.Second
+	// A region is small below Tuning.MaxRegionBytes divided by smallRegionDivisor.
+	smallRegionDivisor = 8
+	// anchorCount is the number of keys at which requests are recorded.
+	anchorCount = 256
+	// minAnchorSplitStoreCount is the size from which a cluster can commit much more than one region.
+	minAnchorSplitStoreCount = 6
+)
+
+// checkLoad splits a region that has been busy for two windows: at a key that divides its commits, or
+// else between its hot keys and its cold rows.
+func (a *actor) checkLoad() {
+	t, duration := a.table, a.now-a.maintenance.loadWindowTime
+	if duration < loadWindow {
+		return
+	}
+	a.maintenance.loadWindowTime = a.now
+	dividingKey, hotSpan := a.replica.State.Load.EndWindow(duration, t.Tuning.MaxRegionWritesPerSecond)
+	switch l := a.leader; {
+	case l == nil || dividingKey == nil && hotSpan == nil || t.countSmallReplicas() >= t.Tuning.MaxSmallReplicaCount:
+	case dividingKey != nil:
+		l.startSplit(wire.Requester{}, [][]byte{dividingKey})
+	default:
+		l.splitColdRows(*hotSpan, t.Clock.GetTimestampBefore(duration))
+	}
+}
+
+func (a *actor) getSmallRegionBytes() uint64 {
+	return a.table.Tuning.MaxRegionBytes / smallRegionDivisor
+}
+
+func (a *actor) isSmall() bool { return a.replica.State.GetByteCount() < a.getSmallRegionBytes() }
+
+func (t *Table) countSmallReplicas() (count int) {
+	for _, status := range t.ListReplicas() {
+		if status.IsSmall {
+			count++
+		}
+	}
+	return count
+}
+
+// splitColdRows makes the keys of hotSpan cheap to move. It splits off the rows on either side that
+// existed at timestamp, unless they would be a small region. Regions never merge, so this bounds their
+// number by the data. Later rows do not count, which leaves a stream of inserts the whole gap that it fills.
+func (l *leader) splitColdRows(hotSpan kv.Span, timestamp kv.Timestamp) {
+	m, minBytes := &l.collection, l.getSmallRegionBytes()
+	if l.isSmall() || l.replica.HasOperation() || l.state.Applied.WrittenByteCount < m.nextColdScanByteCount {
+		return
+	}
+	var keys [][]byte
+	l.startLongScan(func(reader engine.Reader, span kv.Span) error {
+		for _, side := range []kv.ReadRange{
+			{Span: kv.Span{Start: span.Start, End: hotSpan.Start}, Reverse: true},
+			{Span: kv.Span{Start: hotSpan.End, End: span.End}},
+		} {
+			key, err := findColdBoundary(reader, timestamp, side, minBytes)
+			if err != nil {
+				return err
+			}
+			if key != nil {
+				keys = append(keys, key)
+			}
+		}
+		return nil
+	}, func() {
+		if len(keys) == 0 {
+			m.nextColdScanByteCount = l.state.Applied.WrittenByteCount + l.state.GetByteCount()/rescanDivisor
+		}
+		l.startSplit(wire.Requester{}, keys)
+	})
+}
+
+// findColdBoundary returns the first key of side at timestamp, or nil if the rows after it have less than minBytes.
+func findColdBoundary(reader engine.Reader, timestamp kv.Timestamp, side kv.ReadRange, minBytes uint64) ([]byte, error) {
+	const pageBytes = 256 << 10
+	var firstKey []byte
+	byteCount := uint64(0)
+	for bytes.Compare(side.Span.Start, side.Span.End) < 0 {
+		pages, err := mvcc.ReadAll(reader, timestamp, []kv.ReadRange{side}, pageBytes)
+		if err != nil {
+			return nil, err
+		}
+		page := pages[0]
+		for _, pair := range page.Pairs {
+			if firstKey == nil {
+				firstKey = bytes.Clone(pair.Key)
+			} else if byteCount += uint64(len(pair.Key) + len(pair.Value)); byteCount >= minBytes {
+				return firstKey, nil
+			}
+		}
+		switch {
+		case page.ResumeKey == nil:
+			return nil, nil
+		case side.Reverse:
+			side.Span.End = page.ResumeKey
+		default:
+			side.Span.Start = page.ResumeKey
+		}
+	}
+	return nil, nil
+}
+
+// splitAnchors spreads the request records over at least half as many regions as there are stores. Every commit has
+// one, so after an outage they carry the whole cluster's rate at once, and splitting by load would come too late. Fewer
+// regions share each log entry among more records.
+func (l *leader) splitAnchors() {
+	span := l.state.Region.GetSpan()
+	if !span.Overlaps(kv.Span{Start: []byte{kv.RequestPrefix}, End: []byte{kv.RequestPrefix + 1}}) {
+		return
+	}
+	storeCount := l.table.GetClusterInfo().CountActiveStores()
+	if storeCount < minAnchorSplitStoreCount {
+		return
+	}
+	// A power of two keeps the earlier boundaries useful as the cluster grows.
+	stride := max(1, anchorCount>>bits.Len(uint(storeCount/2-1)))
+	var keys [][]byte
+	for index := stride; index < anchorCount; index += stride {
+		if key := []byte{kv.RequestPrefix, byte(index)}; span.Contains(key) {
+			keys = append(keys, key)
+		}
+	}
+	l.startSplit(wire.Requester{}, keys)
+}

@@ -1,0 +1,146 @@
+package actor
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/system"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// A replica looks after itself every maintenanceInterval while it has recent commits, and otherwise every
+	// idleMaintenanceInterval.
+	maintenanceInterval     = time.Second
+	idleMaintenanceInterval = 5 * time.Second
+	// maxRegionHistoryBytes lets the history hold the largest transaction.
+	maxRegionHistoryBytes = 2 * kv.MaxTransactionBytes
+	// minHoldAge is the age from which a lock is reported. Short ones are normal.
+	minHoldAge = 150 * time.Millisecond
+)
+
+// maintenance is the state of a replica's periodic work.
+type maintenance struct {
+	dueTime          time.Duration
+	loadWindowTime   time.Duration // when the current one began
+	historyByteCount int           // as counted in Table.historyByteCount
+	needsMeasurement bool          // its size is a share of that before a split
+	auditUntil       time.Duration // it may have been removed
+	pinnedUntil      time.Duration
+	sweep            *sweep // or nil
+}
+
+// resetMaintenance precedes a change of the replica's state to another.
+func (a *actor) resetMaintenance() {
+	m := &a.maintenance
+	a.table.historyByteCount.Add(int64(-m.historyByteCount))
+	a.endSweep()
+	// Regions start together, and would otherwise always be due together.
+	*m = maintenance{dueTime: a.now + time.Duration(a.Uint64()%uint64(maintenanceInterval)), loadWindowTime: a.now, pinnedUntil: m.pinnedUntil}
+	a.WakeBy(m.dueTime)
+}
+
+func (a *actor) markActive() {
+	m := &a.maintenance
+	m.dueTime = min(m.dueTime, a.now+maintenanceInterval)
+	a.WakeBy(m.dueTime)
+}
+
+func (a *actor) requestAudit() {
+	if a.replica != nil {
+		a.maintenance.auditUntil, a.isStatusChanged = a.now+maintenanceInterval, true
+	}
+}
+
+func (a *actor) tickMaintenance() {
+	m, state := &a.maintenance, a.replica.State
+	if a.advanceSweep(); a.now < m.dueTime {
+		a.WakeBy(m.dueTime)
+		return
+	}
+	m.dueTime, a.isStatusChanged = a.now+idleMaintenanceInterval, true
+	if a.WakeBy(m.dueTime); state == nil {
+		return
+	}
+	isActive := a.leader != nil && a.replica.RepeatCommitIndex()
+	if a.regionID != wire.SystemRegionID {
+		a.trimHistory()
+		a.checkLoad()
+		if l := a.leader; l != nil {
+			isActive = l.collect() || isActive || l.transactions.GetTransactionCount() > 0 || !l.HasLiveQuorum()
+			l.splitAnchors()
+		}
+	}
+	if isActive || m.historyByteCount > 0 || !state.Load.IsIdle() || m.sweep != nil {
+		a.markActive()
+	}
+}
+
+func (a *actor) trimHistory() {
+	t, m, history := a.table, &a.maintenance, a.replica.State.History
+	maxBytes := maxRegionHistoryBytes
+	if t.historyByteCount.Load() > int64(t.Tuning.MaxHistoryBytes) {
+		maxBytes = history.GetByteCount() / 2
+	}
+	history.Trim(t.Clock.GetTimestampBefore(t.Tuning.HistoryRetention), maxBytes)
+	t.historyByteCount.Add(int64(history.GetByteCount() - m.historyByteCount))
+	m.historyByteCount = history.GetByteCount()
+}
+
+// publishStatus tells the rest of the store about the replica.
+func (a *actor) publishStatus() {
+	var status *system.ReplicaStatus
+	if a.isStatusChanged = false; a.replica != nil {
+		status = a.newStatus()
+	}
+	if old := a.status.Swap(status); old == nil || status == nil || !status.HasSamePlacement(old) {
+		a.table.OnPlacementChange()
+	}
+}
+
+func (a *actor) newStatus() *system.ReplicaStatus {
+	r, l := a.replica, a.leader
+	isLeading := l != nil && r.HasLiveQuorum()
+	isRemoved := r.State != nil && !r.IsMember(r.ID)
+	status := &system.ReplicaStatus{
+		RegionID: a.regionID, ReplicaID: r.ID, IsLeaderless: !isLeading && r.LeaderPeer == nil,
+		NeedsAudit: isRemoved || a.now < a.maintenance.auditUntil || r.IsLeader() && !r.HasRespondingQuorum(),
+	}
+	if r.State == nil || isRemoved {
+		return status
+	}
+	status.IsSmall = a.isSmall()
+	status.Report = &wire.RegionReport{Region: r.State.Region, Term: r.Term, ByteCount: r.State.GetByteCount(), IsPinned: a.now < a.maintenance.pinnedUntil}
+	if l != nil {
+		status.LiveVoterCount, status.TransactionCount = r.CountLiveVoters(), l.transactions.GetTransactionCount()
+	}
+	if l != nil && l.system == nil {
+		status.Watermark, status.Hold = l.computeWatermark()
+	}
+	if isLeading {
+		report := status.Report
+		report.LeaderStoreId, report.WritesPerSecond, report.IsChanging = a.table.Peers.GetStoreID(), float32(r.State.Load.WritesPerSecond), r.HasOperation() || l.split != nil
+	}
+	if isLeading && l.system == nil {
+		status.Route = &wire.Route{Region: r.State.Region, Term: r.Term, MaxLegacyRequestMillis: r.State.Applied.MaxLegacyRequestMillis}
+	}
+	return status
+}
+
+// computeWatermark returns the value of wire.Watermarks, and what has kept reads waiting for a while, if anything.
+func (l *leader) computeWatermark() (watermark kv.Timestamp, hold *wire.Hold) {
+	clock := l.table.Clock
+	if watermark = clock.GetStamp().GetTimestamp(); !l.closed.IsConfirmed(clock.GetRequiredConfirmation(watermark)) {
+		watermark = l.closed.GetConfirmed()
+	}
+	id, lowerBound, isInDoubt := l.transactions.GetOldest()
+	switch oldBound := clock.GetTimestampBefore(minHoldAge); {
+	case !l.HasLiveQuorum():
+		hold = &wire.Hold{Reason: wire.Hold_NO_QUORUM, Bound: min(l.closed.GetConfirmed(), lowerBound), RegionId: l.regionID}
+	case isInDoubt && lowerBound < oldBound:
+		hold = &wire.Hold{Reason: wire.Hold_LOCK, Bound: lowerBound, RegionId: l.regionID, TransactionId: wire.NewTransactionID(id)}
+	case l.split != nil && l.split.blocks(l.split.leavingSpan, oldBound):
+		hold = &wire.Hold{Reason: wire.Hold_SPLIT, Bound: l.split.lowerBound, RegionId: l.regionID}
+	}
+	return min(watermark, lowerBound), hold
+}

@@ -1,0 +1,249 @@
+package actor
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/mvcc"
+	"github.com/readset/readset/internal/storage/txn"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// readWaitTimeout ends a read's wait for a confirmation or a lock.
+	readWaitTimeout = time.Second
+	// maxReadCount bounds the reads that wait in one region, and those that wait for a worker.
+	maxReadCount      = 1 << 14
+	maxReadReplyBytes = 1 << 20
+	// maxChangesBytes bounds the commits in one reply.
+	maxChangesBytes = 8 << 20
+)
+
+// pendingRead is a request that may have to wait for a confirmation, a lock or a split.
+type pendingRead struct {
+	to wire.Requester
+	// attempt answers the request, or registers the result of leader.suspendRead.
+	attempt  func()
+	deadline time.Duration // 0 until it has waited
+	isDone   bool
+}
+
+func (l *leader) startRead(read *pendingRead, timestamp kv.Timestamp) {
+	if len(l.reads) >= maxReadCount || l.table.readCount.Load() >= maxReadCount {
+		l.finishRead(read, wire.NewFailure(wire.Failure_OVERLOADED, "the limit of %d waiting reads is reached", maxReadCount).ToMessage())
+		return
+	}
+	l.table.Clock.ObserveTimestamp(timestamp)
+	read.attempt()
+}
+
+// suspendRead returns the function that tries the read again.
+func (l *leader) suspendRead(read *pendingRead) (resume func()) {
+	if read.deadline == 0 {
+		for len(l.reads) > 0 && l.reads[0].isDone {
+			l.reads[0], l.reads = nil, l.reads[1:]
+		}
+		read.deadline, l.reads = l.now+readWaitTimeout, append(l.reads, read)
+		l.WakeBy(read.deadline)
+	}
+	return func() {
+		if !read.isDone {
+			read.attempt()
+		}
+	}
+}
+
+func (l *leader) finishRead(read *pendingRead, answer *wire.Message) {
+	if !read.isDone {
+		read.isDone = true
+		l.Reply(read.to, answer)
+	}
+}
+
+func (l *leader) tickReads() {
+	l.reads = slices.DeleteFunc(l.reads, func(read *pendingRead) bool {
+		if !read.isDone && l.now >= read.deadline {
+			if read.attempt(); !read.isDone {
+				l.finishRead(read, wire.NewFailure(wire.Failure_UNAVAILABLE, "a read in region %d waited %v for a lock or a quorum", l.regionID, readWaitTimeout).ToMessage())
+			}
+		}
+		return read.isDone
+	})
+	if len(l.reads) > 0 {
+		l.WakeBy(l.reads[0].deadline)
+	}
+}
+
+// checkSpan fails the read unless the region contains span.
+func (l *leader) checkSpan(read *pendingRead, span kv.Span) bool {
+	switch {
+	case span.IsEmpty():
+		l.finishRead(read, wire.NewFailure(wire.Failure_INVALID, "span %v is empty", span).ToMessage())
+	case !l.state.Region.GetSpan().Covers(span):
+		l.finishRead(read, wire.NewFailure(wire.Failure_WRONG_REGION, "region %d no longer contains %v", l.regionID, span).ToMessage())
+	}
+	return !read.isDone
+}
+
+// checkConfirmed suspends the read unless the leader is confirmed for timestamp.
+func (l *leader) checkConfirmed(read *pendingRead, timestamp kv.Timestamp) bool {
+	isConfirmed := l.closed.IsConfirmed(timestamp)
+	if !isConfirmed {
+		l.closed.Await(timestamp, l.suspendRead(read))
+	}
+	return isConfirmed
+}
+
+func (l *leader) receiveRead(to wire.Requester, request *wire.Read) {
+	read := &pendingRead{to: to}
+	read.attempt = func() { l.tryRead(read, request) }
+	l.startRead(read, request.GetStamp().GetTimestamp())
+}
+
+func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
+	timestamp := request.GetStamp().GetTimestamp()
+	for _, requested := range request.GetRanges() {
+		if !l.checkSpan(read, requested.GetSpan().ToKV()) {
+			return
+		}
+	}
+	if floor := l.state.Floors.GetVersion(); timestamp < floor {
+		l.finishRead(read, wire.NewFailure(wire.Failure_SNAPSHOT_TOO_OLD, "timestamp %d is below floor %d of region %d", timestamp, floor, l.regionID).ToMessage())
+		return
+	}
+	if !l.checkConfirmed(read, request.GetRequiredConfirmation()) {
+		return
+	}
+	// The reply has the ranges before the first that is blocked, each clipped before its first locked key.
+	ranges := make([]kv.ReadRange, 0, len(request.GetRanges()))
+	for _, requested := range request.GetRanges() {
+		clipped := kv.ReadRange{Span: requested.Span.ToKV(), Reverse: requested.Reverse, Limit: int(requested.Limit)}
+		blocker, isLocked := l.transactions.ClipRead(&clipped, timestamp)
+		isLeaving := !isLocked && l.split.blocks(clipped.Span, timestamp)
+		switch {
+		case !isLocked && !isLeaving:
+			ranges = append(ranges, clipped)
+			continue
+		case len(ranges) > 0:
+		case isLocked:
+			blocker.Await(l.suspendRead(read))
+			return
+		default:
+			l.split.waiters = append(l.split.waiters, l.suspendRead(read))
+			return
+		}
+		break
+	}
+	read.isDone = true
+	l.startReadJob(read.to, request, ranges)
+}
+
+// startReadJob reads beside the region's turns, since the rows may be on disk, or behind many deleted ones.
+func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv.ReadRange) {
+	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
+	t.readCount.Add(1)
+	t.Metrics.ReadCount.Inc()
+	t.ReadPool.Add(batch.JobFunc(func() {
+		defer t.readCount.Add(-1)
+		switch results, err := mvcc.ReadAll(reader, request.Stamp.GetTimestamp(), ranges, maxReadReplyBytes); {
+		case err != nil:
+			t.Fail(err)
+		case l.dataVersion.Load() != dataVersion:
+			t.Reply(to, wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d changed during a read", l.regionID).ToMessage())
+		default:
+			t.Reply(to, &wire.Message{Body: &wire.Message_ReadReply{ReadReply: newReadReply(request, ranges, results)}})
+		}
+	}))
+}
+
+func newReadReply(request *wire.Read, ranges []kv.ReadRange, results []kv.ReadResult) *wire.ReadReply {
+	reply, converted := &wire.ReadReply{Results: make([]*wire.ReadResult, len(results))}, make([]wire.ReadResult, len(results))
+	for index, result := range results {
+		switch clipped, requested := ranges[index].Span, request.Ranges[index].Span; {
+		case result.ResumeKey != nil:
+		case !bytes.Equal(clipped.Start, requested.Start):
+			result.ResumeKey = clipped.Start
+		case !bytes.Equal(clipped.End, requested.End):
+			result.ResumeKey = clipped.End
+		}
+		converted[index].Pairs, converted[index].ResumeKey = kv.PackPairs(result.Pairs), result.ResumeKey
+		reply.Results[index] = &converted[index]
+	}
+	return reply
+}
+
+func (l *leader) receiveChanges(to wire.Requester, request *wire.Changes) {
+	read := &pendingRead{to: to}
+	var awaitedKey []byte
+	read.attempt = func() { awaitedKey = l.tryChanges(read, request, awaitedKey) }
+	l.startRead(read, request.GetTo())
+}
+
+// tryChanges returns the locked key that it waits for, if any. It waits for no other than awaitedKey, unless that is nil.
+func (l *leader) tryChanges(read *pendingRead, request *wire.Changes, awaitedKey []byte) []byte {
+	span, reply := request.GetSpan().ToKV(), &wire.ChangesReply{}
+	if !l.checkSpan(read, span) {
+		return nil
+	}
+	commits, isWithinLimit := l.state.History.Find(span, request.From, request.To, maxChangesBytes)
+	// A key has one commit at a timestamp, and that is a fact whoever leads.
+	isCertain := len(commits) > 0 && span.IsPoint() && request.From+1 == request.To
+	if reply.IsReset = !isCertain && (!isWithinLimit || !l.state.History.IsComplete(request.From)); !isCertain && !reply.IsReset {
+		if !l.checkConfirmed(read, request.RequiredConfirmation) {
+			return awaitedKey
+		}
+		canWait := request.CanWait && (read.deadline == 0 || l.now < read.deadline)
+		if l.split.blocks(span, request.To) {
+			if canWait {
+				l.split.waiters = append(l.split.waiters, l.suspendRead(read))
+				return awaitedKey
+			}
+			reply.LockedSpans = kv.PackedSpans(nil).Append(span)
+		} else if reply.LockedSpans, awaitedKey = l.listLockedKeys(read, request, canWait, awaitedKey); awaitedKey != nil {
+			return awaitedKey
+		}
+	}
+	for _, commit := range commits {
+		reply.Commits = append(reply.Commits, &wire.Commit{Stamp: wire.NewStamp(commit.Stamp), Writes: commit.Writes})
+	}
+	l.finishRead(read, &wire.Message{Body: &wire.Message_ChangesReply{ChangesReply: reply}})
+	return nil
+}
+
+// listLockedKeys returns the keys that may still change, or else suspends the read for the first, which it returns.
+func (l *leader) listLockedKeys(read *pendingRead, request *wire.Changes, canWait bool, awaitedKey []byte) (keys kv.PackedSpans, suspendingKey []byte) {
+	var previous []byte
+	l.transactions.VisitLockedKeys(request.Span.ToKV(), request.To, func(key []byte, blocker txn.Blocker) bool {
+		if previous == nil && canWait && (awaitedKey == nil || bytes.Equal(key, awaitedKey)) {
+			blocker.Await(l.suspendRead(read))
+			suspendingKey = key
+			return false
+		}
+		if !bytes.Equal(key, previous) {
+			keys, previous = keys.Append(kv.Span{Start: key}), key
+		}
+		return true
+	})
+	return keys, suspendingKey
+}
+
+func (l *leader) receiveReadRequests(to wire.Requester, request *wire.ReadRequests) {
+	read := &pendingRead{to: to}
+	read.attempt = func() {
+		if !l.checkConfirmed(read, request.GetTimestamp()) {
+			return
+		}
+		switch blocker, isLocked := l.transactions.FindRecordLock(request.Timestamp); {
+		case !bytes.Equal(l.state.Region.End, request.End) || l.split != nil:
+			l.finishRead(read, wire.NewFailure(wire.Failure_WRONG_REGION, "region %d has split", l.regionID).ToMessage())
+		case isLocked:
+			blocker.Await(l.suspendRead(read))
+		default:
+			l.finishRead(read, &wire.Message{Body: &wire.Message_Requests{Requests: l.state.ReadRequests(request, maxEntryBytes)}})
+		}
+	}
+	l.startRead(read, request.GetTimestamp())
+}

@@ -1,0 +1,167 @@
+package actor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/storage/raftlog"
+	"github.com/readset/readset/internal/storage/region"
+	"github.com/readset/readset/internal/storage/snapshot"
+	"github.com/readset/readset/internal/wire"
+)
+
+// transfers holds the region's snapshots in progress.
+type transfers struct {
+	outgoing     []*outgoingTransfer
+	incoming     *snapshot.Receiver // or nil
+	progressTime time.Duration      // of incoming
+}
+
+type outgoingTransfer struct {
+	snapshot.Sender
+	term, replicaID uint64
+	peer            *peer.Peer
+}
+
+// StartSnapshot implements replica.Machine.
+func (a *actor) StartSnapshot(replicaID uint64, to *peer.Peer) {
+	r, t := a.replica, a.table
+	transfer := &outgoingTransfer{term: r.Term, replicaID: replicaID, peer: to}
+	transfer.Limits = &t.snapshotLimits
+	transfer.Open = func() (engine.Snapshot, *wire.SnapshotChunk) {
+		a.writeCheckpoint()
+		return a.disk.Flush().NewSnapshot(), &wire.SnapshotChunk{
+			RegionId: a.regionID, TransferId: t.Host.Uint64(), Sequence: 1, Region: r.State.Region, FirstLogIndex: r.Log.State.TruncatedIndex + 1,
+			Message: &wire.RaftMessage{RegionId: a.regionID, From: r.ID, To: replicaID, Term: r.Term, Index: r.GetAppliedIndex(), LogTerm: r.GetAppliedTerm()},
+		}
+	}
+	transfer.Send = func(chunk *wire.SnapshotChunk) {
+		t.Metrics.SnapshotBytes.Add(float64(len(chunk.Pairs)))
+		t.Peers.QueueSnapshotChunk(to, chunk)
+	}
+	a.transfers.outgoing = append(a.transfers.outgoing, transfer)
+	a.WakeBy(a.now)
+}
+
+func (a *actor) tickTransfers() {
+	r := a.replica
+	a.transfers.outgoing = slices.DeleteFunc(a.transfers.outgoing, func(transfer *outgoingTransfer) bool {
+		wakeTime, isAlive := time.Duration(0), r.IsLeader() && r.Term == transfer.term && r.IsMember(transfer.replicaID) && transfer.peer.IsLive()
+		if isAlive {
+			wakeTime, isAlive = transfer.Advance(a.now)
+		}
+		if isAlive {
+			r.ExtendOperation()
+			a.WakeBy(wakeTime)
+		} else {
+			a.endOutgoingTransfer(transfer, false)
+		}
+		return !isAlive
+	})
+	if deadline := a.transfers.progressTime + snapshot.Timeout; a.transfers.incoming != nil && a.now < deadline {
+		a.WakeBy(deadline)
+	} else {
+		a.closeIncomingTransfer()
+	}
+}
+
+func (a *actor) receiveSnapshotAck(ack *wire.SnapshotAck) {
+	a.transfers.outgoing = slices.DeleteFunc(a.transfers.outgoing, func(transfer *outgoingTransfer) bool {
+		hasEnded := transfer.ReceiveAck(ack)
+		if hasEnded {
+			a.endOutgoingTransfer(transfer, !ack.IsRefused)
+		}
+		return hasEnded
+	})
+	a.WakeBy(a.now)
+}
+
+func (a *actor) endOutgoingTransfer(transfer *outgoingTransfer, isInstalled bool) {
+	if transfer.Close(); a.replica.Term == transfer.term {
+		a.replica.ReportSnapshot(transfer.replicaID, isInstalled)
+	}
+}
+
+func (a *actor) receiveSnapshotChunk(from *peer.Peer, chunk *wire.SnapshotChunk) {
+	ack := &wire.SnapshotAck{RegionId: a.regionID, TransferId: chunk.TransferId, Sequence: chunk.Sequence}
+	defer a.table.Peers.QueueSnapshotAck(from, ack)
+	isCurrent := func() bool {
+		return a.transfers.incoming != nil && a.transfers.incoming.First.TransferId == chunk.TransferId
+	}
+	if !isCurrent() && chunk.Sequence == 1 {
+		a.startIncomingTransfer(from, chunk)
+	}
+	if ack.IsRefused = !isCurrent(); ack.IsRefused {
+		return
+	}
+	receiver := a.transfers.incoming
+	isNext, isAfterGap := receiver.Receive(chunk)
+	if ack.IsRefused, a.transfers.progressTime = isAfterGap, a.now; !isNext || !chunk.IsLast {
+		return
+	}
+	a.replica.Process() // which may apply a split
+	if ack.IsRefused = !isCurrent(); !ack.IsRefused {
+		a.replica.StepSnapshot(receiver.First.Message, receiver.First.Region)
+		a.closeIncomingTransfer()
+	}
+}
+
+func (a *actor) startIncomingTransfer(from *peer.Peer, first *wire.SnapshotChunk) {
+	r := a.getReplica(first.Message.GetTo())
+	if r == nil || first.Region.GetId() != a.regionID {
+		return
+	}
+	if r.AddSender(from, first.Message.From); r.State != nil && r.GetAppliedIndex()+1 >= first.FirstLogIndex {
+		// The leader's log suffices, as when the split that creates the region has been applied since the leader asked.
+		r.DeclineSnapshot(first.Message)
+		return
+	}
+	a.closeIncomingTransfer()
+	if overlappingID := a.table.claimSpan(first.Region, r.State != nil); overlappingID != 0 {
+		other := a.table.getActor(overlappingID) // it has yet to apply a split, or was removed without hearing of it
+		other.Post(other.requestAudit, true)
+		return
+	}
+	a.transfers.incoming, a.transfers.progressTime = snapshot.NewReceiver(&a.table.snapshotLimits, a.table.Engine, first, r.GetRegion()), a.now
+	if a.WakeBy(a.now + snapshot.Timeout); a.transfers.incoming == nil {
+		a.table.setSpan(a.regionID, r.GetRegion())
+	}
+}
+
+// InstallSnapshot implements replica.Machine.
+func (a *actor) InstallSnapshot(term, vote uint64) {
+	r, receiver := a.replica, a.transfers.incoming
+	header := receiver.First.Message
+	logState := &format.LogState{
+		ReplicaId: r.ID, Term: term, Vote: vote, Commit: header.Index, TruncatedIndex: header.Index, TruncatedTerm: header.LogTerm,
+		Sequence: r.Log.State.Sequence,
+	}
+	a.dataVersion.Add(1)
+	a.disk.Flush()
+	a.table.Pool.RunBlocking(func() { receiver.Install(logState) })
+	a.now = a.table.Host.Now()
+	a.resetMaintenance()
+	r.SetState(raftlog.New(a.disk, a.regionID, logState), region.Load(a.disk, a.regionID))
+	a.table.setSpan(a.regionID, r.State.Region)
+	a.checkpoint, a.isStatusChanged = checkpoint{}, true
+}
+
+func (a *actor) closeIncomingTransfer() {
+	if receiver := a.transfers.incoming; receiver != nil {
+		receiver.Close()
+		if a.transfers.incoming = nil; a.replica.State == nil {
+			a.table.setSpan(a.regionID, nil)
+		}
+	}
+}
+
+func (a *actor) closeTransfers() {
+	for _, transfer := range a.transfers.outgoing {
+		transfer.Close()
+	}
+	a.transfers.outgoing = nil
+	a.closeIncomingTransfer()
+}

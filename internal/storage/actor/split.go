@@ -1,0 +1,139 @@
+package actor
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	maxSplitKeyCount = 1000
+	// splitAllocationTimeout ends the wait for region ids, during which the region works as usual.
+	splitAllocationTimeout = time.Second
+	// splitDrainTimeout ends the wait for the transactions on the keys that leave. New ones wait
+	// meanwhile, so a transaction in doubt must not prolong it.
+	splitDrainTimeout = 100 * time.Millisecond
+)
+
+// pendingSplit acts like a lock on the keys that leave the region. Once the split is proposed, a follower may apply it
+// first and commit in the new regions, unknown to this leader; so reads of those keys wait from then on.
+type pendingSplit struct {
+	to            wire.Requester
+	keys          [][]byte
+	leavingSpan   kv.Span
+	firstRegionID uint64 // 0 until allocated
+	isProposed    bool
+	lowerBound    kv.Timestamp
+	deadline      time.Duration
+	waiters       []func()
+}
+
+// blocks reports whether span may have commits at or below timestamp elsewhere. s may be nil.
+func (s *pendingSplit) blocks(span kv.Span, timestamp kv.Timestamp) bool {
+	return s != nil && s.isProposed && s.lowerBound < timestamp && s.leavingSpan.Overlaps(span)
+}
+
+func (l *leader) startSplit(to wire.Requester, keys [][]byte) {
+	span := l.state.Region.GetSpan()
+	if len(keys) > 0 && bytes.Equal(keys[0], span.Start) {
+		keys = keys[1:]
+	}
+	if failure := l.checkSplitKeys(keys); failure != nil || len(keys) == 0 {
+		l.Reply(to, wire.NewDone(0, failure))
+		return
+	}
+	split := &pendingSplit{to: to, keys: keys, deadline: l.now + splitAllocationTimeout, leavingSpan: kv.Span{Start: keys[0], End: span.End}}
+	l.split = split
+	l.WakeBy(split.deadline)
+	l.table.AllocateRegionIDs(len(keys), func(firstID uint64) {
+		l.postIfLeading(func() {
+			if l.split == split {
+				split.firstRegionID, split.deadline = firstID, l.now+splitDrainTimeout
+				l.transactions.BeginSplit(kv.Span{Start: span.Start, End: keys[0]})
+				l.WakeBy(split.deadline)
+			}
+		})
+	})
+}
+
+func (l *leader) checkSplitKeys(keys [][]byte) *wire.Failure {
+	if len(keys) > maxSplitKeyCount {
+		return wire.NewFailure(wire.Failure_INVALID, "a split has %d keys; the limit is %d", len(keys), maxSplitKeyCount)
+	}
+	previous := l.state.Region.Start
+	for _, key := range keys {
+		switch {
+		case !l.state.Region.GetSpan().Contains(key):
+			return wire.NewFailure(wire.Failure_WRONG_REGION, "region %d does not contain split key %q", l.regionID, key)
+		case bytes.Compare(key, previous) <= 0 || len(key) > kv.MaxKeyBytes:
+			return wire.NewFailure(wire.Failure_INVALID, "split keys must ascend and have at most %d bytes", kv.MaxKeyBytes)
+		}
+		previous = key
+	}
+	// A learner would have to be copied into every part, from a snapshot that predates them.
+	if len(keys) > 0 && (l.split != nil || l.replica.HasOperation()) {
+		return wire.NewFailure(wire.Failure_CONFLICT, "region %d is already splitting or moving", l.regionID)
+	}
+	return nil
+}
+
+// advanceSplit proposes the split once no transaction has a lock on a key that leaves.
+func (l *leader) advanceSplit() {
+	split := l.split
+	if split.firstRegionID == 0 || split.isProposed {
+		return
+	}
+	if l.proposalTime = 0; !l.transactions.IsReadyForSplit() { // the resolves that it waits for are urgent now
+		return
+	}
+	split.isProposed, split.lowerBound = true, l.table.Clock.GetTimestamp()
+	command := &format.Split{Generation: l.state.Region.Generation, Keys: split.keys, FirstRegionId: split.firstRegionID, LeaderStoreId: l.table.Peers.GetStoreID()}
+	l.Propose(&format.Command{Body: &format.Command_Split{Split: command}}, true, l.endSplit)
+}
+
+func (l *leader) tickSplit() {
+	switch split := l.split; {
+	case split == nil || split.isProposed:
+	case l.now < split.deadline:
+		l.WakeBy(split.deadline)
+	default:
+		l.endSplit(wire.NewFailure(wire.Failure_CONFLICT, "the split of region %d timed out waiting for region ids or transactions", l.regionID))
+	}
+}
+
+func (l *leader) endSplit(failure *wire.Failure) {
+	waiters := l.split.waiters
+	l.Reply(l.split.to, wire.NewDone(0, failure))
+	l.split, l.isStatusChanged = nil, true
+	l.transactions.EndSplit()
+	l.postIfLeading(func() {
+		for _, resume := range waiters {
+			resume()
+		}
+	})
+}
+
+// finishSplit follows the checkpoint of an entry that has split the region.
+func (a *actor) finishSplit(effects *entryEffects) {
+	m, state := &a.maintenance, a.replica.State
+	needsMeasurement := m.needsMeasurement || state.GetByteCount()*uint64(len(effects.created)+1) >= a.getSmallRegionBytes()
+	isCampaigning := effects.split.LeaderStoreId == a.table.Peers.GetStoreID() && a.leader != nil
+	a.dataVersion.Add(1)
+	a.closeIncomingTransfer() // it would erase the other parts
+	a.replica.UpdateMembers()
+	m.needsMeasurement, m.loadWindowTime, a.isStatusChanged = needsMeasurement, a.now, true
+	a.table.createRegions(a.disk, effects.created, func(part *actor) {
+		if part.maintenance.needsMeasurement = needsMeasurement; isCampaigning {
+			part.replica.Campaign()
+		} else {
+			part.replica.PostponeCampaign()
+		}
+	})
+	a.table.setSpan(a.regionID, state.Region)
+	if a.leader != nil {
+		a.table.Logger.Info("region split", "region", a.regionID, "first_new_region", effects.split.FirstRegionId, "new_region_count", len(effects.created))
+	}
+}

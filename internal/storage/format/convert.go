@@ -1,0 +1,137 @@
+// Package format holds what a storage node stores, and its conversions from and to the messages of package
+// wire. The comments of format.proto specify it.
+package format
+
+import (
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/wire"
+)
+
+//go:generate buf generate
+
+// Version is the version of everything that a storage node writes. It also reads every earlier one.
+const Version = 2
+
+func convertAll[From, To any](elements []From, convert func(From) To) (converted []To) {
+	for _, element := range elements {
+		converted = append(converted, convert(element))
+	}
+	return converted
+}
+
+// NewTransactionID converts an id to its stored form.
+func NewTransactionID(id kv.TransactionID) *TransactionID {
+	return &TransactionID{SnapshotTimestamp: id.SnapshotTimestamp, Nonce: id.Nonce}
+}
+
+// ToKV converts the id.
+func (id *TransactionID) ToKV() kv.TransactionID {
+	return kv.TransactionID{SnapshotTimestamp: id.GetSnapshotTimestamp(), Nonce: id.GetNonce()}
+}
+
+// ToKV converts the priority.
+func (p *Priority) ToKV() kv.Priority {
+	return kv.Priority{Timestamp: p.GetTimestamp(), Nonce: p.GetNonce()}
+}
+
+// NewPrepare converts a prepare to its stored form, which still lacks its timestamp.
+func NewPrepare(prepare *wire.Prepare) *Prepare {
+	stored := &Prepare{
+		Id: NewTransactionID(prepare.Id.ToKV()), CatalogVersion: prepare.CatalogVersion, Reads: prepare.Reads, Writes: prepare.Writes,
+		PartIndex: prepare.PartIndex, PartCount: prepare.PartCount,
+		Records: convertAll(prepare.Records, func(r *wire.RequestRecord) *RequestRecord {
+			return &RequestRecord{
+				Anchor: r.Anchor, Hash: r.Hash, TimeMillis: r.TimeMillis, Reply: r.Reply,
+				TimestampOffset: r.TimestampOffset, RestoredTimestamp: r.RestoredTimestamp,
+			}
+		}),
+	}
+	if len(prepare.Participants) > 1 || prepare.PartCount > 1 { // otherwise its locks end with its entry
+		stored.Priority = &Priority{Timestamp: prepare.Priority.GetTimestamp(), Nonce: prepare.Priority.GetNonce()}
+		stored.Participants = convertAll(prepare.Participants, func(p *wire.Participant) *Participant {
+			return &Participant{RegionId: p.RegionId, StoreIds: []uint64{p.StoreId}}
+		})
+	}
+	return stored
+}
+
+// NewRegion converts a descriptor to its stored form.
+func NewRegion(r *wire.Region) *Region {
+	return &Region{
+		Id: r.GetId(), Start: r.GetStart(), End: r.GetEnd(), Generation: r.GetGeneration(), NextReplicaId: r.GetNextReplicaId(),
+		Replicas: convertAll(r.GetReplicas(), func(r *wire.Replica) *Replica {
+			return &Replica{Id: r.Id, StoreId: r.StoreId, IsLearner: r.IsLearner}
+		}),
+	}
+}
+
+// ToWire converts the descriptor, which may be nil.
+func (r *Region) ToWire() *wire.Region {
+	if r == nil {
+		return nil
+	}
+	return &wire.Region{
+		Id: r.GetId(), Start: r.GetStart(), End: r.GetEnd(), Generation: r.GetGeneration(), NextReplicaId: r.GetNextReplicaId(),
+		Replicas: convertAll(r.GetReplicas(), func(r *Replica) *wire.Replica {
+			return &wire.Replica{Id: r.Id, StoreId: r.StoreId, IsLearner: r.IsLearner}
+		}),
+	}
+}
+
+// NewStoreRecord converts a record to its stored form.
+func NewStoreRecord(s *wire.StoreRecord) *StoreRecord {
+	return &StoreRecord{Id: s.GetId(), Address: s.GetAddress(), Zone: s.GetZone(), State: int32(s.GetState())}
+}
+
+func (s *StoreRecord) toWire() *wire.StoreRecord {
+	return &wire.StoreRecord{Id: s.Id, Address: s.Address, Zone: s.Zone, State: wire.StoreRecord_State(s.State)}
+}
+
+func newGarbageHold(h *wire.GarbageHold) *GarbageHold {
+	return &GarbageHold{Id: h.GetId(), Timestamp: h.GetTimestamp(), Expiry: h.GetExpiry()}
+}
+
+func (h *GarbageHold) toWire() *wire.GarbageHold {
+	return &wire.GarbageHold{Id: h.Id, Timestamp: h.Timestamp, Expiry: h.Expiry}
+}
+
+// NewClusterInfo converts a description of the cluster to its stored form.
+func NewClusterInfo(c *wire.ClusterInfo) *ClusterInfo {
+	return &ClusterInfo{
+		ClusterId: c.ClusterId, SystemTerm: c.SystemTerm, Version: c.Version, SystemLeaderAddress: c.SystemLeaderAddress,
+		SystemRegion: NewRegion(c.SystemRegion), Stores: convertAll(c.Stores, NewStoreRecord), ReplicationFactor: c.ReplicationFactor,
+		IsFormed: c.IsFormed, GarbageHolds: convertAll(c.GarbageHolds, newGarbageHold), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
+	}
+}
+
+// ToWire converts the description.
+func (c *ClusterInfo) ToWire() *wire.ClusterInfo {
+	return &wire.ClusterInfo{
+		ClusterId: c.ClusterId, SystemTerm: c.SystemTerm, Version: c.Version, SystemLeaderAddress: c.SystemLeaderAddress,
+		SystemRegion: c.SystemRegion.ToWire(), Stores: convertAll(c.Stores, (*StoreRecord).toWire), ReplicationFactor: c.ReplicationFactor,
+		IsFormed: c.IsFormed, GarbageHolds: convertAll(c.GarbageHolds, (*GarbageHold).toWire), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
+	}
+}
+
+// NewSystemChange converts a request to its stored form. That of an unknown request has no change.
+func NewSystemChange(request *wire.SystemRequest) *SystemChange {
+	stored := &SystemChange{}
+	switch change := request.GetChange().(type) {
+	case *wire.SystemRequest_Join:
+		stored.Change = &SystemChange_Join{NewStoreRecord(change.Join)}
+	case *wire.SystemRequest_SetStoreState:
+		stored.Change = &SystemChange_SetStoreState{NewStoreRecord(change.SetStoreState)}
+	case *wire.SystemRequest_AllocateRegionIds:
+		stored.Change = &SystemChange_AllocateRegionIds{change.AllocateRegionIds}
+	case *wire.SystemRequest_ActivateCatalog:
+		activation := change.ActivateCatalog
+		stored.Change = &SystemChange_ActivateCatalog{&ActivateCatalog{ExpectedVersion: activation.GetExpectedVersion(), Version: activation.GetVersion()}}
+	case *wire.SystemRequest_HoldGarbage:
+		stored.Change = &SystemChange_HoldGarbage{newGarbageHold(change.HoldGarbage)}
+	case *wire.SystemRequest_SkipToTimestamp:
+		stored.Change = &SystemChange_SkipToTimestamp{change.SkipToTimestamp}
+	case *wire.SystemRequest_MarkFormed:
+		stored.Change = &SystemChange_MarkFormed{change.MarkFormed}
+	}
+	return stored
+}

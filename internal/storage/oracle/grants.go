@@ -1,0 +1,121 @@
+package oracle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/oracleclient"
+	"github.com/readset/readset/internal/wire"
+)
+
+// grantRetention is how long a transaction is remembered after its last request, at least. Forgetting one only makes
+// it abort, or get a second timestamp.
+const grantRetention = time.Second
+
+// grantTable holds the transactions that have asked for a timestamp. An issued one is kept so that a participant
+// whose answer was lost can ask again, and it holds no pointer, since there are many.
+type grantTable struct {
+	current, previous grantGeneration
+	rotationTime      time.Duration
+}
+
+type grantGeneration struct {
+	waiting map[kv.TransactionID]*waitingTransaction
+	issued  map[kv.TransactionID]kv.Stamp
+}
+
+// waitingTransaction lacks the request of some participant.
+type waitingTransaction struct {
+	participants []addressedRequest
+	buffer       [2]addressedRequest
+}
+
+type addressedRequest struct {
+	address string
+	*wire.GrantRequest
+}
+
+type addressedGrants struct {
+	address string
+	grants  []*wire.Grant
+}
+
+func (t *grantTable) rotate(now time.Duration) {
+	if t.current.issued == nil || now >= t.rotationTime {
+		t.previous, t.rotationTime = t.current, now+grantRetention
+		t.current = grantGeneration{map[kv.TransactionID]*waitingTransaction{}, make(map[kv.TransactionID]kv.Stamp, len(t.previous.issued))}
+	}
+}
+
+func (t *grantTable) findIssued(id kv.TransactionID) (kv.Stamp, bool) {
+	if stamp, isFound := t.current.issued[id]; isFound {
+		return stamp, true
+	}
+	stamp, isFound := t.previous.issued[id]
+	return stamp, isFound
+}
+
+func (t *grantTable) getWaiting(id kv.TransactionID) *waitingTransaction {
+	waiting := t.current.waiting[id]
+	if waiting == nil {
+		if waiting = t.previous.waiting[id]; waiting == nil {
+			waiting = &waitingTransaction{}
+			waiting.participants = waiting.buffer[:0]
+		}
+		delete(t.previous.waiting, id)
+		t.current.waiting[id] = waiting
+	}
+	return waiting
+}
+
+func (i *issuer) receiveGrantRequest(address string, request *wire.GrantRequest, now time.Duration) {
+	id, participant := request.GetId().ToKV(), addressedRequest{address, request}
+	if stamp, isIssued := i.grants.findIssued(id); isIssued {
+		i.pushGrant(participant, stamp)
+		return
+	}
+	waiting := i.grants.getWaiting(id)
+	if !slices.ContainsFunc(waiting.participants, func(other addressedRequest) bool { return other.RegionId == request.RegionId }) {
+		waiting.participants = append(waiting.participants, participant)
+	}
+	if len(waiting.participants) < int(request.ParticipantCount) {
+		return
+	}
+	stamp := kv.Stamp{Timestamp: i.issue(min(max(request.TimestampCount, 1), oracleclient.MaxBatchCount), now), CatalogVersion: i.CatalogVersion}
+	if stamp.Timestamp == 0 {
+		return
+	}
+	delete(i.grants.current.waiting, id)
+	i.grants.current.issued[id] = stamp
+	for _, participant := range waiting.participants {
+		if participant.IsNewLeader {
+			i.fence = stamp.Timestamp
+		}
+		i.intents.append(participant.WrittenSpans)
+		i.pushGrant(participant, stamp)
+	}
+}
+
+func (i *issuer) findPushes(address string) int {
+	return slices.IndexFunc(i.pushes, func(push addressedGrants) bool { return push.address == address })
+}
+
+func (i *issuer) pushGrant(to addressedRequest, stamp kv.Stamp) {
+	index := i.findPushes(to.address)
+	if index < 0 {
+		index, i.pushes = len(i.pushes), append(i.pushes, addressedGrants{address: to.address})
+	}
+	grant := &wire.Grant{Id: to.Id, RegionId: to.RegionId, Timestamp: stamp.Timestamp, CatalogVersion: stamp.CatalogVersion}
+	i.pushes[index].grants = append(i.pushes[index].grants, grant)
+}
+
+func (i *issuer) takePushes(address string) []*wire.Grant {
+	index := i.findPushes(address)
+	if index < 0 {
+		return nil
+	}
+	grants := i.pushes[index].grants
+	i.pushes = slices.Delete(i.pushes, index, index+1)
+	return grants
+}

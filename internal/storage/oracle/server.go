@@ -1,0 +1,196 @@
+// Package oracle issues the timestamps that order all commits and reads, and publishes the keys that each
+// transaction is about to write. journal/intent-feed.md has the design.
+//
+// A request that starts after another returned gets a larger timestamp, whatever the clocks do:
+//
+//   - A leader issues nothing above the ceiling in the system region's log, and its successor
+//     starts above that ceiling, after applying an entry of its own term.
+//   - A requester accepts a timestamp only if a quorum reported the leader's term after the request
+//     began (package oracleclient), so no successor had answered anyone by then.
+package oracle
+
+import (
+	"sync"
+	"time"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/oracleclient"
+	"github.com/readset/readset/internal/wire"
+)
+
+// idleInterval is how long followers of the intents wait for a new timestamp while nobody requests one.
+const idleInterval = 100 * time.Millisecond
+
+// Server is a storage node's part of the oracle: a witness if it has a replica of the system region, and the issuer
+// while that leads. It works on the task that received a request, so no other work of the node delays it. It is safe
+// for concurrent use.
+type Server struct {
+	host host.Host
+	send func(address string, message *wire.Message)
+
+	mutex  sync.Mutex
+	role   Role
+	issuer *issuer // nil unless the replica leads
+}
+
+// Role is the state of the local replica in Raft.
+type Role struct {
+	ReplicaID uint64
+	// Term is that of the leader that the replica follows or is, or 0 if it knows none.
+	Term          uint64
+	LeaderAddress string // empty for the leader itself
+}
+
+// Settings are what the leader has applied of the system region's log, and its view of the voters.
+type Settings struct {
+	Ceiling, SkippedTo kv.Timestamp
+	CatalogVersion     uint64
+	VoterReplicaIDs    []uint64
+	// Clock is the latest time of day that a quorum has reached, in microseconds, or 0 if that is unknown.
+	Clock kv.Timestamp
+}
+
+// issuer is the state of the oracle during one term of leadership.
+type issuer struct {
+	Settings
+	settingsTime time.Duration
+	sequence     *Sequence
+	issueTime    time.Duration
+	newest       *wire.FencedStamp // nil until the first timestamp; replaced, never modified
+	fence        kv.Timestamp
+	grants       grantTable
+	intents      intentLog
+	// pushes are the grants for the nodes that are not being answered, by address.
+	pushes []addressedGrants
+}
+
+// NewServer returns a Server without a replica. send must not block, or call the Server.
+func NewServer(h host.Host, send func(address string, message *wire.Message)) *Server {
+	return &Server{host: h, send: send}
+}
+
+// SetRole must be called before the replica sends anything in its new state. It ends the issuing of timestamps.
+func (s *Server) SetRole(role Role) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.role, s.issuer = role, nil
+}
+
+// Update starts or continues the issuing of timestamps. Its first call in a term has the ceiling of the earlier terms.
+// It returns the ceiling to propose, or 0 while the committed one suffices.
+func (s *Server) Update(settings Settings) (nextCeiling kv.Timestamp) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.host.Now()
+	if s.issuer == nil {
+		s.issuer = &issuer{sequence: NewSequence(settings.Ceiling), fence: settings.Ceiling, intents: intentLog{floor: settings.Ceiling}}
+	}
+	i := s.issuer
+	i.Settings, i.settingsTime = settings, now
+	i.sequence.SkipTo(settings.SkippedTo)
+	i.grants.rotate(now)
+	if now-i.issueTime >= idleInterval && settings.Clock != 0 {
+		i.issue(1, now)
+	}
+	if next, isNeeded := i.sequence.GetNextCeiling(settings.Clock, settings.Ceiling); isNeeded && settings.Clock != 0 {
+		return next
+	}
+	return 0
+}
+
+// GetNewest returns the last stamp that was issued here, or nil if the server does not issue any.
+func (s *Server) GetNewest() *wire.FencedStamp {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.issuer == nil {
+		return nil
+	}
+	return s.issuer.getNewest()
+}
+
+// issue returns the last of count consecutive timestamps, or 0 if the ceiling is too low.
+func (i *issuer) issue(count uint32, now time.Duration) kv.Timestamp {
+	clock := i.Clock
+	if clock != 0 {
+		clock += kv.Timestamp(min(now-i.settingsTime, idleInterval).Microseconds())
+	}
+	if _, isIssued := i.sequence.Issue(count, clock, i.Ceiling); !isIssued {
+		return 0
+	}
+	i.issueTime = now
+	i.intents.advance(i.sequence.GetLast(), i.CatalogVersion)
+	return i.sequence.GetLast()
+}
+
+func (i *issuer) getNewest() *wire.FencedStamp {
+	if last := i.intents.last; last.Timestamp > i.newest.GetTimestamp() {
+		i.newest = &wire.FencedStamp{Timestamp: last.Timestamp, CatalogVersion: last.CatalogVersion, Fence: i.fence}
+	}
+	return i.newest
+}
+
+func (s *Server) newAnswer() *wire.Timestamps {
+	answer := &wire.Timestamps{Term: s.role.Term, ReplicaId: s.role.ReplicaID, LeaderAddress: s.role.LeaderAddress}
+	if s.issuer != nil {
+		answer.VoterReplicaIds, answer.Newest = s.issuer.VoterReplicaIDs, s.issuer.getNewest()
+	}
+	return answer
+}
+
+func (s *Server) sendAnswer(to wire.Requester, answer *wire.Timestamps) {
+	s.send(to.Address, &wire.Message{RequestId: to.RequestID, Body: &wire.Message_Timestamps{Timestamps: answer}})
+}
+
+// ReceiveRequest answers a request. What the ceiling does not allow is left out, and the requester asks again.
+func (s *Server) ReceiveRequest(to wire.Requester, request *wire.TimestampsRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	i := s.issuer
+	if i == nil {
+		s.sendAnswer(to, s.newAnswer())
+		return
+	}
+	now := s.host.Now()
+	for _, grant := range request.GetGrants() {
+		i.receiveGrantRequest(to.Address, grant, now)
+	}
+	var first kv.Timestamp
+	if count := request.GetCount(); count > 0 && count <= oracleclient.MaxBatchCount {
+		if last := i.issue(count, now); last != 0 {
+			first = last - kv.Timestamp(count-1)
+		}
+	}
+	answer := s.newAnswer()
+	answer.FirstTimestamp, answer.Grants = first, i.takePushes(to.Address)
+	s.sendAnswer(to, answer)
+}
+
+// ReceiveFollow registers a request for intents, which a later Flush answers.
+func (s *Server) ReceiveFollow(to wire.Requester, request *wire.FollowIntents) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.issuer == nil {
+		s.sendAnswer(to, s.newAnswer())
+	} else {
+		s.issuer.intents.addFollower(to, request.GetFrom())
+	}
+}
+
+// Flush sends the grants that other participants' requests have completed, and the frames that are due.
+func (s *Server) Flush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	i := s.issuer
+	if i == nil {
+		return
+	}
+	for _, push := range i.pushes {
+		answer := s.newAnswer()
+		answer.Grants = push.grants
+		s.sendAnswer(wire.Requester{Address: push.address}, answer)
+	}
+	clear(i.pushes)
+	i.pushes = i.pushes[:0]
+	i.intents.sendFrames(i.fence, s.send)
+}

@@ -1,0 +1,227 @@
+package peer
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// vouchTicks is how long a starting store waits for every other store to vouch for its disk,
+	// before it proceeds with those that have.
+	vouchTicks = int(500 * time.Millisecond / TickInterval)
+	// maxBatchBytes starts a new batch. One entry may exceed it.
+	maxBatchBytes = 256 << 10
+)
+
+// Change is a transition of a peer that replicas react to.
+type Change struct {
+	Peer *Peer
+	// HasLostLeaderships is set if the peer is down or has restarted, and IsBack if it is live again.
+	HasLostLeaderships, IsBack bool
+}
+
+// Config holds the dependencies of a Table. Its functions must not call the Table.
+type Config struct {
+	Host     host.Host
+	Identity *Identity
+	Logger   *slog.Logger
+	Send     func(address string, message *wire.Message)
+	OnChange func(Change)
+}
+
+// Table holds the stores that this one has talked to. It is safe for concurrent use.
+type Table struct {
+	config Config
+	// isVouched ends the wait at startup, during which the store accepts only headers.
+	isVouched  atomic.Bool
+	isDiskSlow atomic.Bool
+
+	mutex     sync.Mutex
+	info      *wire.ClusterInfo
+	byStoreID map[uint64]*Peer
+	all       []*Peer
+	pending   []*Peer // that have an outbox
+	tickCount int
+}
+
+// NewTable returns a Table that greets every store of info. An old disk does not know which stores it has shared
+// regions with since, so it asks them all.
+func NewTable(config Config, info *wire.ClusterInfo) *Table {
+	t := &Table{config: config, info: info, byStoreID: map[uint64]*Peer{}}
+	for _, store := range info.GetStores() {
+		if store.Id != config.Identity.GetStoreID() && store.State != wire.StoreRecord_REPLACED {
+			t.getPeer(store.Id).usedUntilTick = retentionTicks
+		}
+	}
+	return t
+}
+
+// GetStoreID returns the id of the local store.
+func (t *Table) GetStoreID() uint64 { return t.config.Identity.GetStoreID() }
+
+// IsVouched reports whether the wait at startup is over. Raft messages pass only between stores that vouched for
+// each other, so the wait is for the stores that would not be in the first quorum.
+func (t *Table) IsVouched() bool { return t.isVouched.Load() }
+
+// SetDiskSlow says whether the local store is giving up its leaderships, and returns the previous value.
+func (t *Table) SetDiskSlow(isSlow bool) bool { return t.isDiskSlow.Swap(isSlow) }
+
+// IsDiskSlow returns the value of SetDiskSlow.
+func (t *Table) IsDiskSlow() bool { return t.isDiskSlow.Load() }
+
+// SetClusterInfo supplies the addresses of the stores that have not been heard.
+func (t *Table) SetClusterInfo(info *wire.ClusterInfo) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.info = info
+	for _, p := range t.all {
+		if store := info.FindStore(p.StoreID); store != nil && !p.IsLive() {
+			p.setAddress(store.Address)
+		}
+	}
+}
+
+// GetPeer returns a store, which counts as down until it is heard.
+func (t *Table) GetPeer(storeID uint64) *Peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getPeer(storeID)
+}
+
+func (t *Table) getPeer(storeID uint64) *Peer {
+	p := t.byStoreID[storeID]
+	if p == nil {
+		p = &Peer{StoreID: storeID, heard: t.config.Identity.getHeard(storeID), silentTicks: downTicks, sendTick: -heartbeatTicks}
+		p.setAddress(t.info.FindStore(storeID).GetAddress())
+		p.unheardTicks.Store(downTicks)
+		t.byStoreID[storeID], t.all = p, append(t.all, p)
+	}
+	return p
+}
+
+// Receive checks the header of a batch, and returns its sender if the contents may be used. The error is
+// ErrDiskBehind.
+func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isValid bool, _ error) {
+	if batch.GetToStoreId() != t.GetStoreID() {
+		return nil, false, nil // meant for the store that had this address before
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.getPeer(batch.FromStoreId)
+	wasLive := p.IsLive()
+	h, err := p.receiveHeader(t.config.Identity, batch)
+	if err != nil {
+		return nil, false, err
+	}
+	p.setAddress(from)
+	p.clockOffset.Store(int64(batch.WallClockMicros) - t.config.Host.Now().Microseconds())
+	if batch.NeedsHeartbeats {
+		p.neededUntilTick = t.tickCount + downTicks
+	}
+	if h.needsAnswer {
+		t.getOutbox(p, 0)
+	}
+	change := Change{Peer: p, HasLostLeaderships: h.hasRestarted, IsBack: (!wasLive || h.hasRestarted) && p.IsLive()}
+	if change.IsBack {
+		t.config.Logger.Info("peer is up", "address", from)
+	}
+	if change.HasLostLeaderships || change.IsBack {
+		t.config.OnChange(change)
+	}
+	return p, h.isValid && t.checkVouched(), nil
+}
+
+func (t *Table) checkVouched() bool {
+	if !t.IsVouched() && (t.tickCount >= vouchTicks || !slices.ContainsFunc(t.all, func(p *Peer) bool { return !p.hasVouched })) {
+		t.isVouched.Store(true)
+	}
+	return t.IsVouched()
+}
+
+// Tick declares silent peers down, and queues heartbeats.
+func (t *Table) Tick() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.tickCount++
+	isVouched := t.checkVouched()
+	for _, p := range t.all {
+		if p.useCount.Load() > 0 {
+			p.usedUntilTick = t.tickCount + retentionTicks
+		}
+		if p.silentTicks++; p.unheardTicks.Add(1) == downTicks {
+			if t.tickCount < p.usedUntilTick { // otherwise no region is shared, and silence is expected
+				t.config.Logger.Warn("peer is down", "address", p.GetAddress())
+			}
+			t.config.OnChange(Change{Peer: p, HasLostLeaderships: true})
+		}
+		if t.tickCount < max(p.usedUntilTick, p.neededUntilTick) && (t.tickCount-p.sendTick >= heartbeatTicks || !isVouched) {
+			t.getOutbox(p, 0)
+		}
+	}
+}
+
+// getOutbox returns the batch that takes a message of byteCount.
+func (t *Table) getOutbox(p *Peer, byteCount int) *wire.PeerBatch {
+	if len(p.outbox) == 0 {
+		t.pending = append(t.pending, p)
+	}
+	if len(p.outbox) == 0 || p.outboxByteCount >= maxBatchBytes {
+		p.outbox, p.outboxByteCount = append(p.outbox, &wire.PeerBatch{}), 0
+	}
+	p.outboxByteCount += byteCount
+	return p.outbox[len(p.outbox)-1]
+}
+
+// QueueRaftMessage adds a message to the next Flush.
+func (t *Table) QueueRaftMessage(p *Peer, message *wire.RaftMessage) {
+	byteCount := 0
+	for _, entry := range message.Entries {
+		byteCount += len(entry.Data)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	batch := t.getOutbox(p, byteCount)
+	batch.RaftMessages = append(batch.RaftMessages, message)
+}
+
+// QueueSnapshotChunk adds a chunk to the next Flush.
+func (t *Table) QueueSnapshotChunk(p *Peer, chunk *wire.SnapshotChunk) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	batch := t.getOutbox(p, len(chunk.Pairs))
+	batch.SnapshotChunks = append(batch.SnapshotChunks, chunk)
+}
+
+// QueueSnapshotAck adds an acknowledgement to the next Flush.
+func (t *Table) QueueSnapshotAck(p *Peer, ack *wire.SnapshotAck) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	batch := t.getOutbox(p, 0)
+	batch.SnapshotAcks = append(batch.SnapshotAcks, ack)
+}
+
+// Flush sends the queued batches.
+func (t *Table) Flush() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.pending) == 0 {
+		return
+	}
+	wallClock := uint64(max(0, t.config.Host.WallClock().UnixMicro()))
+	for _, p := range t.pending {
+		for _, batch := range p.outbox {
+			p.writeHeader(t.config.Identity, batch)
+			batch.IsDiskSlow, batch.NeedsHeartbeats, batch.WallClockMicros = t.IsDiskSlow(), t.tickCount < p.usedUntilTick, wallClock
+			t.config.Send(p.GetAddress(), &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: batch}})
+		}
+		clear(p.outbox)
+		p.outbox, p.sendTick = p.outbox[:0], t.tickCount
+	}
+	t.pending = t.pending[:0]
+}

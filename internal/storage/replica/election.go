@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/wire"
+)
+
+// A replica has no election timer while its leader's store is alive: the heartbeats between stores
+// stand in for those of all their regions. It campaigns when that store goes silent or restarts, or
+// when Raft reports that the leader is gone.
+const (
+	// campaignInterval is the mean time between campaigns, and the head start of the preferred voter.
+	campaignInterval = 120 * time.Millisecond
+	// maxCampaignDoublings bounds the backoff after votes that did not finish, as on slow disks.
+	maxCampaignDoublings = 4
+)
+
+type election struct {
+	campaignTime time.Duration
+	doublings    int
+}
+
+// scheduleCampaign starts the timer of a replica that has no leader. One of the live voters, chosen
+// by region id, goes first, which avoids split votes and spreads a failed store's leaderships.
+func (r *Replica) scheduleCampaign() {
+	r.PostponeCampaign()
+	candidates := slices.DeleteFunc(slices.Clone(r.members), func(m member) bool {
+		return m.IsLearner || m.peer != nil && (m.peer.IsSuspect() || m.peer.IsDiskSlow())
+	})
+	// A replica that has just granted a vote, or stepped down for one, waits for its result.
+	isVoting := r.raft.BasicStatus().GetVote() != raft.None && r.Term != r.Log.State.Term
+	if len(candidates) > 0 && candidates[r.RegionID%uint64(len(candidates))].peer == nil && !isVoting && !r.Peers.IsDiskSlow() {
+		r.election.campaignTime = r.Machine.Now()
+		r.Machine.WakeBy(r.election.campaignTime)
+	}
+}
+
+// PostponeCampaign gives another replica the time to win an election.
+func (r *Replica) PostponeCampaign() {
+	interval := campaignInterval << r.election.doublings
+	if r.Peers.IsDiskSlow() {
+		interval *= 4
+	}
+	r.election.campaignTime = r.Machine.Now() + interval*3/4 + time.Duration(r.Machine.Uint64()%uint64(interval/2))
+	r.Machine.WakeBy(r.election.campaignTime)
+}
+
+// Campaign starts an election.
+func (r *Replica) Campaign() {
+	if r.role == raft.StateCandidate {
+		r.election.doublings = min(r.election.doublings+1, maxCampaignDoublings)
+	}
+	_ = r.raft.Campaign() // cannot fail: Raft ignores a campaign that it may not start
+	r.observeRaft()
+	r.PostponeCampaign()
+}
+
+func (r *Replica) forgetLeader() {
+	_ = r.raft.ForgetLeader() // cannot fail
+	r.observeRaft()
+}
+
+// ObservePeer starts an election if the leader's store has lost its leaderships, and contacts a follower that has come back.
+func (r *Replica) ObservePeer(change peer.Change) {
+	switch {
+	case r.IsLeader():
+		r.forgetResponses(func(m *member) bool { return m.peer == change.Peer })
+	case r.LeaderPeer == change.Peer && change.HasLostLeaderships:
+		r.forgetLeader()
+	case !r.KnowsLeader():
+		r.Machine.WakeBy(r.election.campaignTime)
+	}
+}
+
+// admitPreVote keeps a replica that lost contact from deposing a leader that this one still hears.
+func (r *Replica) admitPreVote(message *wire.RaftMessage) bool {
+	switch {
+	case r.IsLeader():
+		r.sendHeartbeats()
+		return false
+	case message.From == r.leaderID:
+		r.forgetLeader()
+		r.PostponeCampaign()
+	}
+	return r.LeaderPeer == nil || r.LeaderPeer.IsSuspect()
+}
+
+// Tick does what is due, and asks to be woken for the rest.
+func (r *Replica) Tick() {
+	now := r.Machine.Now()
+	if r.IsLeader() {
+		// A leader cannot apply an entry before its own disk has it, so one with a slow disk leaves. A replica can also
+		// win an election, and then apply its own removal. Raft drops its proposals from then on, and followers start no
+		// election while its store is alive.
+		if r.Peers.IsDiskSlow() || !r.IsMember(r.ID) {
+			r.transferLeadership(func(*member) bool { return true })
+			r.Machine.WakeBy(now + peer.TickInterval)
+		}
+		r.tickFollowers()
+		return
+	}
+	if r.LeaderPeer != nil && !r.LeaderPeer.IsLive() {
+		r.forgetLeader()
+	}
+	switch {
+	case r.KnowsLeader() || r.State == nil:
+	case now < r.election.campaignTime:
+		r.Machine.WakeBy(r.election.campaignTime)
+	case !r.Peers.IsVouched():
+		r.Machine.WakeBy(now + peer.TickInterval)
+	case r.HasLiveQuorum():
+		r.Campaign()
+	}
+}
+
+// CanHandOver reports whether the replica leads, and another could take its place.
+func (r *Replica) CanHandOver() bool {
+	return r.IsLeader() && r.findSuccessor(func(*member) bool { return true }) != nil
+}
+
+// findSuccessor returns an eligible voter that is healthy and up to date, or nil.
+func (r *Replica) findSuccessor(isEligible func(*member) bool) *member {
+	var candidates []*member
+	r.visitFollowers(func(m *member, progress *tracker.Progress) {
+		if !m.IsLearner && !m.peer.IsSuspect() && progress.State == tracker.StateReplicate && isEligible(m) {
+			candidates = append(candidates, m)
+		}
+	})
+	// A leader that has been removed can commit nothing, so a successor with a slow disk is better than none.
+	hasSlowDisk := func(m *member) bool { return m.peer.IsDiskSlow() }
+	if healthy := slices.DeleteFunc(slices.Clone(candidates), hasSlowDisk); len(healthy) > 0 || r.IsMember(r.ID) {
+		candidates = healthy
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	return candidates[r.RegionID%uint64(len(candidates))]
+}
+
+// transferLeadership starts handing the region to the result of findSuccessor, and returns that.
+func (r *Replica) transferLeadership(isEligible func(*member) bool) *member {
+	target := r.findSuccessor(isEligible)
+	if target != nil && r.raft.BasicStatus().LeadTransferee == raft.None {
+		r.raft.TransferLeader(target.Id)
+		r.armCheck(0)
+	}
+	return target
+}

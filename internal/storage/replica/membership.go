@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// operationTimeout abandons an operation that has made no progress. A snapshot in flight is progress.
+	operationTimeout = 10 * time.Second
+	// deadLearnerTimeout replaces it while a learner's store is down. Repair waits for the operation to end.
+	deadLearnerTimeout = 2 * time.Second
+	// maxPromotionLag is how many entries a learner may be behind when it becomes a voter.
+	maxPromotionLag = 256
+)
+
+// operation is the membership that a region is moving to. Each step changes one replica, and a new
+// voter is a learner until it has caught up, so the region never needs a replica that cannot answer.
+//
+// Between a promotion and the following removal, half of the voters may share a zone, so no step waits there.
+type operation struct {
+	*wire.Operation
+	progressTime time.Duration
+	// proposedGeneration is that of the descriptor proposed last.
+	proposedGeneration uint64
+}
+
+// SetOperation gives the replica a target, which it pursues once it leads.
+func (r *Replica) SetOperation(target *wire.Operation) {
+	r.operation = &operation{Operation: target, progressTime: r.Machine.Now()}
+}
+
+// HasOperation reports whether the replica has a target that it has neither reached nor given up.
+func (r *Replica) HasOperation() bool { return r.operation != nil }
+
+// ExtendOperation says that a snapshot is making progress.
+func (r *Replica) ExtendOperation() {
+	if r.operation != nil {
+		r.operation.progressTime = r.Machine.Now()
+	}
+}
+
+// AdvanceOperation takes the next step of a leader, if the last has finished. If it hands over the leadership, it
+// returns the successor and the operation that this one has to finish.
+func (r *Replica) AdvanceOperation() (successor *peer.Peer, remainder *wire.Operation) {
+	op, timeout, storeID := r.operation, operationTimeout, r.Peers.GetStoreID()
+	if op == nil {
+		return nil, nil
+	}
+	if r.findMemberFunc(func(m member) bool { return m.IsLearner && !m.isLive() }) != nil {
+		timeout = deadLearnerTimeout
+	}
+	if r.Machine.Now()-op.progressTime > timeout {
+		r.operation = nil
+		return nil, nil
+	}
+	r.Machine.WakeBy(r.Machine.Now() + peer.TickInterval)
+	isTarget := func(m *member) bool { return slices.Contains(op.VoterStoreIds, m.StoreId) }
+	if op.proposedGeneration > r.State.Region.Generation || r.raft.BasicStatus().LeadTransferee != raft.None || r.changeMembers(isTarget) {
+		return nil, nil
+	}
+	isStaying := slices.Contains(op.VoterStoreIds, storeID)
+	nextLeader := r.findMemberFunc(func(m member) bool { return m.StoreId == op.LeaderStoreId && m.peer != nil && m.isLive() })
+	if isStaying && nextLeader == nil {
+		if len(r.members) == len(op.VoterStoreIds) {
+			r.operation = nil
+		}
+		return nil, nil
+	}
+	target := r.transferLeadership(func(m *member) bool { return m == nextLeader })
+	if target == nil && !isStaying {
+		target = r.transferLeadership(isTarget)
+	}
+	if target == nil {
+		return nil, nil
+	}
+	r.operation = nil
+	return target.peer, &wire.Operation{RegionId: r.RegionID, VoterStoreIds: op.VoterStoreIds, LeaderStoreId: op.LeaderStoreId, IsManual: op.IsManual}
+}
+
+// changeMembers reports false if no change is left that this leader could make.
+func (r *Replica) changeMembers(isTarget func(*member) bool) bool {
+	if m := r.findMemberFunc(func(m member) bool { return m.IsLearner && !isTarget(&m) }); m != nil {
+		r.proposeMembership(raftpb.ConfChangeRemoveNode, m.Replica)
+		return true
+	}
+	for _, storeID := range r.operation.VoterStoreIds {
+		if r.State.Region.FindReplica(storeID) == nil {
+			r.proposeMembership(raftpb.ConfChangeAddLearnerNode, &wire.Replica{Id: r.State.Region.NextReplicaId, StoreId: storeID, IsLearner: true})
+			return true
+		}
+	}
+	if r.findMemberFunc(func(m member) bool { return m.IsLearner }) != nil {
+		r.promoteLearner()
+		return true
+	}
+	// Without the removed voter, the live ones must still be a quorum.
+	remainingQuorumSize := (len(r.members)-1)/2 + 1
+	removable := r.findMemberFunc(func(m member) bool {
+		return m.peer != nil && !isTarget(&m) && (!m.isLive() || r.CountLiveVoters()-1 >= remainingQuorumSize)
+	})
+	if removable != nil {
+		r.proposeMembership(raftpb.ConfChangeRemoveNode, removable.Replica)
+	}
+	return removable != nil
+}
+
+// promoteLearner promotes a learner that has caught up. Before the first voter that the region does not
+// need, it waits until all remaining steps can follow at once.
+func (r *Replica) promoteLearner() {
+	var ready *wire.Replica
+	areAllReady := true
+	r.visitFollowers(func(m *member, progress *tracker.Progress) {
+		switch {
+		case !m.IsLearner:
+		case m.isLive() && progress.State == tracker.StateReplicate && progress.Match > 0 && progress.Match+maxPromotionLag >= r.GetAppliedIndex():
+			ready = &wire.Replica{Id: m.Id, StoreId: m.StoreId}
+		default:
+			areAllReady = false
+		}
+	})
+	if ready != nil && (areAllReady || r.CountLiveVoters() != len(r.operation.VoterStoreIds)) {
+		r.proposeMembership(raftpb.ConfChangeAddNode, ready)
+	}
+}
+
+func (r *Replica) proposeMembership(changeType raftpb.ConfChangeType, changed *wire.Replica) {
+	next := r.State.Region.CloneVT()
+	next.Generation++
+	next.NextReplicaId = max(next.NextReplicaId, changed.Id+1)
+	next.Replicas = slices.DeleteFunc(next.Replicas, func(other *wire.Replica) bool { return other.Id == changed.Id })
+	if changeType != raftpb.ConfChangeRemoveNode {
+		next.Replicas = append(next.Replicas, changed)
+	}
+	context, err := format.NewRegion(next).MarshalVT()
+	if err == nil {
+		err = r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: new(changed.Id), Context: context})
+	}
+	if err == nil {
+		r.operation.proposedGeneration, r.operation.progressTime, r.following.hasUrgentProposal = next.Generation, r.Machine.Now(), true
+	}
+}
+
+// applyMembership executes a configuration change, whose context is the next descriptor.
+func (r *Replica) applyMembership(entry *raftpb.Entry) {
+	change, next := &raftpb.ConfChange{}, &format.Region{}
+	disk.Check(proto.Unmarshal(entry.Data, change))
+	disk.Decode(keys.GetLogEntry(r.RegionID, entry.GetIndex()), change.Context, next)
+	if r.State.Applied.Index = entry.GetIndex(); r.State.ApplyMembership(next.ToWire()) {
+		r.UpdateMembers()
+		r.raft.ApplyConfChange(change)
+		r.observeRaft()
+		r.Machine.ObserveMembership()
+		r.Machine.WakeBy(r.Machine.Now())
+	}
+}

@@ -1,0 +1,43 @@
+// Package snapshot transfers the state of a region to a replica that its log cannot catch up.
+package snapshot
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// maxTransferCount bounds the snapshots that a node sends, and those that it receives, at once.
+	maxTransferCount = 8
+	// Timeout abandons a transfer that has made no progress.
+	Timeout = 10 * time.Second
+)
+
+// Limits are shared by the transfers of a node. They are safe for concurrent use.
+type Limits struct {
+	ChunkBytes, BytesPerSecond int
+
+	mutex                        sync.Mutex
+	outgoingCount, incomingCount int
+	idleTime                     time.Duration // when the bytes read so far have used up the rate
+}
+
+// addTransfers reports false if count would exceed its limit.
+func (l *Limits) addTransfers(count *int, delta int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if *count+delta > maxTransferCount {
+		return false
+	}
+	*count += delta
+	return true
+}
+
+// reserveBytes returns when a transfer that has read byteCount may read again. Transfers thus take turns.
+func (l *Limits) reserveBytes(byteCount int, now time.Duration) time.Duration {
+	const burst = 50 * time.Millisecond // covers the granularity of the transfers' timers
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.idleTime = max(l.idleTime, now-burst) + time.Duration(byteCount)*time.Second/time.Duration(l.BytesPerSecond)
+	return l.idleTime
+}

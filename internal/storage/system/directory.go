@@ -1,0 +1,216 @@
+package system
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/placement"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// reportTimeout is the silence after which a store's report no longer shows who leads. A new system
+	// leader collects reports for as long before it plans.
+	reportTimeout = 3 * reportInterval
+	planInterval  = 2*TickInterval - 10*time.Millisecond // every second tick
+	// A plan visits every region. After settleDelay with no change but of sizes and loads, plans are spaced
+	// to visit settledPlanRate regions a second, so that their cost does not grow with idle regions.
+	settleDelay     = 3 * time.Second
+	settledPlanRate = 2000
+	// maxStatusRate bounds the regions a second that statuses list. Callers repeat a request until it is
+	// answered, so slow answers would otherwise keep the directory busy for good.
+	maxStatusRate = 20_000
+	statusBurst   = 100 * time.Millisecond
+)
+
+// Directory is the system leader's picture of the cluster, rebuilt from store reports in each term. Servers ask the
+// stores for routes instead, so no commit or push waits for it. It is not safe for concurrent use.
+type Directory struct {
+	Info      *wire.ClusterInfo
+	now       time.Duration
+	send      func(address string, message *wire.Message)
+	planner   *placement.Planner
+	startTime time.Duration
+	reports   map[uint64]receivedReport // by store id
+	// regions holds the best report of each region: the newest descriptor, and then a live leader.
+	regions map[uint64]*wire.RegionReport
+	// sortedIDs changes only with a split: no region disappears, or gets another start key.
+	sortedIDs []uint64
+	// settledRegions are the descriptors as of the plan before the last. Removal notices use these, so
+	// that a removed replica still votes until the others have surely heard of its removal.
+	settledRegions map[uint64]*wire.RegionReport
+
+	statusTime  time.Duration // until which the statuses sent have used maxStatusRate
+	planTime    time.Duration
+	planVersion uint64        // of the system state at planTime
+	changeTime  time.Duration // of the last operation, or change that may call for one
+}
+
+type receivedReport struct {
+	*wire.StoreReport
+	time    time.Duration
+	entries map[uint64]*wire.RegionReport // by region id, with those of the report's base
+}
+
+// NewDirectory returns the directory of a term that starts now.
+func NewDirectory(info *wire.ClusterInfo, options placement.Options, send func(address string, message *wire.Message), now time.Duration) *Directory {
+	return &Directory{
+		Info: info, send: send, planner: placement.New(options), startTime: now, changeTime: now,
+		reports: map[uint64]receivedReport{}, regions: map[uint64]*wire.RegionReport{},
+	}
+}
+
+// ReceiveReport returns false if it lacks the report's base.
+func (d *Directory) ReceiveReport(from string, report *wire.StoreReport, now time.Duration) bool {
+	if d.now = now; d.Info.IsNewer(&wire.ClusterInfo{SystemTerm: report.GetInfoTerm(), Version: report.GetInfoVersion()}) {
+		d.send(from, &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: d.Info}})
+	}
+	notice := &wire.RemovalNotice{}
+	for _, name := range report.GetAuditedReplicas() {
+		descriptor := d.settledRegions[name.RegionId].GetRegion()
+		if name.ReplicaId < descriptor.GetNextReplicaId() && descriptor.FindReplica(report.StoreId).GetId() != name.ReplicaId {
+			notice.Replicas = append(notice.Replicas, name)
+		}
+	}
+	if len(notice.Replicas) > 0 {
+		d.send(from, &wire.Message{Body: &wire.Message_RemovalNotice{RemovalNotice: notice}})
+	}
+	return d.applyReport(report)
+}
+
+func (d *Directory) applyReport(report *wire.StoreReport) bool {
+	last := d.reports[report.GetStoreId()]
+	entries := last.entries
+	if report.GetBaseId() == 0 {
+		entries = make(map[uint64]*wire.RegionReport, len(report.GetRegions()))
+	} else if report.BaseId != last.GetId() {
+		return false
+	}
+	isChanged := report.GetBaseId() == 0 || len(report.RemovedRegionIds) > 0 ||
+		report.IsDiskSlow != last.IsDiskSlow || report.IsDiskFull != last.IsDiskFull
+	for _, regionID := range report.GetRemovedRegionIds() {
+		delete(entries, regionID)
+	}
+	for _, entry := range report.GetRegions() {
+		old := entries[entry.Region.GetId()]
+		isChanged = isChanged || old == nil || !hasSamePlacement(entry, old)
+		entries[entry.Region.GetId()] = entry
+	}
+	if isChanged {
+		d.changeTime = d.now
+	}
+	d.reports[report.GetStoreId()] = receivedReport{report, d.now, entries}
+	return true
+}
+
+func (d *Directory) getSilence(storeID uint64) time.Duration {
+	return d.now - max(d.reports[storeID].time, d.startTime)
+}
+
+// mergeReports returns every known region: the system region, then by start key.
+func (d *Directory) mergeReports() []*wire.RegionReport {
+	merged := make(map[uint64]*wire.RegionReport, len(d.regions))
+	for _, store := range d.Info.Stores {
+		if d.getSilence(store.Id) > reportTimeout {
+			continue
+		}
+		for _, entry := range d.reports[store.Id].entries {
+			if best := merged[entry.Region.GetId()]; best == nil || isBetterReport(entry, best) {
+				merged[entry.Region.GetId()] = entry
+			}
+		}
+	}
+	for id, old := range d.regions {
+		if merged[id].GetRegion().GetGeneration() < old.Region.GetGeneration() {
+			merged[id] = &wire.RegionReport{Region: old.Region, Term: old.Term, ByteCount: old.ByteCount}
+		}
+	}
+	d.regions = merged
+	if len(d.sortedIDs) != len(merged) {
+		d.sortedIDs = d.sortedIDs[:0]
+		for _, entry := range slices.SortedFunc(maps.Values(merged), func(a, b *wire.RegionReport) int {
+			return bytes.Compare(a.Region.GetStart(), b.Region.GetStart())
+		}) {
+			d.sortedIDs = append(d.sortedIDs, entry.Region.GetId())
+		}
+	}
+	sorted := make([]*wire.RegionReport, len(merged))
+	for index, id := range d.sortedIDs {
+		sorted[index] = merged[id]
+	}
+	return sorted
+}
+
+func isBetterReport(entry, best *wire.RegionReport) bool {
+	if generation := entry.Region.GetGeneration(); generation != best.Region.GetGeneration() {
+		return generation > best.Region.GetGeneration()
+	}
+	return entry.LeaderStoreId != 0 && (best.LeaderStoreId == 0 || entry.Term > best.Term)
+}
+
+func (d *Directory) isPlanDue() bool {
+	now, system := d.now, d.Info
+	isSilent := func(store *wire.StoreRecord) bool {
+		return store.State != wire.StoreRecord_REPLACED && d.getSilence(store.Id) > reportTimeout
+	}
+	return now-d.changeTime < settleDelay || system.Version != d.planVersion || slices.ContainsFunc(system.Stores, isSilent) ||
+		now-d.planTime >= time.Duration(len(d.regions))*time.Second/settledPlanRate
+}
+
+// Tick plans placement when that is due. Call it every TickInterval.
+func (d *Directory) Tick(now time.Duration) {
+	system := d.Info
+	if d.now = now; now-d.planTime < planInterval || system.IsFormed && (now-d.startTime < reportTimeout || !d.isPlanDue()) {
+		return
+	}
+	d.settledRegions, d.planTime, d.planVersion = d.regions, now, system.Version
+	view := placement.View{Now: now, ReplicationFactor: int(system.ReplicationFactor), Regions: d.mergeReports()}
+	for _, store := range system.Stores {
+		report := d.reports[store.Id]
+		view.Stores = append(view.Stores, placement.Store{
+			Record: store, Silence: d.getSilence(store.Id), IsDiskSlow: report.GetIsDiskSlow(),
+			IsDiskFull: report.GetIsDiskFull() && system.IsFormed, // the first regions are empty
+		})
+	}
+	for _, operation := range d.planner.Plan(view) {
+		d.changeTime = d.now
+		address := d.Info.FindStore(d.regions[operation.RegionId].GetLeaderStoreId()).GetAddress()
+		d.send(address, &wire.Message{Body: &wire.Message_Operation{Operation: operation}})
+	}
+	isUnderReplicated := func(entry *wire.RegionReport) bool {
+		replicas := entry.Region.Replicas
+		return len(replicas) < view.ReplicationFactor || slices.ContainsFunc(replicas, (*wire.Replica).GetIsLearner)
+	}
+	if !system.IsFormed && len(view.Regions) > 1 && !slices.ContainsFunc(view.Regions, isUnderReplicated) {
+		request := &wire.SystemRequest{Change: &wire.SystemRequest_MarkFormed{MarkFormed: true}}
+		d.send(system.SystemLeaderAddress, &wire.Message{Body: &wire.Message_SystemRequest{SystemRequest: request}})
+	}
+}
+
+// AnswerStatusRequest returns a Status with the newest timestamp, or a Failure.
+func (d *Directory) AnswerStatusRequest(timestamp kv.Timestamp, now time.Duration) *wire.Message {
+	if d.now = now; d.statusTime > now+statusBurst {
+		return wire.NewFailure(wire.Failure_UNAVAILABLE, "statuses have reached the limit of %d regions a second", maxStatusRate).ToMessage()
+	}
+	status := d.getStatus(timestamp)
+	d.statusTime = max(d.statusTime, now) + time.Duration(len(status.Regions))*time.Second/maxStatusRate
+	return &wire.Message{Body: &wire.Message_Status{Status: status}}
+}
+
+func (d *Directory) getStatus(timestamp kv.Timestamp) *wire.Status {
+	status := &wire.Status{Info: d.Info, Timestamp: timestamp, Regions: d.mergeReports()}
+	for _, store := range d.Info.Stores {
+		entry := &wire.StoreStatus{Record: store, SilenceMillis: uint64(d.getSilence(store.Id).Milliseconds())}
+		if report := d.reports[store.Id].StoreReport; report != nil {
+			entry.Report = &wire.StoreReport{
+				StoreId: store.Id, IsDiskSlow: report.IsDiskSlow, IsDiskFull: report.IsDiskFull, Holds: report.Holds,
+				ResolvedTimestamp: report.ResolvedTimestamp, ReplicaCount: report.ReplicaCount,
+			}
+		}
+		status.Stores = append(status.Stores, entry)
+	}
+	return status
+}

@@ -1,0 +1,85 @@
+// Package system holds the state machines that manage a cluster: the leader of the system region, the directory from
+// which that plans placement, and each store's reporter.
+package system
+
+import (
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/oracle"
+	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/storage/region"
+	"github.com/readset/readset/internal/wire"
+)
+
+// UpdateInterval is the longest time between two calls of Leader.Update.
+const UpdateInterval = 50 * time.Millisecond
+
+// Leader is the leader of the system region during one term. It runs the oracle, and describes the cluster. It is not
+// safe for concurrent use.
+type Leader struct {
+	Host    host.Host
+	Oracle  *oracle.Server
+	State   *region.State
+	Term    uint64
+	Address string
+	Propose func(change *format.SystemChange, onApplied func(*wire.Failure))
+	// Announce gets each new description of the cluster.
+	Announce func(*wire.ClusterInfo)
+
+	isRaisingCeiling, hasRaisedCeiling bool
+	announcedVersion                   uint64
+}
+
+// Update follows every change of the state. voters are the stores of the region's voters, with nil for the local one.
+func (l *Leader) Update(voters []*peer.Peer) {
+	system := l.State.System
+	if system.IsFormed {
+		settings := oracle.Settings{Ceiling: system.Ceiling, SkippedTo: system.SkippedTo, CatalogVersion: system.CatalogVersion, Clock: l.getQuorumClock(voters)}
+		for _, replica := range l.State.Region.Replicas {
+			if !replica.IsLearner {
+				settings.VoterReplicaIDs = append(settings.VoterReplicaIDs, replica.Id)
+			}
+		}
+		if ceiling := l.Oracle.Update(settings); ceiling != 0 && !l.isRaisingCeiling {
+			l.isRaisingCeiling = true
+			l.Propose(&format.SystemChange{Change: &format.SystemChange_RaiseCeiling{RaiseCeiling: ceiling}}, func(*wire.Failure) {
+				l.isRaisingCeiling, l.hasRaisedCeiling = false, true
+			})
+		}
+	}
+	// Requesters turn to a leader when they hear of it, so it first needs room below its ceiling.
+	if version := l.State.GetClusterInfoVersion(); version != l.announcedVersion && (l.hasRaisedCeiling || !system.IsFormed) {
+		l.announcedVersion = version
+		l.Announce(l.State.NewClusterInfo(l.Term, l.Address))
+	}
+}
+
+// getQuorumClock returns the latest time of day that a quorum of the voters has reached, so that a
+// minority's clocks cannot move timestamps.
+func (l *Leader) getQuorumClock(voters []*peer.Peer) kv.Timestamp {
+	clocks := make([]kv.Timestamp, len(voters))
+	for index, voter := range voters {
+		if voter == nil {
+			clocks[index] = kv.Timestamp(max(0, l.Host.WallClock().UnixMicro()))
+		} else {
+			clocks[index] = voter.EstimateWallClock(l.Host.Now())
+		}
+	}
+	slices.Sort(clocks)
+	return clocks[(len(clocks)-1)/2]
+}
+
+// ReceiveRequest proposes a change. Update must come before its answer leaves.
+func (l *Leader) ReceiveRequest(request *wire.SystemRequest, reply func(*wire.Message)) {
+	l.Propose(format.NewSystemChange(request), func(failure *wire.Failure) {
+		var firstRegionID uint64
+		if count := request.GetAllocateRegionIds(); count > 0 {
+			firstRegionID = l.State.System.NextRegionId - uint64(count)
+		}
+		reply(wire.NewDone(firstRegionID, failure))
+	})
+}

@@ -1,0 +1,355 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/storage/mvcc"
+	"github.com/readset/readset/internal/storage/region"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	maxPartCount = 1 << 14
+	// writesPerSeek is how many recent writes can be validated in memory for the cost of one seek on disk.
+	writesPerSeek = 128
+	// maxIntentKeyCount is the number of written keys above which the oracle is told only their span.
+	maxIntentKeyCount = 64
+)
+
+func newStateMessage(state *wire.TransactionState) *wire.Message {
+	return &wire.Message{Body: &wire.Message_TransactionState{TransactionState: state}}
+}
+
+// ReceivePrepare takes one part of a transaction as far as it can go.
+func (m *Manager) ReceivePrepare(to wire.Requester, prepare *wire.Prepare) {
+	t := m.byID[prepare.GetId().ToKV()]
+	if t == nil || t.phase >= phasePrepared {
+		if answer := m.findAnswer(prepare, t); answer != nil {
+			m.Leader.Reply(to, &wire.Message{Body: answer.Body})
+			return
+		}
+		t = m.startTransaction(prepare)
+	}
+	t.addRequester(to)
+	if t.phase != phaseLocking {
+		return
+	}
+	if failure := m.checkPart(t, prepare); failure != nil {
+		m.refuse(t, failure)
+	} else if t.parts[prepare.PartIndex] == nil {
+		part := newLock(t, format.NewPrepare(prepare), prepare.Reads)
+		part.absentKeys, t.parts[prepare.PartIndex] = prepare.AbsentKeys, part
+		m.advanceLocks(t)
+	}
+}
+
+func (t *transaction) addRequester(to wire.Requester) {
+	if !slices.Contains(t.requesters, to) {
+		t.requesters = append(t.requesters, to)
+	}
+}
+
+// findAnswer returns nil if the transaction is new. t may be nil.
+func (m *Manager) findAnswer(prepare *wire.Prepare, t *transaction) *wire.Message {
+	id := prepare.GetId().ToKV()
+	switch state := m.State.FindTransaction(id); {
+	case state != nil && state.State != wire.TransactionState_TOO_OLD:
+		return newStateMessage(state)
+	case t != nil: // aborted before all its parts were applied
+		return newStateMessage(&wire.TransactionState{State: wire.TransactionState_ABORTED})
+	// The next two failures are not final: another copy of the message may have been accepted.
+	case prepare.GetTerm() != m.Term:
+		return wire.NewFailure(wire.Failure_NOT_LEADER, "region %d is in term %d, not %d", m.State.Region.Id, m.Term, prepare.GetTerm()).ToMessage()
+	case m.answers[id] == nil && id.SnapshotTimestamp < m.getSnapshotFloor():
+		return wire.NewFailure(wire.Failure_SNAPSHOT_TOO_OLD, "snapshot %d is older than %v", id.SnapshotTimestamp, m.Retention).ToMessage()
+	}
+	return m.answers[id]
+}
+
+func (m *Manager) startTransaction(prepare *wire.Prepare) *transaction {
+	t := &transaction{
+		id: prepare.Id.ToKV(), priority: prepare.Priority.ToKV(), request: prepare,
+		parts: make([]*lock, min(prepare.PartCount, maxPartCount)), lowerBound: unbounded,
+	}
+	m.byID[t.id] = t
+	m.addTransaction(t, min(time.Duration(prepare.TimeoutMillis)*time.Millisecond, maxTimeout))
+	return t
+}
+
+func (t *transaction) commitsAlone() bool {
+	return len(t.request.GetParticipants()) <= 1 && t.request.GetPartCount() == 1
+}
+
+func (m *Manager) checkPart(t *transaction, prepare *wire.Prepare) *wire.Failure {
+	var previous []byte
+	isWriteValid := func(write kv.Pair) bool {
+		isValid := bytes.Compare(previous, write.Key) < 0 && len(write.Key) <= kv.MaxKeyBytes && len(write.Value) <= kv.MaxValueBytes
+		previous = write.Key
+		return isValid
+	}
+	hasBadHash := func(record *wire.RequestRecord) bool { return len(record.Hash) != keys.RequestHashLength }
+	switch {
+	case int(prepare.PartCount) != len(t.parts) || prepare.PartIndex >= prepare.PartCount || len(prepare.Participants) == 0:
+		return wire.NewFailure(wire.Failure_INVALID, "a prepare is part %d of %d, with %d participants; the limit is %d parts",
+			prepare.PartIndex, prepare.PartCount, len(prepare.Participants), maxPartCount)
+	case !kv.PackedPairs(prepare.Writes).IsValid(isWriteValid):
+		return wire.NewFailure(wire.Failure_INVALID, "writes must ascend, with keys of at most %d bytes and values of at most %d", kv.MaxKeyBytes, kv.MaxValueBytes)
+	case !isSpanSet(prepare.Reads):
+		return wire.NewFailure(wire.Failure_INVALID, "read spans must ascend, and be neither empty nor overlapping")
+	case slices.ContainsFunc(prepare.Records, hasBadHash):
+		return wire.NewFailure(wire.Failure_INVALID, "a request hash must have %d bytes", keys.RequestHashLength)
+	}
+	return nil
+}
+
+func isSpanSet(spans kv.PackedSpans) bool {
+	var previous kv.Span
+	return spans.IsValid(func(span kv.Span) bool {
+		isValid := !span.IsEmpty() && bytes.Compare(previous.Start, span.Start) < 0 && !previous.Contains(span.Start)
+		previous = span
+		return isValid
+	})
+}
+
+// advanceLocks locks and validates the parts that have arrived, in order, and then asks for the timestamp.
+func (m *Manager) advanceLocks(t *transaction) {
+	lockedCount := t.lockedCount
+	for t.phase == phaseLocking && !t.isWaiting {
+		switch {
+		case t.lockedCount == len(t.parts):
+			m.requestTimestamp(t)
+		case t.parts[t.lockedCount] != nil:
+			m.tryLock(t, t.parts[t.lockedCount])
+		default:
+			if t.lockedCount > lockedCount {
+				m.acknowledgeParts(t)
+			}
+			return
+		}
+	}
+}
+
+func (m *Manager) acknowledgeParts(t *transaction) {
+	for _, to := range t.requesters {
+		m.Leader.Reply(to, newStateMessage(&wire.TransactionState{State: wire.TransactionState_RECEIVING, LockedPartCount: uint32(t.lockedCount)}))
+	}
+}
+
+// startWait returns the function that ends the wait.
+func (m *Manager) startWait(t *transaction) (resume func()) {
+	t.isWaiting = true
+	return func() {
+		t.isWaiting = false
+		m.advanceLocks(t)
+	}
+}
+
+func (m *Manager) tryLock(t *transaction, part *lock) {
+	var holder *lock
+	mustDie := false
+	m.locks.visitConflicts(part, func(other *lock) bool {
+		// An equal priority is the transaction's reservation, or an earlier attempt that is about to end.
+		if mustDie = other.owner.priority.IsOlder(t.priority); other.isHeld {
+			holder = other
+		}
+		return !mustDie
+	})
+	// The records come first: a request that committed must never be told that it did not.
+	if duplicates := m.findDuplicates(part); len(duplicates) > 0 {
+		m.endWithAnswer(t, newStateMessage(&wire.TransactionState{State: wire.TransactionState_DUPLICATE, Duplicates: duplicates}))
+		return
+	}
+	regionID := m.State.Region.Id
+	switch failure := m.State.CheckPrepare(part.prepare); {
+	case failure != nil:
+		m.refuse(t, failure)
+	case !m.Leader.HasLiveQuorum():
+		m.refuse(t, wire.NewFailure(wire.Failure_NOT_LEADER, "the leader of region %d has no quorum", regionID))
+	case len(m.transactions) > maxTransactionCount:
+		m.refuse(t, wire.NewFailure(wire.Failure_OVERLOADED, "region %d has its limit of %d transactions in progress", regionID, maxTransactionCount))
+	case mustDie:
+		m.refuse(t, wire.NewFailure(wire.Failure_CONFLICT, "an older transaction has conflicting locks in region %d", regionID))
+	case holder != nil:
+		m.locks.add(part)
+		holder.waiters = append(holder.waiters, m.startWait(t))
+	case m.stayingSpan != nil && !region.IsInside(part.prepare, *m.stayingSpan):
+		m.splitWaiters = append(m.splitWaiters, m.startWait(t))
+	default:
+		m.locks.add(part)
+		part.isHeld = true
+		m.validate(t, part)
+	}
+}
+
+func (m *Manager) findDuplicates(part *lock) (duplicates []*wire.CommittedRequest) {
+	for _, record := range part.prepare.Records {
+		if committed := m.State.FindRequest(record); committed != nil {
+			duplicates = append(duplicates, committed)
+		}
+	}
+	return duplicates
+}
+
+// validate checks a part that has its locks. Recent commits usually decide that; a scan may take long, so it runs
+// beside the region's other work.
+func (m *Manager) validate(t *transaction, part *lock) {
+	snapshotTimestamp, isStale, isKnown := t.id.SnapshotTimestamp, false, true
+	if len(part.reads) > 0 {
+		isStale, isKnown = m.State.History.FindWriteAfter(snapshotTimestamp, part.reads, writesPerSeek*len(part.reads))
+	}
+	hasKey := false
+	if len(part.absentKeys) > 0 && !isStale {
+		var err error
+		hasKey, err = mvcc.HasValue(m.Leader.GetReader(), part.absentKeys)
+		disk.Check(err)
+	}
+	finish := func() {
+		switch {
+		case t.phase != phaseLocking:
+		case isStale:
+			m.refuse(t, wire.NewFailure(wire.Failure_CONFLICT, "a key read in region %d changed after snapshot %d", m.State.Region.Id, snapshotTimestamp))
+		case hasKey:
+			m.refuse(t, wire.NewFailure(wire.Failure_KEY_EXISTS, "a key in region %d has a value", m.State.Region.Id))
+		default:
+			t.lockedCount++
+		}
+	}
+	if isKnown || hasKey {
+		finish()
+		return
+	}
+	resume := m.startWait(t)
+	m.Leader.StartScan(func(reader engine.Reader) (err error) {
+		isStale, err = mvcc.HasVersionAfter(reader, part.reads, snapshotTimestamp)
+		return err
+	}, func() {
+		if finish(); t.phase == phaseLocking && t.lockedCount < len(t.parts) {
+			m.acknowledgeParts(t)
+		}
+		resume()
+	})
+}
+
+func (m *Manager) requestTimestamp(t *transaction) {
+	m.startPhase(t, phaseLocked, m.Metrics.LockSeconds)
+	t.lowerBound = m.Leader.GetNewestTimestamp()
+	if reservation := m.reservations[t.priority]; reservation != nil {
+		m.endTransaction(reservation)
+	}
+	var spans kv.PackedSpans
+	for _, part := range t.parts {
+		switch keys := part.writes; {
+		case len(keys) > maxIntentKeyCount || len(keys) > 1 && len(t.parts) > 1:
+			spans = spans.Append(kv.Span{Start: keys[0], End: kv.GetSuccessor(keys[len(keys)-1])})
+		default:
+			for _, key := range keys {
+				spans = spans.Append(kv.Span{Start: key})
+			}
+		}
+	}
+	m.Leader.RequestGrant(&wire.GrantRequest{
+		Id: t.request.Id, RegionId: m.State.Region.Id, ParticipantCount: uint32(len(t.request.Participants)),
+		TimestampCount: t.request.TimestampCount, WrittenSpans: spans, IsNewLeader: !m.hasGrant,
+	}, func(stamp kv.Stamp) { m.receiveGrant(t, stamp) })
+}
+
+func (m *Manager) receiveGrant(t *transaction, stamp kv.Stamp) {
+	if m.hasGrant = true; t.phase != phaseLocked {
+		return
+	}
+	if stamp.CatalogVersion != t.request.CatalogVersion {
+		m.refuse(t, wire.NewFailure(wire.Failure_CATALOG_CHANGED, "catalog version is %d, not %d", stamp.CatalogVersion, t.request.CatalogVersion))
+		return
+	}
+	// Only a copy of a transaction that has ended can be granted a timestamp from before its locks.
+	if stamp.Timestamp <= t.lowerBound {
+		m.refuse(t, wire.NewFailure(wire.Failure_UNAVAILABLE, "timestamp %d is not above %d, at which region %d locked", stamp.Timestamp, t.lowerBound, m.State.Region.Id))
+		return
+	}
+	m.startPhase(t, phaseProposed, m.Metrics.TimestampSeconds)
+	t.lowerBound = stamp.Timestamp - 1
+	for _, part := range t.parts {
+		if part.prepare.Timestamp = stamp.Timestamp; t.commitsAlone() {
+			part.prepare.Reads = nil // no later leader needs its locks
+		}
+		m.wakeWaiters(part)
+	}
+	m.proposeParts(t)
+}
+
+func (m *Manager) proposeParts(t *transaction) {
+	for ; t.loggedCount < min(len(t.parts), t.appliedCount+partWindow); t.loggedCount++ {
+		command := &format.Command{Body: &format.Command_Prepare{Prepare: t.parts[t.loggedCount].prepare}}
+		m.Leader.Propose(command, true, func(failure *wire.Failure) { m.finishPart(t, failure) })
+	}
+}
+
+func (m *Manager) finishPart(t *transaction, failure *wire.Failure) {
+	if t.phase != phaseProposed {
+		return
+	}
+	timestamp := t.lowerBound + 1
+	switch t.appliedCount++; {
+	case failure != nil:
+		m.refuse(t, failure)
+	case t.appliedCount < len(t.parts):
+		m.proposeParts(t)
+	case t.commitsAlone():
+		m.Metrics.ReplicateSeconds.Observe((m.Leader.Now() - t.phaseTime).Seconds())
+		m.countCommit(t)
+		committed := newStateMessage(&wire.TransactionState{State: wire.TransactionState_COMMITTED, Timestamp: timestamp})
+		if len(t.request.Records) == 0 { // otherwise its record answers a copy
+			m.answers[t.id] = committed
+		}
+		m.answer(t, committed)
+		m.endTransaction(t)
+	default:
+		m.startPhase(t, phasePrepared, m.Metrics.ReplicateSeconds)
+		m.answer(t, newStateMessage(&wire.TransactionState{State: wire.TransactionState_PREPARED, Timestamp: timestamp}))
+		if m.setTimeout(t, m.getRecoveryDelay()); t.commitTimestamp != 0 {
+			m.commit(t, t.commitTimestamp)
+		}
+	}
+}
+
+func (m *Manager) countCommit(t *transaction) {
+	if slices.ContainsFunc(t.parts, func(part *lock) bool { return len(part.writes) > 0 }) {
+		m.Metrics.CommitCount.Inc()
+	}
+}
+
+func (m *Manager) answer(t *transaction, answer *wire.Message) {
+	for _, to := range t.requesters {
+		m.Leader.Reply(to, &wire.Message{Body: answer.Body})
+	}
+	t.requesters = nil
+}
+
+func (m *Manager) endWithAnswer(t *transaction, answer *wire.Message) {
+	if t.request != nil {
+		m.answers[t.id] = answer
+	}
+	m.answer(t, answer)
+	m.endTransaction(t)
+}
+
+// refuse ends a transaction that can no longer be prepared.
+func (m *Manager) refuse(t *transaction, failure *wire.Failure) {
+	if t.request != nil {
+		// A copy of a transaction that committed alone leaves only its records, which may have expired or moved with
+		// a split.
+		isLost := func(record *wire.RequestRecord) bool {
+			return !m.State.Region.GetSpan().Contains(record.Anchor) || record.TimeMillis < m.State.Floors.GetRequestMillis()
+		}
+		failure.IsFinal = !t.commitsAlone() || !slices.ContainsFunc(t.request.Records, isLost)
+		m.Metrics.RefusalCount.WithLabelValues(failure.Code.String()).Inc()
+	}
+	m.endWithAnswer(t, failure.ToMessage())
+}

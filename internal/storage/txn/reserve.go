@@ -1,0 +1,56 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/wire"
+)
+
+// ReceiveReserve starts, replaces or ends a reservation. Reservations of one key are granted from the oldest to the
+// youngest, so servers take turns on a contended row instead of aborting each other.
+func (m *Manager) ReceiveReserve(to wire.Requester, reserve *wire.Reserve) {
+	t := &transaction{priority: reserve.GetPriority().ToKV(), requesters: []wire.Requester{to}, lowerBound: unbounded}
+	if old := m.reservations[t.priority]; old != nil {
+		m.endTransaction(old)
+	}
+	switch {
+	case reserve.GetDurationMillis() == 0:
+		return
+	case len(m.transactions) >= maxTransactionCount || !isSpanSet(reserve.Reads):
+		m.answer(t, wire.NewFailure(wire.Failure_OVERLOADED, "region %d cannot take the reservation", m.State.Region.Id).ToMessage())
+		return
+	}
+	claim := newLock(t, nil, reserve.Reads)
+	for span := range kv.PackedSpans(reserve.WrittenKeys).All() {
+		claim.writes = append(claim.writes, span.Start)
+	}
+	t.parts, m.reservations[t.priority] = []*lock{claim}, t
+	m.addTransaction(t, maxReservationWait)
+	m.locks.add(claim)
+	m.tryReserve(t, min(time.Duration(reserve.DurationMillis)*time.Millisecond, maxTimeout))
+}
+
+// maxReservationWait bounds how long a reservation excludes younger transactions before it is granted.
+const maxReservationWait = 500 * time.Millisecond
+
+// tryReserve answers once the conflicting transactions have ended, so that a snapshot taken afterwards stays valid.
+func (m *Manager) tryReserve(t *transaction, duration time.Duration) {
+	if t.phase != phaseLocking {
+		return
+	}
+	var blocker *lock
+	m.locks.visitConflicts(t.parts[0], func(other *lock) bool {
+		if other.isHeld || other.owner.priority.IsOlder(t.priority) {
+			blocker = other
+		}
+		return blocker == nil
+	})
+	if blocker != nil {
+		blocker.waiters = append(blocker.waiters, func() { m.tryReserve(t, duration) })
+		return
+	}
+	t.phase = phaseReserved
+	m.setTimeout(t, duration)
+	m.answer(t, wire.NewDone(m.State.Applied.MaxCommitTimestamp, nil))
+}

@@ -1,0 +1,173 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// A prepare waits for its coordinator recoveryDelayFactor times as long as is usual, within these bounds. The
+	// period of its queries grows between them too. Both keep queries from adding to an overload.
+	minRecoveryDelay    = 150 * time.Millisecond
+	maxRecoveryDelay    = 450 * time.Millisecond
+	recoveryDelayFactor = 4
+)
+
+// recovery decides a prepared transaction without its coordinator. The transaction is committed
+// exactly when every participant has prepared it, so the leader asks each to report its prepare or
+// to refuse it for good.
+type recovery struct {
+	attemptCount int
+	timestamps   map[uint64]kv.Timestamp // of the prepares known, by region id
+}
+
+func (m *Manager) getRecoveryDelay() time.Duration {
+	return min(max(recoveryDelayFactor*m.meanResolveDelay, minRecoveryDelay), maxRecoveryDelay)
+}
+
+// ReceiveResolve takes the outcome of a transaction from its coordinator.
+func (m *Manager) ReceiveResolve(resolve *wire.Resolve) {
+	id, timestamp := resolve.GetId().ToKV(), resolve.GetCommitTimestamp()
+	aborted := newStateMessage(&wire.TransactionState{State: wire.TransactionState_ABORTED})
+	switch t := m.byID[id]; {
+	case t == nil && timestamp == 0 && m.answers[id] == nil: // it may have overtaken the prepare
+		m.answers[id] = aborted
+	case t == nil || t.phase == phaseResolving || t.phase == phaseProposed && t.commitsAlone():
+	case t.phase < phaseProposed:
+		m.endWithAnswer(t, aborted)
+	case timestamp == 0:
+		m.abort(t, true)
+	case t.phase == phaseProposed: // a follower has applied the prepare first, and reported it
+		t.commitTimestamp = timestamp
+	default:
+		m.meanResolveDelay += (m.Leader.Now() - t.phaseTime - m.meanResolveDelay) / 8
+		m.commit(t, timestamp)
+	}
+}
+
+// commit writes the rows and ends the locks at once, since the outcome is a fact. Only the log waits for the resolve.
+func (m *Manager) commit(t *transaction, timestamp kv.Timestamp) {
+	m.startPhase(t, phaseResolving, m.Metrics.ResolveSeconds)
+	m.countCommit(t)
+	t.commitTimestamp = timestamp
+	m.commitParts(t)
+}
+
+func (m *Manager) commitParts(t *transaction) {
+	prepared := m.State.Prepares[t.id]
+	for ; t.loggedCount < min(len(t.parts), t.appliedCount+partWindow); t.loggedCount++ {
+		part := prepared.Parts[t.loggedCount-t.appliedCount]
+		m.State.WritePart(prepared, part, t.commitTimestamp)
+		m.releaseLock(t.parts[t.loggedCount])
+		resolve := &format.Resolve{Id: part.Id, CommitTimestamp: t.commitTimestamp, PartIndex: part.PartIndex}
+		m.Leader.Propose(&format.Command{Body: &format.Command_Resolve{Resolve: resolve}}, len(t.parts) > 1, func(*wire.Failure) {
+			if t.appliedCount++; t.appliedCount == len(t.parts) {
+				m.endTransaction(t)
+			} else {
+				m.commitParts(t)
+			}
+		})
+	}
+}
+
+// abort ends the locks at once if isCertain, and otherwise when the log has the abort.
+func (m *Manager) abort(t *transaction, isCertain bool) {
+	m.startPhase(t, phaseResolving, m.Metrics.ResolveSeconds)
+	if isCertain {
+		m.answer(t, newStateMessage(&wire.TransactionState{State: wire.TransactionState_ABORTED}))
+		for _, part := range t.parts {
+			m.releaseLock(part)
+		}
+	}
+	resolve := &format.Resolve{Id: format.NewTransactionID(t.id)}
+	m.Leader.Propose(&format.Command{Body: &format.Command_Resolve{Resolve: resolve}}, !isCertain, func(*wire.Failure) { m.endTransaction(t) })
+}
+
+func (m *Manager) recoverTransaction(t *transaction) {
+	regionID := m.State.Region.Id
+	if t.recovery == nil {
+		t.recovery = &recovery{timestamps: map[uint64]kv.Timestamp{regionID: t.lowerBound + 1}}
+		m.Metrics.RecoveryCount.Inc()
+	}
+	t.recovery.attemptCount++
+	m.setTimeout(t, min(minRecoveryDelay*time.Duration(1+(t.recovery.attemptCount-1)/2), maxRecoveryDelay))
+	if state := m.State.FindTransaction(t.id); state.State == wire.TransactionState_COMMITTED { // some of its parts, in an earlier term
+		m.commit(t, state.Timestamp)
+		return
+	}
+	for _, participant := range t.parts[0].prepare.Participants {
+		if t.recovery.timestamps[participant.RegionId] == 0 {
+			query := &wire.QueryTransaction{RegionId: participant.RegionId, Id: wire.NewTransactionID(t.id), AskingRegionId: regionID}
+			m.Leader.AskParticipant(participant, query, t.recovery.attemptCount > 1)
+		}
+	}
+	m.commitIfAllPrepared(t)
+}
+
+// ReceiveRecoveryAnswer takes what another participant has recorded.
+func (m *Manager) ReceiveRecoveryAnswer(answer *wire.RecoveryAnswer) {
+	t := m.byID[answer.GetQuery().GetId().ToKV()]
+	if t == nil || t.phase != phasePrepared || t.recovery == nil {
+		return
+	}
+	switch state := answer.GetState(); state.GetState() {
+	case wire.TransactionState_PREPARED:
+		t.recovery.timestamps[answer.Query.RegionId] = state.Timestamp
+		m.commitIfAllPrepared(t)
+	case wire.TransactionState_COMMITTED:
+		m.commit(t, state.Timestamp)
+	case wire.TransactionState_ABORTED:
+		m.abort(t, true)
+	// A commit's outcome is kept until this region's log has its resolve, so no record means abort. But this leader
+	// may be deposed, and its successor may have logged that resolve.
+	case wire.TransactionState_TOO_OLD:
+		m.abort(t, false)
+	}
+}
+
+func (m *Manager) commitIfAllPrepared(t *transaction) {
+	var commitTimestamp kv.Timestamp
+	for _, participant := range t.parts[0].prepare.Participants {
+		timestamp := t.recovery.timestamps[participant.RegionId]
+		if timestamp == 0 {
+			return
+		}
+		commitTimestamp = max(commitTimestamp, timestamp)
+	}
+	m.commit(t, commitTimestamp)
+}
+
+// NewQueryAnswer returns the message that reports state to the sender of query.
+func NewQueryAnswer(query *wire.QueryTransaction, state *wire.TransactionState) *wire.Message {
+	if query.AskingRegionId == 0 {
+		return newStateMessage(state)
+	}
+	return &wire.Message{Body: &wire.Message_RecoveryAnswer{RecoveryAnswer: &wire.RecoveryAnswer{Query: query, State: state}}}
+}
+
+// ReceiveQuery handles a query about a transaction of which the state has no record.
+func (m *Manager) ReceiveQuery(to wire.Requester, query *wire.QueryTransaction) {
+	id := query.GetId().ToKV()
+	switch t := m.byID[id]; {
+	case t == nil:
+		m.proposeRefusal(id, func() { m.Leader.Reply(to, NewQueryAnswer(query, m.State.FindTransaction(id))) })
+	// One in progress is about to be prepared, or to time out. Refusing it would starve large ones. A participant asks again.
+	case query.AskingRegionId == 0:
+		t.addRequester(to)
+	}
+}
+
+// proposeRefusal calls onApplied, which may be nil, once the state has a record of the transaction.
+func (m *Manager) proposeRefusal(id kv.TransactionID, onApplied func()) {
+	if m.answers[id] == nil {
+		m.answers[id] = wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d is refusing the transaction", m.State.Region.Id).ToMessage()
+	}
+	m.Leader.Propose(&format.Command{Body: &format.Command_Refuse{Refuse: format.NewTransactionID(id)}}, true, func(*wire.Failure) {
+		if onApplied != nil {
+			onApplied()
+		}
+	})
+}

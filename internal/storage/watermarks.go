@@ -1,0 +1,66 @@
+package storage
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/actor"
+	"github.com/readset/readset/internal/storage/system"
+	"github.com/readset/readset/internal/wire"
+)
+
+// watermarkTable holds how far each region of the cluster has resolved its transactions, as far as the store has heard.
+// It asks all stores, and only while some replica has outcomes to drop. It is safe for concurrent use.
+type watermarkTable struct {
+	isNeeded atomic.Bool
+	askTime  time.Duration
+
+	mutex      sync.Mutex
+	byRegionID map[uint64]kv.Timestamp
+}
+
+func (t *watermarkTable) get(regionID uint64) kv.Timestamp {
+	t.isNeeded.Store(true)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byRegionID[regionID]
+}
+
+func (t *watermarkTable) observe(watermarks *wire.Watermarks) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byRegionID == nil {
+		t.byRegionID = map[uint64]kv.Timestamp{}
+	}
+	for index, regionID := range watermarks.GetRegionIds()[:min(len(watermarks.GetRegionIds()), len(watermarks.GetTimestamps()))] {
+		t.byRegionID[regionID] = max(t.byRegionID[regionID], watermarks.Timestamps[index])
+	}
+}
+
+// tick asks half a checkpoint interval after a replica last looked, so that the answers are fresh at the next checkpoint.
+func (t *watermarkTable) tick(e *actor.Environment, send func(address string, message *wire.Message)) {
+	switch now := e.Host.Now(); {
+	case t.askTime == 0 && t.isNeeded.Load():
+		t.askTime = now + e.Tuning.CheckpointInterval/2
+	case t.askTime != 0 && now >= t.askTime:
+		t.askTime = 0
+		t.isNeeded.Store(false)
+		for _, store := range e.GetClusterInfo().Stores {
+			if store.State != wire.StoreRecord_REPLACED {
+				send(store.Address, &wire.Message{Body: &wire.Message_WatermarksRequest{WatermarksRequest: &wire.WatermarksRequest{}}})
+			}
+		}
+	}
+}
+
+func newWatermarksMessage(replicas []*system.ReplicaStatus) *wire.Message {
+	watermarks := &wire.Watermarks{}
+	for _, replica := range replicas {
+		if replica.Watermark != 0 {
+			watermarks.RegionIds, watermarks.Timestamps = append(watermarks.RegionIds, replica.RegionID), append(watermarks.Timestamps, replica.Watermark)
+		}
+	}
+	return &wire.Message{Body: &wire.Message_Watermarks{Watermarks: watermarks}}
+}
