@@ -33,18 +33,21 @@ const (
 // Options configures a Client.
 type Options struct {
 	// Seeds are addresses of storage nodes. The client learns the others from any one that answers.
-	Seeds      []string
-	Logger     *slog.Logger          // may be nil
-	Registerer prometheus.Registerer // may be nil
+	Seeds []string
+	// MaxPartItemCount is the number of keys and spans in one part of a transaction; 0 selects the default.
+	MaxPartItemCount int
+	Logger           *slog.Logger          // may be nil
+	Registerer       prometheus.Registerer // may be nil
 }
 
 // Client implements kv.Store.
 type Client struct {
-	host    host.Host
-	mesh    *mesh.Mesh
-	seeds   []string
-	logger  *slog.Logger
-	metrics *metrics
+	host             host.Host
+	mesh             *mesh.Mesh
+	seeds            []string
+	maxPartItemCount int
+	logger           *slog.Logger
+	metrics          *metrics
 	// describeSeeds explains why no seed has answered; it may be nil.
 	describeSeeds func() error
 
@@ -85,7 +88,8 @@ var _ kv.Store = (*Client)(nil)
 func New(h host.Host, network *mesh.Mesh, options Options) *Client {
 	c := &Client{
 		host: h, mesh: network, seeds: options.Seeds, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		metrics: newMetrics(options.Registerer), outbox: mesh.NewOutbox(network.Send), refusalTime: -watchInterval,
+		maxPartItemCount: cmp.Or(options.MaxPartItemCount, defaultMaxPartItemCount),
+		metrics:          newMetrics(options.Registerer), outbox: mesh.NewOutbox(network.Send), refusalTime: -watchInterval,
 		nodesByAddress: map[string]*node{}, table: newRouteTable(), requests: map[uint64]*request{},
 		follower: follower{wake: h.NewSignal()}, fetches: fetchTable{byRequestID: map[uint64]*fetch{}},
 	}

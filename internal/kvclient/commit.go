@@ -64,7 +64,7 @@ func (c *Client) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.
 
 func (m *commit) startAttempt() {
 	transaction := m.transaction
-	m.attempt = attempt{operation: m.operation, plan: planTransaction(&m.client.table, transaction, m.listAnchors)}
+	m.attempt = attempt{operation: m.operation, plan: m.client.planTransaction(transaction, m.listAnchors)}
 	if m.isSent = m.problem == ""; m.isSent {
 		itemCount := len(transaction.Reads) + len(transaction.Writes)
 		m.sendPrepares(transaction, prepareTimeout+time.Duration(m.byteCount)*prepareTimePerByte+time.Duration(itemCount)*prepareTimePerItem)

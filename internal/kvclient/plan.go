@@ -11,8 +11,8 @@ import (
 // A part of a transaction ends at either limit. No message, log entry or turn of a region is then much larger, so
 // small transactions pass between the parts of a large one.
 const (
-	maxPartItemCount = 512
-	maxPartBytes     = 128 << 10
+	defaultMaxPartItemCount = 512
+	maxPartBytes            = 128 << 10
 )
 
 // participant is what a transaction does in one region.
@@ -29,9 +29,10 @@ type participant struct {
 
 // plan divides a transaction among the current leaders.
 type plan struct {
-	table        *routeTable
-	participants []*participant
-	byRoute      map[*route]*participant
+	table            *routeTable
+	maxPartItemCount int
+	participants     []*participant
+	byRoute          map[*route]*participant
 	// problem says why the transaction cannot be sent now; it is empty if it can.
 	problem string
 }
@@ -57,8 +58,8 @@ func measureTransaction(transaction *kv.Transaction) (byteCount int, _ error) {
 }
 
 // planTransaction stores each request at the anchors that listAnchors returns for it.
-func planTransaction(table *routeTable, transaction *kv.Transaction, listAnchors func(*kv.Request) [][]byte) plan {
-	p, absentKeys := plan{table: table}, transaction.AbsentKeys
+func (c *Client) planTransaction(transaction *kv.Transaction, listAnchors func(*kv.Request) [][]byte) plan {
+	p, absentKeys := plan{table: &c.table, maxPartItemCount: c.maxPartItemCount}, transaction.AbsentKeys
 	for _, write := range transaction.Writes {
 		part := p.addItem(write.Key, len(write.Key)+len(write.Value))
 		if part == nil {
@@ -122,7 +123,7 @@ func (p *plan) addItem(key []byte, byteCount int) *wire.Prepare {
 		return nil
 	}
 	owner := p.getParticipant(leader)
-	if len(owner.parts) == 0 || owner.itemCount >= maxPartItemCount || owner.byteCount >= maxPartBytes {
+	if len(owner.parts) == 0 || owner.itemCount >= p.maxPartItemCount || owner.byteCount >= maxPartBytes {
 		owner.parts = append(owner.parts, &wire.Prepare{RegionId: leader.Region.Id, Term: leader.Term, PartIndex: uint32(len(owner.parts))})
 		owner.itemCount, owner.byteCount = 0, 0
 	}

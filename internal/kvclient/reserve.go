@@ -18,8 +18,8 @@ func (c *Client) Reserve(transaction *kv.Transaction, duration, timeout time.Dur
 	for index, write := range transaction.Writes {
 		keys.Writes[index].Key = write.Key
 	}
-	reservation := planTransaction(&c.table, keys, nil)
-	for ; reservation.problem != "" && duration > 0; reservation = planTransaction(&c.table, keys, nil) {
+	reservation := c.planTransaction(keys, nil)
+	for ; reservation.problem != "" && duration > 0; reservation = c.planTransaction(keys, nil) {
 		if !operation.waitUntil(host.Forever) {
 			return 0, operation.newTimeoutError(reservation.problem)
 		}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -21,6 +22,12 @@ func newBodyKind[Body any](name string) messageKind {
 	return messageKind{name, func(message *wire.Message) bool {
 		_, isMatch := message.Body.(Body)
 		return isMatch
+	}}
+}
+
+func joinKinds(name string, kinds ...messageKind) messageKind {
+	return messageKind{name, func(message *wire.Message) bool {
+		return slices.ContainsFunc(kinds, func(kind messageKind) bool { return kind.matches(message) })
 	}}
 }
 
@@ -49,24 +56,32 @@ var (
 	recoveryQueries   = newBodyKind[*wire.Message_QueryTransaction]("transaction queries")
 	reads             = newBodyKind[*wire.Message_Read]("reads")
 	readReplies       = newBodyKind[*wire.Message_ReadReply]("read replies")
-	feedFrames        = newBodyKind[*wire.Message_FeedFrame]("feed frames")
-	catchUpReplies    = newBodyKind[*wire.Message_CatchUpReply]("catch-up replies")
+	recoveryAnswers   = newBodyKind[*wire.Message_RecoveryAnswer]("recovery answers")
+	reservations      = newBodyKind[*wire.Message_Reserve]("reservations")
+	watermarks        = newBodyKind[*wire.Message_Watermarks]("watermarks")
+	routes            = newBodyKind[*wire.Message_Routes]("routes")
+	intentPolls       = newBodyKind[*wire.Message_FollowIntents]("intent polls")
+	intentFrames      = newBodyKind[*wire.Message_IntentFrame]("intent frames")
+	changeRequests    = newBodyKind[*wire.Message_Changes]("change requests")
+	changeReplies     = newBodyKind[*wire.Message_ChangesReply]("change replies")
+	feedMessages      = joinKinds("feed messages", intentFrames, changeReplies)
 	peerBatches       = newBodyKind[*wire.Message_PeerBatch]("peer batches")
 	appends           = newRaftKind("appends", raftpb.MsgApp)
 	appendReplies     = newRaftKind("append replies", raftpb.MsgAppResp)
 	votes             = newRaftKind("votes", raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow)
-	probeReplies      = messageKind{"probe replies", func(message *wire.Message) bool { return len(message.GetPeerBatch().GetProbeReplies()) > 0 }}
+	confirmations     = newRaftKind("confirmations", raftpb.MsgHeartbeatResp, raftpb.MsgAppResp)
 	snapshotChunks    = messageKind{"snapshot chunks", func(message *wire.Message) bool { return len(message.GetPeerBatch().GetSnapshotChunks()) > 0 }}
 	membershipChanges = newEntryKind("membership changes", func(entry *wire.LogEntry) bool { return raftpb.EntryType(entry.Type) == raftpb.EntryConfChange })
 	splitCommands     = newEntryKind("split commands", func(entry *wire.LogEntry) bool {
-		var command wire.Command
-		return raftpb.EntryType(entry.Type) == raftpb.EntryNormal && command.UnmarshalVT(entry.Data) == nil && command.GetSplit() != nil
+		var proposal format.Proposal
+		return raftpb.EntryType(entry.Type) == raftpb.EntryNormal && proposal.UnmarshalVT(entry.Data) == nil &&
+			slices.ContainsFunc(proposal.Commands, func(command *format.Command) bool { return command.GetSplit() != nil })
 	})
 
 	messageKinds = []messageKind{
 		stampRequests, stampReplies, prepares, transactionStates, resolves, recoveryQueries, reads, readReplies,
-		feedFrames, catchUpReplies, peerBatches, appends, appendReplies, votes, probeReplies, snapshotChunks,
-		membershipChanges, splitCommands,
+		recoveryAnswers, reservations, watermarks, routes, intentPolls, intentFrames, changeRequests, changeReplies,
+		peerBatches, appends, appendReplies, votes, confirmations, snapshotChunks, membershipChanges, splitCommands,
 	}
 )
 

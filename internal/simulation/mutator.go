@@ -16,7 +16,6 @@ import (
 type workload struct {
 	requests         []*request
 	expiredCount     int // of the repeated requests that were refused as too old
-	suggestedHome    uint64
 	areMutatorsOn    bool
 	mutatorCount     int // still running
 	areSubscribersOn bool
@@ -73,7 +72,7 @@ func (w *world) runMutator() {
 	// With one table per client, an outage of the other table does not stop its writes.
 	table := w.Random.IntN(application.TableCount)
 	for ; w.areMutatorsOn; w.sleepBetween(0, w.config.maxThinkTime) {
-		call := w.drawCall(application.Mutations)
+		call := w.drawCall(w.config.mutations)
 		if w.config.areTablesIndependent {
 			call.Table, call.OtherTable = table, table
 		}
@@ -92,9 +91,6 @@ func (w *world) newRequest(call application.Call) *request {
 	const uuidVersion7 = 0x7000
 	binary.BigEndian.PutUint64(r.ID[:], uint64(w.process.WallClock().UnixMilli())<<16|uuidVersion7)
 	binary.BigEndian.PutUint64(r.ID[8:], 1<<63|w.Random.Uint64()>>2)
-	if !w.config.areTablesIndependent && w.DrawBool(0.5) {
-		r.Home = w.suggestedHome
-	}
 	w.requests, w.history.Mutations = append(w.requests, r), append(w.history.Mutations, r.record)
 	return r
 }
@@ -134,7 +130,6 @@ func (w *world) startAttempt(r *request, s *server, timeout time.Duration) host.
 		case !isFailure:
 			result := application.DecodeResult(reply.Value, reply.Thrown)
 			r.record.Replies = append(r.record.Replies, history.Reply{Time: w.Now(), Timestamp: reply.Timestamp, Result: result})
-			w.suggestedHome = reply.SuggestedHome
 		case failure.Code == function.CodeRequestExpired && r.isAcknowledged():
 			w.expiredCount++
 		case !failure.Code.IsRetryable():

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/simulation/application"
@@ -45,7 +46,8 @@ var scriptedScenarios = []scenario{
 	{"decommission", useFixedLayout, runDecommission},
 	{"expired-requests", useSmallLimits, runExpiredRequests},
 	{"subscription-churn", useHeavyWrites, func(w *world) { w.sleep(3 * time.Second) }},
-	{"faults-while-batching", useBusyNodes, runFaultsWhileBatching},
+	{"faults-under-load", useBusyNodes, runFaultsUnderLoad},
+	{"hot-row", useHotRows, (*world).runMinorityFaults},
 	{"herd", useManySubscribers, func(w *world) { w.runNodeFault(choose(w, nodeFaults...), w.chooseNode(), time.Second) }},
 	{"reconnect-storm", useManySubscribers, runReconnectStorm},
 	{"overload", useFewWorkers, runOverload},
@@ -63,14 +65,26 @@ func useFixedLayout(w *world) {
 func useHeavyWrites(w *world) {
 	w.config.mutatorCount, w.config.maxThinkTime, w.config.syncDelay = 8, 10*time.Millisecond, 100*time.Microsecond
 	w.config.subscriberCount, w.config.advanceProbability, w.config.maxComputeTime = 30, 0.5, time.Millisecond
-	w.config.tuning.BatchInterval, w.config.tuning.MaxRegionBytes = 500*time.Microsecond, 0
+	w.config.tuning.MaxRegionBytes = 0
 }
 
-// useBusyNodes has enough commits per node that nodes pace them in batches.
+// useBusyNodes has enough commits that they share messages and log entries.
 func useBusyNodes(w *world) {
 	w.config.nodeCount, w.config.replicationFactor, w.config.splitCount = 3, 3, choose(w, 0, 3)
 	w.config.mutatorCount, w.config.maxThinkTime, w.config.syncDelay = 12, 10*time.Millisecond, time.Millisecond
 	w.config.tuning.MaxRegionBytes, w.config.tuning.MaxRegionWritesPerSecond = 0, 0
+}
+
+// useHotRows makes most mutations update a counter, so that they commit in groups.
+func useHotRows(w *world) {
+	w.config.mutatorCount, w.config.maxThinkTime = 16, 200*time.Millisecond
+	w.config.mutations = append(slices.Repeat([]application.Operation{application.Increment}, 16), application.Mutations...)
+	w.config.check = func(report history.Report) error {
+		if report.GroupCount == 0 {
+			return errors.New("no mutations committed as a group")
+		}
+		return nil
+	}
 }
 
 // useNoCollection keeps an idle region's log from growing.
@@ -96,6 +110,7 @@ func useFewWorkers(w *world) {
 
 func useSmallLimits(w *world) {
 	w.config.tuning = w.drawSmallTuning()
+	w.config.tuning.WorkerCount = 2
 	useFixedLayout(w)
 }
 

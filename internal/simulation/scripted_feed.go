@@ -8,13 +8,15 @@ import (
 	"github.com/readset/readset/internal/simulation/application"
 	"github.com/readset/readset/internal/simulation/history"
 	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/wire"
 )
 
 func runFailureDuringCatchUp(w *world) {
 	l := w.arrangeRegions()
 	defer w.beginOutage(history.Outage{})()
-	defer w.interceptMessages(messageFilter{catchUpReplies, l.b.address, anyAddress}, holdVerdict)()
+	defer w.interceptMessages(messageFilter{changeReplies, l.b.address, anyAddress}, holdVerdict)()
 	w.moveRegion(l.rowRegionID, l.b, l.a, l.c)
+	w.moveRegion(wire.SystemRegionID, l.a, l.b, l.c) // servers then ask every leader for the gap
 	w.sleep(300 * time.Millisecond)
 	l.b.losePower()
 	w.sleep(time.Second)
@@ -25,7 +27,7 @@ func runFailureDuringCatchUp(w *world) {
 func runLeadershipAfterSnapshot(w *world) {
 	l := w.arrangeRegions()
 	defer w.beginOutage(history.Outage{Server: w.servers[0].address})()
-	defer w.interceptMessages(messageFilter{feedFrames, anyAddress, w.servers[0].address}, dropVerdict)()
+	defer w.interceptMessages(messageFilter{feedMessages, anyAddress, w.servers[0].address}, dropVerdict)()
 	heal := w.isolate(l.b.address, dropVerdict)
 	w.sleep(3 * time.Second)
 	heal()
@@ -35,7 +37,7 @@ func runLeadershipAfterSnapshot(w *world) {
 // runLaggingServer has subscribers arrive with labels that the server's feed has not reached.
 func runLaggingServer(w *world) {
 	defer w.beginOutage(history.Outage{Server: w.servers[0].address})()
-	defer w.interceptMessages(messageFilter{feedFrames, anyAddress, w.servers[0].address}, network.Verdict{Delay: w.DrawDuration(0, time.Second)})()
+	defer w.interceptMessages(messageFilter{feedMessages, anyAddress, w.servers[0].address}, network.Verdict{Delay: w.DrawDuration(0, time.Second)})()
 	w.sleep(singleFaultDuration)
 }
 
@@ -50,8 +52,7 @@ func runCongestedFeed(w *world) {
 	var timePerByte, drainTime time.Duration
 	defer w.network.AddRule(func(packet network.Packet) network.Verdict {
 		isFeedOf := func(recipient *server) bool {
-			return messageFilter{feedFrames, anyAddress, recipient.address}.matches(packet) ||
-				messageFilter{catchUpReplies, anyAddress, recipient.address}.matches(packet)
+			return messageFilter{feedMessages, anyAddress, recipient.address}.matches(packet)
 		}
 		if isFeedOf(w.servers[1]) {
 			referenceByteCount += packet.Envelope.SizeVT()

@@ -38,7 +38,7 @@ func runSplitWithLaggingLeader(w *world) {
 	defer findFault(nodeFaults, "stalled-disk").inject(w, l.a)()
 	defer w.interceptMessages(messageFilter{votes, l.a.address, anyAddress}, dropVerdict)()
 	for _, follower := range []*node{l.b, l.c} {
-		defer w.interceptMessages(messageFilter{feedFrames, follower.address, w.servers[0].address}, holdVerdict)()
+		defer w.interceptMessages(messageFilter{joinKinds("routes and changes", routes, changeReplies), follower.address, w.servers[0].address}, holdVerdict)()
 	}
 	w.sleep(3 * time.Second)
 }
@@ -111,16 +111,16 @@ func runFrozenFollower(w *world) {
 }
 
 // runDeposedLeader replaces a leader without its knowledge, and then gives it confirmations from before
-// its successor's writes. One server hears nothing but that leader, and timestamps if hearsOracle.
+// its successor's writes. One server hears nothing but that leader, and the oracle if hearsOracle.
 func (w *world) runDeposedLeader(deposed *node, hearsOracle bool) {
 	defer w.beginOutage(history.Outage{})()
-	release := w.interceptMessages(messageFilter{probeReplies, anyAddress, deposed.address}, holdVerdict)
+	release := w.interceptMessages(messageFilter{confirmations, anyAddress, deposed.address}, holdVerdict)
 	w.sleepBetween(0, 150*time.Millisecond)
 	defer w.interceptMessages(messageFilter{peerBatches, deposed.address, anyAddress}, dropVerdict)()
 	defer w.interceptMessages(messageFilter{peerBatches, anyAddress, deposed.address}, dropVerdict)()
 	defer w.addRule(dropVerdict, func(packet network.Packet) bool {
 		return packet.To == w.servers[0].address && (packet.From != deposed.address || packet.Envelope.Source != "") &&
-			(!hearsOracle || !messageFilter{kind: stampReplies}.matches(packet))
+			(!hearsOracle || !messageFilter{kind: joinKinds("stamps and intents", stampReplies, intentFrames)}.matches(packet))
 	})()
 	if w.DrawBool(0.7) { // a paused node does not notice that its peers are silent
 		deposed.process.Pause()

@@ -24,6 +24,8 @@ func runHeldLock(w *world) {
 	w.separateRegions()
 	w.stopMutators()
 	w.sleep(time.Second) // the last mutation must be resolved before resolves are dropped
+	// A server waits only for the keys that it caches.
+	defer w.subscribeUntilPush(w.servers[1], application.Call{Operation: application.GetRow, Table: 1, Row: application.RowCount - 1}).close()
 	w.requireProgress(application.GetTableSpan(1))
 	defer w.beginOutage(history.Outage{Span: new(application.GetTableSpan(1))})()
 	defer w.interceptMessages(messageFilter{kind: resolves}, dropVerdict)()
@@ -77,7 +79,7 @@ func runLateAndRepeatedRequests(w *world) {
 	maxDelay := 2*w.config.tuning.TransactionRetention + time.Second
 	remove := w.network.AddRule(func(packet network.Packet) (verdict network.Verdict) {
 		isMatch := func(kind messageKind) bool { return messageFilter{kind: kind}.matches(packet) }
-		if slices.ContainsFunc([]messageKind{prepares, resolves, recoveryQueries, transactionStates}, isMatch) {
+		if slices.ContainsFunc([]messageKind{prepares, resolves, recoveryQueries, recoveryAnswers, transactionStates, reservations, watermarks}, isMatch) {
 			verdict.DuplicateDelay = w.DrawDuration(1, maxDelay)
 			if w.DrawBool(0.1) {
 				verdict.Delay = w.DrawDuration(0, maxDelay)
@@ -113,7 +115,7 @@ func runExpiredRequests(w *world) {
 	})
 }
 
-func runFaultsWhileBatching(w *world) {
+func runFaultsUnderLoad(w *world) {
 	defer w.startAdministration(500 * time.Millisecond)()
 	defer w.beginOutage(history.Outage{})()
 	for range 3 {

@@ -2,18 +2,15 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/mesh"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
 	"github.com/readset/readset/internal/simulation/application"
-	"github.com/readset/readset/internal/simulation/history"
 	"github.com/readset/readset/internal/simulation/machine"
 )
 
@@ -33,7 +30,7 @@ type server struct {
 func (w *world) newClient(process *machine.Process, address string) *kvclient.Client {
 	logger := w.newLogger(address)
 	network := mesh.New(process, w.network.NewTransport(process, address), mesh.Options{Address: address, Logger: logger})
-	return kvclient.New(process, network, kvclient.Options{Seeds: w.listNodeAddresses(), Logger: logger})
+	return kvclient.New(process, network, kvclient.Options{Seeds: w.listNodeAddresses(), MaxPartItemCount: w.config.maxPartItemCount, Logger: logger})
 }
 
 func (s *server) start() {
@@ -79,44 +76,4 @@ func (w *world) chooseServer() *server {
 		}
 		w.sleep(pollInterval)
 	}
-}
-
-// recordingStore adds what a server learns from storage to the history.
-type recordingStore struct {
-	kv.Store
-	world *world
-	name  string
-}
-
-func (r *recordingStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
-	w := r.world
-	startTime := w.Now()
-	stamp, err := r.Store.GetFreshStamp(timeout)
-	if err == nil {
-		w.history.Stamps = append(w.history.Stamps, history.FreshStamp{StartTime: startTime, EndTime: w.Now(), Stamp: stamp})
-	}
-	return stamp, err
-}
-
-func (r *recordingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
-	w := r.world
-	results, err := r.Store.Read(at, ranges, timeout)
-	for index, result := range results {
-		readRange := ranges[index]
-		readRange.Span = kv.Span{Start: slices.Clone(readRange.Span.Start), End: slices.Clone(readRange.Span.End)}
-		result.Pairs = slices.Clone(result.Pairs)
-		w.history.Reads = append(w.history.Reads, history.Read{Time: w.Now(), Stamp: at, Range: readRange, Result: result})
-	}
-	return results, err
-}
-
-func (r *recordingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
-	w, feed := r.world, &history.Feed{Name: r.name, From: from}
-	w.history.Feeds = append(w.history.Feeds, feed)
-	r.Store.Follow(from, func(update *kv.FeedUpdate) {
-		recorded := history.FeedUpdate{FeedUpdate: *update, Time: w.Now()}
-		recorded.Commits = slices.Clone(update.Commits)
-		feed.Updates = append(feed.Updates, recorded)
-		observer(update)
-	})
 }

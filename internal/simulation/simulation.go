@@ -62,6 +62,7 @@ type world struct {
 	logger  *slog.Logger
 	network *network.Network
 	history history.History
+	groups  groupLog
 
 	nodes   []*node
 	servers []*server
@@ -77,8 +78,10 @@ type config struct {
 	tuning                                    storage.Tuning
 	syncDelay                                 time.Duration
 	cacheBytes                                int
+	maxPartItemCount                          int
 	splitCount                                int // before the workload starts
 	mutatorCount, subscriberCount             int
+	mutations                                 []application.Operation
 	maxThinkTime                              time.Duration // between the mutations of one client
 	advanceProbability                        float64       // that a subscriber asks for a new label after a push
 	maxComputeTime                            time.Duration
@@ -98,8 +101,10 @@ func (w *world) drawConfig() config {
 		replicationFactor:  3,
 		syncDelay:          choose(w, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
 		cacheBytes:         choose(w, 0, 0, 4<<10, 64<<10),
+		maxPartItemCount:   choose(w, 0, 0, 0, 1, 3),
 		splitCount:         choose(w, 0, 2, 4, 8),
 		mutatorCount:       choose(w, 2, 4, 8),
+		mutations:          application.Mutations,
 		subscriberCount:    choose(w, 4, 10),
 		advanceProbability: choose(w, 0, 0.05, 0.5),
 		maxComputeTime:     choose(w, 0, 100*time.Microsecond, 2*time.Millisecond),
@@ -114,6 +119,7 @@ func (w *world) drawConfig() config {
 	if w.DrawBool(0.6) {
 		c.tuning = w.drawSmallTuning()
 	}
+	c.tuning.WorkerCount = choose(w, 1, 2, 4)
 	w.LongDelayProbability, w.MaxLongDelay = choose(w, 0, 0.002, 0.02), choose(w, 2*time.Millisecond, 20*time.Millisecond)
 	return c
 }
@@ -123,12 +129,9 @@ func (w *world) drawSmallTuning() storage.Tuning {
 	return storage.Tuning{
 		MaxRegionBytes:           choose[uint64](w, 0, 2<<10),
 		MaxRegionWritesPerSecond: choose[float64](w, 0, 10),
-		LogRetention:             time.Second,
+		CheckpointInterval:       choose(w, 100*time.Millisecond, 500*time.Millisecond),
 		MinLogBytes:              choose(w, 1, 4<<10),
 		SnapshotChunkBytes:       choose(w, 0, 1<<10),
-		ResolveInterval:          choose(w, 0, time.Microsecond, 20*time.Millisecond),
-		MinOverlapCount:          choose(w, 0, 1),
-		BatchInterval:            choose(w, 0, time.Millisecond, 20*time.Millisecond),
 		HistoryRetention:         choose(w, time.Millisecond, time.Second),
 		TransactionRetention:     choose(w, time.Second, 2*time.Second),
 		VersionRetention:         choose(w, time.Second, 2*time.Second),
@@ -147,6 +150,7 @@ func Run(options Options) (Result, error) {
 	}
 	driver := machine.NewDriver(options.Seed)
 	w := &world{Driver: driver, options: options, process: driver.NewProcess("world"), network: network.New(driver)}
+	w.groups.timestamps = map[[16]byte]kv.Timestamp{}
 	w.logger, w.config = w.newLogger("world"), w.drawConfig()
 	if selected.configure != nil {
 		selected.configure(w)
@@ -166,6 +170,7 @@ func Run(options Options) (Result, error) {
 	err := driver.Run(timeLimit)
 	result := Result{Seed: options.Seed, TraceHash: driver.GetTraceHash(), Duration: driver.PeekTime()}
 	if err == nil {
+		w.history.CommitGroups = w.groups.listCommitted()
 		result.Report, err = w.history.Check()
 	}
 	if err == nil && w.config.check != nil {
@@ -206,7 +211,7 @@ func (w *world) checkRecovery() {
 			w.requireQuery(s, application.Call{Operation: application.Dump, Table: table})
 		}
 	}
-	w.requireProgress(kv.Span{Start: []byte{0}, End: kv.MaxKey})
+	w.requireProgress(kv.KeySpace)
 	w.stopSubscribers()
 	w.checkReplicas()
 	w.waitUntil("servers forget closed subscriptions", func() bool {

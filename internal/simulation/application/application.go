@@ -31,6 +31,7 @@ type Operation string
 // The mutations.
 const (
 	Put          Operation = "put"          // writes Row into Group
+	Insert       Operation = "insert"       // Put, but throws if Row exists; it may assume that it does not
 	Delete       Operation = "delete"       // deletes Row
 	Claim        Operation = "claim"        // moves the first row of Group to the next group; throws if there is none
 	InsertIfRoom Operation = "insertIfRoom" // Put, unless Group is full
@@ -50,7 +51,7 @@ const (
 
 // Mutations and Queries list the operations of each kind.
 var (
-	Mutations = []Operation{Put, Delete, Claim, InsertIfRoom, Copy, Increment, Overwrite}
+	Mutations = []Operation{Put, Insert, Delete, Claim, InsertIfRoom, Copy, Increment, Overwrite}
 	Queries   = []Operation{GetRow, List, Counter, Dump, Personal}
 )
 
@@ -135,6 +136,8 @@ func (r *run) dispatch() {
 	switch call.Operation {
 	case Put:
 		r.putRow(call.Row, call.Group)
+	case Insert:
+		r.insertRow()
 	case Delete:
 		r.deleteIndexEntry(call.Row, -1)
 		r.write(GetRowKey(call.Table, call.Row), nil)
@@ -237,6 +240,20 @@ func (r *run) deleteIndexEntry(row, keptGroup int) {
 
 func (r *run) putRow(row, group int) {
 	r.deleteIndexEntry(row, group)
+	r.writeRow(row, group)
+}
+
+func (r *run) insertRow() {
+	key := GetRowKey(r.call.Table, r.call.Row)
+	var value []byte
+	value, r.err = r.snapshot.GetBeforeWrite(key)
+	r.printPair(key, value)
+	if r.Result.IsThrown = value != nil; !r.Result.IsThrown {
+		r.writeRow(r.call.Row, r.call.Group)
+	}
+}
+
+func (r *run) writeRow(row, group int) {
 	r.write(getIndexKey(r.call.Table, group, row), fmt.Appendf(nil, "%d#%d", row, r.call.Tag))
 	r.write(GetRowKey(r.call.Table, row), fmt.Appendf(nil, "%d#%d", group, r.call.Tag))
 }

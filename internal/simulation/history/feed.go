@@ -9,11 +9,17 @@ import (
 	"github.com/readset/readset/internal/kv"
 )
 
-// checkFeeds checks that no frontier falls, that each event is a committed write, and that a
-// frontier passes a write only after its event, or after a reset that covers it.
+// checkFeeds checks that no frontier falls, that each value is a committed write, that no committed write is reported as
+// aborted, and that a frontier passes a write only after its event, or after a reset that covers it.
 func (h *History) checkFeeds(m *model) error {
+	groupEnds := map[kv.Timestamp]kv.Timestamp{}
+	for _, group := range h.CommitGroups {
+		for timestamp := group.First; timestamp <= group.Last; timestamp++ {
+			groupEnds[timestamp] = max(groupEnds[timestamp], group.Last)
+		}
+	}
 	for _, feed := range h.Feeds {
-		checker := feedChecker{history: h, model: m, feed: feed, keys: make([]feedKeyState, len(m.keys)), delivered: map[feedEvent]bool{}}
+		checker := feedChecker{history: h, model: m, feed: feed, groupEnds: groupEnds, keys: make([]feedKeyState, len(m.keys)), delivered: map[feedEvent]bool{}}
 		for _, update := range feed.Updates {
 			if err := checker.checkUpdate(update); err != nil {
 				return err
@@ -27,6 +33,7 @@ type feedChecker struct {
 	history   *History
 	model     *model
 	feed      *Feed
+	groupEnds map[kv.Timestamp]kv.Timestamp
 	keys      []feedKeyState // parallel to model.keys
 	delivered map[feedEvent]bool
 }
@@ -44,15 +51,63 @@ type feedEvent struct {
 	timestamp kv.Timestamp
 }
 
-func (c *feedChecker) checkUpdate(update FeedUpdate) error {
+// getEventTimestamp returns the timestamp at which the feed reports a write of the mutation at timestamp.
+func (c *feedChecker) getEventTimestamp(timestamp kv.Timestamp) kv.Timestamp {
+	return max(timestamp, c.groupEnds[timestamp])
+}
+
+// findWrite returns the version of key that an event at timestamp stands for, if there is one.
+func (c *feedChecker) findWrite(key []byte, timestamp kv.Timestamp) (version, bool) {
+	found := c.model.findVersion(key, timestamp)
+	return found, found.timestamp != 0 && c.getEventTimestamp(found.timestamp) >= timestamp
+}
+
+func (c *feedChecker) checkValue(update FeedUpdate, write kv.Pair, timestamp kv.Timestamp) error {
+	if found, isFound := c.findWrite(write.Key, timestamp); !isFound || !bytes.Equal(found.value, write.Value) {
+		return newViolation("P2 (feed events)", update.Time, "%s got %q at %d, which no acknowledged mutation wrote", c.feed.Name, write, timestamp)
+	}
+	return nil
+}
+
+func (c *feedChecker) checkEvents(update FeedUpdate) error {
+	for _, intent := range update.Intents {
+		c.delivered[feedEvent{string(intent.Key), intent.Stamp.Timestamp}] = true
+	}
 	for _, commit := range update.Commits {
 		for _, write := range commit.Writes {
-			timestamp := commit.Stamp.Timestamp
-			if v := c.model.findVersion(write.Key, timestamp); v.timestamp != timestamp || !bytes.Equal(v.value, write.Value) {
-				return newViolation("P2 (feed events)", update.Time, "%s got %q at %d, which no acknowledged mutation wrote", c.feed.Name, write, timestamp)
+			if err := c.checkValue(update, write, commit.Stamp.Timestamp); err != nil {
+				return err
 			}
-			c.delivered[feedEvent{string(write.Key), timestamp}] = true
+			c.delivered[feedEvent{string(write.Key), commit.Stamp.Timestamp}] = true
 		}
+	}
+	for _, fetched := range update.Values {
+		timestamp := fetched.Stamp.Timestamp
+		if _, isFound := c.findWrite(fetched.Key, timestamp); isFound && fetched.Outcome == kv.IntentAborted {
+			return newViolation("P2 (feed events)", update.Time, "%s was told that the write of %q at %d aborted", c.feed.Name, fetched.Key, timestamp)
+		}
+		if fetched.Outcome == kv.IntentCommitted {
+			if err := c.checkValue(update, kv.Pair{Key: fetched.Key, Value: fetched.Value}, timestamp); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isDelivered reports whether an event stands for the write of key at timestamp.
+func (c *feedChecker) isDelivered(key []byte, timestamp kv.Timestamp) bool {
+	for last := c.getEventTimestamp(timestamp); timestamp <= last; timestamp++ {
+		if c.delivered[feedEvent{string(key), timestamp}] {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *feedChecker) checkUpdate(update FeedUpdate) error {
+	if err := c.checkEvents(update); err != nil {
+		return err
 	}
 	var resetBound kv.Timestamp
 	if len(update.Resets) > 0 {
@@ -80,9 +135,9 @@ func (c *feedChecker) advanceFrontier(key []byte, state *feedKeyState, update Fe
 	}
 	state.frontier = frontier
 	versions := c.model.versions[string(key)]
-	for ; state.checkedCount < len(versions) && versions[state.checkedCount].timestamp <= frontier; state.checkedCount++ {
+	for ; state.checkedCount < len(versions) && c.getEventTimestamp(versions[state.checkedCount].timestamp) <= frontier; state.checkedCount++ {
 		timestamp := versions[state.checkedCount].timestamp
-		if timestamp > c.feed.From && timestamp >= state.resetBound && !c.delivered[feedEvent{string(key), timestamp}] {
+		if timestamp > c.feed.From && timestamp >= state.resetBound && !c.isDelivered(key, timestamp) {
 			return newViolation("P2 (missing event)", update.Time, "%s: the frontier of %q reached %d without the write at %d", c.feed.Name, key, frontier, timestamp)
 		}
 	}

@@ -27,6 +27,7 @@ const (
 // History is the record of one simulation. All times are on one clock, and no two are equal.
 type History struct {
 	Mutations     []*Mutation
+	CommitGroups  []CommitGroup
 	Stamps        []FreshStamp
 	Activations   []Activation
 	Reads         []Read
@@ -56,6 +57,11 @@ type Reply struct {
 	Time      time.Duration
 	Timestamp kv.Timestamp
 	Result    application.Result
+}
+
+// CommitGroup is the consecutive timestamps of mutations that one attempt carried. The feed reports their writes at the last.
+type CommitGroup struct {
+	First, Last kv.Timestamp
 }
 
 // FreshStamp is a successful call of kv.Store.GetFreshStamp.
@@ -118,7 +124,7 @@ type Outage struct {
 
 // Report summarizes a valid history.
 type Report struct {
-	CommitCount, PushCount, ReadCount, ResetCount int
+	CommitCount, GroupCount, PushCount, ReadCount, ResetCount int
 	// MaxPushDelay is the longest delay of a push that no outage excuses.
 	MaxPushDelay time.Duration
 	// MaxPushDelayTime is when that delay ended.
@@ -133,7 +139,7 @@ func (h *History) Check() (Report, error) {
 		// The model ends at the violation, so the other checkers would only report its consequences.
 		return Report{}, errors.Join(err, h.checkRealTimeOrder())
 	}
-	report := Report{CommitCount: len(m.commits), ReadCount: len(h.Reads)}
+	report := Report{CommitCount: len(m.commits), GroupCount: len(h.CommitGroups), ReadCount: len(h.Reads)}
 	for _, subscription := range h.Subscriptions {
 		report.PushCount += len(subscription.Pushes)
 	}
