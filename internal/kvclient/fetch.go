@@ -143,10 +143,25 @@ func (c *Client) receiveChanges(f *fetch, answer *wire.Message, now time.Duratio
 	for _, commit := range reply.Commits {
 		update.Commits = append(update.Commits, kv.Commit{Stamp: commit.Stamp.ToKV(), Writes: slices.Collect(kv.PackedPairs(commit.Writes).All())})
 	}
-	if keys := kv.SpanSet(slices.Collect(kv.PackedSpans(reply.LockedSpans).All())); len(keys) > 0 {
+	if keys := f.selectLockedKeys(reply); len(keys) > 0 {
 		span := kv.Span{Start: keys[0].Start, End: keys[len(keys)-1].GetEnd()}
 		c.startSpanFetch(&fetch{span: span, from: f.from, to: f.to, lockedKeys: keys}, now)
 	}
+}
+
+// selectLockedKeys leaves out the keys that an earlier answer has settled, and that a later leader has locked again.
+func (f *fetch) selectLockedKeys(reply *wire.ChangesReply) (keys kv.SpanSet) {
+	for span := range kv.PackedSpans(reply.LockedSpans).All() {
+		switch {
+		case f.lockedKeys == nil || span.IsPoint() && f.lockedKeys.Contains(span.Start):
+			keys = append(keys, span)
+		case !span.IsPoint():
+			for _, earlier := range f.lockedKeys.FindOverlap(span) {
+				keys = append(keys, earlier.Intersect(span))
+			}
+		}
+	}
+	return keys
 }
 
 func newFetchedValue(f *fetch, reply *wire.ChangesReply) kv.FetchedValue {

@@ -137,7 +137,7 @@ func expectNoDelay(w *world) {
 
 func expectReset(w *world) {
 	useSmallLimits(w)
-	w.config.mutatorCount, w.config.maxThinkTime = 8, 30*time.Millisecond
+	w.config.mutatorCount, w.config.maxThinkTime, w.config.tuning.MaxHistoryBytes = 8, 30*time.Millisecond, 512
 	w.config.check = func(report history.Report) error {
 		if report.ResetCount == 0 {
 			return errors.New("no feed was reset")

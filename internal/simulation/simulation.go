@@ -133,6 +133,7 @@ func (w *world) drawSmallTuning() storage.Tuning {
 		MinLogBytes:              choose(w, 1, 4<<10),
 		SnapshotChunkBytes:       choose(w, 0, 1<<10),
 		HistoryRetention:         choose(w, time.Millisecond, time.Second),
+		MaxHistoryBytes:          choose(w, 0, 8<<10),
 		TransactionRetention:     choose(w, time.Second, 2*time.Second),
 		VersionRetention:         choose(w, time.Second, 2*time.Second),
 		Placement:                placement.Options{RepairDelay: choose(w, 0, 2*time.Second), RecoveryDelay: time.Second},

@@ -84,7 +84,8 @@ type Tuning struct {
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits the snapshots that the node sends.
 	SnapshotBytesPerSecond int
-	// HistoryRetention and MaxHistoryBytes bound the recent commits that the node keeps in memory.
+	// HistoryRetention and MaxHistoryBytes bound the recent commits that the node keeps in memory. The oracle keeps an
+	// eighth as many bytes of intents.
 	HistoryRetention time.Duration
 	MaxHistoryBytes  int
 	// TransactionRetention is the greatest age of a transaction's snapshot at its commit.

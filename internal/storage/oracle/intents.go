@@ -11,8 +11,6 @@ import (
 const (
 	// maxChunkBytes ends a chunk, and thus a frame.
 	maxChunkBytes = 64 << 10
-	// A follower that is further behind than maxLogBytes asks the leaders for what it has missed.
-	maxLogBytes = 16 << 20
 	// maxFollowerCount bounds the requests that wait for a frame. Each process has one.
 	maxFollowerCount = 1 << 12
 )
@@ -23,6 +21,8 @@ type intentLog struct {
 	last      kv.Stamp
 	chunks    []*intentChunk
 	byteCount int
+	// A follower that is further behind than maxBytes asks the leaders for what it has missed.
+	maxBytes  int
 	followers []follower
 }
 
@@ -43,9 +43,9 @@ type follower struct {
 // advance follows each issue of timestamps.
 func (l *intentLog) advance(timestamp kv.Timestamp, catalogVersion uint64) {
 	l.last = kv.Stamp{Timestamp: timestamp, CatalogVersion: catalogVersion}
-	if count := len(l.chunks); count == 0 || l.chunks[count-1].last.CatalogVersion != catalogVersion || len(l.chunks[count-1].intents) >= maxChunkBytes {
+	if count := len(l.chunks); count == 0 || l.chunks[count-1].last.CatalogVersion != catalogVersion || len(l.chunks[count-1].intents) >= min(maxChunkBytes, l.maxBytes) {
 		l.chunks = append(l.chunks, &intentChunk{})
-		for ; l.byteCount > maxLogBytes; l.chunks[0], l.chunks = nil, l.chunks[1:] {
+		for ; l.byteCount > l.maxBytes; l.chunks[0], l.chunks = nil, l.chunks[1:] {
 			l.floor, l.byteCount = l.chunks[0].last.Timestamp, l.byteCount-len(l.chunks[0].intents)
 		}
 	}

@@ -10,6 +10,7 @@
 package oracle
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 
 // idleInterval is how long followers of the intents wait for a new timestamp while nobody requests one.
 const idleInterval = 100 * time.Millisecond
+
+const defaultMaxIntentBytes = 16 << 20
 
 // Server is a storage node's part of the oracle: a witness if it has a replica of the system region, and the issuer
 // while that leads. It works on the task that received a request, so no other work of the node delays it. It is safe
@@ -47,6 +50,8 @@ type Settings struct {
 	Ceiling, SkippedTo kv.Timestamp
 	CatalogVersion     uint64
 	VoterReplicaIDs    []uint64
+	// MaxIntentBytes bounds the intents that are kept for followers; 0 selects the default.
+	MaxIntentBytes int
 	// Clock is the latest time of day that a quorum has reached, in microseconds, or 0 if that is unknown.
 	Clock kv.Timestamp
 }
@@ -84,7 +89,7 @@ func (s *Server) Update(settings Settings) (nextCeiling kv.Timestamp) {
 	defer s.mutex.Unlock()
 	now := s.host.Now()
 	if s.issuer == nil {
-		s.issuer = &issuer{sequence: NewSequence(settings.Ceiling), fence: settings.Ceiling, intents: intentLog{floor: settings.Ceiling}}
+		s.issuer = &issuer{sequence: NewSequence(settings.Ceiling), fence: settings.Ceiling, intents: intentLog{floor: settings.Ceiling, maxBytes: cmp.Or(settings.MaxIntentBytes, defaultMaxIntentBytes)}}
 	}
 	i := s.issuer
 	i.Settings, i.settingsTime = settings, now

@@ -30,9 +30,7 @@ const (
 type Log struct {
 	disk     *disk.Disk
 	regionID uint64
-	// State.Commit is saved only along with entries or a vote, and otherwise recovered from the applied index.
-	// Raft needs no more: it must only never forget that one membership change was committed while its log holds
-	// the next.
+	// State.Commit is saved only with entries, a vote or RecordCommit, and otherwise recovered from the applied index.
 	State *format.LogState
 
 	lastIndex uint64
@@ -106,16 +104,21 @@ func (l *Log) Append(message *raftpb.Message) *format.LogRecord {
 	if !hasNewVote && len(message.Entries) == 0 {
 		return nil
 	}
-	l.State.Sequence++
-	record := &format.LogRecord{
-		RegionId: l.regionID, ReplicaId: l.State.ReplicaId, Sequence: l.State.Sequence,
-		Term: l.State.Term, Vote: l.State.Vote, Commit: l.State.Commit, Entries: make([]*format.LogEntry, len(message.Entries)),
-	}
+	record := l.RecordCommit()
+	record.Entries = make([]*format.LogEntry, len(message.Entries))
 	for offset, entry := range message.Entries {
 		record.FirstIndex, record.Entries[offset] = message.Entries[0].GetIndex(), toStoredEntry(entry)
 		l.appendEntry(entry)
 	}
 	return record
+}
+
+// RecordCommit returns the next record of the write-ahead log, with the vote and the commit index.
+func (l *Log) RecordCommit() *format.LogRecord {
+	l.State.Sequence++
+	return &format.LogRecord{
+		RegionId: l.regionID, ReplicaId: l.State.ReplicaId, Sequence: l.State.Sequence, Term: l.State.Term, Vote: l.State.Vote, Commit: l.State.Commit,
+	}
 }
 
 // Replay takes a record of the write-ahead log, unless the checkpoint includes it.

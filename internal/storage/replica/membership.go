@@ -158,6 +158,8 @@ func (r *Replica) applyMembership(entry *raftpb.Entry) {
 	disk.Check(proto.Unmarshal(entry.Data, change))
 	disk.Decode(keys.GetLogEntry(r.RegionID, entry.GetIndex()), change.Context, next)
 	if r.State.Applied.Index = entry.GetIndex(); r.State.ApplyMembership(next.ToWire()) {
+		// A removed replica is soon destroyed. Members that forgot the commit in a crash would still need its vote.
+		r.WAL.Append(r.Log.RecordCommit(), &durableResponses{machine: r.Machine})
 		r.UpdateMembers()
 		r.raft.ApplyConfChange(change)
 		r.observeRaft()

@@ -21,12 +21,13 @@ const UpdateInterval = 50 * time.Millisecond
 // Leader is the leader of the system region during one term. It runs the oracle, and describes the cluster. It is not
 // safe for concurrent use.
 type Leader struct {
-	Host    host.Host
-	Oracle  *oracle.Server
-	State   *region.State
-	Term    uint64
-	Address string
-	Propose func(change *format.SystemChange, onApplied func(*wire.Failure))
+	Host           host.Host
+	Oracle         *oracle.Server
+	State          *region.State
+	Term           uint64
+	Address        string
+	Propose        func(change *format.SystemChange, onApplied func(*wire.Failure))
+	MaxIntentBytes int // see oracle.Settings
 	// Announce gets each new description of the cluster.
 	Announce func(*wire.ClusterInfo)
 
@@ -38,7 +39,10 @@ type Leader struct {
 func (l *Leader) Update(voters []*peer.Peer) {
 	system := l.State.System
 	if system.IsFormed {
-		settings := oracle.Settings{Ceiling: system.Ceiling, SkippedTo: system.SkippedTo, CatalogVersion: system.CatalogVersion, Clock: l.getQuorumClock(voters)}
+		settings := oracle.Settings{
+			Ceiling: system.Ceiling, SkippedTo: system.SkippedTo, CatalogVersion: system.CatalogVersion, Clock: l.getQuorumClock(voters),
+			MaxIntentBytes: l.MaxIntentBytes,
+		}
 		for _, replica := range l.State.Region.Replicas {
 			if !replica.IsLearner {
 				settings.VoterReplicaIDs = append(settings.VoterReplicaIDs, replica.Id)

@@ -105,7 +105,11 @@ func (r *Reporter) Tick(state StoreState) {
 	isJoined := record != nil && record.Address == r.Record.Address && record.Zone == r.Record.Zone && record.State != wire.StoreRecord_REPLACED
 	// Reports are acknowledged, unless the node has lost track of the system leader.
 	isInfoStale := r.acknowledgedID != r.lastID && r.tickCount-r.ackTick > reportTicks || state.OracleAddress != info.SystemLeaderAddress
-	if !isJoined || isInfoStale && isDue {
+	// A store that still leads a system region which has moved away acknowledges its own reports.
+	isAbandoned := func(replica *ReplicaStatus) bool {
+		return replica.RegionID == wire.SystemRegionID && replica.NeedsAudit
+	}
+	if !isJoined || isDue && (isInfoStale || info.SystemLeaderAddress == r.Record.Address && slices.ContainsFunc(state.ListReplicas(), isAbandoned)) {
 		r.requestClusterInfo(state.OracleAddress)
 	}
 	switch {
