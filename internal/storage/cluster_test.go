@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
@@ -31,43 +33,64 @@ type testCluster struct {
 	driver  *machine.Driver
 	network *network.Network
 	tuning  storage.Tuning
-	nodes   []*machine.Process
-	engines []engine.Engine
+	nodes   []*testNode
 	host    host.Host
 	client  *kvclient.Client
 }
 
-func (c *testCluster) addNode() {
-	c.nodes, c.engines = append(c.nodes, nil), append(c.engines, nil)
-	c.startEmptyNode(len(c.nodes) - 1)
+// testNode is one run of a storage node.
+type testNode struct {
+	*machine.Process
+	engine *testEngine
+	node   *storage.Node
+	// onFailure fails the test, unless the test replaces it.
+	onFailure func(error)
 }
 
-func (c *testCluster) startEmptyNode(nodeIndex int) {
-	address := fmt.Sprintf("node%d", nodeIndex)
+func getAddress(nodeIndex int) string { return fmt.Sprint("node", nodeIndex) }
+
+func (c *testCluster) addNode() {
+	c.nodes = append(c.nodes, nil)
+	c.startNode(len(c.nodes)-1, nil)
+}
+
+// startNode starts a node on image, or on an empty disk if that is nil.
+func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
+	address := getAddress(nodeIndex)
 	process := c.driver.NewProcess(address)
-	store := engine.NewMemory(process, nil)
-	c.nodes[nodeIndex], c.engines[nodeIndex] = process, store
+	n := &testNode{Process: process, engine: newTestEngine(process, image), onFailure: c.driver.Stop}
+	c.nodes[nodeIndex] = n
 	process.Go(func() {
-		_, err := storage.Start(storage.Config{
-			Host: process, Engine: store, Address: address, JoinAddresses: []string{"node0", "node1"},
+		var err error
+		n.node, err = storage.Start(storage.Config{
+			Host: process, Engine: n.engine, Address: address, JoinAddresses: []string{"node0", "node1"},
 			Mesh:   mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address, CanRelay: true, Logger: logger}),
-			Logger: logger, Tuning: c.tuning, OnFailure: c.driver.Stop,
+			Logger: logger, Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
 		})
-		require.NoError(c.t, err)
+		require.NoError(c.t, err, address)
 	})
 }
 
+func (c *testCluster) newClient(address string) (*kvclient.Client, *machine.Process) {
+	process := c.driver.NewProcess(address)
+	carrier := mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address, Logger: logger})
+	return kvclient.New(process, carrier, kvclient.Options{Seeds: []string{"node0", "node1", "node2"}, Logger: logger}), process
+}
+
 func runCluster(t *testing.T, nodeCount int, tuning storage.Tuning, test func(*testCluster)) {
-	driver := machine.NewDriver(1)
+	runSeededCluster(t, 1, nodeCount, tuning, test)
+}
+
+func runSeededCluster(t *testing.T, seed uint64, nodeCount int, tuning storage.Tuning, test func(*testCluster)) {
+	tuning.WorkerCount = 4 // the default depends on the machine
+	driver := machine.NewDriver(seed)
 	c := &testCluster{t: t, driver: driver, network: network.New(driver), tuning: tuning}
-	for range nodeCount {
-		c.addNode()
-	}
-	process := driver.NewProcess("client")
-	c.host = process
-	process.Go(func() {
-		c.client = kvclient.New(process, mesh.New(process, c.network.NewTransport(process, "client"), mesh.Options{Address: "client", Logger: logger}),
-			kvclient.Options{Seeds: []string{"node0", "node1", "node2"}, Logger: logger})
+	c.client, c.host = c.newClient("client")
+	c.host.Go(func() {
+		for range nodeCount {
+			c.addNode()
+			c.sleep(driver.DrawDuration(0, 10*time.Millisecond)) // so that their ticks have different phases
+		}
 		require.NoError(t, c.client.Bootstrap(3, timeout))
 		c.client.Follow(c.getStamp().Timestamp, func(*kv.FeedUpdate) {})
 		test(c)
@@ -76,39 +99,89 @@ func runCluster(t *testing.T, nodeCount int, tuning storage.Tuning, test func(*t
 	require.NoError(t, driver.Run(time.Hour))
 }
 
+func (c *testCluster) sleep(duration time.Duration) { host.Sleep(c.host, duration) }
+
+func (c *testCluster) waitUntil(description string, timeout time.Duration, isDone func() bool) {
+	c.t.Helper()
+	for deadline := c.host.Now() + timeout; !isDone(); c.sleep(min(timeout/100, 100*time.Millisecond)) {
+		require.Less(c.t, c.host.Now(), deadline, "timed out after %v waiting until %s", timeout, description)
+	}
+}
+
+// observeMessages calls observe with each message as it is sent.
+func (c *testCluster) observeMessages(observe func(network.Packet, *wire.Message)) {
+	c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+		observe(packet, message)
+		return false
+	})
+}
+
+// dropMessages drops each envelope that has a selected message.
+func (c *testCluster) dropMessages(isSelected func(network.Packet, *wire.Message) bool) (stop func()) {
+	return c.network.AddRule(func(packet network.Packet) network.Verdict {
+		return network.Verdict{IsDropped: slices.ContainsFunc(packet.Envelope.Messages, func(message *wire.Message) bool { return isSelected(packet, message) })}
+	})
+}
+
+// countPreVotes counts the messages with which replicas start elections from now on.
+func (c *testCluster) countPreVotes() *int {
+	count := new(int)
+	c.observeMessages(func(_ network.Packet, message *wire.Message) {
+		if hasPreVote(message) {
+			*count++
+		}
+	})
+	return count
+}
+
+func hasPreVote(message *wire.Message) bool {
+	return slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(message *wire.RaftMessage) bool {
+		return raftpb.MessageType(message.Type) == raftpb.MsgPreVote
+	})
+}
+
 func (c *testCluster) getStamp() kv.Stamp {
 	stamp, err := c.client.GetFreshStamp(timeout)
 	require.NoError(c.t, err)
 	return stamp
 }
 
+// newTransaction returns a request that writes value to keys, which ascend.
 func (c *testCluster) newTransaction(value string, keys ...string) *kv.Transaction {
-	transaction := &kv.Transaction{Snapshot: c.getStamp(), Request: kv.Request{TimeMillis: uint64(c.host.WallClock().UnixMilli())}}
-	binary.BigEndian.PutUint64(transaction.Request.Hash[:], c.host.Uint64())
+	request := kv.Request{TimeMillis: uint64(c.host.WallClock().UnixMilli())}
+	binary.BigEndian.PutUint64(request.Hash[:], c.host.Uint64())
+	transaction := &kv.Transaction{Snapshot: c.getStamp(), Requests: []kv.Request{request}}
 	for _, key := range keys {
 		transaction.Writes = append(transaction.Writes, kv.Pair{Key: []byte(key), Value: []byte(value)})
 	}
 	return transaction
 }
 
-func (c *testCluster) write(value string, keys ...string) { c.writeWithHome(0, value, keys...) }
+func (c *testCluster) write(value string, keys ...string) { c.commit(c.newTransaction(value, keys...)) }
 
-// writeWithHome records the request in the region home, and returns the home for the next one.
-func (c *testCluster) writeWithHome(home uint64, value string, keys ...string) uint64 {
+// writeWithoutRecord is write without a request, so that only the regions of keys take part.
+func (c *testCluster) writeWithoutRecord(value string, keys ...string) {
 	transaction := c.newTransaction(value, keys...)
-	transaction.Request.Home = home
-	result, err := c.client.Commit(transaction, timeout)
-	if errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrOutcomeUnknown) { // leadership moved
-		host.Sleep(c.host, 50*time.Millisecond) // until the client knows the new leader
-		result, err = c.client.Commit(transaction, timeout)
-	}
-	require.NoError(c.t, err)
-	return result.SuggestedHome
+	transaction.Requests = nil
+	c.commit(transaction)
 }
 
+func (c *testCluster) commit(transaction *kv.Transaction) {
+	_, err := c.client.Commit(transaction, timeout)
+	if errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrOutcomeUnknown) { // leadership moved
+		c.sleep(50 * time.Millisecond) // until the client knows the new leader
+		_, err = c.client.Commit(transaction, timeout)
+	}
+	require.NoError(c.t, err)
+}
+
+// read returns the value of key, or "" if it has none.
 func (c *testCluster) read(key string) string {
 	results, err := c.client.Read(c.getStamp(), []kv.ReadRange{{Span: kv.Span{Start: []byte(key)}}}, timeout)
 	require.NoError(c.t, err)
+	if len(results[0].Pairs) == 0 {
+		return ""
+	}
 	return string(results[0].Pairs[0].Value)
 }
 
@@ -128,9 +201,35 @@ func (c *testCluster) split(count int) {
 
 func (c *testCluster) countKeys(nodeIndex int, kind byte) int {
 	count := 0
-	disk.ScanReader(c.engines[nodeIndex], kv.Span{Start: []byte{kind}, End: []byte{kind + 1}}, func(_, _ []byte) bool {
+	disk.ScanReader(c.nodes[nodeIndex].engine.Memory, kv.Span{Start: []byte{kind}, End: []byte{kind + 1}}, func(_, _ []byte) bool {
 		count++
 		return true
 	})
 	return count
+}
+
+func (c *testCluster) findRegion(key string) *wire.RegionReport {
+	regions := c.getStatus().Regions[1:]
+	return regions[slices.IndexFunc(regions, func(report *wire.RegionReport) bool { return report.Region.GetSpan().Contains([]byte(key)) })]
+}
+
+// getStoreID returns the store that the node last joined the cluster with.
+func (c *testCluster) getStoreID(nodeIndex int) uint64 {
+	stores := c.getStatus().Info.Stores
+	return stores[slices.IndexFunc(stores, func(store *wire.StoreRecord) bool {
+		return store.Address == getAddress(nodeIndex) && store.State != wire.StoreRecord_REPLACED
+	})].Id
+}
+
+func (c *testCluster) getStoreIDs(nodeIndexes ...int) (storeIDs []uint64) {
+	for _, nodeIndex := range nodeIndexes {
+		storeIDs = append(storeIDs, c.getStoreID(nodeIndex))
+	}
+	return storeIDs
+}
+
+// moveRegion gives a region voters on the nodes, the first of which leads it.
+func (c *testCluster) moveRegion(regionID uint64, nodeIndexes ...int) {
+	storeIDs := c.getStoreIDs(nodeIndexes...)
+	require.NoError(c.t, c.client.MoveRegion(regionID, storeIDs, storeIDs[0], 3*timeout))
 }

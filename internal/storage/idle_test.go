@@ -3,16 +3,13 @@ package storage_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kvclient"
-	"github.com/readset/readset/internal/mesh"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/wire"
@@ -21,28 +18,28 @@ import (
 // traffic counts what is sent.
 type traffic struct {
 	timestampRequestCount, reportEntryCount, statusCount int
-	frameCounts                                          map[string]int // to the client, by node
+	feedCounts                                           map[string]int // of other messages to the client, by node
 	pingCounts                                           map[string]int // between nodes, by recipient
 }
 
 func (c *testCluster) countTraffic() *traffic {
-	counts := &traffic{frameCounts: map[string]int{}, pingCounts: map[string]int{}}
+	counts := &traffic{feedCounts: map[string]int{}, pingCounts: map[string]int{}}
 	c.network.AddRule(func(packet network.Packet) network.Verdict {
-		if packet.Envelope.Kind == wire.Envelope_PING && packet.From != "client" && packet.To != "client" {
+		if packet.Envelope.Kind == wire.Envelope_PING && strings.HasPrefix(packet.From, "node") && strings.HasPrefix(packet.To, "node") {
 			counts.pingCounts[packet.To]++
 		}
-		for _, message := range packet.Envelope.Messages {
-			counts.reportEntryCount += len(message.GetStoreReport().GetRegions())
-			switch {
-			case message.GetTimestampsRequest() != nil:
-				counts.timestampRequestCount++
-			case message.GetStatus() != nil:
-				counts.statusCount++
-			case message.GetFeedFrame() != nil && packet.To == "client":
-				counts.frameCounts[packet.From]++
-			}
-		}
 		return network.Verdict{}
+	})
+	c.observeMessages(func(packet network.Packet, message *wire.Message) {
+		counts.reportEntryCount += len(message.GetStoreReport().GetRegions())
+		switch {
+		case message.GetTimestampsRequest() != nil:
+			counts.timestampRequestCount++
+		case message.GetStatus() != nil:
+			counts.statusCount++
+		case packet.To == "client" && message.GetClusterInfo() == nil:
+			counts.feedCounts[packet.From]++
+		}
 	})
 	return counts
 }
@@ -51,34 +48,41 @@ func TestIdleTrafficOfTheSystemLeaderIsConstant(t *testing.T) {
 	const nodeCount = 16
 	runCluster(t, nodeCount, storage.Tuning{}, func(c *testCluster) {
 		c.split(100)
-		host.Sleep(c.host, 30*time.Second)
-		leaderAddress := c.getStatus().Info.SystemLeaderAddress
+		c.sleep(30 * time.Second)
+		status := c.getStatus()
+		leaderAddress, neighborIDs := status.Info.SystemLeaderAddress, map[uint64]bool{}
+		for _, report := range status.Regions {
+			if report.Region.FindReplica(status.Regions[0].LeaderStoreId) != nil {
+				for _, replica := range report.Region.Replicas {
+					neighborIDs[replica.StoreId] = true
+				}
+			}
+		}
+		c.observeMessages(func(packet network.Packet, message *wire.Message) {
+			if batch := message.GetPeerBatch(); batch != nil && packet.To == leaderAddress {
+				require.Contains(t, neighborIDs, batch.FromStoreId, "a heartbeat from %s, which shares no region", packet.From)
+			}
+		})
 		counts := c.countTraffic()
-		host.Sleep(c.host, 5*time.Second)
-		require.LessOrEqual(t, counts.timestampRequestCount, 100, "the system region's stores may share no region with the others")
+		c.sleep(5 * time.Second)
+		require.Zero(t, counts.timestampRequestCount)
 		require.Zero(t, counts.reportEntryCount)
 		require.Less(t, counts.pingCounts[leaderAddress], 50)
-		require.Len(t, counts.frameCounts, nodeCount)
-		for address, frameCount := range counts.frameCounts {
-			require.InDelta(t, 50, frameCount, 3, address)
-		}
+		require.Len(t, counts.feedCounts, 1, "only the oracle takes part in an idle feed")
+		require.InDelta(t, 50, counts.feedCounts[leaderAddress], 3)
 	})
 }
 
 func TestStatusIsCompleteAfterLostReports(t *testing.T) {
 	runCluster(t, 5, storage.Tuning{}, func(c *testCluster) {
 		c.split(1)
-		isLossy := true
-		c.network.AddRule(func(packet network.Packet) network.Verdict {
-			hasReport := slices.ContainsFunc(packet.Envelope.Messages, func(message *wire.Message) bool {
-				return message.GetStoreReport() != nil || message.GetReportAck() != nil
-			})
-			return network.Verdict{IsDropped: isLossy && hasReport && c.host.Uint64()%4 == 0}
+		stopLoss := c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+			return (message.GetStoreReport() != nil || message.GetReportAck() != nil) && c.host.Uint64()%4 == 0
 		})
 		c.split(60)
-		host.Sleep(c.host, 5*time.Second)
-		isLossy = false
-		host.Sleep(c.host, 20*time.Second)
+		c.sleep(5 * time.Second)
+		stopLoss()
+		c.sleep(20 * time.Second)
 		status, replicaCounts := c.getStatus(), map[uint64]uint32{}
 		require.Len(t, status.Regions, 62)
 		for _, report := range status.Regions {
@@ -96,7 +100,7 @@ func TestStatusIsCompleteAfterLostReports(t *testing.T) {
 
 func TestReportsAreRelayedAroundABrokenLink(t *testing.T) {
 	runCluster(t, 16, storage.Tuning{}, func(c *testCluster) {
-		host.Sleep(c.host, 30*time.Second)
+		c.sleep(30 * time.Second)
 		status := c.getStatus()
 		leaderID := status.Regions[0].LeaderStoreId
 		index := slices.IndexFunc(status.Stores, func(store *wire.StoreStatus) bool {
@@ -110,7 +114,7 @@ func TestReportsAreRelayedAroundABrokenLink(t *testing.T) {
 			return network.Verdict{IsDropped: slices.Contains(ends, packet.From) && slices.Contains(ends, packet.To)}
 		})
 		for range 200 {
-			host.Sleep(c.host, 100*time.Millisecond)
+			c.sleep(100 * time.Millisecond)
 			require.Less(t, c.getStatus().Stores[index].SilenceMillis, uint64(1200), "at most one report is lost")
 		}
 	})
@@ -127,28 +131,30 @@ func TestStatusRateIsLimited(t *testing.T) {
 	})
 }
 
-func TestProgressRoundsSlowDownWithTheFollowerCount(t *testing.T) {
+// A timestamp reaches each follower in one frame from the oracle, whatever their number.
+func TestFeedCostsOneFramePerFollowerAndTimestamp(t *testing.T) {
+	const followerCount, stampCount = 12, 200
 	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
-		countFrames := func() int {
-			counts := c.countTraffic()
-			for endTime := c.host.Now() + time.Second; c.host.Now() < endTime; {
-				c.client.RequestProgress(kv.KeySpace, c.getStamp())
-			}
-			return counts.frameCounts["node0"]
-		}
 		c.split(20)
-		host.Sleep(c.host, 5*time.Second)
-		require.Greater(t, countFrames(), 120)
-		for index := range 11 {
-			address := fmt.Sprint("follower", index)
-			process, from := c.driver.NewProcess(address), c.getStamp().Timestamp
-			process.Go(func() {
-				carrier := mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address})
-				kvclient.New(process, carrier, kvclient.Options{Seeds: []string{"node0"}, Logger: logger}).Follow(from, func(*kv.FeedUpdate) {})
-			})
+		frontiers := make([]kv.Timestamp, followerCount)
+		for index := range frontiers {
+			follower, _ := c.newClient(fmt.Sprint("follower", index))
+			follower.Follow(c.getStamp().Timestamp, func(update *kv.FeedUpdate) { frontiers[index] = update.Frontier.GetMinimum() })
 		}
-		host.Sleep(c.host, 2*time.Second)
-		require.InDelta(t, 65, countFrames(), 5)
+		c.sleep(5 * time.Second)
+		leaderAddress, frameCounts := c.getStatus().Info.SystemLeaderAddress, map[string]int{}
+		c.observeMessages(func(packet network.Packet, message *wire.Message) {
+			if strings.HasPrefix(packet.To, "follower") && message.GetClusterInfo() == nil {
+				frameCounts[packet.From]++
+			}
+		})
+		for range stampCount {
+			stamp := c.getStamp()
+			c.sleep(2 * time.Millisecond)
+			require.GreaterOrEqual(t, slices.Min(frontiers), stamp.Timestamp)
+		}
+		require.Len(t, frameCounts, 1)
+		require.InDelta(t, followerCount*stampCount, frameCounts[leaderAddress], followerCount)
 	})
 }
 
@@ -156,25 +162,20 @@ func TestIdleFollowersDetectAFailureInTime(t *testing.T) {
 	for phase := range 4 {
 		runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 			c.split(60)
-			host.Sleep(c.host, 10*time.Second+time.Duration(phase)*30*time.Millisecond)
-			var lastSendTime, voteTime time.Duration
-			c.network.AddRule(func(packet network.Packet) network.Verdict {
-				for _, message := range packet.Envelope.Messages {
-					if packet.From == "node1" && message.GetPeerBatch() != nil {
-						lastSendTime = c.host.Now()
-					}
-					if voteTime == 0 && slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(message *wire.RaftMessage) bool {
-						return raftpb.MessageType(message.Type) == raftpb.MsgPreVote
-					}) {
-						voteTime = c.host.Now()
-					}
+			c.sleep(10*time.Second + time.Duration(phase)*30*time.Millisecond)
+			sendTimes, silence := map[string]time.Duration{}, time.Duration(0)
+			c.observeMessages(func(packet network.Packet, message *wire.Message) {
+				if packet.From == "node1" && message.GetPeerBatch() != nil {
+					sendTimes[packet.To] = c.host.Now()
 				}
-				return network.Verdict{}
+				if silence == 0 && hasPreVote(message) {
+					silence = c.host.Now() - sendTimes[packet.From]
+				}
 			})
-			host.Sleep(c.host, time.Second)
+			c.sleep(time.Second)
 			c.nodes[1].Kill()
-			host.Sleep(c.host, time.Second)
-			require.InDelta(t, 400, (voteTime - lastSendTime).Milliseconds(), 26)
+			c.sleep(time.Second)
+			require.InDelta(t, 400, silence.Milliseconds(), 26)
 		})
 	}
 }

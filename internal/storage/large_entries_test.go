@@ -2,76 +2,84 @@ package storage_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/wire"
 )
 
-func TestSlowLargeEntryCausesNoElection(t *testing.T) {
-	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
-		c.write("small", "a")
-		host.Sleep(c.host, 10*time.Second)
-		voteCount, arrivalTimes := 0, map[[2]string]time.Duration{}
-		c.network.AddRule(func(packet network.Packet) (verdict network.Verdict) {
-			link, now := [2]string{packet.From, packet.To}, c.host.Now()
-			for _, message := range packet.Envelope.Messages {
-				if batch := message.GetPeerBatch(); batch != nil {
-					if batch.SizeVT() > 8<<20 && arrivalTimes[link] == 0 {
-						arrivalTimes[link] = now + 700*time.Millisecond
-					}
-					verdict.Delay = max(arrivalTimes[link]-now, 0)
-					for _, raftMessage := range batch.RaftMessages {
-						if raftpb.MessageType(raftMessage.Type) == raftpb.MsgPreVote {
-							voteCount++
-						}
-					}
-				}
+// limitBandwidth makes each link carry the batches between stores in order, at timePerByte.
+func (c *testCluster) limitBandwidth(timePerByte time.Duration) {
+	idleTimes := map[[2]string]time.Duration{}
+	c.network.AddRule(func(packet network.Packet) (verdict network.Verdict) {
+		link, now := [2]string{packet.From, packet.To}, c.host.Now()
+		for _, message := range packet.Envelope.Messages {
+			if batch := message.GetPeerBatch(); batch != nil {
+				idleTimes[link] = max(idleTimes[link], now) + time.Duration(batch.SizeVT())*timePerByte
+				verdict.Delay = idleTimes[link] - now
 			}
-			return verdict
-		})
-		c.write(strings.Repeat("v", 2<<20), "a", "b", "c", "d", "e", "f")
-		require.Len(t, arrivalTimes, 2)
-		require.Zero(t, voteCount)
+		}
+		return verdict
 	})
 }
 
-func TestLeaderThatFailsAfterAnnouncingALargeEntryIsReplacedInTime(t *testing.T) {
+// The transaction takes each link far longer than the timeout of a peer, but no message has more than one of its values.
+func TestLargeTransactionOnSlowLinksCausesNoElection(t *testing.T) {
+	for _, valueBytes := range []int{2 << 20, kv.MaxValueBytes} {
+		runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+			c.write("small", "a")
+			c.sleep(10 * time.Second)
+			c.limitBandwidth(60 * time.Nanosecond)
+			preVoteCount, maxBatchBytes := c.countPreVotes(), 0
+			c.observeMessages(func(_ network.Packet, message *wire.Message) {
+				maxBatchBytes = max(maxBatchBytes, message.GetPeerBatch().SizeVT())
+			})
+			value := strings.Repeat("v", valueBytes)
+			_, err := c.client.Commit(c.newTransaction(value, "a", "b", "c", "d", "e", "f"), timeout)
+			require.NoError(t, err)
+			require.InEpsilon(t, valueBytes, maxBatchBytes, 0.01)
+			require.Zero(t, *preVoteCount)
+			require.Len(t, c.read("f"), valueBytes)
+		})
+	}
+}
+
+func TestLeaderThatFailsDuringALargeTransactionIsReplacedInTime(t *testing.T) {
 	for name, injectFault := range map[string]func(c *testCluster, nodeIndex int){
 		"killed": func(c *testCluster, nodeIndex int) { c.nodes[nodeIndex].Kill() },
 		"paused": func(c *testCluster, nodeIndex int) { c.nodes[nodeIndex].Pause() },
 		"restarted with an empty disk": func(c *testCluster, nodeIndex int) {
 			c.nodes[nodeIndex].Kill()
-			c.startEmptyNode(nodeIndex)
+			c.startNode(nodeIndex, nil)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 				c.write("before", "a")
-				host.Sleep(c.host, 10*time.Second)
-				leaderAddress, announced := "", c.host.NewSignal()
-				removeRule := c.network.AddRule(func(packet network.Packet) network.Verdict {
-					if leaderAddress == "" && slices.ContainsFunc(packet.Envelope.Messages, isLargeEntryNotice) {
+				c.sleep(10 * time.Second)
+				leaderAddress, started := "", c.host.NewSignal()
+				removeRule := c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+					isLarge := message.GetPeerBatch().SizeVT() > 1<<20
+					if isLarge && leaderAddress == "" {
 						leaderAddress = packet.From
-						announced.Notify()
+						started.Notify()
+						return false // one follower has the first part
 					}
-					return network.Verdict{IsDropped: packet.From == leaderAddress && packet.Envelope.SizeVT() > 1<<20}
+					return isLarge
 				})
 				var keys []string
 				for index := range 15 {
-					keys = append(keys, fmt.Sprint("large", index))
+					keys = append(keys, fmt.Sprintf("large%02d", index))
 				}
 				c.client.StartCommit(c.newTransaction(strings.Repeat("v", 2<<20), keys...), timeout, func(kv.CommitResult, error) {})
-				require.True(t, announced.Wait(timeout))
+				c.client.Flush()
+				require.True(t, started.Wait(timeout))
 				injectFault(c, int(leaderAddress[len("node")]-'0'))
 				removeRule()
 
@@ -79,9 +87,8 @@ func TestLeaderThatFailsAfterAnnouncingALargeEntryIsReplacedInTime(t *testing.T)
 				require.Equal(t, "before", c.read("a"))
 				c.write("after", "a")
 				require.Less(t, c.host.Now()-faultTime, 1500*time.Millisecond)
+				require.Empty(t, c.read(keys[0]), "a part of a transaction that was not prepared")
 			})
 		})
 	}
 }
-
-func isLargeEntryNotice(message *wire.Message) bool { return message.GetLargeEntryNotice() != nil }

@@ -2,16 +2,13 @@ package storage_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/storage"
-	"github.com/readset/readset/internal/wire"
 )
 
 const smallRegionBytes = 128 << 10
@@ -25,14 +22,13 @@ func newAscendingStream(prefix string) keyStream {
 	return func(index int) string { return fmt.Sprintf("%s%06d", prefix, index) }
 }
 
-// writeStreams commits about 20 keys per second to each stream.
+// writeStreams commits about 20 keys per second to each stream. Request records would be a load of their own.
 func (c *testCluster) writeStreams(writeCount, valueBytes int, streams ...keyStream) {
-	homes := make([]uint64, len(streams))
 	for index := range writeCount {
-		for streamIndex, getKey := range streams {
-			homes[streamIndex] = c.writeWithHome(homes[streamIndex], strings.Repeat("v", valueBytes), getKey(index))
+		for _, getKey := range streams {
+			c.writeWithoutRecord(strings.Repeat("v", valueBytes), getKey(index))
 		}
-		host.Sleep(c.host, 40*time.Millisecond)
+		c.sleep(40 * time.Millisecond)
 	}
 }
 
@@ -43,11 +39,6 @@ func (c *testCluster) writeColdRows(prefix string, byteCount int) {
 		keys = append(keys, newAscendingStream(prefix)(index))
 	}
 	c.write(strings.Repeat("v", byteCount/rowCount), keys...)
-}
-
-func (c *testCluster) findRegion(key string) *wire.RegionReport {
-	regions := c.getStatus().Regions[1:]
-	return regions[slices.IndexFunc(regions, func(report *wire.RegionReport) bool { return report.Region.GetSpan().Contains([]byte(key)) })]
 }
 
 func (c *testCluster) countDataRegions() int { return len(c.getStatus().Regions) - 1 }

@@ -9,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -22,37 +22,21 @@ func (c *testCluster) observeMemberships(regionID uint64, onProposed func(*wire.
 		if raftpb.EntryType(entry.Type) != raftpb.EntryConfChange {
 			return
 		}
-		change, descriptor := &raftpb.ConfChange{}, &wire.Region{}
+		change, descriptor := &raftpb.ConfChange{}, &format.Region{}
 		require.NoError(c.t, proto.Unmarshal(entry.Data, change))
 		require.NoError(c.t, descriptor.UnmarshalVT(change.Context))
 		if descriptor.Id == regionID && descriptor.Generation > generation {
 			generation = descriptor.Generation
-			onProposed(descriptor)
+			onProposed(descriptor.ToWire())
 		}
 	}
-	c.network.AddRule(func(packet network.Packet) network.Verdict {
-		for _, message := range packet.Envelope.Messages {
-			for _, raftMessage := range message.GetPeerBatch().GetRaftMessages() {
-				for _, entry := range raftMessage.Entries {
-					observeEntry(entry)
-				}
+	c.observeMessages(func(_ network.Packet, message *wire.Message) {
+		for _, raftMessage := range message.GetPeerBatch().GetRaftMessages() {
+			for _, entry := range raftMessage.Entries {
+				observeEntry(entry)
 			}
 		}
-		return network.Verdict{}
 	})
-}
-
-func (c *testCluster) getStoreIDs(nodeIndexes ...int) (storeIDs []uint64) {
-	for _, nodeIndex := range nodeIndexes {
-		storeIDs = append(storeIDs, c.getStoreID(nodeIndex))
-	}
-	return storeIDs
-}
-
-// moveRegion gives a region voters on the nodes, the first of which leads it.
-func (c *testCluster) moveRegion(regionID uint64, nodeIndexes ...int) {
-	storeIDs := c.getStoreIDs(nodeIndexes...)
-	require.NoError(c.t, c.client.MoveRegion(regionID, storeIDs, storeIDs[0], 3*timeout))
 }
 
 // Two of four voters share a zone, so the region cannot lose that zone while it has four.
@@ -67,16 +51,15 @@ func TestMoveHasFourVotersOnlyBriefly(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
 				c.split(1)
-				host.Sleep(c.host, 10*time.Second)
+				c.sleep(10 * time.Second)
 				regionID := c.findRegion("z").Region.Id
 				c.moveRegion(regionID, 0, 1, 2)
-				host.Sleep(c.host, 10*time.Second)
+				c.sleep(10 * time.Second)
 				c.write("v", "z")
 
 				lateCopyTime := c.host.Now() + time.Second
-				hasChunks := func(message *wire.Message) bool { return len(message.GetPeerBatch().GetSnapshotChunks()) > 0 }
-				c.network.AddRule(func(packet network.Packet) network.Verdict {
-					return network.Verdict{IsDropped: packet.To == "node5" && c.host.Now() < lateCopyTime && slices.ContainsFunc(packet.Envelope.Messages, hasChunks)}
+				c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+					return packet.To == "node5" && c.host.Now() < lateCopyTime && len(message.GetPeerBatch().GetSnapshotChunks()) > 0
 				})
 				var fourVoterDuration, changeTime time.Duration
 				voterCount := 3
@@ -103,10 +86,10 @@ func TestOperationDoesNotWaitForADeadStore(t *testing.T) {
 				regionID := c.findRegion("z").Region.Id
 				c.moveRegion(regionID, 0, 1, 2)
 				c.nodes[nodeIndexes[0]].Kill()
-				host.Sleep(c.host, time.Second)
+				c.sleep(time.Second)
 				storeIDs := c.getStoreIDs(nodeIndexes...)
 				require.Error(t, c.client.MoveRegion(regionID, storeIDs, storeIDs[0], 500*time.Millisecond))
-				host.Sleep(c.host, 3*time.Second)
+				c.sleep(3 * time.Second)
 				require.False(t, c.findRegion("z").IsChanging)
 			})
 		})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
@@ -19,14 +18,14 @@ import (
 func TestReplicasSpreadAndAreRepaired(t *testing.T) {
 	runCluster(t, 6, storage.Tuning{Placement: placement.Options{RepairDelay: 3 * time.Second}}, func(c *testCluster) {
 		c.write("first", "a", "z")
-		c.split(103) // the default anchors add 15 regions
-		host.Sleep(c.host, 10*time.Second)
+		c.split(115) // the anchors add 3 regions
+		c.sleep(10 * time.Second)
 		for _, store := range c.getStatus().Stores {
 			require.InDelta(t, 60, store.Report.ReplicaCount, 10, store.Record.Address)
 		}
 
 		c.nodes[0].Kill()
-		host.Sleep(c.host, 15*time.Second)
+		c.sleep(15 * time.Second)
 		status := c.getStatus()
 		require.Len(t, status.Regions, 120)
 		for _, report := range status.Regions {
@@ -44,23 +43,19 @@ func TestReplicasSpreadAndAreRepaired(t *testing.T) {
 func TestIdleRegionsSendNoRaftMessages(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 		c.split(200)
-		host.Sleep(c.host, 10*time.Second)
+		c.sleep(10 * time.Second)
 		batchCount, itemCount := 0, 0
-		c.network.AddRule(func(packet network.Packet) network.Verdict {
-			for _, message := range packet.Envelope.Messages {
-				if batch := message.GetPeerBatch(); batch != nil {
-					batchCount++
-					itemCount += len(batch.Probe.GetClaims())
-					for _, raftMessage := range batch.RaftMessages {
-						if raftMessage.RegionId != wire.SystemRegionID {
-							itemCount++
-						}
+		c.observeMessages(func(_ network.Packet, message *wire.Message) {
+			if batch := message.GetPeerBatch(); batch != nil {
+				batchCount++
+				for _, raftMessage := range batch.RaftMessages {
+					if raftMessage.RegionId != wire.SystemRegionID {
+						itemCount++
 					}
 				}
 			}
-			return network.Verdict{}
 		})
-		host.Sleep(c.host, 5*time.Second)
+		c.sleep(5 * time.Second)
 		require.Positive(t, batchCount)
 		require.Zero(t, itemCount)
 	})
@@ -72,7 +67,7 @@ func TestRegionSplitsBySize(t *testing.T) {
 		for index := range 400 {
 			c.write(value, fmt.Sprintf("k%04d", index))
 		}
-		host.Sleep(c.host, 10*time.Second)
+		c.sleep(10 * time.Second)
 		regions := c.getStatus().Regions
 		require.Greater(t, len(regions), 7)
 		for _, report := range regions {
@@ -87,7 +82,7 @@ func TestRegionSplitsByLoadOnlyIfAKeyDividesIt(t *testing.T) {
 		runCluster(t, 3, storage.Tuning{MaxRegionWritesPerSecond: 20}, func(c *testCluster) {
 			for index := range 600 {
 				c.write("v", fmt.Sprintf("k%04d", index%keyCount))
-				host.Sleep(c.host, 25*time.Millisecond)
+				c.sleep(25 * time.Millisecond)
 			}
 			require.Equal(t, expectsSplit, len(c.getStatus().Regions) > 2, "keyCount %d", keyCount)
 		})
@@ -99,7 +94,7 @@ func TestSequentialInsertsSplitAndSpreadOverAllStores(t *testing.T) {
 	runCluster(t, nodeCount, storage.Tuning{MaxRegionBytes: 40 << 10}, func(c *testCluster) {
 		for index := range rowCount {
 			c.write(strings.Repeat("v", 1000), fmt.Sprintf("k%04d", index))
-			host.Sleep(c.host, 100*time.Millisecond)
+			c.sleep(100 * time.Millisecond)
 		}
 		require.Greater(t, len(c.getStatus().Regions), 20)
 		for nodeIndex := range nodeCount {
@@ -122,19 +117,19 @@ func TestRegionOfRequestRecordsSplitsByLoad(t *testing.T) {
 		c.split(1)
 		for range 600 {
 			c.write("v", "z")
-			host.Sleep(c.host, 15*time.Millisecond)
+			c.sleep(25 * time.Millisecond)
 		}
 		require.Positive(t, c.countAnchorSplits())
 	})
 }
 
-func TestDefaultAnchorsSplitWithTheStoreCount(t *testing.T) {
+func TestAnchorsSplitWithTheStoreCount(t *testing.T) {
 	runCluster(t, 5, storage.Tuning{}, func(c *testCluster) {
-		for _, step := range []struct{ nodeCount, expectedCount int }{{5, 0}, {6, 15}, {9, 31}} {
+		for _, step := range []struct{ nodeCount, expectedCount int }{{5, 0}, {6, 3}, {9, 3}, {10, 7}} {
 			for len(c.nodes) < step.nodeCount {
 				c.addNode()
 			}
-			host.Sleep(c.host, 10*time.Second)
+			c.sleep(10 * time.Second)
 			require.Equal(t, step.expectedCount, c.countAnchorSplits(), "nodeCount %d", step.nodeCount)
 			c.write("v", "a")
 		}
@@ -142,18 +137,19 @@ func TestDefaultAnchorsSplitWithTheStoreCount(t *testing.T) {
 }
 
 func TestOldVersionsRequestsOutcomesAndLogsAreCollected(t *testing.T) {
-	tuning := storage.Tuning{TransactionRetention: 2 * time.Second, VersionRetention: 4 * time.Second, RequestRetention: 4 * time.Second, MinLogBytes: 1024}
+	tuning := storage.Tuning{TransactionRetention: 2 * time.Second, VersionRetention: 4 * time.Second, RequestRetention: 4 * time.Second, MinLogBytes: 1024, CheckpointInterval: time.Second}
 	runCluster(t, 3, tuning, func(c *testCluster) {
 		c.split(1)
-		host.Sleep(c.host, time.Second)
+		c.sleep(3 * time.Second)
 		stateCount, oldStamp := c.countKeys(0, 'm'), c.getStamp()
 		for index := range 300 {
 			c.write(fmt.Sprint(index), "a", "z")
 		}
-		require.Greater(t, c.countKeys(0, 'm'), stateCount+500)
-		host.Sleep(c.host, 20*time.Second)
+		c.sleep(1500 * time.Millisecond) // until a checkpoint
+		require.Greater(t, c.countOutcomes(0), 500)
+		c.sleep(20 * time.Second)
 		c.write(strings.Repeat("v", 10_000), "a") // records expire once a request is that much later
-		host.Sleep(c.host, 40*time.Second)
+		c.sleep(40 * time.Second)
 
 		for nodeIndex := range c.nodes {
 			require.Equal(t, 2, c.countKeys(nodeIndex, 'd'), "versions")
@@ -168,20 +164,20 @@ func TestOldVersionsRequestsOutcomesAndLogsAreCollected(t *testing.T) {
 }
 
 func TestLogEntriesExpireOnlyWhileAllReplicasAreLive(t *testing.T) {
-	runCluster(t, 3, storage.Tuning{LogRetention: 2 * time.Second}, func(c *testCluster) {
+	runCluster(t, 3, storage.Tuning{CheckpointInterval: 2 * time.Second}, func(c *testCluster) {
 		const writeCount = 100
 		writeAndWait := func() {
 			for range writeCount {
 				c.write("v", "a")
 			}
-			host.Sleep(c.host, 10*time.Second)
+			c.sleep(10 * time.Second)
 		}
 		writeAndWait()
 		for nodeIndex := range c.nodes {
 			require.Less(t, c.countKeys(nodeIndex, 'l'), writeCount/2)
 		}
 		c.nodes[2].Kill()
-		host.Sleep(c.host, 2*time.Second)
+		c.sleep(2 * time.Second)
 		writeAndWait()
 		for nodeIndex := range 2 {
 			require.GreaterOrEqual(t, c.countKeys(nodeIndex, 'l'), writeCount)
@@ -190,13 +186,14 @@ func TestLogEntriesExpireOnlyWhileAllReplicasAreLive(t *testing.T) {
 }
 
 func TestDeletedLargeRowsAreCollected(t *testing.T) {
-	runCluster(t, 3, storage.Tuning{VersionRetention: 2 * time.Second}, func(c *testCluster) {
+	const retention = 5 * time.Second // an idle region checks no more often
+	runCluster(t, 3, storage.Tuning{VersionRetention: retention}, func(c *testCluster) {
 		c.write(strings.Repeat("v", 100_000), "a", "b")
-		host.Sleep(c.host, 20*time.Second)
+		c.sleep(10 * retention)
 		c.write("", "a")
-		host.Sleep(c.host, 20*time.Second)
+		c.sleep(10 * retention)
 		require.Equal(t, 3, c.countKeys(0, 'd'), "a small write does not pay for a scan")
-		host.Sleep(c.host, 10*time.Minute)
+		c.sleep(300 * retention)
 		require.Equal(t, 1, c.countKeys(0, 'd'))
 	})
 }
@@ -207,12 +204,12 @@ func TestGarbageHoldKeepsVersionsReadable(t *testing.T) {
 		stamp := c.getStamp()
 		require.NoError(t, c.client.HoldGarbage(&wire.GarbageHold{Id: 1, Timestamp: stamp.Timestamp, Expiry: stamp.Timestamp + 60e6}, timeout))
 		c.write("new", "a")
-		host.Sleep(c.host, 15*time.Second)
+		c.sleep(15 * time.Second)
 		results, err := c.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: []byte("a")}}}, timeout)
 		require.NoError(t, err)
 		require.Equal(t, "old", string(results[0].Pairs[0].Value))
 
-		host.Sleep(c.host, time.Minute)
+		c.sleep(time.Minute)
 		require.Equal(t, 1, c.countKeys(0, 'd'), "versions after the hold has expired")
 	})
 }
@@ -224,7 +221,7 @@ func TestRequestsAreAcceptedAfterAllClocksRanAhead(t *testing.T) {
 			for _, node := range c.nodes {
 				node.ClockOffset = offset
 			}
-			host.Sleep(c.host, 10*time.Second)
+			c.sleep(10 * time.Second)
 		}
 		c.write("after", "a")
 		require.Equal(t, "after", c.read("a"))

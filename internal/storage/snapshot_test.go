@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/wire"
@@ -31,37 +31,27 @@ func requireRepairAtSnapshotRate(t *testing.T, regionCount, bytesPerSecond int) 
 	totalBytes := regionCount * rowCount * valueBytes
 	runCluster(t, 3, storage.Tuning{SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: bytesPerSecond}, func(c *testCluster) {
 		c.split(regionCount)
-		host.Sleep(c.host, 5*time.Second)
+		c.sleep(5 * time.Second)
 		for index := range regionCount * rowCount {
 			c.write(strings.Repeat("v", valueBytes), fmt.Sprintf("k%04d/%d", index/rowCount, index%rowCount))
 		}
 		sentBytes := 0
-		c.network.AddRule(func(packet network.Packet) network.Verdict {
-			for _, message := range packet.Envelope.Messages {
-				for _, chunk := range message.GetPeerBatch().GetSnapshotChunks() {
-					for _, pair := range chunk.Pairs {
-						sentBytes += len(pair.Value)
-					}
+		c.observeMessages(func(_ network.Packet, message *wire.Message) {
+			for _, chunk := range message.GetPeerBatch().GetSnapshotChunks() {
+				for pair := range kv.PackedPairs(chunk.Pairs).All() {
+					sentBytes += len(pair.Value)
 				}
 			}
-			return network.Verdict{}
 		})
 		oldStoreID, startTime := c.getStoreID(2), c.host.Now()
 		c.nodes[2].Kill()
-		c.startEmptyNode(2)
+		c.startNode(2, nil)
 		needsRepair := func(report *wire.RegionReport) bool { return report.Region.FindReplica(oldStoreID) != nil }
-		for slices.ContainsFunc(c.getStatus().Regions, needsRepair) && c.host.Now()-startTime < 5*time.Minute {
-			host.Sleep(c.host, 100*time.Millisecond)
-		}
+		c.waitUntil("no region has the old store", 5*time.Minute, func() bool { return !slices.ContainsFunc(c.getStatus().Regions, needsRepair) })
 		duration := c.host.Now() - startTime
 		t.Logf("sent %d bytes for %d in %v", sentBytes, totalBytes, duration)
 		require.InEpsilon(t, totalBytes, sentBytes, 0.1)
 		const senderCount = 2
 		require.Less(t, duration.Seconds(), 2*float64(totalBytes)/float64(senderCount*bytesPerSecond))
 	})
-}
-
-func (c *testCluster) getStoreID(nodeIndex int) uint64 {
-	stores := c.getStatus().Info.Stores
-	return stores[slices.IndexFunc(stores, func(store *wire.StoreRecord) bool { return store.Address == fmt.Sprintf("node%d", nodeIndex) })].Id
 }
