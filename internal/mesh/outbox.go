@@ -62,8 +62,10 @@ func (o *Outbox) Flush() bool {
 	for _, queued := range destinations {
 		for rest := queued.messages; len(rest) > 0; {
 			count := 1
-			for byteCount := 0; count < len(rest) && byteCount < maxEnvelopeBytes; count++ {
-				byteCount += rest[count-1].SizeVT()
+			for byteCount := 0; count < len(rest); count++ {
+				if byteCount += rest[count-1].SizeVT(); byteCount >= maxEnvelopeBytes {
+					break
+				}
 			}
 			o.send(queued.address, rest[:count]...)
 			rest = rest[count:]
