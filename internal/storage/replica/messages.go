@@ -42,7 +42,6 @@ func (r *Replica) Receive(from *peer.Peer, message *wire.RaftMessage) {
 // AddSender notes where answers to a replica go.
 func (r *Replica) AddSender(from *peer.Peer, replicaID uint64) {
 	if r.findPeer(replicaID) == nil {
-		from.Retain()
 		r.senders[replicaID] = from
 	}
 }

@@ -77,7 +77,8 @@ type Replica struct {
 
 	members    []member // of the applied descriptor
 	quorumSize int
-	// senders are the stores of the replicas heard from that the descriptor does not list.
+	// senders are the stores of the replicas heard from that the descriptor does not list. They are not retained: a sender
+	// that lists this replica asks for heartbeats itself.
 	senders map[uint64]*peer.Peer
 
 	// Raft's state as of the last step.
@@ -138,9 +139,6 @@ func (r *Replica) Start() {
 // Close ends the replica's use of its peers. It must not be called again.
 func (r *Replica) Close() {
 	r.releasePeers(r.members)
-	for _, sender := range r.senders {
-		sender.Release()
-	}
 	r.raft = nil
 }
 
