@@ -25,6 +25,9 @@ const idleInterval = 100 * time.Millisecond
 
 const defaultMaxIntentBytes = 16 << 20
 
+// tickJitter keeps a call of Update that comes slightly early from postponing the idle timestamp to the next.
+const tickJitter = 5 * time.Millisecond
+
 // Server is a storage node's part of the oracle: a witness if it has a replica of the system region, and the issuer
 // while that leads. It works on the task that received a request, so no other work of the node delays it. It is safe
 // for concurrent use.
@@ -95,7 +98,7 @@ func (s *Server) Update(settings Settings) (nextCeiling kv.Timestamp) {
 	i.Settings, i.settingsTime = settings, now
 	i.sequence.SkipTo(settings.SkippedTo)
 	i.grants.rotate(now)
-	if now-i.issueTime >= idleInterval && settings.Clock != 0 {
+	if now-i.issueTime >= idleInterval-tickJitter && settings.Clock != 0 {
 		i.issue(1, now)
 	}
 	if next, isNeeded := i.sequence.GetNextCeiling(settings.Clock, settings.Ceiling); isNeeded && settings.Clock != 0 {

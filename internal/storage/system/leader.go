@@ -4,7 +4,6 @@ package system
 
 import (
 	"slices"
-	"time"
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
@@ -15,8 +14,8 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// UpdateInterval is the longest time between two calls of Leader.Update.
-const UpdateInterval = 50 * time.Millisecond
+// UpdateInterval makes Leader.Update due with every tick of the store.
+const UpdateInterval = peer.TickInterval / 2
 
 // Leader is the leader of the system region during one term. It runs the oracle, and describes the cluster. It is not
 // safe for concurrent use.
