@@ -142,6 +142,9 @@ func NewManager(config Config) *Manager {
 		}
 		m.byID[t.id] = t
 		m.addTransaction(t, 0)
+		if state := m.State.FindTransaction(t.id); state.State == wire.TransactionState_COMMITTED { // some of its parts
+			m.commit(t, state.Timestamp)
+		}
 	}
 	return m
 }

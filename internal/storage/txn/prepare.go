@@ -95,10 +95,14 @@ func (m *Manager) checkPart(t *transaction, prepare *wire.Prepare) *wire.Failure
 		return isValid
 	}
 	hasBadHash := func(record *wire.RequestRecord) bool { return len(record.Hash) != keys.RequestHashLength }
+	isLocal := func(participant *wire.Participant) bool { return participant.RegionId == m.State.Region.Id }
 	switch {
-	case int(prepare.PartCount) != len(t.parts) || prepare.PartIndex >= prepare.PartCount || len(prepare.Participants) == 0:
-		return wire.NewFailure(wire.Failure_INVALID, "a prepare is part %d of %d, with %d participants; the limit is %d parts",
-			prepare.PartIndex, prepare.PartCount, len(prepare.Participants), maxPartCount)
+	case int(prepare.PartCount) != len(t.parts) || prepare.PartIndex >= prepare.PartCount:
+		return wire.NewFailure(wire.Failure_INVALID, "a prepare is part %d of %d; the limit is %d parts", prepare.PartIndex, prepare.PartCount, maxPartCount)
+	case !slices.ContainsFunc(prepare.Participants, isLocal):
+		return wire.NewFailure(wire.Failure_INVALID, "the participants of a prepare lack region %d", m.State.Region.Id)
+	case t.parts[0] == nil && prepare.PartIndex > 0 && len(m.transactions) > maxTransactionCount: // tryLock would not see it
+		return m.newOverloadedFailure()
 	case !kv.PackedPairs(prepare.Writes).IsValid(isWriteValid):
 		return wire.NewFailure(wire.Failure_INVALID, "writes must ascend, with keys of at most %d bytes and values of at most %d", kv.MaxKeyBytes, kv.MaxValueBytes)
 	case !isSpanSet(prepare.Reads):
@@ -107,6 +111,10 @@ func (m *Manager) checkPart(t *transaction, prepare *wire.Prepare) *wire.Failure
 		return wire.NewFailure(wire.Failure_INVALID, "a request hash must have %d bytes", keys.RequestHashLength)
 	}
 	return nil
+}
+
+func (m *Manager) newOverloadedFailure() *wire.Failure {
+	return wire.NewFailure(wire.Failure_OVERLOADED, "region %d has its limit of %d transactions in progress", m.State.Region.Id, maxTransactionCount)
 }
 
 func isSpanSet(spans kv.PackedSpans) bool {
@@ -173,7 +181,7 @@ func (m *Manager) tryLock(t *transaction, part *lock) {
 	case !m.Leader.HasLiveQuorum():
 		m.refuse(t, wire.NewFailure(wire.Failure_NOT_LEADER, "the leader of region %d has no quorum", regionID))
 	case len(m.transactions) > maxTransactionCount:
-		m.refuse(t, wire.NewFailure(wire.Failure_OVERLOADED, "region %d has its limit of %d transactions in progress", regionID, maxTransactionCount))
+		m.refuse(t, m.newOverloadedFailure())
 	case mustDie:
 		m.refuse(t, wire.NewFailure(wire.Failure_CONFLICT, "an older transaction has conflicting locks in region %d", regionID))
 	case holder != nil:

@@ -17,8 +17,11 @@ func (m *Manager) ReceiveReserve(to wire.Requester, reserve *wire.Reserve) {
 	switch {
 	case reserve.GetDurationMillis() == 0:
 		return
-	case len(m.transactions) >= maxTransactionCount || !isSpanSet(reserve.Reads):
-		m.answer(t, wire.NewFailure(wire.Failure_OVERLOADED, "region %d cannot take the reservation", m.State.Region.Id).ToMessage())
+	case len(m.transactions) >= maxTransactionCount:
+		m.answer(t, m.newOverloadedFailure().ToMessage())
+		return
+	case !isSpanSet(reserve.Reads):
+		m.answer(t, wire.NewFailure(wire.Failure_INVALID, "the read spans of a reservation must ascend, and be neither empty nor overlapping").ToMessage())
 		return
 	}
 	claim := newLock(t, nil, reserve.Reads)

@@ -40,6 +40,7 @@ func (m *Manager) ReceiveResolve(resolve *wire.Resolve) {
 		m.endWithAnswer(t, aborted)
 	case timestamp == 0:
 		m.abort(t, true)
+	case timestamp <= t.lowerBound: // malformed; recovery will decide
 	case t.phase == phaseProposed: // a follower has applied the prepare first, and reported it
 		t.commitTimestamp = timestamp
 	default:
@@ -94,9 +95,9 @@ func (m *Manager) recoverTransaction(t *transaction) {
 	}
 	t.recovery.attemptCount++
 	m.setTimeout(t, min(minRecoveryDelay*time.Duration(1+(t.recovery.attemptCount-1)/2), maxRecoveryDelay))
-	if state := m.State.FindTransaction(t.id); state.State == wire.TransactionState_COMMITTED { // some of its parts, in an earlier term
-		m.commit(t, state.Timestamp)
-		return
+	// The doubt lasts as long as another participant is down. Waiters that have timed out do not register again.
+	for _, part := range t.parts {
+		m.wakeWaiters(part)
 	}
 	for _, participant := range t.parts[0].prepare.Participants {
 		if t.recovery.timestamps[participant.RegionId] == 0 {
@@ -118,7 +119,9 @@ func (m *Manager) ReceiveRecoveryAnswer(answer *wire.RecoveryAnswer) {
 		t.recovery.timestamps[answer.Query.RegionId] = state.Timestamp
 		m.commitIfAllPrepared(t)
 	case wire.TransactionState_COMMITTED:
-		m.commit(t, state.Timestamp)
+		if state.Timestamp > t.lowerBound {
+			m.commit(t, state.Timestamp)
+		}
 	case wire.TransactionState_ABORTED:
 		m.abort(t, true)
 	// A commit's outcome is kept until this region's log has its resolve, so no record means abort. But this leader
@@ -152,6 +155,10 @@ func NewQueryAnswer(query *wire.QueryTransaction, state *wire.TransactionState) 
 func (m *Manager) ReceiveQuery(to wire.Requester, query *wire.QueryTransaction) {
 	id := query.GetId().ToKV()
 	switch t := m.byID[id]; {
+	// The participant has its grant and no longer asks for one, so after a failover of the oracle none comes here.
+	case t != nil && t.phase == phaseLocked && query.AskingRegionId != 0:
+		m.refuse(t, wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d lacks the timestamp that region %d has", m.State.Region.Id, query.AskingRegionId))
+		fallthrough
 	case t == nil:
 		m.proposeRefusal(id, func() { m.Leader.Reply(to, NewQueryAnswer(query, m.State.FindTransaction(id))) })
 	// One in progress is about to be prepared, or to time out. Refusing it would starve large ones. A participant asks again.
