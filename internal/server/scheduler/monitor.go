@@ -25,7 +25,7 @@ const (
 	unknownTimestamp kv.Timestamp = math.MaxInt64
 )
 
-// timestampSample is a timestamp, and when the server saw it.
+// timestampSample is an answer of the oracle. Every higher timestamp was issued after time.
 type timestampSample struct {
 	timestamp kv.Timestamp
 	time      time.Duration
@@ -36,8 +36,9 @@ type timestampSample struct {
 // an answer shows that they are not all delayed.
 func (s *Scheduler) probeOracle() {
 	for ; !s.isClosed.Load(); host.Sleep(s.host, oracleProbePeriod) {
+		startTime := s.host.Now()
 		if stamp, err := s.store.GetFreshStamp(staleDelay); err == nil {
-			s.lastProbe.Store(&timestampSample{stamp.Timestamp, s.host.Now()})
+			s.lastProbe.Store(&timestampSample{stamp.Timestamp, startTime})
 		}
 	}
 }
@@ -105,17 +106,18 @@ func (s *Scheduler) checkLongParked(queries []*query, now time.Duration) []*quer
 // span that it read has been unresolved for that long and may be hiding a commit. Without an answer from
 // the oracle that is so of every span: a feed that is delayed as a whole looks current.
 func (s *Scheduler) monitorStaleness() {
-	var samples fifo[timestampSample]
-	var sampled kv.Timestamp // was the newest timestamp at least staleDelay ago
+	var samples fifo[*timestampSample] // all but the first are younger than staleDelay
 	for !s.isClosed.Load() {
 		startTime := s.host.Now()
-		samples.push(timestampSample{s.store.GetNewestStamp().Timestamp, startTime})
-		for startTime-samples.getElements()[0].time >= staleDelay {
-			sampled = samples.pop().timestamp
+		samples.push(s.lastProbe.Load())
+		var overdue kv.Timestamp // a commit at or below it may be older than staleDelay
+		for samples.getLength() > 1 && startTime-samples.getElements()[1].time >= staleDelay {
+			samples.pop()
 		}
-		overdue := sampled
-		if startTime-s.lastProbe.Load().time >= oracleProbePeriod+staleDelay {
+		if known := samples.getElements(); startTime-known[0].time >= staleDelay && len(known) == 1 {
 			overdue = unknownTimestamp
+		} else if startTime-known[0].time >= staleDelay {
+			overdue = known[1].timestamp
 		}
 		s.reportLateResumes(startTime)
 		isStalled := s.cache.GetFrontier().GetMinimum() <= overdue
@@ -131,7 +133,7 @@ func (s *Scheduler) monitorStaleness() {
 func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Frontier, overdue kv.Timestamp) {
 	q.mutex.Lock()
 	label, readSet := q.current.label.Timestamp, q.readSet
-	isLate := q.state != idle && now-q.pendingSince >= staleDelay
+	isLate := q.state != idle && (now-q.pendingSince >= staleDelay || q.firstChangedAt > label && q.firstChangedAt <= overdue)
 	q.mutex.Unlock()
 	unresolved := readSet.SkipResolved(frontier, overdue+1)
 

@@ -136,7 +136,7 @@ type query struct {
 	intervalCount   int
 
 	lastChange Change // without its Interval
-	// firstChangedAt is the oldest commit that awaits a push, or 0. It serves the metrics.
+	// firstChangedAt is the oldest commit that awaits a push, or 0.
 	firstChangedAt kv.Timestamp
 	// target is the stamp that the label has to reach.
 	target kv.Stamp
