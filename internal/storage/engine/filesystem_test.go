@@ -57,6 +57,9 @@ func useEveryFile(directory string, fileSystem vfs.FS, onOpen func()) {
 				batch.Set(fmt.Append(nil, "a", index), value)
 			}
 			_ = errors.Join(batch.Commit(), e.Sync(), db.Flush())
+			_, _ = replayFrames(e.GetLog())
+			number, _ := e.GetLog().StartSegment()
+			_ = errors.Join(e.GetLog().Append([]byte("frame")), e.GetLog().RemoveSegments(number))
 		}
 		ingestion, _ := e.NewIngestion([]kv.Span{{Start: []byte("b"), End: []byte("c")}})
 		if ingestion.Set([]byte("b"), []byte("value")) == nil {
@@ -79,7 +82,9 @@ func TestIOErrorEndsTheProcess(t *testing.T) {
 		kind, pathPattern string
 		operations        []string
 	}{
-		{"log", `\d+\.log`, []string{"read", "write", "sync"}},
+		{"log", `store/\d+\.log`, []string{"read", "write", "sync"}},
+		{"raft_log", `raft-log/[\w-]+\.log`, []string{"read", "write", "sync"}},
+		{"raft_log_directory", `/raft-log`, []string{"sync"}},
 		{"table", `store/\d+\.sst`, []string{"read", "write", "sync", "partial_sync", "create"}},
 		{"staged_table", `staging/\w+\.sst`, []string{"read", "write", "sync"}},
 		{"manifest", `/MANIFEST-\d+`, []string{"read", "write", "sync"}},

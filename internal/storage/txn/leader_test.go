@@ -149,7 +149,8 @@ func (l *testLeader) StartScan(scan func(engine.Reader) error, onDone func()) {
 }
 
 func (l *testLeader) resumeAllWaiters() {
-	for l.ResumeWaiters() { //nolint:revive // the condition does the work
+	for hasResumed := true; hasResumed; {
+		hasResumed = l.ResumeWaiters()
 	}
 }
 
