@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -115,12 +116,18 @@ func (l *feedListener) scheduleInline() {
 // ObserveReset marks the queries that read any of spans. One that replaces its read set meanwhile finds the
 // reset in the log.
 func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
-	reason := &cause{}
+	reason, frontier, resolved := &cause{}, l.cache.GetFrontier(), stamp.Timestamp-1
+	for _, span := range spans {
+		resolved = min(resolved, frontier.Get(span))
+	}
 	l.visitQueries(false, func(q *query) {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		if !q.isRemoved.Load() && q.readSet.OverlapsAny(spans) {
 			raiseTimestamp(&q.cell.changedAt, stamp.Timestamp)
+			if label := q.current.label.Timestamp; label < stamp.Timestamp {
+				q.firstChangedAt = cmp.Or(q.firstChangedAt, max(resolved, label)+1) // the earliest commit that may have been missed
+			}
 			l.scheduleChange(q, change{stamp: stamp}, reason, true)
 		}
 	})
