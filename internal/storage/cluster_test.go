@@ -3,6 +3,7 @@ package storage_test
 import (
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -26,7 +27,10 @@ import (
 
 const timeout = 10 * time.Second
 
-var logger = slog.New(slog.DiscardHandler)
+var (
+	logger    = slog.New(slog.DiscardHandler)
+	seedCount = flag.Int("seeds", 8, "the number of runs of each randomized test")
+)
 
 type testCluster struct {
 	t       *testing.T
@@ -67,7 +71,7 @@ func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
 			Mesh:   mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address, CanRelay: true, Logger: logger}),
 			Logger: logger, Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
 		})
-		require.NoError(c.t, err, address)
+		require.True(c.t, err == nil || process.IsKilled(), "start %s: %v", address, err)
 	})
 }
 
@@ -197,6 +201,14 @@ func (c *testCluster) split(count int) {
 		keys = append(keys, fmt.Appendf(nil, "k%04d", index))
 	}
 	require.NoError(c.t, c.client.SplitRegions(keys, timeout))
+}
+
+func (c *testCluster) splitAt(keys ...string) {
+	var converted [][]byte
+	for _, key := range keys {
+		converted = append(converted, []byte(key))
+	}
+	require.NoError(c.t, c.client.SplitRegions(converted, timeout))
 }
 
 func (c *testCluster) countKeys(nodeIndex int, kind byte) int {
