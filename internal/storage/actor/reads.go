@@ -192,9 +192,6 @@ func (l *leader) tryChanges(read *pendingRead, request *wire.Changes, awaitedKey
 	// A key has one commit at a timestamp, and that is a fact whoever leads.
 	isCertain := len(commits) > 0 && span.IsPoint() && request.From+1 == request.To
 	if reply.IsReset = !isCertain && (!isWithinLimit || !l.state.History.IsComplete(request.From)); !isCertain && !reply.IsReset {
-		if !l.checkConfirmed(read, request.RequiredConfirmation) {
-			return awaitedKey
-		}
 		canWait := request.CanWait && (read.deadline == 0 || l.now < read.deadline)
 		if l.split.blocks(span, request.To) {
 			if canWait {
@@ -204,6 +201,10 @@ func (l *leader) tryChanges(read *pendingRead, request *wire.Changes, awaitedKey
 			reply.LockedSpans = kv.PackedSpans(nil).Append(span)
 		} else if reply.LockedSpans, awaitedKey = l.listLockedKeys(read, request, canWait, awaitedKey); awaitedKey != nil {
 			return awaitedKey
+		}
+		// This comes last, since the end of a lock usually makes the answer certain.
+		if !l.checkConfirmed(read, request.RequiredConfirmation) {
+			return nil
 		}
 	}
 	for _, commit := range commits {
