@@ -75,8 +75,8 @@ func (r *report) WriteText(output io.Writer) {
 }
 
 func runBenchmark(ctx context.Context, config serviceConfig, options scenario.DispatchOptions) (_ *report, err error) {
-	if config.RoundInterval <= 0 || min(config.BatchSize, config.Concurrency, config.ProcessorCount) < 1 {
-		return nil, errors.New("--round-interval, --batch-size, --concurrency and --service-processors must be positive")
+	if config.RoundInterval <= 0 || config.CommitInterval < 0 || min(config.BatchSize, config.Concurrency, config.ProcessorCount) < 1 {
+		return nil, errors.New("--round-interval, --commit-interval, --batch-size, --concurrency and --service-processors must be positive")
 	}
 	if err := options.Pinning.PinGenerator(); err != nil {
 		return nil, err

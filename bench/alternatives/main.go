@@ -34,7 +34,7 @@ func newRootCommand() *cobra.Command {
 	for name := range systems {
 		root.AddCommand(newSystemCommand(name))
 	}
-	root.AddCommand(&cobra.Command{
+	root.AddCommand(newCurveCommand(), &cobra.Command{
 		Use: scenario.WorkerCommand, Hidden: true,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return scenario.RunWorker(command.Context(), "", target.ReadCredentials().Open)
@@ -75,7 +75,8 @@ func newSystemCommand(name string) *cobra.Command {
 	flags.Float64Var(&options.SampleFraction, "sample", systems[name].getDefaultSampleFraction(), "share of subscriptions whose every result is checked")
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write the services' profiles and metrics of the measured time to this directory")
 	options.Pinning.AddFlags(flags)
-	flags.DurationVar(&config.RoundInterval, "round-interval", 25*time.Millisecond, "time between batches of mutations, and of re-runs")
+	flags.DurationVar(&config.RoundInterval, "round-interval", 25*time.Millisecond, "time between batches of re-runs")
+	flags.DurationVar(&config.CommitInterval, "commit-interval", 0, "time between batches of mutations (default: --round-interval)")
 	flags.IntVar(&config.BatchSize, "batch-size", 128, "most queries or mutations in one request to the database")
 	flags.IntVar(&config.Concurrency, "concurrency", 8, "concurrent batches of each service")
 	flags.IntVar(&config.ProcessorCount, "service-processors", 4, "GOMAXPROCS of each service")

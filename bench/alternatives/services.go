@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -30,7 +31,7 @@ const (
 type serviceConfig struct {
 	System, DatabaseAddress                       string
 	Index, BatchSize, Concurrency, ProcessorCount int
-	RoundInterval                                 time.Duration
+	RoundInterval, CommitInterval                 time.Duration
 	CachesRows                                    bool
 	Credentials                                   target.Credentials
 }
@@ -96,6 +97,7 @@ func runService(ctx context.Context) error {
 	}
 	return service.Serve(ctx, listener, service.Config{
 		Store: store, Authenticator: authenticator, Logger: logger,
-		RoundInterval: config.RoundInterval, BatchSize: config.BatchSize, Concurrency: config.Concurrency,
+		RoundInterval: config.RoundInterval, CommitInterval: cmp.Or(config.CommitInterval, config.RoundInterval),
+		BatchSize: config.BatchSize, Concurrency: config.Concurrency,
 	})
 }

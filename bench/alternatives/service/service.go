@@ -1,8 +1,8 @@
 // Package service is a hand-built WebSocket service for the dispatch app, over any Store. It speaks the
 // subset of docs/protocol.md that the load generator uses.
 //
-// Work proceeds in rounds. Each round commits the queued mutations in one transaction, takes the
-// changes that have become visible, and re-runs each invalidated query once for all its subscribers.
+// Work proceeds in rounds. A commit round commits the queued mutations in one transaction. A query round
+// takes the changes that have become visible, and re-runs each invalidated query once for all its subscribers.
 package service
 
 import (
@@ -48,8 +48,8 @@ type Config struct {
 	Store         Store
 	Authenticator *auth.Authenticator
 	Logger        *slog.Logger
-	// RoundInterval trades latency for larger batches.
-	RoundInterval time.Duration
+	// RoundInterval and CommitInterval trade latency for larger batches of re-runs and of mutations.
+	RoundInterval, CommitInterval time.Duration
 	// BatchSize limits the queries of one Evaluate, and the mutations of one Commit.
 	BatchSize int
 	// Concurrency limits the concurrent calls of Evaluate, and separately those of batched Commit.
@@ -81,7 +81,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return fmt.Errorf("follow changes: %w", s.Store.FollowChanges(ctx)) })
-	group.Go(func() error { return runPeriodically(ctx, s.RoundInterval, s.newCommitRound()) })
+	group.Go(func() error { return runPeriodically(ctx, s.CommitInterval, s.newCommitRound()) })
 	group.Go(func() error { return runPeriodically(ctx, s.RoundInterval, s.newQueryRound()) })
 	group.Go(func() error { return runPeriodically(ctx, heartbeatCheckInterval, s.sendHeartbeats) })
 	return group.Wait()

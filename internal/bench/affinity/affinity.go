@@ -90,13 +90,18 @@ var listAvailableCPUs = sync.OnceValues(func() (cpus CPUs, err error) {
 	return cpus, err
 })
 
-// PinGenerator validates p, fills in its default, and moves this process and its future children to Generator.
-func (p *Pinning) PinGenerator() error {
+// ApplyDefaults validates p. Unless p is empty, it gives the remaining CPUs to an empty Servers or Generator.
+func (p *Pinning) ApplyDefaults() error {
 	available, err := listAvailableCPUs()
 	if err != nil {
 		return fmt.Errorf("sched_getaffinity: %w", err)
 	}
-	if err := p.applyDefaults(available); err != nil || len(p.Generator) == 0 {
+	return p.applyDefaults(available)
+}
+
+// PinGenerator calls ApplyDefaults, and moves this process and its future children to Generator.
+func (p *Pinning) PinGenerator() error {
+	if err := p.ApplyDefaults(); err != nil || len(p.Generator) == 0 {
 		return err
 	}
 	command := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", p.Generator.String(), strconv.Itoa(os.Getpid()))

@@ -18,8 +18,8 @@ import (
 
 const (
 	outageBound = 3 * time.Second
-	// normalLatency is the p99 delivery latency that the workload requires of a healthy cluster.
-	normalLatency = 100 * time.Millisecond
+	// NormalLatency is the p99 delivery latency that the workload requires of a healthy cluster.
+	NormalLatency = 100 * time.Millisecond
 	// recoveryTimeout bounds the wait for full replication after a fault. It covers the minute for
 	// which placement waits before it replaces a dead node.
 	recoveryTimeout = 4 * time.Minute
@@ -272,7 +272,7 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 	}
 	if i.afterOverload != nil {
 		delivery := findings.Windows[i.afterOverload.windowIndex].MergeClasses(includeAll).Delivery
-		report.requireAtMost(name+"p99 delivery 10 s after its end", summarize(delivery).P99, normalLatency)
+		report.requireAtMost(name+"p99 delivery 10 s after its end", summarize(delivery).P99, NormalLatency)
 	}
 	if count := statistics.UnannouncedDelayCount; count > 0 {
 		i.missedBounds = append(i.missedBounds, fmt.Sprintf("%d updates were over 4 s late with no notice of staleness", count))

@@ -14,9 +14,9 @@ import (
 	"github.com/readset/readset/internal/bench/history"
 )
 
-// overloadedLatency is the p99 delivery latency from which a run counts as overloaded, so that P5
+// OverloadedLatency is the p99 delivery latency from which a run counts as overloaded, so that P5
 // lets its updates be late.
-const overloadedLatency = time.Second
+const OverloadedLatency = time.Second
 
 // DispatchOptions configures RunDispatch.
 type DispatchOptions struct {
@@ -159,7 +159,7 @@ func (r *run) makeDispatchReport(findings *checker.Findings, measured period) *D
 		}
 		report.Mutations[name] = MutationLatency{Answer: summarize(latencies.Answer), Delivery: summarize(latencies.Delivery)}
 	}
-	if late := findings.Violations[checker.LateUpdate]; late != nil && time.Duration(report.Delivery.P99) >= overloadedLatency {
+	if late := findings.Violations[checker.LateUpdate]; late != nil && time.Duration(report.Delivery.P99) >= OverloadedLatency {
 		report.LateUpdateCount = late.Count
 		delete(findings.Violations, checker.LateUpdate)
 	}

@@ -60,12 +60,24 @@ type Options struct {
 
 func (o *Options) getDistrictCount() int { return int(math.Round(o.Scale * districtsAtFullScale)) }
 
+// ConvertToScale returns the scale of a number of districts.
+func ConvertToScale(districtCount int) float64 { return float64(districtCount) / districtsAtFullScale }
+
+// CountDistricts is the inverse of ConvertToScale.
+func CountDistricts(scale float64) (int, error) {
+	count := (&Options{Scale: scale}).getDistrictCount()
+	if count < 1 || count > 999 || math.Abs(scale-ConvertToScale(count)) > 1e-8 {
+		return 0, fmt.Errorf("scale is %g; it must be a multiple of 0.01 from 0.01 to 9.99", scale)
+	}
+	return count, nil
+}
+
 // applyDefaults validates the options and fills in their zero counts.
 func (o *Options) applyDefaults(herdSocketCount int) error {
-	districtCount := o.getDistrictCount()
+	districtCount, err := CountDistricts(o.Scale)
 	switch {
-	case districtCount < 1 || districtCount > 999 || math.Abs(o.Scale*districtsAtFullScale-float64(districtCount)) > 1e-6:
-		return fmt.Errorf("--scale is %g; it must be a multiple of 0.01 from 0.01 to 9.99", o.Scale)
+	case err != nil:
+		return err
 	case !slices.Contains([]string{"go", "typescript"}, o.Functions):
 		return fmt.Errorf("--functions is %q; it must be go or typescript", o.Functions)
 	case o.SocketCount != 0 && (o.SocketCount < districtCount || o.SocketCount > districtCount*workload.UserCount):

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -45,7 +46,7 @@ func (m Milliseconds) String() string {
 	if time.Duration(m) == checker.Infinite {
 		return "Infinity"
 	}
-	return strconv.FormatFloat(float64(m)/float64(time.Millisecond), 'f', 2, 64)
+	return strconv.FormatFloat(m.ToFloat(), 'f', 2, 64)
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -54,6 +55,23 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 		return []byte(strconv.Quote(m.String())), nil
 	}
 	return []byte(m.String()), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *Milliseconds) UnmarshalJSON(text []byte) error {
+	milliseconds, err := strconv.ParseFloat(strings.Trim(string(text), `"`), 64)
+	if *m = Milliseconds(checker.Infinite); !math.IsInf(milliseconds, 1) {
+		*m = Milliseconds(math.Round(milliseconds * float64(time.Millisecond)))
+	}
+	return err
+}
+
+// ToFloat returns the number of milliseconds, which may be +Inf.
+func (m Milliseconds) ToFloat() float64 {
+	if time.Duration(m) == checker.Infinite {
+		return math.Inf(1)
+	}
+	return float64(m) / float64(time.Millisecond)
 }
 
 // Latency summarizes a distribution.

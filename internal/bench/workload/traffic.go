@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// CommitRate is the number of a district's mutations that write, per second.
+	CommitRate = 500
 	// ContenderCount is the number of concurrent claims in one contest, of which one wins.
 	ContenderCount = 4
 	// contestSpread is the time within which the claims of a contest are sent.
