@@ -114,7 +114,7 @@ func runBenchmark(ctx context.Context, config serviceConfig, options scenario.Di
 	metrics := serveUsage(database)
 	defer metrics.Close()
 	options.StorageURLs, options.Credentials = []string{metrics.URL}, config.Credentials
-	options.HasInexactLabels = systems[config.System].hasInexactLabels
+	options.HasInexactLabels, options.LacksRequestRecords = systems[config.System].hasInexactLabels, true
 
 	measured, err := scenario.RunDispatch(ctx, options)
 	if err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,8 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 	flags.BoolVar(&printsJSON, "json", false, "print the report as one JSON object")
 	flags.Float64Var(&options.Scale, "scale", options.Scale, "fraction of the fleet; each 0.01 is 20,000 subscriptions and 500 commits/s")
 	flags.StringVar(&options.Functions, "functions", "go", "language of the app's functions: go or typescript")
+	flags.StringVar(&options.MutationTransport, "mutation-transport", scenario.MutationTransports[0],
+		"what carries the mutations: "+strings.Join(scenario.MutationTransports, ", "))
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data, the traffic and the faults (default: a fresh one)")
 	flags.DurationVar(&options.Ramp, "ramp", 0, "time before the warm-up in which the traffic rises from a tenth to its full rate")
 	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "traffic before measuring")

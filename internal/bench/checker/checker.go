@@ -113,7 +113,7 @@ func (c *checker) findUnverifiableTimestamp() {
 // selectRule returns the rule that a disagreement with the model at timestamp is reported under.
 func (c *checker) selectRule(rule Rule, timestamp uint64) Rule {
 	if timestamp >= c.unverifiableFrom {
-		return Unverifiable
+		return unverifiable
 	}
 	return rule
 }
@@ -187,7 +187,7 @@ func (c *checker) checkOutcome(mutation *history.Mutation) {
 		if acknowledged := c.Acknowledgments.GetNewestBefore(mutation.SentAt - c.ClockError); mutation.Timestamp < max(acknowledged, 1) {
 			c.findings.Report(RealTimeOrder, "%s was sent after commit %d was acknowledged", c.describeMutation(mutation), acknowledged)
 		}
-	case history.Refused:
+	case history.Refused, history.Abandoned:
 	}
 }
 
@@ -196,6 +196,7 @@ func (c *checker) checkReply(commit *history.Mutation, effect model.Effect) {
 	c.findings.CheckedReplyCount++
 	if effect.HasWrites {
 		c.count(commit.ScheduledAt, Counts{Commits: 1})
+		c.count(commit.AnsweredAt, Counts{Goodput: 1})
 	}
 	expected := encodeJSON(effect.Reply)
 	isCorrect := history.ComputeDigest([]byte(commit.Reply)) == history.ComputeDigest(expected)

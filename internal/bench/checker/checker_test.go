@@ -151,6 +151,10 @@ func TestEachDefectBreaksItsRule(t *testing.T) {
 			commit := run.Mutations[run.getLastBoardPush().Label/timestampStep-1]
 			commit.Outcome, commit.Timestamp = history.Refused, 0
 		}},
+		{"abandoned mutation that took effect", WrongResult, func(run *testRun) {
+			commit := run.Mutations[run.getLastBoardPush().Label/timestampStep-1]
+			commit.Outcome, commit.Timestamp = history.Abandoned, 0
+		}},
 		{"commit ordered before one that was already acknowledged", RealTimeOrder, func(run *testRun) {
 			run.Mutations[0].SentAt = runDuration
 		}},
@@ -173,10 +177,41 @@ func TestUnknownOutcomeMakesOnlyLaterResultsUnverifiable(t *testing.T) {
 	run := newTestRun()
 	commit := run.Mutations[run.getLastBoardPush().Label/timestampStep-1]
 	commit.Outcome, commit.Timestamp, commit.AnsweredAt = history.Unknown, 0, history.Never
-	assert.ElementsMatch(t, []Rule{UnknownOutcome, Unverifiable}, slices.Collect(maps.Keys(run.check().Violations)))
+	findings := run.check()
+	assert.Equal(t, []Rule{UnknownOutcome}, slices.Collect(maps.Keys(findings.Violations)))
+	assert.Positive(t, findings.UnverifiableCount)
 
 	run.getBoard().Pushes[1].Digest = run.getBoard().Pushes[0].Digest
 	assert.EqualValues(t, 1, run.check().Violations[WrongResult].Count)
+}
+
+func TestInfiniteDeliveriesHaveCauses(t *testing.T) {
+	t.Parallel()
+	for cause, alter := range map[string]func(board *history.Subscription){
+		"connected with no label and no notice until the run ended": func(*history.Subscription) {},
+		"not resumed after a lost socket until the run ended": func(board *history.Subscription) {
+			board.Connection.LossTimes = []history.Time{runDuration}
+		},
+		"receiving only older labels until the run ended": func(board *history.Subscription) {
+			board.Pushes[len(board.Pushes)-1].ReceivedAt = 2 * runDuration
+		},
+		"announced as stale until the subscription was closed": func(board *history.Subscription) {
+			board.StaleTimes, board.ClosedAt = []history.Time{runDuration}, 2*runDuration
+		},
+	} {
+		run := newTestRun()
+		run.getBoard().Pushes = run.getBoard().Pushes[:len(run.getBoard().Pushes)-1]
+		alter(run.getBoard())
+		assert.Equal(t, map[string]int64{cause: 1}, run.check().InfiniteDeliveries)
+	}
+}
+
+func TestGoodputCountsCommitsWhenTheyAreAnswered(t *testing.T) {
+	t.Parallel()
+	run := newTestRun()
+	run.findMutation(workload.SetStatus, "1").AnsweredAt = run.window.End
+	statistics := run.check().Windows[0]
+	assert.Equal(t, statistics.Commits-1, statistics.Goodput)
 }
 
 func TestCoalescedCommitsEachCount(t *testing.T) {

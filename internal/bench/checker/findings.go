@@ -24,8 +24,9 @@ const (
 	WrongReply        Rule = "P6 wrong reply"
 	RealTimeOrder     Rule = "P6 real-time order"
 	UnknownOutcome    Rule = "P6 outcome never known"
-	// Unverifiable is a disagreement with the model that a mutation of unknown outcome may explain.
-	Unverifiable Rule = "P6 unverifiable after an unknown outcome"
+	// unverifiable is a disagreement with the model that a mutation of unknown outcome may explain. It is
+	// counted apart from the violations, which include that mutation.
+	unverifiable Rule = "unverifiable"
 )
 
 // maxExampleCount bounds the examples that are kept for each rule.
@@ -68,6 +69,7 @@ type ClassStatistics struct {
 type Counts struct {
 	Mutations int64 // with a commit timestamp
 	Commits   int64 // of those, the ones that wrote
+	Goodput   int64 // mutations that wrote, by the time of their answer instead of their scheduled time
 	Refusals  int64 // mutations given up after a refusal
 	Pushes    int64 // labels received
 }
@@ -75,6 +77,7 @@ type Counts struct {
 func (c *Counts) merge(other Counts) {
 	c.Mutations += other.Mutations
 	c.Commits += other.Commits
+	c.Goodput += other.Goodput
 	c.Refusals += other.Refusals
 	c.Pushes += other.Pushes
 }
@@ -158,6 +161,12 @@ type Findings struct {
 	Violations         map[Rule]*Violations
 	CheckedResultCount int64
 	CheckedReplyCount  int64
+	// UnansweredCount is the mutations that were still being retried when the wait for answers ended.
+	UnansweredCount int64
+	// UnverifiableCount is the disagreements with the model that a mutation of unknown outcome may explain.
+	UnverifiableCount int64
+	// InfiniteDeliveries counts the deliveries that never happened, by cause.
+	InfiniteDeliveries map[string]int64
 	// SubscriptionCount and IntervalCount describe the subscriptions that were open at the end.
 	SubscriptionCount, IntervalCount int64
 	Windows                          []Statistics // one for each of Options.Windows
@@ -166,10 +175,27 @@ type Findings struct {
 
 // Report records a violation.
 func (f *Findings) Report(rule Rule, format string, arguments ...any) {
-	violations := f.getViolations(rule)
-	if violations.Count++; len(violations.Examples) < maxExampleCount {
+	if violations := f.countViolation(rule); violations != nil && len(violations.Examples) < maxExampleCount {
 		violations.Examples = append(violations.Examples, fmt.Sprintf(format, arguments...))
 	}
+}
+
+// countViolation returns nil for the rule unverifiable.
+func (f *Findings) countViolation(rule Rule) *Violations {
+	if rule == unverifiable {
+		f.UnverifiableCount++
+		return nil
+	}
+	violations := f.getViolations(rule)
+	violations.Count++
+	return violations
+}
+
+func (f *Findings) countInfiniteDeliveries(cause string, count int64) {
+	if f.InfiniteDeliveries == nil {
+		f.InfiniteDeliveries = map[string]int64{}
+	}
+	f.InfiniteDeliveries[cause] += count
 }
 
 func (f *Findings) getViolations(rule Rule) *Violations {
@@ -206,6 +232,11 @@ func (f *Findings) Merge(other *Findings) {
 		merged.Examples = append(merged.Examples, violations.Examples...)
 		merged.Examples = merged.Examples[:min(len(merged.Examples), maxExampleCount)]
 	}
+	for cause, count := range other.InfiniteDeliveries {
+		f.countInfiniteDeliveries(cause, count)
+	}
+	f.UnansweredCount += other.UnansweredCount
+	f.UnverifiableCount += other.UnverifiableCount
 	f.CheckedResultCount += other.CheckedResultCount
 	f.CheckedReplyCount += other.CheckedReplyCount
 	f.SubscriptionCount += other.SubscriptionCount

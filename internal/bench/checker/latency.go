@@ -180,21 +180,38 @@ func (r *deliveryRecorder) recordAbsence(subscription *history.Subscription) (ma
 	case closedAt == history.Never:
 		r.report(r.selectRule(MissedUpdate, r.commit.Timestamp), subscription,
 			fmt.Sprintf("stayed at the label %d and never got", subscription.Pushes[len(subscription.Pushes)-1].Label))
-		r.recordLatency(subscription, Infinite)
+		r.recordInfiniteLatency(subscription, "the run ended")
 		r.recordPushDelay(subscription, history.Never)
 	case closedAt-r.commit.AnsweredAt > MaxPushDelay:
 		// The client gave the subscription up, so its delay is known only to be at least this long.
-		r.recordLatency(subscription, Infinite)
+		r.recordInfiniteLatency(subscription, "the subscription was closed")
 		r.recordPushDelay(subscription, closedAt)
 	}
 	// A commit with a later timestamp is acknowledged after this one was sent.
 	return subscription.ClosedAt > r.commit.SentAt
 }
 
+// recordInfiniteLatency takes the last thing that happened to the subscription as the cause.
+func (r *deliveryRecorder) recordInfiniteLatency(subscription *history.Subscription, end string) {
+	r.recordLatency(subscription, Infinite)
+	lastPushAt := subscription.Pushes[len(subscription.Pushes)-1].ReceivedAt
+	followsLastPush := func(at history.Time) bool { return lastPushAt < at && at <= subscription.ClosedAt }
+	cause := "connected with no label and no notice"
+	switch {
+	case slices.ContainsFunc(subscription.Connection.LossTimes, followsLastPush):
+		cause = "not resumed after a lost socket"
+	case slices.ContainsFunc(subscription.StaleTimes, followsLastPush):
+		cause = "announced as stale"
+	case lastPushAt > r.commit.AnsweredAt:
+		cause = "receiving only older labels"
+	}
+	r.findings.countInfiniteDeliveries(cause+" until "+end, 1)
+}
+
 // report keeps one example for each commit, which may be late for thousands of subscriptions alike.
 func (r *deliveryRecorder) report(rule Rule, subscription *history.Subscription, defect string) {
 	if r.hasExample {
-		r.findings.getViolations(rule).Count++
+		r.findings.countViolation(rule)
 		return
 	}
 	r.hasExample = true

@@ -40,10 +40,10 @@ func (w *Worker) waitUntil(deadline time.Time, condition func() bool) {
 	}
 }
 
-// StopTraffic stops mutations and churn, and waits for the outstanding answers.
-func (w *Worker) StopTraffic(_ None, shared *SharedHistory) error {
+// StopTraffic stops mutations and churn, and finds the outcome of each outstanding mutation.
+func (w *Worker) StopTraffic(answerTimeout time.Duration, shared *SharedHistory) error {
 	w.stopTraffic()
-	w.waitUntil(time.Now().Add(w.config.SettleTimeout), func() bool { return w.pendingCount.Load() == 0 })
+	w.settleMutations(answerTimeout)
 	var acknowledgments []history.Acknowledgment
 	for _, log := range w.districts {
 		log.mutex.Lock()

@@ -191,16 +191,17 @@ func (p *Pool) ReadTotals(ctx context.Context) (sum Totals, err error) {
 		sum.ReceivedBytes += totals.ReceivedBytes
 		sum.ChangedResults += totals.ChangedResults
 		sum.Retries += totals.Retries
+		sum.SocketLosses += totals.SocketLosses
 		sum.PendingMutations += totals.PendingMutations
 		sum.CPUTime += totals.CPUTime
 	}
 	return sum, err
 }
 
-// StopTraffic returns once all mutations are answered and all subscriptions are up to date, or
-// Config.SettleTimeout has passed for either.
-func (p *Pool) StopTraffic(ctx context.Context) error {
-	histories, err := callAll[SharedHistory](ctx, p, "StopTraffic", None{})
+// StopTraffic waits up to answerTimeout for the outstanding mutations, and then abandons or resolves them. It
+// returns once all subscriptions are up to date, or Config.SettleTimeout has passed.
+func (p *Pool) StopTraffic(ctx context.Context, answerTimeout time.Duration) error {
+	histories, err := callAll[SharedHistory](ctx, p, "StopTraffic", answerTimeout)
 	if err != nil {
 		return err
 	}

@@ -55,15 +55,23 @@ func (w *Worker) sendMutation(sender *user, mutation workload.Mutation, schedule
 	log.mutex.Lock()
 	log.Mutations = append(log.Mutations, record)
 	log.mutex.Unlock()
-	sender.connection.Mutate(mutation.Kind.GetFunction(), arguments, func(answer target.Answer) {
-		answeredAt := w.getTime()
-		log.mutex.Lock()
-		defer log.mutex.Unlock()
-		if !log.isFrozen {
-			record.AnsweredAt, record.Outcome, record.Timestamp, record.Reply = answeredAt, answer.Outcome, answer.Timestamp, answer.Reply
+	sender.mutator.Mutate(w.mutationCtx, mutation.Kind.GetFunction(), arguments, func(answer target.Answer) {
+		if w.recordAnswer(record, answer); answer.RequestID != "" {
+			w.mutex.Lock()
+			w.unknownOutcomes = append(w.unknownOutcomes, unknownOutcome{record, sender.mutator, answer.RequestID})
+			w.mutex.Unlock()
 		}
 		w.pendingCount.Add(-1)
 	})
+}
+
+func (w *Worker) recordAnswer(record *history.Mutation, answer target.Answer) {
+	answeredAt, log := w.getTime(), w.districts[int(record.District)]
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if !log.isFrozen {
+		record.AnsweredAt, record.Outcome, record.Timestamp, record.Reply = answeredAt, answer.Outcome, answer.Timestamp, answer.Reply
+	}
 }
 
 // runChurn replaces subscriptions. Picking one uniformly at the events of a Poisson process gives each

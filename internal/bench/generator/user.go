@@ -17,6 +17,7 @@ type user struct {
 	worker     *Worker
 	identity   workload.Identity
 	connection target.Connection
+	mutator    target.Mutator
 
 	// mutex guards the fields below, and all fields of the user's subscriptions and their records.
 	mutex    sync.Mutex
@@ -41,6 +42,16 @@ func (w *Worker) connectUser(system target.System, identity workload.Identity) (
 	if u.connection, err = system.Connect(identity, u); err != nil {
 		return nil, err
 	}
+	switch {
+	case w.config.MutationTransport == HTTP:
+		if u.mutator, err = system.NewHTTPMutator(identity, u); err != nil {
+			return nil, err
+		}
+	case len(w.sharedSenders) > 0:
+		u.mutator = w.sharedSenders[rand.N(len(w.sharedSenders))].connection
+	default:
+		u.mutator = u.connection
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.users = append(w.users, u)
@@ -54,6 +65,7 @@ func (u *user) HandleSocketLoss(isFailback bool) {
 	if u.isFrozen {
 		return
 	}
+	u.worker.socketLossCount.Add(1)
 	now := u.worker.getTime()
 	u.record.LossTimes = append(u.record.LossTimes, now)
 	if isFailback {

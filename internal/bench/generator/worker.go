@@ -24,6 +24,15 @@ const (
 	insertTimeout      = 2 * time.Minute
 	connectConcurrency = 64
 	firstResultTimeout = time.Minute
+	// sharedSocketCount is the number of sockets that carry all mutations of a worker under SharedSockets.
+	sharedSocketCount = 8
+)
+
+// The values of Config.MutationTransport.
+const (
+	OwnSocket     = "own-socket"
+	SharedSockets = "shared-sockets"
+	HTTP          = "http"
 )
 
 // Config is a worker's share of a run. It holds no secret.
@@ -33,12 +42,16 @@ type Config struct {
 	URLs    []string
 	// SocketsPerDistrict is at most workload.UserCount.
 	SocketsPerDistrict int
+	MutationTransport  string // empty means OwnSocket
+	HasNoSubscriptions bool
 	// SampleFraction is the share of subscriptions whose every result is checked. The last result of
 	// each subscription is always checked.
 	SampleFraction float64
 	// HasInexactLabels exempts the last result of a subscription that churn closes, for another system
 	// whose results may include commits above their labels while traffic flows.
 	HasInexactLabels bool
+	// LacksRequestRecords is for another system, which would run a repeated request twice.
+	LacksRequestRecords bool
 	// SettleTimeout bounds the waits for outstanding answers and updates after traffic stops.
 	SettleTimeout time.Duration
 
@@ -59,6 +72,7 @@ type Load struct {
 // Totals are a worker's counts since its start.
 type Totals struct {
 	ReceivedBytes, ChangedResults, Retries int64
+	SocketLosses int64
 	PendingMutations                       int64 // at present
 	CPUTime                                time.Duration
 }
@@ -79,18 +93,24 @@ type Worker struct {
 	open      target.Opener
 	startTime time.Time
 	counters  target.Counters
+	// mutationCtx bounds the retries of all mutations.
+	mutationCtx      context.Context
+	abandonMutations func()
 
 	config       Config
 	system       target.System
 	districts    map[int]*districtLog // the owned ones and the hub; fixed by Configure
 	load         atomic.Pointer[Load]
 	pendingCount atomic.Int64
+	socketLossCount atomic.Int64
+	sharedSenders []*user
 	stopTraffic  func() // returns once no more is scheduled
 	herdUsers    []*user
 	herd         []*subscription
 
 	mutex    sync.Mutex
 	users    []*user
+	unknownOutcomes []unknownOutcome
 	findings checker.Findings // the violations that need no model
 }
 
@@ -110,6 +130,7 @@ type districtLog struct {
 // NewWorker returns a worker whose work ends with ctx.
 func NewWorker(ctx context.Context, open target.Opener) *Worker {
 	w := &Worker{ctx: ctx, open: open, startTime: time.Now()}
+	w.mutationCtx, w.abandonMutations = context.WithCancel(ctx)
 	w.load.Store(&Load{RateFactor: 1})
 	return w
 }
@@ -171,11 +192,25 @@ func (w *Worker) Seed(_ None, _ *None) error {
 
 // Connect opens every user's socket and subscriptions, and waits for their first results.
 func (w *Worker) Connect(_ None, _ *None) (err error) {
+	if w.config.MutationTransport == SharedSockets {
+		plans := make([]workload.User, sharedSocketCount)
+		for index := range plans {
+			plans[index].Identity = workload.Identity{Subject: fmt.Sprintf("provider-%d-%d", w.config.WorkerIndex, index), Role: workload.DispatcherRole}
+		}
+		if w.sharedSenders, _, err = w.connectUsers(plans); err != nil {
+			return err
+		}
+	}
 	for _, log := range w.districts {
-		if !log.IsHub() {
-			if log.users, log.initial, err = w.connectUsers(log.ListUsers(w.config.SocketsPerDistrict)); err != nil {
-				return err
-			}
+		if log.IsHub() {
+			continue
+		}
+		plans := log.ListUsers(w.config.SocketsPerDistrict)
+		for index := 0; w.config.HasNoSubscriptions && index < len(plans); index++ {
+			plans[index].Queries = nil
+		}
+		if log.users, log.initial, err = w.connectUsers(plans); err != nil {
+			return err
 		}
 	}
 	if hub := w.districts[workload.HubDistrict]; hub.isOwned {
@@ -214,7 +249,7 @@ func (w *Worker) StartTraffic(_ None, _ *None) error {
 		if log.isOwned && (!log.IsHub() || !w.config.Traffic.IsHubIdle) {
 			running.Go(func() { w.runTraffic(ctx, log.District, log.users) })
 		}
-		if !log.IsHub() {
+		if len(log.initial) > 0 {
 			running.Go(func() { w.runChurn(ctx, index, log.initial) })
 		}
 	}
@@ -291,7 +326,7 @@ func (w *Worker) ReadTotals(_ None, totals *Totals) error {
 	}
 	*totals = Totals{
 		ReceivedBytes: w.counters.ReceivedBytes.Load(), ChangedResults: w.counters.ChangedResults.Load(),
-		Retries: w.counters.Retries.Load(), PendingMutations: w.pendingCount.Load(),
+		Retries: w.counters.Retries.Load(), SocketLosses: w.socketLossCount.Load(), PendingMutations: w.pendingCount.Load(),
 		CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
 	}
 	return nil

@@ -25,6 +25,7 @@ const (
 	Thrown                  // the function threw
 	Refused                 // refused for overload; did not commit
 	Rejected                // any other definite failure; did not commit
+	Abandoned               // still being refused when the run ended; did not commit
 )
 
 // Mutation is one request, with all its retries.

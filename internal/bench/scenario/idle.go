@@ -81,7 +81,7 @@ func RunIdle(ctx context.Context, options IdleOptions) (*IdleReport, error) {
 func (r *run) measureRate(ctx context.Context, rateFactor float64, options IdleOptions) (_ period, err error) {
 	r.Logger.Info("measure", "rate_factor", rateFactor, "duration", options.Duration)
 	if rateFactor == 0 {
-		err = r.pool.StopTraffic(ctx)
+		err = r.pool.StopTraffic(ctx, r.SettleTimeout)
 	} else {
 		err = r.pool.SetLoad(ctx, generator.Load{RateFactor: rateFactor})
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/bench/affinity"
+	"github.com/readset/readset/internal/bench/generator"
 	"github.com/readset/readset/internal/bench/target"
 	"github.com/readset/readset/internal/bench/workload"
 )
@@ -24,6 +25,9 @@ const (
 	socketsPerWorker = 8_000
 )
 
+// MutationTransports lists the values of Options.MutationTransport.
+var MutationTransports = []string{generator.OwnSocket, generator.SharedSockets, generator.HTTP}
+
 // Options are common to all scenarios. A zero count selects the default for the scale.
 type Options struct {
 	Scale               float64
@@ -32,7 +36,9 @@ type Options struct {
 	Ramp, Warmup        time.Duration
 	SocketCount         int
 	SampleFraction      float64
-	HasInexactLabels    bool // see generator.Config
+	// These are as in generator.Config.
+	MutationTransport string
+	HasInexactLabels, LacksRequestRecords    bool
 	CheckpointsPerTruck int
 	SettleTimeout       time.Duration
 	EmptyRegionCount    int
@@ -82,6 +88,8 @@ func (o *Options) applyDefaults(herdSocketCount int) error {
 		return fmt.Errorf("--functions is %q; it must be go or typescript", o.Functions)
 	case o.SocketCount != 0 && (o.SocketCount < districtCount || o.SocketCount > districtCount*workload.UserCount):
 		return fmt.Errorf("--sockets is %d; at this scale it must be from %d to %d", o.SocketCount, districtCount, districtCount*workload.UserCount)
+	case o.MutationTransport != "" && !slices.Contains(MutationTransports, o.MutationTransport):
+		return checkChoices("--mutation-transport", []string{o.MutationTransport}, MutationTransports)
 	case !(o.SampleFraction >= 0 && o.SampleFraction <= 1):
 		return fmt.Errorf("--sample is %g; it must be from 0 to 1", o.SampleFraction)
 	case min(o.CheckpointsPerTruck, o.EmptyRegionCount, o.StorageNodeCount, o.ServerCount, o.WorkerCount) < 0 || min(o.Ramp, o.Warmup) < 0:

@@ -108,6 +108,7 @@ func toMebibytes[T int64 | float64](byteCount T) int64 { return int64(byteCount)
 type Setup struct {
 	Scale       float64 `json:"scale"`
 	Functions   string  `json:"functions"`
+	MutationTransport string `json:"mutationTransport,omitempty"`
 	Seed        uint64  `json:"seed"`
 	SocketCount int     `json:"socketCount"`
 	WorkerCount int     `json:"workerCount"`
@@ -128,7 +129,7 @@ func (r *run) describeSetup() (setup Setup, err error) {
 		return setup, fmt.Errorf("sysinfo: %w", err)
 	}
 	setup = Setup{
-		Pinning: r.Pinning, Scale: r.Scale, Functions: r.Functions, Seed: r.Seed, WorkerCount: r.WorkerCount, ServerCount: len(r.URLs),
+		Pinning: r.Pinning, MutationTransport: r.MutationTransport, Scale: r.Scale, Functions: r.Functions, Seed: r.Seed, WorkerCount: r.WorkerCount, ServerCount: len(r.URLs),
 		SocketCount: r.SocketCount / r.fleet.DistrictCount * r.fleet.DistrictCount,
 		Hardware: fmt.Sprintf("%d cores of %s, %d GiB, %s/%s",
 			runtime.NumCPU(), cpuid.CPU.BrandName, system.Totalram*uint64(system.Unit)>>30, runtime.GOOS, runtime.GOARCH),
@@ -168,15 +169,24 @@ type Verdict struct {
 	CheckedResultCount int64                                `json:"checkedResultCount"`
 	CheckedReplyCount  int64                                `json:"checkedReplyCount"`
 	ClockError         Milliseconds                         `json:"clockErrorMs"`
+	// These are as in checker.Findings.
+	UnansweredCount    int64            `json:"unansweredCount"`
+	UnverifiableCount  int64            `json:"unverifiableCount"`
+	InfiniteDeliveries map[string]int64 `json:"infiniteDeliveries,omitempty"`
 	// MissedBounds lists each figure that exceeds its required value.
 	MissedBounds []string `json:"missedBounds,omitempty"`
 }
 
 func (r *run) makeVerdict(findings *checker.Findings) Verdict {
-	return Verdict{
+	verdict := Verdict{
 		ViolationCount: findings.CountViolations(), Violations: findings.Violations, ClockError: Milliseconds(r.pool.ClockError),
 		CheckedResultCount: findings.CheckedResultCount, CheckedReplyCount: findings.CheckedReplyCount,
+		UnansweredCount: findings.UnansweredCount, UnverifiableCount: findings.UnverifiableCount, InfiniteDeliveries: findings.InfiniteDeliveries,
 	}
+	if verdict.UnansweredCount > 0 && !r.variant.abandonsBacklog {
+		verdict.MissedBounds = []string{fmt.Sprintf("%d mutations had no answer %s after the traffic stopped", verdict.UnansweredCount, r.SettleTimeout)}
+	}
+	return verdict
 }
 
 func (v *Verdict) requireAtMost(name string, actual Milliseconds, bound time.Duration) {
@@ -201,6 +211,12 @@ func (v *Verdict) writeText(output io.Writer) {
 		for _, example := range v.Violations[rule].Examples {
 			printLine(output, "  %s", example)
 		}
+	}
+	if v.UnverifiableCount > 0 {
+		printLine(output, "unverifiable after an unknown outcome: %d", v.UnverifiableCount)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(v.InfiniteDeliveries)) {
+		printLine(output, "infinite deliveries, %s: %d", cause, v.InfiniteDeliveries[cause])
 	}
 	for _, missed := range v.MissedBounds {
 		printLine(output, "missed: %s", missed)

@@ -23,6 +23,7 @@ const steadyDuration = 5 * time.Second
 // run is a cluster under the dispatch load.
 type run struct {
 	Options
+	variant variant
 	fleet    workload.Fleet
 	cluster  *testbed.Cluster // nil with Options.URLs
 	regions  *testbed.Regions // nil with Options.URLs and no StorageAddresses
@@ -39,6 +40,9 @@ type variant struct {
 	herdSize, herdSocketCount int
 	hasOwnAddresses           bool // each node gets its own loopback address
 	inspectsRegions           bool // run.regions stays open if the run starts the cluster
+	hasNoSubscriptions bool
+	// abandonsBacklog is for a run that ends in overload on purpose, and so does not wait for its retries.
+	abandonsBacklog bool
 }
 
 // withRun prepares a run, warms it up, and calls measure while its traffic flows.
@@ -49,7 +53,7 @@ func withRun[Report any](ctx context.Context, options Options, variant variant, 
 	if err := options.Pinning.PinGenerator(); err != nil {
 		return nil, err
 	}
-	r := &run{Options: options, fleet: options.makeFleet(variant.herdSize)}
+	r := &run{Options: options, variant: variant, fleet: options.makeFleet(variant.herdSize)}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer func() {
 		cancel(nil)
@@ -61,12 +65,12 @@ func withRun[Report any](ctx context.Context, options Options, variant variant, 
 		name    string
 		perform func(context.Context) error
 	}{
-		{"start the cluster", func(ctx context.Context) error { return r.openCluster(ctx, variant, cancel) }},
+		{"start the cluster", func(ctx context.Context) error { return r.openCluster(ctx, cancel) }},
 		{"split and balance regions", r.splitRegions},
-		{"start the workers", func(ctx context.Context) error { return r.startPool(ctx, variant) }},
+		{"start the workers", r.startPool},
 		{"insert the initial rows", func(ctx context.Context) error { return r.pool.Seed(ctx) }},
 		{"connect and subscribe", func(ctx context.Context) error { return r.pool.Connect(ctx) }},
-		{"warm up", func(ctx context.Context) error { return r.warmUp(ctx, variant) }},
+		{"warm up", r.warmUp},
 	}
 	for _, phase := range phases {
 		r.Logger.Info(phase.name)
@@ -80,7 +84,7 @@ func withRun[Report any](ctx context.Context, options Options, variant variant, 
 func (r *run) addCleanup(cleanup func()) { r.cleanups = append(r.cleanups, cleanup) }
 
 // openCluster starts the cluster or attaches to one. It calls fail when a node exits unasked.
-func (r *run) openCluster(ctx context.Context, variant variant, fail func(error)) (err error) {
+func (r *run) openCluster(ctx context.Context, fail func(error)) (err error) {
 	listEndpoints := func() (endpoints []monitor.Endpoint) {
 		for index, url := range slices.Concat(r.StorageURLs, r.URLs) {
 			endpoints = append(endpoints, monitor.Endpoint{URL: url, IsStorage: index < len(r.StorageURLs)})
@@ -96,7 +100,7 @@ func (r *run) openCluster(ctx context.Context, variant variant, fail func(error)
 		}
 		r.cluster, err = testbed.Start(ctx, testbed.Options{
 			DataDirectory: r.DataDirectory, StorageNodeCount: r.StorageNodeCount, ServerCount: r.ServerCount,
-			UsesTypeScript: r.Functions == "typescript", HasOwnAddresses: variant.hasOwnAddresses, OnCrash: fail,
+			UsesTypeScript: r.Functions == "typescript", HasOwnAddresses: r.variant.hasOwnAddresses, OnCrash: fail,
 			Executable: r.ServerExecutable, Pinning: r.Pinning,
 		})
 		if err != nil {
@@ -121,7 +125,7 @@ func (r *run) splitRegions(ctx context.Context) (err error) {
 	return r.regions.SplitAndBalance(ctx, r.EmptyRegionCount)
 }
 
-func (r *run) startPool(ctx context.Context, variant variant) error {
+func (r *run) startPool(ctx context.Context) error {
 	startWorkers := r.startLocalWorkers
 	if r.WorkerAddress != "" {
 		startWorkers = r.acceptRemoteWorkers
@@ -133,19 +137,20 @@ func (r *run) startPool(ctx context.Context, variant variant) error {
 	r.pool = generator.NewPool(connections)
 	r.addCleanup(r.pool.Close)
 	return r.pool.Configure(ctx, generator.Config{
-		Fleet: r.fleet, Traffic: variant.traffic, URLs: r.URLs, SocketsPerDistrict: r.SocketCount / r.fleet.DistrictCount,
+		Fleet: r.fleet, Traffic: r.variant.traffic, URLs: r.URLs, SocketsPerDistrict: r.SocketCount / r.fleet.DistrictCount,
 		SampleFraction: r.SampleFraction, HasInexactLabels: r.HasInexactLabels, SettleTimeout: r.SettleTimeout,
+		MutationTransport: r.MutationTransport, HasNoSubscriptions: r.variant.hasNoSubscriptions, LacksRequestRecords: r.LacksRequestRecords,
 	})
 }
 
-func (r *run) warmUp(ctx context.Context, variant variant) (err error) {
+func (r *run) warmUp(ctx context.Context) (err error) {
 	if err := r.monitor.Verify(ctx); err != nil {
 		r.Logger.Warn("figures that come from the nodes' metrics are incomplete", "error", err)
 	}
 	if r.setup, err = r.describeSetup(); err != nil {
 		return err
 	}
-	if r.regions != nil && (r.cluster == nil || !variant.inspectsRegions) {
+	if r.regions != nil && (r.cluster == nil || !r.variant.inspectsRegions) {
 		r.regions.Close() // it would cost the storage nodes as much as one more server
 	}
 	if err := r.pool.StartTraffic(ctx); err != nil {
@@ -258,7 +263,11 @@ func (r *run) withProfiles(ctx context.Context, name string, duration time.Durat
 // finish stops the traffic, reads all data back from the cluster and from those of audits, and checks the history.
 func (r *run) finish(ctx context.Context, audits ...generator.Audit) (*checker.Findings, error) {
 	r.Logger.Info("stop the traffic and read all data back")
-	if err := r.pool.StopTraffic(ctx); err != nil {
+	answerTimeout := r.SettleTimeout
+	if r.variant.abandonsBacklog {
+		answerTimeout = OverloadedLatency
+	}
+	if err := r.pool.StopTraffic(ctx, answerTimeout); err != nil {
 		return nil, err
 	}
 	for _, audit := range append(audits, generator.Audit{}) {

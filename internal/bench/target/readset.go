@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,12 @@ func ReadCredentials() Credentials {
 	return Credentials{AdminToken: os.Getenv("READSET_ADMIN_TOKEN"), JWTSecret: os.Getenv("READSET_JWT_SECRET")}
 }
 
+// SignToken returns a JWT for identity.
+func (c Credentials) SignToken(identity workload.Identity) (string, error) {
+	claims := jwt.MapClaims{"sub": identity.Subject, "role": identity.Role, "exp": time.Now().Add(tokenLifetime).Unix()}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(c.JWTSecret))
+}
+
 // readsetSystem reaches readset through its public Go client.
 type readsetSystem struct {
 	urls        []string
@@ -35,11 +42,13 @@ type readsetSystem struct {
 	counters    *Counters
 	admins      []*client.Client // one for each server
 	insertCount atomic.Uint64
+	httpTransport *http.Transport
 }
 
 // Open is the Opener of readset.
 func (c Credentials) Open(urls []string, counters *Counters) (System, error) {
 	system := &readsetSystem{urls: urls, credentials: c, counters: counters}
+	system.httpTransport = &http.Transport{DialContext: counters.Dial, MaxConnsPerHost: maxHTTPConnections, MaxIdleConnsPerHost: maxHTTPConnections}
 	for _, url := range urls {
 		admin, err := client.New(client.Options{
 			URLs:     []string{url},
@@ -73,10 +82,7 @@ func (s *readsetSystem) Connect(identity workload.Identity, listener Listener) (
 	connected, err := client.New(client.Options{
 		URLs: s.urls,
 		Dial: s.counters.Dial,
-		GetToken: func(context.Context) (string, error) {
-			claims := jwt.MapClaims{"sub": identity.Subject, "role": identity.Role, "exp": time.Now().Add(tokenLifetime).Unix()}
-			return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(s.credentials.JWTSecret))
-		},
+		GetToken: func(context.Context) (string, error) { return s.credentials.SignToken(identity) },
 		OnConnectionChange: func(_ string, err error) {
 			if errors.Is(err, client.ErrProtocolViolation) {
 				listener.HandleProtocolViolation(err)
@@ -87,14 +93,21 @@ func (s *readsetSystem) Connect(identity workload.Identity, listener Listener) (
 			isConnected = err == nil
 		},
 		OnRetry: func(string, *client.Error) { s.counters.Retries.Add(1) },
-		ShouldRetry: func(_ string, cause *client.Error) bool {
-			return cause.Code != "overloaded" || !listener.ShouldGiveUp()
-		},
+		ShouldRetry: func(_ string, cause *client.Error) bool { return shouldRetry(listener, cause) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &readsetConnection{client: connected, counters: s.counters}, nil
+}
+
+func (s *readsetSystem) NewHTTPMutator(identity workload.Identity, listener Listener) (Mutator, error) {
+	token, err := s.credentials.SignToken(identity)
+	return &httpMutator{system: s, token: token, listener: listener}, err
+}
+
+func shouldRetry(listener Listener, cause *client.Error) bool {
+	return cause.Code != "overloaded" || !listener.ShouldGiveUp()
 }
 
 type readsetConnection struct {
@@ -122,28 +135,35 @@ func (c *readsetConnection) Subscribe(function string, arguments any, onUpdate f
 	return subscription.Close, nil
 }
 
-func (c *readsetConnection) Mutate(function string, arguments any, onAnswer func(Answer)) {
-	c.client.MutateAsync(context.Background(), function, arguments, func(result client.Result, err error) {
-		if err == nil {
-			onAnswer(Answer{Outcome: history.Returned, Timestamp: result.Timestamp, Reply: string(result.Value)})
-			return
-		}
-		onAnswer(Answer{Outcome: classifyFailure(result, err), Timestamp: result.Timestamp, Reply: err.Error()})
-	})
+func (c *readsetConnection) Mutate(ctx context.Context, function string, arguments any, onAnswer func(Answer)) {
+	c.client.MutateAsync(ctx, function, arguments, func(result client.Result, err error) { onAnswer(makeAnswer(result, err)) })
 }
 
-func classifyFailure(result client.Result, err error) history.Outcome {
+func (c *readsetConnection) Resolve(ctx context.Context, function string, arguments any, requestID string) Answer {
+	answer := makeAnswer(c.client.MutateWithRequestID(ctx, function, arguments, requestID))
+	if answer.Timestamp == 0 {
+		answer.Outcome = history.Unknown // the failure of this attempt says nothing about the earlier ones
+	}
+	return answer
+}
+
+func makeAnswer(result client.Result, err error) Answer {
+	if err == nil {
+		return Answer{Outcome: history.Returned, Timestamp: result.Timestamp, Reply: string(result.Value)}
+	}
+	answer := Answer{Outcome: history.Rejected, Timestamp: result.Timestamp, Reply: err.Error()}
 	cause, isFromServer := errors.AsType[*client.Error](err)
 	switch {
 	case result.Timestamp != 0:
-		return history.Thrown
+		answer.Outcome = history.Thrown
 	case isFromServer && (cause.Code == "outcome_unknown" || cause.Code == "request_expired"):
-		return history.Unknown
+		answer.Outcome, answer.RequestID = history.Unknown, cause.RequestID
 	case isFromServer && cause.Code == "overloaded":
-		return history.Refused
-	default:
-		return history.Rejected
+		answer.Outcome = history.Refused
+	case errors.Is(err, context.Canceled):
+		answer.Outcome = history.Abandoned
 	}
+	return answer
 }
 
 func (c *readsetConnection) Close() { c.client.Close() }

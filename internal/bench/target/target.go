@@ -18,6 +18,8 @@ type System interface {
 	Insert(ctx context.Context, batch workload.Batch) error
 	// Connect opens a socket to a random server in the background, and keeps one open from then on.
 	Connect(identity workload.Identity, listener Listener) (Connection, error)
+	// NewHTTPMutator returns a sender that uses a pool of HTTP connections, which all identities share.
+	NewHTTPMutator(identity workload.Identity, listener Listener) (Mutator, error)
 	// Close releases what Insert used.
 	Close()
 }
@@ -33,12 +35,19 @@ type Listener interface {
 	ShouldGiveUp() bool
 }
 
-// Connection is one user's client. No method blocks, and the callbacks of one subscription never
+// Mutator sends the mutations of one identity. It retries each until it has a definite answer or ctx ends.
+type Mutator interface {
+	// Mutate does not block, and calls onAnswer once.
+	Mutate(ctx context.Context, function string, arguments any, onAnswer func(Answer))
+	// Resolve repeats a mutation whose outcome is unknown. It takes effect now unless it already has.
+	Resolve(ctx context.Context, function string, arguments any, requestID string) Answer
+}
+
+// Connection is one user's client. Subscribe does not block, and the callbacks of one subscription never
 // run concurrently.
 type Connection interface {
+	Mutator
 	Subscribe(function string, arguments any, onUpdate func(Update)) (unsubscribe func(), err error)
-	// Mutate retries until it has a definite answer, and calls onAnswer once.
-	Mutate(function string, arguments any, onAnswer func(Answer))
 	Close()
 }
 
@@ -65,4 +74,5 @@ type Answer struct {
 	Outcome   history.Outcome
 	Timestamp uint64
 	Reply     string
+	RequestID string // if Outcome is history.Unknown
 }
