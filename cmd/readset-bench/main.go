@@ -14,8 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset"
-	"github.com/readset/readset/examples/dispatch"
-	"github.com/readset/readset/internal/bench/shapes"
 	"github.com/readset/readset/internal/bench/testbed"
 	"github.com/readset/readset/internal/cli"
 )
@@ -40,15 +38,13 @@ const nodeVariable = "READSET_BENCH_NODE_COMMAND"
 // runNodeIfAsked turns the process into the readset command line, so that this one executable can
 // start a whole cluster.
 func runNodeIfAsked() {
-	if len(os.Args) > 1 && slices.Contains([]string{testbed.GoNodeCommand, testbed.StockNodeCommand, shapes.NodeCommand}, os.Args[1]) {
+	if len(os.Args) > 1 && slices.Contains([]string{testbed.GoNodeCommand, testbed.StockNodeCommand}, os.Args[1]) {
 		os.Args = os.Args[1:]
 		_ = os.Setenv(nodeVariable, os.Args[0]) // fails only for a malformed name
 	}
 	switch os.Getenv(nodeVariable) {
 	case testbed.GoNodeCommand:
-		readset.Main(dispatch.NewApp())
-	case shapes.NodeCommand:
-		readset.Main(shapes.NewApp())
+		readset.Main(testbed.NewGoApp())
 	case testbed.StockNodeCommand:
 		cli.Main(cli.Options{})
 	default:
@@ -65,6 +61,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newDispatchCommand(), newHotCommand(), newChaosCommand(), newSoakCommand(), newIdleCommand(),
+		newCommitsCommand(), newContentionCommand(), newNeighborCommand(), newUnreadCommand(), newOverloadCommand(), newStepCommand(),
 		newMatchCommand(), newShapesCommand(), newWorkerCommand())
 	return root
 }

@@ -72,7 +72,7 @@ type Load struct {
 // Totals are a worker's counts since its start.
 type Totals struct {
 	ReceivedBytes, ChangedResults, Retries int64
-	SocketLosses int64
+	SocketLosses                           int64
 	PendingMutations                       int64 // at present
 	CPUTime                                time.Duration
 }
@@ -97,21 +97,21 @@ type Worker struct {
 	mutationCtx      context.Context
 	abandonMutations func()
 
-	config       Config
-	system       target.System
-	districts    map[int]*districtLog // the owned ones and the hub; fixed by Configure
-	load         atomic.Pointer[Load]
-	pendingCount atomic.Int64
+	config          Config
+	system          target.System
+	districts       map[int]*districtLog // the owned ones and the hub; fixed by Configure
+	load            atomic.Pointer[Load]
+	pendingCount    atomic.Int64
 	socketLossCount atomic.Int64
-	sharedSenders []*user
-	stopTraffic  func() // returns once no more is scheduled
-	herdUsers    []*user
-	herd         []*subscription
+	sharedSenders   []*user
+	stopTraffic     func() // returns once no more is scheduled
+	herdUsers       []*user
+	herd            []*subscription
 
-	mutex    sync.Mutex
-	users    []*user
+	mutex           sync.Mutex
+	users           []*user
 	unknownOutcomes []unknownOutcome
-	findings checker.Findings // the violations that need no model
+	findings        checker.Findings // the violations that need no model
 }
 
 // districtLog is a district's history while it is being recorded.

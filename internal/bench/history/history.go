@@ -20,12 +20,12 @@ type Outcome uint8
 
 // The outcomes of a mutation. Returned and Thrown come with a commit timestamp.
 const (
-	Unknown  Outcome = iota // no answer yet, or one that does not say whether it committed
-	Returned                // committed with a reply
-	Thrown                  // the function threw
-	Refused                 // refused for overload; did not commit
-	Rejected                // any other definite failure; did not commit
-	Abandoned               // still being refused when the run ended; did not commit
+	Unknown   Outcome = iota // no answer yet, or one that does not say whether it committed
+	Returned                 // committed with a reply
+	Thrown                   // the function threw
+	Refused                  // refused for overload; did not commit
+	Rejected                 // any other definite failure; did not commit
+	Abandoned                // still being refused when the run ended; did not commit
 )
 
 // Mutation is one request, with all its retries.

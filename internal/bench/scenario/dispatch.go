@@ -75,6 +75,7 @@ type Second struct {
 	RunSecond    int          `json:"runSecond"`
 	UnixMillis   int64        `json:"unixMs"`
 	Commits      int64        `json:"commits"`
+	Goodput      int64        `json:"goodput"` // commits that were answered in this second
 	Refusals     int64        `json:"refusals"`
 	Pushes       int64        `json:"pushes"`
 	DeliveryP99  Milliseconds `json:"deliveryP99Ms"`
@@ -88,7 +89,7 @@ func (r *run) makeTimeline(findings *checker.Findings, start, end history.Time) 
 		second := &findings.Timeline[index]
 		timeline = append(timeline, Second{
 			RunSecond: index, UnixMillis: r.pool.GetWallTime(time.Duration(index) * time.Second).UnixMilli(),
-			Commits: second.Commits, Refusals: second.Refusals, Pushes: second.Pushes,
+			Commits: second.Commits, Goodput: second.Goodput, Refusals: second.Refusals, Pushes: second.Pushes,
 			DeliveryP99:  Milliseconds(second.Delivery.GetPercentile(99)),
 			MaxPushDelay: Milliseconds(second.MaxPushDelay), MaxAnswer: Milliseconds(second.MaxAnswer), MaxResume: Milliseconds(second.MaxResume),
 		})
@@ -159,9 +160,8 @@ func (r *run) makeDispatchReport(findings *checker.Findings, measured period) *D
 		}
 		report.Mutations[name] = MutationLatency{Answer: summarize(latencies.Answer), Delivery: summarize(latencies.Delivery)}
 	}
-	if late := findings.Violations[checker.LateUpdate]; late != nil && time.Duration(report.Delivery.P99) >= OverloadedLatency {
-		report.LateUpdateCount = late.Count
-		delete(findings.Violations, checker.LateUpdate)
+	if time.Duration(report.Delivery.P99) >= OverloadedLatency {
+		report.LateUpdateCount = takeLateUpdates(findings)
 	}
 	report.Verdict = r.makeVerdict(findings)
 	return report

@@ -68,6 +68,8 @@ type HotRow struct {
 	// The extra counts are above the bystanders' steady rates, and so vary around 0.
 	ExtraStorageReads int64 `json:"extraStorageReads"`
 	ExtraReruns       int64 `json:"extraReruns"`
+	// ExtraCPUSeconds is that of all nodes.
+	ExtraCPUSeconds float64 `json:"extraCpuSeconds"`
 }
 
 // hotRun measures one kind of result.
@@ -230,15 +232,16 @@ func (m *hotMeasurement) makeRow(findings *checker.Findings, steady period, verd
 	if m.WriteCount == 0 {
 		bursts = whole
 	}
-	getExtra := func(read func(snapshot) float64) int64 {
+	getExtra := func(read func(snapshot) float64) float64 {
 		steadyRate := (read(steady.end) - read(steady.start)) / steady.getSeconds()
-		return int64(read(m.whole.end) - read(m.whole.start) - steadyRate*m.whole.getSeconds())
+		return read(m.whole.end) - read(m.whole.start) - steadyRate*m.whole.getSeconds()
 	}
 	row := m.HotRow
 	row.Seconds, row.BystanderP99, row.Resume = divide(m.whole.getSeconds(), 1.0), getBystanderP99(bursts), summarize(whole.Resume)
 	row.Delivery = summarize(bursts.MergeClasses(func(class checker.Class) bool { return class.IsHub }).Delivery)
-	row.ExtraStorageReads = getExtra(func(at snapshot) float64 { return at.usage.StorageReads })
-	row.ExtraReruns = getExtra(func(at snapshot) float64 { return at.usage.Reruns })
+	row.ExtraStorageReads = int64(getExtra(func(at snapshot) float64 { return at.usage.StorageReads }))
+	row.ExtraReruns = int64(getExtra(func(at snapshot) float64 { return at.usage.Reruns }))
+	row.ExtraCPUSeconds = divide(getExtra(func(at snapshot) float64 { return at.usage.Storage.CPUSeconds + at.usage.Servers.CPUSeconds }), 1.0)
 
 	name := row.Result + " " + row.Variant
 	switch row.Variant {
@@ -261,11 +264,11 @@ func (r *HotReport) WriteText(output io.Writer) {
 	r.Setup.writeText(output)
 	printLine(output, "%d subscribers on %d more sockets; steady bystanders: p99 %s ms, %.0f storage reads a second\n",
 		r.SubscriberCount, r.HerdSocketCount, r.SteadyP99, r.SteadyStorageReadsPerSecond)
-	header := "times in ms\twrites\tseconds\tdelivery p50\tlast delivery\tbystander p99\tresume p99\textra reads\textra re-runs"
+	header := "times in ms\twrites\tseconds\tdelivery p50\tlast delivery\tbystander p99\tresume p99\textra reads\textra re-runs\textra CPU seconds"
 	writeTable(output, header, func(table io.Writer) {
 		for _, row := range r.Rows {
-			printLine(table, "%s %s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%d\t%d", row.Result, row.Variant, row.WriteCount, row.Seconds,
-				row.Delivery.P50, row.Delivery.Max, row.BystanderP99, row.Resume.P99, row.ExtraStorageReads, row.ExtraReruns)
+			printLine(table, "%s %s\t%d\t%.1f\t%s\t%s\t%s\t%s\t%d\t%d\t%.2f", row.Result, row.Variant, row.WriteCount, row.Seconds,
+				row.Delivery.P50, row.Delivery.Max, row.BystanderP99, row.Resume.P99, row.ExtraStorageReads, row.ExtraReruns, row.ExtraCPUSeconds)
 		}
 	})
 	r.Verdict.writeText(output)

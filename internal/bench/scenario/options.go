@@ -2,6 +2,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,20 +31,20 @@ var MutationTransports = []string{generator.OwnSocket, generator.SharedSockets, 
 
 // Options are common to all scenarios. A zero count selects the default for the scale.
 type Options struct {
-	Scale               float64
-	Functions           string // "go" or "typescript"
-	Seed                uint64
-	Ramp, Warmup        time.Duration
-	SocketCount         int
-	SampleFraction      float64
+	Scale          float64
+	Functions      string // "go" or "typescript"
+	Seed           uint64
+	Ramp, Warmup   time.Duration
+	SocketCount    int
+	SampleFraction float64
 	// These are as in generator.Config.
-	MutationTransport string
-	HasInexactLabels, LacksRequestRecords    bool
-	CheckpointsPerTruck int
-	SettleTimeout       time.Duration
-	EmptyRegionCount    int
-	ProfileDirectory    string
-	Pinning             affinity.Pinning
+	MutationTransport                     string
+	HasInexactLabels, LacksRequestRecords bool
+	CheckpointsPerTruck                   int
+	SettleTimeout                         time.Duration
+	EmptyRegionCount                      int
+	ProfileDirectory                      string
+	Pinning                               affinity.Pinning
 
 	// The cluster that the run starts if URLs is empty.
 	StorageNodeCount, ServerCount int
@@ -99,13 +100,22 @@ func (o *Options) applyDefaults(herdSocketCount int) error {
 	case o.WorkerAddress != "" && (len(o.URLs) == 0 || o.WorkerCount == 0):
 		return errors.New("--listen-for-workers needs --urls and --workers")
 	}
-	setDefault(&o.Seed, rand.Uint64N(1<<53))
-	setDefault(&o.SocketCount, districtCount*workload.UserCount)
-	socketCount := o.SocketCount + herdSocketCount
+	o.applyDefaultSeed()
+	o.SocketCount = o.getSocketCount()
 	setDefault(&o.StorageNodeCount, max(3, divideUp(districtCount*storageNodesAtFullScale, districtsAtFullScale)))
-	setDefault(&o.ServerCount, max(2, divideUp(socketCount, socketsPerServer)))
-	setDefault(&o.WorkerCount, divideUp(socketCount, socketsPerWorker))
+	setDefault(&o.ServerCount, o.getDefaultServerCount(herdSocketCount))
+	setDefault(&o.WorkerCount, divideUp(o.SocketCount+herdSocketCount, socketsPerWorker))
 	return nil
+}
+
+func (o *Options) applyDefaultSeed() { setDefault(&o.Seed, rand.Uint64N(1<<53)) }
+
+func (o *Options) getSocketCount() int {
+	return cmp.Or(o.SocketCount, o.getDistrictCount()*workload.UserCount)
+}
+
+func (o *Options) getDefaultServerCount(herdSocketCount int) int {
+	return max(2, divideUp(o.getSocketCount()+herdSocketCount, socketsPerServer))
 }
 
 func (o *Options) makeFleet(herdSize int) workload.Fleet {

@@ -106,13 +106,13 @@ func toMebibytes[T int64 | float64](byteCount T) int64 { return int64(byteCount)
 
 // Setup describes what was run, and on what.
 type Setup struct {
-	Scale       float64 `json:"scale"`
-	Functions   string  `json:"functions"`
-	MutationTransport string `json:"mutationTransport,omitempty"`
-	Seed        uint64  `json:"seed"`
-	SocketCount int     `json:"socketCount"`
-	WorkerCount int     `json:"workerCount"`
-	ServerCount int     `json:"serverCount"`
+	Scale             float64 `json:"scale"`
+	Functions         string  `json:"functions"`
+	MutationTransport string  `json:"mutationTransport,omitempty"`
+	Seed              uint64  `json:"seed"`
+	SocketCount       int     `json:"socketCount"`
+	WorkerCount       int     `json:"workerCount"`
+	ServerCount       int     `json:"serverCount"`
 	// The storage figures are absent if the run does not know them.
 	StorageNodeCount int `json:"storageNodeCount,omitempty"`
 	RegionCount      int `json:"regionCount,omitempty"`
@@ -177,12 +177,17 @@ type Verdict struct {
 	MissedBounds []string `json:"missedBounds,omitempty"`
 }
 
-func (r *run) makeVerdict(findings *checker.Findings) Verdict {
-	verdict := Verdict{
-		ViolationCount: findings.CountViolations(), Violations: findings.Violations, ClockError: Milliseconds(r.pool.ClockError),
+func summarizeFindings(findings *checker.Findings) Verdict {
+	return Verdict{
+		ViolationCount: findings.CountViolations(), Violations: findings.Violations,
 		CheckedResultCount: findings.CheckedResultCount, CheckedReplyCount: findings.CheckedReplyCount,
 		UnansweredCount: findings.UnansweredCount, UnverifiableCount: findings.UnverifiableCount, InfiniteDeliveries: findings.InfiniteDeliveries,
 	}
+}
+
+func (r *run) makeVerdict(findings *checker.Findings) Verdict {
+	verdict := summarizeFindings(findings)
+	verdict.ClockError = Milliseconds(r.pool.ClockError)
 	if verdict.UnansweredCount > 0 && !r.variant.abandonsBacklog {
 		verdict.MissedBounds = []string{fmt.Sprintf("%d mutations had no answer %s after the traffic stopped", verdict.UnansweredCount, r.SettleTimeout)}
 	}

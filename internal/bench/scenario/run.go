@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/readset/readset/internal/bench/checker"
 	"github.com/readset/readset/internal/bench/generator"
 	"github.com/readset/readset/internal/bench/history"
+	"github.com/readset/readset/internal/bench/itemapp"
 	"github.com/readset/readset/internal/bench/monitor"
 	"github.com/readset/readset/internal/bench/testbed"
 	"github.com/readset/readset/internal/bench/workload"
@@ -23,7 +25,7 @@ const steadyDuration = 5 * time.Second
 // run is a cluster under the dispatch load.
 type run struct {
 	Options
-	variant variant
+	variant  variant
 	fleet    workload.Fleet
 	cluster  *testbed.Cluster // nil with Options.URLs
 	regions  *testbed.Regions // nil with Options.URLs and no StorageAddresses
@@ -40,9 +42,16 @@ type variant struct {
 	herdSize, herdSocketCount int
 	hasOwnAddresses           bool // each node gets its own loopback address
 	inspectsRegions           bool // run.regions stays open if the run starts the cluster
-	hasNoSubscriptions bool
+	hasNoSubscriptions        bool
 	// abandonsBacklog is for a run that ends in overload on purpose, and so does not wait for its retries.
 	abandonsBacklog bool
+	// warmupRateFactor multiplies the rates until the scenario sets them. 0 means 1.
+	warmupRateFactor   float64
+	startsIdle         bool // the scenario starts the traffic
+	usesItems          bool // the table of itemapp gets regions of its own
+	reservesLastServer bool // it gets none of the workload's clients
+	// prepare, if set, runs after the initial rows and before any client connects.
+	prepare func(context.Context, *run) error
 }
 
 // withRun prepares a run, warms it up, and calls measure while its traffic flows.
@@ -68,7 +77,7 @@ func withRun[Report any](ctx context.Context, options Options, variant variant, 
 		{"start the cluster", func(ctx context.Context) error { return r.openCluster(ctx, cancel) }},
 		{"split and balance regions", r.splitRegions},
 		{"start the workers", r.startPool},
-		{"insert the initial rows", func(ctx context.Context) error { return r.pool.Seed(ctx) }},
+		{"insert the initial rows", r.insertRows},
 		{"connect and subscribe", func(ctx context.Context) error { return r.pool.Connect(ctx) }},
 		{"warm up", r.warmUp},
 	}
@@ -122,6 +131,11 @@ func (r *run) splitRegions(ctx context.Context) (err error) {
 	if r.regions, err = testbed.OpenRegions(ctx, r.StorageAddresses, r.CertsDirectory, r.fleet, r.Logger); err != nil {
 		return err
 	}
+	if r.variant.usesItems {
+		if err := r.regions.SplitAtIndexes(itemapp.ListIndexes(r.Functions)); err != nil {
+			return err
+		}
+	}
 	return r.regions.SplitAndBalance(ctx, r.EmptyRegionCount)
 }
 
@@ -137,10 +151,24 @@ func (r *run) startPool(ctx context.Context) error {
 	r.pool = generator.NewPool(connections)
 	r.addCleanup(r.pool.Close)
 	return r.pool.Configure(ctx, generator.Config{
-		Fleet: r.fleet, Traffic: r.variant.traffic, URLs: r.URLs, SocketsPerDistrict: r.SocketCount / r.fleet.DistrictCount,
+		Fleet: r.fleet, Traffic: r.variant.traffic, URLs: r.listClientURLs(), SocketsPerDistrict: r.SocketCount / r.fleet.DistrictCount,
 		SampleFraction: r.SampleFraction, HasInexactLabels: r.HasInexactLabels, SettleTimeout: r.SettleTimeout,
 		MutationTransport: r.MutationTransport, HasNoSubscriptions: r.variant.hasNoSubscriptions, LacksRequestRecords: r.LacksRequestRecords,
 	})
+}
+
+func (r *run) listClientURLs() []string {
+	if r.variant.reservesLastServer {
+		return r.URLs[:len(r.URLs)-1]
+	}
+	return r.URLs
+}
+
+func (r *run) insertRows(ctx context.Context) error {
+	if err := r.pool.Seed(ctx); err != nil || r.variant.prepare == nil {
+		return err
+	}
+	return r.variant.prepare(ctx, r)
 }
 
 func (r *run) warmUp(ctx context.Context) (err error) {
@@ -153,10 +181,7 @@ func (r *run) warmUp(ctx context.Context) (err error) {
 	if r.regions != nil && (r.cluster == nil || !r.variant.inspectsRegions) {
 		r.regions.Close() // it would cost the storage nodes as much as one more server
 	}
-	if err := r.pool.StartTraffic(ctx); err != nil {
-		return err
-	}
-	if r.Ramp > 0 {
+	if !r.variant.startsIdle {
 		if err := r.rampUp(ctx); err != nil {
 			return err
 		}
@@ -164,17 +189,20 @@ func (r *run) warmUp(ctx context.Context) (err error) {
 	return sleep(ctx, r.Warmup)
 }
 
-// rampUp raises the rates in equal steps, and returns when they are at their full value.
+// rampUp starts the traffic, and raises its rates in equal steps over Options.Ramp.
 func (r *run) rampUp(ctx context.Context) error {
-	const stepCount = 10
-	for step := 1; ; step++ {
-		if err := r.pool.SetLoad(ctx, generator.Load{RateFactor: float64(step) / stepCount}); err != nil || step == stepCount {
-			return err
-		}
-		if err := sleep(ctx, r.Ramp/(stepCount-1)); err != nil {
-			return err
-		}
+	stepCount := 1
+	if r.Ramp > 0 {
+		stepCount = 10
 	}
+	setStep := func(step int) error {
+		return r.pool.SetLoad(ctx, generator.Load{RateFactor: cmp.Or(r.variant.warmupRateFactor, 1) * float64(step) / float64(stepCount)})
+	}
+	err := errors.Join(setStep(1), r.pool.StartTraffic(ctx))
+	for step := 2; step <= stepCount && err == nil; step++ {
+		err = errors.Join(sleep(ctx, r.Ramp/time.Duration(stepCount-1)), setStep(step))
+	}
+	return err
 }
 
 // findBusiestServer picks the victim of a server's fault, since one that failed earlier may have no clients.

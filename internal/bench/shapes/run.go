@@ -17,12 +17,11 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/readset/readset/internal/bench/itemapp"
 	"github.com/readset/readset/internal/bench/monitor"
+	"github.com/readset/readset/internal/bench/testbed"
 	"github.com/readset/readset/internal/localcluster"
 )
-
-// NodeCommand is the subcommand of this executable that runs the readset command line with NewApp.
-const NodeCommand = "readset-with-shapes-app"
 
 const trialTimeout = 3 * time.Minute
 
@@ -155,7 +154,7 @@ func runShape(ctx context.Context, options Options, s shape, report *Report) (er
 		for _, transportName := range options.Transports {
 			var measurements [2][]Measurement
 			for index, size := range []int{usualSize, 10 * usualSize} {
-				t := &trial{language: language, monitor: usage, rows: items{Group: fmt.Sprint(transportName[:1], index), Count: size}}
+				t := &trial{language: language, monitor: usage, rows: itemapp.Range{Group: fmt.Sprint(transportName[:1], index), Count: size}}
 				if err := t.run(ctx, s, transportName, cluster.GetURLs()); err != nil {
 					return fmt.Errorf("%s, %s, size %d: %w", language, transportName, size, err)
 				}
@@ -182,13 +181,13 @@ func startCluster(ctx context.Context, directory string, s shape) (*localcluster
 		return []string{"--cache-size", cacheSize}
 	}
 	return localcluster.Start(ctx, localcluster.Options{
-		DataDirectory: directory, Command: []string{executable, NodeCommand}, StorageNodeCount: 3, ServerCount: 2,
+		DataDirectory: directory, Command: []string{executable, testbed.GoNodeCommand}, StorageNodeCount: 3, ServerCount: 2,
 		StorageArguments: makeArguments(s.blockCacheSize), ServerArguments: makeArguments(s.serverCacheSize),
 		Deploy: func(ctx context.Context, cluster *localcluster.Cluster) error {
-			if err := os.CopyFS(directory, typeScriptSources); err != nil {
+			if err := os.CopyFS(cluster.GetPath("app"), itemapp.GetTypeScriptSources()); err != nil {
 				return err
 			}
-			command := exec.CommandContext(ctx, executable, NodeCommand, "deploy", "--app", cluster.GetPath("app"), "--url", cluster.GetURLs()[0])
+			command := exec.CommandContext(ctx, executable, testbed.GoNodeCommand, "deploy", "--app", cluster.GetPath("app"), "--url", cluster.GetURLs()[0])
 			command.Env = append(os.Environ(), "READSET_ADMIN_TOKEN="+cluster.AdminToken)
 			if output, err := command.CombinedOutput(); err != nil {
 				return fmt.Errorf("readset deploy: %w: %s", err, output)
@@ -210,7 +209,7 @@ func (t *trial) run(ctx context.Context, s shape, transportName string, serverUR
 		defer server.Close()
 		t.servers = append(t.servers, server)
 		// The first call connects, and loads the code.
-		if _, err := server.Query(t.ctx, t.language+":sumChain", items{}); err != nil {
+		if _, err := server.Query(t.ctx, t.language+":sumChain", itemapp.Range{}); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/readset/readset/internal/bench/itemapp"
 )
 
 // shape is a use of the database that differs from the dispatch workload.
@@ -61,7 +63,7 @@ func makeReadShape(queryName string) func(*trial) error {
 		defer s.Close()
 		changeCount := min(20, t.rows.Count)
 		err := t.repeat("change one row", changeCount, 1, func(index int) error {
-			value, err := t.pushChange(s, "increment", t.rows.slice(index*(t.rows.Count/changeCount), 1), 2)
+			value, err := t.pushChange(s, "increment", t.rows.Slice(index*(t.rows.Count/changeCount), 1), 2)
 			values = append(values, value)
 			return err
 		})
@@ -74,7 +76,7 @@ func makeReadShape(queryName string) func(*trial) error {
 
 // runLargeTransaction writes all rows in one mutation, while another client changes a row of its own.
 func runLargeTransaction(t *trial) error {
-	other := items{Group: t.rows.Group + "-other", Count: 1}
+	other := itemapp.Range{Group: t.rows.Group + "-other", Count: 1}
 	if err := t.load(other); err != nil {
 		return err
 	}
@@ -105,7 +107,7 @@ func runLargeTransaction(t *trial) error {
 }
 
 // measureMutation measures one mutation, and checks its reply and the sum of its rows afterwards.
-func (t *trial) measureMutation(name string, rows items, expectedReply, expectedSum int) error {
+func (t *trial) measureMutation(name string, rows itemapp.Range, expectedReply, expectedSum int) error {
 	if err := t.measure(name, 1, func() error {
 		_, err := t.mutate(name, rows, expectedReply)
 		return err
@@ -118,7 +120,7 @@ func (t *trial) measureMutation(name string, rows items, expectedReply, expected
 // runRandomKeys inserts rows whose keys lie scattered among 50 times as many others.
 func runRandomKeys(t *trial) error {
 	t.rows.IsScattered = true
-	if err := t.load(t.rows.slice(t.rows.Count, 50*t.rows.Count)); err != nil {
+	if err := t.load(t.rows.Slice(t.rows.Count, 50*t.rows.Count)); err != nil {
 		return err
 	}
 	return t.measureMutation("insert", t.rows, t.rows.Count, t.rows.Count)
@@ -128,21 +130,21 @@ func runRandomKeys(t *trial) error {
 // commits to make the storage nodes work in batches.
 func runContendedRow(t *trial) error {
 	const otherCount = 200
-	if err := t.load(t.rows.slice(0, 2+otherCount)); err != nil {
+	if err := t.load(t.rows.Slice(0, 2+otherCount)); err != nil {
 		return err
 	}
-	if err := t.measureIncrements("increment", t.rows.slice(0, 1)); err != nil {
+	if err := t.measureIncrements("increment", t.rows.Slice(0, 1)); err != nil {
 		return err
 	}
 	stopOthers := startLoop(otherCount, func(worker, index int) error {
 		time.Sleep(rand.N(100 * time.Millisecond))
-		_, err := t.mutate("increment", t.rows.slice(2+worker, 1), index+2)
+		_, err := t.mutate("increment", t.rows.Slice(2+worker, 1), index+2)
 		return err
 	})
-	return errors.Join(t.measureIncrements("increment under load", t.rows.slice(1, 1)), stopOthers())
+	return errors.Join(t.measureIncrements("increment under load", t.rows.Slice(1, 1)), stopOthers())
 }
 
-func (t *trial) measureIncrements(step string, row items) error {
+func (t *trial) measureIncrements(step string, row itemapp.Range) error {
 	var replies sync.Map
 	if err := t.repeat(step, t.rows.Count, t.rows.Count, func(index int) error {
 		result, err := t.servers[index%len(t.servers)].Mutate(t.ctx, t.language+":increment", row)
@@ -166,11 +168,11 @@ const (
 
 // runSubscriptionChurn opens different subscriptions, and closes each after its first result.
 func runSubscriptionChurn(t *trial) error {
-	if err := t.load(t.rows.slice(0, t.rows.Count+pageRowCount)); err != nil {
+	if err := t.load(t.rows.Slice(0, t.rows.Count+pageRowCount)); err != nil {
 		return err
 	}
 	return t.repeat("subscribe and close", t.rows.Count, usualConcurrency, func(index int) error {
-		s, value, err := t.subscribe("sumIndex", t.rows.slice(index, pageRowCount))
+		s, value, err := t.subscribe("sumIndex", t.rows.Slice(index, pageRowCount))
 		if err != nil {
 			return err
 		}
@@ -193,7 +195,7 @@ func runSmallCache(t *trial) error {
 		}
 	}()
 	if err := t.repeat("subscribe", len(subscriptions), usualConcurrency, func(index int) error {
-		s, value, err := t.subscribe("sumIndex", t.rows.slice(index*pageRowCount, pageRowCount))
+		s, value, err := t.subscribe("sumIndex", t.rows.Slice(index*pageRowCount, pageRowCount))
 		if err != nil {
 			return err
 		}
@@ -203,7 +205,7 @@ func runSmallCache(t *trial) error {
 		return err
 	}
 	return t.repeat("change one row", len(subscriptions), usualConcurrency, func(index int) error {
-		value, err := t.pushChange(subscriptions[index], "increment", t.rows.slice(index*pageRowCount, 1), 2)
+		value, err := t.pushChange(subscriptions[index], "increment", t.rows.Slice(index*pageRowCount, 1), 2)
 		if err != nil {
 			return err
 		}
@@ -218,7 +220,7 @@ func runRandomReads(t *trial) error {
 		return err
 	}
 	return t.repeat("read "+strconv.Itoa(pageRowCount)+" rows", t.rows.Count/pageRowCount, usualConcurrency, func(index int) error {
-		return t.query("sumIndex", t.rows.slice(index*pageRowCount, pageRowCount), pageRowCount)
+		return t.query("sumIndex", t.rows.Slice(index*pageRowCount, pageRowCount), pageRowCount)
 	})
 }
 
@@ -226,8 +228,8 @@ func runRandomReads(t *trial) error {
 // the head until garbage collection.
 func runQueue(t *trial) error {
 	const batchSize = 100
-	head := t.rows.slice(0, 10)
-	if err := t.load(t.rows.slice(0, batchSize)); err != nil {
+	head := t.rows.Slice(0, 10)
+	if err := t.load(t.rows.Slice(0, batchSize)); err != nil {
 		return err
 	}
 	s, _, err := t.subscribe("list", head)
@@ -236,14 +238,14 @@ func runQueue(t *trial) error {
 	}
 	defer s.Close()
 	if err := t.repeat("add and remove 100 rows", t.rows.Count/batchSize, 1, func(index int) error {
-		if err := t.load(t.rows.slice((index+1)*batchSize, batchSize)); err != nil {
+		if err := t.load(t.rows.Slice((index+1)*batchSize, batchSize)); err != nil {
 			return err
 		}
-		value, err := t.pushChange(s, "remove", t.rows.slice(index*batchSize, batchSize), batchSize)
+		value, err := t.pushChange(s, "remove", t.rows.Slice(index*batchSize, batchSize), batchSize)
 		if err != nil {
 			return err
 		}
-		var rows []item
+		var rows []itemapp.Item
 		if err := json.Unmarshal(value, &rows); err != nil || len(rows) != head.Count || rows[0].Rank != (index+1)*batchSize {
 			return fmt.Errorf("wrong result: after %d removals, the head is %.100s", (index+1)*batchSize, value)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/readset/readset/internal/bench/itemapp"
 	"github.com/readset/readset/internal/bench/monitor"
 )
 
@@ -24,7 +25,7 @@ type trial struct {
 	// servers has one transport for each server.
 	servers []transport
 	// rows has as many rows as the trial's size.
-	rows items
+	rows itemapp.Range
 
 	monitor      *monitor.Monitor
 	byteCount    atomic.Int64
@@ -89,9 +90,9 @@ func checkSum(value json.RawMessage, expectedSum int) error {
 	var sum int
 	err := json.Unmarshal(value, &sum)
 	if err != nil {
-		var rows []item
+		var rows []itemapp.Item
 		err = json.Unmarshal(value, &rows)
-		sum, _ = sumAmounts(rows, nil)
+		sum, _ = itemapp.SumAmounts(rows, nil)
 	}
 	if err == nil && sum != expectedSum {
 		err = fmt.Errorf("wrong result: the sum is %d, expected %d", sum, expectedSum)
@@ -100,7 +101,7 @@ func checkSum(value json.RawMessage, expectedSum int) error {
 }
 
 // mutate calls a mutation through the first server, and returns its commit timestamp.
-func (t *trial) mutate(name string, args items, expectedSum int) (uint64, error) {
+func (t *trial) mutate(name string, args itemapp.Range, expectedSum int) (uint64, error) {
 	result, err := t.servers[0].Mutate(t.ctx, t.language+":"+name, args)
 	if err != nil {
 		return 0, err
@@ -109,7 +110,7 @@ func (t *trial) mutate(name string, args items, expectedSum int) (uint64, error)
 }
 
 // query calls a query through the last server, whose cache the mutations have not filled.
-func (t *trial) query(name string, args items, expectedSum int) error {
+func (t *trial) query(name string, args itemapp.Range, expectedSum int) error {
 	result, err := t.servers[len(t.servers)-1].Query(t.ctx, t.language+":"+name, args)
 	if err != nil {
 		return err
@@ -118,7 +119,7 @@ func (t *trial) query(name string, args items, expectedSum int) error {
 }
 
 // subscribe returns a subscription through the last server, once it has its first value.
-func (t *trial) subscribe(name string, args items) (subscription, json.RawMessage, error) {
+func (t *trial) subscribe(name string, args itemapp.Range) (subscription, json.RawMessage, error) {
 	s, err := t.servers[len(t.servers)-1].subscribe(t.ctx, t.language+":"+name, args)
 	if err != nil {
 		return nil, nil, err
@@ -131,7 +132,7 @@ func (t *trial) subscribe(name string, args items) (subscription, json.RawMessag
 }
 
 // pushChange calls a mutation, and returns the first value of s that reflects it.
-func (t *trial) pushChange(s subscription, name string, args items, expectedSum int) (json.RawMessage, error) {
+func (t *trial) pushChange(s subscription, name string, args itemapp.Range, expectedSum int) (json.RawMessage, error) {
 	timestamp, err := t.mutate(name, args, expectedSum)
 	if err != nil {
 		return nil, err
@@ -139,9 +140,9 @@ func (t *trial) pushChange(s subscription, name string, args items, expectedSum 
 	return s.waitForResult(t.ctx, timestamp)
 }
 
-func (t *trial) load(rows items) error {
+func (t *trial) load(rows itemapp.Range) error {
 	for start := rows.Start; start < rows.Start+rows.Count; start += loadBatchSize {
-		batch := rows.slice(start, min(loadBatchSize, rows.Start+rows.Count-start))
+		batch := rows.Slice(start, min(loadBatchSize, rows.Start+rows.Count-start))
 		if _, err := t.mutate("insert", batch, batch.Count); err != nil {
 			return fmt.Errorf("load rows: %w", err)
 		}

@@ -33,7 +33,9 @@ type httpMutator struct {
 }
 
 func (m *httpMutator) Mutate(ctx context.Context, function string, arguments any, onAnswer func(Answer)) {
-	go func() { onAnswer(m.sendUntilAnswered(ctx, function, arguments, uuid.Must(uuid.NewV7()).String(), false)) }()
+	go func() {
+		onAnswer(m.sendUntilAnswered(ctx, function, arguments, uuid.Must(uuid.NewV7()).String(), false))
+	}()
 }
 
 func (m *httpMutator) Resolve(ctx context.Context, function string, arguments any, requestID string) Answer {

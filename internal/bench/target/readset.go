@@ -37,11 +37,11 @@ func (c Credentials) SignToken(identity workload.Identity) (string, error) {
 
 // readsetSystem reaches readset through its public Go client.
 type readsetSystem struct {
-	urls        []string
-	credentials Credentials
-	counters    *Counters
-	admins      []*client.Client // one for each server
-	insertCount atomic.Uint64
+	urls          []string
+	credentials   Credentials
+	counters      *Counters
+	admins        []*client.Client // one for each server
+	insertCount   atomic.Uint64
 	httpTransport *http.Transport
 }
 
@@ -80,8 +80,8 @@ func (s *readsetSystem) Close() {
 func (s *readsetSystem) Connect(identity workload.Identity, listener Listener) (Connection, error) {
 	isConnected := false // only the client's goroutine uses it
 	connected, err := client.New(client.Options{
-		URLs: s.urls,
-		Dial: s.counters.Dial,
+		URLs:     s.urls,
+		Dial:     s.counters.Dial,
 		GetToken: func(context.Context) (string, error) { return s.credentials.SignToken(identity) },
 		OnConnectionChange: func(_ string, err error) {
 			if errors.Is(err, client.ErrProtocolViolation) {
@@ -92,7 +92,7 @@ func (s *readsetSystem) Connect(identity workload.Identity, listener Listener) (
 			}
 			isConnected = err == nil
 		},
-		OnRetry: func(string, *client.Error) { s.counters.Retries.Add(1) },
+		OnRetry:     func(string, *client.Error) { s.counters.Retries.Add(1) },
 		ShouldRetry: func(_ string, cause *client.Error) bool { return shouldRetry(listener, cause) },
 	})
 	if err != nil {

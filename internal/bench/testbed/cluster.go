@@ -24,8 +24,8 @@ import (
 	"github.com/readset/readset/internal/storage/engine"
 )
 
-// The subcommands of this executable that run the readset command line, with the Go functions of the
-// dispatch app compiled in and without them.
+// The subcommands of this executable that run the readset command line, with the functions of
+// NewGoApp compiled in and without them.
 const (
 	GoNodeCommand    = "readset-with-go-functions"
 	StockNodeCommand = "readset"
@@ -74,7 +74,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	if options.UsesTypeScript {
-		if err = os.CopyFS(c.local.GetPath("app"), dispatch.GetTypeScriptSources()); err == nil {
+		if err = writeTypeScriptApp(c.local.GetPath("app")); err == nil {
 			err = c.deployApp(ctx)
 		}
 	}

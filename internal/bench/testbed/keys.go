@@ -24,7 +24,7 @@ func loadKeyEncoder(store kv.Store, partitions []workload.KeyRange) (keyEncoder,
 		tableName, indexName := partition.SplitIndexName()
 		table, err := deployed.FindTable(tableName)
 		if err != nil {
-			return nil, fmt.Errorf("the dispatch app is not deployed: %w", err)
+			return nil, fmt.Errorf("the benchmark's app is not deployed: %w", err)
 		}
 		index, err := table.FindIndex(cmp.Or(indexName, schema.PrimaryIndexName))
 		if err != nil {

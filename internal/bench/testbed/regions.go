@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -60,6 +61,19 @@ func OpenRegions(ctx context.Context, addresses []string, certsDirectory string,
 
 // Close disconnects before the context of OpenRegions ends.
 func (r *Regions) Close() { r.client.Close() }
+
+// SplitAtIndexes gives each of indexes, which are outside the fleet, a region of its own.
+func (r *Regions) SplitAtIndexes(indexes []string) error {
+	var ranges []workload.KeyRange
+	for _, index := range indexes {
+		ranges = append(ranges, workload.KeyRange{Index: index})
+	}
+	prefixes, err := loadKeyEncoder(r.client, ranges)
+	if err != nil {
+		return err
+	}
+	return r.client.SplitRegions(slices.Collect(maps.Values(prefixes)), adminTimeout)
+}
 
 // SplitAndBalance starts a region at each partition of the fleet, adds emptyCount regions above all
 // tables, and waits until placement has spread them.
