@@ -17,7 +17,26 @@ func newDispatchCommand() *cobra.Command {
 		func(ctx context.Context) (*scenario.DispatchReport, error) { return scenario.RunDispatch(ctx, options) })
 	command.Flags().DurationVar(&options.Duration, "duration", 20*time.Second, "measured time")
 	command.Flags().Float64Var(&options.RateFactor, "rate-factor", 1, "multiplies the rates of mutations and churn, to find the sustainable load")
+	command.Flags().DurationVar(&options.RoundTrip, "round-trip", 0, "emulated round trip between any two nodes, and to the clients")
+	command.MarkFlagsMutuallyExclusive("urls", "round-trip")
+	moveToOwnNetwork(command, func() bool { return options.RoundTrip > 0 })
 	return command
+}
+
+// moveToOwnNetwork makes command run in a new network namespace if isNeeded, which sees the parsed flags.
+func moveToOwnNetwork(command *cobra.Command, isNeeded func() bool) {
+	runHere := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if isNeeded() {
+			if !testbed.HasOwnNetwork() {
+				return testbed.RunInOwnNetwork(command.Context())
+			}
+			if err := testbed.PrepareOwnNetwork(command.Context()); err != nil {
+				return err
+			}
+		}
+		return runHere(command, arguments)
+	}
 }
 
 func newHotCommand() *cobra.Command {
@@ -36,24 +55,15 @@ func newChaosCommand() *cobra.Command {
 	options := scenario.ChaosOptions{Options: scenario.Options{Scale: 0.02, SampleFraction: 1}}
 	command := newScenarioCommand("chaos", "Check every promise while nodes fail under the dispatch workload", &options.Options,
 		func(ctx context.Context) (*scenario.ChaosReport, error) { return scenario.RunChaos(ctx, options) })
-	runHere := command.RunE
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if options.NeedsOwnNetwork() {
-			if !testbed.HasOwnNetwork() {
-				return testbed.RunInOwnNetwork(command.Context())
-			}
-			if err := testbed.PrepareOwnNetwork(command.Context()); err != nil {
-				return err
-			}
-		}
-		return runHere(command, arguments)
-	}
+	moveToOwnNetwork(command, func() bool { return options.NeedsOwnNetwork() })
 	flags := command.Flags()
-	flags.StringSliceVar(&options.Faults, "faults", scenario.ListDefaultFaults(), "faults to inject, from: "+strings.Join(scenario.ListFaults(), ", "))
-	flags.Lookup("faults").DefValue = "[those up to overload]"
+	flags.StringSliceVar(&options.Faults, "faults", []string{"default"}, "faults to inject, from: "+strings.Join(scenario.ListFaults(), ", "))
 	flags.DurationVar(&options.Duration, "duration", 0, "after one round of faults, inject them in random order until this time has passed")
 	flags.DurationVar(&options.Hold, "hold", 5*time.Second, "how long each fault lasts")
 	flags.Float64Var(&options.OverloadFactor, "overload-factor", 3, "multiplies the load during the fault overload")
+	flags.Float64Var(&options.Slow.CPUFraction, "slow-cpu", 0.25, "fraction of its earlier CPU use that a slow node keeps")
+	flags.Float64Var(&options.Slow.MegabitsPerSecond, "slow-link", 8, "Mbit/s of a slow link, each way")
+	flags.Float64Var(&options.Slow.LossFraction, "packet-loss", 0.1, "fraction of the packets that a lossy link drops, each way")
 	flags.BoolVar(&options.AllowsLateUpdates, "allow-late-updates", false, "with --urls: your faults make a majority unreachable, so the 2 s limit does not apply")
 	command.MarkFlagsMutuallyExclusive("urls", "faults")
 	return command

@@ -119,6 +119,9 @@ func AddFunctions(app *readset.App) {
 	readset.Query(app, "go:sumScan", func(ctx *readset.QueryContext, args Range) (int, error) {
 		return SumAmounts(scanItems(ctx, args))
 	})
+	readset.Query(app, "go:sumFourScans", func(ctx *readset.QueryContext, args Range) (int, error) {
+		return args.Slice(0, 4).sumOver(func(int, string) (int, error) { return SumAmounts(scanItems(ctx, args)) })
+	})
 	readset.Query(app, "go:sumIndex", func(ctx *readset.QueryContext, args Range) (int, error) {
 		return SumAmounts(byRank.Query(ctx).Eq(args.Group).Gte(args.Start).Take(args.Count))
 	})

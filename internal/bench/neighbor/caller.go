@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +25,13 @@ import (
 const (
 	batchRowCount    = 5000
 	batchConcurrency = 4
+	groupCount       = 36 * 36 * 36
+)
+
+// Successive callers take successive groups. The first is random, since a cluster may hold the rows of earlier runs.
+var (
+	firstGroup  = rand.Int64N(groupCount)
+	callerCount atomic.Int64
 )
 
 // Cluster is where a neighbor sends its calls.
@@ -36,13 +45,13 @@ type Cluster struct {
 type Caller struct {
 	cluster Cluster
 	clients []*client.Client
-	// group is random, so that callers which share a cluster share no row.
+	// group is short, so that 100,000 rows fit in one mutation.
 	group string
 }
 
 // Connect returns a Caller whose sockets close when ctx ends.
 func (c Cluster) Connect(ctx context.Context) (*Caller, error) {
-	caller := &Caller{cluster: c, group: fmt.Sprintf("%08x", rand.Uint32())}
+	caller := &Caller{cluster: c, group: strconv.FormatInt((firstGroup+callerCount.Add(1))%groupCount, 36)}
 	identity := workload.Identity{Subject: "neighbor-" + caller.group}
 	for _, url := range c.URLs {
 		socket, err := client.New(client.Options{

@@ -1,6 +1,7 @@
 package neighbor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,7 +44,7 @@ var All = []Neighbor{
 	{Name: "looping-mutations", Size: 500, prepare: (*Session).calibrateSpin, disturb: (*Session).sendLoopingMutations},
 	{Name: "looping-subscriptions", Size: 4, prepare: (*Session).calibrateSpin, disturb: (*Session).openLoopingSubscriptions},
 	{Name: "large-arguments", Size: 15 << 20, disturb: (*Session).sendLargeArguments},
-	{Name: "oversized-query", Size: 510_000, prepare: (*Session).insertRows, disturb: (*Session).subscribeToAllRows},
+	{Name: "oversized-query", Size: 300_000, prepare: (*Session).insertRows, disturb: (*Session).subscribeToAllRows},
 }
 
 // Outcome describes what a neighbor got.
@@ -102,7 +103,7 @@ func (s *Session) recordCall(ctx context.Context, err error) {
 	case isFromServer && !s.IsBulkWork && (cause.IsRetryable || cause.Code == "function_timeout" || cause.Code == "limit_exceeded"):
 		s.outcome.FailedCount, s.outcome.LastError = s.outcome.FailedCount+1, err.Error()
 	default:
-		s.defect = err
+		s.defect = cmp.Or(s.defect, err)
 	}
 }
 
@@ -176,8 +177,12 @@ func (s *Session) sendLoopingMutations(ctx context.Context) {
 
 func (s *Session) subscribe(ctx context.Context, name string, rows itemapp.Range) {
 	_, err := s.getClient(0).Subscribe(s.getFunction(name), rows, func(update client.Update) {
-		if update.Kind != client.Stale {
+		switch {
+		case update.Kind == client.Stale:
+		case update.Err != nil:
 			s.recordCall(ctx, update.Err)
+		default:
+			s.recordCall(ctx, nil) // not update.Err, which has a pointer type
 		}
 	})
 	if err != nil {
@@ -220,7 +225,7 @@ func (s *Session) sendLargeArguments(ctx context.Context) {
 
 // subscribeToAllRows exceeds the read limit of a run, and changes one of the rows ten times a second.
 func (s *Session) subscribeToAllRows(ctx context.Context) {
-	s.subscribe(ctx, "sumIndex", s.makeRange(0, s.Size))
+	s.subscribe(ctx, "sumFourScans", s.makeRange(0, s.Size))
 	for amount := 2; ctx.Err() == nil; amount++ {
 		time.Sleep(100 * time.Millisecond)
 		if err := s.mutate(ctx, 1, "increment", s.makeRange(0, 1), amount); err != nil {

@@ -12,8 +12,9 @@ import (
 
 // The layout of one chart, in pixels.
 const (
-	width, height            = 880, 400
-	left, right, top, bottom = 70, 600, 45, 345
+	width                    = 720
+	left, right, top, bottom = 70, 690, 45, 345
+	legendTop, lineHeight    = 410, 20
 )
 
 var colors = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"}
@@ -38,16 +39,19 @@ type Chart struct {
 
 // WriteSVG writes charts, one below the other, to the file at path.
 func WriteSVG(path string, charts ...Chart) error {
-	var svg bytes.Buffer
-	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`+"\n", width, height*len(charts))
-	svg.WriteString(`<rect width="100%" height="100%" fill="white"/>` + "\n")
-	for index, chart := range charts {
-		fmt.Fprintf(&svg, `<g transform="translate(0 %d)">`+"\n", index*height)
-		chart.draw(&svg)
-		svg.WriteString("</g>\n")
+	var body bytes.Buffer
+	height := 0
+	for _, chart := range charts {
+		fmt.Fprintf(&body, `<g transform="translate(0 %d)">`+"\n", height)
+		chart.draw(&body)
+		body.WriteString("</g>\n")
+		height += legendTop + lineHeight*len(chart.Series)
 	}
-	svg.WriteString("</svg>\n")
-	return os.WriteFile(path, svg.Bytes(), 0o644)
+	const format = `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">
+<rect width="100%%" height="100%%" fill="white"/>
+%s</svg>
+`
+	return os.WriteFile(path, fmt.Appendf(nil, format, width, height, body.Bytes()), 0o644)
 }
 
 // listTicks returns round values, evenly spaced on the axis, of which the last is at least maximum.
@@ -114,10 +118,10 @@ func (c Chart) draw(svg *bytes.Buffer) {
 		for _, point := range series.Points {
 			coordinates += fmt.Sprintf("%.1f,%.1f ", toX(point.X), toY(point.Y))
 		}
-		legendY := float64(top + 10 + 22*index)
+		legendY := float64(legendTop + lineHeight*index)
 		fmt.Fprintf(svg, `<g fill="none" stroke="%s" stroke-width="2" stroke-dasharray="%s"><polyline points="%s"/><path d="M%d %.1fh20"/></g>`,
-			color, dashes, coordinates, right+15, legendY)
-		drawText(right+42, legendY+4, "", series.Name)
+			color, dashes, coordinates, left, legendY)
+		drawText(left+27, legendY+4, "", series.Name)
 		for _, point := range series.Points {
 			fill := color
 			if math.IsInf(point.Y, 1) {

@@ -28,6 +28,9 @@ const (
 
 	chaosStorageNodeCount = 5 // a data region can lose its majority while the oracle keeps its own
 	chaosServerCount      = 3 // claims contend through different servers while one is down
+
+	// A run that fails a zone has this many, each with two storage nodes.
+	chaosZoneCount = 3
 )
 
 // ChaosOptions configures RunChaos.
@@ -39,6 +42,7 @@ type ChaosOptions struct {
 	// Hold is how long a fault lasts.
 	Hold           time.Duration
 	OverloadFactor float64
+	Slow           SlowOptions
 	// AllowsLateUpdates is for a run with Options.URLs in which a majority is lost on purpose.
 	AllowsLateUpdates bool
 }
@@ -47,11 +51,14 @@ type ChaosOptions struct {
 type ChaosReport struct {
 	Setup
 	Verdict
-	Seconds            float64       `json:"seconds"`
-	SteadyDeliveryP99  Milliseconds  `json:"steadyDeliveryP99Ms"`
-	SteadyPushDelayP99 Milliseconds  `json:"steadyPushDelayP99Ms"`
-	Faults             []FaultReport `json:"faults"`
-	Timeline           []Second      `json:"timeline"`
+	Seconds            float64      `json:"seconds"`
+	SteadyDeliveryP99  Milliseconds `json:"steadyDeliveryP99Ms"`
+	SteadyPushDelayP99 Milliseconds `json:"steadyPushDelayP99Ms"`
+	// These are the worst figures among Faults.
+	MaxPushDelay      Milliseconds  `json:"maxPushDelayMs"`
+	MaxMutationOutage Milliseconds  `json:"maxMutationOutageMs"`
+	Faults            []FaultReport `json:"faults"`
+	Timeline          []Second      `json:"timeline"`
 }
 
 // FaultReport covers a fault from its injection until the cluster has recovered.
@@ -64,6 +71,8 @@ type FaultReport struct {
 	RecoverySeconds float64 `json:"recoverySeconds"`
 	// PushDelay runs from a commit's acknowledgment to its delivery, or to the client leaving its server.
 	PushDelay Latency `json:"pushDelay"`
+	// LaterMaxPushDelay is the worst beside a slow node, apart from one late period.
+	LaterMaxPushDelay Milliseconds `json:"laterMaxPushDelayMs,omitempty"`
 	// MutationOutage is the longest time from a mutation's scheduled send to its answer.
 	MutationOutage Milliseconds `json:"mutationOutageMs"`
 	// UnaffectedPushDelay is empty if the fault has no identifiable set of impaired regions.
@@ -71,8 +80,10 @@ type FaultReport struct {
 	// Failback runs from a client's return to its preferred server to the first label there.
 	Failback Latency `json:"failback"`
 	// Resume runs from a server's failure, or else from the loss of each socket, to the first label on a new socket.
-	Resume       Latency `json:"resume"`
-	RefusalCount int64   `json:"refusalCount"`
+	Resume                  Latency `json:"resume"`
+	RefusalCount            int64   `json:"refusalCount"`
+	ReconnectCount          int64   `json:"reconnectCount"`
+	ReconnectsPerClientHour float64 `json:"reconnectsPerClientHour"` // 0 but for slow clients
 	// GeneratorLag is the longest delay in sending a mutation. A long one shows that the machine itself stalled.
 	GeneratorLag Milliseconds `json:"generatorLagMaxMs"`
 }
@@ -112,11 +123,20 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 	if len(options.Faults) == 0 || options.Hold <= 0 || !(options.OverloadFactor > 0) || len(options.URLs) > 0 && options.Duration <= 0 {
 		return nil, errors.New("--faults must not be empty, --hold and --overload-factor must be positive, and --urls needs --duration")
 	}
-	setDefault(&options.StorageNodeCount, chaosStorageNodeCount)
+	if err := options.Slow.validate(); err != nil {
+		return nil, err
+	}
 	setDefault(&options.ServerCount, max(chaosServerCount, 1+divideUp(options.getDistrictCount()*workload.UserCount, socketsPerServer)))
 	probed := variant{
 		traffic: workload.TrafficOptions{HasWriteSkewProbes: true, HasPruning: true}, hasOwnAddresses: options.NeedsOwnNetwork(), inspectsRegions: true,
 	}
+	if slices.ContainsFunc(findFaults(options.Faults), func(f fault) bool { return f.failsZone }) {
+		probed.zoneCount = chaosZoneCount
+		if setDefault(&options.StorageNodeCount, 2*chaosZoneCount); min(options.StorageNodeCount, options.ServerCount) < chaosZoneCount {
+			return nil, fmt.Errorf("the failure of a zone needs at least %d storage nodes and %[1]d servers", chaosZoneCount)
+		}
+	}
+	setDefault(&options.StorageNodeCount, chaosStorageNodeCount)
 	return withRun(ctx, options.Options, probed, func(ctx context.Context, r *run) (*ChaosReport, error) {
 		c := &chaos{run: r, options: options, random: rand.New(rand.NewPCG(r.Seed, 0))}
 		steady, err := r.measureProfiledPeriod(ctx, "steady", steadyDuration)
@@ -149,7 +169,7 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 
 // NeedsOwnNetwork reports whether the run filters packets, and so must be inside testbed.RunInOwnNetwork.
 func (o ChaosOptions) NeedsOwnNetwork() bool {
-	return len(o.URLs) == 0 && slices.ContainsFunc(faults, func(f fault) bool { return f.cutsLinks && slices.Contains(o.Faults, f.name) })
+	return len(o.URLs) == 0 && slices.ContainsFunc(findFaults(o.Faults), func(f fault) bool { return f.cutsLinks })
 }
 
 func (c *chaos) injectFaults(ctx context.Context) error {
@@ -157,17 +177,17 @@ func (c *chaos) injectFaults(ctx context.Context) error {
 		return c.observeExternalFaults(ctx)
 	}
 	deadline := time.Now().Add(c.options.Duration)
-	names := slices.Clone(c.options.Faults)
+	chosen := findFaults(c.options.Faults)
 	for round := 0; ; round++ {
-		for _, name := range names {
+		for _, fault := range chosen {
 			if round > 0 && time.Now().After(deadline) {
 				return nil
 			}
-			if err := c.inject(ctx, findFault(name)); err != nil {
-				return fmt.Errorf("%s at %.0f s: %w", name, c.pool.GetTime().Seconds(), err)
+			if err := c.inject(ctx, fault); err != nil {
+				return fmt.Errorf("%s at %.0f s: %w", fault.name, c.pool.GetTime().Seconds(), err)
 			}
 		}
-		c.random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+		c.random.Shuffle(len(chosen), func(a, b int) { chosen[a], chosen[b] = chosen[b], chosen[a] })
 	}
 }
 
@@ -192,7 +212,7 @@ func (c *chaos) inject(ctx context.Context, fault fault) (err error) {
 		if i.status, faultErr = c.regions.ReadStatus(); faultErr != nil {
 			return nil
 		}
-		i.window, i.startTime, window.AllowsLateUpdates = window, c.pool.GetTime(), fault.allowsLateUpdates
+		i.window, i.startTime, window.AllowsLateUpdates = window, c.pool.GetTime(), fault.allowsLateUpdates || fault.slowsNode || fault.slowsClients
 		if fault.failsServer {
 			window.ServerFailureTime = i.startTime
 		}
@@ -238,7 +258,9 @@ func (c *chaos) makeReport(findings *checker.Findings) *ChaosReport {
 		SteadyDeliveryP99: summarize(steady.MergeClasses(includeAll).Delivery).P99, SteadyPushDelayP99: summarize(steady.PushDelay).P99,
 	}
 	for _, injection := range c.injections {
-		report.Faults = append(report.Faults, injection.evaluate(findings, report))
+		result := injection.evaluate(findings, report)
+		report.Faults = append(report.Faults, result)
+		report.MaxPushDelay, report.MaxMutationOutage = max(report.MaxPushDelay, result.PushDelay.Max), max(report.MaxMutationOutage, result.MutationOutage)
 	}
 	return report
 }
@@ -250,8 +272,9 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 		Name: i.fault.name, Detail: i.detail, StartSecond: divide(i.startTime.Seconds(), 1.0), RecoverySeconds: divide(i.recovery.Seconds(), 1.0),
 		PushDelay: summarize(statistics.PushDelay), MutationOutage: Milliseconds(statistics.MergeClasses(includeAll).Answer.Max),
 		Resume: summarize(statistics.Resume), Failback: summarize(statistics.Failback),
-		RefusalCount: i.whole.end.totals.Retries - i.whole.start.totals.Retries,
-		GeneratorLag: Milliseconds(statistics.GeneratorLag.Max),
+		RefusalCount:   i.whole.end.totals.Retries - i.whole.start.totals.Retries,
+		ReconnectCount: i.whole.end.totals.SocketLosses - i.whole.start.totals.SocketLosses,
+		GeneratorLag:   Milliseconds(statistics.GeneratorLag.Max),
 	}
 	name := fmt.Sprintf("%s at %.0f s: ", result.Name, result.StartSecond)
 	if len(i.windows[i.whole.windowIndex].ImpairedRanges) > 0 {
@@ -260,8 +283,9 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 	if i.fault.boundsOutage {
 		report.requireAtMost(name+"mutation outage", result.MutationOutage, outageBound)
 	}
+	i.evaluateSlowFault(findings, name, &result, &report.Verdict)
 	// The time limit of P4 is suspended while a client resumes, whatever made it leave its server.
-	if !i.windows[i.whole.windowIndex].AllowsLateUpdates {
+	if !i.windows[i.whole.windowIndex].AllowsLateUpdates || i.fault.slowsNode {
 		report.requireAtMost(name+"resume p99", result.Resume.P99, resumeBound)
 		report.requireAtMost(name+"failback p99", result.Failback.P99, resumeBound)
 	}
@@ -274,7 +298,8 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 		delivery := findings.Windows[i.afterOverload.windowIndex].MergeClasses(includeAll).Delivery
 		report.requireAtMost(name+"p99 delivery 10 s after its end", summarize(delivery).P99, NormalLatency)
 	}
-	if count := statistics.UnannouncedDelayCount; count > 0 {
+	// A client's own link would delay the notice too.
+	if count := statistics.UnannouncedDelayCount; count > 0 && !i.fault.slowsClients {
 		i.missedBounds = append(i.missedBounds, fmt.Sprintf("%d updates were over 4 s late with no notice of staleness", count))
 	}
 	for _, missed := range i.missedBounds {
@@ -293,11 +318,11 @@ func (r *ChaosReport) WriteText(output io.Writer) {
 		}
 		return latency.P99.String()
 	}
-	header := "times in ms\tat second\tworst push delay\tmutation outage\tunaffected p99\tresume p99\trefusals\trecovery seconds\tgenerator lag\t"
+	header := "times in ms\tat second\tworst push delay\tmutation outage\tunaffected p99\tresume p99\trefusals\treconnects\trecovery seconds\tgenerator lag\t"
 	writeTable(output, header, func(table io.Writer) {
 		for _, fault := range r.Faults {
-			printLine(table, "%s\t%.0f\t%s\t%s\t%s\t%s\t%d\t%.1f\t%s\t%s", fault.Name, fault.StartSecond, fault.PushDelay.Max, fault.MutationOutage,
-				formatP99(fault.UnaffectedPushDelay), formatP99(fault.Resume), fault.RefusalCount, fault.RecoverySeconds, fault.GeneratorLag, fault.Detail)
+			printLine(table, "%s\t%.0f\t%s\t%s\t%s\t%s\t%d\t%d\t%.1f\t%s\t%s", fault.Name, fault.StartSecond, fault.PushDelay.Max, fault.MutationOutage,
+				formatP99(fault.UnaffectedPushDelay), formatP99(fault.Resume), fault.RefusalCount, fault.ReconnectCount, fault.RecoverySeconds, fault.GeneratorLag, fault.Detail)
 		}
 	})
 	if len(r.Faults) == 1 {

@@ -12,6 +12,7 @@ import (
 	"github.com/readset/readset/internal/bench/checker"
 	"github.com/readset/readset/internal/bench/generator"
 	"github.com/readset/readset/internal/bench/history"
+	"github.com/readset/readset/internal/bench/testbed"
 )
 
 // OverloadedLatency is the p99 delivery latency from which a run counts as overloaded, so that P5
@@ -23,13 +24,16 @@ type DispatchOptions struct {
 	Options
 	Duration   time.Duration
 	RateFactor float64
+	// RoundTrip, unless it is 0, is added between any two nodes or clients. The run must be inside testbed.RunInOwnNetwork.
+	RoundTrip time.Duration
 }
 
 // DispatchReport holds the figures of the measured period. CPU is in busy cores.
 type DispatchReport struct {
 	Setup
 	Verdict
-	Seconds float64 `json:"seconds"`
+	Seconds   float64      `json:"seconds"`
+	RoundTrip Milliseconds `json:"emulatedRoundTripMs,omitempty"`
 	// LateUpdateCount is the updates that took over 2 s in an overloaded run. In any other run they are violations.
 	LateUpdateCount int64 `json:"lateUpdateCount"`
 
@@ -102,7 +106,20 @@ func RunDispatch(ctx context.Context, options DispatchOptions) (*DispatchReport,
 	if options.Duration < time.Second || !(options.RateFactor > 0) {
 		return nil, fmt.Errorf("--duration is %s and --rate-factor is %g; they must be at least 1s and positive", options.Duration, options.RateFactor)
 	}
-	return withRun(ctx, options.Options, variant{}, func(ctx context.Context, r *run) (*DispatchReport, error) {
+	if options.RoundTrip < 0 {
+		return nil, fmt.Errorf("--round-trip is %s; it must not be negative", options.RoundTrip)
+	}
+	var delayed variant
+	if options.RoundTrip > 0 {
+		delayed = variant{hasOwnAddresses: true, prepare: func(ctx context.Context, r *run) error {
+			restore, err := testbed.ImpairLinks(ctx, testbed.AllHosts, testbed.LinkConditions{Delay: options.RoundTrip / 2})
+			if err == nil {
+				r.addCleanup(func() { _ = restore() }) // the namespace ends with the run
+			}
+			return err
+		}}
+	}
+	return withRun(ctx, options.Options, delayed, func(ctx context.Context, r *run) (*DispatchReport, error) {
 		if err := r.pool.SetLoad(ctx, generator.Load{RateFactor: options.RateFactor}); err != nil {
 			return nil, err
 		}
@@ -115,7 +132,9 @@ func RunDispatch(ctx context.Context, options DispatchOptions) (*DispatchReport,
 		if err != nil {
 			return nil, err
 		}
-		return r.makeDispatchReport(findings, measured), nil
+		report := r.makeDispatchReport(findings, measured)
+		report.RoundTrip = Milliseconds(options.RoundTrip)
+		return report, nil
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -31,8 +32,11 @@ type fault struct {
 	allowsLateUpdates bool
 	boundsOutage      bool // mutations must be answered within outageBound
 	failsServer       bool // its clients must be served by another within resumeBound of the injection
-	cutsLinks         bool
-	isOperation       bool // changes the cluster for good or takes long, so it runs only when named
+	cutsLinks         bool // or impairs them
+	failsZone         bool
+	// These replace the time limit of P4 with the bounds of evaluateSlowFault.
+	slowsNode, slowsClients bool
+	isOptional              bool // changes the cluster or takes long, so it runs only when named
 }
 
 type (
@@ -77,29 +81,50 @@ var faults = []fault{
 	{name: "rolling-restart", perform: (*injection).restartInTurn, boundsOutage: true},
 	{name: "overload", perform: (*injection).overload, allowsLateUpdates: true},
 
-	{name: "grow", perform: (*injection).grow, boundsOutage: true, isOperation: true},
-	{name: "destroy", perform: (*injection).destroy, boundsOutage: true, isOperation: true},
-	{name: "decommission", perform: (*injection).decommission, boundsOutage: true, isOperation: true},
-	{name: "backup", perform: (*injection).takeBackup, boundsOutage: true, isOperation: true},
+	{name: "slow-cpu-server", perform: newCPUThrottler(busiestServer), slowsNode: true, isOptional: true},
+	{name: "slow-cpu-storage", perform: newCPUThrottler(anyStorageNode), slowsNode: true, isOptional: true},
+	{name: "slow-cpu-oracle", perform: newCPUThrottler(oracleLeader), slowsNode: true, isOptional: true},
+	{name: "slow-link-server", perform: newLinkThrottler(busiestServer), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "slow-link-storage", perform: newLinkThrottler(anyStorageNode), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "slow-link-oracle", perform: newLinkThrottler(oracleLeader), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "lossy-link-server", perform: newPacketDropper(busiestServer), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "lossy-link-storage", perform: newPacketDropper(anyStorageNode), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "lossy-link-oracle", perform: newPacketDropper(oracleLeader), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "mobile-clients", perform: (*injection).impairClients, slowsClients: true, cutsLinks: true, isOptional: true},
+	{name: "kill-zone", perform: (*injection).killZone, boundsOutage: true, failsServer: true, failsZone: true, isOptional: true},
+	{name: "isolate-zone", perform: (*injection).isolateZone, boundsOutage: true, failsServer: true, failsZone: true, cutsLinks: true, isOptional: true},
+
+	{name: "grow", perform: (*injection).grow, boundsOutage: true, isOptional: true},
+	{name: "destroy", perform: (*injection).destroy, boundsOutage: true, isOptional: true},
+	{name: "decommission", perform: (*injection).decommission, boundsOutage: true, isOptional: true},
+	{name: "backup", perform: (*injection).takeBackup, boundsOutage: true, isOptional: true},
 }
 
 // ListFaults returns the names that ChaosOptions.Faults accepts.
-func ListFaults() []string { return listFaultNames(true) }
-
-// ListDefaultFaults returns the faults after which the cluster is as it was before.
-func ListDefaultFaults() []string { return listFaultNames(false) }
-
-func listFaultNames(includesOperations bool) (names []string) {
+func ListFaults() []string {
+	names := slices.Sorted(maps.Keys(faultSets))
 	for _, fault := range faults {
-		if includesOperations || !fault.isOperation {
-			names = append(names, fault.name)
-		}
+		names = append(names, fault.name)
 	}
 	return names
 }
 
-func findFault(name string) fault {
-	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
+// faultSets holds the names that stand for several faults.
+var faultSets = map[string]func(fault) bool{
+	"default":   func(f fault) bool { return !f.isOptional },
+	"minority":  func(f fault) bool { return f.boundsOutage && !f.isOptional },
+	"slow-node": func(f fault) bool { return f.slowsNode },
+}
+
+func findFaults(names []string) (found []fault) {
+	for _, name := range names {
+		for _, fault := range faults {
+			if isInSet := faultSets[name]; fault.name == name || isInSet != nil && isInSet(fault) {
+				found = append(found, fault)
+			}
+		}
+	}
+	return found
 }
 
 func (i *injection) hold(ctx context.Context) error {
@@ -152,6 +177,19 @@ func newKillInjector(pick picker) func(*injection, context.Context) error {
 
 func (i *injection) killAll(ctx context.Context) error {
 	return i.killForHold(ctx, i.cluster.ListNodes()...)
+}
+
+// pickZone returns the nodes in the zone of the oracle's leader.
+func (i *injection) pickZone() []*testbed.Node {
+	nodes := i.cluster.ListZone(i.pickOracleLeader())
+	i.addDetail("in the zone of %s", nodes)
+	return nodes
+}
+
+func (i *injection) killZone(ctx context.Context) error { return i.killForHold(ctx, i.pickZone()...) }
+
+func (i *injection) isolateZone(ctx context.Context) error {
+	return i.cutForHold(ctx, i.listLinksToOthers(bothWays, i.pickZone()...))
 }
 
 func (i *injection) killForHold(ctx context.Context, nodes ...*testbed.Node) error {
@@ -246,15 +284,19 @@ func (i *injection) failWrites(ctx context.Context) error {
 
 func cutFromAll(pick picker, rule linkRule) func(*injection, context.Context) error {
 	return func(i *injection, ctx context.Context) error {
-		target := pick(i)
-		var links []testbed.Link
-		for _, other := range i.cluster.ListNodes() {
-			if other != target {
+		return i.cutForHold(ctx, i.listLinksToOthers(rule, pick(i)))
+	}
+}
+
+func (i *injection) listLinksToOthers(rule linkRule, targets ...*testbed.Node) (links []testbed.Link) {
+	for _, other := range i.cluster.ListNodes() {
+		for _, target := range targets {
+			if !slices.Contains(targets, other) {
 				links = append(links, rule(target, other)...)
 			}
 		}
-		return i.cutForHold(ctx, links)
 	}
+	return links
 }
 
 func cutPair(pickFirst, pickSecond picker) func(*injection, context.Context) error {

@@ -95,6 +95,8 @@ func (o *OverloadReport) addPoint(r *run, factor float64, measured period, findi
 	o.Setup, o.Points = r.setup, append(o.Points, point)
 	o.merge(r.makeVerdict(findings))
 	o.requireAtMost(fmt.Sprintf("%gx: push delay p99", factor), point.PushDelay.P99, checker.MaxPushDelay)
+	// A generator that falls behind offers less than the factor says.
+	o.requireAtMost(fmt.Sprintf("%gx: generator lag p99", factor), point.GeneratorLag.P99, OverloadedLatency)
 	if bound := minGoodputFraction * min(factor, 1); point.GoodputFraction < bound {
 		o.MissedBounds = append(o.MissedBounds, fmt.Sprintf("%gx: goodput is %.2f of the capacity; the bound is %.2f", factor, point.GoodputFraction, bound))
 	}

@@ -47,6 +47,7 @@ type variant struct {
 	abandonsBacklog bool
 	// warmupRateFactor multiplies the rates until the scenario sets them. 0 means 1.
 	warmupRateFactor   float64
+	zoneCount          int
 	startsIdle         bool // the scenario starts the traffic
 	usesItems          bool // the table of itemapp gets regions of its own
 	reservesLastServer bool // it gets none of the workload's clients
@@ -110,7 +111,7 @@ func (r *run) openCluster(ctx context.Context, fail func(error)) (err error) {
 		r.cluster, err = testbed.Start(ctx, testbed.Options{
 			DataDirectory: r.DataDirectory, StorageNodeCount: r.StorageNodeCount, ServerCount: r.ServerCount,
 			UsesTypeScript: r.Functions == "typescript", HasOwnAddresses: r.variant.hasOwnAddresses, OnCrash: fail,
-			Executable: r.ServerExecutable, Pinning: r.Pinning,
+			ZoneCount: r.variant.zoneCount, Executable: r.ServerExecutable, Pinning: r.Pinning,
 		})
 		if err != nil {
 			return err

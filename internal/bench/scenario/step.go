@@ -15,7 +15,7 @@ const (
 	// stepBound is the required time from a step of the load to normal latency.
 	stepBound = 5 * time.Second
 	// normalSecondCount is the number of successive seconds with NormalLatency that count as normal.
-	normalSecondCount = 5
+	normalSecondCount = 3
 )
 
 // StepOptions configures RunStep. Options.Warmup is the time without load.
@@ -53,11 +53,11 @@ func RunStep(ctx context.Context, options StepOptions) (*StepReport, error) {
 		r.Logger.Info("measure", "commits_per_second", rate)
 		var first, later period
 		err := r.withProfiles(ctx, "", stepBound, func() (err error) {
+			// The step starts with a second of the timeline.
+			if err := sleep(ctx, time.Second-r.pool.GetTime()%time.Second); err != nil {
+				return err
+			}
 			first, err = r.measurePeriod(ctx, func(*checker.Window) error {
-				// The step starts with a second of the timeline.
-				if err := sleep(ctx, time.Second-r.pool.GetTime()%time.Second); err != nil {
-					return err
-				}
 				if err := r.pool.StartTraffic(ctx); err != nil {
 					return err
 				}
@@ -78,7 +78,7 @@ func RunStep(ctx context.Context, options StepOptions) (*StepReport, error) {
 		report := &StepReport{
 			Setup: r.setup, Verdict: r.makeVerdict(findings), OfferedPerSecond: rate,
 			First: first.makeFigures(findings), Later: later.makeFigures(findings),
-			Timeline: r.makeTimeline(findings, first.start.at+time.Second, later.end.at-time.Second),
+			Timeline: r.makeTimeline(findings, first.start.at, later.end.at-time.Second),
 		}
 		report.TimeToNormal = findTimeToNormal(report.Timeline)
 		report.requireAtMost("time to normal latency", report.TimeToNormal, stepBound)

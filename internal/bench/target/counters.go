@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// ClientHosts holds the source addresses of sockets to loopback servers.
+var ClientHosts = netip.MustParsePrefix("127.255.0.0/24")
+
 // Counters are totals over all connections of a process.
 type Counters struct {
 	ReceivedBytes  atomic.Int64
@@ -36,8 +39,10 @@ func newDialer(address string) *net.Dialer {
 	if err != nil || !server.Addr().Is4() || !server.Addr().IsLoopback() {
 		return &net.Dialer{}
 	}
+	source := ClientHosts.Addr().As4()
+	source[3] = byte(1 + rand.N(250))
 	return &net.Dialer{
-		LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 255, 0, byte(1+rand.N(250)))},
+		LocalAddr: &net.TCPAddr{IP: source[:]},
 		// Otherwise bind would reserve the port, toward any server.
 		Control: func(_, _ string, socket syscall.RawConn) error {
 			var optionErr error

@@ -42,6 +42,8 @@ type Options struct {
 	StorageNodeCount, ServerCount int
 	UsesTypeScript                bool
 	HasOwnAddresses               bool // each node has its own loopback address, as partitions require
+	// ZoneCount, unless it is 0, is the number of zones over which the nodes of each tier are spread.
+	ZoneCount int
 	// Executable is the readset-bench that runs the nodes. Default: this process's.
 	Executable string
 	Pinning    affinity.Pinning
@@ -121,6 +123,9 @@ func (o Options) adjustCommand(role string, index int, command []string) []strin
 	if role == localcluster.RoleServer {
 		return o.Pinning.Servers.PinCommand(command...)
 	}
+	if o.ZoneCount > 0 {
+		command = append(command, fmt.Sprint("--zone=zone-", index%o.ZoneCount))
+	}
 	return o.Pinning.GetStorageNodeCPUs(index, o.StorageNodeCount).PinCommand(command...)
 }
 
@@ -168,6 +173,14 @@ func (c *Cluster) ListStorageNodes() []*Node {
 
 // ListServers returns the subscription servers.
 func (c *Cluster) ListServers() []*Node { return slices.DeleteFunc(c.ListNodes(), (*Node).IsStorage) }
+
+// ListZone returns the storage nodes and servers that share a zone with the storage node member.
+func (c *Cluster) ListZone(member *Node) []*Node {
+	getZone := func(node *Node) int {
+		return max(slices.Index(c.local.StorageNodes, node.process), slices.Index(c.local.Servers, node.process)) % c.options.ZoneCount
+	}
+	return slices.DeleteFunc(c.ListNodes(), func(node *Node) bool { return getZone(node) != getZone(member) })
+}
 
 // ListServerURLs returns the URLs for clients.
 func (c *Cluster) ListServerURLs() []string { return c.local.GetURLs() }

@@ -23,6 +23,8 @@ const (
 // ErrChildFailed means that the process of RunInOwnNetwork failed, and has printed why.
 var ErrChildFailed = errors.New("the run failed in its own network namespace")
 
+var errSharedNetwork = errors.New("the network may be changed only in the benchmark's own namespace")
+
 // HasOwnNetwork reports whether RunInOwnNetwork started this process.
 func HasOwnNetwork() bool {
 	own, err := os.Readlink(namespaceLink)
@@ -52,7 +54,7 @@ func RunInOwnNetwork(ctx context.Context) error {
 		Pdeathsig:   syscall.SIGTERM,
 	}
 	if err := command.Start(); err != nil {
-		return fmt.Errorf("create the user and network namespaces that partitions need: %w", err)
+		return fmt.Errorf("create the user and network namespaces that network faults need: %w", err)
 	}
 	if err := command.Wait(); command.ProcessState.ExitCode() != 1 {
 		return err
@@ -71,11 +73,11 @@ func PrepareOwnNetwork(ctx context.Context) error {
 
 func runNetworkTool(ctx context.Context, name string, arguments ...string) (string, error) {
 	if !HasOwnNetwork() {
-		return "", errors.New("the network may be changed only in the benchmark's own namespace")
+		return "", errSharedNetwork
 	}
 	output, err := exec.CommandContext(ctx, name, arguments...).CombinedOutput()
 	if err != nil {
-		return "", fmt.Errorf("%s, which partitions need, failed: %w: %s", name, err, output)
+		return "", fmt.Errorf("%.100s failed: %w: %s", strings.Join(append([]string{name}, arguments...), " "), err, output)
 	}
 	return string(output), nil
 }

@@ -32,6 +32,15 @@ export const list = query({ args, handler: scanItems });
 
 export const sumScan = query({ args, handler: async (ctx, items) => sumAmounts(await scanItems(ctx, items)) });
 
+export const sumFourScans = query({
+  args,
+  handler: async (ctx, items) => {
+    let sum = 0;
+    for (let scan = 0; scan < 4; scan++) sum += sumAmounts(await scanItems(ctx, items));
+    return sum;
+  },
+});
+
 export const sumIndex = query({
   args,
   handler: async (ctx, { group, start, count }) =>
