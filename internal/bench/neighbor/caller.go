@@ -93,13 +93,13 @@ func (c *Caller) mutate(ctx context.Context, serverIndex int, name string, argum
 	return err
 }
 
-// mutateInBatches calls insert or remove for the first rowCount rows.
+// mutateInBatches calls insert or remove for the first rowCount rows, through the first server.
 func (c *Caller) mutateInBatches(ctx context.Context, name string, rowCount int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchConcurrency)
 	for start := 0; start < rowCount; start += batchRowCount {
 		batch := c.makeRange(start, min(batchRowCount, rowCount-start))
-		group.Go(func() error { return c.mutate(ctx, start/batchRowCount, name, batch, batch.Count) })
+		group.Go(func() error { return c.mutate(ctx, 0, name, batch, batch.Count) })
 	}
 	return group.Wait()
 }

@@ -57,7 +57,7 @@ type Outcome struct {
 	SlowQuery checker.Distribution `json:"-"`
 }
 
-// Session is a neighbor on one cluster. All its work but the preparation goes to the first server, unless stated.
+// Session is a neighbor on one cluster. Its work goes to the first server, unless stated.
 type Session struct {
 	Neighbor
 	*Caller
@@ -134,8 +134,19 @@ func (s *Session) passRowsThroughQueue(ctx context.Context) error {
 	return s.mutateInBatches(ctx, "remove", s.Size)
 }
 
-// drainQueue takes the head through each server in turn.
+// drainQueue takes the head through each server in turn, of which only the first has the deleted range in its
+// cache. A producer appends meanwhile, so the region changes between each read and its validation.
 func (s *Session) drainQueue(ctx context.Context) {
+	producerCtx, stopProducer := context.WithCancel(ctx)
+	defer stopProducer()
+	go func() {
+		for start := s.Size + queueLength; producerCtx.Err() == nil; start += queueLength {
+			if err := s.mutate(producerCtx, 0, "insert", s.makeRange(start, queueLength), queueLength); err != nil {
+				s.recordCall(producerCtx, err)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
 	for index := range queueLength {
 		s.recordCall(ctx, s.mutate(ctx, index, "takeHead", s.makeRange(0, 1), s.Size+index))
 	}
