@@ -62,7 +62,7 @@ func describeField(pointer jsontext.Pointer) string {
 func decodeRequest(memory *budget.Account, inputCharge *budget.Charge, line []byte) (*protocol.Request, *function.Error) {
 	request := new(protocol.Request)
 	failure := decodeWithinBudget(memory, inputCharge, line, request)
-	if failure != nil && (request.Type == "" || request.ID == 0) {
+	if failure != nil {
 		header := struct {
 			Type     *string  `json:"type"`
 			ID       *uint64  `json:"id"`

@@ -69,11 +69,11 @@ func TestSequenceContinuesAfterAFinalError(t *testing.T) {
 	socket := startServer(t, newStore()).dial()
 	lines := formatSequence(4)
 	lines[1] = strings.Replace(lines[1], "keys:increment", "keys:missing", 1)
-	lines[2] = strings.Replace(lines[2], `{"key":"a"}`, "[]", 1)
+	lines[2] = strings.Replace(lines[2], `"args"`, `"arguments"`, 1)
 	socket.send(lines...)
 	socket.expectReply(1, "1")
 	socket.expectError(function.CodeNotFound, "keys:missing")
-	socket.expectError(function.CodeInvalidRequest, "args must be a JSON object")
+	socket.expectError(function.CodeInvalidRequest, `unknown field "arguments"`)
 	socket.expectReply(4, "2")
 }
 
