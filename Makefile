@@ -1,4 +1,4 @@
-.PHONY: build test test-go test-typescript test-alternatives test-alerts lint
+.PHONY: build test test-go test-race test-typescript test-alternatives test-alerts lint
 
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
@@ -10,9 +10,19 @@ build:
 test: node_modules/.package-lock.json test-go test-typescript
 
 # The property tests draw new cases with another RAPID_SEED, and random ones with 0.
-test-go: export RAPID_SEED ?= 1
+test-go test-race: export RAPID_SEED ?= 1
 test-go:
 	go test -timeout 30m ./...
+
+# The models and the simulation have no data races to find: they order all their tasks. The skipped tests count
+# allocations, or need much of a timeout for TypeScript, which is about 30 times slower under the detector.
+# Reports go to files, since tests kill the nodes that they start.
+test-race: SKIPPED := DoesNotAllocate|TestWaitingForACPUIsNotRunningTime|TestDeployThatBreaksJobsLosesNone/limit_exceeded
+test-race: node_modules/.package-lock.json
+	rm -rf bin/races && mkdir -p bin/races
+	GORACE="log_path=$(CURDIR)/bin/races/report" go test -race -count 1 -timeout 30m -skip '$(SKIPPED)' \
+		$$(go list ./... | grep -vE '/internal/(model|simulation)(/|$$)'); \
+		status=$$?; ! grep -rh '' bin/races && exit $$status
 
 test-typescript: node_modules/.package-lock.json
 	npm test
