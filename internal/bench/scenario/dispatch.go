@@ -12,24 +12,28 @@ import (
 	"github.com/readset/readset/internal/bench/checker"
 	"github.com/readset/readset/internal/bench/generator"
 	"github.com/readset/readset/internal/bench/history"
+	"github.com/readset/readset/internal/bench/testbed"
 )
 
-// overloadedLatency is the p99 delivery latency from which a run counts as overloaded, so that P5
+// OverloadedLatency is the p99 delivery latency from which a run counts as overloaded, so that P5
 // lets its updates be late.
-const overloadedLatency = time.Second
+const OverloadedLatency = time.Second
 
 // DispatchOptions configures RunDispatch.
 type DispatchOptions struct {
 	Options
 	Duration   time.Duration
 	RateFactor float64
+	// RoundTrip, unless it is 0, is added between any two nodes or clients. The run must be inside testbed.RunInOwnNetwork.
+	RoundTrip time.Duration
 }
 
 // DispatchReport holds the figures of the measured period. CPU is in busy cores.
 type DispatchReport struct {
 	Setup
 	Verdict
-	Seconds float64 `json:"seconds"`
+	Seconds   float64      `json:"seconds"`
+	RoundTrip Milliseconds `json:"emulatedRoundTripMs,omitempty"`
 	// LateUpdateCount is the updates that took over 2 s in an overloaded run. In any other run they are violations.
 	LateUpdateCount int64 `json:"lateUpdateCount"`
 
@@ -75,6 +79,7 @@ type Second struct {
 	RunSecond    int          `json:"runSecond"`
 	UnixMillis   int64        `json:"unixMs"`
 	Commits      int64        `json:"commits"`
+	Goodput      int64        `json:"goodput"` // commits that were answered in this second
 	Refusals     int64        `json:"refusals"`
 	Pushes       int64        `json:"pushes"`
 	DeliveryP99  Milliseconds `json:"deliveryP99Ms"`
@@ -88,7 +93,7 @@ func (r *run) makeTimeline(findings *checker.Findings, start, end history.Time) 
 		second := &findings.Timeline[index]
 		timeline = append(timeline, Second{
 			RunSecond: index, UnixMillis: r.pool.GetWallTime(time.Duration(index) * time.Second).UnixMilli(),
-			Commits: second.Commits, Refusals: second.Refusals, Pushes: second.Pushes,
+			Commits: second.Commits, Goodput: second.Goodput, Refusals: second.Refusals, Pushes: second.Pushes,
 			DeliveryP99:  Milliseconds(second.Delivery.GetPercentile(99)),
 			MaxPushDelay: Milliseconds(second.MaxPushDelay), MaxAnswer: Milliseconds(second.MaxAnswer), MaxResume: Milliseconds(second.MaxResume),
 		})
@@ -101,7 +106,20 @@ func RunDispatch(ctx context.Context, options DispatchOptions) (*DispatchReport,
 	if options.Duration < time.Second || !(options.RateFactor > 0) {
 		return nil, fmt.Errorf("--duration is %s and --rate-factor is %g; they must be at least 1s and positive", options.Duration, options.RateFactor)
 	}
-	return withRun(ctx, options.Options, variant{}, func(ctx context.Context, r *run) (*DispatchReport, error) {
+	if options.RoundTrip < 0 {
+		return nil, fmt.Errorf("--round-trip is %s; it must not be negative", options.RoundTrip)
+	}
+	var delayed variant
+	if options.RoundTrip > 0 {
+		delayed = variant{hasOwnAddresses: true, prepare: func(ctx context.Context, r *run) error {
+			restore, err := testbed.ImpairLinks(ctx, testbed.AllHosts, testbed.LinkConditions{Delay: options.RoundTrip / 2})
+			if err == nil {
+				r.addCleanup(func() { _ = restore() }) // the namespace ends with the run
+			}
+			return err
+		}}
+	}
+	return withRun(ctx, options.Options, delayed, func(ctx context.Context, r *run) (*DispatchReport, error) {
 		if err := r.pool.SetLoad(ctx, generator.Load{RateFactor: options.RateFactor}); err != nil {
 			return nil, err
 		}
@@ -114,7 +132,9 @@ func RunDispatch(ctx context.Context, options DispatchOptions) (*DispatchReport,
 		if err != nil {
 			return nil, err
 		}
-		return r.makeDispatchReport(findings, measured), nil
+		report := r.makeDispatchReport(findings, measured)
+		report.RoundTrip = Milliseconds(options.RoundTrip)
+		return report, nil
 	})
 }
 
@@ -159,9 +179,8 @@ func (r *run) makeDispatchReport(findings *checker.Findings, measured period) *D
 		}
 		report.Mutations[name] = MutationLatency{Answer: summarize(latencies.Answer), Delivery: summarize(latencies.Delivery)}
 	}
-	if late := findings.Violations[checker.LateUpdate]; late != nil && time.Duration(report.Delivery.P99) >= overloadedLatency {
-		report.LateUpdateCount = late.Count
-		delete(findings.Violations, checker.LateUpdate)
+	if time.Duration(report.Delivery.P99) >= OverloadedLatency {
+		report.LateUpdateCount = takeLateUpdates(findings)
 	}
 	report.Verdict = r.makeVerdict(findings)
 	return report

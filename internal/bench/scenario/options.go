@@ -2,6 +2,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/bench/affinity"
+	"github.com/readset/readset/internal/bench/generator"
 	"github.com/readset/readset/internal/bench/target"
 	"github.com/readset/readset/internal/bench/workload"
 )
@@ -24,20 +26,25 @@ const (
 	socketsPerWorker = 8_000
 )
 
+// MutationTransports lists the values of Options.MutationTransport.
+var MutationTransports = []string{generator.OwnSocket, generator.SharedSockets, generator.HTTP}
+
 // Options are common to all scenarios. A zero count selects the default for the scale.
 type Options struct {
-	Scale               float64
-	Functions           string // "go" or "typescript"
-	Seed                uint64
-	Ramp, Warmup        time.Duration
-	SocketCount         int
-	SampleFraction      float64
-	HasInexactLabels    bool // see generator.Config
-	CheckpointsPerTruck int
-	SettleTimeout       time.Duration
-	EmptyRegionCount    int
-	ProfileDirectory    string
-	Pinning             affinity.Pinning
+	Scale          float64
+	Functions      string // "go" or "typescript"
+	Seed           uint64
+	Ramp, Warmup   time.Duration
+	SocketCount    int
+	SampleFraction float64
+	// These are as in generator.Config.
+	MutationTransport                     string
+	HasInexactLabels, LacksRequestRecords bool
+	CheckpointsPerTruck                   int
+	SettleTimeout                         time.Duration
+	EmptyRegionCount                      int
+	ProfileDirectory                      string
+	Pinning                               affinity.Pinning
 
 	// The cluster that the run starts if URLs is empty.
 	StorageNodeCount, ServerCount int
@@ -60,16 +67,30 @@ type Options struct {
 
 func (o *Options) getDistrictCount() int { return int(math.Round(o.Scale * districtsAtFullScale)) }
 
+// ConvertToScale returns the scale of a number of districts.
+func ConvertToScale(districtCount int) float64 { return float64(districtCount) / districtsAtFullScale }
+
+// CountDistricts is the inverse of ConvertToScale.
+func CountDistricts(scale float64) (int, error) {
+	count := (&Options{Scale: scale}).getDistrictCount()
+	if count < 1 || count > 999 || math.Abs(scale-ConvertToScale(count)) > 1e-8 {
+		return 0, fmt.Errorf("scale is %g; it must be a multiple of 0.01 from 0.01 to 9.99", scale)
+	}
+	return count, nil
+}
+
 // applyDefaults validates the options and fills in their zero counts.
 func (o *Options) applyDefaults(herdSocketCount int) error {
-	districtCount := o.getDistrictCount()
+	districtCount, err := CountDistricts(o.Scale)
 	switch {
-	case districtCount < 1 || districtCount > 999 || math.Abs(o.Scale*districtsAtFullScale-float64(districtCount)) > 1e-6:
-		return fmt.Errorf("--scale is %g; it must be a multiple of 0.01 from 0.01 to 9.99", o.Scale)
+	case err != nil:
+		return err
 	case !slices.Contains([]string{"go", "typescript"}, o.Functions):
 		return fmt.Errorf("--functions is %q; it must be go or typescript", o.Functions)
 	case o.SocketCount != 0 && (o.SocketCount < districtCount || o.SocketCount > districtCount*workload.UserCount):
 		return fmt.Errorf("--sockets is %d; at this scale it must be from %d to %d", o.SocketCount, districtCount, districtCount*workload.UserCount)
+	case o.MutationTransport != "" && !slices.Contains(MutationTransports, o.MutationTransport):
+		return checkChoices("--mutation-transport", []string{o.MutationTransport}, MutationTransports)
 	case !(o.SampleFraction >= 0 && o.SampleFraction <= 1):
 		return fmt.Errorf("--sample is %g; it must be from 0 to 1", o.SampleFraction)
 	case min(o.CheckpointsPerTruck, o.EmptyRegionCount, o.StorageNodeCount, o.ServerCount, o.WorkerCount) < 0 || min(o.Ramp, o.Warmup) < 0:
@@ -79,13 +100,22 @@ func (o *Options) applyDefaults(herdSocketCount int) error {
 	case o.WorkerAddress != "" && (len(o.URLs) == 0 || o.WorkerCount == 0):
 		return errors.New("--listen-for-workers needs --urls and --workers")
 	}
-	setDefault(&o.Seed, rand.Uint64N(1<<53))
-	setDefault(&o.SocketCount, districtCount*workload.UserCount)
-	socketCount := o.SocketCount + herdSocketCount
+	o.applyDefaultSeed()
+	o.SocketCount = o.getSocketCount()
 	setDefault(&o.StorageNodeCount, max(3, divideUp(districtCount*storageNodesAtFullScale, districtsAtFullScale)))
-	setDefault(&o.ServerCount, max(2, divideUp(socketCount, socketsPerServer)))
-	setDefault(&o.WorkerCount, divideUp(socketCount, socketsPerWorker))
+	setDefault(&o.ServerCount, o.getDefaultServerCount(herdSocketCount))
+	setDefault(&o.WorkerCount, divideUp(o.SocketCount+herdSocketCount, socketsPerWorker))
 	return nil
+}
+
+func (o *Options) applyDefaultSeed() { setDefault(&o.Seed, rand.Uint64N(1<<53)) }
+
+func (o *Options) getSocketCount() int {
+	return cmp.Or(o.SocketCount, o.getDistrictCount()*workload.UserCount)
+}
+
+func (o *Options) getDefaultServerCount(herdSocketCount int) int {
+	return max(2, divideUp(o.getSocketCount()+herdSocketCount, socketsPerServer))
 }
 
 func (o *Options) makeFleet(herdSize int) workload.Fleet {

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -45,7 +46,7 @@ func (m Milliseconds) String() string {
 	if time.Duration(m) == checker.Infinite {
 		return "Infinity"
 	}
-	return strconv.FormatFloat(float64(m)/float64(time.Millisecond), 'f', 2, 64)
+	return strconv.FormatFloat(m.ToFloat(), 'f', 2, 64)
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -54,6 +55,23 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 		return []byte(strconv.Quote(m.String())), nil
 	}
 	return []byte(m.String()), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *Milliseconds) UnmarshalJSON(text []byte) error {
+	milliseconds, err := strconv.ParseFloat(strings.Trim(string(text), `"`), 64)
+	if *m = Milliseconds(checker.Infinite); !math.IsInf(milliseconds, 1) {
+		*m = Milliseconds(math.Round(milliseconds * float64(time.Millisecond)))
+	}
+	return err
+}
+
+// ToFloat returns the number of milliseconds, which may be +Inf.
+func (m Milliseconds) ToFloat() float64 {
+	if time.Duration(m) == checker.Infinite {
+		return math.Inf(1)
+	}
+	return float64(m) / float64(time.Millisecond)
 }
 
 // Latency summarizes a distribution.
@@ -88,12 +106,13 @@ func toMebibytes[T int64 | float64](byteCount T) int64 { return int64(byteCount)
 
 // Setup describes what was run, and on what.
 type Setup struct {
-	Scale       float64 `json:"scale"`
-	Functions   string  `json:"functions"`
-	Seed        uint64  `json:"seed"`
-	SocketCount int     `json:"socketCount"`
-	WorkerCount int     `json:"workerCount"`
-	ServerCount int     `json:"serverCount"`
+	Scale             float64 `json:"scale"`
+	Functions         string  `json:"functions"`
+	MutationTransport string  `json:"mutationTransport,omitempty"`
+	Seed              uint64  `json:"seed"`
+	SocketCount       int     `json:"socketCount"`
+	WorkerCount       int     `json:"workerCount"`
+	ServerCount       int     `json:"serverCount"`
 	// The storage figures are absent if the run does not know them.
 	StorageNodeCount int `json:"storageNodeCount,omitempty"`
 	RegionCount      int `json:"regionCount,omitempty"`
@@ -110,7 +129,7 @@ func (r *run) describeSetup() (setup Setup, err error) {
 		return setup, fmt.Errorf("sysinfo: %w", err)
 	}
 	setup = Setup{
-		Pinning: r.Pinning, Scale: r.Scale, Functions: r.Functions, Seed: r.Seed, WorkerCount: r.WorkerCount, ServerCount: len(r.URLs),
+		Pinning: r.Pinning, MutationTransport: r.MutationTransport, Scale: r.Scale, Functions: r.Functions, Seed: r.Seed, WorkerCount: r.WorkerCount, ServerCount: len(r.URLs),
 		SocketCount: r.SocketCount / r.fleet.DistrictCount * r.fleet.DistrictCount,
 		Hardware: fmt.Sprintf("%d cores of %s, %d GiB, %s/%s",
 			runtime.NumCPU(), cpuid.CPU.BrandName, system.Totalram*uint64(system.Unit)>>30, runtime.GOOS, runtime.GOARCH),
@@ -150,15 +169,29 @@ type Verdict struct {
 	CheckedResultCount int64                                `json:"checkedResultCount"`
 	CheckedReplyCount  int64                                `json:"checkedReplyCount"`
 	ClockError         Milliseconds                         `json:"clockErrorMs"`
+	// These are as in checker.Findings.
+	UnansweredCount    int64            `json:"unansweredCount"`
+	UnverifiableCount  int64            `json:"unverifiableCount"`
+	InfiniteDeliveries map[string]int64 `json:"infiniteDeliveries,omitempty"`
 	// MissedBounds lists each figure that exceeds its required value.
 	MissedBounds []string `json:"missedBounds,omitempty"`
 }
 
-func (r *run) makeVerdict(findings *checker.Findings) Verdict {
+func summarizeFindings(findings *checker.Findings) Verdict {
 	return Verdict{
-		ViolationCount: findings.CountViolations(), Violations: findings.Violations, ClockError: Milliseconds(r.pool.ClockError),
+		ViolationCount: findings.CountViolations(), Violations: findings.Violations,
 		CheckedResultCount: findings.CheckedResultCount, CheckedReplyCount: findings.CheckedReplyCount,
+		UnansweredCount: findings.UnansweredCount, UnverifiableCount: findings.UnverifiableCount, InfiniteDeliveries: findings.InfiniteDeliveries,
 	}
+}
+
+func (r *run) makeVerdict(findings *checker.Findings) Verdict {
+	verdict := summarizeFindings(findings)
+	verdict.ClockError = Milliseconds(r.pool.ClockError)
+	if verdict.UnansweredCount > 0 && !r.variant.abandonsBacklog {
+		verdict.MissedBounds = []string{fmt.Sprintf("%d mutations had no answer %s after the traffic stopped", verdict.UnansweredCount, r.SettleTimeout)}
+	}
+	return verdict
 }
 
 func (v *Verdict) requireAtMost(name string, actual Milliseconds, bound time.Duration) {
@@ -183,6 +216,12 @@ func (v *Verdict) writeText(output io.Writer) {
 		for _, example := range v.Violations[rule].Examples {
 			printLine(output, "  %s", example)
 		}
+	}
+	if v.UnverifiableCount > 0 {
+		printLine(output, "unverifiable after an unknown outcome: %d", v.UnverifiableCount)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(v.InfiniteDeliveries)) {
+		printLine(output, "infinite deliveries, %s: %d", cause, v.InfiniteDeliveries[cause])
 	}
 	for _, missed := range v.MissedBounds {
 		printLine(output, "missed: %s", missed)

@@ -24,8 +24,8 @@ import (
 	"github.com/readset/readset/internal/storage/engine"
 )
 
-// The subcommands of this executable that run the readset command line, with the Go functions of the
-// dispatch app compiled in and without them.
+// The subcommands of this executable that run the readset command line, with the functions of
+// NewGoApp compiled in and without them.
 const (
 	GoNodeCommand    = "readset-with-go-functions"
 	StockNodeCommand = "readset"
@@ -42,6 +42,8 @@ type Options struct {
 	StorageNodeCount, ServerCount int
 	UsesTypeScript                bool
 	HasOwnAddresses               bool // each node has its own loopback address, as partitions require
+	// ZoneCount, unless it is 0, is the number of zones over which the nodes of each tier are spread.
+	ZoneCount int
 	// Executable is the readset-bench that runs the nodes. Default: this process's.
 	Executable string
 	Pinning    affinity.Pinning
@@ -74,7 +76,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	if options.UsesTypeScript {
-		if err = os.CopyFS(c.local.GetPath("app"), dispatch.GetTypeScriptSources()); err == nil {
+		if err = writeTypeScriptApp(c.local.GetPath("app")); err == nil {
 			err = c.deployApp(ctx)
 		}
 	}
@@ -120,6 +122,9 @@ func startProcesses(ctx context.Context, options Options, credentials target.Cre
 func (o Options) adjustCommand(role string, index int, command []string) []string {
 	if role == localcluster.RoleServer {
 		return o.Pinning.Servers.PinCommand(command...)
+	}
+	if o.ZoneCount > 0 {
+		command = append(command, fmt.Sprint("--zone=zone-", index%o.ZoneCount))
 	}
 	return o.Pinning.GetStorageNodeCPUs(index, o.StorageNodeCount).PinCommand(command...)
 }
@@ -168,6 +173,14 @@ func (c *Cluster) ListStorageNodes() []*Node {
 
 // ListServers returns the subscription servers.
 func (c *Cluster) ListServers() []*Node { return slices.DeleteFunc(c.ListNodes(), (*Node).IsStorage) }
+
+// ListZone returns the storage nodes and servers that share a zone with the storage node member.
+func (c *Cluster) ListZone(member *Node) []*Node {
+	getZone := func(node *Node) int {
+		return max(slices.Index(c.local.StorageNodes, node.process), slices.Index(c.local.Servers, node.process)) % c.options.ZoneCount
+	}
+	return slices.DeleteFunc(c.ListNodes(), func(node *Node) bool { return getZone(node) != getZone(member) })
+}
 
 // ListServerURLs returns the URLs for clients.
 func (c *Cluster) ListServerURLs() []string { return c.local.GetURLs() }
