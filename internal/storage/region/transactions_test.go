@@ -1,6 +1,8 @@
 package region
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,67 +11,163 @@ import (
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/wire"
 )
 
+const testRegionID, otherRegionID = 2, 3
+
+var bothRegions = []*format.Participant{{RegionId: testRegionID}, {RegionId: otherRegionID}}
+
+func newDisk(image *engine.Image) *disk.Disk {
+	return disk.New(engine.NewMemory(host.NewSystem(), image))
+}
+
+// newState returns a region with the keys b to y, and its first checkpoint.
+func newState() *State {
+	state := New(&wire.Region{Id: testRegionID, Generation: 1, Start: []byte("b"), End: []byte("z")}, nil)
+	state.SetDisk(newDisk(nil))
+	state.WriteCheckpoint()
+	return state
+}
+
+// applyCommand dispatches as package actor does.
+func applyCommand(state *State, command *format.Command) (created []*State, failure *wire.Failure) {
+	switch body := command.Body.(type) {
+	case *format.Command_Prepare:
+		failure = state.ApplyPrepare(body.Prepare)
+	case *format.Command_Resolve:
+		state.ApplyResolve(body.Resolve)
+	case *format.Command_Refuse:
+		state.ApplyRefuse(body.Refuse.ToKV())
+	case *format.Command_Collect:
+		state.ApplyCollect(body.Collect)
+	case *format.Command_Split:
+		created, failure = state.ApplySplit(body.Split)
+	case *format.Command_System:
+		failure = state.ApplySystem(body.System)
+	}
+	state.Applied.Index++
+	return created, failure
+}
+
+func listPairs(d *disk.Disk, span kv.Span) (pairs []kv.Pair) {
+	d.Scan(span, func(key, value []byte) bool {
+		pairs = append(pairs, kv.Pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		return true
+	})
+	return pairs
+}
+
 func TestLateResolveDoesNotUndoACollectedDelete(t *testing.T) {
 	const putTimestamp, deleteTimestamp, floor = 10, 20, 100
-	d, key := disk.New(engine.NewMemory(host.NewSystem(), nil)), []byte("key")
-	state := Create(d, &wire.RegionState{Region: &wire.Region{Id: 2, Generation: 1, Start: []byte{0}, End: kv.MaxKey}}, nil, nil)
-	put := &wire.Prepare{
-		Id: &wire.TransactionID{Nonce: 1}, Writes: []*wire.Pair{{Key: key, Value: []byte("value")}},
-		Participants: []*wire.Participant{{RegionId: 2}, {RegionId: 3}},
+	state, key := newState(), []byte("key")
+	put := &format.Prepare{
+		Id: &format.TransactionID{Nonce: 1}, Timestamp: putTimestamp, Writes: kv.PackPairs([]kv.Pair{{Key: key, Value: []byte("value")}}),
+		Participants: bothRegions, PartCount: 1,
 	}
-	deletion := &wire.Prepare{Id: &wire.TransactionID{SnapshotTimestamp: putTimestamp}, Writes: []*wire.Pair{{Key: key}}}
-	for _, prepared := range []*wire.PreparedTransaction{{Prepare: put, Timestamp: putTimestamp}, {Prepare: deletion, Timestamp: deleteTimestamp}} {
-		_, failure := state.ApplyPrepare(prepared)
-		require.Nil(t, failure)
-	}
+	deletion := &format.Prepare{Id: &format.TransactionID{SnapshotTimestamp: putTimestamp}, Timestamp: deleteTimestamp, Writes: kv.PackPairs([]kv.Pair{{Key: key}})}
+	require.Nil(t, state.ApplyPrepare(put))
+	require.Nil(t, state.ApplyPrepare(deletion))
 
-	collect := &wire.Collect{Floors: &wire.Floors{Version: floor}}
+	collect := &format.Collect{Floors: &format.Floors{Version: floor}}
 	state.ApplyCollect(collect)
-	garbage, err := mvcc.FindGarbage(d.Flush(), state.Region.GetSpan(), state.Floors.GetVersion(), 100)
+	garbage, err := mvcc.FindGarbage(state.disk.Flush(), state.Region.GetSpan(), state.Floors.GetVersion(), 100)
 	require.NoError(t, err)
 	for _, engineKey := range garbage.EngineKeys {
-		d.Delete(engineKey)
+		state.disk.Delete(engineKey)
 	}
-	state.ApplyResolve(&wire.Resolve{Id: put.Id, CommitTimestamp: putTimestamp})
+	state.ApplyResolve(&format.Resolve{Id: put.Id, CommitTimestamp: putTimestamp})
 
-	results, err := mvcc.ReadAll(d.Flush(), floor, []kv.ReadRange{{Span: state.Region.GetSpan()}}, 1<<10)
+	results, err := mvcc.ReadAll(state.disk.Flush(), floor, []kv.ReadRange{{Span: state.Region.GetSpan()}}, 1<<10)
 	require.NoError(t, err)
 	require.Empty(t, results[0].Pairs)
 	state.ApplyCollect(collect)
 	require.EqualValues(t, floor, state.Floors.GetVersion())
 }
 
-func TestCollectDropsNamedCommitsAndScansForAbortsOncePerFloor(t *testing.T) {
-	d := disk.New(engine.NewMemory(host.NewSystem(), nil))
-	state := Create(d, &wire.RegionState{Region: &wire.Region{Id: 2, Generation: 1, Start: []byte{0}, End: kv.MaxKey}}, nil, nil)
-	newID := func(timestamp kv.Timestamp) *wire.TransactionID {
-		return &wire.TransactionID{SnapshotTimestamp: timestamp}
+func TestOutcomesAreDroppedBelowTheFloorOnceEveryParticipantHasResolved(t *testing.T) {
+	state := newState()
+	addChunk := func(snapshotTimestamp, commitTimestamp kv.Timestamp, participants []*format.Participant) {
+		state.outcomes.add(kv.TransactionID{SnapshotTimestamp: snapshotTimestamp}, commitTimestamp, participants)
+		state.WriteCheckpoint()
 	}
-	requireSnapshots := func(expected ...kv.Timestamp) {
-		for _, checked := range []*State{state, Load(d, 2)} {
+	requireSnapshotsAfterDrop := func(floor, ownWatermark, otherWatermark kv.Timestamp, expected ...kv.Timestamp) {
+		t.Helper()
+		state.ApplyCollect(&format.Collect{Floors: &format.Floors{Transaction: floor}})
+		state.DropOutcomes(func(id uint64) kv.Timestamp {
+			return map[uint64]kv.Timestamp{testRegionID: ownWatermark, otherRegionID: otherWatermark}[id]
+		})
+		state.WriteCheckpoint()
+		for _, checked := range []*State{state, Load(state.disk, testRegionID)} {
 			var actual []kv.Timestamp
-			for id := range checked.Outcomes {
-				actual = append(actual, id.SnapshotTimestamp)
+			for timestamp := range kv.Timestamp(20) {
+				if _, isFound := checked.outcomes.find(kv.TransactionID{SnapshotTimestamp: timestamp}); isFound {
+					actual = append(actual, timestamp)
+				}
 			}
-			require.ElementsMatch(t, expected, actual)
+			require.Equal(t, expected, actual)
+			require.Equal(t, len(expected) > 0, checked.HasOutcomes())
+			require.Equal(t, len(expected) > 0 && slices.Max(expected) >= floor, checked.HasOutcomesAboveFloor())
 		}
 	}
-	for _, timestamp := range []kv.Timestamp{1, 2, 10} {
-		state.saveOutcome(&wire.TransactionOutcome{Id: newID(timestamp), CommitTimestamp: 20})
+	addChunk(1, 20, bothRegions)
+	addChunk(2, 30, bothRegions)
+	addChunk(3, 0, nil)
+	addChunk(10, 20, bothRegions)
+	addChunk(11, 0, nil)
+	requireSnapshotsAfterDrop(10, 0, 0, 1, 2, 10, 11)
+	requireSnapshotsAfterDrop(10, 100, 19, 1, 2, 10, 11)
+	requireSnapshotsAfterDrop(10, 20, 100, 2, 10, 11)
+	state.ApplyRefuse(kv.TransactionID{SnapshotTimestamp: 4}) // below the floor, it may follow a dropped commit
+	requireSnapshotsAfterDrop(11, 29, 29, 2, 11)
+	requireSnapshotsAfterDrop(12, 30, 30)
+	require.Len(t, listPairs(state.disk, keys.GetStateSpan(testRegionID)), 2)
+}
+
+func TestOutcomesAreStoredInBoundedChunks(t *testing.T) {
+	const outcomeCount = 2*maxChunkOutcomeCount + 1
+	state := newState()
+	for number := range uint64(outcomeCount) {
+		state.outcomes.add(kv.TransactionID{SnapshotTimestamp: outcomeCount - number, Nonce: number}, number, bothRegions)
 	}
-	state.ApplyRefuse(newID(3))
-	state.ApplyRefuse(newID(11))
-	state.ApplyCollect(&wire.Collect{Floors: &wire.Floors{Transaction: 10}})
-	requireSnapshots(1, 2, 10, 11)
+	state.WriteCheckpoint()
+	state = Load(state.disk, testRegionID)
+	require.Len(t, state.outcomes.chunks, 3)
+	for number := range uint64(outcomeCount) {
+		commitTimestamp, isFound := state.outcomes.find(kv.TransactionID{SnapshotTimestamp: outcomeCount - number, Nonce: number})
+		require.True(t, isFound && commitTimestamp == number, "outcome %d", number)
+	}
+}
 
-	state.saveOutcome(&wire.TransactionOutcome{Id: newID(4)}) // a prepare that is aborted late
-	state.ApplyCollect(&wire.Collect{Floors: &wire.Floors{Transaction: 10}, ResolvedIds: []*wire.TransactionID{newID(1), newID(10)}})
-	requireSnapshots(2, 4, 10, 11)
+func TestCorruptStateStopsTheNode(t *testing.T) {
+	for _, damage := range []func(*disk.Disk){
+		func(d *disk.Disk) { d.Set(keys.GetState(testRegionID, 'x'), nil) },
+		func(d *disk.Disk) { d.Set(keys.GetState(testRegionID, keys.AppliedState), []byte{0xff}) },
+		func(d *disk.Disk) { d.Put(keys.GetOutcomes(testRegionID, 1), &format.Outcomes{Nonces: []uint64{1}}) },
+	} {
+		var err error
+		func() {
+			defer disk.Recover(&err)
+			d := newState().disk
+			damage(d)
+			Load(d, testRegionID)
+		}()
+		require.ErrorContains(t, err, "corrupt")
+	}
+}
 
-	state.ApplyCollect(&wire.Collect{Floors: &wire.Floors{Transaction: 11}})
-	requireSnapshots(2, 10, 11)
+func TestMembershipChangeAppliesOnlyToItsGeneration(t *testing.T) {
+	state := newState()
+	next := &wire.Region{Id: testRegionID, Generation: 2, Replicas: []*wire.Replica{{Id: 1, StoreId: 7}, {Id: 2, StoreId: 8, IsLearner: true}}}
+	require.True(t, state.ApplyMembership(next))
+	require.False(t, state.ApplyMembership(&wire.Region{Id: testRegionID, Generation: 2}))
+	_, failure := state.ApplySplit(&format.Split{Generation: 1, Keys: [][]byte{[]byte("m")}})
+	require.Equal(t, wire.Failure_WRONG_REGION, failure.GetCode())
+	state.WriteCheckpoint()
+	members := GetConfState(Load(state.disk, testRegionID).Region)
+	require.Equal(t, [][]uint64{{1}, {2}}, [][]uint64{members.Voters, members.Learners})
+	require.Nil(t, Load(state.disk, otherRegionID))
 }

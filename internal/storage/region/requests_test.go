@@ -1,0 +1,83 @@
+package region
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/wire"
+)
+
+func newRecord(anchor string, timeMillis uint64) *format.RequestRecord {
+	hash := fmt.Appendf(nil, "%8s%8d", anchor, timeMillis)
+	return &format.RequestRecord{Anchor: []byte(anchor), TimeMillis: timeMillis, Hash: hash, Reply: hash}
+}
+
+func TestRecordsAreFoundInAStoreWithoutMaxRequestMillis(t *testing.T) {
+	state := newState()
+	state.disk.Put(keys.GetState(testRegionID, keys.AppliedState), &format.AppliedState{Index: InitialIndex})
+	putRecord := func(anchor string, timeMillis uint64) *format.RequestRecord {
+		record := newRecord(anchor, timeMillis)
+		state.disk.Put(keys.GetRequest(record.Anchor, timeMillis, record.Hash), &format.StoredRequest{CommitTimestamp: 1})
+		return record
+	}
+	putRecord("a", 99) // of the neighboring regions
+	putRecord("z", 99)
+	records := []*format.RequestRecord{putRecord("b", 20), putRecord("c", 10), putRecord("c", 40), putRecord("cc", 5), putRecord("d", 30)}
+
+	state = Load(state.disk, testRegionID)
+	for _, record := range records {
+		require.NotNil(t, state.FindRequest(record), "%v", record)
+	}
+	require.EqualValues(t, 40, state.Applied.MaxRequestMillis)
+	require.EqualValues(t, 40, state.Applied.MaxLegacyRequestMillis)
+}
+
+func TestRecordTakesTheTimestampOfItsOwnRequest(t *testing.T) {
+	state, batched, restored := newState(), newRecord("c", 1), newRecord("c", 2)
+	batched.TimestampOffset, restored.RestoredTimestamp = 3, 7
+	require.Nil(t, state.ApplyPrepare(&format.Prepare{Timestamp: 100, Records: []*format.RequestRecord{batched, restored}}))
+	require.Equal(t, []kv.Timestamp{97, 7}, []kv.Timestamp{state.FindRequest(batched).Timestamp, state.FindRequest(restored).Timestamp})
+}
+
+// Some anchors are prefixes of others, and two belong to the neighboring regions.
+func TestRecordsAreListedAndExpiredUnderEveryAnchor(t *testing.T) {
+	const baseMillis = 1_800_000 // a time has zeros in its first two bytes
+	anchors, times := rapid.SampledFrom([]string{"a", "b", "c", "c\x00", "c\x00\x00", "cc", "c\xff", "z"}), rapid.Uint64Range(baseMillis, baseMillis+9)
+	rapid.Check(t, func(t *rapid.T) {
+		state, records := newState(), map[string]*format.RequestRecord{}
+		for range rapid.IntRange(0, 30).Draw(t, "recordCount") {
+			record := newRecord(anchors.Draw(t, "anchor"), times.Draw(t, "time"))
+			record.RestoredTimestamp, records[string(record.Hash)] = rapid.Uint64Range(1, 5).Draw(t, "timestamp"), record
+			state.writeRequest(record, 0)
+		}
+		request := &wire.ReadRequests{Timestamp: rapid.Uint64Range(1, 5).Draw(t, "readTimestamp"), MinTimeMillis: times.Draw(t, "minTime")}
+		var expected, actual []string
+		for hash, record := range records {
+			if state.Region.GetSpan().Contains(record.Anchor) && record.TimeMillis >= request.MinTimeMillis && record.RestoredTimestamp <= request.Timestamp {
+				expected = append(expected, fmt.Sprint(hash, record.TimeMillis, record.RestoredTimestamp, record.Reply))
+			}
+		}
+		for isFirst := true; isFirst || request.Cursor != nil; isFirst = false {
+			page := state.ReadRequests(request, rapid.IntRange(0, 200).Draw(t, "maxBytes"))
+			for _, committed := range page.Requests {
+				actual = append(actual, fmt.Sprint(string(committed.Hash), committed.TimeMillis, committed.Timestamp, committed.Reply))
+			}
+			request.Cursor = page.Cursor
+		}
+		require.ElementsMatch(t, expected, actual)
+
+		floor := times.Draw(t, "floor")
+		state.ApplyCollect(&format.Collect{Floors: &format.Floors{RequestMillis: floor}})
+		state.DeleteExpiredRequests()
+		for hash, record := range records {
+			isExpired := state.Region.GetSpan().Contains(record.Anchor) && record.TimeMillis < floor
+			require.Equal(t, isExpired, state.FindRequest(record) == nil, "%q", hash)
+		}
+	})
+}
