@@ -84,7 +84,9 @@ func (s *laggingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) 
 				}
 			})
 		}
-		observer(&kv.FeedUpdate{Resets: update.Resets, Commits: update.Commits, Frontier: s.mixFrontiers(published, newest)})
+		delayed := *update
+		delayed.Frontier = s.mixFrontiers(published, newest)
+		observer(&delayed)
 	})
 }
 
