@@ -167,6 +167,7 @@ func TestMisuseNamesTheCause(t *testing.T) {
 	f.insertStops(1)
 	f.check(func(ctx *readset.MutationContext) {
 		getError := func(_ any, err error) error { return err }
+		require.NoError(t, getError(f.stops.Get(ctx, "t", 0))) // or else the first run assumes that the row is absent
 		var loopError error
 		for _, err := range f.stops.Query(ctx).Eq(1).All() {
 			loopError = err

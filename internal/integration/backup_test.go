@@ -85,11 +85,10 @@ func TestRequestFromBeforeTheBackupDoesNotRunAgainAfterTheRestore(t *testing.T) 
 	request := kv.Request{Hash: [16]byte{1}, TimeMillis: uint64(time.Now().UnixMilli())}
 	_, directory := createSmallBackup(t)
 	target := startCluster(t, localcluster.Options{StorageNodeCount: 1})
-	target.splitRegions("c")
+	require.NoError(t, target.client.SplitRegions([][]byte{{kv.RequestPrefix, 100}}, testTimeout))
 	target.requireAdminCommand("restore", directory)
-	for _, region := range target.listRegions()[1:] {
-		request.Home = region.ID
-		_, err := target.client.Commit(&kv.Transaction{Snapshot: target.getFreshStamp(), Request: request}, testTimeout)
+	for _, request.Hash[0] = range []byte{1, 200} {
+		_, err := target.client.Commit(&kv.Transaction{Snapshot: target.getFreshStamp(), Requests: []kv.Request{request}}, testTimeout)
 		require.ErrorIs(t, err, kv.ErrRequestExpired)
 	}
 	target.putValues(map[string]string{"new": "v"})
@@ -113,7 +112,7 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 		{"manifest.json", "the backup did not finish", nil},
 		{"manifest.json", "the backup is damaged", flipBit},
 		{"manifest.json", "the backup is damaged", func(contents []byte) []byte { return contents[:len(contents)/2] }},
-		{"manifest.json", "format version 2, and this binary supports only 1", func([]byte) []byte { return []byte(`{"formatVersion":2}`) }},
+		{"manifest.json", "format version 3, and this binary supports 1 to 2", func([]byte) []byte { return []byte(`{"formatVersion":3}`) }},
 		{lastChunk, lastChunk + " is missing", nil},
 		{lastChunk, lastChunk + " does not match its checksum", flipBit},
 		{lastChunk, lastChunk + " does not match its checksum", func([]byte) []byte { return nil }},

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/localcluster"
 )
 
@@ -21,15 +23,17 @@ import (
 // A lost, repeated or partial commit leaves a counter different from its acknowledged increments.
 type counterLoad struct {
 	cluster     *testCluster
+	follower    *kvclient.Client
 	writers     sync.WaitGroup
 	isStopped   atomic.Bool
 	commitCount atomic.Int64
 
-	mutex      sync.Mutex
-	history    []counterCommit                    // acknowledged, in order for each name
-	versions   map[string]map[kv.Timestamp]string // from the feed, by name
-	wasReset   bool
-	unresolved []counterCommit // the part of history that the frontier has not passed
+	mutex                 sync.Mutex
+	history               []counterCommit // acknowledged, in order for each name
+	values                map[feedEvent]string
+	isFetching, isUnknown map[feedEvent]bool
+	wasReset              bool
+	unresolved            []counterCommit // the part of history that the frontier has not passed
 }
 
 type counterCommit struct {
@@ -37,12 +41,21 @@ type counterCommit struct {
 	timestamp   kv.Timestamp
 }
 
+type feedEvent struct {
+	name      string
+	timestamp kv.Timestamp
+}
+
+func newFeedEvent(key []byte, stamp kv.Stamp) feedEvent {
+	return feedEvent{string(key[1:]), stamp.Timestamp}
+}
+
 func startCounterLoad(c *testCluster) *counterLoad {
 	c.splitRegions("counter/a", "counter/b", "counter/b/2")
-	load := &counterLoad{cluster: c, versions: map[string]map[kv.Timestamp]string{}}
+	load := &counterLoad{cluster: c, follower: c.newClient(), values: map[feedEvent]string{}, isFetching: map[feedEvent]bool{}, isUnknown: map[feedEvent]bool{}}
 	stamp, err := c.client.GetFreshStamp(testTimeout)
 	require.NoError(c.t, err)
-	c.newClient().Follow(stamp.Timestamp, load.observeUpdate)
+	load.follower.Follow(stamp.Timestamp, load.observeUpdate)
 	for index := range 4 {
 		load.writers.Go(func() { load.runWriter(fmt.Sprint("counter/a/", index), fmt.Sprint("counter/b/", index)) })
 	}
@@ -81,25 +94,31 @@ func (l *counterLoad) observeUpdate(update *kv.FeedUpdate) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.wasReset = l.wasReset || len(update.Resets) > 0
+	for _, intent := range update.Intents {
+		l.isFetching[newFeedEvent(intent.Key, intent.Stamp)] = true
+		l.follower.FetchValue(intent.Key, intent.Stamp)
+	}
 	for _, commit := range update.Commits {
 		for _, write := range commit.Writes {
-			name := string(write.Key[1:])
-			if l.versions[name] == nil {
-				l.versions[name] = map[kv.Timestamp]string{}
-			}
-			l.versions[name][commit.Stamp.Timestamp] = string(write.Value)
+			l.values[newFeedEvent(write.Key, commit.Stamp)] = string(write.Value)
 		}
 	}
-	// Every acknowledged commit must have arrived before the frontier passes it.
-	remaining := l.unresolved[:0]
-	for _, commit := range l.unresolved {
-		if update.Frontier.Get(kv.Span{Start: getKey(commit.name)}) < commit.timestamp {
-			remaining = append(remaining, commit)
-		} else if !l.wasReset {
-			assert.Equal(l.cluster.t, commit.value, l.versions[commit.name][commit.timestamp], "%s at %d", commit.name, commit.timestamp)
+	for _, fetched := range update.Values {
+		event := newFeedEvent(fetched.Key, fetched.Stamp)
+		if delete(l.isFetching, event); fetched.Outcome == kv.IntentCommitted {
+			l.values[event] = string(fetched.Value)
 		}
+		l.isUnknown[event] = fetched.Outcome == kv.IntentUnknown
 	}
-	l.unresolved = remaining
+	// Every acknowledged commit, or else its intent, must have arrived before the frontier passes it.
+	l.unresolved = slices.DeleteFunc(l.unresolved, func(commit counterCommit) bool {
+		event := feedEvent{commit.name, commit.timestamp}
+		isResolved := update.Frontier.Get(kv.Span{Start: getKey(commit.name)}) >= commit.timestamp && !l.isFetching[event]
+		if isResolved && !l.wasReset && !l.isUnknown[event] {
+			assert.Equal(l.cluster.t, commit.value, l.values[event], "%s at %d", commit.name, commit.timestamp)
+		}
+		return isResolved
+	})
 }
 
 // waitForCommits returns after more commits than there are writers have been acknowledged.

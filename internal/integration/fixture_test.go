@@ -7,6 +7,7 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -137,17 +138,19 @@ func runTransaction(client *kvclient.Client, body func(*transaction) string) (st
 	_, _ = rand.Read(request.Hash[:])
 	priority := kv.Priority{Timestamp: uint64(time.Now().UnixMicro()), Nonce: mathrand.Uint64()}
 	for attemptCount, deadline := 1, time.Now().Add(testTimeout); ; attemptCount++ {
-		attempt := &transaction{client: client, Transaction: kv.Transaction{Priority: priority, Request: request}}
+		attempt := &transaction{client: client, Transaction: kv.Transaction{Priority: priority, Requests: []kv.Request{request}}}
 		attempt.Snapshot, attempt.err = client.GetFreshStamp(testTimeout)
-		if attempt.Request.Reply = []byte(body(attempt)); attempt.err != nil {
+		if attempt.Requests[0].Reply = []byte(body(attempt)); attempt.err != nil {
 			return "", 0, attempt.err
 		}
+		attempt.Reads = kv.NewSpanSet(attempt.Reads)
+		slices.SortFunc(attempt.Writes, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
 		result, err := client.Commit(&attempt.Transaction, testTimeout)
 		switch isRetryable := errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrOutcomeUnknown); {
-		case err == nil && result.IsDuplicate:
-			return string(result.Reply), result.Timestamp, nil
+		case err == nil && len(result.Duplicates) > 0:
+			return string(result.Duplicates[0].Reply), result.Duplicates[0].Timestamp, nil
 		case err == nil:
-			return string(attempt.Request.Reply), result.Timestamp, nil
+			return string(attempt.Requests[0].Reply), result.Timestamp, nil
 		case !isRetryable || time.Now().After(deadline):
 			return "", 0, err
 		}

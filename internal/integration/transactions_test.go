@@ -99,27 +99,28 @@ func TestRetriedRequestCommitsOnce(t *testing.T) {
 	c := startCluster(t, localcluster.Options{})
 	c.splitRegions("b", "c")
 	requestMillis := uint64(time.Now().UnixMilli())
-	commit := func(name string, hash byte, home uint64) (kv.CommitResult, error) {
-		stamp, err := c.client.GetFreshStamp(testTimeout)
+	commit := func(name string, hashes ...byte) kv.CommitResult {
+		attempt := &kv.Transaction{Snapshot: c.getFreshStamp(), Writes: []kv.Pair{{Key: getKey(name), Value: []byte("v")}}}
+		for _, hash := range hashes {
+			attempt.Requests = append(attempt.Requests, kv.Request{Hash: [16]byte{hash}, TimeMillis: requestMillis, Reply: []byte(name)})
+		}
+		result, err := c.client.Commit(attempt, testTimeout)
 		require.NoError(t, err)
-		return c.client.Commit(&kv.Transaction{
-			Snapshot: stamp, Writes: []kv.Pair{{Key: getKey(name), Value: []byte("v")}},
-			Request: kv.Request{Hash: [16]byte{hash}, TimeMillis: requestMillis, Home: home, Reply: []byte(name)},
-		}, testTimeout)
+		return result
 	}
-	suggesting, err := commit("b0", 1, 0)
-	require.NoError(t, err)
-	first, err := commit("b1", 2, suggesting.SuggestedHome)
-	require.NoError(t, err)
+	single, group := commit("b0", 1), commit("b1", 2, 200)
+	records := []kv.CommittedRequest{
+		{Hash: [16]byte{1}, TimeMillis: requestMillis, Timestamp: single.Timestamp, Reply: []byte("b0")},
+		{Hash: [16]byte{2}, TimeMillis: requestMillis, Timestamp: group.Timestamp - 1, Reply: []byte("b1")},
+		{Hash: [16]byte{200}, TimeMillis: requestMillis, Timestamp: group.Timestamp, Reply: []byte("b1")},
+	}
 
-	c.splitRegions("b05") // the home keeps its id and its records
-	retry, err := commit("c1", 2, suggesting.SuggestedHome)
+	require.NoError(t, c.client.SplitRegions([][]byte{{kv.RequestPrefix, 2}, {kv.RequestPrefix, 100}}, testTimeout)) // records move with their anchors
+	for _, record := range records {
+		require.Equal(t, kv.CommitResult{Duplicates: []kv.CommittedRequest{record}}, commit("c1", 3, record.Hash[0]))
+	}
+	found, err := c.client.FindRequest(kv.Request{Hash: [16]byte{3}, TimeMillis: requestMillis}, testTimeout)
 	require.NoError(t, err)
-	require.True(t, retry.IsDuplicate)
-	require.Equal(t, first.Timestamp, retry.Timestamp)
-	require.Equal(t, "b1", string(retry.Reply))
-
-	_, err = commit("c2", 3, 1_000_000)
-	require.ErrorIs(t, err, kv.ErrInvalid)
+	require.Nil(t, found, "a request beside a duplicate has not committed")
 	require.Equal(t, []string{"b0", "b1"}, slices.Sorted(maps.Keys(readValues(t, c.client, ""))))
 }

@@ -57,8 +57,11 @@ func (n *scriptedNode) processMessage(message *wire.Message) (*wire.Message, tim
 	case *wire.Message_ClusterInfoRequest:
 		info := &wire.ClusterInfo{ClusterId: 1, IsFormed: true, Stores: []*wire.StoreRecord{{Id: 1, Address: "node"}}}
 		return &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: info}}, 0
-	case *wire.Message_FollowFeed:
-		return &wire.Message{Body: &wire.Message_FeedFrame{FeedFrame: &wire.FeedFrame{IsInitial: true, Announcements: []*wire.Announcement{
+	case *wire.Message_WatchRoutes:
+		if message.GetWatchRoutes().BootId != 0 {
+			return nil, 0
+		}
+		return &wire.Message{Body: &wire.Message_Routes{Routes: &wire.Routes{BootId: 1, StoreId: 1, Routes: []*wire.Route{
 			{Region: &wire.Region{Id: leftRegionID, Start: kv.KeySpace.Start, End: []byte("m")}},
 			{Region: &wire.Region{Id: rightRegionID, Start: []byte("m"), End: kv.KeySpace.End}},
 		}}}}, 0
@@ -108,24 +111,28 @@ func newFailure(code wire.Failure_Code, isFinal bool) *wire.Message {
 func TestCoordinatorDecidesOnlyWhatTheAnswersProve(t *testing.T) {
 	type resolves = map[uint64]kv.Timestamp
 	prepared := newState(wire.TransactionState_PREPARED, 20)
+	duplicate := newState(wire.TransactionState_DUPLICATE, 0)
+	duplicate.GetTransactionState().Duplicates = []*wire.CommittedRequest{{Hash: []byte{1}, TimeMillis: 2, Timestamp: 5, Reply: []byte("r")}}
+	success, failure := kv.CommitResult{Timestamp: 20}, kv.CommitResult{}
+	found := kv.CommitResult{Duplicates: []kv.CommittedRequest{{Hash: [16]byte{1}, TimeMillis: 2, Timestamp: 5, Reply: []byte("r")}}}
 	committed, aborted := resolves{leftRegionID: 20, rightRegionID: 20}, resolves{leftRegionID: 0}
 	// The left region always prepares, at 10. These are the answers of the right one.
 	for name, test := range map[string]struct {
 		toPrepare, toQuery *wire.Message
-		timestamp          kv.Timestamp
+		result             kv.CommitResult
 		err                error
 		resolves           resolves
 	}{
-		"both prepare":          {prepared, nil, 20, nil, committed},
-		"final refusal":         {newFailure(wire.Failure_CONFLICT, true), nil, 0, kv.ErrConflict, aborted},
-		"duplicate request":     {newState(wire.TransactionState_DUPLICATE, 5), nil, 5, nil, aborted},
-		"lost answer":           {nil, prepared, 20, nil, committed},
-		"lost prepare":          {nil, newState(wire.TransactionState_ABORTED, 0), 0, kv.ErrConflict, aborted},
-		"deposed leader":        {newFailure(wire.Failure_NOT_LEADER, false), prepared, 20, nil, committed},
-		"refusal that may pass": {newFailure(wire.Failure_OVERLOADED, false), prepared, 20, nil, committed},
-		"already recovered":     {nil, newState(wire.TransactionState_COMMITTED, 20), 20, nil, resolves{leftRegionID: 20}},
-		"record expired":        {nil, newState(wire.TransactionState_TOO_OLD, 0), 0, kv.ErrOutcomeUnknown, resolves{}},
-		"silence":               {nil, nil, 0, kv.ErrOutcomeUnknown, resolves{}},
+		"both prepare":          {prepared, nil, success, nil, committed},
+		"final refusal":         {newFailure(wire.Failure_CONFLICT, true), nil, failure, kv.ErrConflict, aborted},
+		"duplicate request":     {duplicate, nil, found, nil, aborted},
+		"lost answer":           {nil, prepared, success, nil, committed},
+		"lost prepare":          {nil, newState(wire.TransactionState_ABORTED, 0), failure, kv.ErrConflict, aborted},
+		"deposed leader":        {newFailure(wire.Failure_NOT_LEADER, false), prepared, success, nil, committed},
+		"refusal that may pass": {newFailure(wire.Failure_OVERLOADED, false), prepared, success, nil, committed},
+		"already recovered":     {nil, newState(wire.TransactionState_COMMITTED, 20), success, nil, resolves{leftRegionID: 20}},
+		"record expired":        {nil, newState(wire.TransactionState_TOO_OLD, 0), failure, kv.ErrOutcomeUnknown, resolves{}},
+		"silence":               {nil, nil, failure, kv.ErrOutcomeUnknown, resolves{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -140,7 +147,7 @@ func TestCoordinatorDecidesOnlyWhatTheAnswersProve(t *testing.T) {
 				}}
 				result, err := commitKeys(startScriptedClient(t, node), "a", "z")
 				require.ErrorIs(t, err, test.err)
-				require.Equal(t, test.timestamp, result.Timestamp)
+				require.Equal(t, test.result, result)
 				require.Equal(t, test.resolves, node.listResolves())
 			})
 		})
@@ -158,7 +165,7 @@ func TestMisroutedTransactionIsSentAgainUnderANewID(t *testing.T) {
 		}
 		result, err := commitKeys(startScriptedClient(t, node), "z")
 		require.NoError(t, err)
-		require.Equal(t, kv.CommitResult{Timestamp: 7, SuggestedHome: rightRegionID}, result)
+		require.Equal(t, kv.CommitResult{Timestamp: 7}, result)
 		require.Len(t, node.received, 2)
 		require.NotEqual(t, node.received[0].GetPrepare().Id.Nonce, node.received[1].GetPrepare().Id.Nonce)
 	})

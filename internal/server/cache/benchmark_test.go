@@ -27,7 +27,7 @@ func BenchmarkJoin(b *testing.B) {
 	c.mutex.Lock()
 	for index := range rowCount {
 		key := setKey(template, index)
-		c.points.putEntry(newEntry(1, []version{{key: key, value: row}}), c.hashKey(key), usedByQuery)
+		c.points.putEntry(newEntry(validity{1, noLimit}, []version{{key: key, value: row}}), c.hashKey(key), usedByQuery)
 	}
 	c.mutex.Unlock()
 	keys := make([][]byte, joinSize)
@@ -67,7 +67,7 @@ func BenchmarkReset(b *testing.B) {
 	c.mutex.Lock()
 	for index := range 1_000_000 {
 		key := fmt.Appendf(nil, "rows/district-0001/%07d", index)
-		c.points.putEntry(newEntry(1, []version{{key: key, value: make([]byte, 200)}}), c.hashKey(key), usedByQuery)
+		c.points.putEntry(newEntry(validity{1, noLimit}, []version{{key: key, value: make([]byte, 200)}}), c.hashKey(key), usedByQuery)
 	}
 	c.mutex.Unlock()
 	for b.Loop() {
@@ -87,8 +87,7 @@ func BenchmarkFindChange(b *testing.B) {
 	formatPrefix := func() []byte { return fmt.Appendf(nil, "checkpoints/%06d/", random.IntN(300_000)) }
 	applyWrite := func() {
 		timestamp += 10
-		write := kv.Pair{Key: append(formatPrefix(), "12345678"...), Value: []byte("row")}
-		c.applyCommits([]kv.Commit{{Stamp: kv.Stamp{Timestamp: timestamp}, Writes: []kv.Pair{write}}})
+		c.applyWrites(&kv.FeedUpdate{Intents: []kv.Intent{{Stamp: kv.Stamp{Timestamp: timestamp}, Key: append(formatPrefix(), "12345678"...)}}})
 	}
 	for _, age := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond} {
 		b.Run(fmt.Sprint("age=", age), func(b *testing.B) {

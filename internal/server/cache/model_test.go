@@ -253,7 +253,7 @@ func TestLogMatchesLinearScan(t *testing.T) {
 		var writes []loggedWrite
 		for now := time.Duration(0); now < 2*logRetention; now += time.Duration(random.IntN(3000)) * time.Microsecond {
 			timestamp := kv.Timestamp(len(writes) + 1 + random.IntN(100)) // out of order
-			writes = append(writes, loggedWrite{kv.Pair{Key: formatKey(random.IntN(modelKeyCount))}, kv.Stamp{Timestamp: timestamp}})
+			writes = append(writes, loggedWrite{kv.Pair{Key: formatKey(random.IntN(modelKeyCount))}, kv.Stamp{Timestamp: timestamp}, valueKnown})
 			log.appendWrite(writes[len(writes)-1], 0, now)
 			log.discardOldCommits(now)
 			if random.IntN(500) > 0 {
@@ -267,7 +267,7 @@ func TestLogMatchesLinearScan(t *testing.T) {
 					expected = append(expected, write.stamp.Timestamp)
 				}
 			}
-			log.visitWrites(spans, since, func(stamp kv.Stamp, _ kv.Pair) { actual = append(actual, stamp.Timestamp) })
+			log.visitWrites(spans, since, func(write *loggedWrite) { actual = append(actual, write.stamp.Timestamp) })
 			slices.Sort(expected)
 			slices.Sort(actual)
 			require.Equal(t, expected, actual)
@@ -285,7 +285,7 @@ func TestPointTableMatchesMap(t *testing.T) {
 		for range 100 {
 			index := rapid.IntRange(0, 40).Draw(t, "key")
 			if expected[index] = !expected[index]; expected[index] {
-				table.putEntry(newEntry(1, []version{{key: formatKey(index)}}), hashIndex(index), usedByQuery)
+				table.putEntry(newEntry(validity{1, noLimit}, []version{{key: formatKey(index)}}), hashIndex(index), usedByQuery)
 			} else {
 				table.removeKey(formatKey(index), hashIndex(index))
 			}

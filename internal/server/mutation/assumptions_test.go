@@ -54,7 +54,7 @@ func runRandomProgram(seed uint64, rows *schema.Table, snapshot function.Snapsho
 		return trace, err
 	}
 	var id int
-	for range 80 {
+	for range []int{80, 8}[seed%2] { // a long program nearly always makes a wrong assumption
 		switch random.IntN(8) {
 		case 0, 1: // the previous id
 		case 2:
@@ -82,7 +82,7 @@ func runRandomProgram(seed uint64, rows *schema.Table, snapshot function.Snapsho
 }
 
 func TestAssumedAbsenceChangesNoResultAndNoWrite(t *testing.T) {
-	const seedCount = 60
+	const seedCount = 120
 	definition, err := schema.ParseDefinition([]byte(indexedSchema))
 	require.NoError(t, err)
 	rows := schema.Compile(schema.Layout{}.Evolve(definition), nil).Tables[0]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -24,7 +25,11 @@ import (
 	"github.com/readset/readset/internal/server/function/functiontest"
 )
 
-const testTimeout = 10 * time.Second
+const (
+	testTimeout = 10 * time.Second
+	// Of 500 concurrent mutations of one key, the first commits alone, and the others fill two groups.
+	maxBurstCommitCount = 3
+)
 
 // faultyStore takes 1 ms per commit, and lets a test replace the answer.
 type faultyStore struct {
@@ -32,10 +37,20 @@ type faultyStore struct {
 	commitCount, stampCount, reserveCount, readCount atomic.Int64
 	// interceptCommit is given the number of the attempt, from 1.
 	interceptCommit func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error)
+	onRead          func(at kv.Stamp) // may be nil
+	// findFailure, if set, refuses transactions. With kv.ErrUnavailable, it does so after their timeout.
+	findFailure func(*kv.Transaction) error
 }
 
 func (s *faultyStore) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
-	time.Sleep(time.Millisecond)
+	if time.Sleep(time.Millisecond); s.findFailure != nil {
+		if err := s.findFailure(transaction); errors.Is(err, kv.ErrUnavailable) {
+			time.Sleep(timeout)
+			return kv.CommitResult{}, err
+		} else if err != nil {
+			return kv.CommitResult{}, err
+		}
+	}
 	return s.interceptCommit(s.commitCount.Add(1), func() (kv.CommitResult, error) { return s.Store.Commit(transaction, timeout) })
 }
 
@@ -44,7 +59,9 @@ func (s *faultyStore) StartCommit(transaction *kv.Transaction, timeout time.Dura
 }
 
 func (s *faultyStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
-	s.readCount.Add(1)
+	if s.readCount.Add(1); s.onRead != nil {
+		s.onRead(at)
+	}
 	return s.Store.Read(at, ranges, timeout)
 }
 
@@ -53,9 +70,9 @@ func (s *faultyStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 	return s.Store.GetFreshStamp(timeout)
 }
 
-func (s *faultyStore) Reserve(kv.Priority, []kv.Span, time.Duration, time.Duration) error {
+func (s *faultyStore) Reserve(*kv.Transaction, time.Duration, time.Duration) (kv.Timestamp, error) {
 	s.reserveCount.Add(1)
-	return nil
+	return 0, nil
 }
 
 type fixture struct {
@@ -84,11 +101,17 @@ func newMutation(update func(value string) (newValue, result string)) *functiont
 }
 
 func newProgram() functiontest.Program {
+	increment := newMutation(func(value string) (string, string) {
+		number, _ := strconv.Atoi(value)
+		return strconv.Itoa(number + 1), strconv.Itoa(number + 1)
+	})
 	return functiontest.Program{
-		"increment": newMutation(func(value string) (string, string) {
-			number, _ := strconv.Atoi(value)
-			return strconv.Itoa(number + 1), strconv.Itoa(number + 1)
-		}),
+		"increment": increment,
+		"incrementAndLog": {IsMutation: true, Body: func(call *function.Call) (function.Outcome, error) {
+			outcome, err := increment.Body(call)
+			outcome.Writes = append(outcome.Writes, kv.Pair{Key: fmt.Appendf(nil, "x%x", call.Seed), Value: outcome.Value})
+			return outcome, err
+		}},
 		"claim": newMutation(func(value string) (string, string) {
 			if value != "" {
 				return "", "throw"
@@ -108,8 +131,10 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 		defer c.Close()
 		synctest.Wait()
 		f.Executor = NewExecutor(NewTransactor(Config{Host: h, Store: f.store, Cache: c}), &f.catalog, func() error { return nil })
+		defer f.pool.Close()
 		test(t, f)
-		require.Empty(t, f.transactor.queues.byKey)
+		time.Sleep(2 * holdTimeout)
+		require.Empty(t, f.transactor.queues.holders)
 	})
 }
 
@@ -189,37 +214,68 @@ func TestStaleCacheIsCaughtByValidation(t *testing.T) {
 func TestConcurrentClaimsHaveOneWinner(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		require.Equal(t, map[string]int{"true": 1, "": 499}, executors{f.Executor}.executeConcurrently(t, "claim", "a"))
-		require.EqualValues(t, 500, f.store.commitCount.Load())
+		require.LessOrEqual(t, f.store.commitCount.Load(), int64(maxBurstCommitCount))
 	})
 }
 
-func TestHotCounterTakesOneAttemptPerIncrement(t *testing.T) {
+func TestHotCounterCommitsInGroups(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		require.Len(t, executors{f.Executor}.executeConcurrently(t, "increment", "a"), 500)
-		require.EqualValues(t, 500, f.store.commitCount.Load())
+		require.LessOrEqual(t, f.store.commitCount.Load(), int64(maxBurstCommitCount))
 		f.requireValue(t, newRequest("increment", "a"), "501")
 	})
 }
 
+// The stuck mutations share the key "a" with the bystander, and each needs something else that is unavailable.
 func TestStuckHoldersOfAKeyDelayOthersOnlyBriefly(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		const stuckCount = 50
-		f.store.interceptCommit = func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
-			if number <= stuckCount {
-				time.Sleep(testTimeout)
-				return kv.CommitResult{}, kv.ErrUnavailable
-			}
-			return commit()
-		}
-		for range stuckCount {
-			go f.requireFailure(t, newRequest("increment", "a"), function.CodeUnavailable)
-		}
-		synctest.Wait()
-		startTime := time.Now()
-		f.requireValue(t, newRequest("increment", "a"), "1")
-		require.Less(t, time.Since(startTime), 3*holdTimeout)
-		time.Sleep(2 * testTimeout)
-	})
+	const stuckCount = 50
+	stuckKeys, stuckRecords := kv.Span{Start: []byte("x"), End: []byte("y")}, kv.Span{Start: []byte{kv.RequestPrefix, 0x80}, End: []byte{kv.CatalogPrefix}}
+	for name, test := range map[string]struct {
+		stalledSpan kv.Span // that the frontier shows
+		err         error
+		maxDelay    time.Duration
+	}{
+		"a region of keys is down":          {stuckKeys, kv.ErrUnavailable, 3 * holdTimeout},
+		"a region of records is down":       {stuckRecords, kv.ErrUnavailable, 3 * holdTimeout},
+		"a transaction in doubt has a lock": {kv.Span{}, kv.ErrConflict, 3 * holdTimeout},
+		// The bystander is in a group that times out, and then in a part of it.
+		"a leader does not answer": {kv.Span{}, kv.ErrUnavailable, 2*holdTimeout + 2*groupTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				if test.stalledSpan.Start != nil {
+					f.store.StallSpan(test.stalledSpan)
+					time.Sleep(2 * holdTimeout)
+					f.store.Write(kv.Pair{Key: []byte("other"), Value: []byte("1")})
+				}
+				f.store.findFailure = func(transaction *kv.Transaction) error {
+					if slices.ContainsFunc(transaction.Requests, func(request kv.Request) bool { return request.Hash[0] >= 0x80 }) {
+						return test.err
+					}
+					return nil
+				}
+				findRequest := func(name string, isStuck bool) (request Request) {
+					for identified := (kv.Request{}); request.ID == uuid.Nil || identified.Hash[0] >= 0x80 != isStuck; {
+						request = newRequest(name, "a")
+						identified, _ = identifyRequest(&request, time.Now())
+					}
+					return request
+				}
+				stuckFunction := "incrementAndLog"
+				if test.stalledSpan.Overlaps(stuckRecords) {
+					stuckFunction = "increment"
+				}
+				for range stuckCount {
+					f.Start(findRequest(stuckFunction, true), testTimeout, func(_ Reply, err error) { assert.Error(t, err) })
+				}
+				synctest.Wait()
+				startTime := time.Now()
+				f.requireValue(t, findRequest("increment", false), "1")
+				require.Less(t, time.Since(startTime), test.maxDelay)
+				time.Sleep(2 * testTimeout)
+			})
+		})
+	}
 }
 
 func TestRepeatedConflictsLeadToAReservation(t *testing.T) {
@@ -317,11 +373,13 @@ func TestStaleSnapshotNeverPrecedesItsCatalogVersion(t *testing.T) {
 		beforeDeploy, err := f.store.GetFreshStamp(testTimeout)
 		require.NoError(t, err)
 		require.NoError(t, f.store.ActivateCatalog(0, 1, testTimeout))
-		for range 2 {
-			stamp := f.transactor.chooseRecentStamp()
-			require.EqualValues(t, 1, stamp.CatalogVersion)
-			require.Greater(t, stamp.Timestamp, beforeDeploy.Timestamp)
+		f.catalog.SetProgram(1, newProgram())
+		f.store.onRead = func(at kv.Stamp) {
+			assert.EqualValues(t, 1, at.CatalogVersion)
+			assert.Greater(t, at.Timestamp, beforeDeploy.Timestamp)
 		}
+		f.requireValue(t, newRequest("increment", "a"), "1")
+		require.Positive(t, f.store.readCount.Load())
 	})
 }
 
@@ -357,7 +415,8 @@ func TestInsertsOfScatteredKeysAreCheckedTogether(t *testing.T) {
 	for name, test := range map[string]struct {
 		existingIndex int
 		scans         bool
-	}{"all absent": {existingIndex: -1}, "one exists": {existingIndex: 400}, "one exists before a scan": {400, true}} {
+		commitCount   int64 // without a scan, only the commit checks the keys
+	}{"all absent": {-1, false, 1}, "one exists": {400, false, 2}, "one exists before a scan": {400, true, 1}} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
 				var rows []kv.Pair
@@ -388,7 +447,7 @@ func TestInsertsOfScatteredKeysAreCheckedTogether(t *testing.T) {
 				})
 				require.NoError(t, err)
 				require.Equal(t, slices.Compact([]int{-1, test.existingIndex}), foundIndexes)
-				require.EqualValues(t, 1, f.store.commitCount.Load())
+				require.Equal(t, test.commitCount, f.store.commitCount.Load())
 				require.Less(t, f.store.readCount.Load(), int64(keyCount/10))
 			})
 		})

@@ -1,0 +1,81 @@
+package integration
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+)
+
+func TestReleaseRetryFindsARecordInItsHomeRegion(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, f *releaseFixture) {
+		f.setClockAfterKill(upgradeDelay)
+		f.openDataDirectory()
+		f.requireStoredReplies(isAnyRequest)
+		restartCluster(t, f.cluster)
+		f.connect()
+		f.requireStoredReplies(isAnyRequest)
+		f.requireJobsRunOnce()
+	})
+}
+
+func (r *releaseRequest) getTime() time.Time {
+	return time.Unix(uuid.MustParse(r.ID).Time().UnixTime())
+}
+
+func isAnyRequest(*releaseRequest) bool { return true }
+
+// requireNoSecondRun retries the requests whose id has a time before limit. Each may also be refused as expired.
+func (f *releaseFixture) requireNoSecondRun(limit time.Time) {
+	for _, request := range f.Requests {
+		if !request.getTime().Before(limit) {
+			continue
+		}
+		if reply := f.sendRequest(request); reply.Error == nil || reply.Error.Code != "request_expired" {
+			require.Equal(f.t, request.Reply.Timestamp, reply.Timestamp, "request %s ran again", request.ID)
+			require.Equal(f.t, request.Reply, reply)
+		}
+	}
+	f.requireRows()
+}
+
+// A backup of a97cea8 has no request records. An id that is still ahead of the clock at the restore
+// cannot be told from a new one, so only the others are retried.
+func TestReleaseRetryDoesNotRunAgainAfterARestore(t *testing.T) {
+	runForEachRelease(t, func(_ *testing.T, f *releaseFixture) {
+		f.setClockAfterKill(upgradeDelay)
+		f.restoreBackup(filepath.Join(f.directory, "backup"), f.BackupTimestamp)
+		f.requireNoSecondRun(f.KillTime.Add(upgradeDelay))
+	})
+}
+
+func TestReleaseRecordsSurviveABackupAfterTheUpgrade(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, f *releaseFixture) {
+		f.setClockAfterKill(upgradeDelay)
+		f.openDataDirectory()
+		directory := t.TempDir()
+		_, err := runCommand(t, "backup", directory, "--join", strings.Join(f.cluster.GetStorageAddresses(), ","))
+		require.NoError(t, err)
+		var manifest struct{ Backup struct{ Timestamp uint64 } }
+		contents, err := os.ReadFile(filepath.Join(directory, "manifest.json"))
+		require.NoError(t, errors.Join(err, json.Unmarshal(contents, &manifest)))
+		f.restoreBackup(directory, manifest.Backup.Timestamp)
+		// The backup has the records of the ids that are dated after it, and the other ids have expired.
+		isAhead := func(request *releaseRequest) bool {
+			return request.getTime().UnixMicro() >= int64(manifest.Backup.Timestamp)
+		}
+		for _, request := range slices.DeleteFunc(slices.Clone(f.Requests), isAhead) {
+			reply := f.sendRequest(request)
+			require.NotNil(t, reply.Error, request.ID)
+			require.Equal(t, "request_expired", reply.Error.Code)
+		}
+		f.requireStoredReplies(isAhead)
+	})
+}
