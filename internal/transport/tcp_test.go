@@ -58,8 +58,8 @@ func (p *testProcess) receive(t testing.TB) delivery {
 }
 
 func newEnvelope(sequence uint64, byteCount int) *wire.Envelope {
-	state := &wire.TransactionState{Reply: bytes.Repeat([]byte{byte(sequence)}, byteCount)}
-	return &wire.Envelope{Sequence: sequence, Messages: []*wire.Message{{Body: &wire.Message_TransactionState{TransactionState: state}}}}
+	prepare := &wire.Prepare{Writes: bytes.Repeat([]byte{byte(sequence)}, byteCount)}
+	return &wire.Envelope{Sequence: sequence, Messages: []*wire.Message{{Body: &wire.Message_Prepare{Prepare: prepare}}}}
 }
 
 func createNodeConfig(t testing.TB) (*tls.Config, string) {
@@ -134,13 +134,13 @@ func TestConcurrentSendersKeepTheirOrderAndBytes(t *testing.T) {
 				expected[next.envelope.Echo]++
 				require.Equal(t, client.GetAddress(), next.from)
 				require.Equal(t, sequence, next.envelope.Sequence)
-				require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(sequence)}, getSize(sequence)), next.envelope.Messages[0].GetTransactionState().Reply))
+				require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(sequence)}, getSize(sequence)), next.envelope.Messages[0].GetPrepare().Writes))
 			}
 
 			node.Send(client.GetAddress(), newEnvelope(1, 20<<20))
 			reply := client.receive(t)
 			require.Equal(t, node.GetAddress(), reply.from)
-			require.Len(t, reply.envelope.Messages[0].GetTransactionState().Reply, 20<<20)
+			require.Len(t, reply.envelope.Messages[0].GetPrepare().Writes, 20<<20)
 		})
 	}
 }
@@ -222,7 +222,7 @@ func TestOtherProtocolVersionIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	sent, err := io.ReadAll(socket)
 	require.True(t, err != nil || bytes.Equal(sent, encodeHello(client.GetAddress())), "a frame followed the hello")
-	require.ErrorContains(t, client.GetDialError(address), "the peer has protocol version 3, and this binary supports only 2")
+	require.ErrorContains(t, client.GetDialError(address), "the peer has protocol version 4, and this binary supports only 3")
 }
 
 func TestNodePortRefusesCallersWithoutTheNodeCertificate(t *testing.T) {

@@ -236,7 +236,7 @@ func (m *regionModel) checkRows(t *rapid.T, r *modelReplica, span kv.Span) {
 	history := map[string]int{}
 	commits, _ := r.History.Find(kv.KeySpace, 0, m.newest+1, 1<<20)
 	for _, commit := range commits {
-		history[fmt.Sprint(commit.Stamp.Timestamp, commit.Writes)]++
+		history[fmt.Sprint(commit.Stamp.Timestamp, string(commit.Writes))]++
 	}
 	for _, transaction := range m.transactions {
 		for index, part := range transaction.parts {
@@ -244,7 +244,7 @@ func (m *regionModel) checkRows(t *rapid.T, r *modelReplica, span kv.Span) {
 			if !span.Contains(key) {
 				continue
 			}
-			historyKey := fmt.Sprint(timestamp, kv.PackedPairs(part.Writes))
+			historyKey := fmt.Sprint(timestamp, string(part.Writes))
 			historyCount := history[historyKey]
 			delete(history, historyKey)
 			// After a restart, a part that was written early is locked until its resolve.

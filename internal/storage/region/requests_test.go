@@ -60,13 +60,13 @@ func TestRecordsAreListedAndExpiredUnderEveryAnchor(t *testing.T) {
 		var expected, actual []string
 		for hash, record := range records {
 			if state.Region.GetSpan().Contains(record.Anchor) && record.TimeMillis >= request.MinTimeMillis && record.RestoredTimestamp <= request.Timestamp {
-				expected = append(expected, fmt.Sprint(hash, record.TimeMillis, record.RestoredTimestamp, record.Reply))
+				expected = append(expected, fmt.Sprint(hash, record.TimeMillis, record.RestoredTimestamp, string(record.Reply)))
 			}
 		}
 		for isFirst := true; isFirst || request.Cursor != nil; isFirst = false {
 			page := state.ReadRequests(request, rapid.IntRange(0, 200).Draw(t, "maxBytes"))
 			for _, committed := range page.Requests {
-				actual = append(actual, fmt.Sprint(string(committed.Hash), committed.TimeMillis, committed.Timestamp, committed.Reply))
+				actual = append(actual, fmt.Sprint(string(committed.Hash), committed.TimeMillis, committed.Timestamp, string(committed.Reply)))
 			}
 			request.Cursor = page.Cursor
 		}

@@ -1,0 +1,182 @@
+package batch
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/host"
+)
+
+// runPool gives test a Pool in virtual time, in which a job that sleeps stands for one that computes.
+func runPool(t *testing.T, maxWorkerCount int, flush func(), test func(*testing.T, *Pool)) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(host.NewSystem(), maxWorkerCount, flush)
+		defer pool.Close()
+		test(t, pool)
+	})
+}
+
+// recorder is safe for concurrent use.
+type recorder struct {
+	mutex  sync.Mutex
+	events []string
+}
+
+func (r *recorder) newJob(event string, duration time.Duration) JobFunc {
+	return func() {
+		time.Sleep(duration)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.events = append(r.events, event)
+	}
+}
+
+// takeEvents first lets duration pass, and the tasks settle.
+func (r *recorder) takeEvents(duration time.Duration) (events []string) {
+	time.Sleep(duration)
+	synctest.Wait()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	events, r.events = r.events, nil
+	return events
+}
+
+func TestIdlePoolFlushesAtOnceAndABusyOneSharesTheFlush(t *testing.T) {
+	var r recorder
+	runPool(t, 4, r.newJob("flush", 0), func(t *testing.T, pool *Pool) {
+		pool.Add(r.newJob("alone", 0))
+		require.Equal(t, []string{"alone", "flush"}, r.takeEvents(0))
+		for _, event := range []string{"a", "b", "c"} {
+			pool.Add(r.newJob(event, maxQueueDelay/4))
+		}
+		require.Equal(t, []string{"a", "b", "c", "flush"}, r.takeEvents(maxQueueDelay))
+	})
+}
+
+func TestBacklogDelaysAFlushInProportionToItsCost(t *testing.T) {
+	const jobDuration = 100 * time.Microsecond
+	for flushDuration, expectedJobCount := range map[time.Duration]int{jobDuration: workPerFlush, time.Second: int(maxFlushDelay / jobDuration)} {
+		var r recorder
+		runPool(t, 1, r.newJob("flush", flushDuration), func(t *testing.T, pool *Pool) {
+			for range 200 {
+				pool.Add(r.newJob("job", jobDuration))
+			}
+			events := r.takeEvents(time.Minute)
+			require.Equal(t, "flush", events[len(events)-1])
+			require.Equal(t, expectedJobCount, slices.Index(events[slices.Index(events, "flush")+1:], "flush"))
+		})
+	}
+}
+
+func TestLongJobsDelayOthersOnlyAtTheWorkerLimit(t *testing.T) {
+	var r recorder
+	runPool(t, 3, func() {}, func(t *testing.T, pool *Pool) {
+		for _, event := range []string{"long", "long", "short", "long", "late"} {
+			pool.Add(r.newJob(event, map[string]time.Duration{"long": time.Second}[event]))
+		}
+		require.Equal(t, []string{"short"}, r.takeEvents(checkDelay))
+		require.Empty(t, r.takeEvents(time.Second/2))
+		require.ElementsMatch(t, []string{"long", "long", "long", "late"}, r.takeEvents(time.Second))
+	})
+}
+
+func TestBlockedJobHoldsBackNeitherOutputNorOtherJobs(t *testing.T) {
+	var r recorder
+	runPool(t, 1, r.newJob("flush", 0), func(t *testing.T, pool *Pool) {
+		pool.Add(r.newJob("before", time.Microsecond))
+		pool.Add(JobFunc(func() { pool.RunBlocking(r.newJob("blocked", time.Second)) }))
+		pool.Add(r.newJob("after", 0))
+		require.Equal(t, []string{"before", "flush", "after", "flush"}, r.takeEvents(time.Microsecond))
+		require.Equal(t, []string{"blocked", "flush"}, r.takeEvents(time.Second))
+	})
+}
+
+func TestCloseAwaitsRunningJobsAndDropsTheOthers(t *testing.T) {
+	var r recorder
+	runPool(t, 1, func() {}, func(t *testing.T, pool *Pool) {
+		pool.Add(r.newJob("running", time.Second))
+		pool.Add(r.newJob("queued", 0))
+		synctest.Wait()
+		pool.Close()
+		require.Equal(t, []string{"running"}, r.takeEvents(0))
+		pool.Add(r.newJob("late", 0))
+		require.Empty(t, r.takeEvents(time.Second))
+	})
+}
+
+func TestMailboxBatchesBoundsAndDefersEvents(t *testing.T) {
+	var r recorder
+	runPool(t, 4, func() {}, func(t *testing.T, pool *Pool) {
+		mailbox := NewMailbox(pool, func(events []byte) { r.newJob(string(events), time.Second)() })
+		mailbox.PostLazily('a')
+		require.Empty(t, r.takeEvents(time.Minute))
+		mailbox.Post('b')
+		synctest.Wait()
+		for _, event := range []byte("cde") {
+			mailbox.PostUnlessFull(event, 2)
+		}
+		mailbox.Post('f')
+		require.Equal(t, []string{"ab", "cdf"}, r.takeEvents(time.Minute))
+		mailbox.Wake()
+		synctest.Wait()
+		mailbox.Wake()
+		require.Equal(t, []string{"", ""}, r.takeEvents(time.Minute))
+	})
+}
+
+// The counters are not atomic, so the race detector sees two calls of one handler that overlap.
+func TestMailboxesDeliverEveryEventInOrderAndFlushIt(t *testing.T) {
+	const mailboxCount, senderCount, eventCount = 8, 4, 2000
+	type event struct{ sender, number int }
+	var handledCount, flushedCount, misorderedCount atomic.Int64
+	flusher := NewFlusher(func() { flushedCount.Store(handledCount.Load()) })
+	runPool(t, 4, flusher.Flush, func(t *testing.T, pool *Pool) {
+		var mailboxes []*Mailbox[event]
+		for range mailboxCount {
+			var counts [senderCount]int
+			mailboxes = append(mailboxes, NewMailbox(pool, func(events []event) {
+				for _, e := range events {
+					if counts[e.sender]++; counts[e.sender] != e.number+1 {
+						misorderedCount.Add(1)
+					}
+					if handledCount.Add(1)%100 == 0 {
+						pool.RunBlocking(func() { time.Sleep(time.Millisecond) })
+					}
+				}
+			}))
+		}
+		for sender := range senderCount {
+			go func() {
+				for index := range mailboxCount * eventCount {
+					if mailboxes[index%mailboxCount].Post(event{sender, index / mailboxCount}); index%50 == 0 {
+						time.Sleep(time.Millisecond)
+					}
+				}
+			}()
+		}
+		time.Sleep(time.Minute)
+		require.Zero(t, misorderedCount.Load())
+		require.EqualValues(t, mailboxCount*senderCount*eventCount, flushedCount.Load())
+	})
+}
+
+func TestFlushDuringACallLeadsToExactlyOneMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r recorder
+		flusher, startTime := NewFlusher(r.newJob("call", time.Second)), time.Now()
+		go flusher.Flush()
+		synctest.Wait()
+		for range 3 {
+			flusher.Flush()
+		}
+		require.Zero(t, time.Since(startTime))
+		require.Equal(t, []string{"call"}, r.takeEvents(time.Second))
+		require.Equal(t, []string{"call"}, r.takeEvents(time.Minute))
+	})
+}
