@@ -101,7 +101,7 @@ func (n *Node) connectComponents() {
 	n.flusher = batch.NewFlusher(n.sendQueued)
 	n.Environment = actor.Environment{
 		Host: h, Logger: config.Logger, Address: config.Address, Tuning: tuning, Metrics: metrics.regions, Engine: config.Engine,
-		Pool: batch.NewPool(h, tuning.WorkerCount, n.flush), ReadPool: batch.NewPool(h, tuning.WorkerCount, n.flusher.Flush), Tasks: host.NewGroup(h),
+		Pool: batch.NewPool(h, tuning.WorkerCount, n.flush), ReadPool: batch.NewPool(h, 2*tuning.WorkerCount, n.flusher.Flush), Tasks: host.NewGroup(h),
 		Clock: &oracleclient.Clock{}, OracleServer: oracle.NewServer(h, n.outbox.queue),
 		Send: n.outbox.queue, GetClusterInfo: n.info.Load, GetWatermark: n.watermarks.get, Fail: n.fail,
 	}

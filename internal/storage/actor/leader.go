@@ -304,7 +304,7 @@ func (l *leader) GetReader() engine.Reader { return l.disk.Flush() }
 // StartScan implements txn.Leader.
 func (l *leader) StartScan(scan func(engine.Reader) error, onDone func()) {
 	reader := l.disk.Flush()
-	l.table.ReadPool.Add(batch.JobFunc(func() {
+	l.readLane.Add(batch.JobFunc(func() {
 		if err := scan(reader); err != nil {
 			l.table.Fail(err)
 		} else {

@@ -15,7 +15,7 @@ import (
 const (
 	// readWaitTimeout ends a read's wait for a confirmation or a lock.
 	readWaitTimeout = time.Second
-	// maxReadCount bounds the reads that wait in one region, and those that wait for a worker.
+	// maxReadCount bounds the reads that wait in one region, and those of it that wait for a worker.
 	maxReadCount      = 1 << 14
 	maxReadReplyBytes = 1 << 20
 	// maxChangesBytes bounds the commits in one reply.
@@ -32,7 +32,7 @@ type pendingRead struct {
 }
 
 func (l *leader) startRead(read *pendingRead, timestamp kv.Timestamp) {
-	if len(l.reads) >= maxReadCount || l.table.readCount.Load() >= maxReadCount {
+	if len(l.reads) >= maxReadCount || l.readLane.GetLength() >= maxReadCount {
 		l.finishRead(read, wire.NewFailure(wire.Failure_OVERLOADED, "the limit of %d waiting reads is reached", maxReadCount).ToMessage())
 		return
 	}
@@ -144,10 +144,8 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 // startReadJob reads beside the region's turns, since the rows may be on disk, or behind many deleted ones.
 func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv.ReadRange) {
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
-	t.readCount.Add(1)
 	t.Metrics.ReadCount.Inc()
-	t.ReadPool.Add(batch.JobFunc(func() {
-		defer t.readCount.Add(-1)
+	l.readLane.Add(batch.JobFunc(func() {
 		switch results, err := mvcc.ReadAll(reader, request.Stamp.GetTimestamp(), ranges, maxReadReplyBytes); {
 		case err != nil:
 			t.Fail(err)

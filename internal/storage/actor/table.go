@@ -37,7 +37,6 @@ type Table struct {
 	// The store runs one sweep and one measurement at a time.
 	isSweeping, isMeasuring atomic.Bool
 	historyByteCount        atomic.Int64
-	readCount               atomic.Int64 // in ReadPool
 	isClosed                atomic.Bool
 
 	mutex      sync.RWMutex
