@@ -198,6 +198,9 @@ func (r *Replica) appendToLog(message *raftpb.Message) {
 		r.Machine.WakeBy(r.Machine.Now())
 	}
 	record := r.Log.Append(message)
+	if record == nil && message.Snapshot != nil {
+		record = r.Log.RecordCommit() // its sync tells this disk from an older one, which lacks the snapshot
+	}
 	if r.IsLeader() && len(message.Entries) > 0 {
 		r.observeProposal()
 	}
