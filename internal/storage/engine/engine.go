@@ -26,13 +26,13 @@ type Engine interface {
 // Log is a sequence of frames, divided into numbered segments. One task may call Append while another calls
 // the other methods.
 type Log interface {
-	// Replay visits the frames from before the engine was opened. They stay valid.
+	// Replay visits the frames from before the engine was opened, once. They stay valid.
 	Replay(visit func(frame []byte) error) error
-	// Append returns when frame is durable. It does not keep frame.
+	// Append returns when frame, which must not be empty, is durable. It does not keep frame.
 	Append(frame []byte) error
 	// StartSegment puts later frames in a new segment, and returns its number.
 	StartSegment() (uint64, error)
-	// RemoveSegments discards the segments below number. A crash may bring any of them back.
+	// RemoveSegments discards the segments below number, oldest first.
 	RemoveSegments(number uint64) error
 }
 

@@ -1,42 +1,59 @@
 package engine
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math/rand/v2"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A segment is a file NUMBER.log of frames. Each has a header of two little-endian uint32: its length, and the
-// CRC-32C of its contents, seeded with the segment's number. The file of a removed segment is reused, since
-// overwriting allocated blocks spares each sync an update of the file system's journal. The seed invalidates
-// its old frames.
+// A segment is a file NUMBER-MARKER.log of frames. The file of a removed segment is reused, since overwriting
+// allocated blocks spares each sync an update of the file system's journal. A frame is, in little-endian order:
+//
+//	uint64  the segment's marker, which is random, so that neither old contents nor a user's data contain it
+//	uint32  the CRC-32C of the rest
+//	uint32  the length of the contents
+//	uint64  the sequence number: that of the log's previous frame plus 1
+//	        the contents
+//
+// A frame is written only after the previous one was synced, so a crash can tear only the last. An invalid frame that
+// another follows, in its segment or a later one, is corruption. Opening and closing the log each append an empty
+// frame, which extends that check to the last frame with contents.
 const (
-	logDirectoryName = "raft-log"
-	segmentSuffix    = ".log"
-	spareSegmentName = "spare"
-	frameHeaderBytes = 8
+	logDirectoryName  = "raft-log"
+	segmentSuffix     = ".log"
+	segmentNameFormat = "%08d-%016x" + segmentSuffix
+	spareSegmentName  = "spare"
+
+	checksumOffset, lengthOffset, sequenceOffset, frameHeaderBytes = 8, 12, 16, 24
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+type segment struct {
+	number, marker uint64
+}
+
 type fileLog struct {
 	fileSystem vfs.FS
 	directory  string
-	numbers    []uint64 // of the segments, ascending
+	segments   []segment // ascending
+	unreplayed [][]byte
 
-	mutex  sync.Mutex // guards the fields below, also during a sync
-	file   vfs.File
-	number uint64
-	buffer []byte
+	mutex        sync.Mutex // guards the fields below, also during a sync
+	file         vfs.File
+	current      segment
+	lastSequence uint64
+	buffer       []byte
 }
 
 // openFileLog starts a new segment, since the last one may end in an incomplete frame.
@@ -50,13 +67,21 @@ func openFileLog(fileSystem vfs.FS, parent string) (*fileLog, error) {
 		return nil, err
 	}
 	for _, name := range names {
-		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil {
-			l.numbers = append(l.numbers, number)
+		var s segment
+		if _, err := fmt.Sscanf(name, "%d-%x"+segmentSuffix, &s.number, &s.marker); err == nil {
+			l.segments = append(l.segments, s)
 		}
 	}
-	slices.Sort(l.numbers)
-	_, err = l.StartSegment()
-	return l, err
+	slices.SortFunc(l.segments, func(a, b segment) int { return cmp.Compare(a.number, b.number) })
+	for _, s := range l.segments {
+		if err := l.readSegment(s); err != nil {
+			return nil, fmt.Errorf("read %s: %w", l.getPath(s), err)
+		}
+	}
+	if _, err := l.StartSegment(); err != nil {
+		return nil, err
+	}
+	return l, l.Append(nil)
 }
 
 func syncDirectory(fileSystem vfs.FS, path string) error {
@@ -67,23 +92,14 @@ func syncDirectory(fileSystem vfs.FS, path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func (l *fileLog) getPath(number uint64) string {
-	return l.fileSystem.PathJoin(l.directory, fmt.Sprintf("%08d%s", number, segmentSuffix))
+func (l *fileLog) getPath(s segment) string {
+	return l.fileSystem.PathJoin(l.directory, fmt.Sprintf(segmentNameFormat, s.number, s.marker))
 }
 
 func (l *fileLog) getSparePath() string { return l.fileSystem.PathJoin(l.directory, spareSegmentName) }
 
-func (l *fileLog) Replay(visit func(frame []byte) error) error {
-	for _, number := range l.numbers[:len(l.numbers)-1] {
-		if err := l.replaySegment(number, visit); err != nil {
-			return fmt.Errorf("replay %s: %w", l.getPath(number), err)
-		}
-	}
-	return nil
-}
-
-func (l *fileLog) replaySegment(number uint64, visit func(frame []byte) error) error {
-	file, err := l.fileSystem.Open(l.getPath(number))
+func (l *fileLog) readSegment(s segment) error {
+	file, err := l.fileSystem.Open(l.getPath(s))
 	if err != nil {
 		return err
 	}
@@ -92,58 +108,77 @@ func (l *fileLog) replaySegment(number uint64, visit func(frame []byte) error) e
 	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
 		return err
 	}
-	for rest := data; ; {
-		frame, next, isValid := cutFrame(rest, number)
-		if !isValid {
-			// A frame is written only after the last was synced, so no crash leaves a valid one behind an invalid one.
-			if _, _, isValid := cutFrame(next, number); isValid {
-				return fmt.Errorf("the frame at offset %d is corrupt", len(data)-len(rest))
+	marker := binary.LittleEndian.AppendUint64(nil, s.marker)
+	for rest := data; len(rest) > 0; {
+		offset, frame := len(data)-len(rest), cutFrame(rest, marker)
+		if frame == nil {
+			if bytes.Contains(rest[1:], marker) {
+				return fmt.Errorf("the frame at offset %d is corrupt", offset)
 			}
-			return nil
+			break
 		}
-		if err := visit(frame); err != nil {
-			return err
+		sequence := binary.LittleEndian.Uint64(frame[sequenceOffset:])
+		if l.lastSequence != 0 && sequence != l.lastSequence+1 {
+			return fmt.Errorf("frame %d at offset %d follows frame %d; an earlier segment is corrupt or missing", sequence, offset, l.lastSequence)
 		}
-		rest = next
+		if l.lastSequence, rest = sequence, rest[len(frame):]; len(frame) > frameHeaderBytes {
+			l.unreplayed = append(l.unreplayed, frame[frameHeaderBytes:])
+		}
 	}
+	return nil
 }
 
-func cutFrame(data []byte, number uint64) (frame, rest []byte, isValid bool) {
-	if len(data) < frameHeaderBytes {
-		return nil, nil, false
+// cutFrame returns the frame at the start of data with its header, or nil if it is invalid.
+func cutFrame(data, marker []byte) []byte {
+	if len(data) < frameHeaderBytes || !bytes.HasPrefix(data, marker) {
+		return nil
 	}
-	end := frameHeaderBytes + int(binary.LittleEndian.Uint32(data))
-	if end == frameHeaderBytes || end > len(data) {
-		return nil, nil, false
+	end := frameHeaderBytes + int(binary.LittleEndian.Uint32(data[lengthOffset:]))
+	if end > len(data) || crc32.Checksum(data[lengthOffset:end], castagnoliTable) != binary.LittleEndian.Uint32(data[checksumOffset:]) {
+		return nil
 	}
-	frame = data[frameHeaderBytes:end]
-	return frame, data[end:], crc32.Update(uint32(number), castagnoliTable, frame) == binary.LittleEndian.Uint32(data[4:])
+	return data[:end]
+}
+
+func (l *fileLog) Replay(visit func(frame []byte) error) error {
+	frames := l.unreplayed
+	l.unreplayed = nil
+	for _, frame := range frames {
+		if err := visit(frame); err != nil {
+			return fmt.Errorf("replay %s: %w", l.directory, err)
+		}
+	}
+	return nil
 }
 
 func (l *fileLog) Append(frame []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.buffer = binary.LittleEndian.AppendUint32(l.buffer[:0], uint32(len(frame)))
-	l.buffer = binary.LittleEndian.AppendUint32(l.buffer, crc32.Update(uint32(l.number), castagnoliTable, frame))
-	l.buffer = append(l.buffer, frame...)
+	l.lastSequence++
+	var header [frameHeaderBytes]byte
+	binary.LittleEndian.PutUint64(header[:], l.current.marker)
+	binary.LittleEndian.PutUint32(header[lengthOffset:], uint32(len(frame)))
+	binary.LittleEndian.PutUint64(header[sequenceOffset:], l.lastSequence)
+	l.buffer = append(append(l.buffer[:0], header[:]...), frame...)
+	binary.LittleEndian.PutUint32(l.buffer[checksumOffset:], crc32.Checksum(l.buffer[lengthOffset:], castagnoliTable))
 	_, err := l.file.Write(l.buffer)
 	if err == nil {
 		err = l.file.SyncData()
 	}
 	if err != nil {
-		return fmt.Errorf("append to %s: %w", l.getPath(l.number), err)
+		return fmt.Errorf("append to %s: %w", l.getPath(l.current), err)
 	}
 	return nil
 }
 
 func (l *fileLog) StartSegment() (uint64, error) {
-	number := uint64(1)
-	if len(l.numbers) > 0 {
-		number = l.numbers[len(l.numbers)-1] + 1
+	next := segment{number: 1, marker: rand.Uint64()}
+	if len(l.segments) > 0 {
+		next.number = l.segments[len(l.segments)-1].number + 1
 	}
-	file, err := l.fileSystem.ReuseForWrite(l.getSparePath(), l.getPath(number), vfs.WriteCategoryUnspecified)
+	file, err := l.fileSystem.ReuseForWrite(l.getSparePath(), l.getPath(next), vfs.WriteCategoryUnspecified)
 	if errors.Is(err, os.ErrNotExist) {
-		file, err = l.fileSystem.Create(l.getPath(number), vfs.WriteCategoryUnspecified)
+		file, err = l.fileSystem.Create(l.getPath(next), vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {
 		return 0, err
@@ -151,23 +186,27 @@ func (l *fileLog) StartSegment() (uint64, error) {
 	if err := syncDirectory(l.fileSystem, l.directory); err != nil {
 		return 0, errors.Join(err, file.Close())
 	}
-	l.numbers = append(l.numbers, number)
+	l.segments = append(l.segments, next)
 	l.mutex.Lock()
-	file, l.file, l.number = l.file, file, number
+	file, l.file, l.current = l.file, file, next
 	l.mutex.Unlock()
 	if file != nil {
 		err = file.Close()
 	}
-	return number, err
+	return next.number, err
 }
 
+// RemoveSegments syncs each removal, so that a crash leaves no gap in the sequence numbers.
 func (l *fileLog) RemoveSegments(number uint64) error {
-	for ; l.numbers[0] < number; l.numbers = l.numbers[1:] {
-		if err := l.fileSystem.Rename(l.getPath(l.numbers[0]), l.getSparePath()); err != nil {
+	for ; l.segments[0].number < number; l.segments = l.segments[1:] {
+		if err := l.fileSystem.Rename(l.getPath(l.segments[0]), l.getSparePath()); err != nil {
+			return err
+		}
+		if err := syncDirectory(l.fileSystem, l.directory); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (l *fileLog) close() error { return l.file.Close() }
+func (l *fileLog) close() error { return errors.Join(l.Append(nil), l.file.Close()) }
