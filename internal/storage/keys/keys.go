@@ -57,6 +57,9 @@ const (
 	// RequestHashLength is the length of wire.RequestRecord.Hash.
 	RequestHashLength   = 16
 	requestSuffixLength = 8 + RequestHashLength
+	// RequestMillisLimit is above the time of every record. An anchor has no terminator, so the two leading zeros of a
+	// time are what sorts its records before those of a longer anchor.
+	RequestMillisLimit = 1 << 48
 )
 
 func getRegionPrefix(kind byte, regionID uint64) []byte {

@@ -64,7 +64,7 @@ func (s *State) DeleteExpiredRequests() {
 		if floor := keys.AppendRequestTime(prefix, s.Floors.GetRequestMillis()); bytes.Compare(iterator.Key(), floor) < 0 {
 			s.disk.DeleteRange(iterator.Key(), floor)
 		}
-		isValid = iterator.SeekGE(keys.AppendRequestTime(prefix, 1<<63))
+		isValid = iterator.SeekGE(keys.AppendRequestTime(prefix, keys.RequestMillisLimit))
 	}
 	disk.Check(iterator.Close())
 }

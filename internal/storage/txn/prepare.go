@@ -94,7 +94,9 @@ func (m *Manager) checkPart(t *transaction, prepare *wire.Prepare) *wire.Failure
 		previous = write.Key
 		return isValid
 	}
-	hasBadHash := func(record *wire.RequestRecord) bool { return len(record.Hash) != keys.RequestHashLength }
+	isRecordInvalid := func(record *wire.RequestRecord) bool {
+		return len(record.Hash) != keys.RequestHashLength || record.TimeMillis >= keys.RequestMillisLimit
+	}
 	isLocal := func(participant *wire.Participant) bool { return participant.RegionId == m.State.Region.Id }
 	switch {
 	case int(prepare.PartCount) != len(t.parts) || prepare.PartIndex >= prepare.PartCount:
@@ -107,8 +109,8 @@ func (m *Manager) checkPart(t *transaction, prepare *wire.Prepare) *wire.Failure
 		return wire.NewFailure(wire.Failure_INVALID, "writes must ascend, with keys of at most %d bytes and values of at most %d", kv.MaxKeyBytes, kv.MaxValueBytes)
 	case !isSpanSet(prepare.Reads):
 		return wire.NewFailure(wire.Failure_INVALID, "read spans must ascend, and be neither empty nor overlapping")
-	case slices.ContainsFunc(prepare.Records, hasBadHash):
-		return wire.NewFailure(wire.Failure_INVALID, "a request hash must have %d bytes", keys.RequestHashLength)
+	case slices.ContainsFunc(prepare.Records, isRecordInvalid):
+		return wire.NewFailure(wire.Failure_INVALID, "a request needs a hash of %d bytes and a time below %d ms", keys.RequestHashLength, keys.RequestMillisLimit)
 	}
 	return nil
 }
