@@ -85,10 +85,6 @@ func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply
 // findEarlierReply returns the reply of an attempt that committed, as under code that a deploy has
 // replaced since, or else refusal. A final refusal would tell the caller that nothing was written.
 func (e *Executor) findEarlierReply(request *Request, identified kv.Request, refusal *function.Error, timeout time.Duration) (Reply, error) {
-	arguments, err := value.ParseTree(request.Arguments)
-	if err != nil {
-		return Reply{}, refusal // no version of any function accepts them
-	}
 	identified.Reply = nil
 	found, err := e.transactor.store.FindRequest(identified, timeout)
 	if err != nil {
@@ -101,7 +97,8 @@ func (e *Executor) findEarlierReply(request *Request, identified kv.Request, ref
 	if err != nil {
 		return Reply{}, err
 	}
-	if stored.fingerprint != hashFields([]byte(request.Function), value.AppendTree(nil, arguments)) {
+	arguments, err := value.ParseTree(request.Arguments)
+	if err != nil || stored.fingerprint != hashFields([]byte(request.Function), value.AppendTree(nil, arguments)) {
 		return Reply{}, refusal
 	}
 	e.transactor.metrics.duplicates.Inc()
