@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"flag"
@@ -10,8 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
@@ -45,10 +49,20 @@ type testCluster struct {
 // testNode is one run of a storage node.
 type testNode struct {
 	*machine.Process
-	engine *testEngine
-	node   *storage.Node
+	*mesh.Mesh
+	engine   *testEngine
+	node     *storage.Node
+	registry *prometheus.Registry
+	// receive is the node's handler of messages.
+	receive func(from string, messages []*wire.Message)
 	// onFailure fails the test, unless the test replaces it.
 	onFailure func(error)
+}
+
+// Listen implements storage.Network.
+func (n *testNode) Listen(handler func(from string, messages []*wire.Message)) {
+	n.receive = handler
+	n.Mesh.Listen(handler)
 }
 
 func getAddress(nodeIndex int) string { return fmt.Sprint("node", nodeIndex) }
@@ -62,13 +76,13 @@ func (c *testCluster) addNode() {
 func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
 	address := getAddress(nodeIndex)
 	process := c.driver.NewProcess(address)
-	n := &testNode{Process: process, engine: newTestEngine(process, image), onFailure: c.driver.Stop}
+	n := &testNode{Process: process, engine: newTestEngine(process, image), registry: prometheus.NewRegistry(), onFailure: c.driver.Stop}
+	n.Mesh = mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address, CanRelay: true, Logger: logger})
 	c.nodes[nodeIndex] = n
 	process.Go(func() {
 		var err error
 		n.node, err = storage.Start(storage.Config{
-			Host: process, Engine: n.engine, Address: address, JoinAddresses: []string{"node0", "node1"},
-			Mesh:   mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address, CanRelay: true, Logger: logger}),
+			Host: process, Mesh: n, Registerer: n.registry, Engine: n.engine, Address: address, JoinAddresses: []string{"node0", "node1"},
 			Logger: logger, Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
 		})
 		require.True(c.t, err == nil || process.IsKilled(), "start %s: %v", address, err)
@@ -244,4 +258,37 @@ func (c *testCluster) getStoreIDs(nodeIndexes ...int) (storeIDs []uint64) {
 func (c *testCluster) moveRegion(regionID uint64, nodeIndexes ...int) {
 	storeIDs := c.getStoreIDs(nodeIndexes...)
 	require.NoError(c.t, c.client.MoveRegion(regionID, storeIDs, storeIDs[0], 3*timeout))
+}
+
+// deliver hands a node a message, as if it came from an address.
+func (c *testCluster) deliver(nodeIndex int, from string, message *wire.Message) {
+	node := c.nodes[nodeIndex]
+	node.Schedule(0, func() { node.receive(from, []*wire.Message{message}) })
+}
+
+// call sends a node a request for its cluster, and returns the first answer, or nil if none comes within two seconds.
+func (c *testCluster) call(nodeIndex int, request *wire.Message) (answer *wire.Message) {
+	request.RequestId, request.ClusterId = c.host.Uint64()|1, cmp.Or(request.ClusterId, c.nodes[nodeIndex].node.GetClusterInfo().ClusterId)
+	answered := c.host.NewSignal()
+	defer c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+		if packet.To == "caller" && message.RequestId == request.RequestId && answer == nil {
+			answer = message
+			answered.Notify()
+		}
+		return false
+	})()
+	c.deliver(nodeIndex, "caller", request)
+	answered.Wait(2 * time.Second)
+	return answer
+}
+
+// newMessage puts body in the field of a message that has its type.
+func newMessage(body proto.Message) *wire.Message {
+	message := &wire.Message{}
+	for fields, index := message.ProtoReflect().Descriptor().Fields(), 0; message.Body == nil; index++ {
+		if field := fields.Get(index); field.Message() == body.ProtoReflect().Descriptor() {
+			message.ProtoReflect().Set(field, protoreflect.ValueOfMessage(body.ProtoReflect()))
+		}
+	}
+	return message
 }

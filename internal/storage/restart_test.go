@@ -89,8 +89,9 @@ func (c *testCluster) findDifference(status *wire.Status, rows model) error {
 			regionIDs = append(regionIDs, keys.GetRegionID(key))
 			return true
 		})
-		if slices.Sort(expectedIDs); !slices.Equal(expectedIDs, slices.Compact(regionIDs)) {
-			return fmt.Errorf("node %d has the regions %v, expected %v", nodeIndex, slices.Compact(regionIDs), expectedIDs)
+		slices.Sort(expectedIDs)
+		if regionIDs = slices.Compact(regionIDs); !slices.Equal(expectedIDs, regionIDs) {
+			return fmt.Errorf("node %d has the regions %v, expected %v", nodeIndex, regionIDs, expectedIDs)
 		}
 		if actualRows := c.listRows(nodeIndex); !maps.Equal(expectedRows, actualRows) {
 			return fmt.Errorf("node %d has the rows %.12q, expected %.12q", nodeIndex, actualRows, expectedRows)

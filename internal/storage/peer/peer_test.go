@@ -260,6 +260,12 @@ func TestBatchForAnotherStoreIsIgnored(t *testing.T) {
 	require.Empty(t, replacement.takeSent())
 }
 
+func TestBatchFromTheStoreItselfIsIgnored(t *testing.T) {
+	s := boot(t, image{})
+	s.receive([]*wire.PeerBatch{{FromStoreId: s.GetStoreID(), ToStoreId: s.GetStoreID()}})
+	require.Empty(t, s.takeSent())
+}
+
 func TestLargeMessagesLeaveInOrderAndInSeparateBatches(t *testing.T) {
 	a, b := connect(t)
 	var messages []*wire.RaftMessage
