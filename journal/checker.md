@@ -63,6 +63,10 @@ A mutation commits no earlier than the newest timestamp that was acknowledged be
 of a district's unanswered mutations the model is exact, and a disagreement is still a wrong result. From there on it is counted
 as unverifiable. Either way the run fails.
 
+That left an overloaded run without a verdict. The generator now ends all retries, which ends the overload, and repeats each mutation in doubt under
+its request id, 128 at a time. The others were refused on every attempt, and the audit verifies that they had no effect. Two runs of `a97cea8` at 5 and 12 times
+its capacity then had no violation among 1,654,851 results. Waiting longer instead would not end: a backlog that is being retried can sustain the overload.
+
 ## Wrong guesses
 
 - **The status said "fully replicated", so the next fault could start.** The status is up to a second old. Right after a
