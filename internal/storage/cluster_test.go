@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -34,6 +35,8 @@ const timeout = 10 * time.Second
 var (
 	logger    = slog.New(slog.DiscardHandler)
 	seedCount = flag.Int("seeds", 8, "the number of runs of each randomized test")
+	// parallelTests are those that have run a cluster. Each has its own virtual time.
+	parallelTests sync.Map
 )
 
 type testCluster struct {
@@ -100,6 +103,9 @@ func runCluster(t *testing.T, nodeCount int, tuning storage.Tuning, test func(*t
 }
 
 func runSeededCluster(t *testing.T, seed uint64, nodeCount int, tuning storage.Tuning, test func(*testCluster)) {
+	if _, isParallel := parallelTests.LoadOrStore(t, true); !isParallel {
+		t.Parallel()
+	}
 	tuning.WorkerCount = 4 // the default depends on the machine
 	driver := machine.NewDriver(seed)
 	c := &testCluster{t: t, driver: driver, network: network.New(driver), tuning: tuning}

@@ -18,13 +18,13 @@ type testEngine struct {
 	stepTime, stallEndTime time.Duration
 	// setTime is what a batch takes for each pair, and ingestTime what an ingestion takes.
 	setTime, ingestTime time.Duration
-	// beforeWrite precedes each batch, ingestion, sync and change of the log.
-	beforeWrite func()
-	setCount    int
+	// beforeRead precedes each new iterator, and beforeWrite each batch, ingestion, sync and change of the log.
+	beforeRead, beforeWrite func()
+	setCount                int
 }
 
 func newTestEngine(h host.Host, image *engine.Image) *testEngine {
-	return &testEngine{Memory: engine.NewMemory(h, image), host: h, beforeWrite: func() {}}
+	return &testEngine{Memory: engine.NewMemory(h, image), host: h, beforeRead: func() {}, beforeWrite: func() {}}
 }
 
 func (e *testEngine) sleep(duration time.Duration) {
@@ -43,6 +43,7 @@ func (e *testEngine) getLogByteCount() (byteCount int) {
 }
 
 func (e *testEngine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
+	e.beforeRead()
 	return e.NewSnapshot().NewIterator(lower, upper)
 }
 

@@ -18,15 +18,15 @@ import (
 // traffic counts what is sent.
 type traffic struct {
 	timestampRequestCount, reportEntryCount, statusCount int
-	feedCounts                                           map[string]int // of other messages to the client, by node
-	pingCounts                                           map[string]int // between nodes, by recipient
+	feedCounts                                           map[string]int    // of other messages to the client, by node
+	pingCounts, batchCounts                              map[[2]string]int // by link
 }
 
 func (c *testCluster) countTraffic() *traffic {
-	counts := &traffic{feedCounts: map[string]int{}, pingCounts: map[string]int{}}
+	counts := &traffic{feedCounts: map[string]int{}, pingCounts: map[[2]string]int{}, batchCounts: map[[2]string]int{}}
 	c.network.AddRule(func(packet network.Packet) network.Verdict {
-		if packet.Envelope.Kind == wire.Envelope_PING && strings.HasPrefix(packet.From, "node") && strings.HasPrefix(packet.To, "node") {
-			counts.pingCounts[packet.To]++
+		if packet.Envelope.Kind == wire.Envelope_PING {
+			counts.pingCounts[[2]string{packet.From, packet.To}]++
 		}
 		return network.Verdict{}
 	})
@@ -35,6 +35,8 @@ func (c *testCluster) countTraffic() *traffic {
 		switch {
 		case message.GetTimestampsRequest() != nil:
 			counts.timestampRequestCount++
+		case message.GetPeerBatch() != nil:
+			counts.batchCounts[[2]string{packet.From, packet.To}]++
 		case message.GetStatus() != nil:
 			counts.statusCount++
 		case packet.To == "client" && message.GetClusterInfo() == nil:
@@ -50,24 +52,26 @@ func TestIdleTrafficOfTheSystemLeaderIsConstant(t *testing.T) {
 		c.split(100)
 		c.sleep(30 * time.Second)
 		status := c.getStatus()
-		leaderAddress, neighborIDs := status.Info.SystemLeaderAddress, map[uint64]bool{}
+		leaderAddress, sharesRegion := status.Info.SystemLeaderAddress, map[string]bool{}
 		for _, report := range status.Regions {
 			if report.Region.FindReplica(status.Regions[0].LeaderStoreId) != nil {
 				for _, replica := range report.Region.Replicas {
-					neighborIDs[replica.StoreId] = true
+					sharesRegion[status.Info.FindStore(replica.StoreId).Address] = true
 				}
 			}
 		}
-		c.observeMessages(func(packet network.Packet, message *wire.Message) {
-			if batch := message.GetPeerBatch(); batch != nil && packet.To == leaderAddress {
-				require.Contains(t, neighborIDs, batch.FromStoreId, "a heartbeat from %s, which shares no region", packet.From)
-			}
-		})
+		require.LessOrEqual(t, len(sharesRegion), nodeCount/2)
 		counts := c.countTraffic()
 		c.sleep(5 * time.Second)
 		require.Zero(t, counts.timestampRequestCount)
 		require.Zero(t, counts.reportEntryCount)
-		require.Less(t, counts.pingCounts[leaderAddress], 50)
+		for nodeIndex := range nodeCount {
+			if link := [2]string{getAddress(nodeIndex), leaderAddress}; sharesRegion[link[0]] {
+				require.LessOrEqual(t, counts.pingCounts[link], 20, "an acknowledgement may take the echo of a heartbeat")
+			} else {
+				require.Zero(t, counts.pingCounts[link]+counts.batchCounts[link], link[0])
+			}
+		}
 		require.Len(t, counts.feedCounts, 1, "only the oracle takes part in an idle feed")
 		require.InDelta(t, 50, counts.feedCounts[leaderAddress], 3)
 	})

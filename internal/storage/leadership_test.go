@@ -1,0 +1,156 @@
+package storage_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/wire"
+)
+
+// getMetric returns the sum of the series of a counter or a gauge.
+func (c *testCluster) getMetric(nodeIndex int, name string) (sum int) {
+	families, err := c.nodes[nodeIndex].registry.Gather()
+	require.NoError(c.t, err)
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == "readset_storage_"+name {
+				sum += int(metric.Counter.GetValue() + metric.Gauge.GetValue())
+			}
+		}
+	}
+	return sum
+}
+
+// runOnNode returns when call, which is a task of the node's process, has.
+func (c *testCluster) runOnNode(nodeIndex int, call func(*storage.Node)) {
+	node, done := c.nodes[nodeIndex], c.host.NewSignal()
+	node.Go(func() {
+		call(node.node)
+		done.Notify()
+	})
+	require.True(c.t, done.Wait(timeout))
+}
+
+// dropRaftMessages cuts a node off from the other replicas of a region, while its store stays live.
+func (c *testCluster) dropRaftMessages(nodeIndex int, regionID uint64) (stop func()) {
+	return c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+		return slices.Contains([]string{packet.From, packet.To}, getAddress(nodeIndex)) &&
+			slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(message *wire.RaftMessage) bool { return message.RegionId == regionID })
+	})
+}
+
+func (c *testCluster) getWatermark(nodeIndex int, regionID uint64) kv.Timestamp {
+	var watermarks *wire.Watermarks
+	c.observeMessages(func(packet network.Packet, message *wire.Message) {
+		if packet.To == "caller" && message.GetWatermarks() != nil {
+			watermarks = message.GetWatermarks()
+		}
+	})
+	c.call(nodeIndex, newMessage(&wire.WatermarksRequest{}))
+	return watermarks.Timestamps[slices.Index(watermarks.RegionIds, regionID)]
+}
+
+func TestDrainedNodeStopsWithoutAnOutage(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		require.Equal(t, 4, c.getMetric(0, "leaders"))
+		startTime := c.host.Now()
+		c.runOnNode(0, func(node *storage.Node) {
+			node.Drain(timeout)
+			node.Stop()
+		})
+		c.nodes[0].engine.beforeWrite = func() { t.Error("the node wrote after Stop") }
+		c.write("v", "a", "z")
+		require.Less(t, c.host.Now()-startTime, 250*time.Millisecond, "which is less than the timeout of a peer")
+		c.sleep(time.Minute)
+		require.Equal(t, 4, c.getMetric(1, "leaders")+c.getMetric(2, "leaders"))
+		require.Equal(t, 4, c.getMetric(1, "under_replicated_regions")+c.getMetric(2, "under_replicated_regions"))
+	})
+}
+
+func TestLeadershipsLeaveAStalledDisk(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		c.nodes[0].engine.SetStalled(true)
+		startTime := c.host.Now()
+		c.writeThroughFaults(model{}, "v", "a", "z")
+		require.Less(t, c.host.Now()-startTime, time.Second)
+		c.sleep(time.Second)
+		require.Zero(t, c.getMetric(0, "leaders"))
+		require.Equal(t, 1, c.getMetric(0, "shedding_leaders"))
+		c.nodes[0].engine.SetStalled(false)
+		c.waitUntil("the penalty has ended", 2*timeout, func() bool { return c.getMetric(0, "shedding_leaders") == 0 })
+	})
+}
+
+func TestDiskFailureStopsTheNode(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		errDisk, rows := errors.New("the disk is broken"), model{}
+		var failures []error
+		c.nodes[0].onFailure = func(err error) { failures = append(failures, err) }
+		c.nodes[0].engine.FailWrites(errDisk)
+		c.writeThroughFaults(rows, "v", "a", "z")
+		c.observeMessages(func(packet network.Packet, message *wire.Message) {
+			require.False(t, packet.From == "node0" && packet.Envelope.Source == "" && len(failures) > 0, "the failed node sent %v", message)
+		})
+		c.sleep(time.Second)
+		c.runOnNode(0, (*storage.Node).Stop)
+		require.Len(t, failures, 1)
+		require.ErrorIs(t, failures[0], errDisk)
+		failures = nil
+		c.restartNode(0, true)
+		c.requireRows(rows)
+	})
+}
+
+func TestSteadyReadsAskNoQuorum(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		c.write("v", "a", "n", "z")
+		c.read("n")
+		confirmationCount, readCount := c.getMetric(0, "confirmations_total"), c.getMetric(0, "reads_total")
+		for range 100 {
+			c.write("v", "z")
+			c.read("n")
+			c.sleep(100 * time.Millisecond)
+		}
+		require.Equal(t, confirmationCount, c.getMetric(0, "confirmations_total"))
+		require.Equal(t, readCount+100, c.getMetric(0, "reads_total"))
+	})
+}
+
+func TestDeposedLeaderServesNoReadAboveItsSuccessorsCommit(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		regionID := c.findRegion("z").Region.Id
+		c.moveRegion(wire.SystemRegionID, 1, 2, 0)
+		c.writeWithoutRecord("old", "z")
+		oldStamp := c.getStamp()
+		require.Equal(t, "old", c.read("z"))
+		heal := c.dropRaftMessages(0, regionID)
+		c.nodes[0].Pause()
+		c.sleep(time.Second)
+		c.writeWithoutRecord("new", "z")
+		c.nodes[0].Resume()
+		c.sleep(time.Second)
+		stamp := c.getStamp()
+		c.sleep(time.Second)
+
+		span, clock := wire.NewSpan(kv.Span{Start: []byte("z")}), c.nodes[1].node.Clock
+		read := func(stamp kv.Stamp, requiredConfirmation kv.Timestamp) *wire.Message {
+			return c.call(0, newMessage(&wire.Read{RegionId: regionID, Stamp: wire.NewStamp(stamp), Ranges: []*wire.ReadRange{{Span: span}}, RequiredConfirmation: requiredConfirmation}))
+		}
+		require.NotNil(t, read(oldStamp, 0).GetReadReply(), "node 0 knows that it is deposed")
+		fence := clock.GetRequiredConfirmation(stamp.Timestamp)
+		require.Equal(t, wire.Failure_UNAVAILABLE, read(stamp, fence).GetFailure().GetCode())
+		changes := &wire.Changes{RegionId: regionID, Span: span, From: oldStamp.Timestamp, To: stamp.Timestamp, RequiredConfirmation: fence}
+		require.Equal(t, wire.Failure_UNAVAILABLE, c.call(0, newMessage(changes)).GetFailure().GetCode())
+		c.sleep(10 * time.Second)
+		require.Less(t, c.getWatermark(0, regionID), oldStamp.Timestamp+uint64(time.Second.Microseconds()), "the successor committed later")
+		heal()
+		require.Equal(t, wire.Failure_NOT_LEADER, read(stamp, fence).GetFailure().GetCode())
+	})
+}
