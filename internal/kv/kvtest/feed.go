@@ -3,6 +3,7 @@ package kvtest
 import (
 	"slices"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 )
 
@@ -17,6 +18,7 @@ type feed struct {
 	answers         []delivery // to FetchValue
 	areValuesPaused bool
 	stalls          []*stall // copied on write, since frontiers share it
+	stalledReads    []host.Signal
 	deliveries      []delivery
 	isPaused        bool
 	isDelivering    bool
@@ -101,6 +103,10 @@ func (s *Store) StallSpan(span kv.Span) (resume func()) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.feed.stalls = slices.DeleteFunc(slices.Clone(s.feed.stalls), func(other *stall) bool { return other == added })
+		for _, read := range s.feed.stalledReads {
+			read.Notify()
+		}
+		s.feed.stalledReads = nil
 		s.publishUpdate(&kv.FeedUpdate{})
 	}
 }

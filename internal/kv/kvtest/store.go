@@ -83,8 +83,10 @@ func (s *Store) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) 
 		if s.host.Now() >= deadline {
 			return nil, kv.ErrUnavailable
 		}
+		resumed := s.host.NewSignal()
+		s.feed.stalledReads = append(s.feed.stalledReads, resumed)
 		s.mutex.Unlock()
-		host.Sleep(s.host, time.Millisecond)
+		resumed.Wait(deadline - s.host.Now())
 		s.mutex.Lock()
 	}
 	if at.Timestamp > s.newest.Timestamp {

@@ -1,7 +1,9 @@
 package mutation
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/localcluster"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
@@ -44,6 +47,26 @@ func incrementAll(call *function.Call) (function.Outcome, error) {
 // executors are several servers on three real storage nodes.
 type executors []*Executor
 
+// countingStore counts the attempts of one server, and those that commit.
+type countingStore struct {
+	*kvclient.Client
+	attemptCount, commitCount atomic.Int64
+}
+
+func (s *countingStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+	s.attemptCount.Add(1)
+	s.Client.StartCommit(transaction, timeout, func(result kv.CommitResult, err error) {
+		if result.Timestamp != 0 {
+			s.commitCount.Add(1)
+		}
+		done(result, err)
+	})
+}
+
+func (e executors) getStore(serverIndex int) *countingStore {
+	return e[serverIndex].transactor.store.(*countingStore)
+}
+
 func startExecutors(t *testing.T) executors {
 	cluster, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{DataDirectory: t.TempDir(), StorageNodeCount: 3})
 	require.NoError(t, err)
@@ -58,7 +81,7 @@ func startExecutors(t *testing.T) executors {
 		h := host.NewSystem()
 		c := cache.New(cache.Config{Host: h, Store: client})
 		t.Cleanup(func() { c.Close(); client.Close() })
-		started[index] = NewExecutor(NewTransactor(Config{Host: h, Store: client, Cache: c}), catalog, func() error { return nil })
+		started[index] = NewExecutor(NewTransactor(Config{Host: h, Store: &countingStore{Client: client}, Cache: c}), catalog, func() error { return nil })
 	}
 	return started
 }
@@ -134,4 +157,80 @@ func TestContentionOnRealStorage(t *testing.T) {
 		isDone.Store(true)
 		group.Wait()
 	})
+}
+
+// The bounds count commits, and so hold on a busy machine. A call is overtaken by the increments between its start and its own.
+func TestHotRowCommitsInGroupsWithoutStarvation(t *testing.T) {
+	const callerCount, totalCount = 3*32 + 1, 10_000
+	servers := startExecutors(t)
+	require.NoError(t, servers.getStore(0).SplitRegions([][]byte{{kv.RequestPrefix, 0x80}, {kv.CatalogPrefix}}, clusterTimeout))
+	var mutex sync.Mutex
+	var values []int
+	maxValue, maxOvertakenCount := 0, 0
+	var group sync.WaitGroup
+	for index := range callerCount {
+		serverIndex := min(index, 1+index%2) // the first server has a single caller
+		group.Go(func() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for startValue := maxValue; startValue < totalCount; startValue = maxValue {
+				mutex.Unlock()
+				value, _ := strconv.Atoi(servers.execute(t, serverIndex, "increment", "counter"))
+				mutex.Lock()
+				assert.Greater(t, value, startValue)
+				values, maxValue, maxOvertakenCount = append(values, value), max(maxValue, value), max(maxOvertakenCount, value-startValue)
+			}
+		})
+	}
+	group.Wait()
+	slices.Sort(values)
+	require.Len(t, values, maxValue)
+	require.Len(t, slices.Compact(values), maxValue)
+	var attemptCount, commitCount int
+	for index := range servers {
+		store := servers.getStore(index)
+		attemptCount, commitCount = attemptCount+int(store.attemptCount.Load()), commitCount+int(store.commitCount.Load())
+	}
+	t.Logf("%d increments took %d commits and %d attempts; at most %d overtook one", maxValue, commitCount, attemptCount, maxOvertakenCount)
+	require.Less(t, commitCount, maxValue/8)
+	require.Less(t, attemptCount, maxValue/4)
+	require.Less(t, maxOvertakenCount, 10*callerCount)
+}
+
+func TestGroupsWithRetriesAndExpiredIDsOnRealStorage(t *testing.T) {
+	const requestCount = 120
+	servers := startExecutors(t)
+	for round, key := range []string{"in one region", "in three regions"} {
+		requests, replies := make([]Request, requestCount), make([][3]Reply, requestCount)
+		for index := range requests {
+			if requests[index] = newRequest("increment", key); index%10 == 0 {
+				copy(requests[index].ID[:], []byte{1, 0}) // in 2004
+			}
+		}
+		require.NoError(t, servers.getStore(0).ExpireRequests(uint64(time.Now().Add(-time.Hour).UnixMilli()), clusterTimeout))
+		if round > 0 {
+			require.NoError(t, servers.getStore(0).SplitRegions([][]byte{{kv.RequestPrefix, 0x80}, {kv.CatalogPrefix}}, clusterTimeout))
+		}
+		var group sync.WaitGroup
+		for index, request := range requests {
+			for copyIndex := range 3 { // two on one server
+				group.Go(func() {
+					var err error
+					if replies[index][copyIndex], err = servers[(index+copyIndex/2)%3].Execute(request, clusterTimeout); index%10 == 0 {
+						assert.ErrorContains(t, err, string(function.CodeRequestExpired))
+					} else {
+						assert.NoError(t, err)
+					}
+				})
+			}
+		}
+		group.Wait()
+		replies = slices.DeleteFunc(replies, func(copies [3]Reply) bool { return copies[0].Timestamp == 0 })
+		slices.SortFunc(replies, func(a, b [3]Reply) int { return cmp.Compare(a[0].Timestamp, b[0].Timestamp) })
+		for index, copies := range replies {
+			expected := Reply{Value: []byte(strconv.Itoa(index + 1)), Timestamp: copies[0].Timestamp}
+			require.Equal(t, [3]Reply{expected, expected, expected}, copies)
+		}
+		require.Equal(t, strconv.Itoa(requestCount*9/10+1), servers.execute(t, 0, "increment", key))
+	}
 }

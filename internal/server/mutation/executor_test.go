@@ -132,8 +132,10 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 		synctest.Wait()
 		f.Executor = NewExecutor(NewTransactor(Config{Host: h, Store: f.store, Cache: c}), &f.catalog, func() error { return nil })
 		defer f.pool.Close()
+		defer time.Sleep(time.Minute) // lets every task end
 		test(t, f)
 		time.Sleep(2 * holdTimeout)
+		synctest.Wait()
 		require.Empty(t, f.transactor.queues.holders)
 	})
 }
@@ -278,6 +280,60 @@ func TestStuckHoldersOfAKeyDelayOthersOnlyBriefly(t *testing.T) {
 	}
 }
 
+func TestWaitersWhoseReadsStallDelayOthersOnlyBriefly(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		program := newProgram()
+		program["readAndIncrement"] = &functiontest.Function{IsMutation: true, Body: func(call *function.Call) (function.Outcome, error) {
+			_, _ = call.Snapshot.Get([]byte("x")) // an error voids the snapshot
+			return program["increment"].Body(call)
+		}}
+		f.catalog.SetProgram(0, program)
+		f.startHolder(t)
+		for range 200 {
+			f.Start(newRequest("readAndIncrement", "a"), testTimeout, func(_ Reply, err error) { assert.Error(t, err) })
+		}
+		synctest.Wait()
+		f.store.StallSpan(kv.Span{Start: []byte("x"), End: []byte("y")})
+		startTime := time.Now()
+		f.requireValue(t, newRequest("increment", "a"), "2")
+		require.Less(t, time.Since(startTime), 3*holdTimeout)
+		time.Sleep(2 * testTimeout)
+	})
+}
+
+func TestStreamOfRequestsThatCannotCommitDoesNotStarveAGroup(t *testing.T) {
+	for _, isExpired := range []bool{false, true} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			var earlier []Request
+			for index := range 300 {
+				earlier = append(earlier, newRequest("increment", "a"))
+				f.requireValue(t, earlier[index], strconv.Itoa(index+1))
+			}
+			time.Sleep(time.Minute)
+			floorMillis := uint64(time.Now().UnixMilli())
+			f.store.findFailure = func(transaction *kv.Transaction) error {
+				if isExpired && slices.ContainsFunc(transaction.Requests, func(request kv.Request) bool { return request.TimeMillis < floorMillis }) {
+					return kv.ErrRequestExpired
+				}
+				return nil
+			}
+			go func() {
+				for _, retry := range earlier {
+					f.Start(retry, testTimeout, func(_ Reply, err error) { assert.Equal(t, isExpired, err != nil) })
+					time.Sleep(700 * time.Microsecond)
+				}
+			}()
+			for index := range 3 {
+				time.Sleep(50 * time.Millisecond)
+				startTime := time.Now()
+				f.requireValue(t, newRequest("increment", "a"), strconv.Itoa(301+index))
+				require.Less(t, time.Since(startTime), 10*time.Millisecond)
+			}
+			time.Sleep(testTimeout)
+		})
+	}
+}
+
 func TestRepeatedConflictsLeadToAReservation(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
@@ -320,6 +376,51 @@ func TestUnknownOutcomeIsNeverReportedAsNotCommitted(t *testing.T) {
 			f.requireFailure(t, newRequest("increment", "a"), function.CodeOutcomeUnknown)
 		})
 	}
+}
+
+// startHolder returns while the commit of an increment of key "a" is in flight, so that later ones form a group.
+func (f *fixture) startHolder(t *testing.T) {
+	f.Start(newRequest("increment", "a"), testTimeout, func(_ Reply, err error) { assert.NoError(t, err) })
+	synctest.Wait()
+}
+
+func TestExpiredIDLeavesTheOutcomeOfItsGroupOpen(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.store.interceptCommit = func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+			if number > 2 {
+				return kv.CommitResult{}, kv.ErrOverloaded
+			}
+			result, err := commit()
+			if number == 2 {
+				return kv.CommitResult{}, kv.ErrRequestExpired // the answer to a second copy
+			}
+			return result, err
+		}
+		old := newRequest("increment", "a")
+		time.Sleep(time.Hour)
+		f.startHolder(t)
+		go f.requireFailure(t, old, function.CodeOutcomeUnknown)
+		f.requireFailure(t, newRequest("increment", "a"), function.CodeOutcomeUnknown)
+	})
+}
+
+func TestGroupWhoseOnlyMemberFailsOnAWrongAssumption(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		program := newProgram()
+		program["insert"] = &functiontest.Function{IsMutation: true, Body: func(call *function.Call) (function.Outcome, error) {
+			outcome, _ := program["increment"].Body(call) // an error voids the snapshot
+			key := append([]byte("row"), outcome.Value...)
+			if existing, _ := call.Snapshot.GetBeforeWrite(key); existing == nil && string(key) == "row2" {
+				return outcome, function.NewError(function.CodeLimitExceeded, "only a void run gets here")
+			}
+			outcome.Writes = append(outcome.Writes, kv.Pair{Key: key, Value: []byte("new")})
+			return outcome, nil
+		}}
+		f.catalog.SetProgram(0, program)
+		f.store.Write(kv.Pair{Key: []byte("row2"), Value: []byte("existing")})
+		f.startHolder(t)
+		f.requireValue(t, newRequest("insert", "a"), "2")
+	})
 }
 
 func TestDeployDuringAMutationRunsTheNewCode(t *testing.T) {
@@ -406,6 +507,13 @@ func TestTransactRetriesConflictsAndReturnsTheErrorOfItsBody(t *testing.T) {
 			return []kv.Pair{{Key: []byte("b"), Value: []byte("1")}}, nil
 		})
 		require.Same(t, assert.AnError, err)
+	})
+}
+
+func TestTransactSurvivesAConflictThatItsBodyReturns(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, err := f.transactor.Transact(time.Second, func(function.Snapshot, kv.Stamp) ([]kv.Pair, error) { return nil, kv.ErrConflict })
+		require.ErrorIs(t, err, kv.ErrConflict)
 	})
 }
 
