@@ -9,6 +9,7 @@ import (
 	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/storage/raftlog"
 	"github.com/readset/readset/internal/storage/region"
+	"github.com/readset/readset/internal/storage/replica"
 	"github.com/readset/readset/internal/storage/snapshot"
 	"github.com/readset/readset/internal/wire"
 )
@@ -98,8 +99,8 @@ func (a *actor) receiveSnapshotChunk(from *peer.Peer, chunk *wire.SnapshotChunk)
 		return
 	}
 	receiver := a.transfers.incoming
-	isNext, isAfterGap := receiver.Receive(chunk)
-	if ack.IsRefused, a.transfers.progressTime = isAfterGap, a.now; !isNext || !chunk.IsLast {
+	isNext, isRefused := receiver.Receive(chunk)
+	if ack.IsRefused, a.transfers.progressTime = isRefused, a.now; !isNext || !chunk.IsLast {
 		return
 	}
 	a.replica.Process() // which may apply a split
@@ -110,8 +111,12 @@ func (a *actor) receiveSnapshotChunk(from *peer.Peer, chunk *wire.SnapshotChunk)
 }
 
 func (a *actor) startIncomingTransfer(from *peer.Peer, first *wire.SnapshotChunk) {
-	r := a.getReplica(first.Message.GetTo())
-	if r == nil || first.Region.GetId() != a.regionID {
+	span := first.Region.GetSpan()
+	if !replica.IsAddressed(first.Message) || first.Region.GetId() != a.regionID || a.regionID != wire.SystemRegionID && (span.IsPoint() || span.IsEmpty()) {
+		return
+	}
+	r := a.getReplica(first.Message.To)
+	if r == nil {
 		return
 	}
 	if r.AddSender(from, first.Message.From); r.State != nil && r.GetAppliedIndex()+1 >= first.FirstLogIndex {

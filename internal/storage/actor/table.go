@@ -17,6 +17,7 @@ import (
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/storage/region"
+	"github.com/readset/readset/internal/storage/replica"
 	"github.com/readset/readset/internal/storage/snapshot"
 	"github.com/readset/readset/internal/storage/system"
 	"github.com/readset/readset/internal/wire"
@@ -140,7 +141,9 @@ func (t *Table) ReceiveRequest(regionID uint64, to wire.Requester, message *wire
 // ReceivePeerBatch passes the contents of a batch, whose header has been checked, to their regions.
 func (t *Table) ReceivePeerBatch(from *peer.Peer, batch *wire.PeerBatch) {
 	for _, message := range batch.RaftMessages {
-		t.getActor(message.RegionId).mailbox.PostUnlessFull(event{peer: from, raftMessage: message}, maxMailboxLength)
+		if replica.IsWellFormed(message) {
+			t.getActor(message.RegionId).mailbox.PostUnlessFull(event{peer: from, raftMessage: message}, maxMailboxLength)
+		}
 	}
 	for _, chunk := range batch.SnapshotChunks {
 		a := t.getActor(chunk.RegionId)

@@ -111,6 +111,9 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	if batch.GetToStoreId() != t.GetStoreID() {
 		return nil, false, nil // meant for the store that had this address before
 	}
+	if batch.FromStoreId == t.GetStoreID() {
+		return nil, false, nil // the store would answer its own answers without end
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.getPeer(batch.FromStoreId)

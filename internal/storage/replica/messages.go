@@ -10,11 +10,27 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// Receive takes a message for this replica.
+// IsWellFormed reports whether a replica could have sent message. Raft takes any other for a local call, or panics.
+func IsWellFormed(message *wire.RaftMessage) bool {
+	switch raftpb.MessageType(message.GetType()) {
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		return IsAddressed(message)
+	default:
+		return false
+	}
+}
+
+// IsAddressed reports whether message, which may be nil, names a region, two replicas and a term.
+func IsAddressed(message *wire.RaftMessage) bool {
+	return min(message.GetRegionId(), message.GetFrom(), message.GetTo(), message.GetTerm()) > 0
+}
+
+// Receive takes a well-formed message for this replica.
 func (r *Replica) Receive(from *peer.Peer, message *wire.RaftMessage) {
 	r.AddSender(from, message.From)
 	messageType := raftpb.MessageType(message.Type)
-	if raft.IsLocalMsg(messageType) || messageType == raftpb.MsgSnap || messageType == raftpb.MsgPreVote && !r.admitPreVote(message) {
+	if messageType == raftpb.MsgPreVote && !r.admitPreVote(message) {
 		return
 	}
 	if messageType == raftpb.MsgTimeoutNow {

@@ -24,6 +24,9 @@ type Receiver struct {
 	store     engine.Engine
 	ingestion engine.Ingestion
 	sequence  uint64
+	// Of the pairs so far:
+	lastKey        []byte
+	hasRegionState bool
 	// While isSmall, the pairs stay in memory.
 	isSmall bool
 	pairs   kv.PackedPairs
@@ -48,14 +51,26 @@ func NewReceiver(limits *Limits, store engine.Engine, first *wire.SnapshotChunk,
 	return r
 }
 
-// Receive stages the next chunk. It reports false for any other, and whether that comes too early.
-func (r *Receiver) Receive(chunk *wire.SnapshotChunk) (isNext, isAfterGap bool) {
-	if chunk.Sequence != r.sequence+1 {
+// Receive stages the next chunk. It reports false for any other, and refuses one that comes too early or is malformed.
+func (r *Receiver) Receive(chunk *wire.SnapshotChunk) (isNext, isRefused bool) {
+	if chunk.Sequence != r.sequence+1 || !r.checkPairs(chunk) {
 		return false, chunk.Sequence > r.sequence
 	}
 	r.sequence = chunk.Sequence
 	r.stagePairs(chunk.Pairs)
 	return true, false
+}
+
+// checkPairs reports whether the keys ascend and belong to the region, and whether a last chunk completes a state.
+func (r *Receiver) checkPairs(chunk *wire.SnapshotChunk) bool {
+	spans, stateKey := keys.GetReplicatedSpans(r.First.Region), keys.GetState(r.First.RegionId, keys.RegionState)
+	return kv.PackedPairs(chunk.Pairs).IsValid(func(pair kv.Pair) bool {
+		if bytes.Compare(pair.Key, r.lastKey) <= 0 || !slices.ContainsFunc(spans, func(span kv.Span) bool { return span.Contains(pair.Key) }) {
+			return false
+		}
+		r.lastKey, r.hasRegionState = pair.Key, r.hasRegionState || bytes.Equal(pair.Key, stateKey)
+		return true
+	}) && (!chunk.IsLast || r.hasRegionState)
 }
 
 func (r *Receiver) stagePairs(pairs kv.PackedPairs) {
