@@ -160,9 +160,10 @@ func (a *actor) receiveOperation(to wire.Requester, request *wire.Operation) {
 	var failure *wire.Failure
 	info := a.table.GetClusterInfo()
 	isUnknown := func(storeID uint64) bool { return info.FindStore(storeID) == nil }
+	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(request.GetVoterStoreIds()))))
 	switch count := len(request.GetVoterStoreIds()); {
-	case count == 0 || count > maxVoterCount || request.LeaderStoreId != 0 && !slices.Contains(request.VoterStoreIds, request.LeaderStoreId):
-		failure = wire.NewFailure(wire.Failure_INVALID, "an operation needs 1 to %d voters, its leader among them", maxVoterCount)
+	case count == 0 || count > maxVoterCount || count != distinctCount || request.LeaderStoreId != 0 && !slices.Contains(request.VoterStoreIds, request.LeaderStoreId):
+		failure = wire.NewFailure(wire.Failure_INVALID, "an operation needs 1 to %d distinct voters, its leader among them", maxVoterCount)
 	case slices.ContainsFunc(request.VoterStoreIds, isUnknown):
 		failure = wire.NewFailure(wire.Failure_UNAVAILABLE, "store at %s does not know every store of the operation", a.table.Address)
 	case request.Generation != 0 && request.Generation != a.replica.GetRegion().GetGeneration():

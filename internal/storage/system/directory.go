@@ -63,10 +63,16 @@ func NewDirectory(info *wire.ClusterInfo, options placement.Options, send func(a
 	}
 }
 
-// ReceiveReport returns false if it lacks the report's base.
+// ReceiveReport returns false if it lacks the report's base or its store, or if an entry has no descriptor.
 func (d *Directory) ReceiveReport(from string, report *wire.StoreReport, now time.Duration) bool {
 	if d.now = now; d.Info.IsNewer(&wire.ClusterInfo{SystemTerm: report.GetInfoTerm(), Version: report.GetInfoVersion()}) {
 		d.send(from, &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: d.Info}})
+	}
+	isMalformed := func(entry *wire.RegionReport) bool {
+		return entry.Region.GetId() == 0 || entry.Region.Generation == 0 || len(entry.Region.Replicas) == 0
+	}
+	if d.Info.FindStore(report.GetStoreId()) == nil || slices.ContainsFunc(report.Regions, isMalformed) {
+		return false
 	}
 	notice := &wire.RemovalNotice{}
 	for _, name := range report.GetAuditedReplicas() {

@@ -3,6 +3,7 @@
 package system
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/readset/readset/internal/host"
@@ -78,6 +79,14 @@ func (l *Leader) getQuorumClock(voters []*peer.Peer) kv.Timestamp {
 
 // ReceiveRequest proposes a change. Update must come before its answer leaves.
 func (l *Leader) ReceiveRequest(request *wire.SystemRequest, reply func(*wire.Message)) {
+	if join := request.GetJoin(); join != nil && (join.Id == 0 || join.Address == "") {
+		reply(wire.NewFailure(wire.Failure_INVALID, "a store needs an id and an address to join, and has %016x and %q", join.Id, join.Address).ToMessage())
+		return
+	}
+	if state := cmp.Or(request.GetJoin(), request.GetSetStoreState()).GetState(); wire.StoreRecord_State_name[int32(state)] == "" {
+		reply(wire.NewFailure(wire.Failure_INVALID, "%d is not a state of a store", state).ToMessage())
+		return
+	}
 	l.Propose(format.NewSystemChange(request), func(failure *wire.Failure) {
 		var firstRegionID uint64
 		if count := request.GetAllocateRegionIds(); count > 0 {
