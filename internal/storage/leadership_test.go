@@ -133,7 +133,8 @@ func TestDeposedLeaderServesNoReadAboveItsSuccessorsCommit(t *testing.T) {
 		heal := c.dropRaftMessages(0, regionID)
 		c.nodes[0].Pause()
 		c.sleep(time.Second)
-		c.writeWithoutRecord("new", "z")
+		result, err := c.client.Commit(&kv.Transaction{Snapshot: oldStamp, Writes: []kv.Pair{{Key: []byte("z"), Value: []byte("new")}}}, timeout)
+		require.NoError(t, err)
 		c.nodes[0].Resume()
 		c.sleep(time.Second)
 		stamp := c.getStamp()
@@ -149,8 +150,35 @@ func TestDeposedLeaderServesNoReadAboveItsSuccessorsCommit(t *testing.T) {
 		changes := &wire.Changes{RegionId: regionID, Span: span, From: oldStamp.Timestamp, To: stamp.Timestamp, RequiredConfirmation: fence}
 		require.Equal(t, wire.Failure_UNAVAILABLE, c.call(0, newMessage(changes)).GetFailure().GetCode())
 		c.sleep(10 * time.Second)
-		require.Less(t, c.getWatermark(0, regionID), oldStamp.Timestamp+uint64(time.Second.Microseconds()), "the successor committed later")
+		require.Less(t, c.getWatermark(0, regionID), result.Timestamp)
 		heal()
 		require.Equal(t, wire.Failure_NOT_LEADER, read(stamp, fence).GetFailure().GetCode())
+	})
+}
+
+// The followers commit and apply the split without the leader's disk, and the new region commits without it too.
+func TestLeaderServesNoReadOfKeysThatMayHaveLeftInASplit(t *testing.T) {
+	runOnOneLeader(t, 4, func(c *testCluster) {
+		regionID := c.findRegion("x").Region.Id
+		c.moveRegion(wire.SystemRegionID, 3, 1, 2)
+		c.writeWithoutRecord("old", "n", "x")
+		for _, nodeIndex := range []int{1, 2} { // so that the leader finds no successor
+			c.runOnNode(nodeIndex, func(node *storage.Node) { node.Drain(0) })
+		}
+		c.sleep(time.Second)
+		oldStamp := c.getStamp()
+		c.nodes[0].engine.SetStalled(true)
+		require.Nil(t, c.call(0, newMessage(&wire.Split{RegionId: regionID, Keys: [][]byte{[]byte("w")}})))
+		c.writeWithoutRecord("new", "x")
+		stamp := c.getStamp()
+		newRead := func(key string, stamp kv.Stamp) *wire.Message {
+			return newMessage(&wire.Read{RegionId: regionID, Stamp: wire.NewStamp(stamp), Ranges: []*wire.ReadRange{{Span: newSpan(key, "")}}, RequiredConfirmation: stamp.Timestamp})
+		}
+		require.NotNil(t, c.call(0, newRead("n", stamp)).GetReadReply())
+		changes := &wire.Changes{RegionId: regionID, Span: newSpan("x", ""), From: oldStamp.Timestamp, To: stamp.Timestamp}
+		require.NotEmpty(t, c.call(0, newMessage(changes)).GetChangesReply().GetLockedSpans())
+		require.Equal(t, wire.Failure_UNAVAILABLE, c.call(0, newRead("x", stamp)).GetFailure().GetCode())
+		c.nodes[0].engine.SetStalled(false)
+		require.Equal(t, wire.Failure_WRONG_REGION, c.call(0, newRead("x", stamp)).GetFailure().GetCode())
 	})
 }

@@ -162,6 +162,19 @@ var restartScenarios = map[string]func(c *testCluster, regionID uint64, rows mod
 		c.writeThroughFaults(rows, "", "deleted")
 		return func() { c.moveRegion(regionID, 0, 1, 2) }
 	},
+	"split whose new region has replaced its replica": func(c *testCluster, regionID uint64, rows model) func() {
+		heal := c.dropRaftMessages(1, regionID)
+		c.splitAt("m")
+		newRegionID, storeIDs := c.findRegion("z").Region.Id, c.getStoreIDs(0, 1, 2)
+		c.moveRegion(newRegionID, 0, 3, 2)
+		c.writeThroughFaults(rows, "", "removed")
+		c.waitUntil("the tombstone is swept", time.Minute, func() bool { return c.countKeys(0, 'd') == len(rows) })
+		require.Error(c.t, c.client.MoveRegion(newRegionID, storeIDs, storeIDs[0], time.Second), "the old region has the keys")
+		return func() {
+			heal()
+			c.moveRegion(newRegionID, 0, 1, 2)
+		}
+	},
 	"snapshot for a replica that missed a split": func(c *testCluster, _ uint64, rows model) func() {
 		image := c.nodes[1].kill(false)
 		c.splitAt("m")
@@ -179,7 +192,7 @@ var restartScenarios = map[string]func(c *testCluster, regionID uint64, rows mod
 
 // All nodes fail before the first write of node 1 during a change, then before its second, and so on.
 func TestRestartAtEachWrite(t *testing.T) {
-	tuning := storage.Tuning{CheckpointInterval: time.Second, MinLogBytes: 1 << 10}
+	tuning := storage.Tuning{CheckpointInterval: time.Second, MinLogBytes: 1 << 10, VersionRetention: 2 * time.Second}
 	for name, prepare := range restartScenarios {
 		for _, isPowerLoss := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, isPowerLoss %v", name, isPowerLoss), func(t *testing.T) {
