@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/readset/readset/internal/kv"
 )
 
 const (
@@ -22,7 +24,7 @@ type following struct {
 	checkTime           time.Duration
 	checkIndex          uint64
 	burstHeartbeatsLeft int
-	isConfirming        bool
+	confirmingTimestamp kv.Timestamp  // of the last request, until that is answered
 	unconfirmedTime     time.Duration // when responses were last forgotten
 	// urgentIndex is that of the last entry that is not routine, unless hasUrgentProposal.
 	urgentIndex       uint64
@@ -84,7 +86,7 @@ func (r *Replica) tickFollowers() {
 		return
 	}
 	targetID := r.raft.BasicStatus().LeadTransferee
-	isNeeded, isPending := f.burstHeartbeatsLeft > 0 || targetID != raft.None || f.isConfirming && r.HasLiveQuorum(), false
+	isNeeded, isPending := f.burstHeartbeatsLeft > 0 || targetID != raft.None || f.confirmingTimestamp != 0 && r.HasLiveQuorum(), false
 	r.visitFollowers(func(m *member, progress *tracker.Progress) {
 		isNeeded = isNeeded || m.isLive() && (progress.Match < f.checkIndex || !m.hasResponded)
 		isPending = isPending || m.isLive() && progress.Match < r.Log.GetLastIndex()

@@ -162,7 +162,9 @@ func (r *Replica) applyMembership(entry *raftpb.Entry) {
 		r.WAL.Append(r.Log.RecordCommit(), &durableResponses{machine: r.Machine})
 		r.UpdateMembers()
 		r.raft.ApplyConfChange(change)
-		r.observeRaft()
+		if r.observeRaft(); r.following.confirmingTimestamp != 0 { // Raft counts acknowledgements only when one arrives
+			r.RequestConfirmation(r.following.confirmingTimestamp)
+		}
 		r.Machine.ObserveMembership()
 		r.Machine.WakeBy(r.Machine.Now())
 	}

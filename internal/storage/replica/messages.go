@@ -122,8 +122,12 @@ func (r *Replica) Process() (hasWorked bool) {
 			r.processMessage(message)
 		}
 		for _, confirmation := range ready.ReadStates {
-			if r.following.isConfirming = false; r.isLeading {
-				r.Machine.Confirm(binary.LittleEndian.Uint64(confirmation.RequestCtx))
+			timestamp := binary.LittleEndian.Uint64(confirmation.RequestCtx)
+			if timestamp >= r.following.confirmingTimestamp {
+				r.following.confirmingTimestamp = 0
+			}
+			if r.isLeading {
+				r.Machine.Confirm(timestamp)
 			}
 		}
 	}

@@ -263,11 +263,11 @@ func (r *Replica) Propose(data []byte, isRoutine bool) bool {
 	return true
 }
 
-// RequestConfirmation asks a quorum whether the replica still leads. One request is in flight at a time.
+// RequestConfirmation asks a quorum whether the replica still leads. The answer to a request also stands for the earlier ones.
 func (r *Replica) RequestConfirmation(timestamp kv.Timestamp) {
 	if r.IsMember(r.ID) { // Raft would not count the last voter of a region that has removed its leader
 		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, timestamp))
-		r.following.isConfirming = true
+		r.following.confirmingTimestamp = timestamp
 		r.armCheck(0)
 	}
 }
