@@ -84,7 +84,8 @@ func (r *Replica) admitPreVote(message *wire.RaftMessage) bool {
 	case r.IsLeader():
 		r.sendHeartbeats()
 		return false
-	case message.From == r.leaderID:
+	// A member whose term is already higher deposes the leader by its answers. One that has been removed never says so.
+	case message.From == r.leaderID, message.Term > r.Term+1 && r.IsMember(message.From):
 		r.forgetLeader()
 		r.PostponeCampaign()
 	}
