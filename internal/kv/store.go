@@ -129,6 +129,9 @@ type Request struct {
 	RestoredTimestamp Timestamp
 }
 
+// GetAnchor returns the key at which the request is recorded, which depends on nothing but its id and its caller.
+func (r *Request) GetAnchor() []byte { return []byte{RequestPrefix, r.Hash[0]} }
+
 // CommittedRequest is the record of a request.
 type CommittedRequest struct {
 	Hash       [16]byte

@@ -91,10 +91,7 @@ func (c *Client) planTransaction(transaction *kv.Transaction, listAnchors func(*
 	return p
 }
 
-// listOwnAnchor returns the key at which a request is recorded, which depends on nothing but its id and its caller.
-func listOwnAnchor(request *kv.Request) [][]byte {
-	return [][]byte{{kv.RequestPrefix, request.Hash[0]}}
-}
+func listOwnAnchor(request *kv.Request) [][]byte { return [][]byte{request.GetAnchor()} }
 
 // addReads cuts spans at region boundaries, and reports whether all their regions have leaders.
 func (p *plan) addReads(spans kv.SpanSet) bool {

@@ -58,7 +58,7 @@ func (w *Watcher) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
 func (w *Watcher) fetchValue(intent kv.Intent) {
 	if jobstore.QueueSpan.Contains(intent.Key) {
 		w.fetches[intentID{string(intent.Key), intent.Stamp.Timestamp}] = true
-		w.Store.FetchValue(intent.Key, intent.Stamp)
+		w.FetchValue(intent.Key, intent.Stamp)
 	} else {
 		w.reportWrite(intent.Key, true)
 	}

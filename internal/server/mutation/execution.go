@@ -40,7 +40,7 @@ func (e *execution) RunJob() {
 	x.Transactor, x.members, x.stamp = t, e.members[:], t.store.GetNewestStamp()
 	// The newest stamp may precede a deploy that the caller has seen, so only a fresh one can refuse.
 	if !t.cache.IsReady() || e.resolveFunction(x.stamp) != nil {
-		t.restartMember(&e.member, "")
+		t.restartMember(&e.member)
 		return
 	}
 	isBlocking := false

@@ -43,13 +43,14 @@ func (x *transaction) canQueue() bool {
 	frontier, overdue := x.cache.GetFrontier(), attempt.Snapshot.Timestamp-kv.Timestamp(holdTimeout.Microseconds())
 	isStalled := func(span kv.Span) bool { return !frontier.IsResolved(span, overdue) }
 	return frontier.GetMinimum() >= overdue ||
-		!slices.ContainsFunc(attempt.Reads, isStalled) && !slices.ContainsFunc(attempt.Writes, func(write kv.Pair) bool { return isStalled(kv.Span{Start: write.Key}) })
+		!isStalled(kv.Span{Start: attempt.Requests[0].GetAnchor()}) && !slices.ContainsFunc(attempt.Reads, isStalled) &&
+			!slices.ContainsFunc(attempt.Writes, func(write kv.Pair) bool { return isStalled(kv.Span{Start: write.Key}) })
 }
 
 // holdKeysOrQueue makes x the holder of the free keys that its attempt writes. If x is no group and a key that it needs
 // has another holder, its member waits for that one instead.
 func (x *transaction) holdKeysOrQueue() {
-	if !x.isGroup && !x.canQueue() {
+	if x.isDivided || !x.isGroup && !x.canQueue() {
 		x.passKeys()
 		return
 	}
@@ -105,7 +106,8 @@ func (x *transaction) releaseKeys() (released []uint64) {
 func (x *transaction) addWaiters(waiters []*member) {
 	if x.waiters = append(x.waiters, waiters...); len(x.waiters) > 0 && !x.isTimed {
 		x.isTimed = true
-		x.host.AfterFunc(holdTimeout, func() { x.startSuccessor(kv.Stamp{}, true) })
+		// Some of the waiters may be stuck too, and would each keep the others waiting in turn.
+		x.host.AfterFunc(holdTimeout, func() { x.startSuccessors(divisionCount, kv.Stamp{}, true) })
 	}
 }
 
@@ -126,18 +128,19 @@ func (x *transaction) takeWaiter() bool {
 }
 
 // passKeys ends the hold of x. It does not block.
-func (x *transaction) passKeys() { x.startSuccessor(x.stamp, x.isContended) }
+func (x *transaction) passKeys() { x.startSuccessors(1, x.stamp, x.isContended) }
 
-// startSuccessor makes a group of the waiters, which reads at or above stamp.
-func (x *transaction) startSuccessor(stamp kv.Stamp, isContended bool) {
+// startSuccessors makes up to count groups of the waiters, which read at or above stamp. The first gets the keys.
+func (x *transaction) startSuccessors(count int, stamp kv.Stamp, isContended bool) {
 	x.queues.mutex.Lock()
 	defer x.queues.mutex.Unlock()
 	keys, waiters := x.releaseKeys(), x.waiters
-	if x.waiters, x.isTimed = nil, false; len(waiters) == 0 {
-		return
+	x.waiters, x.isTimed = nil, false
+	for part := range slices.Chunk(waiters, getPartSize(len(waiters), count)) {
+		successor := &transaction{Transactor: x.Transactor, members: []*member{part[0]}, isGroup: true, isContended: isContended, stamp: stamp}
+		successor.holdKeys(keys)
+		successor.addWaiters(part[1:])
+		x.host.Go(func() { successor.runAfter(retryQueued) })
+		keys = nil
 	}
-	successor := &transaction{Transactor: x.Transactor, members: []*member{waiters[0]}, isGroup: true, isContended: isContended, stamp: stamp}
-	successor.holdKeys(keys)
-	successor.addWaiters(waiters[1:])
-	x.host.Go(func() { successor.runAfter(retryQueued) })
 }

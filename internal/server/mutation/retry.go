@@ -18,6 +18,8 @@ const (
 	// maxConflictDelay is short because the lock that caused a conflict ends within one commit.
 	maxConflictDelay = 8 * time.Millisecond
 	maxRetryDelay    = 100 * time.Millisecond
+	// divisionCount is the number of parts of a group that fails. Two divisions leave each member alone.
+	divisionCount = 16
 )
 
 // The reasons for a retry, which label its counter.
@@ -69,12 +71,9 @@ func (x *transaction) retryUntilDone(err error) {
 func (x *transaction) applyFailure(err error) string {
 	reason, now := classifyRetry(err), x.host.Now()
 	if x.isGroup && errors.Is(err, kv.ErrRequestExpired) {
-		oldest := slices.MinFunc(x.members, func(a, b *member) int { return cmp.Compare(a.request.TimeMillis, b.request.TimeMillis) })
-		x.members, oldest.isAlone = slices.DeleteFunc(x.members, func(m *member) bool { return m == oldest }), true
-		x.restartMember(oldest, "")
+		x.removeOldMembers()
 		return retryDuplicate
 	}
-	// The cause may be a region that only some members need, and that the waiters do not.
 	isOutage := reason == retryUnavailable || reason == retryUnknown
 	x.members = slices.DeleteFunc(x.members, func(m *member) bool {
 		m.isOutcomeUnknown = m.isOutcomeUnknown || reason == retryUnknown
@@ -82,11 +81,9 @@ func (x *transaction) applyFailure(err error) string {
 		switch {
 		case reason == "" && x.isGroup && !errors.Is(err, kv.ErrOverloaded):
 			m.isAlone = true
-			x.restartMember(m, "")
+			x.restartMember(m)
 		case reason == "" || now >= m.deadline:
 			m.fail(err)
-		case isOutage && x.isGroup:
-			x.restartMember(m, reason)
 		default:
 			return false
 		}
@@ -95,16 +92,47 @@ func (x *transaction) applyFailure(err error) string {
 	if reason != "" {
 		x.metrics.retries.WithLabelValues(reason).Inc()
 	}
+	// The cause may be a region or a lock that only some members need, and that the waiters do not.
+	if x.divisionTime = cmp.Or(x.divisionTime, now+holdTimeout); x.isGroup && (isOutage || now >= x.divisionTime) {
+		x.divideGroup()
+	}
 	if isOutage {
 		x.passKeys()
 	}
 	return reason
 }
 
+// removeOldMembers restarts the members that are at least half as old as the oldest, since a wrong clock expires many at once.
+func (x *transaction) removeOldMembers() {
+	oldest := slices.MinFunc(x.members, func(a, b *member) int { return cmp.Compare(a.request.TimeMillis, b.request.TimeMillis) })
+	maxMillis := max(oldest.request.TimeMillis, (oldest.request.TimeMillis+x.stamp.Timestamp/1000)/2)
+	x.members = slices.DeleteFunc(x.members, func(m *member) bool {
+		m.isOutcomeUnknown = true // the error may answer a second copy of an attempt that committed
+		if m.request.TimeMillis > maxMillis {
+			return false
+		}
+		m.isAlone = true
+		x.restartMember(m)
+		return true
+	})
+}
+
+// divideGroup moves the members to smaller groups. Running each alone at once would flood a hot key after a failover.
+func (x *transaction) divideGroup() {
+	for members := range slices.Chunk(x.members, getPartSize(len(x.members), divisionCount)) {
+		part := &transaction{Transactor: x.Transactor, members: members, isGroup: len(members) > 1, isDivided: true, divisionTime: x.divisionTime}
+		members[0].isAlone = !part.isGroup
+		x.host.Go(func() { part.runAfter("") })
+	}
+	x.members = nil
+}
+
+func getPartSize(count, partCount int) int { return max(1, (count+partCount-1)/partCount) }
+
 // restartMember retries m in a transaction of its own.
-func (t *Transactor) restartMember(m *member, reason string) {
+func (t *Transactor) restartMember(m *member) {
 	x := &transaction{Transactor: t, members: []*member{m}}
-	t.host.Go(func() { x.runAfter(reason) })
+	t.host.Go(func() { x.runAfter("") })
 }
 
 // runAfter starts a transaction whose members have run before, and ends it.
@@ -120,7 +148,7 @@ func (x *transaction) runAfter(reason string) {
 func (x *transaction) prepareRetry(reason string) error {
 	first := x.members[0]
 	lowest := x.stamp.Timestamp
-	switch reason {
+	switch x.isFull = reason == retryDuplicate; reason {
 	case retryQueued, retryDuplicate:
 	case retryKeyExists:
 		x.hasWrongAssumption = true
@@ -133,8 +161,8 @@ func (x *transaction) prepareRetry(reason string) error {
 		x.sleepBeforeRetry(first.failureCount, maxRetryDelay)
 		lowest = math.MaxUint64
 	}
-	if x.isContended {
-		x.reservation = new(*cmp.Or(x.attempt, first.soloAttempt))
+	if last := cmp.Or(x.attempt, first.soloAttempt); x.isContended && last != nil {
+		x.reservation = new(*last)
 		x.reservation.Priority = first.priority
 		// A failed reservation only leaves the next attempt unprotected.
 		committed, _ := x.store.Reserve(x.reservation, 2*max(x.runTime, maxGroupRunTime)+reserveMargin, max(0, x.getTimeout()))

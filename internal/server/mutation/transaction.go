@@ -62,6 +62,10 @@ type transaction struct {
 	members []*member
 	// isGroup means that it takes further members from its waiters.
 	isGroup bool
+	// isFull means that the next attempt takes no further members, each of which could be another duplicate.
+	isFull bool
+	// isDivided means that it is a part of a group that failed. It holds no keys, and so does not grow.
+	isDivided bool
 	// isContended means that other servers want its keys, so that each attempt needs a reservation.
 	isContended bool
 	// hasWrongAssumption means that a key which an attempt assumed to be absent exists.
@@ -71,6 +75,7 @@ type transaction struct {
 	reservation        *kv.Transaction
 	runTime            time.Duration // of the last attempt
 	commitStartTime    time.Duration
+	divisionTime       time.Duration // after which a failure divides the group; 0 before its first
 }
 
 func (x *transaction) getTimeout() time.Duration {
@@ -108,10 +113,12 @@ func (x *transaction) prepareAttempt(onBlock func()) error {
 	defer x.returnSnapshot(snapshot)
 	snapshot.Begin(cache.Options{At: x.stamp, Timeout: x.getTimeout(), OnBlock: onBlock, CanAssumeAbsence: !x.hasWrongAssumption})
 	if x.hasWrongAssumption && x.attempt != nil {
-		_ = snapshot.Prefetch(x.attempt.AbsentKeys) // snapshot.Err keeps the error
+		// A correct run may stop at the first key that exists, so an error or a limit of this read must not void it.
+		_ = snapshot.Prefetch(x.attempt.AbsentKeys)
+		snapshot.RestartWithoutAssumptions()
 	}
 	attempt, err := x.runMembers(snapshot, startTime)
-	if errors.Is(err, cache.ErrWrongAssumption) {
+	if errors.Is(err, cache.ErrWrongAssumption) && len(x.members) > 0 {
 		snapshot.RestartWithoutAssumptions()
 		attempt, err = x.runMembers(snapshot, startTime)
 	}
@@ -179,7 +186,7 @@ func sortWrites(writes []kv.Pair) []kv.Pair {
 func (x *transaction) runGroup(attempt *kv.Transaction, snapshot *cache.Snapshot, startTime time.Duration) {
 	view := newOverlay(snapshot)
 	canGrow := func() bool {
-		return len(x.members) < maxGroupCount && x.host.Now()-startTime < maxGroupRunTime &&
+		return !x.isFull && len(x.members) < maxGroupCount && x.host.Now()-startTime < maxGroupRunTime &&
 			view.byteCount+len(snapshot.GetReadSet()) < maxGroupBytes
 	}
 	for index := 0; index < len(x.members) || canGrow() && x.takeWaiter(); {
@@ -191,7 +198,7 @@ func (x *transaction) runGroup(attempt *kv.Transaction, snapshot *cache.Snapshot
 		case err != nil: // which may be due to writes that never commit
 			next.isAlone = true
 			x.members = slices.Delete(x.members, index, index+1)
-			x.restartMember(next, "")
+			x.restartMember(next)
 		default:
 			view.addWrites(writes, len(next.request.Reply))
 			index++
