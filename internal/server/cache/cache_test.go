@@ -235,11 +235,7 @@ func TestScansOfAGrowingEmptyRangeLeaveOneSegment(t *testing.T) {
 
 func TestEmptySegmentsDoNotMergeAcrossAnUndeliveredWrite(t *testing.T) {
 	for _, lockedIndex := range []int{5, 25} {
-		h := host.NewSystem()
-		store := &scriptedStore{Store: kvtest.NewStore(h), isFollowed: make(chan struct{}), afterRead: func() {}}
-		c := New(Config{Host: h, Store: store})
-		defer c.Close()
-		<-store.isFollowed
+		c, store := newScriptedCache(0)
 		countRange := func(start, end int) (rowCount int) {
 			require.NoError(t, c.View(store.GetNewestStamp(), time.Second, func(snapshot function.Snapshot) error {
 				return snapshot.Scan(kv.Span{Start: formatKey(start), End: formatKey(end)}, false, 0, func(_, _ []byte) bool {
@@ -259,6 +255,44 @@ func TestEmptySegmentsDoNotMergeAcrossAnUndeliveredWrite(t *testing.T) {
 
 		c.applyUpdate(&kv.FeedUpdate{Commits: commits, Frontier: lockedFrontier{timestamp: store.GetNewestStamp().Timestamp}})
 		require.Equal(t, 1, countRange(0, 30))
+	}
+}
+
+func TestResetThatCutsASegmentKeepsTheMemoryLimit(t *testing.T) {
+	c, store := newScriptedCache(0)
+	c.applyUpdate(&kv.FeedUpdate{Frontier: lockedFrontier{timestamp: store.GetNewestStamp().Timestamp}})
+	require.Zero(t, countRows(t, c, store.GetNewestStamp()))
+	c.maxBytes = c.getMemoryBytes()
+	c.removeSpans([]kv.Span{{Start: formatKey(10), End: formatKey(20)}}, store.GetNewestStamp())
+	require.LessOrEqual(t, c.getMemoryBytes(), c.maxBytes)
+}
+
+func TestOnlyTheValuesOfCachedKeysAreFetched(t *testing.T) {
+	c, store := newScriptedCache(0)
+	c.applyUpdate(&kv.FeedUpdate{Frontier: lockedFrontier{timestamp: store.GetNewestStamp().Timestamp}})
+	require.Zero(t, countRows(t, c, store.GetNewestStamp()))
+	stamp := kv.Stamp{Timestamp: store.Write()}
+	intents := []kv.Intent{{Stamp: stamp, Key: formatKey(99)}, {Stamp: stamp, Key: formatKey(100)}, {Stamp: stamp, Key: formatKey(101)}}
+	c.applyUpdate(&kv.FeedUpdate{Intents: intents, Frontier: lockedFrontier{timestamp: stamp.Timestamp}})
+	require.Equal(t, intents[:2], store.fetches)
+	require.Contains(t, c.GetFrontier().DescribeHolder(kv.KeySpace), "outcome is not known")
+}
+
+func TestMutationWaitsBrieflyForAValueInsteadOfReadingStorage(t *testing.T) {
+	for delay, expectedReadCount := range map[time.Duration]int{resolveTimeout / 2: 0, 2 * resolveTimeout: 2} {
+		runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+			countRows(t, c, writeRows(store, 99, 101, "a"))
+			readCount := store.GetReadCount()
+			time.AfterFunc(delay, store.PauseValues())
+			require.NoError(t, c.View(writeRows(store, 99, 101, "b"), time.Second, func(snapshot function.Snapshot) error {
+				value, err := snapshot.Get(formatKey(100))
+				require.Equal(t, "b", string(value))
+				return errors.Join(err, snapshot.Scan(kv.Span{Start: formatKey(99), End: formatKey(100)}, false, 0, func(_, value []byte) bool {
+					return assert.Equal(t, "b", string(value))
+				}))
+			}))
+			require.Equal(t, expectedReadCount, store.GetReadCount()-readCount)
+		})
 	}
 }
 
