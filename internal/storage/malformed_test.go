@@ -115,6 +115,21 @@ func TestNodeWithoutAClusterFailsRequests(t *testing.T) {
 	})
 }
 
+func TestTimestampThatWasNeverIssuedRaisesNoFloor(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{TransactionRetention: 5 * time.Second, VersionRetention: 5 * time.Second}, func(c *testCluster) {
+		rows := model{}
+		c.splitAt("m")
+		c.moveRegion(lowerRegionID, 0, 1, 2)
+		c.writeThroughFaults(rows, "before", "a", "z")
+		tomorrow := &wire.Stamp{Timestamp: c.getStamp().Timestamp + uint64((24 * time.Hour).Microseconds())}
+		c.call(0, newMessage(&wire.Read{RegionId: lowerRegionID, Stamp: tomorrow, Ranges: []*wire.ReadRange{{Span: newSpan("a", "")}}}))
+		c.sleep(30 * time.Second)
+		c.restartNode(0, false)
+		c.writeThroughFaults(rows, "after", "b", "y")
+		c.requireRows(rows)
+	})
+}
+
 // generator makes messages whose fields are absent, or have a value that might be valid in another message.
 type generator struct {
 	*rand.Rand
