@@ -50,13 +50,20 @@ func (l *leader) proposeCollect(collect *format.Collect, onApplied func(*wire.Fa
 	l.Propose(&format.Command{Body: &format.Command_Collect{Collect: collect}}, onApplied != nil, onApplied)
 }
 
+// computeFloor returns the timestamp that was current retention ago. A floor never falls, so it follows only what the oracle
+// itself has said, and no timestamp in a request.
+func (t *Table) computeFloor(retention time.Duration) kv.Timestamp {
+	newest := t.Clock.GetStamp().GetTimestamp()
+	return newest - min(newest, kv.Timestamp(retention.Microseconds()))
+}
+
 // collect proposes what is due, and reports whether more will be soon.
 func (l *leader) collect() bool {
 	t, c := l.table, &l.collection
 	if l.now-c.transactionFloorTime >= t.Tuning.TransactionRetention/2 {
 		c.transactionFloorTime = l.now
 		if l.transactions.ForgetAnswers(); l.state.HasOutcomesAboveFloor() {
-			l.proposeCollect(&format.Collect{Floors: &format.Floors{Transaction: t.Clock.GetTimestampBefore(t.Tuning.TransactionRetention)}}, nil)
+			l.proposeCollect(&format.Collect{Floors: &format.Floors{Transaction: t.computeFloor(t.Tuning.TransactionRetention)}}, nil)
 		}
 	}
 	l.collectVersions()
@@ -100,7 +107,7 @@ func (l *leader) collectVersions() {
 // export holds it back.
 func (l *leader) getVersionFloor() (floor kv.Timestamp, isHeld bool) {
 	t := l.table
-	floor = t.Clock.GetTimestampBefore(t.Tuning.VersionRetention)
+	floor = t.computeFloor(t.Tuning.VersionRetention)
 	for _, hold := range t.GetClusterInfo().GarbageHolds {
 		if hold.Expiry >= t.Clock.GetTimestamp() && hold.Timestamp < floor {
 			floor, isHeld = hold.Timestamp, true
