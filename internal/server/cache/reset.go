@@ -94,6 +94,7 @@ func (c *Cache) removeSpans(spans []kv.Span, resetStamp kv.Stamp) {
 	for _, span := range spans {
 		c.segments.replaceRange(span, nil, 0)
 	}
+	c.enforceMemoryLimit() // the two ends of a segment that was cut may take more than the whole did
 	c.mutex.Unlock()
 	for shard := range uint64(shardCount) {
 		c.points.prefetchKeys(shard)
