@@ -322,8 +322,25 @@ func (t *TCP) receiveFrames(from string, connection *connection) {
 			}
 			return
 		}
+		if connection.reception.frameCount.Load()%followInterval == 0 && from < t.options.Address {
+			t.preferConnection(from, connection)
+		}
 		t.handler(from, envelope)
 		connection.reception.frameCount.Add(1)
+	}
+}
+
+// followInterval is the number of frames between two calls of preferConnection.
+const followInterval = 64
+
+// preferConnection makes replies use the connection that the peer sends on. Two nodes that dial each other at once would
+// otherwise each send on another, and every frame would need a packet for its acknowledgement.
+func (t *TCP) preferConnection(address string, preferred *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	connections := t.connections[address]
+	if index := slices.Index(connections, preferred); index >= 0 {
+		t.connections[address] = append(slices.Delete(connections, index, index+1), preferred)
 	}
 }
 
