@@ -7,10 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timerSlack is how much the kernel may delay a timeout. The Go runtime's monitor thread sleeps for 20 µs
-// at a time while any goroutine runs or is in a system call, and with the default slack of 50 µs those
-// wake-ups are a third of a node's context switches.
-const timerSlack = 500 * time.Microsecond
+// timerSlack is how much the kernel may delay a timeout; its default is 50 µs. A thread of the Go runtime sleeps for 3 µs before
+// it takes another's goroutine, and no third thread is woken meanwhile, so each hop of a commit can wait that long.
+const timerSlack = 5 * time.Microsecond
 
 // Tune applies the settings. Call it once, before the heap grows.
 func Tune() {
