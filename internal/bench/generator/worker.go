@@ -239,6 +239,7 @@ func (w *Worker) connectUsers(plans []workload.User) ([]*user, []*subscription, 
 
 // StartTraffic starts mutations and subscription churn.
 func (w *Worker) StartTraffic(_ None, _ *None) error {
+	deferCollections()
 	ctx, cancel := context.WithCancel(w.ctx)
 	var running sync.WaitGroup
 	w.stopTraffic = func() {
