@@ -23,6 +23,7 @@ type fetch struct {
 	intent     kv.Stamp   // of a point
 	lockedKeys kv.SpanSet // of a range, as of the last answer
 	index      int        // in its list
+	commits []*wire.Commit // of its answer, that are not in an update yet
 
 	requestID uint64 // 0 while no request is in flight
 	route     *route // of the last request
@@ -140,8 +141,8 @@ func (c *Client) receiveChanges(f *fetch, answer *wire.Message, now time.Duratio
 		update.Resets = append(update.Resets, f.span)
 		return
 	}
-	for _, commit := range reply.Commits {
-		update.Commits = append(update.Commits, kv.Commit{Stamp: commit.Stamp.ToKV(), Writes: slices.Collect(kv.PackedPairs(commit.Writes).All())})
+	if f.commits = reply.Commits; len(f.commits) > 0 {
+		c.follower.answered = append(c.follower.answered, f)
 	}
 	if keys := f.selectLockedKeys(reply); len(keys) > 0 {
 		span := kv.Span{Start: keys[0].Start, End: keys[len(keys)-1].GetEnd()}

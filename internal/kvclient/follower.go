@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/host"
@@ -10,6 +11,10 @@ import (
 
 // followTimeout is a few of the intervals at which an idle oracle answers. The request then goes to all its voters.
 const followTimeout = 250 * time.Millisecond
+
+// maxUpdateWriteCount ends an update after the part of a transaction that reaches it, so that the other keys do not wait while
+// the observer applies a large one.
+const maxUpdateWriteCount = 512
 
 // follower turns the oracle's intents into the updates of the change feed. One request for them is in flight at a time, and
 // the next leaves only when the observer takes the last answer, so a slow observer gets larger updates and no backlog.
@@ -24,6 +29,7 @@ type follower struct {
 	requestTime time.Duration
 
 	pending          kv.FeedUpdate
+	answered         []*fetch // of ranges, which are held until their commits are in an update
 	hasUpdate        bool
 	holds            *holdIndex
 	haveHoldsChanged bool
@@ -51,8 +57,9 @@ func (c *Client) deliverUpdates() {
 			f.wake.Wait(host.Forever)
 			continue
 		}
+		f.takeCommits()
 		update := f.pending
-		if f.pending, f.hasUpdate = (kv.FeedUpdate{}), false; f.haveHoldsChanged {
+		if f.pending, f.hasUpdate = (kv.FeedUpdate{}), len(f.answered) > 0; f.haveHoldsChanged {
 			f.holds, f.haveHoldsChanged = newHoldIndex(c.listHolds()), false
 		}
 		if update.Frontier = (&frontier{f.position, f.holds}); f.request == nil {
@@ -64,6 +71,22 @@ func (c *Client) deliverUpdates() {
 		c.Flush() // the request for intents shares its envelope with those for values
 	}
 	c.mutex.Unlock()
+}
+
+// takeCommits moves up to maxUpdateWriteCount writes to the pending update. A fetch with more takes turns with the others.
+func (f *follower) takeCommits() {
+	for writeCount := 0; len(f.answered) > 0 && writeCount < maxUpdateWriteCount; {
+		next := f.answered[0]
+		for ; len(next.commits) > 0 && writeCount < maxUpdateWriteCount; next.commits = next.commits[1:] {
+			writes := slices.Collect(kv.PackedPairs(next.commits[0].Writes).All())
+			f.pending.Commits, writeCount = append(f.pending.Commits, kv.Commit{Stamp: next.commits[0].Stamp.ToKV(), Writes: writes}), writeCount+len(writes)
+		}
+		if f.answered[0], f.answered = nil, f.answered[1:]; len(next.commits) > 0 {
+			f.answered = append(f.answered, next)
+		} else {
+			f.haveHoldsChanged = true
+		}
+	}
 }
 
 func (f *follower) markUpdated() {
@@ -81,7 +104,7 @@ func (c *Client) listHolds() (holds []hold) {
 			holds = append(holds, hold{span: c.table.getSegmentSpan(index), bound: s.heldAt, regionID: s.route.getRegionID(), isLeaderless: true})
 		}
 	}
-	for _, f := range c.fetches.spans {
+	for _, f := range slices.Concat(c.fetches.spans, c.follower.answered) {
 		leader := c.table.findRoute(f.span.Start)
 		holds = append(holds, hold{span: f.span, keys: f.lockedKeys, bound: f.from, regionID: leader.getRegionID(), isLeaderless: !leader.isUsable()})
 	}
