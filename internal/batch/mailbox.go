@@ -7,6 +7,7 @@ import "sync"
 type Mailbox[Event any] struct {
 	pool   *Pool
 	handle func([]Event)
+	worker *Worker // that runs handle
 
 	mutex       sync.Mutex
 	events      []Event
@@ -57,8 +58,12 @@ func (m *Mailbox[Event]) scheduleAndUnlock() {
 	}
 }
 
+// RunBlocking is Worker.RunBlocking, for the handler.
+func (m *Mailbox[Event]) RunBlocking(wait func()) { m.worker.RunBlocking(wait) }
+
 // RunJob implements Job.
-func (m *Mailbox[Event]) RunJob() {
+func (m *Mailbox[Event]) RunJob(w *Worker) {
+	m.worker = w
 	m.mutex.Lock()
 	events := m.events
 	m.events, m.spare, m.needsRun = m.spare, nil, false

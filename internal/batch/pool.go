@@ -1,10 +1,14 @@
-// Package batch decides when work is done and when its output leaves, for every tier. There is one rule:
-// nothing waits for a clock. A worker takes what has queued, and flushes when nothing is left. An idle
-// process thus handles each event at once, and a busy one shares each system call among the events that
-// arrived during the last.
+// Package batch decides which work runs next and when its output leaves, for every tier. journal/run-queue.md has the reasons.
+//
+//   - Nothing waits for a clock. A worker takes what has queued, and flushes when nothing is left. An idle process thus
+//     handles each event at once, and a busy one shares each system call among the events that arrived during the last.
+//   - Jobs run in the order in which they are due. A job is due on arrival, unless its Flow has used more than its share.
+//     Until then it runs only on processors that are spare.
+//   - New work starts only when no other job is due, and while the admission window has room.
 package batch
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,175 +19,178 @@ const (
 	// maxQueueDelay is how long a job waits for the running workers before another starts. Waking one costs
 	// about as much as a small job, and its output then shares no system call with theirs.
 	maxQueueDelay = 200 * time.Microsecond
-	checkDelay    = 5 * time.Millisecond
-	// A worker with a backlog flushes once it has worked workPerFlush times as long as its last flush took,
-	// and at the latest after maxFlushDelay.
-	workPerFlush  = 8
-	maxFlushDelay = 5 * time.Millisecond
+	// LongJobTime is how long a job runs before another worker takes over the jobs and the output behind it.
+	LongJobTime = 5 * time.Millisecond
+	// A worker with a backlog flushes once it has worked workPerFlush times as long as its last flush took.
+	workPerFlush = 8
+	// maxWorkerCount bounds the jobs in progress, blocked ones included. Those that are not due get a quarter of it.
+	maxWorkerCount = 1024
+	maxIdleCount   = 64
 )
 
-// Job is a unit of work. It blocks only inside Pool.RunBlocking.
+// Job is a unit of work.
 type Job interface {
-	RunJob()
+	RunJob(w *Worker)
 }
 
 // JobFunc makes a function a Job.
-type JobFunc func()
+type JobFunc func(w *Worker)
 
 // RunJob implements Job.
-func (f JobFunc) RunJob() { f() }
+func (f JobFunc) RunJob(w *Worker) { f(w) }
 
-// Pool runs jobs in the order of their arrival, on as few workers as keep up. It is safe for concurrent use.
+// Pool runs jobs on as few workers as keep up. It is safe for concurrent use.
 type Pool struct {
 	host           host.Host
-	maxWorkerCount int
+	processorCount int
 	flush          func()
 
-	mutex          sync.Mutex
-	queue          []queuedJob // from head on
-	head           int
-	activeCount    int
-	blockedCount   int           // of the active workers
-	isStarting     bool          // a worker has been woken, and has not taken a job yet
-	idleWorkers    []host.Signal // the last is woken first, since its stack is still cached
-	isCheckPending bool
-	isClosed       bool
-	closed         host.Signal
-}
-
-type queuedJob struct {
-	Job
-	time time.Duration
+	mutex sync.Mutex
+	// plain holds the jobs that belong to no flow. It is never charged.
+	plain            Flow
+	ongoing, newWork flowHeap
+	window           window
+	busy             []*Worker
+	resuming         []*Worker // of those, the ones that wait in EndBlocking
+	idle             []*Worker // the last is woken first, since its stack is still cached
+	// The counts of busy workers by state, and of the short jobs that started before they were due.
+	counts                               [stateCount]int
+	earlyCount                           int
+	isStarting, isCheckPending, isClosed bool
+	closed                               host.Signal
 }
 
 // NewPool returns a Pool whose workers call flush after a batch of jobs, several of them at a time.
-func NewPool(h host.Host, maxWorkerCount int, flush func()) *Pool {
-	return &Pool{host: h, maxWorkerCount: maxWorkerCount, flush: flush, closed: h.NewSignal()}
+func NewPool(h host.Host, processorCount int, flush func()) *Pool {
+	return &Pool{host: h, processorCount: processorCount, flush: flush, closed: h.NewSignal()}
 }
 
-// Add queues a job. It does not block.
-func (p *Pool) Add(job Job) {
+// Add queues a job that is due now. It does not block.
+func (p *Pool) Add(job Job) { p.AddTo(&p.plain, job) }
+
+// AddTo queues a job behind the others of flow. It does not block.
+func (p *Pool) AddTo(flow *Flow, job Job) {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed {
 		return
 	}
-	if p.head > 0 && len(p.queue) == cap(p.queue) && p.head >= len(p.queue)/2 {
-		count := copy(p.queue, p.queue[p.head:])
-		clear(p.queue[count:])
-		p.queue, p.head = p.queue[:count], 0
+	if flow.jobs.Push(queuedJob{job, now}); flow.jobs.GetLength() == 1 {
+		p.updateFlow(flow)
 	}
-	p.queue = append(p.queue, queuedJob{job, now})
 	p.startWorkerIfLate(now)
-}
-
-// RunBlocking lets the current job wait without delaying the others, or the output of the earlier ones.
-func (p *Pool) RunBlocking(wait func()) {
-	p.BeginBlocking()
-	defer p.EndBlocking()
-	wait()
-}
-
-// BeginBlocking starts what RunBlocking encloses. The same job must call EndBlocking.
-func (p *Pool) BeginBlocking() {
-	p.flush()
-	p.addBlocked(1)
-}
-
-// EndBlocking follows BeginBlocking.
-func (p *Pool) EndBlocking() { p.addBlocked(-1) }
-
-func (p *Pool) checkQueue() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isCheckPending = false
-	p.startWorkerIfLate(p.host.Now())
-}
-
-func (p *Pool) addBlocked(count int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.blockedCount += count
-	p.startWorkerIfLate(p.host.Now())
 }
 
 // Close drops the queued jobs, and returns when the running ones have ended.
 func (p *Pool) Close() {
 	p.mutex.Lock()
-	p.isClosed, p.queue, p.head = true, nil, 0
-	for _, idle := range p.idleWorkers {
-		p.activeCount++
-		idle.Notify()
+	defer p.mutex.Unlock()
+	for p.isClosed = true; len(p.idle) > 0; {
+		p.startWorker()
 	}
-	for p.idleWorkers = nil; p.activeCount > 0; p.mutex.Lock() {
+	for p.resumeWorkers(p.host.Now()); len(p.busy) > 0; {
 		p.mutex.Unlock()
 		p.closed.Wait(host.Forever)
+		p.mutex.Lock()
 	}
-	p.mutex.Unlock()
+}
+
+// getSpareCount returns the number of processors that long jobs and early ones share. While all processors are busy, the
+// runtime polls the network only every 10 ms, which would delay each step of everybody else.
+func (p *Pool) getSpareCount() int { return max(1, p.processorCount/2) }
+
+func (p *Pool) hasSpareProcessor() bool {
+	return p.earlyCount+p.counts[runningLong] < p.getSpareCount()
+}
+
+// chooseFlow returns the flow whose first job may start now, or nil.
+func (p *Pool) chooseFlow(now time.Duration) *Flow {
+	first := p.ongoing.getFirst()
+	if fresh := p.newWork.getFirst(); fresh != nil {
+		dueTime := fresh.dueTime + MaxWaitTime // when it comes up to be refused
+		if (first == nil || first.dueTime > now) && p.window.hasRoom(now) {
+			dueTime = fresh.dueTime
+		} else if dueTime > now {
+			dueTime = host.Forever
+		}
+		if dueTime != host.Forever && (first == nil || dueTime < first.dueTime) {
+			first = fresh
+		}
+	}
+	if first == nil || p.isClosed ||
+		first.dueTime > now && (!p.hasSpareProcessor() || p.counts[blocked] >= maxWorkerCount/4) {
+		return nil
+	}
+	return first
 }
 
 func (p *Pool) startWorkerIfLate(now time.Duration) {
-	runningCount := p.activeCount - p.blockedCount
-	if p.head == len(p.queue) || p.isStarting || runningCount >= p.maxWorkerCount {
+	if len(p.ongoing)+len(p.newWork) == 0 || p.isClosed {
 		return
 	}
-	if runningCount > 0 && now-p.queue[p.head].time < maxQueueDelay {
-		if !p.isCheckPending { // in case the running jobs take long, and no further one arrives
-			p.isCheckPending = true
-			p.host.AfterFunc(checkDelay, p.checkQueue)
-		}
-		return
-	}
-	p.activeCount++
-	p.isStarting = true
-	if last := len(p.idleWorkers) - 1; last >= 0 {
-		p.idleWorkers[last].Notify()
-		p.idleWorkers = p.idleWorkers[:last]
+	runningCount := p.counts[running]
+	if flow := p.chooseFlow(now); flow != nil && !p.isStarting && runningCount < p.processorCount && len(p.busy) < maxWorkerCount &&
+		(runningCount == 0 || now-flow.jobs.GetFirst().time >= maxQueueDelay) {
+		p.startWorker()
 	} else {
-		p.host.Go(p.runWorker)
+		p.armCheck()
 	}
 }
 
-func (p *Pool) runWorker() {
-	wake := p.host.NewSignal()
+func (p *Pool) armCheck() {
+	if !p.isCheckPending && !p.isClosed {
+		p.isCheckPending = true
+		p.host.AfterFunc(LongJobTime, p.checkWorkers)
+	}
+}
+
+func (p *Pool) startWorker() {
+	var w *Worker
+	if last := len(p.idle) - 1; last >= 0 {
+		w, p.idle = p.idle[last], p.idle[:last]
+		w.wake.Notify()
+	} else {
+		w = &Worker{pool: p, wake: p.host.NewSignal()}
+		p.host.Go(w.run)
+	}
+	p.busy, p.isStarting = append(p.busy, w), true
+	p.counts[running]++
+}
+
+// checkWorkers finds the long jobs. It repeats while jobs wait, or one may be holding back the output of others.
+func (p *Pool) checkWorkers() {
+	now, needsFlush := p.host.Now(), false
 	p.mutex.Lock()
-	for {
-		p.isStarting = false
-		p.runJobs()
-		if p.activeCount--; p.isClosed {
-			p.closed.Notify()
-			p.mutex.Unlock()
-			return
+	for _, w := range p.busy {
+		if w.flow != nil && w.state != blocked && (w.state == runningLong || now-w.chargedTime >= LongJobTime) {
+			w.setState(runningLong, now)
 		}
-		p.idleWorkers = append(p.idleWorkers, wake)
-		p.mutex.Unlock()
-		wake.Wait(host.Forever)
-		p.mutex.Lock()
+		needsFlush = needsFlush || w.hasOutput
+		w.hasOutput = false
+	}
+	p.isCheckPending = false
+	if p.resumeWorkers(now); len(p.resuming) > 0 {
+		p.armCheck()
+	}
+	p.startWorkerIfLate(now)
+	p.mutex.Unlock()
+	if needsFlush {
+		p.flush()
 	}
 }
 
-// runJobs requires p.mutex, which it releases while it works. It returns with an empty queue.
-func (p *Pool) runJobs() {
-	now := p.host.Now()
-	for flushTime := now + maxQueueDelay; p.head < len(p.queue); {
-		job := p.queue[p.head].Job
-		p.queue[p.head] = queuedJob{}
-		if p.head++; p.head == len(p.queue) {
-			p.queue, p.head = p.queue[:0], 0
-		}
-		p.startWorkerIfLate(now)
-		p.mutex.Unlock()
-		job.RunJob()
-		now = p.host.Now()
-		p.mutex.Lock()
-		if p.head == len(p.queue) || now >= flushTime {
-			p.mutex.Unlock()
-			p.flush()
-			startTime := now
-			now = p.host.Now()
-			flushTime = now + min(workPerFlush*(now-startTime), maxFlushDelay)
-			p.mutex.Lock()
-		}
+// stopWorker requires that w is running and has no job. It reports whether w is to wait for another.
+func (p *Pool) stopWorker(w *Worker) (isIdle bool) {
+	index := slices.Index(p.busy, w)
+	p.busy = slices.Delete(p.busy, index, index+1)
+	if p.counts[running]--; len(p.resuming) > 0 {
+		p.resumeWorkers(p.host.Now())
 	}
+	if p.isClosed {
+		p.closed.Notify()
+	} else if isIdle = len(p.idle) < maxIdleCount; isIdle {
+		p.idle = append(p.idle, w)
+	}
+	return isIdle
 }

@@ -47,8 +47,6 @@ func (f *serverFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
 	flags.DurationVar(&config.HeartbeatInterval, "heartbeat-interval", gateway.DefaultHeartbeatInterval,
 		"longest silence toward a client, which moves to another server shortly after it; shorter costs more CPU per idle connection")
-	flags.IntVar(&config.BulkWriteRate, "bulk-write-rate", 0,
-		"writes per second for large fan-outs and heartbeats, on a network that drops bursts of packets (default: no limit)")
 	f.cacheSize = 1 << 30
 	flags.Var(&f.cacheSize, "cache-size", "memory for cached rows")
 	flags.Var(&f.clientMemory, "client-memory", "memory for the requests, results and buffers of clients (default: a quarter of the machine's or container's)")
@@ -60,9 +58,6 @@ func (f *serverFlags) loadConfig(command *cobra.Command, options Options) (confi
 	config.GoApp, config.Logger, config.Registry = options.GoApp, GetLogger(command), newProcessRegistry()
 	if config.HeartbeatInterval < gateway.MinHeartbeatInterval {
 		return config, fmt.Errorf("--heartbeat-interval must be at least %v, got %v", gateway.MinHeartbeatInterval, config.HeartbeatInterval)
-	}
-	if config.BulkWriteRate != 0 && config.BulkWriteRate < gateway.MinBulkWriteRate {
-		return config, fmt.Errorf("--bulk-write-rate must be 0 or at least %d, got %d", gateway.MinBulkWriteRate, config.BulkWriteRate)
 	}
 	if minimum := byteSize(budget.MinLimitBytes); f.clientMemory != 0 && f.clientMemory < minimum {
 		return config, fmt.Errorf("--client-memory must be at least %v, got %v", &minimum, &f.clientMemory)

@@ -10,14 +10,16 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/process"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/bulk"
@@ -53,7 +55,6 @@ type Config struct {
 	CacheBytes        int           // 0 selects the cache's default
 	ClientMemoryBytes int           // 0 selects budget.GetDefaultLimitBytes
 	HeartbeatInterval time.Duration // 0 selects the gateway's default
-	BulkWriteRate     int           // see gateway.Config
 	// DrainDelay is how long /readyz fails at shutdown before anything else changes.
 	DrainDelay time.Duration
 	// DrainDuration is the longest time over which clients are moved away at shutdown.
@@ -66,6 +67,7 @@ type Config struct {
 type Server struct {
 	config    Config
 	listener  net.Listener
+	pool      *batch.Pool
 	cache     *cache.Cache
 	catalog   *catalog.Catalog
 	jobs      *job.Runner
@@ -106,6 +108,8 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	watcher := job.NewWatcher(config.Store)
 	// The dashboard samples the server's own metrics, without the costlier ones of the process.
 	metrics := prometheus.NewRegistry()
+	s.pool = batch.NewPool(system, runtime.GOMAXPROCS(0), config.Store.Flush)
+	registerAdmissionGauges(metrics, s.pool)
 	s.cache = cache.New(cache.Config{Host: system, Store: watcher, MaxBytes: config.CacheBytes, Registerer: metrics, Logger: config.Logger})
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: metrics})
 	s.catalog = catalog.New(catalog.Config{
@@ -115,19 +119,18 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	})
 	s.jobs = job.NewRunner(job.Config{Watcher: watcher, Transactor: transactor, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger})
 	s.scheduler = scheduler.New(scheduler.Config{
-		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, GetCPUTime: process.GetCPUTime,
+		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
 		Registerer: metrics, Logger: config.Logger,
 	})
 	s.gateway = gateway.New(gateway.Config{
+		Pool:              s.pool,
 		Scheduler:         s.scheduler,
-		Executor:          mutation.NewExecutor(transactor, s.catalog, s.scheduler.AdmitMutation),
+		Executor:          mutation.NewExecutor(transactor, s.catalog, s.pool),
 		Authenticator:     authenticator,
 		OriginPolicy:      originPolicy,
 		Memory:            budget.New(config.ClientMemoryBytes),
 		CheckReadiness:    s.checkReadiness,
-		GetBatchDelay:     func() time.Duration { return 0 },
 		HeartbeatInterval: config.HeartbeatInterval,
-		BulkWriteRate:     config.BulkWriteRate,
 		TLSConfig:         config.TLSConfig,
 		Registerer:        metrics,
 		Logger:            config.Logger,
@@ -244,4 +247,14 @@ func waitForTick(ctx context.Context, ticker *time.Ticker) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+func registerAdmissionGauges(registerer prometheus.Registerer, pool *batch.Pool) {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "readset_admission_window", Help: "Mutations and first runs that may be in progress. It falls while they take over 100 ms.",
+	}, func() float64 { return float64(pool.GetAdmission(nil).WindowSize) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "readset_admission_delay_seconds", Help: "How long the first mutation or new subscription that is due has waited to start.",
+	}, func() float64 { return pool.GetAdmission(nil).Delay.Seconds() })
 }

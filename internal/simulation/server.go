@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/mesh"
@@ -46,11 +47,12 @@ func (s *server) start() {
 	s.cache = cache.New(cache.Config{Host: s.process, Store: store, MaxBytes: w.config.cacheBytes, Logger: logger})
 	process := s.process
 	catalog := application.Catalog{Compute: func() { w.simulateComputation(process) }}
+	pool := batch.NewPool(process, min(choose(w, 1, 2, 4), w.config.maxWorkerCount), store.Flush)
 	s.scheduler = scheduler.New(scheduler.Config{
-		Host: s.process, Store: store, Cache: s.cache, Catalog: catalog, WorkerCount: min(choose(w, 1, 2, 4), w.config.maxWorkerCount), Logger: logger,
+		Host: s.process, Store: store, Cache: s.cache, Catalog: catalog, Pool: pool, Logger: logger,
 	})
 	transactor := mutation.NewTransactor(mutation.Config{Host: s.process, Store: store, Cache: s.cache})
-	s.executor = mutation.NewExecutor(transactor, catalog, s.scheduler.AdmitMutation)
+	s.executor = mutation.NewExecutor(transactor, catalog, pool)
 }
 
 func (w *world) simulateComputation(process *machine.Process) {

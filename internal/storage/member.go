@@ -151,7 +151,7 @@ func (m *member) adoptClusterInfo(info *wire.ClusterInfo) {
 	m.disk.Put(keys.ClusterInfo, format.NewClusterInfo(info))
 	if old.ClusterId == 0 { // no replica may become durable before the store's cluster does
 		store := m.disk.Flush()
-		m.Pool.RunBlocking(func() { disk.Check(store.Sync()) })
+		m.mailbox.RunBlocking(func() { disk.Check(store.Sync()) })
 	}
 	m.info.Store(info)
 	m.OracleClient.SetClusterInfo(info)

@@ -14,6 +14,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -58,6 +59,7 @@ type caller struct {
 	key       CallerKey
 	budget    *Budget
 	usedBytes atomic.Int64
+	flow      batch.Flow
 }
 
 // New returns a Budget of limitBytes.
@@ -87,7 +89,7 @@ func (b *Budget) addAccount(key CallerKey) *caller {
 	defer b.mutex.Unlock()
 	found := b.callers[key]
 	if found == nil {
-		found = &caller{key: key, budget: b}
+		found = &caller{key: key, budget: b, flow: batch.Flow{IsNewWork: true}}
 		b.callers[key] = found
 	}
 	found.addBytes(accountBytes)
@@ -129,6 +131,9 @@ func (a *Account) SetCaller(key CallerKey) {
 		previous.addBytes(-accountBytes)
 	}
 }
+
+// GetFlow returns the flow that pays for the processor time of the caller's new work.
+func (a *Account) GetFlow() *batch.Flow { return &a.caller.Load().flow }
 
 // Close ends the Account. Call it once, and not during SetCaller.
 func (a *Account) Close() { a.caller.Load().addBytes(-accountBytes) }

@@ -16,8 +16,10 @@ const (
 // Listener observes the feed after the cache has applied it. The calls of each method are serialized.
 type Listener interface {
 	// ObserveIntents is called before the frontier that covers intents is published. Those of one transaction are mostly
-	// adjacent, and one may be reported more than once.
+	// adjacent, and one may be reported more than once. That of a cached key is reported with its value, unless it aborts.
 	ObserveIntents(intents []kv.Intent)
+	// FinishUpdate follows ObserveIntents, once that frontier is published.
+	FinishUpdate()
 	// ObserveReset reports that any key in spans, which are sorted and disjoint ranges, may have changed
 	// at any timestamp up to stamp. It is called after FindChange has begun to report that too, and
 	// before the frontier of spans advances. It does not delay the feed.
@@ -64,7 +66,6 @@ func (c *Cache) applyUpdate(update *kv.FeedUpdate) (needsTask bool) {
 	if len(update.Intents)+len(update.Commits)+len(update.Values) > 0 {
 		c.applyWrites(update)
 	}
-	c.intents = append(c.intents, update.Intents...)
 	for _, commit := range update.Commits {
 		for _, write := range commit.Writes {
 			c.intents = append(c.intents, kv.Intent{Stamp: commit.Stamp, Key: write.Key})
@@ -73,6 +74,7 @@ func (c *Cache) applyUpdate(update *kv.FeedUpdate) (needsTask bool) {
 	// A listener set after this load registers its read sets later, and finds changes in the log.
 	if listener := c.listener.Load(); listener != nil && len(c.intents) > 0 {
 		(*listener).ObserveIntents(c.intents)
+		defer (*listener).FinishUpdate()
 	}
 	clear(c.intents)
 	c.intents = c.intents[:0]
@@ -118,6 +120,8 @@ func (c *Cache) applyWrites(update *kv.FeedUpdate) {
 			state = valueRequested
 			c.fetches.add(intent, hash, now)
 			c.store.FetchValue(intent.Key, intent.Stamp)
+		} else {
+			c.intents = append(c.intents, intent)
 		}
 		c.log.appendWrite(loggedWrite{kv.Pair{Key: intent.Key}, intent.Stamp, state}, hash, now)
 	}
@@ -128,6 +132,9 @@ func (c *Cache) applyWrites(update *kv.FeedUpdate) {
 	}
 	for _, fetched := range update.Values {
 		c.metrics.fetchSeconds.Observe((now - c.fetches.remove(fetched.Intent)).Seconds())
+		if fetched.Outcome != kv.IntentAborted {
+			c.intents = append(c.intents, fetched.Intent)
+		}
 		switch fetched.Outcome {
 		case kv.IntentCommitted:
 			c.applyWrite(fetched.Stamp, kv.Pair{Key: fetched.Key, Value: fetched.Value}, now)

@@ -59,7 +59,6 @@ func (c *Cache) finishFlight(own *flight) {
 }
 
 func (s *Snapshot) awaitFlights(flights ...*flight) {
-	s.reportBlocking()
 	deadline := min(s.deadline, s.cache.host.Now()+flightTimeout)
 	for _, other := range flights {
 		for !other.isDone.Load() {
@@ -77,7 +76,7 @@ func (s *Snapshot) fetchKeys(keys [][]byte) {
 	}
 	for batch := range slices.Chunk(keys, maxBatchKeyCount) {
 		if deferred, flights := s.fetchBatch(batch, true); len(deferred) > 0 && s.err == nil {
-			s.awaitFlights(flights...)
+			s.runBlocking(func() { s.awaitFlights(flights...) })
 			s.fetchBatch(deferred, false)
 		}
 		if s.err != nil {
@@ -192,7 +191,7 @@ func (s *Snapshot) fetchRange(request kv.ReadRange, isShared, canWait bool) (kv.
 		other := s.joinFlight(name, own)
 		c.mutex.Unlock()
 		if other != nil && canWait {
-			s.awaitFlights(other)
+			s.runBlocking(func() { s.awaitFlights(other) })
 			return kv.Span{}, nil
 		}
 	}
@@ -231,12 +230,11 @@ func packRange(request kv.ReadRange, result kv.ReadResult, timestamp kv.Timestam
 }
 
 // readStorage returns nil if it failed the snapshot.
-func (s *Snapshot) readStorage(ranges []kv.ReadRange) []kv.ReadResult {
+func (s *Snapshot) readStorage(ranges []kv.ReadRange) (results []kv.ReadResult) {
 	if err := s.checkStalls(ranges); err != nil {
 		s.err = err
 		return nil
 	}
-	s.reportBlocking()
 	timeout := s.deadline - s.cache.host.Now()
 	if timeout <= 0 {
 		s.err = kv.ErrUnavailable
@@ -244,9 +242,8 @@ func (s *Snapshot) readStorage(ranges []kv.ReadRange) []kv.ReadResult {
 	}
 	s.cache.metrics.storageRequests.Inc()
 	s.cache.metrics.storageReads.Add(float64(len(ranges)))
-	results, err := s.readUnlessStalled(ranges, timeout)
-	if err != nil {
-		s.err = err
+	s.runBlocking(func() { results, s.err = s.readUnlessStalled(ranges, timeout) })
+	if s.err != nil {
 		return nil
 	}
 	return results

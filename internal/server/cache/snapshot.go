@@ -38,11 +38,17 @@ type Options struct {
 	IsPreviousResolved bool
 	// CanAssumeAbsence requires a call of Snapshot.CheckAssumptions before the outcome of the run is used.
 	CanAssumeAbsence bool
-	// OnBlock, if set, is called before the run first waits for storage.
-	OnBlock func()
+	// Blocker, if set, is told of each wait for storage.
+	Blocker Blocker
 	// IsStalled, if set, reports whether the frontier of a key has stopped advancing. The run then fails
 	// with *StalledError instead of waiting for storage to return that key.
 	IsStalled func(key kv.Span) bool
+}
+
+// Blocker brackets the waits of a run.
+type Blocker interface {
+	BeginBlocking()
+	EndBlocking()
 }
 
 // UnresolvedError means that the run can be repeated once the frontier of Span reaches its stamp.
@@ -299,17 +305,17 @@ func (s *Snapshot) awaitResolved(span kv.Span) bool {
 		if c.frontierMutex.Unlock(); isResolved {
 			return true
 		}
-		s.reportBlocking()
-		s.hasWaitedInVain = !s.signal.Wait(max(0, deadline-c.host.Now())) || c.host.Now() >= deadline
+		s.runBlocking(func() { s.hasWaitedInVain = !s.signal.Wait(max(0, deadline-c.host.Now())) || c.host.Now() >= deadline })
 	}
 	return false
 }
 
-func (s *Snapshot) reportBlocking() {
-	if onBlock := s.options.OnBlock; onBlock != nil {
-		s.options.OnBlock = nil
-		onBlock()
+func (s *Snapshot) runBlocking(wait func()) {
+	if blocker := s.options.Blocker; blocker != nil {
+		blocker.BeginBlocking()
+		defer blocker.EndBlocking()
 	}
+	wait()
 }
 
 // checkBounds reports whether the run may read span.

@@ -88,7 +88,7 @@ func (c *connection) open(stream net.Conn) error {
 	}
 	c.lastReadTime.Store(int64(g.getTime()))
 	c.recordEvent() // holds the job back until the connection is complete
-	if err := g.rounds.addConnection(c); err != nil {
+	if err := g.sockets.addConnection(c); err != nil {
 		return err
 	}
 	// Registering before the hello is written means that a client which has it is told of a drain once.
@@ -102,7 +102,7 @@ func (c *connection) open(stream net.Conn) error {
 		c.queueResponse(&protocol.Response{Type: protocol.TypeDrain})
 	}
 	c.flushAndUnlock()
-	g.rounds.eventQueue.Add(c)
+	g.config.Pool.Add(c)
 	return nil
 }
 
@@ -112,7 +112,7 @@ func (c *connection) release() {
 	c.closeSubscriptions()
 	c.reader = protocol.LineReader{}
 	c.memory.Release(&c.inputCharge)
-	g.rounds.removeConnection(c)
+	g.sockets.removeConnection(c)
 	_ = c.stream.Close()
 	c.mutex.Lock()
 	c.discardOutput()
@@ -132,9 +132,6 @@ func (c *connection) HandlePing(payload []byte) {
 
 // HandleLine implements protocol.LineHandler. An error closes the connection.
 func (c *connection) HandleLine(line []byte) error {
-	if len(line) > maxSmallLineBytes {
-		c.worker.Release()
-	}
 	request, failure := decodeRequest(&c.memory, &c.inputCharge, line)
 	isCall := request.Type == protocol.TypeSubscribe || request.Type == protocol.TypeQuery || request.Type == protocol.TypeMutation
 	hasID := request.ID != 0 && request.ID <= protocol.MaxInteger
@@ -195,7 +192,7 @@ func (c *connection) handleCall(request *protocol.Request, failure *function.Err
 	if failure != nil {
 		c.mutex.Lock()
 		c.queueRefusal(request.Type, request.ID, failure)
-		c.queueFlushAndUnlock(inNextRound)
+		c.queueFlushAndUnlock(promptly)
 	}
 	return nil
 }
@@ -217,11 +214,7 @@ func (c *connection) startRequest(request *protocol.Request) *function.Error {
 
 // admitRequest acquires what a query or mutation holds until releaseRequest.
 func (c *connection) admitRequest(request *protocol.Request) (budget.Charge, *function.Error) {
-	charge, failure := c.gateway.acquireRequest(&c.account, &c.memory, request.Call)
-	if failure == nil {
-		c.gateway.rounds.recordRequest(c.gateway.getTime() - time.Duration(c.lastReadTime.Load()))
-	}
-	return charge, failure
+	return c.gateway.acquireRequest(&c.account, &c.memory, request.Call)
 }
 
 func (c *connection) releaseRequest(charge budget.Charge) {
@@ -230,7 +223,7 @@ func (c *connection) releaseRequest(charge budget.Charge) {
 
 // runRequest does not block. The caller does not hold the mutex.
 func (c *connection) runRequest(request *protocol.Request, principal auth.Principal, charge budget.Charge) {
-	c.gateway.startRequest(request, principal, func(response protocol.Response) {
+	c.gateway.startRequest(request, principal, c.memory.GetFlow(), func(response protocol.Response) {
 		// This may be the goroutine that receives from a storage node, which must not wait for a large flush.
 		if c.mutex.TryLock() {
 			c.replyAndUnlock(request, response, charge)
@@ -247,7 +240,7 @@ func (c *connection) replyAndUnlock(request *protocol.Request, response protocol
 	c.releaseRequest(charge)
 	c.queueResponse(&response)
 	if request.Sequence == nil {
-		c.queueFlushAndUnlock(inNextRound)
+		c.queueFlushAndUnlock(promptly)
 		return
 	}
 	c.sequences.removeFirst(*request.Sequence, response.Error != nil && response.Error.IsRetryable && response.Timestamp == 0)
@@ -313,7 +306,7 @@ func (c *connection) advance(id, label uint64) {
 	}
 	s.awaitLabel(label)
 	handle, isBehind := s.binding.handle, s.latestLabel < label
-	c.notify(s, inNextRound)
+	c.notify(s, promptly)
 	if isBehind {
 		handle.Advance()
 	}
@@ -328,8 +321,9 @@ func hasExpired(principal auth.Principal) bool {
 // authenticate moves every subscription to the token's identity. A failure closes the connection,
 // so that requests sent behind a bad token never run under another identity.
 func (c *connection) authenticate(token string) error {
-	c.worker.Release() // an identity provider may have to be asked for its keys
+	c.worker.BeginBlocking() // an identity provider may have to be asked for its keys
 	principal, err := c.gateway.config.Authenticator.Authenticate(token)
+	c.worker.EndBlocking()
 	if err != nil {
 		return err
 	}
@@ -374,6 +368,6 @@ func (c *connection) unlock() { c.mutex.Unlock() }
 func (c *connection) end(s *subscription, failure *function.Error) {
 	handle := c.removeSubscription(s)
 	c.queueRefusal(protocol.TypeSubscribe, s.id, failure)
-	c.queueFlushAndUnlock(inNextRound)
+	c.queueFlushAndUnlock(promptly)
 	closeHandles(handle)
 }

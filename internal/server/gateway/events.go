@@ -48,7 +48,7 @@ func (e *eventStream) end(s *subscription, failure *function.Error) {
 	e.finalFailure = failure
 	handle := s.unbind()
 	s.releaseMemory()
-	e.notify(s, inNextRound)
+	e.notify(s, promptly)
 	closeHandles(handle)
 }
 

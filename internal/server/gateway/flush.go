@@ -4,20 +4,67 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/fifo"
 	"github.com/readset/readset/internal/memory"
-	"github.com/readset/readset/internal/server/workqueue"
 )
 
-// delayedFlushes collects connections, and releases them together. Marking a slot is much faster than
-// a write, so a connection that waits here gathers its updates into one.
+const (
+	// flushChunkSize is the number of connections that one job writes, in about 200 µs.
+	flushChunkSize = 16
+	// maxPromptPushCount is the number of subscribers of one change above which the rest are bulk.
+	maxPromptPushCount = 1024
+)
+
+// flushQueue holds connections that have output. The updates that one gets while it waits here share a write.
+type flushQueue struct {
+	pool        *batch.Pool
+	flow        *batch.Flow // nil if its writes are due at once
+	waitSeconds prometheus.Observer
+
+	mutex       sync.Mutex
+	connections fifo.Queue[*connection]
+}
+
+func (q *flushQueue) addConnection(c *connection) {
+	q.mutex.Lock()
+	q.connections.Push(c)
+	needsJob := q.connections.GetLength()%flushChunkSize == 1
+	q.mutex.Unlock()
+	if needsJob && q.flow != nil {
+		q.pool.AddTo(q.flow, q)
+	} else if needsJob {
+		q.pool.Add(q)
+	}
+}
+
+// RunJob implements batch.Job.
+func (q *flushQueue) RunJob(w *batch.Worker) {
+	q.waitSeconds.Observe(w.GetWaitTime().Seconds())
+	var buffer [flushChunkSize]*connection
+	chunk := buffer[:0]
+	q.mutex.Lock()
+	for len(chunk) < flushChunkSize && q.connections.GetLength() > 0 {
+		chunk = append(chunk, q.connections.Pop())
+	}
+	q.mutex.Unlock()
+	for index := range chunk {
+		flushFirst(chunk[index:])
+	}
+}
+
+// delayedFlushes holds the connections that have only a label to send, which nobody waits for. A later update usually takes
+// it along.
 type delayedFlushes struct {
-	release func(...*connection)
+	target *flushQueue
 
 	mutex       sync.Mutex
 	connections []*connection
 }
 
-// addConnection releases c within delay.
+// addConnection passes c to the target within delay.
 func (d *delayedFlushes) addConnection(c *connection, delay time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -31,14 +78,10 @@ func (d *delayedFlushes) releaseConnections() {
 	connections := d.connections
 	d.connections = nil
 	d.mutex.Unlock()
-	d.release(connections...)
+	for _, c := range connections {
+		d.target.addConnection(c)
+	}
 }
-
-// flushJob flushes its first connection. The others are those of the following jobs.
-type flushJob []*connection
-
-// RunJob implements workqueue.Job.
-func (j *flushJob) RunJob(*workqueue.Worker) { flushFirst(*j) }
 
 // flushFirst makes the queued flush of connections[0]. A socket is written only a few times a second, so
 // nothing of it is in the cache: the next two connections are loaded during the system call.

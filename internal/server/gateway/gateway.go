@@ -2,8 +2,8 @@
 // requests into calls of the scheduler and the mutation executor, and pushes results back.
 //
 // The scheduler only overwrites a subscription's slot. A flush later encodes the connection's dirty
-// slots into a pooled buffer, and makes one non-blocking write. No WebSocket has a goroutine: type
-// rounds decides when they are read and written.
+// slots into a pooled buffer, and makes one non-blocking write. No WebSocket has a goroutine: its reads and
+// writes are jobs of the server's pool.
 package gateway
 
 import (
@@ -20,15 +20,18 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
+	"github.com/readset/readset/internal/stage"
 )
 
-// Config holds a Gateway's dependencies. Only Registerer, TLSConfig, HeartbeatInterval and BulkWriteRate may be zero.
+// Config holds a Gateway's dependencies. Only Registerer, TLSConfig and HeartbeatInterval may be zero.
 type Config struct {
+	Pool          *batch.Pool
 	Scheduler     *scheduler.Scheduler
 	Executor      *mutation.Executor
 	Authenticator *auth.Authenticator
@@ -36,17 +39,11 @@ type Config struct {
 	Memory        *budget.Budget
 	// CheckReadiness returns why the server cannot answer queries, or nil.
 	CheckReadiness func() error
-	// GetBatchDelay returns the time until commits next leave for storage, or 0 while they leave at once.
-	GetBatchDelay func() time.Duration
 	// HeartbeatInterval replaces DefaultHeartbeatInterval.
 	HeartbeatInterval time.Duration
-	// BulkWriteRate limits the writes per second of large fan-outs, label-only updates and heartbeats.
-	// On a network that drops bursts of packets, it spares all other traffic the retransmission timeouts.
-	// It is off by default, since on any other it only delays the fan-out. See journal/fleet.md.
-	BulkWriteRate int
-	TLSConfig     *tls.Config
-	Registerer    prometheus.Registerer
-	Logger        *slog.Logger
+	TLSConfig         *tls.Config
+	Registerer        prometheus.Registerer
+	Logger            *slog.Logger
 }
 
 // The heartbeat interval sets how soon idle clients notice a server that went silent. Each heartbeat
@@ -101,26 +98,25 @@ type Gateway struct {
 	isIsolated                          atomic.Bool // see SetIsolated
 	registry                            registry
 	subscriptionRetries, requestRetries retryPacer
-	bulkQueue                           *bulkQueue
-	rounds                              *rounds
-	bulkFlushes, labelFlushes           delayedFlushes
+	sockets                             socketTable
+	promptFlushes, bulkFlushes          flushQueue
+	labelFlushes                        delayedFlushes
 }
 
 // New returns a Gateway that is not yet serving.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		config:    config,
-		timeouts:  defaultTimeouts,
-		startTime: time.Now(),
-		limits:    &limiter{quotas: defaultQuotas, identities: map[identityKey]*usage{}},
-		bulkQueue: &bulkQueue{maxWriterCount: getMaxWriterCount()},
-		rounds:    newRounds(config.GetBatchDelay),
-		routes:    http.NewServeMux(),
-		draining:  make(chan struct{}),
-		closed:    make(chan struct{}),
+		config:        config,
+		timeouts:      defaultTimeouts,
+		startTime:     time.Now(),
+		limits:        &limiter{quotas: defaultQuotas, identities: map[identityKey]*usage{}},
+		promptFlushes: flushQueue{pool: config.Pool, waitSeconds: stage.NewObserver(config.Registerer, "write")},
+		bulkFlushes:   flushQueue{pool: config.Pool, flow: &batch.Flow{}, waitSeconds: stage.NewObserver(config.Registerer, "bulk_write")},
+		routes:        http.NewServeMux(),
+		draining:      make(chan struct{}),
+		closed:        make(chan struct{}),
 	}
-	g.bulkQueue.setWriteRate(config.BulkWriteRate)
-	g.bulkFlushes.release, g.labelFlushes.release = g.bulkQueue.addConnections, g.bulkQueue.addConnections
+	g.labelFlushes.target = &g.bulkFlushes
 	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	g.metrics = newMetrics(config.Registerer, g.limits, config.Memory)
 	g.registry.connections = map[*connection]struct{}{}
@@ -136,7 +132,7 @@ func New(config Config) *Gateway {
 
 // Serve accepts TCP connections from listener until Shutdown.
 func (g *Gateway) Serve(listener net.Listener) error {
-	if err := g.rounds.start(); err != nil {
+	if err := g.sockets.start(); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	go g.monitorLiveness()
@@ -170,7 +166,7 @@ func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 		c.finishAndUnlock("shutdown", ws.StatusGoingAway)
 		c.closeSubscriptions()
 	}
-	g.rounds.stop()
+	g.sockets.stop()
 	close(g.closed)
 }
 

@@ -182,7 +182,7 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, p
 	} else {
 		defer g.releaseRequest(&holder, &memory, charge)
 		responses := make(chan protocol.Response, 1)
-		g.startRequest(call, principal, func(finished protocol.Response) { responses <- finished })
+		g.startRequest(call, principal, memory.GetFlow(), func(finished protocol.Response) { responses <- finished })
 		response = <-responses
 	}
 	var outputCharge budget.Charge

@@ -6,10 +6,10 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/workqueue"
 )
 
 const (
@@ -22,7 +22,8 @@ var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) 
 
 // input is the state of a connection's reading. Only its job uses it.
 type input struct {
-	worker      *workqueue.Worker // the one that runs the job
+	worker      *batch.Worker // the one that runs the job
+	flow        batch.Flow    // for the turns after the first of a large input
 	reader      protocol.LineReader
 	inputCharge budget.Charge // for the buffers of reader
 	// isDiscarding follows a failure. Closing with unread input would reset the connection, which may
@@ -30,20 +31,20 @@ type input struct {
 	isDiscarding bool
 }
 
-// recordEvent reports whether the caller must add the connection's job to the event queue. The job is
+// recordEvent reports whether the caller must add the connection's job to the pool. The job is
 // queued or running while eventCount is above 0, so it never runs twice at a time.
 func (c *connection) recordEvent() bool { return c.eventCount.Add(1) == 1 }
 
 // requestJob makes the connection's job run, although the socket may have no event.
 func (c *connection) requestJob() {
 	if c.recordEvent() {
-		c.gateway.rounds.eventQueue.Add(c)
+		c.gateway.config.Pool.Add(c)
 	}
 }
 
-// RunJob implements workqueue.Job. It gives the connection one turn to read, and to write what a flush
+// RunJob implements batch.Job. It gives the connection one turn to read, and to write what a flush
 // has left.
-func (c *connection) RunJob(w *workqueue.Worker) {
+func (c *connection) RunJob(w *batch.Worker) {
 	eventCount := c.eventCount.Load()
 	c.worker, c.socket.isDrained = w, false
 	err := c.readInput()
@@ -72,8 +73,10 @@ func (c *connection) RunJob(w *workqueue.Worker) {
 	} else {
 		c.mutex.Unlock()
 	}
-	if hasMore || c.eventCount.Add(-eventCount) > 0 {
-		c.gateway.rounds.eventQueue.Add(c)
+	if hasMore {
+		c.gateway.config.Pool.AddTo(&c.flow, c)
+	} else if c.eventCount.Add(-eventCount) > 0 {
+		c.gateway.config.Pool.Add(c)
 	}
 }
 

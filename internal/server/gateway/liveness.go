@@ -94,7 +94,7 @@ func (g *Gateway) evictConnections(now time.Duration) {
 		} else {
 			c.queueDrain(now)
 		}
-		c.queueFlushAndUnlock(inNextRound) // several writers share the work
+		c.queueFlushAndUnlock(promptly) // several writers share the work
 	}
 }
 

@@ -121,9 +121,9 @@ func (c *connection) notify(s *subscription, when urgency) {
 		}
 		c.lastDirty = s
 	}
-	if when == inBulk && !s.latest.isBulk && s.latest.pushCount.Load() < c.gateway.bulkQueue.maxImmediatePushes {
+	if when == inBulk && !s.latest.isBulk && s.latest.pushCount.Load() < maxPromptPushCount {
 		s.latest.pushCount.Add(1)
-		when = inNextRound
+		when = promptly
 	}
 	c.queueFlushAndUnlock(when)
 }
@@ -135,10 +135,10 @@ func (c *connection) queueFlushAndUnlock(when urgency) {
 	c.mutex.Unlock()
 	switch {
 	case isQueued:
-	case when == inNextRound:
-		c.gateway.rounds.requestFlush(c)
+	case when == promptly:
+		c.gateway.promptFlushes.addConnection(c)
 	case when == inBulk:
-		c.gateway.bulkFlushes.addConnection(c, bulkDelay)
+		c.gateway.bulkFlushes.addConnection(c)
 	default:
 		c.gateway.labelFlushes.addConnection(c, c.gateway.timeouts.Tick)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/uuid"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
@@ -143,14 +144,14 @@ func (g *Gateway) releaseRequest(holder *account, memory *budget.Account, charge
 
 // startRequest runs a query or mutation without blocking, and passes done a reply or an error. done
 // must not block.
-func (g *Gateway) startRequest(request *protocol.Request, principal auth.Principal, done func(protocol.Response)) {
+func (g *Gateway) startRequest(request *protocol.Request, principal auth.Principal, flow *batch.Flow, done func(protocol.Response)) {
 	finish := func(reply mutation.Reply, err error) { done(g.makeResponse(request, principal.IsAdmin, reply, err)) }
 	if failure := normalizeCall(&request.Call); failure != nil {
 		finish(mutation.Reply{}, failure)
 		return
 	}
 	if request.Type == protocol.TypeQuery {
-		go func() { finish(g.runQuery(request.Call, principal)) }()
+		go func() { finish(g.runQuery(newQueryRequest(request.Call, principal, flow))) }()
 		return
 	}
 	requestID, failure := parseRequestID(request.RequestID)
@@ -164,11 +165,12 @@ func (g *Gateway) startRequest(request *protocol.Request, principal auth.Princip
 		Identity:  principal.Identity,
 		IsAdmin:   principal.IsAdmin,
 		ID:        requestID,
+		Flow:      flow,
 	}, g.timeouts.Request, finish)
 }
 
-func (g *Gateway) runQuery(call protocol.Call, principal auth.Principal) (mutation.Reply, error) {
-	result, label, err := g.config.Scheduler.Query(newQueryRequest(call, principal), g.timeouts.Request)
+func (g *Gateway) runQuery(request scheduler.Request) (mutation.Reply, error) {
+	result, label, err := g.config.Scheduler.Query(request, g.timeouts.Request)
 	if err != nil {
 		return mutation.Reply{}, err
 	}

@@ -16,10 +16,10 @@ import (
 // startServerInRounds returns a server that works in rounds for the next hour.
 func startServerInRounds(t *testing.T, adjust func(*Gateway)) *testServer {
 	s := startServer(t, newStore(), adjust, func(g *Gateway) {
-		g.rounds.getBatchDelay = func() time.Duration { return 5 * time.Millisecond }
-		g.rounds.windowStart, g.rounds.hasSporadicCallers = time.Now().Add(time.Hour), true
+		g.sockets.getBatchDelay = func() time.Duration { return 5 * time.Millisecond }
+		g.sockets.windowStart, g.rounds.hasSporadicCallers = time.Now().Add(time.Hour), true
 	})
-	waitUntil(t, s.rounds.isBatching.Load)
+	waitUntil(t, s.sockets.isBatching.Load)
 	return s
 }
 
@@ -75,7 +75,7 @@ func TestSlowFlushDelaysNoOtherConnection(t *testing.T) {
 	slow.expect(protocol.TypeReply)
 	held.mutex.Lock() // as while a large value is encoded
 	defer held.mutex.Unlock()
-	s.rounds.requestFlush(held)
+	s.sockets.requestFlush(held)
 	other.send(formatMutation(1, "a"))
 	other.expect(protocol.TypeReply)
 }
@@ -96,13 +96,13 @@ func TestPingsOfOneTurnAreAnsweredInOneWrite(t *testing.T) {
 func TestRefusalsOfOneMessageShareAWrite(t *testing.T) {
 	released := make(chan *connection, 1)
 	s := startServerInRounds(t, func(g *Gateway) {
-		g.rounds.flushes.release = func(connections ...*connection) { released <- connections[0] }
+		g.sockets.flushes.release = func(connections ...*connection) { released <- connections[0] }
 	})
 	socket := s.dial()
 	socket.send(formatSubscribe(1, "keys:missing", ""), formatSubscribe(2, "keys:missing", ""))
 	pending := receiveFrom(t, released)
 	s.waitForUsage(usage{resourceConnections: 1})
-	s.rounds.startFlushes(pending)
+	s.sockets.startFlushes(pending)
 	message, err := wsutil.ReadServerText(socket.reader)
 	require.NoError(t, err)
 	require.Equal(t, 2, strings.Count(string(message), `"not_found"`))
@@ -114,7 +114,7 @@ func TestLabelThatOnlyEndsStalenessWaitsForTheTick(t *testing.T) {
 	when, _ := s.setResult(value, 2)
 	require.Equal(t, atNextTick, when)
 	when, _ = s.setResult(&encodedValue{}, 3)
-	require.Equal(t, inNextRound, when)
+	require.Equal(t, promptly, when)
 }
 
 func TestOnlySporadicRequestsStartRounds(t *testing.T) {

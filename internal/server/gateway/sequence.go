@@ -119,7 +119,7 @@ func (c *connection) advanceSequenceAndUnlock(number uint64) {
 		s.removeFirst(number, first.refusal.Code.IsRetryable())
 	}
 	if c.lines != nil {
-		c.queueFlushAndUnlock(inNextRound)
+		c.queueFlushAndUnlock(promptly)
 	} else {
 		c.mutex.Unlock()
 	}

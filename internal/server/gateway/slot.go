@@ -17,8 +17,8 @@ const (
 	atNextTick urgency = iota + 1
 	// inBulk is for bulk writes, and for a changed value but for its first subscribers.
 	inBulk
-	// inNextRound is for what a client waits for.
-	inNextRound
+	// promptly is for what a client waits for.
+	promptly
 )
 
 // slot is the send state of one subscription: the newest result, and what the client last got. A
@@ -58,11 +58,11 @@ func (s *slot) setResult(value *encodedValue, label kv.Timestamp) (urgency, *fun
 	s.latest, s.latestLabel, s.failure, s.isStale = value, label, nil, false
 	switch {
 	case s.sent == nil || s.sentLabel < s.awaitedLabel:
-		return inNextRound, nil
+		return promptly, nil
 	case value == s.sent: // also after staleness, which ends for all subscriptions at once
 		return atNextTick, nil
 	case s.isStaleSent:
-		return inNextRound, nil
+		return promptly, nil
 	default:
 		return inBulk, nil
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/protocol"
@@ -121,13 +122,13 @@ func (b *binding) subscribe(queries *scheduler.Scheduler, calls []protocol.Call,
 }
 
 func (b *binding) newRequest(call protocol.Call, principal auth.Principal) scheduler.Request {
-	request := newQueryRequest(call, principal)
+	request := newQueryRequest(call, principal, b.subscription.memory.GetFlow())
 	request.IsResumed = b.isResumed
 	return request
 }
 
-func newQueryRequest(call protocol.Call, principal auth.Principal) scheduler.Request {
-	return scheduler.Request{Function: call.Function, Arguments: call.Arguments, Identity: principal.Identity, IsAdmin: principal.IsAdmin}
+func newQueryRequest(call protocol.Call, principal auth.Principal, flow *batch.Flow) scheduler.Request {
+	return scheduler.Request{Function: call.Function, Arguments: call.Arguments, Identity: principal.Identity, IsAdmin: principal.IsAdmin, Flow: flow}
 }
 
 // lockIfCurrent returns true with the subscriber's lock held, or false without.
@@ -207,7 +208,7 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 func (b *binding) DeliverStale(string) {
 	if b.lockIfCurrent() {
 		b.subscription.isStale = true
-		b.subscriber.notify(b.subscription, inNextRound)
+		b.subscriber.notify(b.subscription, promptly)
 	}
 }
 
@@ -219,6 +220,6 @@ func (b *binding) DeliverError(failure *function.Error, isFinal bool) {
 		b.subscriber.end(b.subscription, failure)
 	default:
 		b.subscription.failure = failure
-		b.subscriber.notify(b.subscription, inNextRound)
+		b.subscriber.notify(b.subscription, promptly)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -15,22 +16,19 @@ type execution struct {
 	member    member
 	first     transaction
 	members   [1]*member // of first
+	ticket    batch.Ticket
 	startTime time.Duration
 	done      func(Reply, error)
 }
 
-func (e *execution) handleAdmission(refusal error) {
-	if refusal != nil {
-		e.done(Reply{}, e.executor.transactor.recordFailure(refusal))
-	} else {
-		e.executor.pool.Add(e)
-	}
-}
-
 // RunJob implements batch.Job.
-func (e *execution) RunJob() {
+func (e *execution) RunJob(w *batch.Worker) {
 	t, x := e.executor.transactor, &e.first
-	t.metrics.queueSeconds.Observe((t.host.Now() - e.startTime).Seconds())
+	waitTime := t.host.Now() - e.startTime
+	if waitTime >= batch.MaxWaitTime {
+		e.finish(Reply{}, newOverloadError(waitTime))
+		return
+	}
 	var err error
 	if e.member.request, err = identifyRequest(&e.request, t.host.WallClock()); err != nil {
 		e.finish(Reply{}, err)
@@ -39,19 +37,16 @@ func (e *execution) RunJob() {
 	e.member.operation, e.member.priority, e.members[0] = e, t.newPriority(), &e.member
 	x.Transactor, x.members, x.stamp = t, e.members[:], t.store.GetNewestStamp()
 	// The newest stamp may precede a deploy that the caller has seen, so only a fresh one can refuse.
-	if !t.cache.IsReady() || e.resolveFunction(x.stamp) != nil {
+	isResolved := t.cache.IsReady() && e.resolveFunction(x.stamp) == nil
+	if isResolved && !w.Enter(e.executor.getClass(e.request.Function)) {
+		return
+	}
+	t.metrics.queueSeconds.Observe(waitTime.Seconds())
+	if e.ticket = w.TakeTicket(); !isResolved {
 		t.restartMember(&e.member)
 		return
 	}
-	isBlocking := false
-	err = x.prepareAttempt(func() {
-		isBlocking = true
-		e.executor.pool.BeginBlocking()
-	})
-	if isBlocking {
-		e.executor.pool.EndBlocking()
-	}
-	if err != nil {
+	if err = x.prepareAttempt(w); err != nil {
 		t.host.Go(func() { x.retryUntilDone(err) })
 	} else if len(x.members) > 0 {
 		t.store.StartCommit(x.attempt, x.getTimeout(), e.receiveOutcome)
@@ -94,7 +89,7 @@ func (e *execution) handleFailure(err error) {
 
 func (e *execution) finish(reply Reply, err error) {
 	t := e.executor.transactor
-	t.limiter.release()
+	e.ticket.Release()
 	if err != nil {
 		e.done(Reply{}, t.recordFailure(err))
 		return

@@ -1,10 +1,11 @@
 package mutation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"runtime"
+	"sync"
 	"time"
 
 	"github.com/google/uuid"
@@ -27,7 +28,7 @@ const (
 // minLookupTimeout is for the search for an earlier reply, after a run that used up its own timeout.
 const minLookupTimeout = time.Second
 
-// Request is one call of a mutation. Every retry must repeat all its fields but Identity, in which
+// Request is one call of a mutation. Every retry must repeat all its fields but Flow and Identity, in which
 // only the claims "iss" and "sub" must stay the same.
 type Request struct {
 	Function  string
@@ -35,6 +36,8 @@ type Request struct {
 	Identity  function.Identity
 	IsAdmin   bool      // permits internal functions
 	ID        uuid.UUID // version 7
+	// Flow is the caller's, and holds new work. The callers without one share a flow.
+	Flow *batch.Flow
 }
 
 // Reply is the committed outcome of a request. If the function threw, it wrote nothing.
@@ -48,13 +51,22 @@ type Reply struct {
 type Executor struct {
 	transactor *Transactor
 	catalog    function.Catalog
-	admit      func() error
 	pool       *batch.Pool // for first attempts
+	sharedFlow batch.Flow
+	classes    sync.Map // of *batch.Class, by function name
 }
 
-// NewExecutor returns an Executor that refuses a mutation if admit returns an error.
-func NewExecutor(transactor *Transactor, catalog function.Catalog, admit func() error) *Executor {
-	return &Executor{transactor: transactor, catalog: catalog, admit: admit, pool: batch.NewPool(transactor.host, runtime.GOMAXPROCS(0), transactor.store.Flush)}
+// NewExecutor returns an Executor. The workers of pool must flush the transactor's store.
+func NewExecutor(transactor *Transactor, catalog function.Catalog, pool *batch.Pool) *Executor {
+	return &Executor{transactor: transactor, catalog: catalog, pool: pool, sharedFlow: batch.Flow{IsNewWork: true}}
+}
+
+func (e *Executor) getClass(name string) *batch.Class {
+	class, isFound := e.classes.Load(name)
+	if !isFound {
+		class, _ = e.classes.LoadOrStore(name, &batch.Class{})
+	}
+	return class.(*batch.Class)
 }
 
 // Execute runs the mutation at most once across all calls with the same request, on any server, and
@@ -72,14 +84,16 @@ func (e *Executor) Execute(request Request, timeout time.Duration) (reply Reply,
 // Start is Execute without blocking. It calls done once, and done must not block.
 func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply, error)) {
 	t := e.transactor
-	if err := e.admit(); err != nil {
-		done(Reply{}, t.recordFailure(err))
+	now, flow := t.host.Now(), cmp.Or(request.Flow, &e.sharedFlow)
+	if delay := e.pool.GetAdmission(flow).Delay; delay >= batch.MaxWaitTime {
+		done(Reply{}, t.recordFailure(newOverloadError(delay)))
 		return
 	}
-	now := t.host.Now()
-	t.limiter.acquire(now, &execution{
-		invocation: invocation{executor: e, request: request}, member: member{deadline: now + timeout}, startTime: now, done: done,
-	})
+	e.pool.AddTo(flow, &execution{invocation: invocation{executor: e, request: request}, member: member{deadline: now + timeout}, startTime: now, done: done})
+}
+
+func newOverloadError(delay time.Duration) error {
+	return function.NewError(function.CodeOverloaded, "new work waits %v to start; a mutation is refused after %v", delay.Round(time.Millisecond), batch.MaxWaitTime)
 }
 
 // findEarlierReply returns the reply of an attempt that committed, as under code that a deploy has

@@ -14,14 +14,8 @@ type metrics struct {
 	retries, failures                       *prometheus.CounterVec
 }
 
-func newMetrics(registerer prometheus.Registerer, concurrency *limiter) metrics {
+func newMetrics(registerer prometheus.Registerer) metrics {
 	factory := promauto.With(registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "readset_mutation_concurrency_limit", Help: "Mutations that may be in progress. It falls while commits are slow.",
-	}, func() float64 { return float64(concurrency.getLimit()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "readset_mutations_waiting", Help: "Mutations that wait because the concurrency limit is reached.",
-	}, func() float64 { return float64(concurrency.getWaitingCount()) })
 	return metrics{
 		queueSeconds:  stage.NewObserver(registerer, "queue"),
 		runSeconds:    stage.NewObserver(registerer, "run"),

@@ -105,13 +105,12 @@ func (x *transaction) runAttempt() error {
 	return x.recordOutcome(result, err)
 }
 
-// prepareAttempt runs the members and sets x.attempt, unless it moves its only member to a queue. onBlock is called before
-// the run waits for storage.
-func (x *transaction) prepareAttempt(onBlock func()) error {
+// prepareAttempt runs the members and sets x.attempt, unless it moves its only member to a queue. blocker may be nil.
+func (x *transaction) prepareAttempt(blocker cache.Blocker) error {
 	startTime := x.host.Now()
 	snapshot := x.takeSnapshot()
 	defer x.returnSnapshot(snapshot)
-	snapshot.Begin(cache.Options{At: x.stamp, Timeout: x.getTimeout(), OnBlock: onBlock, CanAssumeAbsence: !x.hasWrongAssumption})
+	snapshot.Begin(cache.Options{At: x.stamp, Timeout: x.getTimeout(), Blocker: blocker, CanAssumeAbsence: !x.hasWrongAssumption})
 	if x.hasWrongAssumption && x.attempt != nil {
 		// A correct run may stop at the first key that exists, so an error or a limit of this read must not void it.
 		_ = snapshot.Prefetch(x.attempt.AbsentKeys)
@@ -219,7 +218,6 @@ func (x *transaction) recordOutcome(result kv.CommitResult, err error) error {
 		return x.removeDuplicates(result.Duplicates)
 	}
 	now, members := x.host.Now(), x.members
-	x.limiter.recordCommit(now, now-x.commitStartTime)
 	x.metrics.commitSeconds.Observe((now - x.commitStartTime).Seconds())
 	x.members, x.stamp.Timestamp = nil, result.Timestamp
 	for index, committed := range members {

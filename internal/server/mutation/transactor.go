@@ -37,7 +37,6 @@ type Transactor struct {
 	cache   *cache.Cache
 	metrics metrics
 	queues  keyQueues
-	limiter limiter
 
 	mutex     sync.Mutex
 	snapshots []*cache.Snapshot // unused ones
@@ -46,13 +45,12 @@ type Transactor struct {
 // NewTransactor returns a Transactor.
 func NewTransactor(config Config) *Transactor {
 	t := &Transactor{
-		host:    config.Host,
-		store:   config.Store,
-		cache:   config.Cache,
-		limiter: limiter{host: config.Host, limit: restingConcurrentCount},
-		queues:  keyQueues{holders: map[uint64]*transaction{}},
+		host:   config.Host,
+		store:  config.Store,
+		cache:  config.Cache,
+		queues: keyQueues{holders: map[uint64]*transaction{}},
 	}
-	t.metrics = newMetrics(config.Registerer, &t.limiter)
+	t.metrics = newMetrics(config.Registerer)
 	return t
 }
 

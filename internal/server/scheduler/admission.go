@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -13,6 +15,8 @@ import (
 const (
 	maxAdmissionCount   = 1 << 17
 	admissionRetryDelay = 50 * time.Millisecond
+	// maxAdmissionDelay lets a first run wait as long as a mutation, and then for a while in Scheduler.backlog.
+	maxAdmissionDelay = batch.MaxWaitTime + time.Second
 )
 
 // stampQueue holds the subscriptions that need a fresh stamp. One oracle request serves them all.
@@ -25,16 +29,19 @@ type stampQueue struct {
 }
 
 func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
-	if !subscriptions[0].request.IsResumed {
-		if err := s.checkLoad(refusedSubscription, &maxLoadForSubscriptions); err != nil {
-			return err
+	if request := &subscriptions[0].request; !request.IsResumed {
+		if delay := max(s.pool.GetAdmission(request.Flow).Delay, s.pool.GetAdmission(s.backlog.flow).Delay); delay > maxAdmissionDelay {
+			return function.NewError(function.CodeOverloaded, "new work waits %v to start; a subscription is refused above %v", delay.Round(time.Millisecond), maxAdmissionDelay)
 		}
+	}
+	for _, u := range subscriptions {
+		u.request.Flow = cmp.Or(u.request.Flow, s.backlog.flow)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue := &s.stampRequests
-	if len(queue.admissions)+s.resumes.entries.getLength() >= maxAdmissionCount {
-		return s.refuse(refusedSubscription, "server has its limit of %d subscriptions waiting to start", maxAdmissionCount)
+	if len(queue.admissions) >= maxAdmissionCount {
+		return function.NewError(function.CodeOverloaded, "server has its limit of %d subscriptions waiting to start", maxAdmissionCount)
 	}
 	s.subscriptionCount += len(subscriptions)
 	queue.admissions = append(queue.admissions, subscriptions...)
@@ -83,20 +90,18 @@ func (s *Scheduler) serveBatch(admissions, advances []*Subscription) error {
 		return err
 	}
 	for _, u := range admissions {
-		switch {
-		case failure != nil:
+		if failure != nil {
 			u.deliverError(failure, true)
-		case u.request.IsResumed:
-			s.enqueueResumed(u, program, stamp)
-		default:
+		} else {
 			s.joinQueryOrEnd(u, program, stamp)
 		}
 	}
+	reason := newCause()
 	for _, u := range advances {
 		if u.member != nil {
 			u.member.group.requireLabel(stamp)
 		} else {
-			s.requireLabel(u, stamp, &s.admissionCause)
+			s.requireLabel(u, stamp, reason)
 		}
 	}
 	return nil
@@ -142,13 +147,17 @@ func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp k
 		if u.member != nil {
 			u.member.invocation = called
 		}
-		s.addMember(s.findQuery(called, u.request.Identity), u, chooseNewer(stamp, s.stampRequests.earlyAdvance), &s.admissionCause)
+		reason := s.backlog
+		if !u.request.IsResumed {
+			reason.flow = u.request.Flow
+		}
+		s.addMember(s.findQuery(called, u.request.Identity), u, chooseNewer(stamp, s.stampRequests.earlyAdvance), reason)
 	}
 	return nil
 }
 
 // requireLabel makes the subscription receive a label at or above stamp.
-func (s *Scheduler) requireLabel(u *Subscription, stamp kv.Stamp, reason *cause) {
+func (s *Scheduler) requireLabel(u *Subscription, stamp kv.Stamp, reason cause) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if q := u.query; q != nil {

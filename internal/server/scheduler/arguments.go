@@ -3,20 +3,20 @@ package scheduler
 import (
 	"crypto/sha256"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/workqueue"
 )
 
 // maxSmallArgumentBytes take about 20 µs to validate at worst.
 const maxSmallArgumentBytes = 1 << 10
 
-// joinQueryOrEnd leaves large arguments to another task: all new subscriptions wait for the caller.
+// joinQueryOrEnd leaves large arguments to a worker: all new subscriptions wait for the caller.
 func (s *Scheduler) joinQueryOrEnd(u *Subscription, program function.Program, stamp kv.Stamp) {
 	if pending := (pendingJoin{u, program, stamp}); len(u.request.Arguments) <= maxSmallArgumentBytes {
 		pending.RunJob(nil)
 	} else {
-		s.largeJoins.Add(pending)
+		s.pool.AddTo(u.request.Flow, pending)
 	}
 }
 
@@ -26,8 +26,8 @@ type pendingJoin struct {
 	stamp        kv.Stamp
 }
 
-// RunJob implements workqueue.Job.
-func (j pendingJoin) RunJob(*workqueue.Worker) {
+// RunJob implements batch.Job.
+func (j pendingJoin) RunJob(*batch.Worker) {
 	u := j.subscription
 	if u.isClosed.Load() {
 		u.request.Arguments = nil

@@ -5,13 +5,10 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/memory"
 )
-
-// maxInlineCount bounds the queries per feed update that the feed task schedules itself, which saves
-// waking a worker before their frontiers arrive. Workers schedule the rest.
-const maxInlineCount = 256
 
 // raiseTimestamp reports whether cell was below timestamp.
 func raiseTimestamp(cell *atomic.Uint64, timestamp kv.Timestamp) bool {
@@ -35,14 +32,14 @@ type feedListener struct {
 	keys      [][]byte
 	markedIDs []uint32
 	ready     []*query
-	inline    []markedQuery
+	marked    []markedQuery
 }
 
 // markedQuery is a query that the feed task schedules itself.
 type markedQuery struct {
-	id     uint32
-	marked change
-	reason *cause
+	*query
+	change
+	reason cause
 }
 
 // ObserveIntents marks every matching query before it returns, and so before the frontier moves.
@@ -53,70 +50,48 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var stamp kv.Stamp
-	var reason *cause
+	var reason cause
 	for index, ids := range l.index.MatchKeys(l.keys) {
 		if stamp != intents[index].Stamp {
-			stamp, reason = intents[index].Stamp, nil
+			stamp, reason = intents[index].Stamp, cause{}
 		}
+		l.markedIDs = l.markedIDs[:0]
 		for _, id := range ids {
 			if raiseTimestamp(&l.cells.getCell(id).changedAt, stamp.Timestamp) {
 				l.markedIDs = append(l.markedIDs, id)
 			}
 		}
-		l.recentWrites.add(l.keys[index], stamp.Timestamp, len(ids))
-		reason = l.scheduleMarked(change{stamp, l.keys[index]}, reason)
+		if l.recentWrites.add(l.keys[index], stamp.Timestamp, len(ids)); len(l.markedIDs) >= minHerdSize {
+			l.scheduleHerd(change{stamp, l.keys[index]}, l.markedIDs)
+			continue
+		}
+		for _, id := range l.markedIDs {
+			if reason.flow == nil {
+				reason = newCause()
+			}
+			memory.Prefetch(l.queries[id])
+			l.marked = append(l.marked, markedQuery{l.queries[id], change{stamp, l.keys[index]}, reason})
+		}
 	}
 	clear(l.keys)
 	l.keys = l.keys[:0]
-	l.scheduleInline()
 }
 
-// scheduleMarked consumes l.markedIDs. It returns reason, which it creates if it is nil and needed.
-func (l *feedListener) scheduleMarked(marked change, reason *cause) *cause {
-	if len(l.markedIDs) == 0 {
-		return reason
+// FinishUpdate queues the marked queries, which can run now that their frontier is published.
+func (l *feedListener) FinishUpdate() {
+	for _, next := range l.marked {
+		next.query.mutex.Lock()
+		l.scheduleChange(next.query, next.change, next.reason)
+		next.query.mutex.Unlock()
 	}
-	if len(l.inline)+len(l.markedIDs) <= maxInlineCount {
-		if reason == nil {
-			reason = &cause{}
-		}
-		for _, id := range l.markedIDs {
-			memory.Prefetch(&l.queries[id])
-			l.inline = append(l.inline, markedQuery{id, marked, reason})
-		}
-	} else {
-		l.scheduleHerd(marked, l.markedIDs)
-	}
-	l.markedIDs = l.markedIDs[:0]
-	return reason
-}
-
-// scheduleInline consumes l.inline. Its first loops overlap the cache misses of all the queries.
-func (l *feedListener) scheduleInline() {
-	for _, next := range l.inline {
-		memory.Prefetch(l.queries[next.id])
-	}
-	for _, next := range l.inline {
-		q := l.queries[next.id]
-		q.mutex.Lock()
-		memory.PrefetchSlice(q.readSet, 1)
-		memory.PrefetchSlice(q.lastChange.Key, 1)
-		q.mutex.Unlock()
-	}
-	for _, next := range l.inline {
-		q := l.queries[next.id]
-		q.mutex.Lock()
-		l.scheduleChange(q, next.marked, next.reason, true)
-		q.mutex.Unlock()
-	}
-	clear(l.inline)
-	l.inline = l.inline[:0]
+	clear(l.marked)
+	l.marked = l.marked[:0]
 }
 
 // ObserveReset marks the queries that read any of spans. One that replaces its read set meanwhile finds the
 // reset in the log.
 func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
-	reason, frontier, resolved := &cause{}, l.cache.GetFrontier(), stamp.Timestamp-1
+	reason, frontier, resolved := cause{&batch.Flow{}, herdPass, true}, l.cache.GetFrontier(), stamp.Timestamp-1
 	for _, span := range spans {
 		resolved = min(resolved, frontier.Get(span))
 	}
@@ -128,7 +103,7 @@ func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
 			if label := q.current.label.Timestamp; label < stamp.Timestamp {
 				q.firstChangedAt = cmp.Or(q.firstChangedAt, max(resolved, label)+1) // the earliest commit that may have been missed
 			}
-			l.scheduleChange(q, change{stamp: stamp}, reason, true)
+			l.scheduleChange(q, change{stamp: stamp}, reason)
 		}
 	})
 }
@@ -174,7 +149,7 @@ func (s *Scheduler) observeCatalog(stamp kv.Stamp) {
 		return
 	}
 	s.deployed.Store(new(stamp))
-	reason := &cause{isBackground: true, isBulk: true}
+	reason := cause{&batch.Flow{}, background, true}
 	for _, q := range s.queries {
 		if q != nil {
 			q.mutex.Lock()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
@@ -204,7 +205,7 @@ func (g *Group) advanceRounds() {
 		}
 		if index := slices.IndexFunc(g.members, func(m *groupMember) bool { return m.chosen.since > round }); index >= 0 {
 			g.isRunning = true
-			g.scheduler.pool.submit(&cause{}, g.members[index])
+			g.scheduler.pool.Add(g.members[index])
 			return
 		}
 		results := make([]*Result, len(g.members))
@@ -228,7 +229,7 @@ func (g *Group) startRound() bool {
 	for _, member := range g.members {
 		g.round = chooseNewer(g.round, member.latest.label)
 	}
-	reason := &cause{}
+	reason := newCause()
 	for _, member := range g.members {
 		if member.chosen = member.latest; member.chosen.label.Timestamp < g.round.Timestamp {
 			g.scheduler.requireLabel(member.subscription, g.round, reason)
@@ -237,9 +238,10 @@ func (g *Group) startRound() bool {
 	return true
 }
 
-// runJob runs the member's query at the stamp of the round, for this group alone.
-func (m *groupMember) runJob(w *worker) {
+// RunJob runs the member's query at the stamp of the round, for this group alone.
+func (m *groupMember) RunJob(owner *batch.Worker) {
 	g, u := m.group, m.subscription
+	w := g.scheduler.getWorker(owner)
 	s, round := g.scheduler, g.round // round is fixed while isRunning
 	callee, arguments, err := s.resolveFunction(m.invocation, round)
 	var outcome function.Outcome

@@ -4,25 +4,26 @@ import (
 	"bytes"
 	"slices"
 	"time"
+
+	"github.com/readset/readset/internal/batch"
 )
 
 const (
+	// minHerdSize is the number of queries from which workers, and not the feed's task, schedule those of one write.
+	minHerdSize = 256
 	// scheduleChunkSize is the number of queries that one job schedules.
 	scheduleChunkSize = 512
-	// A herd of minPacedCount queries or more starts a pass at most once in pacingPerQuery for each, up
-	// to maxPacingDelay. That is about what a re-run and its push cost, so repeated writes coalesce
-	// instead of taking every processor. See journal/rerun-scheduling.md.
-	pacingPerQuery = 40 * time.Microsecond
 )
 
-// herd is the cause of the re-runs of many queries that one write invalidated.
+// herd is the cause of the re-runs of many queries that one write invalidated. While its flow is in debt, it starts a pass at
+// most once in maxRestTime, so repeated writes coalesce instead of taking every spare processor.
 type herd struct {
-	cause
+	flow batch.Flow
 	size int
 
 	// Scheduler.mutex guards these.
-	nextPassTime time.Duration
-	deferred     []herdChange // wait for nextPassTime
+	passTime time.Duration // when the last began
+	deferred []herdChange  // for the next
 }
 
 // herdChange is a change and the queries that it has marked.
@@ -45,7 +46,7 @@ func (s *Scheduler) chooseHerd(ids []uint32) *herd {
 			return previous
 		}
 	}
-	return &herd{size: size, cause: cause{isBulk: size >= minPacedCount}}
+	return &herd{size: size}
 }
 
 // scheduleHerd has workers schedule the marked queries. It requires s.mutex, and retains no argument.
@@ -60,8 +61,7 @@ func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 	if h.deferred = append(h.deferred, herdChange{marked, slices.Clone(ids)}); len(h.deferred) > 1 {
 		return
 	}
-	// The writes to a herd that misses its deadline coalesce in its queue, and a delay would add to that.
-	if delay := h.nextPassTime - s.host.Now(); delay > 0 && s.bulkPool.getAge(&h.cause) < bulkDeadline {
+	if delay := min(s.pool.GetDebt(&h.flow)-restAllowance, h.passTime+maxRestTime-s.host.Now()); delay > 0 {
 		s.host.AfterFunc(delay, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -74,13 +74,11 @@ func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 
 // startPass requires s.mutex.
 func (s *Scheduler) startPass(h *herd) {
-	if h.isBulk {
-		h.nextPassTime = s.host.Now() + min(time.Duration(h.size)*pacingPerQuery, maxPacingDelay)
-	}
-	reason := &cause{}
+	h.passTime = s.host.Now()
+	flow := &batch.Flow{}
 	for _, deferred := range h.deferred {
 		for ids := range slices.Chunk(deferred.ids, scheduleChunkSize) {
-			s.pool.submit(reason, jobFunc(func(*worker) { s.scheduleChunk(ids, deferred.change, h) }))
+			s.pool.AddTo(flow, batch.JobFunc(func(*batch.Worker) { s.scheduleChunk(ids, deferred.change, h) }))
 		}
 	}
 	h.deferred = nil
@@ -98,7 +96,7 @@ func (s *Scheduler) scheduleChunk(ids []uint32, marked change, queue *herd) {
 		if q != nil && q.cell.changedAt.Load() >= marked.stamp.Timestamp {
 			q.mutex.Lock()
 			q.herd = queue
-			s.scheduleChange(q, marked, &queue.cause, false)
+			s.scheduleChange(q, marked, cause{&queue.flow, herdPass, true})
 			q.mutex.Unlock()
 		}
 	}

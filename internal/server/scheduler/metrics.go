@@ -7,17 +7,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/readset/readset/internal/kv"
-)
-
-// The values of the label "kind" of the refusal counter.
-const (
-	refusedSubscription = "subscription"
-	refusedMutation     = "mutation"
+	"github.com/readset/readset/internal/stage"
 )
 
 type metrics struct {
 	runs, firstRuns, abortedRuns, failedRuns, relabels, staleNotices, runSeconds prometheus.Counter
-	refusals                                                                     *prometheus.CounterVec
+	rerunSeconds                                                                 prometheus.Observer
 	pushLatency                                                                  prometheus.Histogram
 }
 
@@ -34,9 +29,7 @@ func newMetrics(registerer prometheus.Registerer, s *Scheduler) metrics {
 		relabels:     newCounter("readset_query_relabels_total", "Results that got a higher label without a run."),
 		staleNotices: newCounter("readset_stale_notices_total", "Subscriptions told that their label cannot advance."),
 		runSeconds:   newCounter("readset_query_run_seconds_total", "Duration of completed runs, storage waits included."),
-		refusals: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "readset_overload_refusals_total", Help: "Requests refused to protect existing subscriptions.",
-		}, []string{"kind"}),
+		rerunSeconds: stage.NewObserver(registerer, "rerun"),
 		pushLatency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "readset_commit_to_push_seconds",
 			Help:    "Time from a commit timestamp to the delivery of a query's result to its last subscriber.",
@@ -81,7 +74,7 @@ func (c gaugeCollector) Collect(output chan<- prometheus.Metric) {
 	emit("readset_query_intervals", "Intervals in the index, summed over queries.", float64(summary.QueryIntervalCount))
 	emit("readset_distinct_intervals", "Distinct intervals in the index.", float64(summary.DistinctIntervalCount))
 	emit("readset_interval_index_bytes", "Memory of the interval index.", float64(summary.IndexBytes))
-	emit("readset_push_queue_delay_seconds", "Age of the oldest re-run that waits for a worker.", summary.PushDelaySeconds)
+	emit("readset_push_queue_delay_seconds", "How long the first re-run or write that is due has waited for a worker.", summary.PushDelaySeconds)
 	emit("readset_frontier_lag_seconds", "How far the lowest frontier is behind the present. It also rises while the timestamp oracle is silent.", summary.FrontierLagSeconds)
 	holder := "none"
 	if summary.FrontierLagSeconds >= 1 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/fifo"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 )
@@ -43,24 +44,15 @@ func (s *Scheduler) probeOracle() {
 	}
 }
 
-// monitorQueues measures the load, advances s.recent, and takes over the queries that stay parked,
-// so that a stalled region adds no work to each feed update.
-func (s *Scheduler) monitorQueues(getCPUTime func() time.Duration, workerCount int) {
-	tuner := slotTuner{pool: s.bulkPool, maxSlotCount: workerCount}
+// monitorParked advances s.recent, and takes over the queries that stay parked, so that a stalled region adds no work to each
+// feed update.
+func (s *Scheduler) monitorParked() {
 	var longParked []*query
 	var candidate kv.Stamp
 	var candidateTime time.Duration
 	for ; !s.isClosed.Load(); host.Sleep(s.host, monitorPeriod) {
-		measured := &load{admissionDelay: max(s.pool.getAge(&s.admissionCause), s.getResumeDelay())}
-		measured.turnDelay, measured.pushDelay = s.pool.measureDelays()
-		_, measured.herdDelay = s.bulkPool.measureDelays()
-		s.load.Store(measured)
-		s.background.adjustLimit()
 		s.stalls.sampleFrontier()
 		now, newest := s.host.Now(), s.store.GetNewestStamp()
-		if getCPUTime != nil {
-			tuner.adjustSlots(now, getCPUTime())
-		}
 		s.observeCatalog(newest)
 		if s.cache.GetFrontier().GetMinimum() >= candidate.Timestamp || now-candidateTime >= recentStampDelay {
 			s.recent.Store(new(candidate))
@@ -95,7 +87,7 @@ func (s *Scheduler) checkLongParked(queries []*query, now time.Duration) []*quer
 		}
 		if !isReady {
 			// The data has changed, so a run might no longer read the stalled span.
-			q.isProbing, q.isResolved = true, false
+			q.isProbing = true
 		}
 		s.enqueueQuery(q)
 		return true
@@ -106,20 +98,19 @@ func (s *Scheduler) checkLongParked(queries []*query, now time.Duration) []*quer
 // span that it read has been unresolved for that long and may be hiding a commit. Without an answer from
 // the oracle that is so of every span: a feed that is delayed as a whole looks current.
 func (s *Scheduler) monitorStaleness() {
-	var samples fifo[*timestampSample] // all but the first are younger than staleDelay
+	var samples fifo.Queue[*timestampSample] // all but the first are younger than staleDelay
 	for !s.isClosed.Load() {
 		startTime := s.host.Now()
-		samples.push(s.lastProbe.Load())
+		samples.Push(s.lastProbe.Load())
 		var overdue kv.Timestamp // a commit at or below it may be older than staleDelay
-		for samples.getLength() > 1 && startTime-samples.getElements()[1].time >= staleDelay {
-			samples.pop()
+		for samples.GetLength() > 1 && startTime-samples.GetElements()[1].time >= staleDelay {
+			samples.Pop()
 		}
-		if known := samples.getElements(); startTime-known[0].time >= staleDelay && len(known) == 1 {
+		if known := samples.GetElements(); startTime-known[0].time >= staleDelay && len(known) == 1 {
 			overdue = unknownTimestamp
 		} else if startTime-known[0].time >= staleDelay {
 			overdue = known[1].timestamp
 		}
-		s.reportLateResumes(startTime)
 		isStalled := s.cache.GetFrontier().GetMinimum() <= overdue
 		s.visitQueries(!isStalled, func(q *query) { s.checkStaleness(q, startTime, s.cache.GetFrontier(), overdue) })
 		// Checking every read set during a stall takes at most half of a core.
@@ -143,7 +134,7 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	case q.current.label.Timestamp != label || q.isRemoved.Load():
 	case len(unresolved) == 0 && !isLate:
 		if q.needsBroadcast && q.state == idle {
-			s.raiseTarget(q, s.store.GetNewestStamp(), &s.admissionCause)
+			s.raiseTarget(q, s.store.GetNewestStamp(), s.recovery)
 		}
 	case q.areMembersNotified:
 		recipients = q.waiting

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/memory"
@@ -23,13 +24,10 @@ const (
 
 // profile is what the scheduler has learned about one function.
 type profile struct {
-	name string
-	// isExpensive predicts the cost of a query that has not run yet. A fast run clears it.
-	isExpensive atomic.Bool
-	// The function's shares of the expensive pool. A re-run never queues behind first runs.
-	firstRunCause, rerunCause cause
-	runCount                  atomic.Uint64
-	runNanoseconds            atomic.Int64
+	name           string
+	class          batch.Class
+	runCount       atomic.Uint64
+	runNanoseconds atomic.Int64
 	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by
 	// Scheduler.mutex.
 	claimSets [][]string
@@ -37,7 +35,7 @@ type profile struct {
 
 func (s *Scheduler) getProfile(name string) *profile {
 	if s.profiles[name] == nil {
-		s.profiles[name] = &profile{name: name, claimSets: [][]string{nil}, firstRunCause: cause{isBackground: true}}
+		s.profiles[name] = &profile{name: name, claimSets: [][]string{nil}}
 	}
 	return s.profiles[name]
 }
@@ -80,6 +78,7 @@ const (
 	parked                       // waiting for a frontier
 	queued                       // waiting for a worker
 	running                      // with a worker, until its result is delivered
+	resting                      // waiting for restEndTime
 	backingOff                   // waiting for retryTimer
 )
 
@@ -142,16 +141,15 @@ type query struct {
 	target kv.Stamp
 
 	state        queryState
-	cause        *cause
+	cause        cause
 	herd         *herd         // the last one that the query was part of
 	pendingSince time.Duration // when the query last left the state idle, or got a label
 	// pinned is the lowest stamp of the next label. Unlike target it stays fixed while the query
-	// waits, so that a frontier can reach it under constant writes. It and the next five fields
+	// waits, so that a frontier can reach it under constant writes. It and the next four fields
 	// belong to the holder of the list that a parked query is in.
 	pinned     kv.Stamp
 	unresolved cache.ReadSet // the spans not yet seen at pinned
 	parkTime   time.Duration
-	isResolved bool // unresolved began as readSet, so that has reached pinned once the query is queued
 	wasAborted bool // since the last label, a run has read a span that was not resolved
 	isProbing  bool // the next run does not wait for the frontiers of readSet
 
@@ -161,7 +159,9 @@ type query struct {
 	areMembersNotified bool
 	failureCount       int
 	retryTimer         host.Timer
-	slowRunCount       int // consecutive runs above expensiveRunTime
+	slowRunCount       int // consecutive runs above slowRunTime
+	restEndTime        time.Duration
+	mustRest           bool
 	runCount           uint64
 	runTime            time.Duration
 }
@@ -238,7 +238,7 @@ func (s *Scheduler) resizeQuery(q *query, memberCount, intervalCount int) {
 	q.memberCount, q.intervalCount = memberCount, intervalCount
 }
 
-func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, reason *cause) {
+func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, reason cause) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	u.query, u.isWaiting = q, false
@@ -248,7 +248,7 @@ func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, reason 
 	s.skipBackoff(q)
 }
 
-func (s *Scheduler) addWaiter(u *Subscription, stamp kv.Stamp, reason *cause) {
+func (s *Scheduler) addWaiter(u *Subscription, stamp kv.Stamp, reason cause) {
 	u.requiredLabel = max(u.requiredLabel, stamp.Timestamp)
 	if !u.isWaiting {
 		u.isWaiting = true
@@ -280,13 +280,13 @@ func (q *query) filterMembers(subscriptions []*Subscription) []*Subscription {
 	return kept
 }
 
-// chooseIdentity returns the identity of a member.
-func (q *query) chooseIdentity() function.Identity {
+// chooseCaller returns a member, and sets q.identity.
+func (q *query) chooseCaller() *Subscription {
 	if q.caller == nil {
 		q.caller = q.members[slices.IndexFunc(q.members, func(u *Subscription) bool { return u.query == q })]
 		q.identity = q.caller.request.Identity
 	}
-	return q.identity
+	return q.caller
 }
 
 // regroupMembers handles a run for identity that read other claims than q.claimNames. It returns

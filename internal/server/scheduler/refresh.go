@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/server/cache"
@@ -15,22 +16,12 @@ import (
 
 const (
 	// readTimeout bounds all the storage waits of one run.
-	readTimeout = 10 * time.Second
-	// A query moves to the expensive pool after minSlowRunCount runs in a row above expensiveRunTime.
-	// A single one may only have been descheduled.
-	expensiveRunTime  = 50 * time.Millisecond
-	minSlowRunCount   = 2
+	readTimeout       = 10 * time.Second
 	storageRetryDelay = 50 * time.Millisecond
 	minFailureDelay   = 250 * time.Millisecond
 	maxFailureDelay   = 10 * time.Second
 	// fanOutChunkSize is the number of sinks that one job calls.
 	fanOutChunkSize = 64
-	// After a fan-out to minPacedCount subscribers or more, the query's next refresh is delayed by
-	// pacingPerSubscriber for each. Repeated writes to a hot row then coalesce, instead of taking
-	// every processor and queueing results in the clients' sockets. See journal/pushes.md.
-	minPacedCount       = 4096
-	pacingPerSubscriber = 7 * time.Microsecond
-	maxPacingDelay      = 500 * time.Millisecond
 )
 
 // refresh is one attempt to give a query a new label. It holds copies of the query's fields, for
@@ -42,6 +33,7 @@ type refresh struct {
 	readSet         cache.ReadSet
 	isIndexWider    bool
 	isBulk          bool
+	urgency         urgency
 	previous        labeledResult
 	pendingSince    time.Duration
 	functionVersion uint64
@@ -53,10 +45,11 @@ type refresh struct {
 	newerStamps     [2]kv.Stamp // preferred to stamp, in this order
 }
 
-// runJob refreshes the query, by running it or by relabeling its result.
-func (q *query) runJob(w *worker) {
+// RunJob refreshes the query, by running it or by relabeling its result.
+func (q *query) RunJob(owner *batch.Worker) {
 	memory.Prefetch(q)
 	s := q.scheduler
+	w := s.getWorker(owner)
 	r, ok := s.beginRefresh(q, w)
 	if !ok {
 		return
@@ -78,20 +71,18 @@ func (q *query) runJob(w *worker) {
 	if previous := r.previous.result; previous != nil {
 		memory.PrefetchSlice(previous.Value, maxPrefetchBytes)
 	}
-	w.profile.Store(q.profile)
 	startTime := s.host.Now()
 	outcome, err := w.runFunction(callee, arguments, r.identity, cache.Options{
 		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: s.isStalled,
 	})
 	runTime := s.host.Now() - startTime
-	w.profile.Store(nil)
 	if unresolved, ok := errors.AsType[*cache.UnresolvedError](err); ok {
 		s.abortRun(&r, unresolved.Span)
 	} else if stalled, ok := errors.AsType[*cache.StalledError](err); ok {
 		r.stamp = chooseNewer(r.stamp, s.store.GetNewestStamp())
 		s.abortRun(&r, stalled.Span)
 	} else if err != nil {
-		s.failRefresh(&r, err, outcome.ClaimsRead, runTime > expensiveRunTime)
+		s.failRefresh(&r, err, outcome.ClaimsRead, runTime-w.blockedTime > slowRunTime)
 	} else {
 		s.publishRun(&r, w, &outcome, runTime)
 	}
@@ -103,32 +94,37 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 	if q.state != queued || q.isRemoved.Load() {
 		return refresh{}, false
 	}
-	if q.current.result == nil && w.pool != s.expensivePool && q.profile.isExpensive.Load() {
-		s.expensivePool.submit(&q.profile.firstRunCause, q)
+	if w.IsOverdue() && q.cause.flow != s.backlog.flow {
+		q.cause.flow = s.backlog.flow
+		s.pool.AddTo(q.cause.flow, q)
+		return refresh{}, false
+	}
+	if !w.Enter(&q.profile.class) {
 		return refresh{}, false
 	}
 	q.prefetchInputs()
+	q.chooseCaller()
 	recent := *s.recent.Load()
 	r := refresh{
 		query:           q,
-		identity:        q.chooseIdentity(),
+		identity:        q.identity,
 		stamp:           q.pinned,
 		readSet:         q.readSet,
 		isIndexWider:    q.isIndexWider,
 		isBulk:          q.cause.isBulk,
+		urgency:         q.cause.urgency,
 		previous:        q.current,
 		pendingSince:    q.pendingSince,
 		functionVersion: q.functionVersion,
 		needsRun:        q.needsRun(),
-		isResolved:      q.isResolved,
 		claimNames:      q.claimNames,
 		wasAborted:      q.wasAborted,
 		newerStamps:     [2]kv.Stamp{chooseNewer(q.target, recent), recent},
 	}
 	if q.isProbing {
-		r.stamp, r.newerStamps, r.isResolved, r.isProbe = chooseNewer(r.stamp, recent), [2]kv.Stamp{}, false, true
+		r.stamp, r.newerStamps, r.isProbe = chooseNewer(r.stamp, recent), [2]kv.Stamp{}, true
 	}
-	q.state, q.isProbing, q.isResolved = running, false, false
+	q.state, q.isProbing, q.cause.urgency = running, false, served
 	return r, true
 }
 
@@ -146,7 +142,7 @@ func (r *refresh) chooseStamp(frontier kv.Frontier) cache.ReadSet {
 			return nil
 		}
 	}
-	if r.isResolved || r.isProbe {
+	if r.isProbe {
 		return nil
 	}
 	unresolved := r.readSet.SkipResolved(frontier, r.stamp.Timestamp)
@@ -170,6 +166,7 @@ func (s *Scheduler) awaitFrontier(r *refresh, spans cache.ReadSet) {
 	} else {
 		q.pinned, q.wasAborted = r.stamp, r.wasAborted
 	}
+	q.cause.urgency = max(q.cause.urgency, r.urgency)
 	s.parkQuery(q, spans)
 	q.mutex.Unlock()
 }
@@ -237,9 +234,14 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 		q.lastChange = Change{Timestamp: r.stamp.Timestamp, IsDeploy: true}
 	}
 	q.functionVersion, q.readSet, q.isIndexWider = r.functionVersion, r.readSet, r.isIndexWider
-	q.recordRunTime(runTime, w.hasBlocked)
+	q.recordRunTime(runTime, w.blockedTime)
+	now := s.host.Now()
+	q.chargeRefresh(runTime-w.blockedTime, len(recipients), now)
 	q.mutex.Unlock()
 
+	if r.previous.result != nil {
+		s.metrics.rerunSeconds.Observe((now - r.pendingSince).Seconds())
+	}
 	s.fanOut(q, recipients, labeled, pending)
 }
 
@@ -257,18 +259,13 @@ func (r *refresh) adoptReadSet(readSet cache.ReadSet, hasResultChanged bool) boo
 	return needsRegistration
 }
 
-func (q *query) recordRunTime(runTime time.Duration, hasBlocked bool) {
+func (q *query) recordRunTime(runTime, blockedTime time.Duration) {
 	q.runCount++
 	q.runTime += runTime
 	q.profile.runCount.Add(1)
 	q.profile.runNanoseconds.Add(int64(runTime))
-	switch {
-	case runTime <= expensiveRunTime:
-		if q.slowRunCount = 0; q.profile.isExpensive.Load() {
-			q.profile.isExpensive.Store(false)
-		}
-	case !hasBlocked: // the duration of a run that waited for storage does not show its cost
-		q.slowRunCount++
+	if q.slowRunCount++; runTime-blockedTime <= slowRunTime {
+		q.slowRunCount = 0
 	}
 }
 
@@ -284,11 +281,7 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 			stillWaiting = append(stillWaiting, u)
 		}
 	}
-	now := s.host.Now()
-	if isFromRun && q.current.result != nil && !q.cause.isBackground && !q.cause.isBulk {
-		s.background.recordRerun(now - q.pendingSince)
-	}
-	q.current, q.waiting, q.pendingSince = labeled, stillWaiting, now
+	q.current, q.waiting, q.pendingSince = labeled, stillWaiting, s.host.Now()
 	q.failureCount, q.wasAborted = 0, false
 	return recipients
 }
@@ -319,30 +312,18 @@ func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled l
 			u.deliverStale(nil, labeled.label.Timestamp-1, "the result is waiting for a worker")
 		}
 	})
-	reason := &cause{}
+	flow := &batch.Flow{}
 	for chunk := range slices.Chunk(recipients, fanOutChunkSize) {
-		s.pool.submit(reason, jobFunc(func(*worker) {
+		s.pool.AddTo(flow, batch.JobFunc(func(*batch.Worker) {
 			for _, u := range chunk {
 				u.deliverResult(labeled)
 			}
 			if remainingCount.Add(-int64(len(chunk))) == 0 {
 				lateTimer.Stop()
-				s.endFanOut(q, len(recipients), labeled, pending)
+				s.fanOut(q, nil, labeled, pending)
 			}
 		}))
 	}
-}
-
-func (s *Scheduler) endFanOut(q *query, recipientCount int, labeled labeledResult, pending *registration) {
-	if recipientCount < minPacedCount {
-		s.fanOut(q, nil, labeled, pending)
-		return
-	}
-	q.mutex.Lock()
-	s.recordPush(q, labeled.label)
-	q.mutex.Unlock()
-	delay := min(time.Duration(recipientCount)*pacingPerSubscriber, maxPacingDelay)
-	s.host.AfterFunc(delay, func() { s.fanOut(q, nil, labeled, pending) })
 }
 
 // recordPush requires q.mutex.
@@ -366,7 +347,7 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	q.areMembersNotified = false // a notice may have preceded the delivery, which ended it
 	if missed.stamp.Timestamp != 0 {
 		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
-		s.scheduleChange(q, missed, &cause{}, false)
+		s.scheduleChange(q, missed, newCause())
 	}
 	if deployed := s.deployed.Load(); label.CatalogVersion != deployed.CatalogVersion {
 		q.target = chooseNewer(q.target, *deployed)
@@ -375,7 +356,7 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 		s.pinTarget(q)
 		s.enqueueQuery(q)
 	} else {
-		q.state, q.cause = idle, nil
+		q.state, q.cause = idle, cause{}
 		q.cell.isPending.Store(q.needsBroadcast)
 	}
 }

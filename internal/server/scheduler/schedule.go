@@ -2,47 +2,72 @@ package scheduler
 
 import (
 	"cmp"
+	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
 )
 
-// The state transitions of a query. They all require its mutex.
+const (
+	// A query that changes all the time rests for restFactor times what each refresh cost, once that adds up to more than
+	// restAllowance. Its changes coalesce meanwhile. It rests for at most maxRestTime, unless a run takes longer.
+	restFactor    = 3
+	restAllowance = 100 * time.Millisecond
+	maxRestTime   = 500 * time.Millisecond
+	// pushCost is about the time of one write to a socket.
+	pushCost = 10 * time.Microsecond
+	// After minSlowRunCount runs in a row above slowRunTime, a query is charged to a caller. A single one may only have been
+	// descheduled.
+	slowRunTime     = 50 * time.Millisecond
+	minSlowRunCount = 2
+)
 
-// scheduleChange makes q re-run for a change that is already recorded in q.cell.changedAt. If canPark,
-// it checks the frontiers of an idle query instead of leaving that to a worker.
-func (s *Scheduler) scheduleChange(q *query, marked change, reason *cause, canPark bool) {
-	timestamp := marked.stamp.Timestamp
-	if timestamp <= q.current.label.Timestamp {
-		return
-	}
-	q.lastChange = Change{Timestamp: timestamp, Key: append(q.lastChange.Key[:0], marked.key...)}
-	q.firstChangedAt = cmp.Or(q.firstChangedAt, timestamp)
-	if q.state != idle || !canPark {
-		s.raiseTarget(q, marked.stamp, reason)
-		return
-	}
-	q.target, q.cause, q.isResolved = chooseNewer(q.target, marked.stamp), reason, true
-	s.pinTarget(q)
-	s.parkQuery(q, q.readSet)
+// cause is the reason for a refresh, and the flow that pays for it.
+type cause struct {
+	flow    *batch.Flow
+	urgency urgency
+	isBulk  bool // it is one of very many
 }
 
-// raiseTarget makes the label of q reach stamp.
-func (s *Scheduler) raiseTarget(q *query, stamp kv.Stamp, reason *cause) {
+type urgency uint8
+
+// A query that has several causes runs for the most urgent.
+const (
+	served     urgency = iota // a run has started since
+	background                // the push deadline does not depend on it
+	herdPass
+	prompt
+)
+
+// newCause returns the cause of the few refreshes that one commit or request needs.
+func newCause() cause { return cause{flow: &batch.Flow{}, urgency: prompt} }
+
+// The state transitions of a query. They all require its mutex.
+
+// scheduleChange makes q re-run for a change that is already recorded in q.cell.changedAt.
+func (s *Scheduler) scheduleChange(q *query, marked change, reason cause) {
+	if timestamp := marked.stamp.Timestamp; timestamp > q.current.label.Timestamp {
+		q.lastChange = Change{Timestamp: timestamp, Key: append(q.lastChange.Key[:0], marked.key...)}
+		q.firstChangedAt = cmp.Or(q.firstChangedAt, timestamp)
+		s.raiseTarget(q, marked.stamp, reason)
+	}
+}
+
+// raiseTarget makes the label of q reach stamp. Of two queue entries, the later one finds nothing to do.
+func (s *Scheduler) raiseTarget(q *query, stamp kv.Stamp, reason cause) {
 	q.target = chooseNewer(q.target, stamp)
 	switch {
 	case q.state == idle:
 		q.cause = reason
 		s.pinTarget(q)
 		s.enqueueQuery(q)
-	case q.cause.isBackground && !reason.isBackground:
-		// A commit must not wait behind a deploy or a mass reconnect. Of two queue entries, the
-		// later one finds nothing to do.
+	case reason.urgency > q.cause.urgency:
 		if q.cause = reason; q.state == queued {
 			s.enqueueQuery(q)
 		}
-	case q.state == running && !reason.isBackground:
-		q.cause = reason
+	case q.state == queued && reason.flow.IsNewWork && reason.flow != q.cause.flow:
+		s.pool.AddTo(reason.flow, q) // a subscriber does not wait for the backlog of another
 	}
 }
 
@@ -73,15 +98,36 @@ func (s *Scheduler) enqueueQuery(q *query) {
 	q.state = queued
 	switch {
 	case q.isRemoved.Load():
+	case q.mustRest && s.startRest(q):
 	case q.slowRunCount >= minSlowRunCount:
-		s.expensivePool.submit(&q.profile.rerunCause, q)
+		s.pool.AddTo(q.chooseCaller().request.Flow, q)
 	case q.isProbing:
-		s.pool.submit(&s.probeCause, q)
-	case q.cause.isBulk:
-		s.bulkPool.submit(q.cause, q)
+		s.pool.AddTo(s.recovery.flow, q)
 	default:
-		s.pool.submit(q.cause, q)
+		s.pool.AddTo(q.cause.flow, q)
 	}
+}
+
+// chargeRefresh sets how long q rests before its next refresh.
+func (q *query) chargeRefresh(runTime time.Duration, recipientCount int, now time.Duration) {
+	cost := runTime + time.Duration(recipientCount)*pushCost
+	q.restEndTime = min(max(q.restEndTime, now-restAllowance)+restFactor*cost, now+max(maxRestTime, restFactor*runTime))
+	q.mustRest = q.restEndTime > now
+}
+
+// startRest reports false if the rest is over.
+func (s *Scheduler) startRest(q *query) bool {
+	delay := q.restEndTime - s.host.Now()
+	if q.mustRest = false; delay <= 0 {
+		return false
+	}
+	q.state = resting
+	s.host.AfterFunc(delay, func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		s.enqueueQuery(q)
+	})
+	return true
 }
 
 // skipBackoff retries a failed query now.

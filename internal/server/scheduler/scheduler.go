@@ -16,31 +16,27 @@ package scheduler
 import (
 	"cmp"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/interval"
-	"github.com/readset/readset/internal/server/workqueue"
 )
 
 // Config holds the dependencies of a Scheduler. Registerer and Logger may be nil.
 type Config struct {
-	Host    host.Host
-	Store   kv.Store
-	Cache   *cache.Cache
-	Catalog function.Catalog
-	// WorkerCount is the number of concurrent runs; 0 selects one from GOMAXPROCS.
-	WorkerCount int
-	// GetCPUTime returns the processor time of the process. If it is nil, every worker is taken to get a processor.
-	GetCPUTime func() time.Duration
+	Host       host.Host
+	Store      kv.Store
+	Cache      *cache.Cache
+	Catalog    function.Catalog
+	Pool       *batch.Pool
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
 }
@@ -57,22 +53,16 @@ type Scheduler struct {
 	thrownLog function.ThrownLog
 
 	metrics metrics
-	// Queries that are known to be expensive run in expensivePool, and cannot delay the others.
-	pool, expensivePool *pool
-	bulkPool            *pool             // for causes with isBulk
-	background          backgroundLimiter // of all pools
-	// admissionCause queues the work for all new subscriptions, so that they get one share together.
-	admissionCause cause
-	// probeCause does the same for the runs of parked queries, which repeat while a region is unavailable.
-	probeCause cause
-	registrar  registrar
-	stalls     stallDetector
-	isStalled  func(kv.Span) bool // stalls.isStalled, bound once
-	largeJoins *workqueue.Queue   // see joinQueryOrEnd
+	pool    *batch.Pool
+	// backlog takes the first runs of resumed subscriptions, and those that have waited too long in their caller's flow, so
+	// that they get one share together. recovery does the same for what the end of an outage or a parked query needs.
+	backlog, recovery cause
+	registrar         registrar
+	stalls            stallDetector
+	isStalled         func(kv.Span) bool // stalls.isStalled, bound once
 
 	isClosed  atomic.Bool
 	lastProbe atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
-	load      atomic.Pointer[load]
 
 	// recent trails the newest stamp by enough that frontiers have normally reached it. A run
 	// prefers it to an older stamp, which the cache might no longer answer.
@@ -93,7 +83,6 @@ type Scheduler struct {
 	subscriptionCount         int
 	subscriptionIntervalCount int // the sum of memberCount times intervalCount over the queries
 	stampRequests             stampQueue
-	resumes                   resumeQueue
 	recentWrites              writeSamples
 
 	parkMutex sync.Mutex
@@ -103,27 +92,21 @@ type Scheduler struct {
 // New starts a scheduler, which becomes the listener of config.Cache.
 func New(config Config) *Scheduler {
 	s := &Scheduler{
-		host:           config.Host,
-		store:          config.Store,
-		cache:          config.Cache,
-		catalog:        config.Catalog,
-		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		startTime:      config.Host.Now(),
-		admissionCause: cause{isBackground: true},
-		probeCause:     cause{isBackground: true},
-		stalls:         stallDetector{store: config.Store, cache: config.Cache},
-		index:          interval.New(),
-		queriesByKey:   map[string]*query{},
-		profiles:       map[string]*profile{},
+		host:         config.Host,
+		store:        config.Store,
+		cache:        config.Cache,
+		catalog:      config.Catalog,
+		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		startTime:    config.Host.Now(),
+		pool:         config.Pool,
+		backlog:      cause{flow: &batch.Flow{IsNewWork: true}, urgency: background},
+		recovery:     cause{flow: &batch.Flow{}, urgency: background},
+		stalls:       stallDetector{store: config.Store, cache: config.Cache},
+		index:        interval.New(),
+		queriesByKey: map[string]*query{},
+		profiles:     map[string]*profile{},
 	}
 	s.isStalled = s.stalls.isStalled
-	workerCount := cmp.Or(config.WorkerCount, chooseWorkerCount(runtime.GOMAXPROCS(0)))
-	s.pool = newPool(s.host, s.cache, &s.background, workerCount, workerCount)
-	s.bulkPool = newPool(s.host, s.cache, &s.background, workerCount, workerCount)
-	s.bulkPool.isBulk = true
-	s.expensivePool = newPool(s.host, s.cache, &s.background, max(2, workerCount/2), 0)
-	s.largeJoins = workqueue.New(s.host, max(1, workerCount/2))
-	s.load.Store(&load{})
 	s.lastProbe.Store(&timestampSample{time: s.startTime})
 	s.recent.Store(&kv.Stamp{})
 	s.deployed.Store(&kv.Stamp{})
@@ -131,28 +114,16 @@ func New(config Config) *Scheduler {
 	s.metrics = newMetrics(config.Registerer, s)
 	s.cache.SetListener(&feedListener{Scheduler: s})
 	s.host.Go(s.serveStampRequests)
-	s.host.Go(func() { s.monitorQueues(config.GetCPUTime, workerCount) })
+	s.host.Go(s.monitorParked)
 	s.host.Go(s.probeOracle)
 	s.host.Go(s.monitorStaleness)
 	return s
-}
-
-// chooseWorkerCount leaves some processors idle during a herd. While all are busy, the runtime polls
-// the network only every 10 ms, which delays each step of a bystander's commit and push.
-func chooseWorkerCount(processorCount int) int {
-	if processorCount <= 2 {
-		return processorCount
-	}
-	return processorCount - (processorCount+7)/8
 }
 
 // Close ends the background tasks. Sinks are not notified, and runs in progress may still deliver.
 func (s *Scheduler) Close() {
 	s.isClosed.Store(true)
 	s.stampRequests.signal.Notify()
-	s.pool.close()
-	s.bulkPool.close()
-	s.expensivePool.close()
 }
 
 // Query returns the result of request at a label above every commit acknowledged before the call.

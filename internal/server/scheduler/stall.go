@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/fifo"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
 )
@@ -18,14 +19,14 @@ type stallDetector struct {
 	store kv.Store
 	cache *cache.Cache
 
-	samples fifo[kv.Frontier]           // one per monitorPeriod
+	samples fifo.Queue[kv.Frontier]     // one per monitorPeriod
 	earlier atomic.Pointer[kv.Frontier] // from at least stallDelay ago; nil until then
 }
 
 // sampleFrontier is called by one task, every monitorPeriod.
 func (d *stallDetector) sampleFrontier() {
-	if d.samples.push(d.cache.GetFrontier()); d.samples.getLength() > int(stallDelay/monitorPeriod) {
-		d.earlier.Store(new(d.samples.pop()))
+	if d.samples.Push(d.cache.GetFrontier()); d.samples.GetLength() > int(stallDelay/monitorPeriod) {
+		d.earlier.Store(new(d.samples.Pop()))
 	}
 }
 

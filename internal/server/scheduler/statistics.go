@@ -121,9 +121,8 @@ func (s *Scheduler) measureLag() (lag time.Duration, holder string) {
 
 // GetSummary takes constant time.
 func (s *Scheduler) GetSummary() Summary {
-	current := s.load.Load()
 	lag, holder := s.measureLag()
-	summary := Summary{PushDelaySeconds: max(current.pushDelay, current.herdDelay).Seconds(), FrontierLagSeconds: lag.Seconds(), FrontierHolder: holder}
+	summary := Summary{PushDelaySeconds: s.pool.GetDelay().Seconds(), FrontierLagSeconds: lag.Seconds(), FrontierHolder: holder}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := s.index.GetStatistics()

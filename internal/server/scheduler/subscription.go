@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -18,6 +19,8 @@ type Request struct {
 	IsAdmin   bool // permits internal functions
 	// IsResumed means that the caller has had a label, so that overload delays the request instead of refusing it.
 	IsResumed bool
+	// Flow is the caller's, and holds new work. The callers without one share a flow.
+	Flow *batch.Flow
 }
 
 // Result is the outcome of a run, shared by all subscribers. A re-run with an equal outcome keeps
@@ -25,7 +28,7 @@ type Request struct {
 type Result struct {
 	Value  []byte // JSON; nil if the function threw
 	Thrown *function.Error
-	// IsBulk marks one of the thousands of different results that one write has changed.
+	// IsBulk marks one of very many different results that one write has changed.
 	IsBulk bool
 	// Encoding belongs to the sinks, which cache their wire form in it.
 	Encoding atomic.Value

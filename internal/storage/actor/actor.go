@@ -27,7 +27,7 @@ type actor struct {
 	table    *Table
 	regionID uint64
 	mailbox  *batch.Mailbox[event]
-	readLane *batch.Lane                          // of ReadPool
+	readFlow batch.Flow                           // of ReadPool
 	status   atomic.Pointer[system.ReplicaStatus] // nil without a replica
 	wakeTick atomic.Int64                         // 0 unless the region is in Table.timers
 	// dataVersion rises before rows that a read could have needed leave the engine.
@@ -59,7 +59,6 @@ type event struct {
 
 func newActor(table *Table, regionID uint64) *actor {
 	a := &actor{table: table, regionID: regionID, now: table.Host.Now(), deadline: host.Forever, disk: disk.New(table.Engine)}
-	a.readLane = batch.NewLane(table.ReadPool, max(1, table.Tuning.WorkerCount/2))
 	a.mailbox = batch.NewMailbox(table.Pool, func(events []event) {
 		if err := a.runTurn(events); err != nil {
 			table.Fail(err)

@@ -32,8 +32,7 @@ type Environment struct {
 	Engine engine.Engine
 	WAL    *wal.Writer
 	Peers  *peer.Table
-	// Pool runs the regions, ReadPool their reads, and Tasks their long scans and syncs. The reads of one region get a
-	// quarter of ReadPool, which is half of the cores.
+	// Pool runs the regions, ReadPool their reads, and Tasks their long scans and syncs.
 	Pool, ReadPool *batch.Pool
 	Tasks          *host.Group
 

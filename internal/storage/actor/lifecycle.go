@@ -118,7 +118,7 @@ func (a *actor) deleteRegionData(descriptor *wire.Region) {
 
 func (a *actor) syncEngine() {
 	store := a.disk.Flush()
-	a.table.Pool.RunBlocking(func() { disk.Check(store.Sync()) })
+	a.mailbox.RunBlocking(func() { disk.Check(store.Sync()) })
 	a.now = a.table.Host.Now()
 }
 

@@ -32,7 +32,7 @@ type pendingRead struct {
 }
 
 func (l *leader) startRead(read *pendingRead, timestamp kv.Timestamp) {
-	if len(l.reads) >= maxReadCount || l.readLane.GetLength() >= maxReadCount {
+	if len(l.reads) >= maxReadCount || l.table.ReadPool.GetLength(&l.readFlow) >= maxReadCount {
 		l.finishRead(read, wire.NewFailure(wire.Failure_OVERLOADED, "the limit of %d waiting reads is reached", maxReadCount).ToMessage())
 		return
 	}
@@ -145,7 +145,7 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv.ReadRange) {
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
 	t.Metrics.ReadCount.Inc()
-	l.readLane.Add(batch.JobFunc(func() {
+	l.table.ReadPool.AddTo(&l.readFlow, batch.JobFunc(func(*batch.Worker) {
 		switch results, err := mvcc.ReadAll(reader, request.Stamp.GetTimestamp(), ranges, maxReadReplyBytes); {
 		case err != nil:
 			t.Fail(err)

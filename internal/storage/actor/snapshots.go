@@ -146,7 +146,7 @@ func (a *actor) InstallSnapshot(term, vote uint64) {
 	}
 	a.dataVersion.Add(1)
 	a.disk.Flush()
-	a.table.Pool.RunBlocking(func() { receiver.Install(logState) })
+	a.mailbox.RunBlocking(func() { receiver.Install(logState) })
 	a.now = a.table.Host.Now()
 	a.resetMaintenance()
 	r.SetState(raftlog.New(a.disk, a.regionID, logState), region.Load(a.disk, a.regionID))

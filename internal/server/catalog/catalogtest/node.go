@@ -10,6 +10,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
@@ -86,7 +87,7 @@ func (n *Node) Call(name, arguments string) (string, error) {
 	if callee.Kind() == function.Mutation {
 		request := mutation.Request{Function: name, Arguments: []byte(arguments), Identity: n.Identity, IsAdmin: true, ID: uuid.Must(uuid.NewV7())}
 		var reply mutation.Reply
-		reply, err = mutation.NewExecutor(n.Transactor, n.Catalog, func() error { return nil }).Execute(request, Timeout)
+		reply, err = mutation.NewExecutor(n.Transactor, n.Catalog, batch.NewPool(host.NewSystem(), 1, n.Store.Flush)).Execute(request, Timeout)
 		outcome.Value, outcome.Thrown = reply.Value, reply.Thrown
 	} else {
 		err = n.Cache.View(at, Timeout, func(snapshot function.Snapshot) error {

@@ -1,0 +1,60 @@
+package scheduler
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/server/cache"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// worker is the memory that the runs of one batch.Worker reuse. It is the cache.Blocker of each.
+type worker struct {
+	*batch.Worker
+	host     host.Host
+	snapshot *cache.Snapshot
+	call     function.Call
+
+	// Of the current run:
+	needsTicket bool // once it reads storage
+	ticket      batch.Ticket
+	blockedTime time.Duration
+}
+
+func (s *Scheduler) getWorker(owner *batch.Worker) *worker {
+	w, isFound := owner.Scratch.(*worker)
+	if !isFound {
+		w = &worker{Worker: owner, host: s.host, snapshot: s.cache.NewSnapshot()}
+		owner.Scratch = w
+	}
+	return w
+}
+
+// BeginBlocking implements cache.Blocker.
+func (w *worker) BeginBlocking() {
+	if w.needsTicket {
+		w.ticket, w.needsTicket = w.TakeTicket(), false
+	}
+	w.blockedTime -= w.host.Now()
+	w.Worker.BeginBlocking()
+}
+
+// EndBlocking implements cache.Blocker.
+func (w *worker) EndBlocking() {
+	w.Worker.EndBlocking()
+	w.blockedTime += w.host.Now()
+}
+
+// runFunction leaves the read set in w.snapshot.
+func (w *worker) runFunction(callee function.Function, arguments []byte, identity function.Identity, options cache.Options) (function.Outcome, error) {
+	options.Timeout, options.Blocker = readTimeout, w
+	w.needsTicket, w.ticket, w.blockedTime = options.IsQuery && options.Previous == nil, batch.Ticket{}, 0
+	w.snapshot.Begin(options)
+	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot}
+	outcome, err := callee.Run(&w.call)
+	w.snapshot.End()
+	w.ticket.Release()
+	return outcome, cmp.Or(w.snapshot.Err(), err)
+}
