@@ -29,6 +29,10 @@ type recorder struct {
 }
 
 func (r *recorder) newJob(event string, duration time.Duration) JobFunc {
+	return func(*Worker) { r.newCall(event, duration)() }
+}
+
+func (r *recorder) newCall(event string, duration time.Duration) func() {
 	return func() {
 		time.Sleep(duration)
 		r.mutex.Lock()
@@ -49,7 +53,7 @@ func (r *recorder) takeEvents(duration time.Duration) (events []string) {
 
 func TestIdlePoolFlushesAtOnceAndABusyOneSharesTheFlush(t *testing.T) {
 	var r recorder
-	runPool(t, 4, r.newJob("flush", 0), func(t *testing.T, pool *Pool) {
+	runPool(t, 4, r.newCall("flush", 0), func(t *testing.T, pool *Pool) {
 		pool.Add(r.newJob("alone", 0))
 		require.Equal(t, []string{"alone", "flush"}, r.takeEvents(0))
 		for _, event := range []string{"a", "b", "c"} {
@@ -61,9 +65,9 @@ func TestIdlePoolFlushesAtOnceAndABusyOneSharesTheFlush(t *testing.T) {
 
 func TestBacklogDelaysAFlushInProportionToItsCost(t *testing.T) {
 	const jobDuration = 100 * time.Microsecond
-	for flushDuration, expectedJobCount := range map[time.Duration]int{jobDuration: workPerFlush, time.Second: int(maxFlushDelay / jobDuration)} {
+	for flushDuration, expectedJobCount := range map[time.Duration]int{jobDuration: workPerFlush, time.Second: int(LongJobTime / jobDuration)} {
 		var r recorder
-		runPool(t, 1, r.newJob("flush", flushDuration), func(t *testing.T, pool *Pool) {
+		runPool(t, 1, r.newCall("flush", flushDuration), func(t *testing.T, pool *Pool) {
 			for range 200 {
 				pool.Add(r.newJob("job", jobDuration))
 			}
@@ -80,7 +84,7 @@ func TestLongJobsDelayOthersOnlyAtTheWorkerLimit(t *testing.T) {
 		for _, event := range []string{"long", "long", "short", "long", "late"} {
 			pool.Add(r.newJob(event, map[string]time.Duration{"long": time.Second}[event]))
 		}
-		require.Equal(t, []string{"short"}, r.takeEvents(checkDelay))
+		require.Equal(t, []string{"short"}, r.takeEvents(LongJobTime))
 		require.Empty(t, r.takeEvents(time.Second/2))
 		require.ElementsMatch(t, []string{"long", "long", "long", "late"}, r.takeEvents(time.Second))
 	})
@@ -88,9 +92,9 @@ func TestLongJobsDelayOthersOnlyAtTheWorkerLimit(t *testing.T) {
 
 func TestBlockedJobHoldsBackNeitherOutputNorOtherJobs(t *testing.T) {
 	var r recorder
-	runPool(t, 1, r.newJob("flush", 0), func(t *testing.T, pool *Pool) {
+	runPool(t, 1, r.newCall("flush", 0), func(t *testing.T, pool *Pool) {
 		pool.Add(r.newJob("before", time.Microsecond))
-		pool.Add(JobFunc(func() { pool.RunBlocking(r.newJob("blocked", time.Second)) }))
+		pool.Add(JobFunc(func(w *Worker) { w.RunBlocking(r.newCall("blocked", time.Second)) }))
 		pool.Add(r.newJob("after", 0))
 		require.Equal(t, []string{"before", "flush", "after", "flush"}, r.takeEvents(time.Microsecond))
 		require.Equal(t, []string{"blocked", "flush"}, r.takeEvents(time.Second))
@@ -113,7 +117,7 @@ func TestCloseAwaitsRunningJobsAndDropsTheOthers(t *testing.T) {
 func TestMailboxBatchesBoundsAndDefersEvents(t *testing.T) {
 	var r recorder
 	runPool(t, 4, func() {}, func(t *testing.T, pool *Pool) {
-		mailbox := NewMailbox(pool, func(events []byte) { r.newJob(string(events), time.Second)() })
+		mailbox := NewMailbox(pool, func(events []byte) { r.newCall(string(events), time.Second)() })
 		mailbox.PostLazily('a')
 		require.Empty(t, r.takeEvents(time.Minute))
 		mailbox.Post('b')
@@ -138,7 +142,7 @@ func TestMailboxesDeliverEveryEventInOrderAndFlushIt(t *testing.T) {
 	flusher := NewFlusher(func() { flushedCount.Store(handledCount.Load()) })
 	runPool(t, 4, flusher.Flush, func(t *testing.T, pool *Pool) {
 		var mailboxes []*Mailbox[event]
-		for range mailboxCount {
+		for index := range mailboxCount {
 			var counts [senderCount]int
 			mailboxes = append(mailboxes, NewMailbox(pool, func(events []event) {
 				for _, e := range events {
@@ -146,7 +150,7 @@ func TestMailboxesDeliverEveryEventInOrderAndFlushIt(t *testing.T) {
 						misorderedCount.Add(1)
 					}
 					if handledCount.Add(1)%100 == 0 {
-						pool.RunBlocking(func() { time.Sleep(time.Millisecond) })
+						mailboxes[index].RunBlocking(func() { time.Sleep(time.Millisecond) })
 					}
 				}
 			}))
@@ -169,7 +173,7 @@ func TestMailboxesDeliverEveryEventInOrderAndFlushIt(t *testing.T) {
 func TestFlushDuringACallLeadsToExactlyOneMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var r recorder
-		flusher, startTime := NewFlusher(r.newJob("call", time.Second)), time.Now()
+		flusher, startTime := NewFlusher(r.newCall("call", time.Second)), time.Now()
 		go flusher.Flush()
 		synctest.Wait()
 		for range 3 {

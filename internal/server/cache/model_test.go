@@ -228,6 +228,8 @@ func (m *model) ObserveIntents(intents []kv.Intent) {
 	}
 }
 
+func (*model) FinishUpdate() {}
+
 func (*model) ObserveReset([]kv.Span, kv.Stamp) {}
 
 // ObserveFrontier requires that a key is held back exactly while the cache or its Listener lacks something.

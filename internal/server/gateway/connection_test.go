@@ -360,19 +360,11 @@ func FuzzDecodeRequest(f *testing.F) {
 }
 
 func TestBulkQueueDeliversToEverySubscriberOnce(t *testing.T) {
-	checkFanOut(t, startServer(t, newStore()), 4, maxImmediatePushes/3)
+	checkFanOut(t, startServer(t, newStore()), 4, maxPromptPushCount/3)
 }
 
-func TestPacedBulkQueueLimitsItsWriteRate(t *testing.T) {
-	const writeRate, queuedCount = 1000, 100
-	s := startServer(t, newStore(), func(g *Gateway) { g.bulkQueue.setWriteRate(writeRate) })
-	// The immediate pushes and the limiter's burst are not delayed.
-	duration := checkFanOut(t, s, 2*pacedBurstSize+queuedCount, 1)
-	require.GreaterOrEqual(t, duration, queuedCount*time.Second/writeRate)
-}
-
-// checkFanOut returns how long two changes took to reach every subscription.
-func checkFanOut(t *testing.T, s *testServer, socketCount, subscriptionsPerSocket int) time.Duration {
+// checkFanOut requires that two changes reach every subscription.
+func checkFanOut(t *testing.T, s *testServer, socketCount, subscriptionsPerSocket int) {
 	sockets := make([]*rawSocket, socketCount)
 	for index := range sockets {
 		sockets[index] = s.dial()
@@ -381,7 +373,6 @@ func checkFanOut(t *testing.T, s *testServer, socketCount, subscriptionsPerSocke
 			sockets[index].expect(protocol.TypeResult)
 		}
 	}
-	startTime := time.Now()
 	for _, value := range []string{"1", "2"} {
 		s.write("a", value)
 		for _, socket := range sockets {
@@ -394,5 +385,4 @@ func checkFanOut(t *testing.T, s *testServer, socketCount, subscriptionsPerSocke
 			require.Len(t, updatedIDs, subscriptionsPerSocket)
 		}
 	}
-	return time.Since(startTime)
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -114,6 +116,19 @@ type testServer struct {
 	isOverloaded atomic.Bool // refuses mutations
 }
 
+// refusingCatalog fails every mutation with a retryable error while isOverloaded is set.
+type refusingCatalog struct {
+	function.Catalog
+	isOverloaded *atomic.Bool
+}
+
+func (c refusingCatalog) GetProgram(at kv.Stamp) (function.Program, error) {
+	if c.isOverloaded.Load() {
+		return nil, function.NewError(function.CodeOverloaded, "the test refuses mutations")
+	}
+	return c.Catalog.GetProgram(at)
+}
+
 func newStore() *kvtest.Store { return kvtest.NewStore(host.NewSystem()) }
 
 func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway)) *testServer {
@@ -121,7 +136,8 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 	var catalog functiontest.Catalog
 	catalog.SetProgram(0, program)
 	ranges := cache.New(cache.Config{Host: system, Store: store, Registerer: registry, Logger: logger})
-	queries := scheduler.New(scheduler.Config{Host: system, Store: store, Cache: ranges, Catalog: &catalog, Registerer: registry, Logger: logger})
+	pool := batch.NewPool(system, runtime.GOMAXPROCS(0), store.Flush)
+	queries := scheduler.New(scheduler.Config{Host: system, Store: store, Cache: ranges, Catalog: &catalog, Pool: pool, Registerer: registry, Logger: logger})
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: ranges, Registerer: registry})
 	authenticator, err := auth.New(t.Context(), auth.Config{AdminToken: testAdminToken, JWTSecret: testJWTSecret}, logger)
 	require.NoError(t, err)
@@ -130,16 +146,10 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &testServer{t: t, store: store, url: "http://" + listener.Addr().String()}
-	executor := mutation.NewExecutor(transactor, &catalog, func() error {
-		if s.isOverloaded.Load() {
-			return function.NewError(function.CodeOverloaded, "the test refuses mutations")
-		}
-		return nil
-	})
+	executor := mutation.NewExecutor(transactor, refusingCatalog{&catalog, &s.isOverloaded}, pool)
 	s.Gateway = New(Config{
-		Scheduler: queries, Executor: executor, Authenticator: authenticator, OriginPolicy: origins,
+		Pool: pool, Scheduler: queries, Executor: executor, Authenticator: authenticator, OriginPolicy: origins,
 		Memory:         budget.New(1 << 30),
-		GetBatchDelay:  func() time.Duration { return 0 },
 		CheckReadiness: func() error { return nil }, Registerer: registry, Logger: logger,
 	})
 	s.timeouts.Tick = 10 * time.Millisecond

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
@@ -81,7 +82,7 @@ func startExecutors(t *testing.T) executors {
 		h := host.NewSystem()
 		c := cache.New(cache.Config{Host: h, Store: client})
 		t.Cleanup(func() { c.Close(); client.Close() })
-		started[index] = NewExecutor(NewTransactor(Config{Host: h, Store: &countingStore{Client: client}, Cache: c}), catalog, func() error { return nil })
+		started[index] = NewExecutor(NewTransactor(Config{Host: h, Store: &countingStore{Client: client}, Cache: c}), catalog, batch.NewPool(h, 2, client.Flush))
 	}
 	return started
 }
@@ -123,7 +124,7 @@ func TestContentionOnRealStorage(t *testing.T) {
 		request := newRequest("increment", "retried")
 		first, err := servers[0].Execute(request, clusterTimeout)
 		require.NoError(t, err)
-		withoutFunctions := NewExecutor(servers[1].transactor, &functiontest.Catalog{}, servers[1].admit)
+		withoutFunctions := NewExecutor(servers[1].transactor, &functiontest.Catalog{}, servers[1].pool)
 		retried, err := withoutFunctions.Execute(request, clusterTimeout)
 		require.NoError(t, err)
 		require.Equal(t, Reply{Value: first.Value, Timestamp: first.Timestamp}, retried)

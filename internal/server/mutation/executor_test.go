@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -130,7 +131,7 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 		c := cache.New(cache.Config{Host: h, Store: f.store})
 		defer c.Close()
 		synctest.Wait()
-		f.Executor = NewExecutor(NewTransactor(Config{Host: h, Store: f.store, Cache: c}), &f.catalog, func() error { return nil })
+		f.Executor = NewExecutor(NewTransactor(Config{Host: h, Store: f.store, Cache: c}), &f.catalog, batch.NewPool(h, 2, f.store.Flush))
 		defer f.pool.Close()
 		defer time.Sleep(time.Minute) // lets every task end
 		test(t, f)
@@ -491,8 +492,6 @@ func TestInvalidRequestsCommitNothing(t *testing.T) {
 		request := newRequest("increment", "a")
 		request.ID[0] = 0xff
 		f.requireFailure(t, request, function.CodeInvalidRequest)
-		f.admit = func() error { return function.NewError(function.CodeOverloaded, "busy") }
-		f.requireFailure(t, newRequest("increment", "a"), function.CodeOverloaded)
 		require.Zero(t, f.store.commitCount.Load())
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -290,7 +291,7 @@ func (m *model) run() {
 		store := &modelStore{Store: m.store, model: m}
 		c := cache.New(cache.Config{Host: h, Store: store, MaxBytes: maxBytes})
 		defer c.Close()
-		executor := NewExecutor(NewTransactor(Config{Host: h, Store: store, Cache: c}), &m.catalog, func() error { return nil })
+		executor := NewExecutor(NewTransactor(Config{Host: h, Store: store, Cache: c}), &m.catalog, batch.NewPool(h, 2, store.Flush))
 		defer executor.pool.Close()
 		executors = append(executors, executor)
 	}
@@ -320,7 +321,6 @@ func (m *model) run() {
 	require.Empty(m.t, m.reservations)
 	for _, executor := range executors {
 		require.Empty(m.t, executor.transactor.queues.holders)
-		require.Zero(m.t, executor.transactor.limiter.runningCount)
 	}
 }
 

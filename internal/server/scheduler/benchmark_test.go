@@ -3,11 +3,13 @@ package scheduler
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -73,7 +75,7 @@ func BenchmarkHerd(b *testing.B) {
 			}}})
 			c := cache.New(cache.Config{Host: h, Store: store})
 			defer c.Close()
-			s := New(Config{Host: h, Store: store, Cache: c, Catalog: catalog})
+			s := New(Config{Host: h, Store: store, Cache: c, Catalog: catalog, Pool: batch.NewPool(h, runtime.GOMAXPROCS(0), store.Flush)})
 			defer s.Close()
 			progress := &herdProgress{}
 			progress.Add(queryCount)

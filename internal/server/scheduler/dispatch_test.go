@@ -5,6 +5,7 @@ package scheduler_test
 import (
 	"encoding/json"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/examples/dispatch"
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/bench/workload"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
@@ -58,7 +60,7 @@ func BenchmarkDispatch(b *testing.B) {
 	h := host.NewSystem()
 	store := kvtest.NewStore(h)
 	node := catalogtest.StartApp(b, store, dispatch.NewApp())
-	s := scheduler.New(scheduler.Config{Host: h, Store: store, Cache: node.Cache, Catalog: node.Catalog})
+	s := scheduler.New(scheduler.Config{Host: h, Store: store, Cache: node.Cache, Catalog: node.Catalog, Pool: batch.NewPool(h, runtime.GOMAXPROCS(0), store.Flush)})
 	defer s.Close()
 	fleet := workload.Fleet{Seed: 1, IDPrefix: "prefix-", DistrictCount: districtCount, CheckpointsPerTruck: 2}
 	encode := func(arguments any) []byte {

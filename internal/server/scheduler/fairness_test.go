@@ -8,10 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
 )
+
+const largeCount = 4096
 
 // subscribeHerd starts distinct queries that read the key "hot" and their own number. Once either
 // is set, a run takes 1 ms of virtual time.
@@ -74,7 +77,7 @@ func (f *fixture) getAdmissions() [2]bool {
 	} else {
 		subscription.Close()
 	}
-	return [2]bool{err == nil, f.AdmitMutation() == nil}
+	return [2]bool{err == nil, f.pool.GetAdmission(nil).Delay < batch.MaxWaitTime}
 }
 
 func TestOverloadRefusesSubscriptionsThenMutationsAndRecovers(t *testing.T) {
@@ -108,7 +111,7 @@ func TestOverloadRefusesSubscriptionsThenMutationsAndRecovers(t *testing.T) {
 
 func TestLargeHerdThatIsLateRefusesOnlySubscriptions(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		herd, bystander := f.subscribeHerd(minPacedCount), f.subscribe(newRequest("get", "a"))
+		herd, bystander := f.subscribeHerd(largeCount), f.subscribe(newRequest("get", "a"))
 		f.write("hot", "1")
 		sleepFor(1800 * time.Millisecond)
 		herd[len(herd)-1].requireEvents("", "stale")
@@ -125,7 +128,7 @@ func TestColdSubscriptionsOnSlowStorageDoNotDelayReruns(t *testing.T) {
 		existing := f.subscribe(newRequest("get", "a"))
 		f.store.readDelay.Store(int64(300 * time.Millisecond))
 		var cold []*recorder
-		for index := range 2 * maxBlockedCount {
+		for index := range 1024 {
 			cold = append(cold, f.subscribe(newRequest("get", strconv.Itoa(index))))
 		}
 		for index := range 30 {
@@ -193,7 +196,7 @@ func TestLoopsInManyFunctionsDoNotHoldEverySlot(t *testing.T) {
 		}
 		sleepFor(100 * time.Millisecond)
 		f.write("a", "1")
-		sleepFor(3 * expensiveRunTime)
+		sleepFor(3 * slowRunTime)
 		healthy.requireEvents("", "1")
 	})
 }
@@ -230,7 +233,7 @@ func TestFailedRunThatReadsNoClaimKeepsIdentitiesApart(t *testing.T) {
 
 func TestWritesToAQueryWithVeryManySubscribersArePaced(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		for range minPacedCount - 1 {
+		for range largeCount - 1 {
 			_, err := f.Subscribe(newRequest("get", "a"), &recorder{t: t})
 			require.NoError(t, err)
 		}
@@ -242,7 +245,7 @@ func TestWritesToAQueryWithVeryManySubscribersArePaced(t *testing.T) {
 			f.commit("a", strconv.Itoa(index))
 			sleepFor(time.Millisecond)
 		}
-		sleepFor(minPacedCount * pacingPerSubscriber)
+		sleepFor(maxRestTime)
 		events := r.getEvents()
 		require.Len(t, events, 2+4) // 100 ms of writes, and a delay of 29 ms
 		require.Equal(t, "99", events[len(events)-1])
@@ -253,7 +256,7 @@ func TestWritesThatInvalidateVeryManyQueriesArePaced(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.write("hot", "initial")
 		var herd []*recorder
-		for index := range minPacedCount {
+		for index := range largeCount {
 			f.commit(strconv.Itoa(index), "->hot")
 			herd = append(herd, f.subscribe(newRequest("get", strconv.Itoa(index))))
 		}
@@ -261,7 +264,7 @@ func TestWritesThatInvalidateVeryManyQueriesArePaced(t *testing.T) {
 		herd[len(herd)-1].requireEvents("initial", "first")
 		require.True(t, herd[0].results[1].IsBulk)
 		require.False(t, herd[0].results[0].IsBulk)
-		const period = minPacedCount * pacingPerQuery
+		const period = maxRestTime
 		for index := range 30 {
 			f.write("hot", strconv.Itoa(index))
 			sleepFor(period / 10)

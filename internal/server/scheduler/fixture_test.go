@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -115,7 +116,8 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 		f.program = functiontest.Program{"get": {Body: getValue}, "list": {Body: listValues}}
 		f.catalog.SetProgram(0, f.program)
 		c := cache.New(cache.Config{Host: h, Store: f.store, Registerer: f.registry})
-		f.Scheduler = New(Config{Host: h, Store: f.store, Cache: c, Catalog: &f.catalog, WorkerCount: 2, Registerer: f.registry})
+		f.Scheduler = New(Config{Host: h, Store: f.store, Cache: c, Catalog: &f.catalog, Pool: batch.NewPool(h, 2, f.store.Flush), Registerer: f.registry})
+		defer f.pool.Close()
 		defer time.Sleep(time.Minute) // lets every task end
 		defer c.Close()
 		defer f.Close()

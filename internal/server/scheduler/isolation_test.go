@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -37,7 +38,7 @@ func (f *fixture) requireUnaffected(bystander *recorder) {
 		require.GreaterOrEqual(f.t, bystander.getLabel(), timestamp)
 		_, _, err := f.Query(newRequest("get", "uncached"+strconv.Itoa(index)), 20*time.Millisecond)
 		require.NoError(f.t, err)
-		require.NoError(f.t, f.AdmitMutation())
+		require.Equal(f.t, [2]bool{true, true}, f.getAdmissions())
 		sleepFor(200 * time.Millisecond)
 	}
 }
@@ -246,7 +247,7 @@ func TestLagRisesOnAServerThatStartsWithoutStorage(t *testing.T) {
 		store := &laggingStore{Store: kvtest.NewStore(h)}
 		store.stampDelay.Store(int64(30 * time.Second))
 		c := cache.New(cache.Config{Host: h, Store: store})
-		s := New(Config{Host: h, Store: store, Cache: c})
+		s := New(Config{Host: h, Store: store, Cache: c, Pool: batch.NewPool(h, 1, store.Flush)})
 		sleepFor(20 * time.Second)
 		require.InDelta(t, 20, s.GetSummary().FrontierLagSeconds, 1)
 		s.Close()

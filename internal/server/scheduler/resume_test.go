@@ -19,7 +19,7 @@ func newResumedRequest(name, key string) Request {
 // resumeColdSubscriptions resumes distinct queries whose first runs take about 3 s together.
 func (f *fixture) resumeColdSubscriptions() (resumed []*recorder) {
 	f.store.readDelay.Store(int64(250 * time.Millisecond))
-	for index := range 12 * maxBackgroundBlockedCount {
+	for index := range 1536 {
 		resumed = append(resumed, f.subscribe(newResumedRequest("get", strconv.Itoa(index))))
 	}
 	return resumed
@@ -83,13 +83,11 @@ func TestResumedSubscriptionsWaitWhileRerunsAreLate(t *testing.T) {
 func TestAdvanceOfAQueuedResumedSubscriptionIsNotLost(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.subscribe(newRequest("get", "a"))
-		f.load.Store(&load{turnDelay: time.Second}) // until the next measurement
 		resumed := f.subscribe(newResumedRequest("get", "a"))
 		timestamp := f.write("other", "1")
 		resumed.Advance()
 		sleepFor(0)
 		resumed.requireEvents()
-		f.load.Store(&load{})
 		sleepFor(time.Second)
 		require.GreaterOrEqual(t, resumed.getLabel(), timestamp)
 	})

@@ -10,27 +10,19 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/protocol"
 )
-
-// startServerInRounds returns a server that works in rounds for the next hour.
-func startServerInRounds(t *testing.T, adjust func(*Gateway)) *testServer {
-	s := startServer(t, newStore(), adjust, func(g *Gateway) {
-		g.sockets.getBatchDelay = func() time.Duration { return 5 * time.Millisecond }
-		g.sockets.windowStart, g.rounds.hasSporadicCallers = time.Now().Add(time.Hour), true
-	})
-	waitUntil(t, s.sockets.isBatching.Load)
-	return s
-}
 
 func forEachTransport(t *testing.T, test func(t *testing.T, adjust func(*Gateway))) {
 	t.Run("plain", func(t *testing.T) { test(t, func(*Gateway) {}) })
 	t.Run("TLS", func(t *testing.T) { test(t, enableTLS) })
 }
 
-func TestRoundsCarryLargeRequestsAndResults(t *testing.T) {
+func TestLargeRequestsAndResults(t *testing.T) {
 	forEachTransport(t, func(t *testing.T, adjust func(*Gateway)) {
-		s := startServerInRounds(t, adjust)
+		s := startServer(t, newStore(), adjust)
 		socket := s.dial()
 		socket.send(formatSubscribe(1, "keys:get", "a"), strings.Repeat(" ", 8<<20), formatMutation(2, "b"))
 		types := map[string]bool{}
@@ -58,8 +50,8 @@ func TestRequestThatArrivesByteByByte(t *testing.T) {
 	})
 }
 
-func TestEndOfInputInTheRoundOfARequestClosesTheConnection(t *testing.T) {
-	s := startServerInRounds(t, func(*Gateway) {})
+func TestEndOfInputInTheTurnOfARequestClosesTheConnection(t *testing.T) {
+	s := startServer(t, newStore())
 	socket := s.dial()
 	socket.send(formatSubscribe(1, "keys:get", "a"))
 	require.NoError(t, socket.Conn.(*net.TCPConn).CloseWrite())
@@ -67,7 +59,7 @@ func TestEndOfInputInTheRoundOfARequestClosesTheConnection(t *testing.T) {
 }
 
 func TestSlowFlushDelaysNoOtherConnection(t *testing.T) {
-	s := startServerInRounds(t, func(*Gateway) {})
+	s := startServer(t, newStore())
 	slow := s.dial()
 	held := s.registry.listConnections()[0]
 	other := s.dial()
@@ -75,7 +67,7 @@ func TestSlowFlushDelaysNoOtherConnection(t *testing.T) {
 	slow.expect(protocol.TypeReply)
 	held.mutex.Lock() // as while a large value is encoded
 	defer held.mutex.Unlock()
-	s.sockets.requestFlush(held)
+	s.promptFlushes.addConnection(held)
 	other.send(formatMutation(1, "a"))
 	other.expect(protocol.TypeReply)
 }
@@ -93,16 +85,22 @@ func TestPingsOfOneTurnAreAnsweredInOneWrite(t *testing.T) {
 	require.Equal(t, ws.NewPongFrame([]byte("a")), pong)
 }
 
+func (q *flushQueue) getLength() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.connections.GetLength()
+}
+
 func TestRefusalsOfOneMessageShareAWrite(t *testing.T) {
-	released := make(chan *connection, 1)
-	s := startServerInRounds(t, func(g *Gateway) {
-		g.sockets.flushes.release = func(connections ...*connection) { released <- connections[0] }
+	s := startServer(t, newStore(), func(g *Gateway) {
+		g.promptFlushes.pool = batch.NewPool(host.NewSystem(), 1, func() {})
 	})
 	socket := s.dial()
+	s.promptFlushes.pool.Close() // it drops the job of the first refusal
 	socket.send(formatSubscribe(1, "keys:missing", ""), formatSubscribe(2, "keys:missing", ""))
-	pending := receiveFrom(t, released)
+	waitUntil(t, func() bool { return s.promptFlushes.getLength() > 0 })
 	s.waitForUsage(usage{resourceConnections: 1})
-	s.sockets.startFlushes(pending)
+	s.config.Pool.Add(&s.promptFlushes)
 	message, err := wsutil.ReadServerText(socket.reader)
 	require.NoError(t, err)
 	require.Equal(t, 2, strings.Count(string(message), `"not_found"`))
@@ -115,18 +113,4 @@ func TestLabelThatOnlyEndsStalenessWaitsForTheTick(t *testing.T) {
 	require.Equal(t, atNextTick, when)
 	when, _ = s.setResult(&encodedValue{}, 3)
 	require.Equal(t, promptly, when)
-}
-
-func TestOnlySporadicRequestsStartRounds(t *testing.T) {
-	r := rounds{getBatchDelay: func() time.Duration { return time.Millisecond }}
-	chooseDelayAfter := func(requestCount int, silence time.Duration) time.Duration {
-		r.windowStart = time.Now().Add(-sporadicWindow)
-		for range requestCount {
-			r.recordRequest(silence)
-		}
-		return r.chooseDelay()
-	}
-	require.Zero(t, chooseDelayAfter(100*minSporadicCount, sporadicSilence/2))
-	require.Positive(t, chooseDelayAfter(100*minSporadicCount, sporadicSilence))
-	require.Zero(t, chooseDelayAfter(minSporadicCount-1, sporadicSilence))
 }
