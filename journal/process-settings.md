@@ -40,8 +40,16 @@ A busy storage node made 6,700 context switches a second, and a third of them we
 |---|---|---|---|
 | Storage CPU per commit, µs | 663, 711 | 548, 620 | 516, 606 |
 
-The slack also delays the timers that start a batch, so it is 500 µs, and requests leave 2.5 ms before the batch. Socket reads and
-writes bypass the runtime's system call hooks too, which would wake that thread ([idle-cost.md](idle-cost.md)).
+The slack was 500 µs while commits waited for batches anyway. Without them it showed: the runtime sleeps for 3 µs before it steals a goroutine,
+and wakes no other thread meanwhile. `dispatch --scale 0.06` on 18 cores of a busy machine, alternating:
+
+| Slack | 500 µs | 50 µs | 5 µs (chosen) |
+|---|---|---|---|
+| Checkpoint answer p50, ms | 3.7, 2.6 | 2.8, 1.9 | 2.1, 2.0 |
+| Claim p50, ms | 9.9, 8.1 | 7.9, 6.7 | 7.0, 6.2 |
+| Storage and server cores | 7.2, 7.2 | 7.8, 7.7 | 7.9, 7.9 |
+
+Socket reads and writes bypass the runtime's system call hooks, which would wake the monitor thread ([idle-cost.md](idle-cost.md)).
 
 ## Not adopted
 
