@@ -113,7 +113,7 @@ func (c *testCluster) countAnchorSplits() (count int) {
 }
 
 func TestRegionOfRequestRecordsSplitsByLoad(t *testing.T) {
-	runCluster(t, 3, storage.Tuning{MaxRegionWritesPerSecond: 20}, func(c *testCluster) {
+	runCluster(t, 3, storage.Tuning{MaxRegionWritesPerSecond: 5}, func(c *testCluster) {
 		c.split(1)
 		for range 600 {
 			c.write("v", "z")

@@ -8,6 +8,7 @@ import (
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/mvcc"
+	"github.com/readset/readset/internal/storage/placement"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -18,8 +19,6 @@ const (
 	smallRegionDivisor = 8
 	// anchorCount is the number of keys at which requests are recorded.
 	anchorCount = 256
-	// minAnchorSplitStoreCount is the size from which a cluster can commit much more than one region.
-	minAnchorSplitStoreCount = 6
 )
 
 // checkLoad splits a region that has been busy for two windows: at a key that divides its commits, or
@@ -125,7 +124,7 @@ func (l *leader) splitAnchors() {
 		return
 	}
 	storeCount := l.table.GetClusterInfo().CountActiveStores()
-	if storeCount < minAnchorSplitStoreCount {
+	if storeCount < placement.MinSpreadStoreCount {
 		return
 	}
 	// A power of two keeps the earlier boundaries useful as the cluster grows.

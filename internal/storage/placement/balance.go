@@ -52,7 +52,7 @@ func (c *cluster) balanceReplicas() {
 	for index := range c.regions {
 		r := &c.regions[index]
 		source := r.copyset
-		if !r.isIdle || r.report.IsPinned || source.needsRepair || !source.isStable || source.isSettled || r.leader.sendCost >= maxCopyCost {
+		if !r.isIdle || r.report.IsPinned || r.isFollowing || source.needsRepair || !source.isStable || source.isSettled || r.leader.sendCost >= maxCopyCost {
 			continue
 		}
 		requiredGain := margin

@@ -62,6 +62,8 @@ type region struct {
 	leader  *store   // projected; nil if there is none
 	// isIdle means that the region has a leader and no operation, so it may be given one.
 	isIdle bool
+	// isFollowing means that its replicas belong with those of the system region.
+	isFollowing bool
 }
 
 // isBalanceable excludes the system region, since each change of its leader delays every commit.

@@ -62,7 +62,7 @@ func findLeastHotLeader(set *copyset) *store {
 // findHotTarget returns the voters of r with one replaced, or nil if no replacement that r may start now
 // relieves a store. It prefers the largest difference in hot rates, and then the least loaded store.
 func (c *cluster) findHotTarget(r *region) *copyset {
-	if c.isAboutToSplit(r) {
+	if c.isAboutToSplit(r) || r.isFollowing {
 		return nil
 	}
 	var best *copyset

@@ -97,6 +97,7 @@ func (p *Planner) Plan(view View) []*wire.Operation {
 
 	c.addMissingCopysets()
 	c.repairRegions()
+	c.followSystemRegion()
 	c.spreadHotRegions()
 	c.balanceReplicas()
 	c.balanceLeaders()

@@ -274,3 +274,26 @@ func BenchmarkPlanFleet(b *testing.B) {
 		m.planner.Plan(m.view)
 	}
 }
+
+func TestRequestRecordsOfASmallClusterStayWithTheSystemRegion(t *testing.T) {
+	m := newModel(t, []string{""}, MinSpreadStoreCount-1, 50)
+	system, first := m.view.Regions[0], m.view.Regions[1]
+	first.Region.Start, first.Region.End = []byte{0}, []byte{2}
+	m.writeRates[first.Region.Id] = 2000
+	listVoters := func(report *wire.RegionReport) (storeIDs []uint64) {
+		for _, replica := range report.Region.Replicas {
+			storeIDs = append(storeIDs, replica.StoreId)
+		}
+		return storeIDs
+	}
+	m.settle()
+	require.ElementsMatch(t, listVoters(system), listVoters(first))
+	for index, store := range m.view.Stores {
+		if store.Record.Id == listVoters(system)[1] {
+			m.view.Stores[index].Silence = DefaultRepairDelay
+		}
+	}
+	m.settle()
+	require.ElementsMatch(t, listVoters(system), listVoters(first))
+	m.requirePlaced(1)
+}

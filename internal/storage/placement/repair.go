@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -77,5 +78,30 @@ func compareBools(a, b bool) int {
 		return 1
 	default:
 		return -1
+	}
+}
+
+// MinSpreadStoreCount is the size from which a cluster can commit much more than one region, and so spreads its request records.
+const MinSpreadStoreCount = 6
+
+// followSystemRegion gives the first region of a smaller cluster the voters of the system region. It holds the request records,
+// and every commit needs one. So the cluster has a single majority that all depend on.
+func (c *cluster) followSystemRegion() {
+	storeCount := 0
+	for _, s := range c.stores {
+		if !s.mustVacate {
+			storeCount++
+		}
+	}
+	if len(c.regions) < 2 || storeCount >= MinSpreadStoreCount {
+		return
+	}
+	system, first := &c.regions[0], &c.regions[1]
+	if system.report.Region.Id != wire.SystemRegionID || !first.report.Region.GetSpan().Contains([]byte{kv.RequestPrefix, 0}) {
+		return
+	}
+	first.isFollowing = true
+	if target := system.copyset; first.isBalanceable() && target != first.copyset && target.isWellFormed && target.isStable && first.canCopy(target) {
+		c.moveReplicas(first, target)
 	}
 }

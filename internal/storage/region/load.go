@@ -9,7 +9,11 @@ import (
 	"github.com/readset/readset/internal/kv"
 )
 
-const loadSampleSize = 32
+const (
+	loadSampleSize = 32
+	// recordsPerWrite is the number of commits with only a request record that count as one write. They share their log entries.
+	recordsPerWrite = 4
+)
 
 // LoadSample describes the commits of a region in two successive windows. Followers keep it too, so that placement
 // sees no change when leadership moves.
