@@ -2,6 +2,7 @@ package integration
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -168,18 +170,127 @@ func TestInterruptedRestoreContinuesOnlyWithTheSameBackup(t *testing.T) {
 	require.Zero(t, target.getFreshStamp().CatalogVersion)
 }
 
-func TestBackupOutlastsVersionRetention(t *testing.T) {
-	t.Parallel()
-	const retention = 500 * time.Millisecond
-	nodes, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{
-		DataDirectory: t.TempDir(), Tuning: storage.Tuning{VersionRetention: retention, TransactionRetention: retention},
-	})
+// startInProcess returns a cluster of one node, of which only the client may be used.
+func startInProcess(t *testing.T, tuning storage.Tuning) *testCluster {
+	nodes, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{DataDirectory: t.TempDir(), Tuning: tuning})
 	require.NoError(t, err)
-	defer func() { require.NoError(t, nodes.Stop()) }()
+	t.Cleanup(func() { require.NoError(t, nodes.Stop()) })
 	c := &testCluster{t: t}
 	c.client, err = nodes.NewClient(nil)
 	require.NoError(t, err)
-	defer c.client.Close()
+	t.Cleanup(c.client.Close)
+	return c
+}
+
+// commitRequests commits a group of count requests whose ids are dated lead ahead, and returns their records.
+func (c *testCluster) commitRequests(count int, lead time.Duration, replyBytes int) (records []kv.CommittedRequest) {
+	group := &kv.Transaction{Snapshot: c.getFreshStamp(), Requests: make([]kv.Request, count)}
+	for index := range group.Requests {
+		request := &group.Requests[index]
+		_, _ = rand.Read(request.Hash[:])
+		request.TimeMillis, request.Reply = uint64(time.Now().Add(lead).UnixMilli()), fmt.Appendf(nil, "%*d", replyBytes, index)
+	}
+	result, err := c.client.Commit(group, testTimeout)
+	require.NoError(c.t, err)
+	for index, request := range group.Requests {
+		records = append(records, kv.CommittedRequest{Hash: request.Hash, TimeMillis: request.TimeMillis, Timestamp: result.Timestamp - uint64(count-1-index), Reply: request.Reply})
+	}
+	return records
+}
+
+func (c *testCluster) findRequest(record kv.CommittedRequest) (*kv.CommittedRequest, error) {
+	return c.client.FindRequest(kv.Request{Hash: record.Hash, TimeMillis: record.TimeMillis}, testTimeout)
+}
+
+// checkedContext calls check whenever it is asked for its error, as a restore does before each transaction.
+type checkedContext struct {
+	context.Context //nolint:containedctx // it is the context
+	check           func()
+}
+
+func (c checkedContext) Err() error {
+	c.check()
+	return c.Context.Err()
+}
+
+// interruptRestore stops a restore after its first transaction with request records, and returns their number.
+func (c *testCluster) interruptRestore(location backup.Location) (recordCount int) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	_, err := backup.Restore(checkedContext{ctx, func() {
+		records, err := c.client.ReadRequests(c.getFreshStamp().Timestamp, 0, testTimeout)
+		if assert.NoError(c.t, err); len(records) > 0 {
+			recordCount = len(records)
+			cancel()
+		}
+	}}, c.client, location, backup.Options{})
+	require.ErrorIs(c.t, err, context.Canceled)
+	return recordCount
+}
+
+func TestRecordsOfRequestsDatedAfterABackupSurviveItsRestore(t *testing.T) {
+	t.Parallel()
+	source, location := startInProcess(t, storage.Tuning{}), parseLocation(t, t.TempDir())
+	require.NoError(t, source.client.SplitRegions([][]byte{{kv.RequestPrefix, 100}, {kv.RequestPrefix, 200}}, testTimeout))
+	source.putValues(map[string]string{"a": "1"})
+	earlier := source.commitRequests(20, -time.Second, 1)
+	// The large replies fill several pages of each region, and more than one chunk.
+	ahead := slices.Concat(source.commitRequests(600, time.Hour, 1), source.commitRequests(40, 23*time.Hour, 500_000))
+	var later []kv.CommittedRequest
+	manifest, err := backup.Create(t.Context(), source.client, location, backup.Options{Concurrency: 1, OnProgress: func(backup.Progress) {
+		later = append(later, source.commitRequests(5, time.Hour, 1)...)
+	}})
+	require.NoError(t, err)
+	require.Len(t, manifest.RequestChunks, 2)
+
+	// The backup of a restored cluster has the same records.
+	for range 2 {
+		target := startInProcess(t, storage.Tuning{})
+		require.Less(t, target.interruptRestore(location), len(ahead))
+		_, err = backup.Restore(t.Context(), target.client, location, backup.Options{})
+		require.NoError(t, err)
+		for _, record := range slices.Concat(ahead, later, earlier) {
+			switch found, err := target.findRequest(record); {
+			case record.TimeMillis < manifest.RequestFloorMillis:
+				require.ErrorIs(t, err, kv.ErrRequestExpired)
+			case record.Timestamp > manifest.Timestamp:
+				require.NoError(t, err)
+				require.Nil(t, found, "its writes are not in the backup, so it has to run again")
+			default:
+				require.NoError(t, err)
+				require.True(t, assert.ObjectsAreEqual(&record, found))
+			}
+		}
+		require.Equal(t, map[string]string{"a": "1"}, readValues(t, target.client, ""))
+		location = parseLocation(t, t.TempDir())
+		_, err = backup.Create(t.Context(), target.client, location, backup.Options{})
+		require.NoError(t, err)
+	}
+}
+
+func TestRestoreOutlastsRequestRetention(t *testing.T) {
+	t.Parallel()
+	source, location := startInProcess(t, storage.Tuning{}), parseLocation(t, t.TempDir())
+	expiring, lasting := source.commitRequests(300, time.Minute, 1), source.commitRequests(300, time.Hour, 1)
+	_, err := backup.Create(t.Context(), source.client, location, backup.Options{})
+	require.NoError(t, err)
+
+	target := startInProcess(t, storage.Tuning{})
+	target.interruptRestore(location)
+	require.NoError(t, target.client.ExpireRequests(expiring[len(expiring)-1].TimeMillis+1, testTimeout)) // as a sweep does in time
+	_, err = backup.Restore(t.Context(), target.client, location, backup.Options{})
+	require.NoError(t, err)
+	for _, record := range lasting {
+		found, err := target.findRequest(record)
+		require.NoError(t, err)
+		require.Equal(t, &record, found)
+	}
+}
+
+func TestBackupOutlastsVersionRetention(t *testing.T) {
+	t.Parallel()
+	const retention = 500 * time.Millisecond
+	c := startInProcess(t, storage.Tuning{VersionRetention: retention, TransactionRetention: retention})
 	c.splitRegions("b")
 	c.putValues(map[string]string{"a": "old", "b": "old"})
 	isCollected := func(stamp kv.Stamp) bool {

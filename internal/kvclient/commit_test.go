@@ -93,11 +93,30 @@ func startScriptedClient(t *testing.T, node *scriptedNode) *Client {
 }
 
 func commitKeys(client *Client, keys ...string) (kv.CommitResult, error) {
+	return client.Commit(newTransaction(keys...), testTimeout)
+}
+
+// startCommitOfKeys is commitKeys through StartCommit, on a client that knows its routes.
+func startCommitOfKeys(client *Client, keys ...string) (result kv.CommitResult, err error) {
+	_, _ = client.Reserve(newTransaction(), 0, 0)
+	time.Sleep(time.Second)
+	isDone := make(chan struct{})
+	client.StartCommit(newTransaction(keys...), testTimeout, func(doneResult kv.CommitResult, doneError error) {
+		result, err = doneResult, doneError
+		close(isDone)
+	})
+	client.Flush()
+	<-isDone
+	synctest.Wait()
+	return result, err
+}
+
+func newTransaction(keys ...string) *kv.Transaction {
 	transaction := &kv.Transaction{}
 	for _, key := range keys {
 		transaction.Writes = append(transaction.Writes, kv.Pair{Key: []byte(key), Value: []byte("v")})
 	}
-	return client.Commit(transaction, testTimeout)
+	return transaction
 }
 
 func newState(state wire.TransactionState_State, timestamp kv.Timestamp) *wire.Message {
@@ -125,6 +144,7 @@ func TestCoordinatorDecidesOnlyWhatTheAnswersProve(t *testing.T) {
 	}{
 		"both prepare":          {prepared, nil, success, nil, committed},
 		"final refusal":         {newFailure(wire.Failure_CONFLICT, true), nil, failure, kv.ErrConflict, aborted},
+		"existing key":          {newFailure(wire.Failure_KEY_EXISTS, true), nil, failure, kv.ErrKeyExists, aborted},
 		"duplicate request":     {duplicate, nil, found, nil, aborted},
 		"lost answer":           {nil, prepared, success, nil, committed},
 		"lost prepare":          {nil, newState(wire.TransactionState_ABORTED, 0), failure, kv.ErrConflict, aborted},
@@ -134,7 +154,7 @@ func TestCoordinatorDecidesOnlyWhatTheAnswersProve(t *testing.T) {
 		"record expired":        {nil, newState(wire.TransactionState_TOO_OLD, 0), failure, kv.ErrOutcomeUnknown, resolves{}},
 		"silence":               {nil, nil, failure, kv.ErrOutcomeUnknown, resolves{}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		for _, commit := range []func(*Client, ...string) (kv.CommitResult, error){commitKeys, startCommitOfKeys} {
 			synctest.Test(t, func(t *testing.T) {
 				node := &scriptedNode{answer: func(message *wire.Message) *wire.Message {
 					switch message.GetPrepare().GetRegionId() {
@@ -145,12 +165,12 @@ func TestCoordinatorDecidesOnlyWhatTheAnswersProve(t *testing.T) {
 					}
 					return test.toQuery.CloneVT()
 				}}
-				result, err := commitKeys(startScriptedClient(t, node), "a", "z")
-				require.ErrorIs(t, err, test.err)
-				require.Equal(t, test.result, result)
-				require.Equal(t, test.resolves, node.listResolves())
+				result, err := commit(startScriptedClient(t, node), "a", "z")
+				require.ErrorIs(t, err, test.err, name)
+				require.Equal(t, test.result, result, name)
+				require.Equal(t, test.resolves, node.listResolves(), name)
 			})
-		})
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -354,5 +355,27 @@ func TestUnfinishedResetDelaysOnlyTheReadersOfItsSpans(t *testing.T) {
 		sleepFor(time.Second + 2*monitorPeriod)
 		inside.requireEvents("1", "missed")
 		outside.requireEvents("1", "2")
+	})
+}
+
+func TestResultWaitsForTheOutcomeOfAnIntent(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.write("a", "1")
+		point, list, bystander := f.subscribe(newRequest("get", "a")), f.subscribe(newRequest("list", "a")), f.subscribe(newRequest("get", "c"))
+		resume := f.store.PauseValues()
+		f.store.WriteAbortedIntent([]byte("a"))
+		abortedTimestamp := f.store.GetNewestStamp().Timestamp
+		sleepFor(2 * time.Second)
+		bystander.requireEvents("")
+		for _, r := range []*recorder{point, list} {
+			r.requireEvents("1", "stale")
+			require.Contains(t, r.holder, "outcome is not known")
+		}
+		resume()
+		sleepFor(time.Second)
+		for _, r := range []*recorder{point, list} {
+			require.Equal(t, []string{"1", "stale", "1"}, slices.Compact(r.getEvents()))
+			require.GreaterOrEqual(t, r.getLabel(), abortedTimestamp)
+		}
 	})
 }
