@@ -19,6 +19,9 @@ make a replay harmless, so it is enough that each connection runs its mutations 
 
 The floor is one round trip and 201 commits in series. Storing a mutation before it is sent costs about 4 ms.
 
+- Stopping only at a retryable error was wrong. A final error without a timestamp, such as `not_found`, leaves no request
+  record. If its line is lost with the connection, the resent mutation can succeed after a deploy, behind later ones that
+  have committed: a log came out as `[2, 1]`. So every error without a timestamp stops the sequence.
 - After a retryable error, only the oldest mutation is sent until one has an answer. Resending the window would multiply
   the traffic to an overloaded server by 256.
 - The window is bounded, because each mutation in it has a request id that ages and is in doubt if the connection is lost.

@@ -243,7 +243,7 @@ func (c *connection) replyAndUnlock(request *protocol.Request, response protocol
 		c.queueFlushAndUnlock(promptly)
 		return
 	}
-	c.sequences.removeFirst(*request.Sequence, response.Error != nil && response.Error.IsRetryable && response.Timestamp == 0)
+	c.sequences.removeFirst(*request.Sequence, response.Error != nil && response.Timestamp == 0)
 	c.advanceSequenceAndUnlock(*request.Sequence)
 }
 

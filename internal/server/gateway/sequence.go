@@ -18,7 +18,7 @@ const (
 )
 
 var errSequenceAborted = function.NewError(function.CodeSequenceAborted,
-	"an earlier mutation of this sequence ended with a retryable error; resend from that one with a higher sequence")
+	"an earlier mutation of this sequence ended with an error that has no timestamp; resend those without an outcome, in order, with a higher sequence")
 
 // sequences orders the mutations of one connection that share a sequence number. connection.mutex
 // guards it.
@@ -47,15 +47,16 @@ func (s *sequences) isAborted(number uint64) bool {
 	return number <= s.abortedFloor || slices.Contains(s.abortedNumbers, number)
 }
 
-// removeFirst ends the first mutation of a sequence, and aborts the sequence if that must be retried.
-func (s *sequences) removeFirst(number uint64, isRetryable bool) {
+// removeFirst ends the first mutation of a sequence, and aborts the sequence unless that has a request record. Without
+// one it could still commit when it is resent, even after a final error, and would then follow its successors.
+func (s *sequences) removeFirst(number uint64, abortsSequence bool) {
 	queue := s.queues[number]
 	queue[0] = sequencedMutation{}
 	if s.queues[number] = queue[1:]; len(queue) == 1 {
 		delete(s.queues, number)
 	}
 	s.queuedCount--
-	if !isRetryable || s.isAborted(number) {
+	if !abortsSequence || s.isAborted(number) {
 		return
 	}
 	index, _ := slices.BinarySearch(s.abortedNumbers, number)
@@ -116,7 +117,7 @@ func (c *connection) advanceSequenceAndUnlock(number uint64) {
 		}
 		c.releaseQueued(first)
 		c.queueRefusal(protocol.TypeMutation, first.id, first.refusal)
-		s.removeFirst(number, first.refusal.Code.IsRetryable())
+		s.removeFirst(number, true)
 	}
 	if c.lines != nil {
 		c.queueFlushAndUnlock(promptly)

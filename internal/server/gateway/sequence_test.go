@@ -65,16 +65,25 @@ func TestSequenceDelaysOnlyItsOwnMutations(t *testing.T) {
 	socket.expectReply(2, "3")
 }
 
-func TestSequenceContinuesAfterAFinalError(t *testing.T) {
-	socket := startServer(t, newStore()).dial()
-	lines := formatSequence(4)
-	lines[1] = strings.Replace(lines[1], "keys:increment", "keys:missing", 1)
-	lines[2] = strings.Replace(lines[2], `"args"`, `"arguments"`, 1)
-	socket.send(lines...)
-	socket.expectReply(1, "1")
-	socket.expectError(function.CodeNotFound, "keys:missing")
-	socket.expectError(function.CodeInvalidRequest, `unknown field "arguments"`)
-	socket.expectReply(4, "2")
+func TestFinalErrorWithoutATimestampAbortsItsSequence(t *testing.T) {
+	for name, test := range map[string]struct {
+		original, replacement string
+		expectedCode          function.Code
+	}{
+		"after its run":  {"keys:increment", "keys:missing", function.CodeNotFound},
+		"on its arrival": {`"args"`, `"arguments"`, function.CodeInvalidRequest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startServer(t, newStore())
+			socket, lines := s.dial(), formatSequence(3)
+			lines[1] = strings.Replace(lines[1], test.original, test.replacement, 1)
+			socket.send(lines...)
+			socket.expectReply(1, "1")
+			require.EqualValues(t, 2, socket.expectError(test.expectedCode, "").ID)
+			require.EqualValues(t, 3, socket.expectError(function.CodeSequenceAborted, "").ID)
+			require.Equal(t, "1", s.readKey("a"))
+		})
+	}
 }
 
 func TestRetryableErrorAbortsTheRestOfItsSequence(t *testing.T) {

@@ -47,6 +47,16 @@ test("after a retryable error, the failed mutation goes alone in a higher sequen
   await Promise.all(replies);
 });
 
+test("after a final error without a timestamp, the later mutations are sent again in a higher sequence", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  const [failure, reply] = [assert.rejects(client.mutate("m:a"), { code: "not_found" }), client.mutate("m:b")];
+  const [a, b] = await connection.receiveMany(2);
+  await connection.send(makeErrorLine(a!.id, "not_found"), makeErrorLine(b!.id, "sequence_aborted"));
+  assert.deepEqual(await connection.receive(), { ...b, sequence: 2 });
+  await connection.send(makeReplyLine(b!.id));
+  await Promise.all([failure, reply]);
+});
+
 for (const [limit, text, expectedCount] of [
   ["256 mutations", "", 256],
   ["1 MiB of arguments", "x".repeat(400 << 10), 3],

@@ -48,8 +48,8 @@ interface QueuedMutation extends MutationRequest {
  * Runs mutations once and in order, through refusals, reconnects and restarts.
  *
  * Once: all attempts of a mutation carry one request id, which is stored before the first is sent.
- * In order: the attempts in flight share a sequence number, so the server runs them one by one and stops at a retryable
- * error. A new sequence starts only when none is in flight, and always with the oldest mutation.
+ * In order: the attempts in flight share a sequence number, so the server runs them one by one and stops at an error
+ * without a timestamp. A new sequence starts only when none is in flight, and always with the oldest mutation.
  */
 export class MutationQueue {
   #mutations: QueuedMutation[] = [];
