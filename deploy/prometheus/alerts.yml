@@ -79,11 +79,11 @@ groups:
   - name: readset-overload
     rules:
       - alert: ReadsetServerOverloaded
-        expr: rate(readset_overload_refusals_total[1m]) > 0
+        expr: rate(readset_gateway_requests_total{code="overloaded"}[1m]) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} {{ $labels.kind }}s a second. Add servers."
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} {{ $labels.type }} requests a second. Add servers, or storage nodes if readset_admission_window is at 128."
       - alert: ReadsetStorageOverloaded
         expr: rate(readset_storage_refusals_total{code="OVERLOADED"}[1m]) > 0
         for: 5m

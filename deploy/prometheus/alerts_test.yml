@@ -59,8 +59,9 @@ tests:
       - { series: 'readset_kv_feed_resets_total{instance="good"}', values: 0x100 1x100 }
       - { series: 'readset_stale_notices_total{instance="bad"}', values: 0+1x200 }
       - { series: 'readset_stale_notices_total{instance="good"}', values: 0x116 50x80 }
-      - { series: 'readset_overload_refusals_total{instance="bad", kind="mutation"}', values: 0+5x200 }
-      - { series: 'readset_overload_refusals_total{instance="good", kind="mutation"}', values: 0x116 50x80 }
+      - { series: 'readset_gateway_requests_total{instance="bad", type="mutation", code="overloaded"}', values: 0+5x200 }
+      - { series: 'readset_gateway_requests_total{instance="good", type="mutation", code="overloaded"}', values: 0x116 50x80 }
+      - { series: 'readset_gateway_requests_total{instance="good", type="mutation", code="ok"}', values: 0+5x200 }
       - { series: 'readset_storage_refusals_total{instance="bad", code="OVERLOADED"}', values: 0+5x200 }
       - { series: 'readset_storage_refusals_total{instance="good", code="CONFLICT"}', values: 0+5x200 }
       - { series: 'readset_mutation_failures_total{instance="bad", code="unavailable"}', values: 0+5x200 }

@@ -244,7 +244,7 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	require.NoError(t, err)
 	// These have labels, and appear only with their first event.
 	absentWhenIdle := []string{
-		"readset_overload_refusals_total", "readset_mutation_failures_total",
+		"readset_gateway_requests_total", "readset_mutation_failures_total",
 		"readset_storage_refusals_total", "readset_storage_frontier_hold_seconds",
 	}
 	names := regexp.MustCompile(`readset_\w+`).FindAllString(string(rules), -1)
