@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
@@ -113,6 +114,10 @@ func TestServerWithoutItsProvidersKeysIsNotReady(t *testing.T) {
 	config := newVersionConfig(t, "1")
 	config.Auth = auth.Config{JWKSURL: provider.URL, Issuer: "issuer", Audience: "app"}
 	running := servertest.Start(t, config)
+	require.Eventually(t, func() bool { // the Go app is registered meanwhile
+		_, body := sendRequest(t, http.MethodGet, running.GetURL()+"/readyz", "", nil)
+		return !strings.Contains(body, "not ready")
+	}, time.Minute, time.Millisecond)
 	for _, path := range []string{"/readyz", server.GetFunctionPath("app:version")} {
 		status, body := sendRequest(t, http.MethodGet, running.GetURL()+path, token, nil)
 		require.Equal(t, http.StatusServiceUnavailable, status)

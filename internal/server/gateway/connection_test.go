@@ -96,9 +96,12 @@ func TestResume(t *testing.T) {
 
 func TestOnlyASubscriptionWithALabelIsResumed(t *testing.T) {
 	for _, resume := range []*protocol.Resume{nil, {Timestamp: 1}} {
-		s := subscription{slot: newSlot(resume)}
+		s := subscription{slot: newSlot(resume), memory: &budget.Account{}}
+		s.memory.Open(budget.New(budget.MinLimitBytes), budget.CallerKey{})
 		s.rebind(nil, auth.Principal{})
-		require.Equal(t, resume != nil, s.binding.newRequest(protocol.Call{}, auth.Principal{}).IsResumed)
+		request := s.binding.newRequest(protocol.Call{}, auth.Principal{})
+		require.Equal(t, resume != nil, request.IsResumed)
+		require.Same(t, s.memory.GetFlow(), request.Flow)
 	}
 }
 

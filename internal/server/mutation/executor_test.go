@@ -147,6 +147,16 @@ func newRequest(name, key string) Request {
 	return Request{Function: name, Arguments: fmt.Appendf(nil, "%q", key), ID: id}
 }
 
+// growWindow makes the pool admit size mutations at once, as that of a busy server does.
+func (f *fixture) growWindow(size int) {
+	defer synctest.Wait()
+	f.pool.Add(batch.JobFunc(func(w *batch.Worker) {
+		for range size {
+			w.TakeTicket().Release()
+		}
+	}))
+}
+
 func (f *fixture) requireValue(t *testing.T, request Request, expected string) Reply {
 	t.Helper()
 	reply, err := f.Execute(request, testTimeout)
@@ -216,6 +226,7 @@ func TestStaleCacheIsCaughtByValidation(t *testing.T) {
 
 func TestConcurrentClaimsHaveOneWinner(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
+		f.growWindow(500)
 		require.Equal(t, map[string]int{"true": 1, "": 499}, executors{f.Executor}.executeConcurrently(t, "claim", "a"))
 		require.LessOrEqual(t, f.store.commitCount.Load(), int64(maxBurstCommitCount))
 	})
@@ -223,6 +234,7 @@ func TestConcurrentClaimsHaveOneWinner(t *testing.T) {
 
 func TestHotCounterCommitsInGroups(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
+		f.growWindow(500)
 		require.Len(t, executors{f.Executor}.executeConcurrently(t, "increment", "a"), 500)
 		require.LessOrEqual(t, f.store.commitCount.Load(), int64(maxBurstCommitCount))
 		f.requireValue(t, newRequest("increment", "a"), "501")

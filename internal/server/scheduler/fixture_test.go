@@ -121,7 +121,7 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 		defer time.Sleep(time.Minute) // lets every task end
 		defer c.Close()
 		defer f.Close()
-		synctest.Wait()
+		sleepFor(restAllowance) // a query starts with no more allowance than the age of the process
 		test(t, f)
 	})
 }
@@ -155,8 +155,9 @@ func listValues(call *function.Call) (function.Outcome, error) {
 	return function.Outcome{Value: []byte(strings.Join(values, ","))}, err
 }
 
+// newRequest returns the request of a new caller.
 func newRequest(name, key string) Request {
-	return Request{Function: name, Arguments: fmt.Appendf(nil, "%q", key)}
+	return Request{Function: name, Arguments: fmt.Appendf(nil, "%q", key), Flow: &batch.Flow{IsNewWork: true}}
 }
 
 // commit writes alternating keys and values.
