@@ -14,9 +14,9 @@ import (
 )
 
 // runPool gives test a Pool in virtual time, in which a job that sleeps stands for one that computes.
-func runPool(t *testing.T, maxWorkerCount int, flush func(), test func(*testing.T, *Pool)) {
+func runPool(t *testing.T, processorCount int, flush func(), test func(*testing.T, *Pool)) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := NewPool(host.NewSystem(), maxWorkerCount, flush)
+		pool := NewPool(host.NewSystem(), processorCount, flush)
 		defer pool.Close()
 		test(t, pool)
 	})
@@ -43,8 +43,7 @@ func (r *recorder) newCall(event string, duration time.Duration) func() {
 
 // takeEvents first lets duration pass, and the tasks settle.
 func (r *recorder) takeEvents(duration time.Duration) (events []string) {
-	time.Sleep(duration)
-	synctest.Wait()
+	sleepFor(duration)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	events, r.events = r.events, nil
@@ -78,16 +77,26 @@ func TestBacklogDelaysAFlushInProportionToItsCost(t *testing.T) {
 	}
 }
 
-func TestLongJobsDelayOthersOnlyAtTheWorkerLimit(t *testing.T) {
+func TestLongJobsDelayOtherJobsAndOutputOnlyBriefly(t *testing.T) {
 	var r recorder
-	runPool(t, 3, func() {}, func(t *testing.T, pool *Pool) {
-		for _, event := range []string{"long", "long", "short", "long", "late"} {
-			pool.Add(r.newJob(event, map[string]time.Duration{"long": time.Second}[event]))
+	runPool(t, 1, r.newCall("flush", 0), func(t *testing.T, pool *Pool) {
+		for _, event := range []string{"first", "long", "second", "long"} {
+			pool.Add(r.newJob(event, map[string]time.Duration{"long": time.Hour, "first": time.Microsecond}[event]))
 		}
-		require.Equal(t, []string{"short"}, r.takeEvents(LongJobTime))
-		require.Empty(t, r.takeEvents(time.Second/2))
-		require.ElementsMatch(t, []string{"long", "long", "long", "late"}, r.takeEvents(time.Second))
+		require.Subset(t, r.takeEvents(LongJobTime), []string{"first", "flush"})
+		require.Contains(t, r.takeEvents(LongJobTime), "second")
+		require.Equal(t, []string{"flush"}, r.takeEvents(LongJobTime))
 	})
+}
+
+func TestOnlyABacklogStartsMoreWorkers(t *testing.T) {
+	for jobCount, expectedCount := range map[int]int{9: 1, 1000: 6} {
+		runPool(t, 6, func() {}, func(t *testing.T, pool *Pool) {
+			jobs := (&workload{pool: pool, computeTime: maxQueueDelay / 10}).addJobs(jobCount)
+			sleepFor(time.Second)
+			require.Equal(t, expectedCount, jobs.getStatistics().peakConcurrency)
+		})
+	}
 }
 
 func TestBlockedJobHoldsBackNeitherOutputNorOtherJobs(t *testing.T) {
@@ -97,6 +106,7 @@ func TestBlockedJobHoldsBackNeitherOutputNorOtherJobs(t *testing.T) {
 		pool.Add(JobFunc(func(w *Worker) { w.RunBlocking(r.newCall("blocked", time.Second)) }))
 		pool.Add(r.newJob("after", 0))
 		require.Equal(t, []string{"before", "flush", "after", "flush"}, r.takeEvents(time.Microsecond))
+		r.takeEvents(2 * LongJobTime)
 		require.Equal(t, []string{"blocked", "flush"}, r.takeEvents(time.Second))
 	})
 }
@@ -111,6 +121,17 @@ func TestCloseAwaitsRunningJobsAndDropsTheOthers(t *testing.T) {
 		require.Equal(t, []string{"running"}, r.takeEvents(0))
 		pool.Add(r.newJob("late", 0))
 		require.Empty(t, r.takeEvents(time.Second))
+	})
+}
+
+func TestCloseResumesBlockedJobs(t *testing.T) {
+	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+		jobs := (&workload{pool: pool, flow: &Flow{}, blockTime: time.Millisecond, computeTime: time.Second}).addJobs(10)
+		sleepFor(100 * time.Millisecond)
+		require.Less(t, jobs.getStatistics().computingCount, 10)
+		pool.Close()
+		require.Equal(t, 10, jobs.getStatistics().endedCount)
+		require.Less(t, pool.host.Now(), 2*time.Second)
 	})
 }
 

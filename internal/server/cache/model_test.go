@@ -22,6 +22,13 @@ const modelKeyCount = 24
 
 func formatKey(index int) []byte { return fmt.Appendf(nil, "k%03d", index) }
 
+// The values of model.updateStep.
+const (
+	updateFinished = iota
+	intentsObserved
+	frontierPublished
+)
+
 // scriptedHost starts no task, and has a clock that only the test advances, so that a seed determines a run.
 type scriptedHost struct {
 	host.Host
@@ -102,6 +109,7 @@ func (lockedFrontier) DescribeHolder(kv.Span) string { return "test" }
 // model drives a cache with intents that commit or abort, and whose values come late, in any order or not at all. Other
 // transactions fall into gaps, whose commits the feed reorders, repeats and loses.
 type model struct {
+	updateStep int
 	t          *rapid.T
 	store      *scriptedStore
 	cache      *Cache
@@ -223,17 +231,26 @@ func (m *model) evict(t *rapid.T) {
 }
 
 func (m *model) ObserveIntents(intents []kv.Intent) {
+	require.Equal(m.t, updateFinished, m.updateStep)
+	m.updateStep = intentsObserved
 	for _, intent := range intents {
 		delete(m.unreported, writeID{string(intent.Key), intent.Stamp.Timestamp})
 	}
 }
 
-func (*model) FinishUpdate() {}
+// FinishUpdate requires that the frontier was published after the last ObserveIntents.
+func (m *model) FinishUpdate() {
+	require.Equal(m.t, frontierPublished, m.updateStep)
+	m.updateStep = updateFinished
+}
 
 func (*model) ObserveReset([]kv.Span, kv.Stamp) {}
 
 // ObserveFrontier requires that a key is held back exactly while the cache or its Listener lacks something.
 func (m *model) ObserveFrontier(frontier kv.Frontier) {
+	if m.updateStep == intentsObserved {
+		m.updateStep = frontierPublished
+	}
 	for id := range m.unreported {
 		if frontier.IsResolved(kv.Span{Start: []byte(id.key)}, id.timestamp) {
 			require.Failf(m.t, "the frontier has passed a write that was not reported", "%v", id)

@@ -59,7 +59,7 @@ func TestEndOfInputInTheTurnOfARequestClosesTheConnection(t *testing.T) {
 }
 
 func TestSlowFlushDelaysNoOtherConnection(t *testing.T) {
-	s := startServer(t, newStore())
+	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Tick = time.Hour })
 	slow := s.dial()
 	held := s.registry.listConnections()[0]
 	other := s.dial()
@@ -67,9 +67,18 @@ func TestSlowFlushDelaysNoOtherConnection(t *testing.T) {
 	slow.expect(protocol.TypeReply)
 	held.mutex.Lock() // as while a large value is encoded
 	defer held.mutex.Unlock()
-	s.promptFlushes.addConnection(held)
-	other.send(formatMutation(1, "a"))
-	other.expect(protocol.TypeReply)
+	queue := &flushQueue{pool: s.config.Pool, waitSeconds: s.promptFlushes.waitSeconds}
+	queue.connections.Push(held)
+	for _, c := range s.registry.listConnections() {
+		if c != held { // both are in the chunk of one job
+			c.mutex.Lock()
+			c.queueResponse(&protocol.Response{Type: protocol.TypeDrain})
+			c.mutex.Unlock()
+			queue.connections.Push(c)
+		}
+	}
+	s.config.Pool.Add(queue)
+	other.expect(protocol.TypeDrain)
 }
 
 func TestPingsOfOneTurnAreAnsweredInOneWrite(t *testing.T) {

@@ -1,8 +1,10 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,57 +71,169 @@ func TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd(t *testing.T) {
 	})
 }
 
-// getAdmissions reports whether a query and a mutation are admitted.
-func (f *fixture) getAdmissions() [2]bool {
-	subscription, err := f.Subscribe(newRequest("get", "a"), &recorder{t: f.t})
-	if err != nil {
-		require.Equal(f.t, function.CodeOverloaded, function.ToError(err).Code)
-	} else {
-		subscription.Close()
-	}
-	return [2]bool{err == nil, f.pool.GetAdmission(nil).Delay < batch.MaxWaitTime}
+// newWork is a job that the pool treats as it treats a mutation.
+type newWork struct{ isAdmitted, isRefused atomic.Bool }
+
+func (n *newWork) RunJob(w *batch.Worker) {
+	n.isAdmitted.Store(!w.IsOverdue())
+	n.isRefused.Store(w.IsOverdue())
 }
 
-func TestOverloadRefusesSubscriptionsThenMutationsAndRecovers(t *testing.T) {
-	for name, isHerd := range map[string]bool{"one commit": true, "many commits": false} {
+func (f *fixture) startNewWork() *newWork {
+	started := &newWork{}
+	f.pool.AddTo(&batch.Flow{IsNewWork: true}, started)
+	return started
+}
+
+// requireAdmission requires that a new caller's query and mutation are served promptly.
+func (f *fixture) requireAdmission() {
+	f.t.Helper()
+	mutation := f.startNewWork()
+	_, _, err := f.Query(newRequest("get", "a"), 4*batch.LongJobTime)
+	require.NoError(f.t, err)
+	sleepFor(0)
+	require.True(f.t, mutation.isAdmitted.Load())
+}
+
+// commitToEach invalidates each query of subscribeHerd by a commit of its own.
+func (f *fixture) commitToEach(subscribers []*recorder) {
+	for index := range subscribers {
+		f.commit(strconv.Itoa(index), "1")
+	}
+	sleepFor(0)
+}
+
+func TestOverloadDelaysNewWorkThenRefusesItAndRecovers(t *testing.T) {
+	for _, busyTime := range []time.Duration{1800 * time.Millisecond, 4 * time.Second} {
 		runFixture(t, func(t *testing.T, f *fixture) {
-			subscribers := f.subscribeHerd(3600)
-			startTime := time.Now()
-			if isHerd {
-				f.write("hot", "1")
-			} else {
-				for index := range subscribers {
-					f.commit(strconv.Itoa(index), "1")
-				}
+			subscribers := f.subscribeHerd(2 * int(busyTime/time.Millisecond))
+			f.commitToEach(subscribers)
+			mutation, waiting := f.startNewWork(), f.subscribe(newRequest("get", "a"))
+			sleepFor(busyTime - 100*time.Millisecond)
+			require.Zero(t, waiting.getLabel())
+			require.False(t, mutation.isAdmitted.Load())
+			_, err := f.Subscribe(newRequest("get", "b"), &recorder{t: t})
+			if require.Equal(t, busyTime > maxAdmissionDelay, err != nil); err != nil {
+				require.Equal(t, function.CodeOverloaded, function.ToError(err).Code)
 			}
-			var states [][2]bool
-			var firstRefusalDelay time.Duration
-			for range 200 {
-				if state := f.getAdmissions(); len(states) == 0 || state != states[len(states)-1] {
-					if states = append(states, state); len(states) == 2 {
-						firstRefusalDelay = time.Since(startTime)
-					}
-				}
-				sleepFor(10 * time.Millisecond)
+			resumed := f.subscribe(newResumedRequest("get", "c"))
+
+			sleepFor(110 * time.Millisecond)
+			require.Equal(t, busyTime > batch.MaxWaitTime, mutation.isRefused.Load())
+			require.Equal(t, 2, countResults([]*recorder{waiting, resumed}))
+			for _, r := range subscribers {
+				require.Len(t, r.results, 2)
 			}
-			require.Equal(t, [][2]bool{{true, true}, {false, true}, {false, false}}, states[:3], name)
-			require.Equal(t, [2]bool{true, true}, f.getAdmissions(), name)
-			require.Equal(t, isHerd, firstRefusalDelay > time.Second, name)
+			f.requireAdmission()
 		})
 	}
 }
 
-func TestLargeHerdThatIsLateRefusesOnlySubscriptions(t *testing.T) {
+func TestLateHerdIsStaleAndRefusesNothing(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		herd, bystander := f.subscribeHerd(largeCount), f.subscribe(newRequest("get", "a"))
+		herd, bystander := f.subscribeHerd(2*largeCount), f.subscribe(newRequest("get", "a"))
 		f.write("hot", "1")
 		sleepFor(1800 * time.Millisecond)
-		herd[len(herd)-1].requireEvents("", "stale")
-		require.Equal(t, [2]bool{false, true}, f.getAdmissions())
+		lastEvents := map[string]bool{}
+		for _, r := range herd {
+			lastEvents[r.getEvents()[len(r.getEvents())-1]] = true
+		}
+		require.Equal(t, map[string]bool{"1": true, "stale": true}, lastEvents)
+		f.requireAdmission()
 		f.write("a", "1")
+		sleepFor(time.Millisecond)
 		bystander.requireEvents("", "1")
+	})
+}
+
+// The herd needs 1 s of one processor, and the loops take the one that is spare.
+func TestLoopsOfOneCallerDoNotMakeAHerdLate(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.addLoopingFunction()
+		herd := f.subscribeHerd(1000)
+		for index := range 20 {
+			f.subscribeLooping(strconv.Itoa(index), "looper")
+		}
+		sleepFor(500 * time.Millisecond)
+		f.write("hot", "1")
+		sleepFor(pushDeadline)
+		for _, r := range herd {
+			r.requireEvents("", "1")
+		}
+	})
+}
+
+// addSlowQuery adds "slow", which is "get" after runTime.
+func (f *fixture) addSlowQuery(runTime time.Duration) {
+	f.program["slow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+		time.Sleep(runTime)
+		return getValue(call)
+	}}
+}
+
+func TestBacklogOfOneCallerRefusesNoOther(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.addSlowQuery(60 * time.Millisecond)
+		heavy, refusalCount := &batch.Flow{IsNewWork: true}, 0
+		for index := range 1000 {
+			request := newRequest("slow", strconv.Itoa(index))
+			request.Flow = heavy
+			if _, err := f.Subscribe(request, &recorder{t: t}); err != nil {
+				refusalCount++
+			}
+			if sleepFor(10 * time.Millisecond); index%10 == 0 {
+				f.requireAdmission()
+			}
+		}
+		require.Positive(t, refusalCount)
+	})
+}
+
+// New work of other callers keeps the admission window full.
+func TestSlowQueryStaysCurrentWhileNewWorkIsRefused(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.addSlowQuery(80 * time.Millisecond)
+		r := f.subscribe(newRequest("slow", "a"))
+		for index := range 10 {
+			timestamp := f.write("a", strconv.Itoa(index))
+			for range 1000 {
+				f.pool.AddTo(&batch.Flow{IsNewWork: true}, batch.JobFunc(func(w *batch.Worker) {
+					if !w.IsOverdue() {
+						time.AfterFunc(200*time.Millisecond, w.TakeTicket().Release)
+					}
+				}))
+			}
+			sleepFor(500 * time.Millisecond)
+			require.GreaterOrEqual(t, r.getLabel(), timestamp)
+		}
+	})
+}
+
+func TestSlowQueryRestsButMeetsThePushDeadline(t *testing.T) {
+	for _, runTime := range []time.Duration{100 * time.Millisecond, 600 * time.Millisecond} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.addSlowQuery(runTime)
+			r := f.subscribe(newRequest("slow", "a"))
+			var timestamps []kv.Timestamp
+			for index := range 100 {
+				timestamps = append(timestamps, f.write("a", strconv.Itoa(index)))
+				if sleepFor(pushDeadline / 20); index >= 19 {
+					require.GreaterOrEqual(t, r.getLabel(), timestamps[index-19])
+				}
+			}
+			require.InDelta(t, float64(10*time.Second/min(restFactor*runTime, runTime+maxRestTime)), len(r.results), 2)
+		})
+	}
+}
+
+func TestRestDelaysNoNewSubscriber(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.addSlowQuery(200 * time.Millisecond)
+		f.subscribe(newRequest("slow", "a"))
 		sleepFor(time.Second)
-		require.Equal(t, [2]bool{true, true}, f.getAdmissions())
+		f.write("a", "1")
+		sleepFor(200 * time.Millisecond)
+		f.subscribe(newRequest("slow", "a")).requireEvents("1")
 	})
 }
 
@@ -158,7 +272,8 @@ func (f *fixture) addLoopingFunction() {
 
 func (f *fixture) subscribeLooping(key, subject string) *recorder {
 	request := newRequest("looping", key)
-	request.Identity = function.Identity{"sub": subject}
+	f.flows[subject] = cmp.Or(f.flows[subject], request.Flow)
+	request.Identity, request.Flow = function.Identity{"sub": subject}, f.flows[subject]
 	return f.subscribe(request)
 }
 
@@ -245,31 +360,36 @@ func TestWritesToAQueryWithVeryManySubscribersArePaced(t *testing.T) {
 			f.commit("a", strconv.Itoa(index))
 			sleepFor(time.Millisecond)
 		}
-		sleepFor(maxRestTime)
+		sleepFor(restFactor * largeCount * pushCost)
 		events := r.getEvents()
-		require.Len(t, events, 2+4) // 100 ms of writes, and a delay of 29 ms
+		require.LessOrEqual(t, len(events), 2+4)
 		require.Equal(t, "99", events[len(events)-1])
 	})
 }
 
+// A pass takes about 160 ms.
 func TestWritesThatInvalidateVeryManyQueriesArePaced(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
+		const runTime = 40 * time.Microsecond
+		const period = largeCount * runTime
+		f.addSlowQuery(runTime)
 		f.write("hot", "initial")
 		var herd []*recorder
 		for index := range largeCount {
 			f.commit(strconv.Itoa(index), "->hot")
-			herd = append(herd, f.subscribe(newRequest("get", strconv.Itoa(index))))
+			herd = append(herd, f.subscribe(newRequest("slow", strconv.Itoa(index))))
+			sleepFor(runTime)
 		}
 		f.write("hot", "first")
+		sleepFor(period)
 		herd[len(herd)-1].requireEvents("initial", "first")
 		require.True(t, herd[0].results[1].IsBulk)
 		require.False(t, herd[0].results[0].IsBulk)
-		const period = maxRestTime
 		for index := range 30 {
 			f.write("hot", strconv.Itoa(index))
 			sleepFor(period / 10)
 		}
-		sleepFor(period)
+		sleepFor(maxRestTime + period)
 		for _, r := range herd {
 			events := r.getEvents()
 			require.Equal(t, "29", events[len(events)-1])

@@ -106,13 +106,14 @@ type fixture struct {
 	catalog  functiontest.Catalog
 	program  functiontest.Program
 	registry *prometheus.Registry
+	flows    map[string]*batch.Flow // by subject
 	*Scheduler
 }
 
 func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := host.NewSystem()
-		f := &fixture{t: t, store: &laggingStore{Store: kvtest.NewStore(h)}, registry: prometheus.NewRegistry()}
+		f := &fixture{t: t, store: &laggingStore{Store: kvtest.NewStore(h)}, registry: prometheus.NewRegistry(), flows: map[string]*batch.Flow{}}
 		f.program = functiontest.Program{"get": {Body: getValue}, "list": {Body: listValues}}
 		f.catalog.SetProgram(0, f.program)
 		c := cache.New(cache.Config{Host: h, Store: f.store, Registerer: f.registry})

@@ -38,7 +38,7 @@ func (f *fixture) requireUnaffected(bystander *recorder) {
 		require.GreaterOrEqual(f.t, bystander.getLabel(), timestamp)
 		_, _, err := f.Query(newRequest("get", "uncached"+strconv.Itoa(index)), 20*time.Millisecond)
 		require.NoError(f.t, err)
-		require.Equal(f.t, [2]bool{true, true}, f.getAdmissions())
+		f.requireAdmission()
 		sleepFor(200 * time.Millisecond)
 	}
 }
@@ -94,10 +94,7 @@ func TestRerunsThatWaitForALostRegionBlockNoOthers(t *testing.T) {
 // workers 1.5 s each time.
 func TestRetriesOfQueriesOfALostRegionBlockNoOthers(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		f.program["slow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
-			time.Sleep(time.Millisecond)
-			return getValue(call)
-		}}
+		f.addSlowQuery(time.Millisecond)
 		bystander := f.subscribe(newRequest("get", "a"))
 		resume := f.store.StallSpan(lostSpan)
 		var waiting []*recorder

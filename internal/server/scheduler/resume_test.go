@@ -16,66 +16,73 @@ func newResumedRequest(name, key string) Request {
 	return request
 }
 
-// resumeColdSubscriptions resumes distinct queries whose first runs take about 3 s together.
-func (f *fixture) resumeColdSubscriptions() (resumed []*recorder) {
-	f.store.readDelay.Store(int64(250 * time.Millisecond))
-	for index := range 1536 {
-		resumed = append(resumed, f.subscribe(newResumedRequest("get", strconv.Itoa(index))))
+func countResults(recorders []*recorder) (count int) {
+	for _, r := range recorders {
+		if r.getLabel() != 0 {
+			count++
+		}
 	}
-	return resumed
+	return count
 }
 
-func TestBacklogRefusesNewSubscriptionsAndQueuesResumedOnes(t *testing.T) {
+// The first runs take 6 s together, at the smallest admission window.
+func TestMassReconnectOnSlowStorageYieldsToOtherWork(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
+		const windowSize, readDelay = 128, 200 * time.Millisecond
 		existing := f.subscribe(newRequest("get", "a"))
-		resumed := f.resumeColdSubscriptions()
-		// The writes keep the frontiers current, so that no first run is aborted and queued again.
-		writeFor := func(duration time.Duration) {
-			for range duration / (10 * time.Millisecond) {
-				f.write("other", "1")
-				sleepFor(10 * time.Millisecond)
+		f.store.readDelay.Store(int64(readDelay))
+		var resumed []*recorder
+		for index := range 30 * windowSize {
+			resumed = append(resumed, f.subscribe(newResumedRequest("get", strconv.Itoa(index))))
+		}
+		invalid := f.subscribe(newResumedRequest("missing", ""))
+		for index := range 20 {
+			mutation := f.startNewWork()
+			timestamp := f.write("a", strconv.Itoa(index))
+			require.GreaterOrEqual(t, existing.getLabel(), timestamp)
+			sleepFor(readDelay)
+			require.InDelta(t, (index+1)*windowSize, countResults(resumed), windowSize/4, "the window bounds the reads in progress")
+			require.True(t, mutation.isAdmitted.Load())
+			if index == 9 {
+				resumed[len(resumed)-1].requireEvents("stale")
 			}
 		}
-		writeFor(1200 * time.Millisecond)
-		require.Equal(t, [2]bool{false, true}, f.getAdmissions())
-		last, invalid := f.subscribe(newResumedRequest("get", "last")), f.subscribe(newResumedRequest("missing", ""))
-		f.write("a", "1")
-		existing.requireEvents("", "1")
-
-		writeFor(700 * time.Millisecond)
-		resumed[len(resumed)-1].requireEvents("stale")
-		last.requireEvents()
-
-		sleepFor(2 * time.Second)
-		for _, r := range append(resumed, last) {
-			require.NotZero(t, r.getLabel())
+		sleepFor(2500 * time.Millisecond)
+		require.Equal(t, len(resumed), countResults(resumed))
+		for _, r := range resumed {
 			require.NotEqual(t, "stale", r.getEvents()[len(r.getEvents())-1])
 		}
 		require.Contains(t, invalid.getEvents(), "final not_found")
-		require.Equal(t, [2]bool{true, true}, f.getAdmissions())
+		f.requireAdmission()
 	})
 }
 
 func TestResumedSubscriptionsWaitWhileRerunsAreLate(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		herd := f.subscribeHerd(2400)
-		for index := range herd {
-			f.commit(strconv.Itoa(index), "1")
-		}
+		f.commitToEach(f.subscribeHerd(2400))
 		sleepFor(300 * time.Millisecond)
 		resumed := f.subscribe(newResumedRequest("get", "a"))
-		for range maxAdmissionCount - 1 {
-			subscription, err := f.Subscribe(newResumedRequest("get", "a"), &recorder{t: t})
+		sleepFor(500 * time.Millisecond)
+		resumed.requireEvents()
+		sleepFor(700 * time.Millisecond)
+		resumed.requireEvents("")
+		f.subscribe(newResumedRequest("get", "a")).requireEvents("")
+	})
+}
+
+func TestSubscriptionsThatWaitForAStampAreBounded(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.store.stampDelay.Store(int64(time.Second))
+		first := f.subscribe(newResumedRequest("get", "a"))
+		for range maxAdmissionCount {
+			subscription, err := f.Subscribe(first.request, first)
 			require.NoError(t, err)
 			subscription.Close()
 		}
-		sleepFor(500 * time.Millisecond)
-		resumed.requireEvents()
-		_, err := f.Subscribe(newResumedRequest("get", "a"), &recorder{t: t})
+		_, err := f.Subscribe(first.request, first)
 		require.Equal(t, function.CodeOverloaded, function.ToError(err).Code)
-
-		sleepFor(700 * time.Millisecond)
-		resumed.requireEvents("")
+		f.store.stampDelay.Store(0)
+		sleepFor(time.Second)
 		f.subscribe(newResumedRequest("get", "a")).requireEvents("")
 	})
 }
@@ -83,6 +90,7 @@ func TestResumedSubscriptionsWaitWhileRerunsAreLate(t *testing.T) {
 func TestAdvanceOfAQueuedResumedSubscriptionIsNotLost(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.subscribe(newRequest("get", "a"))
+		f.commitToEach(f.subscribeHerd(100))
 		resumed := f.subscribe(newResumedRequest("get", "a"))
 		timestamp := f.write("other", "1")
 		resumed.Advance()

@@ -102,10 +102,7 @@ func TestCommitBetweenSnapshotAndRegistration(t *testing.T) {
 
 func TestConstantWritesAreCoalescedAndStarveNobody(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		f.program["slow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
-			time.Sleep(20 * time.Millisecond)
-			return getValue(call)
-		}}
+		f.addSlowQuery(20 * time.Millisecond)
 		r := f.subscribe(newRequest("slow", "a"))
 		f.store.frontierDelay.Store(int64(5 * time.Millisecond)) // it never reaches the newest commit
 		for index := range 1000 {

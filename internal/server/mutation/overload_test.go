@@ -1,0 +1,196 @@
+package mutation
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+// maxBystanderLatency is what another caller's load may make a mutation take.
+const maxBystanderLatency = 250 * time.Millisecond
+
+// load is mutations of distinct keys that start at a fixed interval of virtual time.
+type load struct {
+	duration, interval time.Duration
+	name, keyPrefix    string      // name defaults to "increment"
+	flow               *batch.Flow // nil gives each mutation its own caller
+}
+
+type loadResult struct {
+	commitCount, refusalCount      int
+	worstLatency, worstRefusalTime time.Duration
+}
+
+func (f *fixture) offerLoad(l load) (result loadResult) {
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	for index := range int(l.duration / l.interval) {
+		request, startTime := newRequest(cmp.Or(l.name, "increment"), l.keyPrefix+strconv.Itoa(index)), time.Now()
+		request.Flow = cmp.Or(l.flow, &batch.Flow{IsNewWork: true})
+		group.Add(1)
+		f.Start(request, testTimeout, func(_ Reply, err error) {
+			defer group.Done()
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				result.commitCount, result.worstLatency = result.commitCount+1, max(result.worstLatency, time.Since(startTime))
+			} else if toFailure(err).Code == function.CodeOverloaded {
+				result.refusalCount, result.worstRefusalTime = result.refusalCount+1, max(result.worstRefusalTime, time.Since(startTime))
+			}
+		})
+		time.Sleep(l.interval)
+	}
+	group.Wait()
+	return result
+}
+
+// requireBystanderServed offers a light load while heavy is offered.
+func (f *fixture) requireBystanderServed(t *testing.T, heavy load, maxLatency time.Duration) {
+	var group sync.WaitGroup
+	group.Go(func() { f.offerLoad(heavy) })
+	result := f.offerLoad(load{duration: 8 * time.Second, interval: 50 * time.Millisecond, keyPrefix: "bystander", flow: &batch.Flow{IsNewWork: true}})
+	group.Wait()
+	assert.Equal(t, 160, result.commitCount)
+	require.Less(t, result.worstLatency, maxLatency)
+}
+
+// serialStorage serves one commit at a time.
+type serialStorage struct {
+	mutex      sync.Mutex
+	doneTime   time.Time
+	worstDelay time.Duration
+}
+
+func (f *fixture) serializeCommits(startTime time.Time, serviceTime time.Duration) *serialStorage {
+	storage := &serialStorage{doneTime: startTime}
+	f.store.interceptCommit = func(_ int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+		storage.mutex.Lock()
+		delay := max(time.Until(storage.doneTime), 0) + serviceTime
+		storage.doneTime, storage.worstDelay = time.Now().Add(delay), max(storage.worstDelay, delay)
+		storage.mutex.Unlock()
+		time.Sleep(delay)
+		return commit()
+	}
+	return storage
+}
+
+func TestStallOfNearlySaturatedStorageCausesNoRefusal(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const stallTime = 1500 * time.Millisecond
+		f.serializeCommits(time.Now().Add(stallTime), time.Millisecond)
+		result := f.offerLoad(load{duration: 5 * time.Second, interval: 1250 * time.Microsecond})
+		require.Equal(t, 4000, result.commitCount)
+		require.Less(t, result.worstLatency, stallTime+100*time.Millisecond)
+	})
+}
+
+// The slower storage serves fewer commits than the smallest window admits when all its tickets expire.
+func TestOverloadedStorageKeepsItsThroughputAndABoundedQueue(t *testing.T) {
+	for _, serviceTime := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
+		t.Run(serviceTime.String(), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				storage := f.serializeCommits(time.Now(), serviceTime)
+				result := f.offerLoad(load{duration: 6 * time.Second, interval: serviceTime / 3, keyPrefix: "a"})
+				require.Greater(t, result.commitCount, int(5900*time.Millisecond/serviceTime))
+				require.Less(t, storage.worstDelay, 1500*time.Millisecond)
+				require.Less(t, result.worstLatency, batch.MaxWaitTime+1500*time.Millisecond)
+				require.Positive(t, result.refusalCount)
+				require.LessOrEqual(t, result.worstRefusalTime, batch.MaxWaitTime+2*batch.LongJobTime)
+				require.EqualValues(t, result.commitCount, f.store.commitCount.Load(), "a refused mutation reached storage")
+
+				result = f.offerLoad(load{duration: time.Second, interval: 2 * serviceTime, keyPrefix: "b"})
+				require.Equal(t, int(time.Second/serviceTime/2), result.commitCount)
+				require.Less(t, result.worstLatency, 10*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestMutationsThatWaitForAStalledRegionKeepNoOthersOut(t *testing.T) {
+	t.Run("commits", func(t *testing.T) {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			stalled := load{duration: 4 * time.Second, interval: 2 * time.Millisecond, keyPrefix: "stalled", flow: &f.sharedFlow}
+			f.store.findFailure = func(transaction *kv.Transaction) error {
+				if slices.ContainsFunc(transaction.Writes, func(write kv.Pair) bool { return bytes.HasPrefix(write.Key, []byte("stalled")) }) {
+					return kv.ErrUnavailable
+				}
+				return nil
+			}
+			var group sync.WaitGroup
+			group.Go(func() { f.offerLoad(stalled) })
+			time.Sleep(stalled.duration)
+			assert.Equal(t, 1000, f.offerLoad(load{duration: 2 * time.Second, interval: 2 * time.Millisecond, flow: stalled.flow}).commitCount)
+			group.Wait()
+		})
+	})
+	t.Run("reads", func(t *testing.T) {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+				_ = call.Snapshot.Scan(kv.Span{Start: append([]byte("stalled"), call.Arguments...), End: []byte("stallee")}, false, 1, func(_, _ []byte) bool { return false })
+			}))
+			f.store.StallSpan(kv.Span{Start: []byte("stalled"), End: []byte("stallee")})
+			f.requireBystanderServed(t, load{duration: 4 * time.Second, interval: 5 * time.Millisecond / 2, name: "slow"}, maxBystanderLatency)
+		})
+	})
+}
+
+// newSlowProgram has the mutation "slow", which calls wait and then increments.
+func newSlowProgram(wait func(*function.Call)) functiontest.Program {
+	program := newProgram()
+	program["slow"] = &functiontest.Function{IsMutation: true, Body: func(call *function.Call) (function.Outcome, error) {
+		wait(call)
+		return program["increment"].Body(call)
+	}}
+	return program
+}
+
+func TestSlowMutationsDelayNoOtherCaller(t *testing.T) {
+	for _, runTime := range []time.Duration{60 * time.Millisecond, time.Second} {
+		for _, flow := range []*batch.Flow{{IsNewWork: true}, nil} {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) { time.Sleep(runTime) }))
+				f.requireBystanderServed(t, load{duration: 4 * time.Second, interval: 2 * time.Millisecond, name: "slow", flow: flow}, 4*batch.LongJobTime)
+			})
+		}
+	}
+}
+
+func TestCallerWhoOverloadsStorageDelaysNoOther(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.serializeCommits(time.Now(), time.Millisecond)
+		f.requireBystanderServed(t, load{duration: 6 * time.Second, interval: time.Millisecond / 3, flow: &batch.Flow{IsNewWork: true}}, maxBystanderLatency)
+	})
+}
+
+// Tickets that are not released keep the calls after the 128th waiting until they expire.
+func TestEveryOutcomeReleasesItsTicket(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		var increments, claims, missing, invalid []Request
+		for index := range 300 {
+			key := strconv.Itoa(index)
+			increments, claims = append(increments, newRequest("increment", key)), append(claims, newRequest("claim", key))
+			missing, invalid = append(missing, newRequest("missing", key)), append(invalid, Request{Function: "increment", ID: uuid.New()})
+		}
+		for index, requests := range [][]Request{increments, increments, claims, missing, invalid} {
+			time.Sleep(time.Second)
+			for _, request := range requests {
+				f.Start(request, testTimeout, func(Reply, error) {})
+			}
+			time.Sleep(100 * time.Millisecond)
+			require.Zero(t, f.pool.GetLength(&f.sharedFlow), "round %d", index)
+		}
+	})
+}
