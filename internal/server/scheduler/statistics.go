@@ -104,19 +104,42 @@ func (w *writeSamples) rankKeys() []KeyStatistics {
 	return ranked[:min(len(ranked), RankingLength)]
 }
 
-// measureLag returns how far the lowest frontier is behind the present, and what holds it. Timestamps stop
-// with the oracle, so the present is its last answer plus the time since.
+// measureLag returns how far the lowest frontier is behind the present, and what holds it.
 func (s *Scheduler) measureLag() (lag time.Duration, holder string) {
-	frontier, probe, now := s.cache.GetFrontier(), s.lastProbe.Load(), s.host.Now()
-	minimum, silence := frontier.GetMinimum(), now-probe.time
-	if holder = frontier.DescribeHolder(kv.KeySpace); silence >= maxOracleSilence {
+	frontier := s.cache.GetFrontier()
+	if holder = frontier.DescribeHolder(kv.KeySpace); s.host.Now()-s.lastProbe.Load().time >= maxOracleSilence {
 		holder = "the timestamp oracle, which does not answer"
 	}
-	if minimum == 0 || probe.timestamp == 0 {
-		return now - s.startTime, holder
+	return s.measureAge(frontier.GetMinimum()), holder
+}
+
+// measureAge returns how far resolved is behind the present. Timestamps stop with the oracle, so the present is its last
+// answer plus the time since.
+func (s *Scheduler) measureAge(resolved kv.Timestamp) time.Duration {
+	probe, now := s.lastProbe.Load(), s.host.Now()
+	if resolved == 0 || probe.timestamp == 0 {
+		return now - s.startTime
 	}
-	present := max(s.store.GetNewestStamp().Timestamp, probe.timestamp+kv.Timestamp(silence.Microseconds()), minimum)
-	return time.Duration(present-minimum) * time.Microsecond, holder
+	present := max(s.store.GetNewestStamp().Timestamp, probe.timestamp+kv.Timestamp((now-probe.time).Microseconds()), resolved)
+	return time.Duration(present-resolved) * time.Microsecond
+}
+
+// Delays says how far behind a Scheduler is.
+type Delays struct {
+	// Feed is the lag of the keys that nothing holds back, and Frontier that of the lowest key.
+	Feed, Frontier time.Duration
+	// Resume is how long the first run of a resumed subscription waits.
+	Resume time.Duration
+}
+
+// GetDelays takes constant time.
+func (s *Scheduler) GetDelays() Delays {
+	frontier := s.cache.GetFrontier()
+	return Delays{
+		Feed:     s.measureAge(frontier.Get(kv.Span{Start: kv.MaxKey})), // no region or transaction has that key
+		Frontier: s.measureAge(frontier.GetMinimum()),
+		Resume:   s.pool.GetAdmission(s.backlog.flow).Delay,
+	}
 }
 
 // GetSummary takes constant time.
