@@ -72,7 +72,10 @@ func (c *Client) FetchValue(key []byte, intent kv.Stamp) {
 func (c *Client) startSpanFetch(whole *fetch, now time.Duration) {
 	first, end := c.table.findSegments(whole.span)
 	for index := first; index < end; index++ {
-		part := &fetch{span: whole.span.Intersect(c.table.getSegmentSpan(index)), from: whole.from, to: whole.to, lockedKeys: whole.lockedKeys}
+		part := &fetch{span: whole.span.Intersect(c.table.getSegmentSpan(index)), from: whole.from, to: whole.to}
+		if part.lockedKeys = whole.lockedKeys.FindOverlap(part.span); whole.lockedKeys != nil && len(part.lockedKeys) == 0 {
+			continue
+		}
 		c.fetches.add(part)
 		c.sendFetch(part, now)
 	}

@@ -140,7 +140,7 @@ func (c *Client) checkFollow(now time.Duration) {
 
 func (c *Client) receiveFrame(requestID uint64, frame *wire.IntentFrame, now time.Duration) {
 	f, to := &c.follower, frame.GetTo().ToKV()
-	if requestID != f.request.GetRequestId() || to.Timestamp <= f.position {
+	if f.request == nil || requestID != f.request.RequestId || to.Timestamp <= f.position {
 		return
 	}
 	c.clock.ObserveStamp(frame.To)
