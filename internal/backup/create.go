@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,7 +130,7 @@ func (c *creation) copyRequests(ctx context.Context, manifest *Manifest) error {
 		return fmt.Errorf("read the request records: %w", err)
 	}
 	writer := chunkWriter{location: c.location, namePrefix: fmt.Sprintf("%016x-requests", c.id), addBytes: func(int64) {}}
-	for _, request := range requests {
+	for _, request := range keepFirstRecords(requests) {
 		if err := writer.addPair(ctx, encodeRequest(request)); err != nil {
 			return err
 		}
@@ -136,4 +138,13 @@ func (c *creation) copyRequests(ctx context.Context, manifest *Manifest) error {
 	err := writer.closeChunk(ctx)
 	manifest.RequestChunks = writer.chunks
 	return err
+}
+
+// keepFirstRecords leaves one record of each request. Format version 1 recorded an id once in each region that a client
+// named, and a restore takes any duplicate as proof that its whole batch is written.
+func keepFirstRecords(records []kv.CommittedRequest) []kv.CommittedRequest {
+	slices.SortFunc(records, func(a, b kv.CommittedRequest) int {
+		return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Timestamp, b.Timestamp))
+	})
+	return slices.CompactFunc(records, func(a, b kv.CommittedRequest) bool { return a.Hash == b.Hash })
 }

@@ -101,7 +101,8 @@ func (s *State) CheckPrepare(prepare *format.Prepare) *wire.Failure {
 		return wire.NewFailure(wire.Failure_SNAPSHOT_TOO_OLD, "snapshot %d is below floor %d of region %d", snapshotTimestamp, floor, s.Region.Id)
 	}
 	for _, record := range prepare.Records {
-		if floor := s.Floors.GetRequestMillis(); record.TimeMillis < floor {
+		// A restore may outlast some of its records, and must still write the others.
+		if floor := s.Floors.GetRequestMillis(); record.TimeMillis < floor && record.RestoredTimestamp == 0 {
 			return wire.NewFailure(wire.Failure_REQUEST_EXPIRED, "request time %d ms is below floor %d ms of region %d", record.TimeMillis, floor, s.Region.Id)
 		}
 	}
