@@ -20,10 +20,10 @@ const (
 type fetch struct {
 	span       kv.Span
 	from, to   kv.Timestamp
-	intent     kv.Stamp   // of a point
-	lockedKeys kv.SpanSet // of a range, as of the last answer
-	index      int        // in its list
-	commits []*wire.Commit // of its answer, that are not in an update yet
+	intent     kv.Stamp       // of a point
+	lockedKeys kv.SpanSet     // of a range, as of the last answer
+	index      int            // in its list
+	commits    []*wire.Commit // of its answer, that are not in an update yet
 
 	requestID uint64 // 0 while no request is in flight
 	route     *route // of the last request
