@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage/format"
@@ -52,6 +53,7 @@ var (
 	stampReplies      = newBodyKind[*wire.Message_Timestamps]("timestamps")
 	prepares          = newBodyKind[*wire.Message_Prepare]("prepares")
 	transactionStates = newBodyKind[*wire.Message_TransactionState]("transaction states")
+	refusals          = messageKind{"refusals", func(message *wire.Message) bool { return message.GetFailure().GetIsFinal() }}
 	resolves          = newBodyKind[*wire.Message_Resolve]("resolves")
 	recoveryQueries   = newBodyKind[*wire.Message_QueryTransaction]("transaction queries")
 	reads             = newBodyKind[*wire.Message_Read]("reads")
@@ -60,6 +62,8 @@ var (
 	reservations      = newBodyKind[*wire.Message_Reserve]("reservations")
 	watermarks        = newBodyKind[*wire.Message_Watermarks]("watermarks")
 	routes            = newBodyKind[*wire.Message_Routes]("routes")
+	clusterInfos      = newBodyKind[*wire.Message_ClusterInfo]("cluster descriptions")
+	removalNotices    = newBodyKind[*wire.Message_RemovalNotice]("removal notices")
 	intentPolls       = newBodyKind[*wire.Message_FollowIntents]("intent polls")
 	intentFrames      = newBodyKind[*wire.Message_IntentFrame]("intent frames")
 	changeRequests    = newBodyKind[*wire.Message_Changes]("change requests")
@@ -72,10 +76,15 @@ var (
 	confirmations     = newRaftKind("confirmations", raftpb.MsgHeartbeatResp, raftpb.MsgAppResp)
 	snapshotChunks    = messageKind{"snapshot chunks", func(message *wire.Message) bool { return len(message.GetPeerBatch().GetSnapshotChunks()) > 0 }}
 	membershipChanges = newEntryKind("membership changes", func(entry *wire.LogEntry) bool { return raftpb.EntryType(entry.Type) == raftpb.EntryConfChange })
-	splitCommands     = newEntryKind("split commands", func(entry *wire.LogEntry) bool {
-		var proposal format.Proposal
-		return raftpb.EntryType(entry.Type) == raftpb.EntryNormal && proposal.UnmarshalVT(entry.Data) == nil &&
-			slices.ContainsFunc(proposal.Commands, func(command *format.Command) bool { return command.GetSplit() != nil })
+	removals          = newEntryKind("removals", func(entry *wire.LogEntry) bool {
+		change := &raftpb.ConfChange{}
+		return raftpb.EntryType(entry.Type) == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, change) == nil && change.GetType() == raftpb.ConfChangeRemoveNode
+	})
+	tooOldAnswers = messageKind{"answers of TOO_OLD", func(message *wire.Message) bool {
+		return message.GetRecoveryAnswer().GetState().GetState() == wire.TransactionState_TOO_OLD
+	}}
+	splitCommands = newEntryKind("split commands", func(entry *wire.LogEntry) bool {
+		return slices.ContainsFunc(listCommands(entry), func(command *format.Command) bool { return command.GetSplit() != nil })
 	})
 
 	messageKinds = []messageKind{
@@ -94,10 +103,13 @@ type messageFilter struct {
 	from, to string
 }
 
+func getEndPoints(packet network.Packet) (from, to string) {
+	return cmp.Or(packet.Envelope.Source, packet.From), cmp.Or(packet.Envelope.Destination, packet.To)
+}
+
 func (f messageFilter) matches(packet network.Packet) bool {
-	envelope := packet.Envelope
-	from, to := cmp.Or(envelope.Source, packet.From), cmp.Or(envelope.Destination, packet.To)
-	return cmp.Or(f.from, from) == from && cmp.Or(f.to, to) == to && slices.ContainsFunc(envelope.Messages, f.kind.matches)
+	from, to := getEndPoints(packet)
+	return cmp.Or(f.from, from) == from && cmp.Or(f.to, to) == to && slices.ContainsFunc(packet.Envelope.Messages, f.kind.matches)
 }
 
 var (
@@ -118,6 +130,74 @@ func (w *world) addRule(verdict network.Verdict, isMatch func(network.Packet) bo
 func (w *world) interceptMessages(filter messageFilter, verdict network.Verdict) (remove func()) {
 	w.logger.Info("intercept", "kind", filter.kind.name, "from", filter.from, "to", filter.to, "verdict", verdict)
 	return w.addRule(verdict, filter.matches)
+}
+
+// dropMessages drops the selected messages, and not the rest of their packets.
+func (w *world) dropMessages(filter messageFilter) (remove func()) {
+	w.logger.Info("drop messages", "kind", filter.kind.name, "from", filter.from, "to", filter.to)
+	return w.network.AddRule(func(packet network.Packet) network.Verdict {
+		if !filter.matches(packet) {
+			return network.Verdict{}
+		}
+		rest := packet.Envelope.CloneVT()
+		rest.Messages = slices.DeleteFunc(rest.Messages, filter.kind.matches)
+		return network.Verdict{IsDropped: true, Substitute: rest}
+	})
+}
+
+// holdCopies lets the selected packets pass, and delivers each again when deliver is called.
+func (w *world) holdCopies(filter messageFilter) (deliver func()) {
+	return w.network.AddRule(func(packet network.Packet) network.Verdict {
+		if !filter.matches(packet) {
+			return network.Verdict{}
+		}
+		return network.Verdict{IsHeld: true, Substitute: packet.Envelope}
+	})
+}
+
+// interceptRaftMessages drops or holds the selected messages of a region. The heartbeats between the stores still pass, as
+// they do when a region's mailbox is full.
+func (w *world) interceptRaftMessages(regionID uint64, verdict network.Verdict, isSelected func(from, to string, message *wire.RaftMessage) bool) (remove func()) {
+	return w.network.AddRule(func(packet network.Packet) network.Verdict {
+		from, to := getEndPoints(packet)
+		isMatch := func(message *wire.RaftMessage) bool {
+			return message.RegionId == regionID && isSelected(from, to, message)
+		}
+		hasMatch := func(message *wire.Message) bool {
+			return slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), isMatch)
+		}
+		if !slices.ContainsFunc(packet.Envelope.Messages, hasMatch) {
+			return network.Verdict{}
+		}
+		verdict.Substitute = packet.Envelope.CloneVT()
+		for _, message := range verdict.Substitute.Messages {
+			if batch := message.GetPeerBatch(); batch != nil {
+				batch.RaftMessages = slices.DeleteFunc(batch.RaftMessages, isMatch)
+			}
+		}
+		return verdict
+	})
+}
+
+// isolateReplica drops the Raft messages from and to one replica.
+func (w *world) isolateReplica(regionID uint64, n *node) (heal func()) {
+	w.logger.Info("isolate replica", "region", regionID, "node", n.address)
+	return w.interceptRaftMessages(regionID, dropVerdict, func(from, to string, _ *wire.RaftMessage) bool { return from == n.address || to == n.address })
+}
+
+// preventCampaigns keeps the replicas on nodes from winning an election.
+func (w *world) preventCampaigns(regionID uint64, nodes ...*node) (allow func()) {
+	return w.interceptRaftMessages(regionID, dropVerdict, func(from, _ string, message *wire.RaftMessage) bool {
+		return raftpb.MessageType(message.Type) == raftpb.MsgPreVote && slices.ContainsFunc(nodes, func(n *node) bool { return n.address == from })
+	})
+}
+
+// requireMessage is waitForMessage for a message without which a scenario would test nothing.
+func (w *world) requireMessage(filter messageFilter) (from, to string) {
+	if from, to = w.waitForMessage(filter, recoveryTimeout); from == "" {
+		w.fail("the scenario saw no %s from %q to %q within %v", filter.kind.name, filter.from, filter.to, recoveryTimeout)
+	}
+	return from, to
 }
 
 // waitForMessage returns just after a matching packet is sent, and before it arrives, or at timeout.

@@ -38,16 +38,17 @@ func (r *recordingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.D
 }
 
 func (r *recordingStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
-	groups, requests := &r.world.groups, transaction.Requests
-	if len(requests) > 1 {
-		groups.attempts = append(groups.attempts, requests)
+	groups, attempt := &r.world.groups, &commitAttempt{requests: transaction.Requests}
+	if len(attempt.requests) > 1 {
+		groups.attempts = append(groups.attempts, attempt)
 	}
 	r.Store.StartCommit(transaction, timeout, func(result kv.CommitResult, err error) {
+		attempt.timestamp = result.Timestamp
 		for _, duplicate := range result.Duplicates {
-			groups.timestamps[duplicate.Hash] = duplicate.Timestamp
+			groups.recorded[duplicate.Hash] = duplicate.Timestamp
 		}
-		for index := 0; index < len(requests) && result.Timestamp != 0; index++ {
-			groups.timestamps[requests[len(requests)-1-index].Hash] = result.Timestamp - kv.Timestamp(index)
+		for _, request := range attempt.requests {
+			groups.acknowledged[request.Hash] = groups.acknowledged[request.Hash] || result.Timestamp != 0
 		}
 		done(result, err)
 	})
@@ -67,18 +68,31 @@ func (r *recordingStore) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)
 
 // groupLog finds the mutations that committed together, also if their server never learned so.
 type groupLog struct {
-	attempts   [][]kv.Request
-	timestamps map[[16]byte]kv.Timestamp // by the hash of the request
+	attempts []*commitAttempt // of several requests
+	// By the hash of the request: the timestamps that a retry found in its record, and whether the attempt that committed
+	// it learned so.
+	recorded     map[[16]byte]kv.Timestamp
+	acknowledged map[[16]byte]bool
+}
+
+type commitAttempt struct {
+	requests  []kv.Request
+	timestamp kv.Timestamp // 0 unless it is known to have committed
 }
 
 func (g *groupLog) listCommitted() (groups []history.CommitGroup) {
-	for _, requests := range g.attempts {
-		first, count := g.timestamps[requests[0].Hash], 1
-		for count < len(requests) && g.timestamps[requests[count].Hash] == first+kv.Timestamp(count) {
-			count++
+	for _, attempt := range g.attempts {
+		count := kv.Timestamp(len(attempt.requests))
+		if attempt.timestamp != 0 {
+			groups = append(groups, history.CommitGroup{First: attempt.timestamp - count + 1, Last: attempt.timestamp})
+			continue
 		}
-		if count == len(requests) {
-			groups = append(groups, history.CommitGroup{First: first, Last: first + kv.Timestamp(count-1)})
+		first, isPossible := g.recorded[attempt.requests[0].Hash], true
+		for index, request := range attempt.requests {
+			isPossible = isPossible && !g.acknowledged[request.Hash] && g.recorded[request.Hash] == first+kv.Timestamp(index)
+		}
+		if isPossible {
+			groups = append(groups, history.CommitGroup{First: first, Last: first + count - 1, IsInDoubt: true})
 		}
 	}
 	return groups

@@ -23,8 +23,20 @@ var scriptedScenarios = []scenario{
 	{"frozen-follower", expectNoDelay, runFrozenFollower},
 	{"deposed-leader", useFixedLayout, func(w *world) { l := w.arrangeRegions(); w.runDeposedLeader(l.a, true) }},
 	{"deposed-oracle", useFixedLayout, func(w *world) { l := w.arrangeRegions(); w.runDeposedLeader(l.c, false) }},
+	{"removed-witness", useScriptedCommits, runRemovedWitness},
+	{"stale-leader", useScriptedCommits, func(w *world) { w.runStaleLeader(commitAfterReelection) }},
+	{"stale-leader-failed-grant", useScriptedCommits, func(w *world) { w.runStaleLeader(commitAfterFailedGrant) }},
+	{"stale-leader-lost-request", useScriptedCommits, func(w *world) { w.runStaleLeader(commitAfterLostRequest) }},
+	{"stale-leader-split", useScriptedCommits, func(w *world) { w.runStaleLeader(commitAfterSplit) }},
+	{"stale-leader-new-oracle", useScriptedCommits, func(w *world) { w.runStaleLeader(commitBeforeOracleElection) }},
+	{"stale-leader-late-confirmations", useScriptedCommits, runLateConfirmations},
+	{"stale-leader-in-doubt", useShortRetention, runStaleLeaderInDoubt},
+	{"stale-leader-beside-doubt", useShortRetention, runStaleLeaderBesideDoubt},
 	{"blocked-first-entry", useFixedLayout, runBlockedFirstEntry},
 	{"removal-with-pending-proposals", useFixedLayout, runRemovalWithPendingProposals},
+	{"removed-leader", useNoCollection, runRemovedLeader},
+	{"unannounced-removal", useNoCollection, runUnannouncedRemoval},
+	{"power-loss-after-removal", useNoCheckpoints, runPowerLossAfterRemoval},
 	{"lost-commit-index", useNoCollection, runLostCommitIndex},
 	{"abandoned-leader", useFixedLayout, runAbandonedLeader},
 	{"leadership-on-slow-disk", useFixedLayout, runLeadershipOnSlowDisk},
@@ -35,6 +47,10 @@ var scriptedScenarios = []scenario{
 	{"lagging-server", nil, runLaggingServer},
 	{"consumer-behind-collection", expectReset, runConsumerBehindCollection},
 	{"recovery-after-collection", useSmallLimits, runRecoveryAfterCollection},
+	{"reader-in-doubt", useShortRetention, runReaderInDoubt},
+	{"coordinator-in-doubt", useShortRetention, runCoordinatorInDoubt},
+	{"unlogged-resolve", useShortRetention, runUnloggedResolve},
+	{"refused-prepare-returns", useScriptedCommits, runRefusedPrepareReturns},
 	{"held-lock", useFixedLayout, runHeldLock},
 	{"coordinator-kills", useFixedLayout, runCoordinatorKills},
 	{"late-and-repeated-requests", useSmallLimits, runLateAndRepeatedRequests},
@@ -93,6 +109,12 @@ func useNoCollection(w *world) {
 	w.config.tuning.TransactionRetention, w.config.tuning.VersionRetention = time.Hour, time.Hour
 }
 
+// useNoCheckpoints leaves a restarted replica only what it has put in the write-ahead log.
+func useNoCheckpoints(w *world) {
+	useNoCollection(w)
+	w.config.tuning.CheckpointInterval = time.Hour
+}
+
 func useSingleNode(w *world) { w.config.nodeCount, w.config.replicationFactor = 1, 1 }
 
 // useManySubscribers exceeds the sizes above which the scheduler divides matching and fan-out.
@@ -112,6 +134,20 @@ func useSmallLimits(w *world) {
 	w.config.tuning = w.drawSmallTuning()
 	w.config.tuning.WorkerCount = 2
 	useFixedLayout(w)
+}
+
+// useScriptedCommits gives each transaction one part per region, and keeps what servers have cached.
+func useScriptedCommits(w *world) {
+	useFixedLayout(w)
+	w.config.maxPartItemCount, w.config.cacheBytes, w.config.tuning.TransactionRetention = 0, 0, 0
+}
+
+// outcomeLifetime is how long outcomes may outlast their last resolve under useShortRetention.
+const outcomeLifetime = 9 * time.Second
+
+func useShortRetention(w *world) {
+	useScriptedCommits(w)
+	w.config.tuning.TransactionRetention, w.config.tuning.CheckpointInterval = time.Second, 200*time.Millisecond
 }
 
 func useIndependentTables(w *world) {
@@ -177,4 +213,22 @@ func (w *world) separateRegions() layout {
 // newRowRequest returns a mutation that writes both regions of a layout.
 func (w *world) newRowRequest() *request {
 	return w.newRequest(application.Call{Operation: application.Put, Table: 1, Row: application.RowCount - 1})
+}
+
+// stopWorkloadOnSeparateRegions returns the layout of separateRegions, once no transaction is left.
+func (w *world) stopWorkloadOnSeparateRegions() layout {
+	l := w.separateRegions()
+	w.stopSubscribers()
+	w.stopMutators()
+	w.sleep(time.Second)
+	return l
+}
+
+// commitOn returns once s has acknowledged r.
+func (w *world) commitOn(s *server, r *request) {
+	for deadline := w.Now() + recoveryTimeout; !r.isAcknowledged(); w.sleep(time.Millisecond) {
+		if !w.startAttempt(r, s, history.MaxMutationDelay).Wait(deadline-w.Now()) || w.Now() > deadline {
+			w.fail("liveness: %s did not commit %+v within %v", s.address, r.record.Call, recoveryTimeout)
+		}
+	}
 }

@@ -16,7 +16,10 @@ func runFailureDuringCatchUp(w *world) {
 	defer w.beginOutage(history.Outage{})()
 	defer w.interceptMessages(messageFilter{changeReplies, l.b.address, anyAddress}, holdVerdict)()
 	w.moveRegion(l.rowRegionID, l.b, l.a, l.c)
-	w.moveRegion(wire.SystemRegionID, l.a, l.b, l.c) // servers then ask every leader for the gap
+	restoreFrames := w.dropMessages(messageFilter{kind: intentFrames})
+	w.sleep(500 * time.Millisecond)
+	w.moveRegion(wire.SystemRegionID, l.a, l.b, l.c)
+	restoreFrames() // servers then ask every leader for the commits that they have missed
 	w.sleep(300 * time.Millisecond)
 	l.b.losePower()
 	w.sleep(time.Second)

@@ -3,8 +3,6 @@ package simulation
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/readset/readset/internal/simulation/application"
 	"github.com/readset/readset/internal/simulation/history"
 	"github.com/readset/readset/internal/simulation/network"
@@ -34,7 +32,7 @@ func runSplitWithLaggingLeader(w *world) {
 	l := w.arrangeRegions()
 	defer w.beginOutage(history.Outage{})()
 	w.process.Go(func() { w.splitRegions(application.GetRowKey(1, 1)) })
-	w.waitForMessage(messageFilter{splitCommands, l.a.address, anyAddress}, recoveryTimeout)
+	w.requireMessage(messageFilter{splitCommands, l.a.address, anyAddress})
 	defer findFault(nodeFaults, "stalled-disk").inject(w, l.a)()
 	defer w.interceptMessages(messageFilter{votes, l.a.address, anyAddress}, dropVerdict)()
 	for _, follower := range []*node{l.b, l.c} {
@@ -157,13 +155,11 @@ func runLostCommitIndex(w *world) {
 	w.stopMutators()
 	w.sleep(time.Second)
 	defer w.beginOutage(history.Outage{})()
-	withCommitIndex := newRaftKind("commit indexes", raftpb.MsgApp, raftpb.MsgHeartbeat)
-	withEntries := newEntryKind("entries", func(*wire.LogEntry) bool { return true })
-	defer w.addRule(dropVerdict, func(packet network.Packet) bool {
-		return messageFilter{withCommitIndex, l.a.address, anyAddress}.matches(packet) && !messageFilter{kind: withEntries}.matches(packet)
+	defer w.interceptRaftMessages(l.rowRegionID, dropVerdict, func(from, _ string, message *wire.RaftMessage) bool {
+		return from == l.a.address && len(message.Entries) == 0
 	})()
 	w.completeRequest(w.newRowRequest())
-	w.sleep(500 * time.Millisecond)
+	w.sleep(4 * time.Second) // the resolve is logged late, and its commit is announced up to two seconds after that
 }
 
 // runAbandonedLeader moves a region off all its stores while its leader is cut off. No replica is left

@@ -8,6 +8,7 @@ import (
 	"github.com/readset/readset/internal/simulation/application"
 	"github.com/readset/readset/internal/simulation/history"
 	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/wire"
 )
 
 // runRecoveryAfterCollection keeps one participant in doubt for longer than outcomes are usually kept.
@@ -17,6 +18,71 @@ func runRecoveryAfterCollection(w *world) {
 	defer w.interceptMessages(messageFilter{resolves, anyAddress, l.d.address}, dropVerdict)()
 	defer w.interceptMessages(messageFilter{recoveryQueries, l.d.address, anyAddress}, dropVerdict)()
 	w.sleep(3*w.config.tuning.TransactionRetention + 3*time.Second)
+}
+
+// runReaderInDoubt is runRecoveryAfterCollection for a participant that only reads.
+func runReaderInDoubt(w *world) {
+	l := w.stopWorkloadOnSeparateRegions()
+	defer w.beginOutage(history.Outage{})()
+	defer w.dropMessages(messageFilter{resolves, anyAddress, l.d.address})()
+	defer w.dropMessages(messageFilter{recoveryQueries, l.d.address, anyAddress})()
+	w.commitOn(w.servers[0], w.newRequest(application.Call{Operation: application.Copy, OtherTable: 1}))
+	w.sleep(outcomeLifetime)
+}
+
+// runCoordinatorInDoubt keeps one participant's answers from a coordinator until that participant has forgotten the commit.
+// A copy of the prepare arrives then too.
+func runCoordinatorInDoubt(w *world) {
+	l, s, r := w.stopWorkloadOnSeparateRegions(), w.servers[0], w.newRowRequest()
+	defer w.beginOutage(history.Outage{})()
+	deliverCopies := w.holdCopies(messageFilter{prepares, s.address, l.d.address})
+	restoreAnswers := w.dropMessages(messageFilter{transactionStates, l.d.address, s.address})
+	w.startAttempt(r, s, recoveryTimeout)
+	w.sleep(outcomeLifetime)
+	restoreAnswers()
+	w.waitUntil("the mutation is acknowledged", r.isAcknowledged)
+	deliverCopies()
+}
+
+// runUnloggedResolve lets a leader learn of a commit, and fail before its log has the resolve. It outlasts the usual
+// lifetime of the other participant's outcome.
+func runUnloggedResolve(w *world) {
+	l := w.stopWorkloadOnSeparateRegions()
+	defer w.beginOutage(history.Outage{})()
+	w.commitOn(w.servers[0], w.newRowRequest())
+	heal := w.isolateReplica(l.rowRegionID, l.d)
+	w.sleep(outcomeLifetime)
+	l.d.losePower()
+	heal()
+	w.sleep(2 * time.Second)
+	l.d.start()
+}
+
+// runRefusedPrepareReturns delivers a copy of a prepare that its only participant has refused, in the same term and in a later one.
+func runRefusedPrepareReturns(w *world) {
+	d, e, a, s := w.nodes[3], w.nodes[4], w.nodes[0], w.servers[0]
+	w.stopMutators()
+	defer w.beginOutage(history.Outage{})()
+	regionID := w.findRegion(application.GetRowKey(1, 0)).Region.Id
+	w.moveRegion(wire.SystemRegionID, w.nodes[:3]...)
+	for _, changesTerm := range []bool{false, true} {
+		w.moveRegion(regionID, d, e, a)
+		w.commitOn(s, w.newRowRequest())
+		r := w.newRowRequest()
+		deliverCopies := w.holdCopies(messageFilter{prepares, s.address, d.address})
+		restoreRequests := w.dropMessages(messageFilter{stampRequests, d.address, anyAddress})
+		w.startAttempt(r, s, recoveryTimeout)
+		w.requireMessage(messageFilter{refusals, d.address, s.address})
+		s.process.Pause()
+		if restoreRequests(); changesTerm {
+			w.moveRegion(regionID, e, d, a)
+			w.moveRegion(regionID, d, e, a)
+		}
+		deliverCopies()
+		w.sleep(time.Second)
+		s.process.Resume()
+		w.waitUntil("the mutation is acknowledged", r.isAcknowledged)
+	}
 }
 
 // runHeldLock requires that a lock holds back only its own keys.

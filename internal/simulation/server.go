@@ -23,6 +23,7 @@ type server struct {
 
 	address   string // differs between processes, as in production
 	process   *machine.Process
+	store     *recordingStore
 	cache     *cache.Cache
 	scheduler *scheduler.Scheduler
 	executor  *mutation.Executor
@@ -44,6 +45,7 @@ func (s *server) start() {
 	s.process = w.NewProcess(s.address)
 	logger := w.newLogger(s.address)
 	store := &recordingStore{Store: w.newClient(s.process, s.address), world: w, name: s.address}
+	s.store = store
 	s.cache = cache.New(cache.Config{Host: s.process, Store: store, MaxBytes: w.config.cacheBytes, Logger: logger})
 	process := s.process
 	catalog := application.Catalog{Compute: func() { w.simulateComputation(process) }}

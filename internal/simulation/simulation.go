@@ -151,7 +151,7 @@ func Run(options Options) (Result, error) {
 	}
 	driver := machine.NewDriver(options.Seed)
 	w := &world{Driver: driver, options: options, process: driver.NewProcess("world"), network: network.New(driver)}
-	w.groups.timestamps = map[[16]byte]kv.Timestamp{}
+	w.groups = groupLog{recorded: map[[16]byte]kv.Timestamp{}, acknowledged: map[[16]byte]bool{}}
 	w.logger, w.config = w.newLogger("world"), w.drawConfig()
 	if selected.configure != nil {
 		selected.configure(w)
@@ -160,6 +160,7 @@ func Run(options Options) (Result, error) {
 	if options.IsTracing {
 		w.network.AddRule(w.tracePacket)
 	}
+	w.network.AddRule(newOutcomeChecker(w).observePacket)
 	w.process.Go(func() {
 		w.formCluster()
 		w.startWorkload()

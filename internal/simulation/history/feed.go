@@ -12,14 +12,22 @@ import (
 // checkFeeds checks that no frontier falls, that each value is a committed write, that no committed write is reported as
 // aborted, and that a frontier passes a write only after its event, or after a reset that covers it.
 func (h *History) checkFeeds(m *model) error {
-	groupEnds := map[kv.Timestamp]kv.Timestamp{}
+	groups := map[kv.Timestamp]CommitGroup{}
 	for _, group := range h.CommitGroups {
 		for timestamp := group.First; timestamp <= group.Last; timestamp++ {
-			groupEnds[timestamp] = max(groupEnds[timestamp], group.Last)
+			if group.Last > groups[timestamp].Last {
+				groups[timestamp] = group
+			}
+		}
+	}
+	// A frontier may stop inside a group without its events, which is safe only if no snapshot lies there.
+	for _, fresh := range h.Stamps {
+		if group, isFound := groups[fresh.Stamp.Timestamp]; isFound {
+			return newViolation("P6 (unique timestamps)", fresh.EndTime, "fresh stamp %d lies in %+v", fresh.Stamp.Timestamp, group)
 		}
 	}
 	for _, feed := range h.Feeds {
-		checker := feedChecker{history: h, model: m, feed: feed, groupEnds: groupEnds, keys: make([]feedKeyState, len(m.keys)), delivered: map[feedEvent]bool{}}
+		checker := feedChecker{history: h, model: m, feed: feed, groups: groups, keys: make([]feedKeyState, len(m.keys)), delivered: map[feedEvent]bool{}}
 		for _, update := range feed.Updates {
 			if err := checker.checkUpdate(update); err != nil {
 				return err
@@ -33,8 +41,8 @@ type feedChecker struct {
 	history   *History
 	model     *model
 	feed      *Feed
-	groupEnds map[kv.Timestamp]kv.Timestamp
-	keys      []feedKeyState // parallel to model.keys
+	groups    map[kv.Timestamp]CommitGroup // by the timestamp of each member
+	keys      []feedKeyState               // parallel to model.keys
 	delivered map[feedEvent]bool
 }
 
@@ -51,15 +59,21 @@ type feedEvent struct {
 	timestamp kv.Timestamp
 }
 
-// getEventTimestamp returns the timestamp at which the feed reports a write of the mutation at timestamp.
-func (c *feedChecker) getEventTimestamp(timestamp kv.Timestamp) kv.Timestamp {
-	return max(timestamp, c.groupEnds[timestamp])
+// getEventRange returns the timestamps at which the feed may report a write of the mutation at timestamp. They differ only for
+// a group in doubt.
+func (c *feedChecker) getEventRange(timestamp kv.Timestamp) (first, last kv.Timestamp) {
+	group := c.groups[timestamp]
+	if last = max(timestamp, group.Last); group.IsInDoubt {
+		return timestamp, last
+	}
+	return last, last
 }
 
 // findWrite returns the version of key that an event at timestamp stands for, if there is one.
 func (c *feedChecker) findWrite(key []byte, timestamp kv.Timestamp) (version, bool) {
 	found := c.model.findVersion(key, timestamp)
-	return found, found.timestamp != 0 && c.getEventTimestamp(found.timestamp) >= timestamp
+	first, last := c.getEventRange(found.timestamp)
+	return found, first <= timestamp && timestamp <= last
 }
 
 func (c *feedChecker) checkValue(update FeedUpdate, write kv.Pair, timestamp kv.Timestamp) error {
@@ -97,8 +111,8 @@ func (c *feedChecker) checkEvents(update FeedUpdate) error {
 
 // isDelivered reports whether an event stands for the write of key at timestamp.
 func (c *feedChecker) isDelivered(key []byte, timestamp kv.Timestamp) bool {
-	for last := c.getEventTimestamp(timestamp); timestamp <= last; timestamp++ {
-		if c.delivered[feedEvent{string(key), timestamp}] {
+	for first, last := c.getEventRange(timestamp); first <= last; first++ {
+		if c.delivered[feedEvent{string(key), first}] {
 			return true
 		}
 	}
@@ -135,8 +149,11 @@ func (c *feedChecker) advanceFrontier(key []byte, state *feedKeyState, update Fe
 	}
 	state.frontier = frontier
 	versions := c.model.versions[string(key)]
-	for ; state.checkedCount < len(versions) && c.getEventTimestamp(versions[state.checkedCount].timestamp) <= frontier; state.checkedCount++ {
+	for ; state.checkedCount < len(versions); state.checkedCount++ {
 		timestamp := versions[state.checkedCount].timestamp
+		if _, last := c.getEventRange(timestamp); last > frontier {
+			break
+		}
 		if timestamp > c.feed.From && timestamp >= state.resetBound && !c.isDelivered(key, timestamp) {
 			return newViolation("P2 (missing event)", update.Time, "%s: the frontier of %q reached %d without the write at %d", c.feed.Name, key, frontier, timestamp)
 		}

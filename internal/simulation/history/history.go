@@ -62,6 +62,8 @@ type Reply struct {
 // CommitGroup is the consecutive timestamps of mutations that one attempt carried. The feed reports their writes at the last.
 type CommitGroup struct {
 	First, Last kv.Timestamp
+	// IsInDoubt means that the attempt got no answer. Its mutations may have committed apart, at consecutive timestamps.
+	IsInDoubt bool
 }
 
 // FreshStamp is a successful call of kv.Store.GetFreshStamp.

@@ -77,6 +77,30 @@ func replaceEventByReset(update *FeedUpdate) {
 	update.Commits, update.Resets = nil, []kv.Span{application.GetTableSpan(0)}
 }
 
+// replaceEventByIntent also delivers the answer to a request for the intent's value.
+func replaceEventByIntent(update *FeedUpdate, outcome kv.IntentOutcome, value string) {
+	intent := kv.Intent{Stamp: update.Commits[0].Stamp, Key: counterKey}
+	update.Commits, update.Intents = nil, []kv.Intent{intent}
+	update.Values = []kv.FetchedValue{{Intent: intent, Outcome: outcome, Value: []byte(value)}}
+}
+
+// addGroup adds a group that sets the counter to 3 and 4 at timestamps 300 and 301, and then sets a note at 302.
+func addGroup(h *History, isInDoubt bool, updates ...FeedUpdate) {
+	h.Mutations = append(h.Mutations, newMutation(increment, 30*time.Second, 300, "Acounter=2 "), newMutation(increment, 30*time.Second+1, 301, "Acounter=3 "),
+		newMutation(application.Call{Operation: application.Overwrite}, 30*time.Second+2, 302, ""))
+	h.CommitGroups, h.Subscriptions = []CommitGroup{{First: 300, Last: 302, IsInDoubt: isInDoubt}}, nil
+	note := kv.Intent{Stamp: kv.Stamp{Timestamp: 302}, Key: append(application.GetTableSpan(0).Start, "note"...)}
+	h.Feeds[0].Updates = append(h.Feeds[0].Updates, updates...)
+	h.Feeds[0].Updates = append(h.Feeds[0].Updates, FeedUpdate{FeedUpdate: kv.FeedUpdate{Intents: []kv.Intent{note}, Frontier: flatFrontier{timestamp: 302}}})
+}
+
+// newEarlyUpdate is newUpdate with a frontier that stays below timestamp.
+func newEarlyUpdate(timestamp kv.Timestamp, value string) FeedUpdate {
+	update := newUpdate(31*time.Second, timestamp, value)
+	update.Frontier = flatFrontier{timestamp: timestamp - 1}
+	return update
+}
+
 // addClaims adds two claims on a group with one row. The second returns secondOutput.
 func addClaims(h *History, secondOutput string) {
 	claim := application.Call{Operation: application.Claim, Table: 1}
@@ -93,6 +117,14 @@ func TestValidHistories(t *testing.T) {
 		"repeated reply": func(h *History) { h.Mutations[0].Replies = append(h.Mutations[0].Replies, h.Mutations[0].Replies[0]) },
 		"repeated event": func(h *History) { h.Feeds[0].Updates = append(h.Feeds[0].Updates, h.Feeds[0].Updates[1]) },
 		"reset":          func(h *History) { replaceEventByReset(&h.Feeds[0].Updates[0]) },
+		"fetched value":  func(h *History) { replaceEventByIntent(&h.Feeds[0].Updates[0], kv.IntentCommitted, "1") },
+		"unknown value":  func(h *History) { replaceEventByIntent(&h.Feeds[0].Updates[0], kv.IntentUnknown, "") },
+		"aborted intent": func(h *History) {
+			h.Feeds[0].Updates = append(h.Feeds[0].Updates, newUpdate(26*time.Second, 250, "3"))
+			replaceEventByIntent(&h.Feeds[0].Updates[2], kv.IntentAborted, "")
+		},
+		"group":          func(h *History) { addGroup(h, false, newEarlyUpdate(302, "4")) },
+		"group in doubt": func(h *History) { addGroup(h, true, newEarlyUpdate(300, "3"), newEarlyUpdate(301, "4")) },
 		"partial read":   func(h *History) { h.Reads[0].Result = kv.ReadResult{ResumeKey: counterKey} },
 		"one claim wins": func(h *History) { addClaims(h, "") },
 		"excused delay":  func(h *History) { delayLastPush(h, Outage{StartTime: 22 * time.Second, EndTime: 29 * time.Second}) },
@@ -155,6 +187,24 @@ func TestInvalidHistories(t *testing.T) {
 		}},
 		{"failed mutation committed", "feed events", func(h *History) {
 			h.Feeds[0].Updates = append(h.Feeds[0].Updates, newUpdate(26*time.Second, 250, "3"))
+		}},
+		{"wrong fetched value", "feed events", func(h *History) { replaceEventByIntent(&h.Feeds[0].Updates[0], kv.IntentCommitted, "2") }},
+		{"commit reported as aborted", "feed events", func(h *History) { replaceEventByIntent(&h.Feeds[0].Updates[0], kv.IntentAborted, "") }},
+		{"intent at another timestamp", "missing event", func(h *History) {
+			replaceEventByIntent(&h.Feeds[0].Updates[0], kv.IntentUnknown, "")
+			h.Feeds[0].Updates[0].Intents[0].Stamp.Timestamp++
+		}},
+		{"group without an event", "missing event", func(h *History) { addGroup(h, false) }},
+		{"group in doubt without an event", "missing event", func(h *History) { addGroup(h, true) }},
+		{"value of an earlier member", "feed events", func(h *History) { addGroup(h, false, newEarlyUpdate(302, "3")) }},
+		{"event inside a group", "feed events", func(h *History) { addGroup(h, false, newEarlyUpdate(301, "4")) }},
+		{"intent inside a group", "missing event", func(h *History) {
+			addGroup(h, false, newEarlyUpdate(301, "4"))
+			replaceEventByIntent(&h.Feeds[0].Updates[2], kv.IntentUnknown, "")
+		}},
+		{"stamp inside a group", "unique timestamps", func(h *History) {
+			addGroup(h, false, newEarlyUpdate(302, "4"))
+			h.Stamps = append(h.Stamps, FreshStamp{StartTime: 30*time.Second + 3, EndTime: 32 * time.Second, Stamp: kv.Stamp{Timestamp: 301}})
 		}},
 		{"frontier falls", "frontier falls", func(h *History) { h.Feeds[0].Updates[1].Frontier = flatFrontier{timestamp: 99} }},
 		{"minimum too high", "frontier minimum", func(h *History) { h.Feeds[0].Updates[0].Frontier = flatFrontier{100, 101} }},

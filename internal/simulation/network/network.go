@@ -32,6 +32,8 @@ type Verdict struct {
 	Delay time.Duration
 	// DuplicateDelay, if positive, delivers a second copy that much later.
 	DuplicateDelay time.Duration
+	// Substitute, if set, continues in place of a packet that is dropped or held.
+	Substitute *wire.Envelope
 }
 
 type rule struct {
@@ -77,20 +79,28 @@ func (n *Network) NewTransport(process *machine.Process, address string) transpo
 	return &endpoint{network: n, process: process, address: address}
 }
 
-func (n *Network) send(packet Packet) {
+func marshalPacket(packet Packet) []byte {
 	data, err := packet.Envelope.MarshalVT()
 	if err != nil {
 		panic(fmt.Sprintf("marshal envelope from %s to %s: %v", packet.From, packet.To, err))
 	}
+	return data
+}
+
+func (n *Network) send(packet Packet) {
+	data := marshalPacket(packet)
 	n.driver.AddToTrace(data)
 	var delay time.Duration
 	for _, r := range n.rules {
 		verdict := r.decide(packet)
+		if heldData := data; verdict.IsHeld {
+			r.held = append(r.held, func() { n.transmit(packet, heldData, 0) })
+		}
 		switch {
-		case verdict.IsDropped:
-			return
-		case verdict.IsHeld:
-			r.held = append(r.held, func() { n.transmit(packet, data, 0) })
+		case verdict.Substitute != nil:
+			packet.Envelope = verdict.Substitute
+			data = marshalPacket(packet)
+		case verdict.IsDropped || verdict.IsHeld:
 			return
 		case verdict.DuplicateDelay > 0:
 			n.transmit(packet, data, verdict.DuplicateDelay)

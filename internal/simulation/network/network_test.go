@@ -18,7 +18,8 @@ func TestVerdicts(t *testing.T) {
 	n.NewTransport(recipient, "b").Listen(func(_ string, envelope *wire.Envelope) {
 		sequences = append(sequences, envelope.Sequence)
 	})
-	verdicts := []Verdict{{IsHeld: true}, {Delay: time.Second}, {IsDropped: true}, {DuplicateDelay: 2 * time.Second}, {}, {}, {}}
+	verdicts := []Verdict{{IsHeld: true}, {Delay: time.Second}, {IsDropped: true}, {DuplicateDelay: 2 * time.Second}, {}, {}, {},
+		{IsHeld: true, Substitute: &wire.Envelope{Sequence: 10}}}
 	removeRule := n.AddRule(func(packet Packet) Verdict { return verdicts[packet.Envelope.Sequence] })
 	process.Go(func() {
 		recipient.Pause()
@@ -34,5 +35,5 @@ func TestVerdicts(t *testing.T) {
 		driver.Stop(nil)
 	})
 	require.NoError(t, driver.Run(time.Hour))
-	require.Equal(t, []uint64{3, 4, 5, 6, 1, 3, 0}, sequences)
+	require.Equal(t, []uint64{3, 4, 5, 6, 10, 1, 3, 0, 7}, sequences)
 }
