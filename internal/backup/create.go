@@ -124,7 +124,9 @@ func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, ad
 func (c *creation) copyRequests(ctx context.Context, manifest *Manifest) error {
 	var requests []kv.CommittedRequest
 	if err := c.retryRequest(ctx, func(timeout time.Duration) (err error) {
-		requests, err = c.client.ReadRequests(c.stamp.Timestamp, manifest.RequestFloorMillis, timeout)
+		var floorMillis uint64
+		requests, floorMillis, err = c.client.ReadRequests(c.stamp.Timestamp, manifest.RequestFloorMillis, timeout)
+		manifest.RequestFloorMillis = max(manifest.RequestFloorMillis, floorMillis) // this machine's clock may be far behind
 		return err
 	}); err != nil {
 		return fmt.Errorf("read the request records: %w", err)

@@ -218,7 +218,7 @@ func (c *testCluster) interruptRestore(location backup.Location) (recordCount in
 	ctx, cancel := context.WithCancel(c.t.Context())
 	defer cancel()
 	_, err := backup.Restore(checkedContext{ctx, func() {
-		records, err := c.client.ReadRequests(c.getFreshStamp().Timestamp, 0, testTimeout)
+		records, _, err := c.client.ReadRequests(c.getFreshStamp().Timestamp, 0, testTimeout)
 		if assert.NoError(c.t, err); len(records) > 0 {
 			recordCount = len(records)
 			cancel()

@@ -31,7 +31,6 @@ type follower struct {
 	pending          kv.FeedUpdate
 	answered         []*fetch // of ranges, which are held until their commits are in an update
 	hasUpdate        bool
-	holds            *holdIndex
 	haveHoldsChanged bool
 }
 
@@ -51,6 +50,7 @@ func (c *Client) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
 
 func (c *Client) deliverUpdates() {
 	f := &c.follower
+	var index *holdIndex
 	for c.mutex.Lock(); !c.isClosed; c.mutex.Lock() {
 		if !f.hasUpdate {
 			c.unlockAndFlush()
@@ -59,14 +59,20 @@ func (c *Client) deliverUpdates() {
 		}
 		f.takeCommits()
 		update := f.pending
-		if f.pending, f.hasUpdate = (kv.FeedUpdate{}), len(f.answered) > 0; f.haveHoldsChanged {
-			f.holds, f.haveHoldsChanged = newHoldIndex(c.listHolds()), false
+		f.pending, f.hasUpdate = kv.FeedUpdate{}, len(f.answered) > 0
+		position, haveHoldsChanged := f.position, f.haveHoldsChanged
+		var holds []hold
+		if f.haveHoldsChanged = false; haveHoldsChanged {
+			holds = c.listHolds()
 		}
-		if update.Frontier = (&frontier{f.position, f.holds}); f.request == nil {
-			f.request = &wire.Message{RequestId: c.newRequestID(), Body: &wire.Message_FollowIntents{FollowIntents: &wire.FollowIntents{From: f.position}}}
+		if f.request == nil {
+			f.request = &wire.Message{RequestId: c.newRequestID(), Body: &wire.Message_FollowIntents{FollowIntents: &wire.FollowIntents{From: position}}}
 			c.sendFollow(c.host.Now(), c.oracle.GetLeaderAddress())
 		}
-		c.mutex.Unlock()
+		if c.mutex.Unlock(); haveHoldsChanged {
+			index = newHoldIndex(holds) // during a gap there is one for each region
+		}
+		update.Frontier = &frontier{position, index}
 		f.observer(&update)
 		c.Flush() // the request for intents shares its envelope with those for values
 	}
@@ -105,7 +111,10 @@ func (c *Client) listHolds() (holds []hold) {
 		}
 	}
 	for _, f := range slices.Concat(c.fetches.spans, c.follower.answered) {
-		leader := c.table.findRoute(f.span.Start)
+		leader := f.route
+		if !leader.isUsable() {
+			leader = c.table.findRoute(f.span.Start)
+		}
 		holds = append(holds, hold{span: f.span, keys: f.lockedKeys, bound: f.from, regionID: leader.getRegionID(), isLeaderless: !leader.isUsable()})
 	}
 	return holds

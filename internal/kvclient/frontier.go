@@ -36,7 +36,7 @@ func newHoldIndex(holds []hold) *holdIndex {
 	if len(holds) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(holds, func(a, b hold) int { return bytes.Compare(a.span.Start, b.span.Start) })
+	slices.SortFunc(holds, func(a, b hold) int { return bytes.Compare(a.span.Start, b.span.Start) })
 	index := &holdIndex{holds: holds, minimum: holds[0].bound}
 	var maxEnd []byte
 	for _, held := range holds {

@@ -106,20 +106,22 @@ func (c *Client) ExpireRequests(timeMillis uint64, timeout time.Duration) error 
 	}, func(*wire.Message) bool { return true })
 }
 
-// ReadRequests returns the records with a time of at least minTimeMillis that committed at or below timestamp.
-func (c *Client) ReadRequests(timestamp kv.Timestamp, minTimeMillis uint64, timeout time.Duration) (requests []kv.CommittedRequest, err error) {
+// ReadRequests returns the records with a time of at least minTimeMillis that committed at or below timestamp. Those
+// below floorMillis, which is at least minTimeMillis, may have expired.
+func (c *Client) ReadRequests(timestamp kv.Timestamp, minTimeMillis uint64, timeout time.Duration) (requests []kv.CommittedRequest, floorMillis uint64, err error) {
 	var cursor []byte // an engine key, so it holds across splits
 	err = c.callEachRegion(timeout, func(region *wire.Region) *wire.Message {
 		request := &wire.ReadRequests{RegionId: region.Id, End: region.End, Timestamp: timestamp, MinTimeMillis: minTimeMillis, Cursor: cursor}
 		return &wire.Message{Body: &wire.Message_ReadRequests{ReadRequests: request}}
 	}, func(answer *wire.Message) bool {
 		page := answer.GetRequests()
+		floorMillis = max(floorMillis, minTimeMillis, page.GetFloorMillis())
 		if requests = appendCommittedRequests(requests, page.GetRequests()); len(page.GetCursor()) > 0 {
 			cursor = page.Cursor
 		}
 		return len(page.GetCursor()) == 0
 	})
-	return requests, err
+	return requests, floorMillis, err
 }
 
 func appendCommittedRequests(converted []kv.CommittedRequest, requests []*wire.CommittedRequest) []kv.CommittedRequest {

@@ -122,7 +122,7 @@ func TestRequestRecordsAreListedAndExpired(t *testing.T) {
 		}
 		stamp := c.getStamp()
 		c.write("later", "a")
-		records, err := c.client.ReadRequests(stamp.Timestamp, 0, timeout)
+		records, _, err := c.client.ReadRequests(stamp.Timestamp, 0, timeout)
 		require.NoError(t, err)
 		require.Len(t, records, requestCount)
 		for _, record := range records {

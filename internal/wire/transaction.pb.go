@@ -1011,7 +1011,8 @@ func (x *ReadRequests) GetCursor() []byte {
 type Requests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*CommittedRequest    `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // empty after the last page
+	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`                               // empty after the last page
+	FloorMillis   uint64                 `protobuf:"varint,3,opt,name=floor_millis,json=floorMillis,proto3" json:"floor_millis,omitempty"` // the region has dropped the records below this time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1059,13 @@ func (x *Requests) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *Requests) GetFloorMillis() uint64 {
+	if x != nil {
+		return x.FloorMillis
+	}
+	return 0
 }
 
 // WatermarksRequest asks a node how far the regions that it leads have resolved. Answer: Watermarks.
@@ -1240,10 +1248,11 @@ const file_transaction_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12&\n" +
 	"\x0fmin_time_millis\x18\x04 \x01(\x04R\rminTimeMillis\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"Y\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"|\n" +
 	"\bRequests\x125\n" +
 	"\brequests\x18\x01 \x03(\v2\x19.readset.CommittedRequestR\brequests\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x13\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12!\n" +
+	"\ffloor_millis\x18\x03 \x01(\x04R\vfloorMillis\"\x13\n" +
 	"\x11WatermarksRequest\"K\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +

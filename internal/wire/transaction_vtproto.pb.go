@@ -358,6 +358,7 @@ func (m *Requests) CloneVT() *Requests {
 		return (*Requests)(nil)
 	}
 	r := new(Requests)
+	r.FloorMillis = m.FloorMillis
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*CommittedRequest, len(rhs))
 		for k, v := range rhs {
@@ -1242,6 +1243,11 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FloorMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorMillis))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
 		copy(dAtA[i:], m.Cursor)
@@ -1698,6 +1704,9 @@ func (m *Requests) SizeVT() (n int) {
 	l = len(m.Cursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FloorMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FloorMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3870,6 +3879,25 @@ func (m *Requests) UnmarshalVT(dAtA []byte) error {
 				m.Cursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FloorMillis", wireType)
+			}
+			m.FloorMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FloorMillis |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

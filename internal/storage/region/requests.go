@@ -31,7 +31,7 @@ func (s *State) writeRequest(record *format.RequestRecord, timestamp kv.Timestam
 
 // ReadRequests returns a page of the answer to request, of about maxBytes.
 func (s *State) ReadRequests(request *wire.ReadRequests, maxBytes int) *wire.Requests {
-	page, span := &wire.Requests{}, keys.GetRequestSpan(s.Region.GetSpan())
+	page, span := &wire.Requests{FloorMillis: s.Floors.GetRequestMillis()}, keys.GetRequestSpan(s.Region.GetSpan())
 	iterator, err := s.disk.Flush().NewIterator(span.Start, span.End)
 	disk.Check(err)
 	for isValid := iterator.SeekGE(request.Cursor); isValid && page.Cursor == nil; {
