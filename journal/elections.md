@@ -34,3 +34,19 @@ message, and keep their vote when the split or a snapshot gives them a state.
 Declaring a store with a slow disk dead would stop the cluster when all disks are slow at once, as on a busy
 shared machine. Instead the slow store transfers its leaderships to peers that are not slow, which needs no
 write on its own disk, and campaigns later than the others. If all are slow, nothing moves.
+
+## Removals
+
+Without election timers, two removals left a region without a leader for good. Both have a scenario.
+
+**A removed leader that has stepped down** (`removed-leader`). It hands over, hears of its successor's term, and the successor fails before
+anybody else has. The other voters still follow it, since its store is alive, and Raft lets no removed replica campaign. The first rule
+was that a pre-vote from a higher term makes a follower forget its leader, but nobody is left to send one. Now the removed replica sends a
+pre-vote with an empty log. It cannot win, and a follower already forgets a leader that asks for its vote.
+
+**A removal that only the leader knows to be committed** (`unannounced-removal`). The directory told the removed replica to go two plans after
+the leader's report. If the leader's disk was then lost, the others still counted four voters, of which two were left. Logging the commit index
+on each member helped only members that had heard of it (`power-loss-after-removal`), and a longer delay would only move the window. Now a
+leader reports a change in progress until it has committed an entry that it appended after the removal, which carries the commit index to the
+disks of a quorum. The directory sends notices only for descriptors that were reported with no change in progress. That replaces both the
+delay and the extra log record.

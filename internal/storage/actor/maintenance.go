@@ -119,7 +119,8 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 	}
 	if isLeading {
 		report := status.Report
-		report.LeaderStoreId, report.WritesPerSecond, report.IsChanging = a.table.Peers.GetStoreID(), float32(r.State.Load.WritesPerSecond), r.HasOperation() || l.split != nil
+		report.LeaderStoreId, report.WritesPerSecond = a.table.Peers.GetStoreID(), float32(r.State.Load.WritesPerSecond)
+		report.IsChanging = r.HasOperation() || l.split != nil || !r.IsRemovalSettled()
 	}
 	if isLeading && l.system == nil {
 		status.Route = &wire.Route{Region: r.State.Region, Term: r.Term, MaxLegacyRequestMillis: r.State.Applied.MaxLegacyRequestMillis}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/readset/readset/internal/storage/peer"
@@ -56,9 +57,23 @@ func (r *Replica) Campaign() {
 	if r.role == raft.StateCandidate {
 		r.election.doublings = min(r.election.doublings+1, maxCampaignDoublings)
 	}
+	if !r.IsMember(r.ID) { // it may have led, and cannot end that by a real campaign
+		Resign(r.Peers, r.State.Region, r.ID, r.Term)
+	}
 	_ = r.raft.Campaign() // cannot fail: Raft ignores a campaign that it may not start
 	r.observeRaft()
 	r.PostponeCampaign()
+}
+
+// Resign makes the members of a region that follow a replica stop doing so, although its store is alive. The message is a
+// pre-vote with an empty log, which cannot win.
+func Resign(peers *peer.Table, descriptor *wire.Region, replicaID, term uint64) {
+	for _, other := range descriptor.Replicas {
+		if other.StoreId != peers.GetStoreID() {
+			message := &wire.RaftMessage{RegionId: descriptor.Id, Type: int32(raftpb.MsgPreVote), From: replicaID, To: other.Id, Term: term + 1}
+			peers.QueueRaftMessage(peers.GetPeer(other.StoreId), message)
+		}
+	}
 }
 
 func (r *Replica) forgetLeader() {
@@ -84,8 +99,7 @@ func (r *Replica) admitPreVote(message *wire.RaftMessage) bool {
 	case r.IsLeader():
 		r.sendHeartbeats()
 		return false
-	// A member whose term is already higher deposes the leader by its answers. One that has been removed never says so.
-	case message.From == r.leaderID, message.Term > r.Term+1 && r.IsMember(message.From):
+	case message.From == r.leaderID:
 		r.forgetLeader()
 		r.PostponeCampaign()
 	}
@@ -103,6 +117,7 @@ func (r *Replica) Tick() {
 			r.transferLeadership(func(*member) bool { return true })
 			r.Machine.WakeBy(now + peer.TickInterval)
 		}
+		r.settleRemoval()
 		r.tickFollowers()
 		return
 	}

@@ -29,6 +29,8 @@ type following struct {
 	// urgentIndex is that of the last entry that is not routine, unless hasUrgentProposal.
 	urgentIndex       uint64
 	hasUrgentProposal bool
+	// unsettledIndex was the last of the log when a removal was applied in this term, or is 0.
+	unsettledIndex uint64
 	// repeatIndex is the applied index at the last call of RepeatCommitIndex.
 	repeatIndex uint64
 }

@@ -158,8 +158,9 @@ func (r *Replica) applyMembership(entry *raftpb.Entry) {
 	disk.Check(proto.Unmarshal(entry.Data, change))
 	disk.Decode(keys.GetLogEntry(r.RegionID, entry.GetIndex()), change.Context, next)
 	if r.State.Applied.Index = entry.GetIndex(); r.State.ApplyMembership(next.ToWire()) {
-		// A removed replica is soon destroyed. Members that forgot the commit in a crash would still need its vote.
-		r.WAL.Append(r.Log.RecordCommit(), &durableResponses{machine: r.Machine})
+		if change.GetType() == raftpb.ConfChangeRemoveNode {
+			r.following.unsettledIndex = r.Log.GetLastIndex()
+		}
 		r.UpdateMembers()
 		r.raft.ApplyConfChange(change)
 		if r.observeRaft(); r.following.confirmingTimestamp != 0 { // Raft counts acknowledgements only when one arrives
@@ -167,5 +168,17 @@ func (r *Replica) applyMembership(entry *raftpb.Entry) {
 		}
 		r.Machine.ObserveMembership()
 		r.Machine.WakeBy(r.Machine.Now())
+	}
+}
+
+// IsRemovalSettled reports whether a leader has committed an entry that it appended after it had applied the last removal. That
+// entry carried the removal's commit index to the disks of a quorum, and every later leader has it. Until then, an election may
+// need the vote of the removed replica.
+func (r *Replica) IsRemovalSettled() bool { return r.GetAppliedIndex() > r.following.unsettledIndex }
+
+// settleRemoval appends that entry, unless there is one.
+func (r *Replica) settleRemoval() {
+	if r.Log.GetLastIndex() == r.following.unsettledIndex && !r.Propose(nil, true) {
+		r.Machine.WakeBy(r.Machine.Now() + peer.TickInterval)
 	}
 }

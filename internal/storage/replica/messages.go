@@ -162,6 +162,9 @@ func (r *Replica) apply(entry *raftpb.Entry) {
 	} else {
 		r.Machine.Apply(entry)
 	}
+	if entry.GetIndex() == r.following.unsettledIndex+1 {
+		r.Machine.ObserveMembership()
+	}
 	if r.IsLeader() && !r.isLeading && entry.GetTerm() == r.Term {
 		r.isLeading, r.election = true, election{}
 		r.Machine.StartLeading()

@@ -44,7 +44,7 @@ type Machine interface {
 
 	// Apply executes a committed entry other than a change of membership, and advances the applied index.
 	Apply(*raftpb.Entry)
-	// ObserveMembership follows a change of membership.
+	// ObserveMembership follows a change of membership, or of Replica.IsRemovalSettled.
 	ObserveMembership()
 	// ObserveRole follows a change of the term, the role or the leader, before any message in the new state leaves.
 	// A leader has then stopped leading.

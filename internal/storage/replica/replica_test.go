@@ -255,7 +255,7 @@ func TestVoterThatTheQuorumNeedsIsNotRemoved(t *testing.T) {
 	})
 }
 
-// A removed leader cannot campaign once it has stepped down, so nothing from it tells its followers that it no longer leads.
+// A removed leader cannot campaign once it has stepped down, so it has to tell its followers that it no longer leads.
 func TestLeaderThatAppliesItsOwnRemovalIsReplaced(t *testing.T) {
 	for _, isFirstVoteLost := range []bool{false, true} {
 		runGroup(t, 1, 4, 4, func(g *group) {

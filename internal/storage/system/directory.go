@@ -39,9 +39,9 @@ type Directory struct {
 	regions map[uint64]*wire.RegionReport
 	// sortedIDs changes only with a split: no region disappears, or gets another start key.
 	sortedIDs []uint64
-	// settledRegions are the descriptors as of the plan before the last. Removal notices use these, so
-	// that a removed replica still votes until the others have surely heard of its removal.
-	settledRegions map[uint64]*wire.RegionReport
+	// settledRegions are the newest descriptors that a leader has reported with no change in progress. Removal notices use
+	// these, so that a removed replica exists for as long as an election may need its vote.
+	settledRegions map[uint64]*wire.Region
 
 	statusTime  time.Duration // until which the statuses sent have used maxStatusRate
 	planTime    time.Duration
@@ -59,7 +59,7 @@ type receivedReport struct {
 func NewDirectory(info *wire.ClusterInfo, options placement.Options, send func(address string, message *wire.Message), now time.Duration) *Directory {
 	return &Directory{
 		Info: info, send: send, planner: placement.New(options), startTime: now, changeTime: now,
-		reports: map[uint64]receivedReport{}, regions: map[uint64]*wire.RegionReport{},
+		reports: map[uint64]receivedReport{}, regions: map[uint64]*wire.RegionReport{}, settledRegions: map[uint64]*wire.Region{},
 	}
 }
 
@@ -76,7 +76,7 @@ func (d *Directory) ReceiveReport(from string, report *wire.StoreReport, now tim
 	}
 	notice := &wire.RemovalNotice{}
 	for _, name := range report.GetAuditedReplicas() {
-		descriptor := d.settledRegions[name.RegionId].GetRegion()
+		descriptor := d.settledRegions[name.RegionId]
 		if name.ReplicaId < descriptor.GetNextReplicaId() && descriptor.FindReplica(report.StoreId).GetId() != name.ReplicaId {
 			notice.Replicas = append(notice.Replicas, name)
 		}
@@ -104,6 +104,9 @@ func (d *Directory) applyReport(report *wire.StoreReport) bool {
 		old := entries[entry.Region.GetId()]
 		isChanged = isChanged || old == nil || !hasSamePlacement(entry, old)
 		entries[entry.Region.GetId()] = entry
+		if entry.LeaderStoreId != 0 && !entry.IsChanging && entry.Region.Generation > d.settledRegions[entry.Region.Id].GetGeneration() {
+			d.settledRegions[entry.Region.Id] = entry.Region
+		}
 	}
 	if isChanged {
 		d.changeTime = d.now
@@ -172,7 +175,7 @@ func (d *Directory) Tick(now time.Duration) {
 	if d.now = now; now-d.planTime < planInterval || system.IsFormed && (now-d.startTime < reportTimeout || !d.isPlanDue()) {
 		return
 	}
-	d.settledRegions, d.planTime, d.planVersion = d.regions, now, system.Version
+	d.planTime, d.planVersion = now, system.Version
 	view := placement.View{Now: now, ReplicationFactor: int(system.ReplicationFactor), Regions: d.mergeReports()}
 	for _, store := range system.Stores {
 		report := d.reports[store.Id]

@@ -46,7 +46,7 @@ func TestStoreWithAnOutdatedDescriptionGetsTheNewest(t *testing.T) {
 	require.Equal(t, []string{"outdated"}, addresses)
 }
 
-func TestOnlyARemovedReplicaGetsANoticeAndNotAtOnce(t *testing.T) {
+func TestOnlyARemovedReplicaGetsANoticeAndOnlyOnceThatIsSettled(t *testing.T) {
 	d := newDirectory(newInfo(4))
 	isRemoved := func(storeID, regionID, replicaID uint64) bool {
 		d.sent = nil
@@ -56,10 +56,12 @@ func TestOnlyARemovedReplicaGetsANoticeAndNotAtOnce(t *testing.T) {
 	}
 	d.run(2*time.Second, []*wire.RegionReport{{Region: newRegion(2, 1, 1, 2, 3, 4), LeaderStoreId: 1}}, 1, 2, 3, 4)
 	require.False(t, isRemoved(4, 2, 4))
-	entries := []*wire.RegionReport{{Region: newRegion(2, 2, 1, 2, 3), LeaderStoreId: 1}}
-	d.run(2*TickInterval, entries, 1, 2, 3, 4)
-	require.False(t, isRemoved(4, 2, 4), "the others may not have heard of the removal")
-	d.run(2*TickInterval, entries, 1, 2, 3, 4)
+	removed := newRegion(2, 2, 1, 2, 3)
+	for _, entry := range []*wire.RegionReport{{Region: removed, LeaderStoreId: 1, IsChanging: true}, {Region: removed}} {
+		d.run(2*time.Second, []*wire.RegionReport{entry}, 1, 2, 3, 4)
+		require.False(t, isRemoved(4, 2, 4), "the others may not have heard of the removal")
+	}
+	d.report(1, &wire.RegionReport{Region: removed, LeaderStoreId: 1})
 	require.True(t, isRemoved(4, 2, 4))
 	require.True(t, isRemoved(3, 2, 1), "an earlier replica on a store that has one")
 	require.False(t, isRemoved(3, 2, 3))
