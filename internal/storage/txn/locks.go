@@ -21,6 +21,7 @@ type lock struct {
 	// absentKeys are to be validated along with reads.
 	absentKeys kv.PackedSpans
 	serial     uint64 // 0 while it is not in the table
+	rangeIndex int    // in lockTable.rangeLocks
 	isHeld     bool
 	// waiters are called when it is released, or its transaction gets a timestamp.
 	waiters []func()
@@ -34,6 +35,25 @@ func newLock(owner *transaction, prepare *format.Prepare, reads kv.PackedSpans) 
 	return l
 }
 
+// getByteCount counts as kv.Transaction.GetByteCount does.
+func (l *lock) getByteCount() (byteCount int) {
+	for write := range kv.PackedPairs(l.prepare.Writes).All() {
+		byteCount += len(write.Key) + len(write.Value)
+	}
+	for _, span := range l.reads {
+		byteCount += len(span.Start) + len(span.End)
+	}
+	for _, record := range l.prepare.Records {
+		byteCount += len(record.Reply)
+	}
+	return byteCount
+}
+
+func (l *lock) isWrittenKey(span kv.Span) bool {
+	_, isFound := slices.BinarySearchFunc(l.writes, span.Start, bytes.Compare)
+	return isFound && span.IsPoint()
+}
+
 // blocks reports whether the lock's writes might still commit at or below timestamp.
 func (l *lock) blocks(timestamp kv.Timestamp) bool { return l.isHeld && l.owner.lowerBound < timestamp }
 
@@ -44,92 +64,145 @@ type lockTable struct {
 	lastSerial    uint64
 }
 
+// lockedKey is ordered by key, by mode, and from the oldest lock to the youngest. A group is the entries of one key and mode.
 type lockedKey struct {
-	key []byte
-	// order is twice the lock's serial, plus 1 for a write.
-	order uint64
-	lock  *lock
+	key  []byte
+	mode lockMode
+	lock *lock // nil in a search for the start of a group
 }
 
-func (k lockedKey) isWrite() bool { return k.order&1 == 1 }
+type lockMode uint8
+
+const (
+	heldWrite lockMode = iota
+	queuedWrite
+	heldRead
+	queuedRead
+)
+
+func (k lockedKey) isLess(other lockedKey) bool {
+	if order := cmp.Or(bytes.Compare(k.key, other.key), cmp.Compare(k.mode, other.mode)); order != 0 || k.lock == nil || other.lock == nil {
+		return order < 0 || order == 0 && other.lock != nil
+	}
+	return cmp.Or(k.lock.owner.priority.Compare(other.lock.owner.priority), cmp.Compare(k.lock.serial, other.lock.serial)) < 0
+}
+
+func (k lockedKey) isInGroup(other lockedKey) bool {
+	return k.mode == other.mode && bytes.Equal(k.key, other.key)
+}
 
 func newLockTable() lockTable {
-	isLess := func(a, b lockedKey) bool {
-		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(a.order, b.order)) < 0
-	}
 	options := btree.Options{NoLocks: true, Degree: 16}
-	return lockTable{keys: btree.NewBTreeGOptions(isLess, options), records: btree.NewBTreeGOptions(isLess, options)}
+	return lockTable{keys: btree.NewBTreeGOptions(lockedKey.isLess, options), records: btree.NewBTreeGOptions(lockedKey.isLess, options)}
 }
 
 // visitEntries reports whether l reads a range, which has no entry.
 func (t *lockTable) visitEntries(l *lock, visit func(*btree.BTreeG[lockedKey], lockedKey) (lockedKey, bool)) (hasRange bool) {
+	readMode, writeMode := queuedRead, queuedWrite
+	if l.isHeld {
+		readMode, writeMode = heldRead, heldWrite
+	}
 	for _, span := range l.reads {
 		if span.IsPoint() {
-			visit(t.keys, lockedKey{span.Start, 2 * l.serial, l})
+			visit(t.keys, lockedKey{span.Start, readMode, l})
 		} else {
 			hasRange = true
 		}
 	}
 	for _, key := range l.writes {
-		visit(t.keys, lockedKey{key, 2*l.serial + 1, l})
+		visit(t.keys, lockedKey{key, writeMode, l})
 	}
 	for _, record := range l.prepare.GetRecords() {
-		visit(t.records, lockedKey{record.Hash, 2*l.serial + 1, l})
+		visit(t.records, lockedKey{record.Hash, writeMode, l})
 	}
 	return hasRange
 }
 
-func (t *lockTable) add(l *lock) {
-	if l.serial != 0 {
+// put adds l as held or as queued, or changes it to that.
+func (t *lockTable) put(l *lock, isHeld bool) {
+	if l.serial != 0 && l.isHeld == isHeld {
 		return
 	}
+	t.remove(l)
 	t.lastSerial++
-	if l.serial = t.lastSerial; t.visitEntries(l, (*btree.BTreeG[lockedKey]).Set) {
-		t.rangeLocks = append(t.rangeLocks, l)
+	if l.serial, l.isHeld = t.lastSerial, isHeld; t.visitEntries(l, (*btree.BTreeG[lockedKey]).Set) {
+		l.rangeIndex, t.rangeLocks = len(t.rangeLocks), append(t.rangeLocks, l)
 	}
 }
 
 func (t *lockTable) remove(l *lock) {
 	if l.serial != 0 && t.visitEntries(l, (*btree.BTreeG[lockedKey]).Delete) {
-		t.rangeLocks = slices.DeleteFunc(t.rangeLocks, func(other *lock) bool { return other == l })
+		lastIndex := len(t.rangeLocks) - 1
+		last := t.rangeLocks[lastIndex]
+		t.rangeLocks[l.rangeIndex], last.rangeIndex = last, l.rangeIndex
+		t.rangeLocks[lastIndex], t.rangeLocks = nil, t.rangeLocks[:lastIndex]
 	}
 	l.serial, l.isHeld = 0, false
 }
 
-// visitSpan visits the entries of span in order until visit returns false, and reports whether it visited all.
-func visitSpan(tree *btree.BTreeG[lockedKey], span kv.Span, visit func(lockedKey) bool) bool {
-	isComplete := true
-	tree.Ascend(lockedKey{key: span.Start}, func(entry lockedKey) bool {
-		if !span.Contains(entry.key) {
-			return false
-		}
-		isComplete = visit(entry)
-		return isComplete
-	})
+// visitGroups visits the first entry of each group of span in order until visit returns false, and reports whether it
+// visited all. It seeks past the other entries, except held writes, of which a key rarely has two.
+func visitGroups(tree *btree.BTreeG[lockedKey], span kv.Span, visit func(first lockedKey) bool) (isComplete bool) {
+	isComplete = true
+	for pivot, mustSeek := (lockedKey{key: span.Start}), true; mustSeek; pivot.mode, pivot.lock = pivot.mode+1, nil {
+		mustSeek = false
+		tree.Ascend(pivot, func(entry lockedKey) bool {
+			if mustSeek = pivot.lock != nil && entry.mode != heldWrite && entry.isInGroup(pivot); mustSeek || !span.Contains(entry.key) {
+				return false
+			}
+			pivot, isComplete = entry, visit(entry)
+			return isComplete
+		})
+	}
 	return isComplete
 }
 
-// visitConflicts visits the locks of other transactions that cannot be held along with l, some of them several
-// times, until visit returns false.
+// findNearest returns the youngest lock in the group of first that is older than l, or else the oldest. It skips those of
+// the owner of l, and returns nil if there is no other.
+func findNearest(tree *btree.BTreeG[lockedKey], first lockedKey, l *lock) (nearest *lock) {
+	isSkipped := func(entry lockedKey) bool {
+		if entry.isInGroup(first) && entry.lock.owner != l.owner {
+			nearest = entry.lock
+		}
+		return nearest == nil && entry.isInGroup(first)
+	}
+	if first.lock.owner.priority.IsOlder(l.owner.priority) {
+		tree.Descend(lockedKey{first.key, first.mode, &lock{owner: l.owner}}, isSkipped)
+	} else {
+		tree.Ascend(first, isSkipped)
+	}
+	return nearest
+}
+
+// visitConflicts visits locks of other transactions that cannot be held along with l, some of them several times, until
+// visit returns false. Of each group it visits only the result of findNearest.
 func (t *lockTable) visitConflicts(l *lock, visit func(other *lock) bool) {
-	visitAny := func(entry lockedKey) bool { return entry.lock.owner == l.owner || visit(entry.lock) }
+	visitSpan := func(tree *btree.BTreeG[lockedKey], span kv.Span, lastMode lockMode) bool {
+		return visitGroups(tree, span, func(first lockedKey) bool {
+			if first.mode > lastMode {
+				return true
+			}
+			nearest := findNearest(tree, first, l)
+			return nearest == nil || visit(nearest)
+		})
+	}
 	for _, record := range l.prepare.GetRecords() {
-		if !visitSpan(t.records, kv.Span{Start: record.Hash}, visitAny) {
+		if !visitSpan(t.records, kv.Span{Start: record.Hash}, queuedWrite) {
 			return
 		}
 	}
 	for _, key := range l.writes {
-		if !visitSpan(t.keys, kv.Span{Start: key}, visitAny) {
+		if !visitSpan(t.keys, kv.Span{Start: key}, queuedRead) {
 			return
 		}
 	}
 	for _, span := range l.reads {
-		if !visitSpan(t.keys, span, func(entry lockedKey) bool { return !entry.isWrite() || visitAny(entry) }) {
+		if !visitSpan(t.keys, span, queuedWrite) {
 			return
 		}
 	}
-	for _, other := range t.rangeLocks {
-		if other.owner != l.owner && slices.ContainsFunc(l.writes, other.reads.Contains) && !visit(other) {
+	for index := 0; index < len(t.rangeLocks) && len(l.writes) > 0; index++ {
+		if other := t.rangeLocks[index]; other.owner != l.owner && slices.ContainsFunc(l.writes, other.reads.Contains) && !visit(other) {
 			return
 		}
 	}
@@ -146,8 +219,8 @@ func (b Blocker) Await(resume func()) { b.lock.waiters = append(b.lock.waiters, 
 // VisitLockedKeys visits in order the keys of span that might still get a commit at or below timestamp, until visit
 // returns false.
 func (m *Manager) VisitLockedKeys(span kv.Span, timestamp kv.Timestamp, visit func(key []byte, blocker Blocker) bool) {
-	visitSpan(m.locks.keys, span, func(entry lockedKey) bool {
-		return !entry.isWrite() || !entry.lock.blocks(timestamp) || visit(entry.key, Blocker{entry.lock})
+	visitGroups(m.locks.keys, span, func(entry lockedKey) bool {
+		return entry.mode != heldWrite || !entry.lock.blocks(timestamp) || visit(entry.key, Blocker{entry.lock})
 	})
 }
 

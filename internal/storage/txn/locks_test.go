@@ -2,8 +2,10 @@ package txn
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/btree"
 	"pgregory.net/rapid"
 
 	"github.com/readset/readset/internal/kv"
@@ -16,7 +18,10 @@ func TestLockTableMatchesPairwiseComparison(t *testing.T) {
 	type footprint struct{ reads, writes, records uint16 } // a bit for each key
 	rapid.Check(t, func(t *rapid.T) {
 		table, footprints := newLockTable(), map[*lock]footprint{}
-		owners := []*transaction{{}, {}, {}, {}}
+		var owners []*transaction
+		for _, timestamp := range []kv.Timestamp{1, 2, 2, 3, 4} {
+			owners = append(owners, &transaction{priority: kv.Priority{Timestamp: timestamp}})
+		}
 		var locks []*lock
 		for range 20 {
 			f, prepare := footprint{}, &format.Prepare{}
@@ -36,7 +41,8 @@ func TestLockTableMatchesPairwiseComparison(t *testing.T) {
 				prepare.Reads, f.reads = kv.PackedSpans(prepare.Reads).Append(span), f.reads|(1<<max(length, 1)-1)<<key
 			}
 			added := newLock(owners[rapid.IntRange(0, len(owners)-1).Draw(t, "owner")], prepare, prepare.Reads)
-			table.add(added)
+			table.put(added, false)
+			table.put(added, rapid.Bool().Draw(t, "isHeld"))
 			expected, actual := map[*lock]bool{}, map[*lock]bool{}
 			for other, o := range footprints {
 				if other.owner != added.owner && f.writes&(o.reads|o.writes)|f.reads&o.writes|f.records&o.records != 0 {
@@ -44,7 +50,18 @@ func TestLockTableMatchesPairwiseComparison(t *testing.T) {
 				}
 			}
 			table.visitConflicts(added, func(other *lock) bool { actual[other] = true; return true })
-			require.Equal(t, expected, actual)
+			// Wait-die depends on whether an older lock conflicts, and on whether a held one does.
+			type class struct{ isOlder, isHeld bool }
+			listClasses := func(locks map[*lock]bool) map[class]bool {
+				classes := map[class]bool{}
+				for other := range locks {
+					require.True(t, expected[other])
+					classes[class{isHeld: other.isHeld}] = true
+					classes[class{other.owner.priority.IsOlder(added.owner.priority), other.isHeld}] = true
+				}
+				return classes
+			}
+			require.Equal(t, listClasses(expected), listClasses(actual))
 
 			footprints[added], locks = f, append(locks, added)
 			removed := locks[rapid.IntRange(0, len(locks)-1).Draw(t, "removed")]
@@ -58,6 +75,33 @@ func TestLockTableMatchesPairwiseComparison(t *testing.T) {
 		}
 		require.Zero(t, table.keys.Len()+table.records.Len()+len(table.rangeLocks))
 	})
+}
+
+func TestBacklogOfAKeyCostsLogarithmicTimeForEachLock(t *testing.T) {
+	const backlog, maxComparisonsPerLock = 4000, 300
+	for name, add := range map[string]func(l *testLeader, number uint64){
+		"readers":      func(l *testLeader, number uint64) { l.send(newPrepare(number, withRead("c", ""))) },
+		"writers":      func(l *testLeader, number uint64) { l.send(newPrepare(number, withWrites("b"))) },
+		"reservations": func(l *testLeader, number uint64) { l.reserve(newPrepare(backlog-number), "b", time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, holder, comparisonCount := newLeftLeader(t), newPrepare(backlog, withWrites("b")), 0
+			l.locks.keys = btree.NewBTreeG(func(a, b lockedKey) bool { comparisonCount++; return a.isLess(b) })
+			l.send(holder)
+			for number := uint64(backlog - 1); number > 0; number-- {
+				add(l, number)
+			}
+			require.Equal(t, backlog, l.GetTransactionCount())
+			visitCount := 0
+			visitGroups(l.locks.keys, kv.KeySpace, func(lockedKey) bool { visitCount++; return true })
+			require.Equal(t, 2, visitCount)
+			l.resolve(holder, 0)
+			for number := range uint64(backlog) {
+				l.reserve(newPrepare(number), "b", 0)
+			}
+			require.Less(t, comparisonCount, backlog*maxComparisonsPerLock)
+		})
+	}
 }
 
 func TestConflictsFollowWaitDie(t *testing.T) {

@@ -112,6 +112,7 @@ type transaction struct {
 	request    *wire.Prepare
 	requesters []wire.Requester // await the end of the phases before phasePrepared
 	parts      []*lock          // nil for those that have not arrived
+	byteCount  int              // of those that have
 	// lockedCount parts are held. loggedCount have been proposed in this phase, and appliedCount applied.
 	lockedCount, loggedCount, appliedCount int
 	isWaiting                              bool // for a lock, a split or a scan
@@ -137,8 +138,8 @@ func NewManager(config Config) *Manager {
 		t := &transaction{id: prepared.ID, priority: prepared.Parts[0].Priority.ToKV(), phase: phasePrepared, lowerBound: prepared.Timestamp - 1}
 		for _, part := range prepared.Parts {
 			held := newLock(t, part.Prepare, part.Reads)
-			m.locks.add(held)
-			held.isHeld, t.parts = true, append(t.parts, held)
+			m.locks.put(held, true)
+			t.parts = append(t.parts, held)
 		}
 		m.byID[t.id] = t
 		m.addTransaction(t, 0)
@@ -159,12 +160,10 @@ func (m *Manager) setTimeout(t *transaction, timeout time.Duration) {
 	m.Leader.WakeBy(t.deadline)
 }
 
-// startPhase returns the duration of the previous phase, which it reports to stage.
-func (m *Manager) startPhase(t *transaction, next phase, stage prometheus.Observer) time.Duration {
-	duration := m.Leader.Now() - t.phaseTime
-	stage.Observe(duration.Seconds())
+// startPhase reports the duration of the previous phase to stage.
+func (m *Manager) startPhase(t *transaction, next phase, stage prometheus.Observer) {
+	stage.Observe((m.Leader.Now() - t.phaseTime).Seconds())
 	t.phase, t.phaseTime, t.loggedCount, t.appliedCount = next, m.Leader.Now(), 0, 0
-	return duration
 }
 
 func (m *Manager) wakeWaiters(l *lock) {

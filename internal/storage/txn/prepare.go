@@ -17,6 +17,8 @@ import (
 
 const (
 	maxPartCount = 1 << 14
+	// maxSpanGrowthBytes is what the coordinator may add to a transaction by clipping its read spans to the region's bounds.
+	maxSpanGrowthBytes = 2 * kv.MaxKeyBytes
 	// writesPerSeek is how many recent writes can be validated in memory for the cost of one seek on disk.
 	writesPerSeek = 128
 	// maxIntentKeyCount is the number of written keys above which the oracle is told only their span.
@@ -44,8 +46,19 @@ func (m *Manager) ReceivePrepare(to wire.Requester, prepare *wire.Prepare) {
 	if failure := m.checkPart(t, prepare); failure != nil {
 		m.refuse(t, failure)
 	} else if t.parts[prepare.PartIndex] == nil {
-		part := newLock(t, format.NewPrepare(prepare), prepare.Reads)
-		part.absentKeys, t.parts[prepare.PartIndex] = prepare.AbsentKeys, part
+		m.addPart(t, prepare)
+	}
+}
+
+func (m *Manager) addPart(t *transaction, prepare *wire.Prepare) {
+	part := newLock(t, format.NewPrepare(prepare), prepare.Reads)
+	part.absentKeys, t.parts[prepare.PartIndex] = prepare.AbsentKeys, part
+	switch t.byteCount += part.getByteCount(); {
+	case t.byteCount > kv.MaxTransactionBytes+maxSpanGrowthBytes:
+		m.refuse(t, wire.NewFailure(wire.Failure_INVALID, "a transaction has over %d bytes in region %d, and the limit is %d", t.byteCount, m.State.Region.Id, kv.MaxTransactionBytes))
+	case !part.absentKeys.IsValid(part.isWrittenKey): // only the lock of its write keeps a key absent
+		m.refuse(t, wire.NewFailure(wire.Failure_INVALID, "each absent key must be a key that the same part writes"))
+	default:
 		m.advanceLocks(t)
 	}
 }
@@ -187,13 +200,12 @@ func (m *Manager) tryLock(t *transaction, part *lock) {
 	case mustDie:
 		m.refuse(t, wire.NewFailure(wire.Failure_CONFLICT, "an older transaction has conflicting locks in region %d", regionID))
 	case holder != nil:
-		m.locks.add(part)
+		m.locks.put(part, false)
 		holder.waiters = append(holder.waiters, m.startWait(t))
 	case m.stayingSpan != nil && !region.IsInside(part.prepare, *m.stayingSpan):
 		m.splitWaiters = append(m.splitWaiters, m.startWait(t))
 	default:
-		m.locks.add(part)
-		part.isHeld = true
+		m.locks.put(part, true)
 		m.validate(t, part)
 	}
 }

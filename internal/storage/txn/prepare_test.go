@@ -139,13 +139,16 @@ func TestMalformedPrepareIsRefused(t *testing.T) {
 		"large value": func(p *wire.Prepare) {
 			p.Writes = kv.PackPairs([]kv.Pair{{Key: []byte("b"), Value: make([]byte, kv.MaxValueBytes+1)}})
 		},
-		"large key":         withWrites(strings.Repeat("b", kv.MaxKeyBytes+1)),
-		"empty key":         withWrites(""),
-		"repeated key":      withWrites("b", "b"),
-		"descending keys":   withWrites("c", "b"),
-		"empty range":       withRead("c", "c"),
-		"overlapping reads": func(p *wire.Prepare) { withRead("b", "d")(p); withRead("c", "")(p) },
-		"descending reads":  func(p *wire.Prepare) { withRead("c", "")(p); withRead("b", "")(p) },
+		"truncated absent keys": func(p *wire.Prepare) { withWrites("b")(p); p.AbsentKeys = []byte{1, 'b'} },
+		"unwritten absent key":  func(p *wire.Prepare) { withWrites("b")(p); p.AbsentKeys = []byte{1, 'c', 0} },
+		"absent range":          func(p *wire.Prepare) { withWrites("b")(p); p.AbsentKeys = []byte{1, 'b', 1, 'c'} },
+		"large key":             withWrites(strings.Repeat("b", kv.MaxKeyBytes+1)),
+		"empty key":             withWrites(""),
+		"repeated key":          withWrites("b", "b"),
+		"descending keys":       withWrites("c", "b"),
+		"empty range":           withRead("c", "c"),
+		"overlapping reads":     func(p *wire.Prepare) { withRead("b", "d")(p); withRead("c", "")(p) },
+		"descending reads":      func(p *wire.Prepare) { withRead("c", "")(p); withRead("b", "")(p) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, prepare := newLeftLeader(t), newPrepare(1, option)
@@ -153,6 +156,21 @@ func TestMalformedPrepareIsRefused(t *testing.T) {
 			l.requireFailure(prepare, wire.Failure_INVALID, true)
 			require.Zero(t, l.GetTransactionCount())
 		})
+	}
+}
+
+func TestPartsTogetherAreLimitedToMaxTransactionBytes(t *testing.T) {
+	const maxPartCount = kv.MaxTransactionBytes / kv.MaxValueBytes
+	for partCount, isRefused := range map[int]bool{maxPartCount: false, maxPartCount + 1: true} {
+		l, parts := newLeftLeader(t), newParts(1, "abcdefghijkl"[:partCount])
+		for index, part := range parts {
+			part.Writes = kv.PackPairs([]kv.Pair{{Key: []byte{'a' + byte(index)}, Value: make([]byte, kv.MaxValueBytes-1)}})
+			l.send(part, part) // a copy does not count
+		}
+		if require.Equal(t, isRefused, l.findGrantRequest(parts[0]) == nil); isRefused {
+			l.requireFailure(parts[0], wire.Failure_INVALID, true)
+			require.Zero(t, l.GetTransactionCount())
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/readset/readset/internal/kv"
@@ -30,7 +31,7 @@ func (m *Manager) ReceiveReserve(to wire.Requester, reserve *wire.Reserve) {
 	}
 	t.parts, m.reservations[t.priority] = []*lock{claim}, t
 	m.addTransaction(t, maxReservationWait)
-	m.locks.add(claim)
+	m.locks.put(claim, false)
 	m.tryReserve(t, min(time.Duration(reserve.DurationMillis)*time.Millisecond, maxTimeout))
 }
 
@@ -42,12 +43,16 @@ func (m *Manager) tryReserve(t *transaction, duration time.Duration) {
 	if t.phase != phaseLocking {
 		return
 	}
+	// Each waits for its predecessor in the queue, so that the end of one wakes only the next.
 	var blocker *lock
 	m.locks.visitConflicts(t.parts[0], func(other *lock) bool {
-		if other.isHeld || other.owner.priority.IsOlder(t.priority) {
+		switch priority := other.owner.priority; {
+		case other.isHeld:
+			blocker = cmp.Or(blocker, other)
+		case priority.IsOlder(t.priority) && (blocker == nil || blocker.isHeld || blocker.owner.priority.IsOlder(priority)):
 			blocker = other
 		}
-		return blocker == nil
+		return true
 	})
 	if blocker != nil {
 		blocker.waiters = append(blocker.waiters, func() { m.tryReserve(t, duration) })
