@@ -8,6 +8,10 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
+// maxUnverifiedLead exceeds the interval at which an idle store hears of the oracle. It bounds how long a false timestamp
+// makes a store refuse commits.
+const maxUnverifiedLead = kv.Timestamp(time.Second / time.Microsecond)
+
 // Clock is what a process has seen of the oracle. Every timestamp that the process requests from now on is
 // above these. It is safe for concurrent use, and its zero value has seen nothing.
 type Clock struct {
@@ -20,6 +24,16 @@ func (c *Clock) ObserveTimestamp(timestamp kv.Timestamp) {
 	for current := c.timestamp.Load(); current < timestamp && !c.timestamp.CompareAndSwap(current, timestamp); {
 		current = c.timestamp.Load()
 	}
+}
+
+// ObserveIfPlausible takes a timestamp that another process claims to have been issued. It reports false, and ignores it,
+// if it is more than maxUnverifiedLead above what the oracle itself has reported.
+func (c *Clock) ObserveIfPlausible(timestamp kv.Timestamp) bool {
+	if timestamp > c.GetTimestamp() && timestamp > c.GetStamp().GetTimestamp()+maxUnverifiedLead {
+		return false
+	}
+	c.ObserveTimestamp(timestamp)
+	return true
 }
 
 // ObserveStamp takes a stamp from the oracle, which may be nil and must not change.

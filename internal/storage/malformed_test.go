@@ -115,18 +115,19 @@ func TestNodeWithoutAClusterFailsRequests(t *testing.T) {
 	})
 }
 
-func TestTimestampThatWasNeverIssuedRaisesNoFloor(t *testing.T) {
-	runCluster(t, 3, storage.Tuning{TransactionRetention: 5 * time.Second, VersionRetention: 5 * time.Second}, func(c *testCluster) {
-		rows := model{}
-		c.splitAt("m")
-		c.moveRegion(lowerRegionID, 0, 1, 2)
-		c.writeThroughFaults(rows, "before", "a", "z")
-		tomorrow := &wire.Stamp{Timestamp: c.getStamp().Timestamp + uint64((24 * time.Hour).Microseconds())}
-		c.call(0, newMessage(&wire.Read{RegionId: lowerRegionID, Stamp: tomorrow, Ranges: []*wire.ReadRange{{Span: newSpan("a", "")}}}))
-		c.sleep(30 * time.Second)
-		c.restartNode(0, false)
-		c.writeThroughFaults(rows, "after", "b", "y")
-		c.requireRows(rows)
+func TestTimestampThatWasNeverIssuedIsRefusedAndChangesNothing(t *testing.T) {
+	runWithRows(t, 1, func(c *testCluster) {
+		now := c.getStamp().Timestamp
+		tomorrow, ranges := now+uint64((24*time.Hour).Microseconds()), []*wire.ReadRange{{Span: newSpan("a", "")}}
+		for _, request := range []proto.Message{
+			&wire.Read{RegionId: lowerRegionID, Stamp: &wire.Stamp{Timestamp: tomorrow}, Ranges: ranges},
+			&wire.Read{RegionId: lowerRegionID, Stamp: &wire.Stamp{Timestamp: now}, RequiredConfirmation: tomorrow, Ranges: ranges},
+			&wire.Changes{RegionId: lowerRegionID, Span: ranges[0].Span, From: now, To: tomorrow},
+			&wire.ReadRequests{RegionId: lowerRegionID, End: []byte("m"), Timestamp: tomorrow},
+		} {
+			require.Contains(t, c.call(0, newMessage(request)).GetFailure().GetMessage(), "the newest that was issued", "%T", request)
+		}
+		c.call(0, newMessage(&wire.Resolve{RegionId: lowerRegionID, CommitTimestamp: tomorrow}))
 	})
 }
 

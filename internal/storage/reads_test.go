@@ -81,6 +81,25 @@ func TestChangesListCommitsAndLockedKeys(t *testing.T) {
 	})
 }
 
+func TestSlowReadExecutesOnceHoweverOftenItIsResent(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		c.write("v", "n")
+		copyCount, replyCount := 0, 0
+		c.observeMessages(func(_ network.Packet, message *wire.Message) {
+			if message.GetRead() != nil {
+				copyCount++
+			} else if message.GetReadReply() != nil {
+				replyCount++
+			}
+		})
+		c.nodes[0].engine.stallEndTime = c.nodes[0].Now() + 2*time.Second
+		require.Equal(t, "v", c.read("n"))
+		c.sleep(time.Second)
+		require.Greater(t, copyCount, 2)
+		require.Equal(t, 1, replyCount)
+	})
+}
+
 // The sweep deletes the version that the read needs, after the read has passed the check of the floor.
 func TestReadThatOverlapsASweepFails(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{VersionRetention: 5 * time.Second}, func(c *testCluster) {

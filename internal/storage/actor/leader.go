@@ -37,6 +37,7 @@ type leader struct {
 	transactions *txn.Manager
 	system       *system.Leader // of the system region
 	reads        []*pendingRead // that have had to wait, oldest first
+	activeReads  requestSet
 	split        *pendingSplit
 	collection   collection
 
@@ -111,10 +112,10 @@ func (l *leader) receiveRequest(to wire.Requester, message *wire.Message) bool {
 	case *wire.Message_Prepare:
 		l.transactions.ReceivePrepare(to, body.Prepare)
 	case *wire.Message_Resolve:
-		l.table.Clock.ObserveTimestamp(body.Resolve.GetCommitTimestamp())
+		l.table.Clock.ObserveIfPlausible(body.Resolve.GetCommitTimestamp())
 		l.transactions.ReceiveResolve(body.Resolve)
 	case *wire.Message_RecoveryAnswer:
-		l.table.Clock.ObserveTimestamp(body.RecoveryAnswer.GetState().GetTimestamp())
+		l.table.Clock.ObserveIfPlausible(body.RecoveryAnswer.GetState().GetTimestamp())
 		l.transactions.ReceiveRecoveryAnswer(body.RecoveryAnswer)
 	default:
 		return l.HasLiveQuorum() && l.receiveWithQuorum(to, message)

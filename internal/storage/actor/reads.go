@@ -3,6 +3,7 @@ package actor
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/batch"
@@ -31,13 +32,60 @@ type pendingRead struct {
 	isDone   bool
 }
 
+// requestSet holds the reads in progress. It is safe for concurrent use.
+type requestSet struct {
+	mutex    sync.Mutex
+	requests map[wire.Requester]struct{}
+}
+
+// add reports false if the set already has request.
+func (s *requestSet) add(request wire.Requester) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.requests == nil {
+		s.requests = map[wire.Requester]struct{}{}
+	}
+	count := len(s.requests)
+	s.requests[request] = struct{}{}
+	return len(s.requests) > count
+}
+
+func (s *requestSet) remove(request wire.Requester) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.requests, request)
+}
+
+// startRead drops a copy of a read in progress, which its sender repeats for being slow.
 func (l *leader) startRead(read *pendingRead, timestamp kv.Timestamp) {
-	if len(l.reads) >= maxReadCount || l.table.ReadPool.GetLength(&l.readFlow) >= maxReadCount {
+	switch {
+	case !l.activeReads.add(read.to):
+	case len(l.reads) >= maxReadCount || l.table.ReadPool.GetLength(&l.readFlow) >= maxReadCount:
 		l.finishRead(read, wire.NewFailure(wire.Failure_OVERLOADED, "the limit of %d waiting reads is reached", maxReadCount).ToMessage())
+	case l.table.Clock.ObserveIfPlausible(timestamp):
+		read.attempt()
+	default:
+		l.verifyTimestamp(read, timestamp)
+	}
+}
+
+// verifyTimestamp suspends a read until a fresh stamp has shown whether the oracle can have issued timestamp.
+func (l *leader) verifyTimestamp(read *pendingRead, timestamp kv.Timestamp) {
+	if l.table.OracleClient.GetPendingCount() >= maxReadCount {
+		l.finishRead(read, wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d cannot verify timestamp %d without the oracle", l.regionID, timestamp).ToMessage())
 		return
 	}
-	l.table.Clock.ObserveTimestamp(timestamp)
-	read.attempt()
+	attempt, resume := read.attempt, l.suspendRead(read)
+	read.attempt = func() {}
+	l.table.OracleClient.RequestStamp(func(fresh kv.Stamp) {
+		l.postIfLeading(func() {
+			if timestamp > fresh.Timestamp {
+				l.finishRead(read, wire.NewFailure(wire.Failure_INVALID, "timestamp %d is above %d, the newest that was issued", timestamp, fresh.Timestamp).ToMessage())
+			}
+			read.attempt = attempt
+			resume()
+		})
+	})
 }
 
 // suspendRead returns the function that tries the read again.
@@ -59,6 +107,7 @@ func (l *leader) suspendRead(read *pendingRead) (resume func()) {
 func (l *leader) finishRead(read *pendingRead, answer *wire.Message) {
 	if !read.isDone {
 		read.isDone = true
+		l.activeReads.remove(read.to)
 		l.Reply(read.to, answer)
 	}
 }
@@ -100,7 +149,7 @@ func (l *leader) checkConfirmed(read *pendingRead, timestamp kv.Timestamp) bool 
 func (l *leader) receiveRead(to wire.Requester, request *wire.Read) {
 	read := &pendingRead{to: to}
 	read.attempt = func() { l.tryRead(read, request) }
-	l.startRead(read, request.GetStamp().GetTimestamp())
+	l.startRead(read, max(request.GetStamp().GetTimestamp(), request.GetRequiredConfirmation()))
 }
 
 func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
@@ -146,7 +195,8 @@ func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
 	t.Metrics.ReadCount.Inc()
 	l.table.ReadPool.AddTo(&l.readFlow, batch.JobFunc(func(*batch.Worker) {
-		switch results, err := mvcc.ReadAll(reader, request.Stamp.GetTimestamp(), ranges, maxReadReplyBytes); {
+		results, err := mvcc.ReadAll(reader, request.Stamp.GetTimestamp(), ranges, maxReadReplyBytes)
+		switch l.activeReads.remove(to); {
 		case err != nil:
 			t.Fail(err)
 		case l.dataVersion.Load() != dataVersion:
@@ -177,7 +227,7 @@ func (l *leader) receiveChanges(to wire.Requester, request *wire.Changes) {
 	read := &pendingRead{to: to}
 	var awaitedKey []byte
 	read.attempt = func() { awaitedKey = l.tryChanges(read, request, awaitedKey) }
-	l.startRead(read, request.GetTo())
+	l.startRead(read, max(request.GetTo(), request.GetRequiredConfirmation()))
 }
 
 // tryChanges returns the locked key that it waits for, if any. It waits for no other than awaitedKey, unless that is nil.
