@@ -291,6 +291,9 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 	}
 	if i.isolation != nil {
 		result.UnaffectedPushDelay = summarize(findings.Windows[i.isolation.windowIndex].UnaffectedPushDelay)
+		if time.Duration(result.MutationOutage) < i.options.Hold || result.UnaffectedPushDelay.Count == 0 {
+			i.missedBounds = append(i.missedBounds, "the fault must stall some mutations for its duration, and leave some queries unaffected")
+		}
 		report.requireAtMost(name+"push delay of unaffected queries", result.UnaffectedPushDelay.Max, checker.MaxPushDelay)
 		report.requireAtMost(name+"p99 push delay of unaffected queries", result.UnaffectedPushDelay.P99, 2*time.Duration(report.SteadyPushDelayP99))
 	}

@@ -333,7 +333,7 @@ func (i *injection) loseMajority(ctx context.Context) error {
 	return errors.Join(err, testbed.StartNodes(ctx, pair...))
 }
 
-// pickMajorityPair returns the two nodes that share the fewest regions, but at least one and not the oracle's.
+// pickMajorityPair returns the two nodes that share the fewest regions, but one of the busiest table and not the oracle's.
 func (i *injection) pickMajorityPair() (best []*testbed.Node, err error) {
 	nodes, bestCount := i.cluster.ListStorageNodes(), len(i.status.Regions)+1
 	for position, first := range nodes {
@@ -342,13 +342,15 @@ func (i *injection) pickMajorityPair() (best []*testbed.Node, err error) {
 			for _, region := range i.status.Regions {
 				sharedCount += countVoters(region, pair) / len(pair)
 			}
-			if sharedCount > 0 && sharedCount < bestCount && countVoters(i.status.System, pair) < len(pair) {
+			lost := i.regions.ListRanges(i.status, func(region testbed.Region) bool { return countVoters(region, pair) == len(pair) })
+			isBusy := slices.ContainsFunc(lost, func(partition workload.KeyRange) bool { return partition.Index == "checkpoints" })
+			if isBusy && sharedCount < bestCount && countVoters(i.status.System, pair) < len(pair) {
 				best, bestCount = pair, sharedCount
 			}
 		}
 	}
 	if best == nil {
-		return nil, errors.New("no two storage nodes hold the majority of a data region without that of the oracle")
+		return nil, errors.New("no two storage nodes hold the majority of a region of checkpoints without that of the oracle")
 	}
 	return best, nil
 }
