@@ -319,6 +319,9 @@ func (c *connection) HandlePing(payload []byte) {
 	c.sendFrame(ws.NewPongFrame(slices.Clone(payload)))
 }
 
+// HandlePong implements protocol.LineHandler.
+func (*connection) HandlePong() {}
+
 // HandleLine implements protocol.LineHandler.
 func (c *connection) HandleLine(line []byte) error {
 	response, err := protocol.ParseResponse(line)

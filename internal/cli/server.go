@@ -139,6 +139,7 @@ func newServerCommand(options Options) *cobra.Command {
 	}
 	flags.register(command)
 	storage.register(command)
+	command.Flags().StringVar(&flags.config.AdvertisedURL, "advertise-url", "", "base URL at which clients reach this very server; lets them discover it, and bounds its share of connections")
 	command.Flags().DurationVar(&flags.config.DrainDelay, "drain-delay", 10*time.Second, "time at shutdown in which /readyz fails but clients are still accepted, for a load balancer to notice")
 	command.Flags().DurationVar(&flags.config.DrainDuration, "drain-duration", 10*time.Second, "longest time over which clients are moved to other servers at shutdown")
 	if options.GoApp != nil {

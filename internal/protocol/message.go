@@ -32,6 +32,7 @@ const (
 	TypeQuery        = "query"
 	TypeMutation     = "mutation"
 	TypePing         = "ping"
+	TypeProbed       = "probed"
 )
 
 // GetRequestType returns the type of the Request that calls a function of this kind once.
@@ -54,6 +55,9 @@ const (
 	TypeError         = "error"
 	TypeHeartbeat     = "heartbeat"
 	TypeDrain         = "drain"
+	TypeServers       = "servers"
+	TypeProbe         = "probe"
+	TypeMove          = "move"
 )
 
 // Call names a function and its arguments.
@@ -73,12 +77,13 @@ type Request struct {
 	Type string `json:"type"`
 	ID   uint64 `json:"id,omitempty"`
 	Call
-	Group     []Call  `json:"group,omitempty"`
-	Resume    *Resume `json:"resume,omitempty"`
-	Timestamp uint64  `json:"timestamp,omitempty"`
-	RequestID string  `json:"requestId,omitempty"`
-	Sequence  *uint64 `json:"sequence,omitempty"`
-	Token     string  `json:"token,omitempty"`
+	Group       []Call  `json:"group,omitempty"`
+	Resume      *Resume `json:"resume,omitempty"`
+	Timestamp   uint64  `json:"timestamp,omitempty"`
+	RequestID   string  `json:"requestId,omitempty"`
+	Sequence    *uint64 `json:"sequence,omitempty"`
+	Token       string  `json:"token,omitempty"`
+	DelayMillis uint64  `json:"delayMs,omitempty"`
 }
 
 // Response is a line from a server. The field order is the order on the wire.
@@ -88,6 +93,10 @@ type Response struct {
 	Timestamp               uint64          `json:"timestamp,omitempty"`
 	Version                 int             `json:"version,omitempty"`
 	HeartbeatIntervalMillis int64           `json:"heartbeatIntervalMs,omitempty"`
+	DelayMillis             int64           `json:"delayMs,omitempty"`
+	IsAvoided               bool            `json:"avoid,omitempty"`
+	ServerURLs              []string        `json:"servers,omitempty"`
+	MaxDelayMillis          int64           `json:"maxDelayMs,omitempty"`
 	ExpiresInMillis         int64           `json:"expiresInMs,omitempty"`
 	IsEnded                 bool            `json:"ended,omitempty"`
 	Error                   *Error          `json:"error,omitempty"`

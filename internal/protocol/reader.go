@@ -24,6 +24,7 @@ type LineHandler interface {
 	HandleLine(line []byte) error
 	// HandlePing receives the payload that a pong must repeat.
 	HandlePing(payload []byte)
+	HandlePong()
 }
 
 // ReadLines reads WebSocket messages from a blocking source until an error. side is the caller's own.
@@ -130,6 +131,7 @@ func (r *LineReader) handleFrame(header ws.Header, payload []byte, handler LineH
 		handler.HandlePing(payload)
 		return nil
 	case ws.OpPong:
+		handler.HandlePong()
 		return nil
 	}
 	if r.isFragmented || !header.Fin {

@@ -56,6 +56,8 @@ func (h *recordingHandler) HandleLine(line []byte) error {
 	return nil
 }
 
+func (*recordingHandler) HandlePong() {}
+
 func (h *recordingHandler) HandlePing(payload []byte) { h.pings = append(h.pings, string(payload)) }
 
 func compileFrames(frames ...ws.Frame) (stream []byte) {

@@ -48,6 +48,8 @@ type Config struct {
 	// IsRollbackAllowed lets GoApp become current although a later version has replaced it.
 	IsRollbackAllowed bool
 	ListenAddress     string
+	// AdvertisedURL is the base URL that clients may learn of this server, or empty.
+	AdvertisedURL     string
 	TLSConfig         *tls.Config // nil serves plain HTTP
 	Auth              auth.Config
 	AllowedOrigins    []string
@@ -85,6 +87,9 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	if !address.IP.IsLoopback() && (config.Auth.AdminToken == "" || !config.Auth.HasIdentityProvider()) {
 		return nil, fmt.Errorf("refusing to listen on %s, beyond loopback, without authentication: "+
 			"set --admin-token-file, and --jwt-secret-file or --jwt-issuer", config.ListenAddress)
+	}
+	if config.AdvertisedURL, err = parseAdvertisedURL(config.AdvertisedURL); err != nil {
+		return nil, err
 	}
 	authenticator, err := auth.New(ctx, config.Auth, config.Logger)
 	if err != nil {
@@ -130,13 +135,14 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		OriginPolicy:      originPolicy,
 		Memory:            budget.New(config.ClientMemoryBytes),
 		CheckReadiness:    s.checkReadiness,
+		MeasureDelays:     s.measureDelays,
 		HeartbeatInterval: config.HeartbeatInterval,
 		TLSConfig:         config.TLSConfig,
 		Registerer:        metrics,
 		Logger:            config.Logger,
 	})
 	s.dashboard = dashboard.New(dashboard.Config{
-		Address: listener.Addr().String(), Store: config.Store, Cache: s.cache, Transactor: transactor, Catalog: s.catalog,
+		Address: listener.Addr().String(), URL: config.AdvertisedURL, Store: config.Store, Cache: s.cache, Transactor: transactor, Catalog: s.catalog,
 		Scheduler: s.scheduler, Metrics: metrics,
 	}, s.gateway)
 	config.Registry.MustRegister(metrics)
@@ -167,6 +173,7 @@ func (s *Server) Run(lifetime context.Context) error {
 	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
 	tasks.Go(func() error { s.monitorIsolation(ctx); return nil })
 	tasks.Go(func() error { return s.dashboard.Run(ctx) })
+	tasks.Go(func() error { s.balanceClients(ctx); return nil })
 	select {
 	case <-lifetime.Done():
 		if s.config.DrainDelay > 0 {
@@ -204,7 +211,7 @@ func (s *Server) maintainGoApp(ctx context.Context) error {
 }
 
 // monitorIsolation sends the clients to other servers while this one is cut off from all storage
-// nodes. Any lesser failure of storage is the same on every server, so moving would not help them.
+// nodes. A lesser failure may be the same on every server, so the gateway first compares its delay with theirs.
 func (s *Server) monitorIsolation(ctx context.Context) {
 	store, isRemote := s.config.Store.(interface{ IsIsolated() bool })
 	ticker := time.NewTicker(checkInterval)
@@ -218,6 +225,16 @@ func (s *Server) monitorIsolation(ctx context.Context) {
 			s.gateway.SetIsolated(isIsolated)
 			s.config.Logger.Warn("contact with storage changed", "isolated", isIsolated)
 		}
+	}
+}
+
+func (s *Server) measureDelays() gateway.Delays {
+	if !s.cache.IsReady() {
+		return gateway.Delays{Local: host.Forever}
+	}
+	delays := s.scheduler.GetDelays()
+	return gateway.Delays{
+		Local: max(delays.Feed, s.pool.GetDelay()), Shared: max(delays.Frontier, s.pool.GetAdmission(nil).Delay), Resume: delays.Resume,
 	}
 }
 

@@ -72,6 +72,9 @@ func (c *connection) serve() {
 // HandlePing implements protocol.LineHandler. The load generator sends no WebSocket pings.
 func (c *connection) HandlePing([]byte) {}
 
+// HandlePong implements protocol.LineHandler.
+func (c *connection) HandlePong() {}
+
 // HandleLine implements protocol.LineHandler.
 func (c *connection) HandleLine(line []byte) error {
 	var request protocol.Request

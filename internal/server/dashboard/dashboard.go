@@ -41,6 +41,7 @@ const (
 type Config struct {
 	// Address is where the server listens. With the host name, it identifies the server also after a restart.
 	Address    string
+	URL        string // advertised to clients, or empty
 	Store      kv.Store
 	Cache      *cache.Cache
 	Transactor *mutation.Transactor
@@ -52,8 +53,9 @@ type Config struct {
 
 // Dashboard serves the page and its reports.
 type Dashboard struct {
-	config Config
-	name   string
+	config  Config
+	gateway *gateway.Gateway
+	name    string
 
 	mutex                   sync.Mutex
 	own                     serverReport
@@ -66,7 +68,7 @@ type Dashboard struct {
 func New(config Config, routes *gateway.Gateway) *Dashboard {
 	hostname, _ := os.Hostname() // without it, only servers with different addresses are told apart
 	name := hostname + " " + config.Address
-	d := &Dashboard{config: config, name: name, own: serverReport{Name: name}, peers: peerReports{readTime: time.Now()}}
+	d := &Dashboard{config: config, gateway: routes, name: name, own: serverReport{Name: name, URL: config.URL}, peers: peerReports{readTime: time.Now()}}
 	routes.HandlePublic("GET "+Path, http.HandlerFunc(serveAsset))
 	for name, build := range map[string]func(*http.Request) (any, error){
 		"overview": d.buildOverview, "storage": d.buildStorageReport, "queries": d.buildQueryReport, "app": d.buildAppReport,

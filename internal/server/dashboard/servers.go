@@ -41,6 +41,8 @@ type serverReport struct {
 	FrontierHolder string       `json:"frontierHolder"`
 	IsIdle         bool         `json:"idle"`   // the next report may take idleReportInterval
 	IsViewed       bool         `json:"viewed"` // the server's dashboard is open
+	URL            string       `json:"url,omitempty"`
+	IsImpaired     bool         `json:"impaired,omitempty"` // see gateway.Gateway.IsImpaired
 	// NeedsQueries asks the other servers for Queries, which take a visit to every query to collect.
 	NeedsQueries bool         `json:"needsQueries"`
 	Queries      *queryReport `json:"queries"`
@@ -49,7 +51,7 @@ type serverReport struct {
 // isCoveredBy reports whether an idle server has nothing to add to its earlier report.
 func (r serverReport) isCoveredBy(earlier serverReport) bool {
 	earlier.Activity.FrontierLagSeconds = r.Activity.FrontierLagSeconds
-	return r.IsIdle && earlier.IsIdle && r.Activity == earlier.Activity &&
+	return r.IsIdle && earlier.IsIdle && r.Activity == earlier.Activity && r.IsImpaired == earlier.IsImpaired &&
 		r.Timestamp < earlier.Timestamp+kv.Timestamp(idleReportInterval.Microseconds())
 }
 
@@ -82,6 +84,31 @@ func (p peerReports) listCurrent(now time.Time) []serverReport {
 	})
 }
 
+// Peer is another server that advertises a URL.
+type Peer struct {
+	URL             string
+	ConnectionCount int
+	// ReportAge stops growing while this server cannot read the reports.
+	ReportAge time.Duration
+	// IsAvailable means that its report is current, and that it can take clients.
+	IsAvailable bool
+}
+
+// ListPeers includes the silent servers whose reports have not expired.
+func (d *Dashboard) ListPeers() (peers []Peer) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, report := range d.peers.reports {
+		if report.URL != "" {
+			peers = append(peers, Peer{
+				URL: report.URL, ConnectionCount: int(report.Activity.ConnectionCount), ReportAge: d.peers.getAge(report),
+				IsAvailable: d.peers.isCurrent(time.Now()) && !d.peers.isSilent(report) && !report.IsImpaired,
+			})
+		}
+	}
+	return peers
+}
+
 // exchangeReports needs no handling of errors: the page shows a report that is old or missing.
 func (d *Dashboard) exchangeReports(ctx context.Context, sampled <-chan struct{}) {
 	var written serverReport
@@ -109,6 +136,7 @@ func (d *Dashboard) prepareReport() serverReport {
 		own.Queries = new(d.collectQueries())
 	}
 	work := own.Activity
+	own.IsImpaired = d.gateway.IsImpaired()
 	own.IsIdle = work.MutationsPerSecond+work.RunsPerSecond+work.PushesPerSecond == 0 && work.FrontierLagSeconds < 1 &&
 		!slices.ContainsFunc(append(peers, own), func(report serverReport) bool { return report.IsViewed })
 	own.Timestamp = d.config.Store.GetNewestStamp().Timestamp

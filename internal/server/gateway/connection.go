@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -33,10 +34,15 @@ type connection struct {
 	principal     auth.Principal
 	subscriptions map[uint64]*subscription
 	sequences     *sequences // nil until a mutation has a sequence number
+	sentURLs      *[]string  // the Gateway.advertisedURLs that the client has
+	// probeDelay is the server's delay when it sent the probe line that has no answer yet, or 0.
+	probeDelay time.Duration
 
 	lastReadTime atomic.Int64 // a time.Duration of Gateway.getTime
+	lastPongTime atomic.Int64 // the same, and the highest value once the connection is released
 	eventCount   atomic.Int64 // see recordEvent
 	account      account
+	pickTimes    [purposeCount]time.Duration // guarded by registry.mutex
 	input
 }
 
@@ -93,7 +99,10 @@ func (c *connection) open(stream net.Conn) error {
 	}
 	// Registering before the hello is written means that a client which has it is told of a drain once.
 	c.mutex.Lock()
-	c.queueResponse(&protocol.Response{Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.timeouts.Heartbeat.Milliseconds()})
+	c.queueResponse(&protocol.Response{
+		Type: protocol.TypeHello, Version: protocol.Version, HeartbeatIntervalMillis: g.timeouts.Heartbeat.Milliseconds(),
+		DelayMillis: g.shedder.getReportedDelay().Milliseconds(), IsAvoided: g.shedder.isAvoided(g.getTime()), ServerURLs: c.takeServerURLs(),
+	})
 	c.mutex.Unlock()
 	g.registry.addConnection(c)
 	c.mutex.Lock()
@@ -110,6 +119,7 @@ func (c *connection) open(stream net.Conn) error {
 func (c *connection) release() {
 	g := c.gateway
 	c.closeSubscriptions()
+	c.lastPongTime.Store(math.MaxInt64)
 	c.reader = protocol.LineReader{}
 	c.memory.Release(&c.inputCharge)
 	g.sockets.removeConnection(c)
@@ -130,6 +140,9 @@ func (c *connection) HandlePing(payload []byte) {
 	c.hasRemainder = true // one write at the end of the turn answers all its pings
 }
 
+// HandlePong implements protocol.LineHandler.
+func (c *connection) HandlePong() { c.lastPongTime.Store(int64(c.gateway.getTime())) }
+
 // HandleLine implements protocol.LineHandler. An error closes the connection.
 func (c *connection) HandleLine(line []byte) error {
 	request, failure := decodeRequest(&c.memory, &c.inputCharge, line)
@@ -144,11 +157,13 @@ func (c *connection) HandleLine(line []byte) error {
 		return c.authenticate(request.Token)
 	case request.Type == protocol.TypePing:
 		c.mutex.Lock()
-		c.queueResponse(&protocol.Response{Type: protocol.TypeHeartbeat})
+		c.queueResponse(&protocol.Response{Type: protocol.TypeHeartbeat, ID: min(request.ID, protocol.MaxInteger)})
 		c.hasRemainder = true
 		c.mutex.Unlock()
+	case request.Type == protocol.TypeProbed:
+		c.handleProbeResult(request.DelayMillis)
 	case !isCall && request.Type != protocol.TypeUnsubscribe && request.Type != protocol.TypeAdvance:
-		return newInvalidRequest("type must be authenticate, subscribe, unsubscribe, advance, query, mutation or ping, got %.40q", request.Type)
+		return newInvalidRequest("type must be authenticate, subscribe, unsubscribe, advance, query, mutation, ping or probed, got %.40q", request.Type)
 	case !hasID:
 		return newInvalidRequest("id must be an integer from 1 to %d", protocol.MaxInteger)
 	case request.Type == protocol.TypeUnsubscribe:

@@ -29,7 +29,7 @@ import (
 	"github.com/readset/readset/internal/stage"
 )
 
-// Config holds a Gateway's dependencies. Only Registerer, TLSConfig and HeartbeatInterval may be zero.
+// Config holds a Gateway's dependencies. Only Registerer, TLSConfig, HeartbeatInterval and MeasureDelays may be zero.
 type Config struct {
 	Pool          *batch.Pool
 	Scheduler     *scheduler.Scheduler
@@ -39,6 +39,8 @@ type Config struct {
 	Memory        *budget.Budget
 	// CheckReadiness returns why the server cannot answer queries, or nil.
 	CheckReadiness func() error
+	// MeasureDelays lets the Gateway move clients to other servers while this one is late.
+	MeasureDelays func() Delays
 	// HeartbeatInterval replaces DefaultHeartbeatInterval.
 	HeartbeatInterval time.Duration
 	TLSConfig         *tls.Config
@@ -93,9 +95,11 @@ type Gateway struct {
 	draining   chan struct{} // closed when Shutdown starts
 	closed     chan struct{} // closed when Shutdown ends
 
-	isStopping                          atomic.Bool // see AnnounceShutdown
-	isRefusing                          atomic.Bool // see SetAccepting
-	isIsolated                          atomic.Bool // see SetIsolated
+	isStopping                          atomic.Bool              // see AnnounceShutdown
+	isRefusing                          atomic.Bool              // see SetAccepting
+	isIsolated                          atomic.Bool              // see SetIsolated
+	advertisedURLs                      atomic.Pointer[[]string] // see SetServerURLs
+	shedder                             shedder
 	registry                            registry
 	subscriptionRetries, requestRetries retryPacer
 	sockets                             socketTable
@@ -136,6 +140,9 @@ func (g *Gateway) Serve(listener net.Listener) error {
 		return errors.Join(err, listener.Close())
 	}
 	go g.monitorLiveness()
+	if g.config.MeasureDelays != nil {
+		go g.monitorDelays()
+	}
 	listener = socketListener{listener}
 	if g.config.TLSConfig != nil {
 		listener = tls.NewListener(listener, g.config.TLSConfig)

@@ -46,6 +46,27 @@ func (r *registry) listConnections() []*connection {
 	return slices.Collect(maps.Keys(r.connections))
 }
 
+func (r *registry) countConnections() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.connections)
+}
+
+// pickConnections returns up to count random connections that were not picked for purpose within its interval.
+func (r *registry) pickConnections(purpose pickPurpose, count int, now time.Duration) (picked []*connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for c := range r.connections {
+		if len(picked) >= count {
+			break
+		}
+		if nextTime := &c.pickTimes[purpose]; now >= *nextTime {
+			*nextTime, picked = now+pickIntervals[purpose], append(picked, c)
+		}
+	}
+	return picked
+}
+
 func (r *registry) takeUnscheduled() (connections []*connection) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -130,6 +151,10 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 	} else {
 		c.drainTime = 0
 	}
+	urls := c.takeServerURLs()
+	if urls != nil {
+		c.queueResponse(&protocol.Response{Type: protocol.TypeServers, ServerURLs: urls})
+	}
 	isPingDue := min(readSilence, now-c.lastPingTime) >= timeouts.Silence/2
 	if isPingDue {
 		c.lastPingTime = now
@@ -138,7 +163,7 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 	switch {
 	case isRefusing || !isOpen || hasExpired(c.principal):
 		c.flushAndUnlock()
-	case isHeartbeatDue || isPingDue:
+	case isHeartbeatDue || isPingDue || urls != nil:
 		c.queueFlushAndUnlock(inBulk)
 	default:
 		c.mutex.Unlock()

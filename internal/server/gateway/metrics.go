@@ -11,8 +11,9 @@ import (
 type metrics struct {
 	fullUpdates, deltaUpdates, unchangedUpdates, staleUpdates, errorUpdates prometheus.Counter
 
-	writes, writtenBytes, heartbeats prometheus.Counter
-	requests, disconnections         *prometheus.CounterVec
+	writes, writtenBytes, heartbeats       prometheus.Counter
+	requests, disconnections, moveRequests *prometheus.CounterVec
+	delay                                  prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer, limits *limiter, memory *budget.Budget) *metrics {
@@ -37,6 +38,10 @@ func newMetrics(registerer prometheus.Registerer, limits *limiter, memory *budge
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "readset_gateway_requests_total", Help: "Queries and mutations, and refused subscriptions, by type and error code.",
 		}, []string{"type", "code"}),
+		delay: factory.NewGauge(prometheus.GaugeOpts{Name: "readset_gateway_delay_seconds", Help: "The delay that this server reports to clients."}),
+		moveRequests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "readset_gateway_move_requests_total", Help: "Requests that a client move to a better server, by reason.",
+		}, []string{"reason"}),
 		disconnections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "readset_gateway_disconnections_total", Help: "Closed WebSockets, by reason.",
 		}, []string{"reason"}),

@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/readset/readset/internal/fifo"
+	"github.com/readset/readset/internal/protocol"
+)
+
+// pickPurpose is what a random connection is asked for.
+type pickPurpose uint8
+
+const (
+	forPing pickPurpose = iota
+	forProbe
+	forMove
+	purposeCount
+)
+
+// pickIntervals bound how often one connection is asked.
+var pickIntervals = [purposeCount]time.Duration{forPing: 2 * time.Second, forProbe: time.Second, forMove: 200 * time.Millisecond}
+
+// minPingedCount is the number of connections below which their delay says more about the clients than about the server.
+const minPingedCount = 16
+
+// monitorDelays measures how late this server is, and moves its clients while another is better.
+func (g *Gateway) monitorDelays() {
+	ticker := time.NewTicker(shedInterval)
+	defer ticker.Stop()
+	for pings := new(pingLog); ; {
+		now, delays, clientCount, wasImpaired := g.getTime(), g.config.MeasureDelays(), g.registry.countConnections(), g.IsImpaired()
+		delays.Local = max(delays.Local, pings.measureDelay(now))
+		pings.add(g.pingClient(now, clientCount), now)
+		delay, moveCount := g.shedder.addSample(now, delays, clientCount)
+		g.metrics.delay.Set(g.shedder.getReportedDelay().Seconds())
+		if delay >= lateDelay {
+			g.requestProbe(now, delay)
+		}
+		if moveCount > 0 && !wasImpaired {
+			g.config.Logger.Warn("moving clients to servers that are less late", "local_delay", min(delays.Local, maxDelay), "shared_delay", delays.Shared)
+		}
+		g.requestMoves(moveCount, delay/betterFactor, "late")
+		select {
+		case <-ticker.C:
+		case <-g.closed:
+			return
+		}
+	}
+}
+
+// pingClient returns nil if it has pinged none.
+func (g *Gateway) pingClient(now time.Duration, clientCount int) *connection {
+	if clientCount < minPingedCount {
+		return nil
+	}
+	for _, c := range g.registry.pickConnections(forPing, 1, now) {
+		c.mutex.Lock()
+		c.queueControlFrame(ws.NewPingFrame(nil))
+		c.flushAndUnlock()
+		return c
+	}
+	return nil
+}
+
+// pingLog measures the delay of the link to the clients, by one ping per shedInterval. The pings wait behind the pushes,
+// in the kernel and in the network.
+type pingLog struct {
+	pings fifo.Queue[sentPing]
+}
+
+type sentPing struct {
+	connection *connection // nil if it has answered, or none was pinged
+	time       time.Duration
+}
+
+func (l *pingLog) add(c *connection, now time.Duration) {
+	if l.pings.Push(sentPing{c, now}); l.pings.GetLength() > int(maxDelay/shedInterval) {
+		l.pings.Pop()
+	}
+}
+
+// measureDelay returns the age of the oldest unanswered ping from which on two thirds are unanswered. A minority of slow
+// clients thus does not count.
+func (l *pingLog) measureDelay(now time.Duration) (delay time.Duration) {
+	pings, unansweredCount := l.pings.GetElements(), 0
+	for index, ping := range slices.Backward(pings) {
+		if ping.connection == nil || time.Duration(ping.connection.lastPongTime.Load()) >= ping.time {
+			pings[index].connection = nil
+		} else if unansweredCount++; 3*unansweredCount >= 2*(len(pings)-index) {
+			delay = now - ping.time
+		}
+	}
+	return delay
+}
+
+// requestProbe asks one client for the delay of another server. Like requestMoves it writes on the calling goroutine, since
+// the pool may be what is late.
+func (g *Gateway) requestProbe(now, delay time.Duration) {
+	for _, c := range g.registry.pickConnections(forProbe, 1, now) {
+		c.mutex.Lock()
+		c.probeDelay = min(cmp.Or(c.probeDelay, delay), delay)
+		c.queueResponse(&protocol.Response{Type: protocol.TypeProbe})
+		c.flushAndUnlock()
+	}
+}
+
+// handleProbeResult compares with this server's delay from before the probe, since in an outage all delays grow. It ignores
+// a result that was not asked for.
+func (c *connection) handleProbeResult(otherDelayMillis uint64) {
+	c.mutex.Lock()
+	delay := c.probeDelay
+	c.probeDelay = 0
+	c.mutex.Unlock()
+	if delay != 0 {
+		c.gateway.shedder.addVerdict(c.gateway.getTime(), otherDelayMillis <= uint64(delay.Milliseconds()/betterFactor))
+	}
+}
+
+// requestMoves asks count clients to move to a server with at most maxOtherDelay, or if that is 0 to one that has room.
+func (g *Gateway) requestMoves(count int, maxOtherDelay time.Duration, reason string) {
+	for _, c := range g.registry.pickConnections(forMove, count, g.getTime()) {
+		c.sendResponse(&protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: maxOtherDelay.Milliseconds()})
+		g.metrics.moveRequests.WithLabelValues(reason).Inc()
+	}
+}
+
+// LimitLoad sets whether new clients should prefer other servers, and asks moveCount clients to move to one that has room.
+func (g *Gateway) LimitLoad(isFull bool, moveCount int) {
+	g.shedder.setFull(isFull)
+	g.requestMoves(moveCount, 0, "load")
+}
+
+// CountConnections includes event streams.
+func (g *Gateway) CountConnections() int { return g.limits.getServerUsage()[resourceConnections] }
+
+// IsImpaired reports whether the server refuses clients, or has lately moved some because it was late.
+func (g *Gateway) IsImpaired() bool {
+	return g.isStopping.Load() || g.isRefusing.Load() || g.isIsolated.Load() || g.shedder.isImpaired(g.getTime())
+}
+
+// SetServerURLs tells new clients the advertised URLs of the cluster, and the connected ones within a heartbeat interval.
+// One goroutine calls it.
+func (g *Gateway) SetServerURLs(urls []string) {
+	if previous := g.advertisedURLs.Load(); previous == nil || !slices.Equal(*previous, urls) {
+		g.advertisedURLs.Store(&urls)
+	}
+}
+
+// takeServerURLs returns nil unless the client has yet to get the current list. The caller holds the mutex.
+func (c *connection) takeServerURLs() []string {
+	current := c.gateway.advertisedURLs.Load()
+	if current == c.sentURLs {
+		return nil
+	}
+	c.sentURLs = current
+	return *current
+}

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	shedInterval = 50 * time.Millisecond
+	// lateDelay is the delay from which a server compares itself with the others.
+	lateDelay = 500 * time.Millisecond
+	// A server is better if this one's delay is at least betterFactor times its own.
+	betterFactor = 2
+	// maxSharedDelay caps the delays that may follow the clients to their next server. They thus move clients slowly, and keep
+	// none on a server whose local delay is above 1.5 s.
+	maxSharedDelay = 750 * time.Millisecond
+	maxDelay       = 10 * time.Second
+
+	// A server reports the highest delay of its last peakSampleCount samples, or the mean over about meanSampleCount if that
+	// is higher. It does not look better because it recovers a moment sooner, or is between two stalls.
+	peakSampleCount, meanSampleCount = 5, 60
+
+	// The last verdictCount probes count, each for verdictLifetime.
+	verdictCount    = 4
+	verdictLifetime = 2 * time.Second
+	// At lateDelay a server sheds minShedShare of its clients per shedInterval, which is 10% a second. The share doubles with
+	// each shareDoublingDelay, so that all have been asked before a push is 2 s late.
+	minShedShare       = 0.005
+	shareDoublingDelay = 150 * time.Millisecond
+	// impairmentDuration is how long clients stay away after a server has shed some. Without them it seems to keep up.
+	impairmentDuration = time.Minute
+)
+
+// Delays says how far behind a server is.
+type Delays struct {
+	// Local delays every push of this server, whatever its clients read.
+	Local time.Duration
+	// Shared may be due to a region, a transaction or the load of the whole cluster.
+	Shared time.Duration
+	// Resume is the wait of a client that moves here. It is no reason to shed the others.
+	Resume time.Duration
+}
+
+// shedder decides how many clients a late server asks to move. Servers cannot reach each other, and a late one may be unable
+// to read storage, so the evidence that another is better comes from clients that probe it. It does no I/O, and is safe for
+// concurrent use. See journal/slow-servers.md.
+type shedder struct {
+	mutex         sync.Mutex
+	recentDelays  [peakSampleCount]time.Duration // the newest first
+	meanDelay     time.Duration
+	verdicts      [verdictCount]verdict // the newest first
+	impairedUntil time.Duration
+	isFull        bool
+}
+
+// verdict is the result of one probe.
+type verdict struct {
+	isBetter   bool
+	expiryTime time.Duration
+}
+
+func pushFront[T any](elements []T, first T) {
+	copy(elements[1:], elements)
+	elements[0] = first
+}
+
+// addSample is called once per shedInterval. It returns the delay that this server's clients have, and how many of them
+// to ask to move.
+func (s *shedder) addSample(now time.Duration, delays Delays, clientCount int) (delay time.Duration, moveCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delay = max(min(delays.Local, maxDelay), min(delays.Shared, maxSharedDelay))
+	pushFront(s.recentDelays[:], max(delay, min(delays.Resume, maxSharedDelay)))
+	s.meanDelay += (s.recentDelays[0] - s.meanDelay) / meanSampleCount
+	var currentCount, betterCount float64
+	for _, past := range s.verdicts {
+		if now < past.expiryTime {
+			if currentCount++; past.isBetter {
+				betterCount++
+			}
+		}
+	}
+	if delay < lateDelay || betterCount == 0 {
+		return delay, 0
+	}
+	s.impairedUntil = now + impairmentDuration
+	share := min(1, minShedShare*math.Exp2(float64(delay-lateDelay)/float64(shareDoublingDelay)))
+	return delay, int(math.Ceil(share * betterCount / currentCount * float64(clientCount)))
+}
+
+func (s *shedder) addVerdict(now time.Duration, isBetter bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pushFront(s.verdicts[:], verdict{isBetter, now + verdictLifetime})
+}
+
+func (s *shedder) getReportedDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(s.meanDelay, slices.Max(s.recentDelays[:]))
+}
+
+func (s *shedder) setFull(isFull bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFull = isFull
+}
+
+func (s *shedder) isImpaired(now time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return now < s.impairedUntil
+}
+
+// isAvoided reports whether a client that has a choice should connect elsewhere.
+func (s *shedder) isAvoided(now time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isFull || now < s.impairedUntil
+}
