@@ -13,8 +13,8 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"strings"
 	"sync"
+	"time"
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
@@ -32,9 +32,15 @@ var ErrProtocolViolation = errors.New("readset: protocol violation")
 
 // Options configures a Client. Only URLs is required.
 type Options struct {
-	// URLs are the servers' base URLs, such as "http://127.0.0.1:7411". The Client orders them at
-	// random, and moves to the next when a connection fails.
+	// URLs are the servers' base URLs, such as "http://127.0.0.1:7411". The Client moves to the next
+	// when a connection fails.
 	URLs []string
+	// IsTrustedServer decides whether the Client may connect, and so send its token, to a server that the cluster
+	// advertises. Nil means that it connects only to URLs.
+	IsTrustedServer func(serverURL *url.URL) bool
+	// AffinityKey names what this client mostly reads, such as a depot or a company. Clients with the same key prefer the
+	// same server, which then shares their queries and cached rows. The key is not sent. Empty means a random order.
+	AffinityKey string
 	// GetToken returns the caller's JWT, or "" for an anonymous caller. It is called before each
 	// connection and before the token expires. A call that fails, panics or takes over 10 s is
 	// repeated later; the Client never falls back to an anonymous identity.
@@ -56,7 +62,8 @@ type Options struct {
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
 	options  Options
-	syncURLs []string
+	servers  *serverList
+	path     path
 	lifetime context.Context
 	cancel   context.CancelFunc
 
@@ -74,30 +81,20 @@ func New(options Options) (*Client, error) {
 	if len(options.URLs) == 0 {
 		return nil, errors.New("readset: Options.URLs is empty")
 	}
+	servers, err := newServerList(options)
+	if err != nil {
+		return nil, err
+	}
 	c := &Client{
 		options:       options,
+		servers:       servers,
+		path:          path{startTime: time.Now()},
 		subscriptions: map[uint64]*Subscription{},
 		requests:      map[uint64]*request{},
-	}
-	for _, serverURL := range options.URLs {
-		syncURL, err := getSyncURL(serverURL)
-		if err != nil {
-			return nil, err
-		}
-		c.syncURLs = append(c.syncURLs, syncURL)
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	go c.maintainConnection()
 	return c, nil
-}
-
-func getSyncURL(serverURL string) (string, error) {
-	parsed, err := url.Parse(serverURL)
-	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return "", fmt.Errorf("readset: server URL %q must have the form http://host:port or https://host:port", serverURL)
-	}
-	parsed.Scheme = strings.Replace(parsed.Scheme, "http", "ws", 1)
-	return parsed.JoinPath(protocol.SyncPath).String(), nil
 }
 
 // Close ends the connection, all subscriptions and all pending requests. It does not wait for a

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	dialTimeout      = 3 * time.Second
 	tokenTimeout     = 10 * time.Second
 	closeTimeout     = 100 * time.Millisecond
 	minBackoff       = 50 * time.Millisecond
@@ -42,34 +41,21 @@ func getMaxBackoff(failureCount int) time.Duration {
 // getBackoff returns a random delay whose bound doubles with failureCount.
 func getBackoff(failureCount int) time.Duration { return rand.N(getMaxBackoff(failureCount)) }
 
-// dialedSocket is a WebSocket on which no line has been sent or read.
-type dialedSocket struct {
-	urlIndex int
-	socket   net.Conn
-	buffered *bufio.Reader // the bytes that followed the handshake, or nil
-}
-
-// discard closes d, unless it is nil. It does not block.
-func (d *dialedSocket) discard() {
-	if d != nil {
-		go closeSocket(d.socket, ws.StatusNormalClosure)
-	}
-}
-
 // connection is one WebSocket. The Client's goroutine reads it. A second goroutine exists only
 // while there is something to write.
 type connection struct {
-	client    *Client
-	socket    net.Conn
-	serverURL string
-	watchdog  watchdog
-	// failbackProbe is set only before the connection closes.
-	failbackProbe atomic.Pointer[dialedSocket]
+	client              *Client
+	socket              net.Conn
+	server              server
+	watchdog            watchdog
+	skipCount           atomic.Uint32 // of the successors that were down or no better
+	isProbing, isMoving atomic.Bool
 
 	// Client.mutex guards these fields.
 	frames        []ws.Frame // not yet written
 	isWriting     bool
-	drainCause    error // nil unless draining; only the Client's goroutine sets it
+	drainCause    error         // nil unless draining
+	successor     *dialedSocket // the next connection, set by tryMove
 	identity      identity
 	closeCause    error
 	refreshTimer  *time.Timer
@@ -78,28 +64,28 @@ type connection struct {
 
 func (c *Client) maintainConnection() {
 	failureCount := 0
-	// Each client has its own order, so the clients of a failed server spread over all the others.
-	order := rand.Perm(len(c.syncURLs))
 	var probe *dialedSocket
-	for attempt := 0; c.lifetime.Err() == nil; attempt++ {
-		if probe != nil {
-			attempt = slices.Index(order, probe.urlIndex)
-		}
-		urlIndex := order[attempt%len(order)]
+	for target := c.servers.getFirst(); c.lifetime.Err() == nil; {
 		startTime := time.Now()
-		var err error
-		probe, err = c.runConnection(probe, urlIndex, order[(attempt+1)%len(order)], order[0])
+		dialed, token, err := c.prepareConnection(probe, target)
+		if probe = nil; err == nil {
+			target = dialed.server
+			probe, err = c.runConnection(dialed, token)
+		}
 		if c.lifetime.Err() != nil {
 			break
 		}
 		c.mutex.Lock()
 		c.connectionError = err
 		c.mutex.Unlock()
-		c.reportConnectionChange(c.options.URLs[urlIndex], err)
+		c.reportConnectionChange(target.url, err)
 		if time.Since(startTime) >= stableConnectionAge {
 			failureCount = 0
 		}
-		if probe == nil {
+		if probe != nil {
+			target = probe.server
+		} else {
+			target = c.servers.getSuccessor(target, 0)
 			select {
 			case <-time.After(getBackoff(failureCount)):
 			case <-c.lifetime.Done():
@@ -125,45 +111,36 @@ func (c *Client) reportConnectionChange(serverURL string, err error) {
 	}
 }
 
-// runConnection serves one connection, on dialed unless that is nil. It returns the cause of its end,
-// and the open probe of the server to move to, if there is one.
-func (c *Client) runConnection(dialed *dialedSocket, urlIndex, nextURLIndex, preferredURLIndex int) (*dialedSocket, error) {
-	token, err := c.fetchToken()
-	if err == nil && dialed == nil {
-		dialed, err = c.dialServer(c.lifetime, urlIndex)
+// prepareConnection dials, unless probe is open already.
+func (c *Client) prepareConnection(probe *dialedSocket, target server) (dialed *dialedSocket, token string, err error) {
+	if token, err = c.fetchToken(); err != nil {
+		probe.discard()
+		return nil, "", err
 	}
-	if err != nil {
-		dialed.discard()
-		return nil, err
+	if probe != nil {
+		return probe, token, nil
 	}
-	current := &connection{client: c, socket: dialed.socket, serverURL: c.options.URLs[urlIndex]}
-	current.watchdog = watchdog{socket: dialed.socket, sendPing: current.sendPing, probeNextServer: func(ctx context.Context) (*dialedSocket, error) {
-		return c.dialServer(ctx, nextURLIndex)
-	}}
-	var source io.Reader = &current.watchdog
-	if buffered := dialed.buffered; buffered != nil {
-		source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), source)
-	}
-	c.attachConnection(current, token)
-	if urlIndex != preferredURLIndex {
-		current.scheduleFailback(preferredURLIndex)
-	}
-	err = protocol.ReadLines(source, ws.StateClientSide, maxResponseBytes, current)
-	err = c.detachConnection(current, err)
-	if probe := current.failbackProbe.Load(); probe != nil {
-		current.watchdog.probe.discard()
-		return probe, err
-	}
-	return current.watchdog.probe, err
+	dialed, err = c.dialBestServer(target)
+	return dialed, token, err
 }
 
-func (c *Client) dialServer(ctx context.Context, urlIndex int) (*dialedSocket, error) {
-	dialer := ws.Dialer{Timeout: dialTimeout, TLSConfig: c.options.TLSConfig, NetDial: c.options.Dial}
-	socket, buffered, _, err := dialer.Dial(ctx, c.syncURLs[urlIndex])
-	if err != nil {
-		return nil, err
+// runConnection serves one connection. It returns the cause of its end, and the open probe of the server to move to, if
+// there is one.
+func (c *Client) runConnection(dialed *dialedSocket, token string) (*dialedSocket, error) {
+	current := &connection{client: c, socket: dialed.socket, server: dialed.server}
+	current.watchdog = watchdog{
+		socket: dialed.socket, path: &c.path, sendPing: current.sendPing,
+		heartbeatInterval: time.Duration(dialed.hello.HeartbeatIntervalMillis) * time.Millisecond,
+		probeNextServer:   current.probeNextServer,
 	}
-	return &dialedSocket{urlIndex, socket, buffered}, nil
+	c.attachConnection(current, token)
+	err := protocol.ReadLines(io.MultiReader(bytes.NewReader(dialed.received), &current.watchdog), ws.StateClientSide, maxResponseBytes, current)
+	err = c.detachConnection(current, err)
+	if current.successor != nil { // it no longer changes, since the connection is closed
+		current.watchdog.probe.discard()
+		return current.successor, err
+	}
+	return current.watchdog.probe, err
 }
 
 // fetchToken isolates the Client from a GetToken that panics or ignores its context.
@@ -270,15 +247,20 @@ func closeSocket(socket net.Conn, status ws.StatusCode) {
 func (c *connection) sendPing() {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	c.send(&protocol.Request{Type: protocol.TypePing})
+	c.send(c.client.path.newPing())
 }
 
-// send queues a line. The caller holds Client.mutex.
-func (c *connection) send(line *protocol.Request) {
+func encodeLine(line *protocol.Request) []byte {
 	encoded, err := json.Marshal(line)
 	if err != nil {
 		panic(fmt.Sprintf("encode %s request: %v", line.Type, err))
 	}
+	return encoded
+}
+
+// send queues a line. The caller holds Client.mutex.
+func (c *connection) send(line *protocol.Request) {
+	encoded := encodeLine(line)
 	if last := len(c.frames) - 1; last >= 0 && c.frames[last].Header.OpCode == ws.OpText && len(c.frames[last].Payload)+len(encoded) < maxBatchBytes {
 		c.frames[last] = ws.NewTextFrame(append(append(c.frames[last].Payload, '\n'), encoded...))
 		return
@@ -330,29 +312,31 @@ func (c *connection) HandleLine(line []byte) error {
 		return fmt.Errorf("%w: %w", ErrProtocolViolation, err)
 	case (response.Type == protocol.TypeError || response.IsEnded) && response.Error == nil:
 		return fmt.Errorf("%w: %s response has no error field", ErrProtocolViolation, response.Type)
+	case response.Type == protocol.TypeHeartbeat && response.ID != 0:
+		c.client.path.recordPong(response.ID)
 	case response.ID != 0:
 		return c.routeResponse(&response)
 	case response.Type == protocol.TypeError:
 		return response.Error
-	case response.Type == protocol.TypeHello:
-		c.watchdog.heartbeatInterval = time.Duration(response.HeartbeatIntervalMillis) * time.Millisecond
-		c.client.reportConnectionChange(c.serverURL, nil)
+	case response.Type == protocol.TypeHello || response.Type == protocol.TypeServers:
+		c.client.servers.adoptURLs(c.server, response.ServerURLs)
+		if c.scheduleFailback(); response.Type == protocol.TypeHello {
+			c.client.reportConnectionChange(c.server.url, nil)
+		}
 	case response.Type == protocol.TypeAuthenticated && response.ExpiresInMillis > 0:
 		remaining := time.Duration(response.ExpiresInMillis) * time.Millisecond
 		c.scheduleTokenRefresh(max(remaining-min(remaining/2, time.Minute), minBackoff))
 	case response.Type == protocol.TypeDrain:
-		return c.startDraining(errDraining)
-	case response.Type == protocol.TypeHeartbeat && c.failbackProbe.Load() != nil:
-		return c.startDraining(ErrFailback)
+		c.client.mutex.Lock()
+		c.drainCause = cmp.Or(c.drainCause, errDraining)
+		c.client.mutex.Unlock()
+		return c.checkDrained()
+	case response.Type == protocol.TypeProbe:
+		c.startProbe()
+	case response.Type == protocol.TypeMove:
+		c.startMove(response.MaxDelayMillis)
 	}
 	return nil
-}
-
-func (c *connection) startDraining(cause error) error {
-	c.client.mutex.Lock()
-	c.drainCause = cmp.Or(c.drainCause, cause)
-	c.client.mutex.Unlock()
-	return c.checkDrained()
 }
 
 func (c *connection) routeResponse(response *protocol.Response) error {
@@ -370,17 +354,22 @@ func (c *connection) routeResponse(response *protocol.Response) error {
 
 // checkDrained ends a draining connection once no reply would be lost with it.
 func (c *connection) checkDrained() error {
-	if c.drainCause == nil {
-		return nil
-	}
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	for _, pending := range c.client.requests {
-		if pending.isInFlight {
-			return nil
-		}
+	if c.drainCause == nil || c.client.hasRequestInFlight() {
+		return nil
 	}
 	return c.drainCause
+}
+
+// hasRequestInFlight requires the mutex.
+func (c *Client) hasRequestInFlight() bool {
+	for _, pending := range c.requests {
+		if pending.isInFlight {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *connection) scheduleTokenRefresh(delay time.Duration) {

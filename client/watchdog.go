@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"net"
 	"os"
@@ -23,15 +22,16 @@ const (
 // socket, or that of a paused server, reports no error by itself.
 //
 // It fails early only if another server answers while this one stays silent. A short fixed timeout
-// would make clients reconnect whenever the whole cluster or their own network is slow.
+// would make clients reconnect whenever the whole cluster or their own network is slow. On a slow path one lost
+// packet is a long silence, so the path's allowance adds to every timeout.
 type watchdog struct {
 	socket   net.Conn
+	path     *path
 	sendPing func()
 	// probeNextServer connects to the server that the client would move to.
-	probeNextServer func(context.Context) (*dialedSocket, error)
+	probeNextServer func() (*dialedSocket, error)
 	// probe is the connection that made Read time out, or nil. The caller of Read must use or close it.
-	probe *dialedSocket
-	// heartbeatInterval is 0 until the server's hello. Only the reading goroutine uses it.
+	probe             *dialedSocket
 	heartbeatInterval time.Duration
 }
 
@@ -41,17 +41,17 @@ func (w *watchdog) Read(buffer []byte) (count int, err error) {
 		count, err = w.socket.Read(buffer)
 		return isTimeout(count, err)
 	}
-	if w.heartbeatInterval == 0 {
-		_ = isSilent(dialTimeout) && isSilent(recheckTimeout)
-		return count, err
+	if w.path.takeDuePing() {
+		w.sendPing()
 	}
 	if !isSilent(w.heartbeatInterval + pingDelay) {
 		return count, err
 	}
-	if w.sendPing(); !isSilent(probeDelay) {
+	pingTime := time.Now()
+	if w.sendPing(); !isSilent(probeDelay + w.path.getAllowance()) {
 		return count, err
 	}
-	if count, err = w.readWhileProbing(buffer); isTimeout(count, err) {
+	if count, err = w.readWhileProbing(buffer, pingTime); isTimeout(count, err) {
 		isSilent(recheckTimeout)
 	}
 	if !isTimeout(count, err) {
@@ -65,25 +65,39 @@ func isTimeout(count int, err error) bool {
 	return count == 0 && errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-// readWhileProbing times out as soon as the next server answers, or else after 1.5 heartbeat intervals.
-func (w *watchdog) readWhileProbing(buffer []byte) (int, error) {
-	_ = w.socket.SetReadDeadline(time.Now().Add(w.heartbeatInterval * 3 / 2))
-	ctx, cancel := context.WithCancel(context.Background())
+// readWhileProbing times out once the next server has answered and the allowance has passed, or else 1.5 heartbeat
+// intervals after that. The probe measures the path anew, since that may be what has changed.
+func (w *watchdog) readWhileProbing(buffer []byte, pingTime time.Time) (int, error) {
+	getLeaveTime := func() time.Time { return pingTime.Add(probeDelay + w.path.getAllowance()) }
 	var mutex sync.Mutex // keeps the probe from setting the deadline of a later read
-	go func() {
-		probe, err := w.probeNextServer(ctx)
+	isReading := true
+	setDeadline := func(deadline time.Time, probe *dialedSocket) bool {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if err != nil || ctx.Err() != nil {
-			probe.discard()
+		if isReading {
+			w.probe, _ = probe, w.socket.SetReadDeadline(deadline)
+		}
+		return isReading
+	}
+	finalDelay := w.heartbeatInterval * 3 / 2
+	setDeadline(time.Now().Add(finalDelay), nil)
+	go func() {
+		probe, err := w.probeNextServer()
+		if err != nil {
 			return
 		}
-		w.probe = probe
-		_ = w.socket.SetReadDeadline(time.Now())
+		w.path.recordHandshake(probe.handshakeTime)
+		// A busy server makes a slow handshake too, but answers some pings quickly.
+		for err == nil && time.Now().Before(getLeaveTime()) && setDeadline(getLeaveTime().Add(finalDelay), nil) {
+			err = probe.measureRoundTrip(w.path, getLeaveTime())
+		}
+		if err != nil && !isTimeout(0, err) || !setDeadline(time.Now(), probe) {
+			probe.discard()
+		}
 	}()
 	count, err := w.socket.Read(buffer)
 	mutex.Lock()
 	defer mutex.Unlock()
-	cancel()
+	isReading = false
 	return count, err
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -36,9 +35,9 @@ func TestWatchdogLeavesEarlyOnlyIfAnotherServerAnswers(t *testing.T) {
 				local, remote := net.Pipe()
 				startTime, pingCount := time.Now(), 0
 				defer time.AfterFunc(test.arrivalTime, func() { _, _ = remote.Write([]byte{0}) }).Stop()
-				w := watchdog{socket: local, heartbeatInterval: interval, sendPing: func() { pingCount++ }}
+				w := watchdog{socket: local, path: new(path), heartbeatInterval: interval, sendPing: func() { pingCount++ }}
 				var probe *dialedSocket
-				w.probeNextServer = func(ctx context.Context) (*dialedSocket, error) {
+				w.probeNextServer = func() (*dialedSocket, error) {
 					select {
 					case <-time.After(test.probeAnswerTime - time.Since(startTime)):
 						if test.probeErr == nil {
@@ -46,8 +45,8 @@ func TestWatchdogLeavesEarlyOnlyIfAnotherServerAnswers(t *testing.T) {
 							probe.socket, _ = net.Pipe()
 						}
 						return probe, test.probeErr
-					case <-ctx.Done():
-						return nil, ctx.Err()
+					case <-t.Context().Done():
+						return nil, t.Context().Err()
 					}
 				}
 				_, err := w.Read(make([]byte, 1))

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+// testURLs are in the order of testKey. The tests of the TypeScript client expect the same.
+var testURLs = []string{"http://b:1", "http://a:1", "http://c:1"}
+
+const testKey = "depot-1"
+
+// mockCluster is the network and the servers of one Client, in a synctest bubble. A server sends its hello, and answers pings.
+type mockCluster struct {
+	t      *testing.T
+	client *Client
+
+	mutex       sync.Mutex             // the test holds it, except in advanceTime
+	servers     map[string]*mockServer // by URL
+	roundTrip   time.Duration
+	currentURL  string
+	disconnects []error
+}
+
+type mockServer struct {
+	hello          protocol.Response
+	isDown         bool
+	delay          time.Duration // of each answer, besides the round trip
+	handshakeDelay time.Duration
+	sockets        map[net.Conn]bool
+	dialCount      int
+	requests       []protocol.Request // without pings
+}
+
+// runWithMocks runs test with servers at urls, and checks that Close leaves no socket open.
+func runWithMocks(t *testing.T, urls []string, test func(m *mockCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &mockCluster{t: t, servers: map[string]*mockServer{}}
+		for _, serverURL := range urls {
+			m.servers[serverURL] = &mockServer{sockets: map[net.Conn]bool{}, hello: protocol.Response{Type: protocol.TypeHello, HeartbeatIntervalMillis: 1200}}
+		}
+		m.mutex.Lock()
+		defer func() {
+			m.client.Close()
+			m.advanceTime(time.Hour)
+			for serverURL, server := range m.servers {
+				require.Empty(t, server.sockets, serverURL)
+			}
+		}()
+		test(m)
+	})
+}
+
+func (m *mockCluster) connect(options Options) {
+	options.Dial, options.AffinityKey = m.dial, testKey
+	options.OnConnectionChange = func(serverURL string, err error) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if m.currentURL = serverURL; err != nil {
+			m.currentURL, m.disconnects = "", append(m.disconnects, err)
+		}
+	}
+	var err error
+	m.client, err = New(options)
+	require.NoError(m.t, err)
+	m.advanceTime(time.Second)
+}
+
+func (m *mockCluster) advanceTime(duration time.Duration) {
+	m.mutex.Unlock()
+	defer m.mutex.Lock()
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+// send writes line to the Client's connection.
+func (m *mockCluster) send(line protocol.Response) {
+	for socket := range m.servers[m.currentURL].sockets {
+		go writeLine(socket, line)
+	}
+	m.advanceTime(time.Millisecond)
+}
+
+func writeLine(socket net.Conn, line protocol.Response) {
+	encoded, _ := json.Marshal(line)
+	_, _ = socket.Write(ws.MustCompileFrame(ws.NewTextFrame(encoded))) // the client may have gone
+}
+
+func (m *mockCluster) dial(_ context.Context, _, address string) (net.Conn, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	server := m.servers["http://"+address]
+	if server.dialCount++; server.isDown {
+		return nil, errors.New("connection refused")
+	}
+	local, remote := net.Pipe()
+	server.sockets[remote] = true
+	go m.serve(server, remote)
+	return local, nil
+}
+
+func (m *mockCluster) serve(server *mockServer, socket net.Conn) {
+	_, err := ws.Upgrade(socket)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	hello := server.hello
+	time.AfterFunc(2*m.roundTrip+server.delay+server.handshakeDelay, func() { writeLine(socket, hello) })
+	for err == nil {
+		m.mutex.Unlock()
+		var message []byte
+		message, err = wsutil.ReadClientText(socket)
+		m.mutex.Lock()
+		for line := range bytes.Lines(message) {
+			var request protocol.Request
+			if _ = json.Unmarshal(line, &request); request.Type != protocol.TypePing {
+				server.requests = append(server.requests, request)
+				continue
+			}
+			time.AfterFunc(m.roundTrip+server.delay, func() { writeLine(socket, protocol.Response{Type: protocol.TypeHeartbeat, ID: request.ID}) })
+		}
+	}
+	delete(server.sockets, socket)
+	_ = socket.Close()
+}
+
+func (m *mockCluster) listRequestTypes(serverURL string) string {
+	var types []string
+	for _, request := range m.servers[serverURL].requests {
+		types = append(types, request.Type)
+	}
+	return strings.Join(types, " ")
+}

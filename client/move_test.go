@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+func getTestToken(context.Context) (string, error) { return "token", nil }
+
+func TestClientReturnsToItsFirstServerOnceThatHasRoom(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		first := m.servers[testURLs[0]]
+		first.isDown = true
+		var isTokenFailing atomic.Bool
+		m.connect(Options{URLs: testURLs, GetToken: func(context.Context) (string, error) {
+			if isTokenFailing.Load() {
+				return "", errors.New("unavailable")
+			}
+			return "", nil
+		}})
+		for _, obstacle := range []func(){
+			func() {},
+			func() { first.isDown, first.hello.IsAvoided = false, true },
+			func() { first.hello.IsAvoided, first.hello.DelayMillis = false, 501 },
+			func() { first.hello.DelayMillis = 500; isTokenFailing.Store(true) },
+		} {
+			obstacle()
+			m.advanceTime(3 * maxFailbackDelay)
+			require.Equal(t, testURLs[1], m.currentURL)
+			require.Len(t, m.disconnects, 1)
+		}
+		dialCount := first.dialCount
+		isTokenFailing.Store(false)
+		m.advanceTime(3 * maxFailbackDelay)
+		require.Equal(t, testURLs[0], m.currentURL)
+		require.Equal(t, []error{ErrFailback}, m.disconnects[1:])
+		require.Equal(t, dialCount+1, first.dialCount, "the probe becomes the connection, and no other follows")
+	})
+}
+
+func TestClientMovesOnlyToABetterServer(t *testing.T) {
+	for name, test := range map[string]struct {
+		move          protocol.Response
+		worse, better protocol.Response
+	}{
+		"late":       {protocol.Response{MaxDelayMillis: 700}, protocol.Response{DelayMillis: 701}, protocol.Response{DelayMillis: 700, IsAvoided: true}},
+		"overloaded": {protocol.Response{}, protocol.Response{IsAvoided: true}, protocol.Response{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithMocks(t, testURLs, func(m *mockCluster) {
+				for index, state := range []protocol.Response{test.worse, test.better} {
+					hello := &m.servers[testURLs[1+index]].hello
+					hello.DelayMillis, hello.IsAvoided = state.DelayMillis, state.IsAvoided
+				}
+				m.connect(Options{URLs: testURLs, GetToken: getTestToken})
+				_, err := m.client.Subscribe("loads:board", nil, func(Update) {})
+				require.NoError(t, err)
+				test.move.Type = protocol.TypeMove
+				m.send(test.move)
+				require.Empty(t, m.disconnects)
+				m.send(test.move)
+				require.Equal(t, []error{ErrMoved}, m.disconnects)
+				require.Equal(t, testURLs[2], m.currentURL)
+				require.Empty(t, m.listRequestTypes(testURLs[1]))
+				require.Equal(t, "authenticate subscribe", m.listRequestTypes(testURLs[2]))
+			})
+		})
+	}
+}
+
+func TestMoveResendsAnUnansweredMutationWithItsRequestID(t *testing.T) {
+	for maxDelayMillis, drainTimeout := range map[int64]time.Duration{0: moveDrainTimeout, 700: 0} {
+		runWithMocks(t, testURLs, func(m *mockCluster) {
+			m.connect(Options{URLs: testURLs})
+			go func() { _, _ = m.client.Mutate(context.Background(), "loads:claim", nil) }()
+			m.advanceTime(0)
+			m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: maxDelayMillis})
+			require.Equal(t, drainTimeout == 0, m.currentURL == testURLs[1])
+			m.advanceTime(drainTimeout)
+			require.Equal(t, "mutation", m.listRequestTypes(testURLs[1]))
+			require.Equal(t, m.servers[testURLs[0]].requests, m.servers[testURLs[1]].requests)
+		})
+	}
+}
+
+func TestProbeReportsTheDelayOfAnotherServer(t *testing.T) {
+	runWithMocks(t, testURLs[:2], func(m *mockCluster) {
+		other := m.servers[testURLs[1]]
+		other.hello.DelayMillis = 42
+		m.connect(Options{URLs: testURLs[:2]})
+		m.send(protocol.Response{Type: protocol.TypeProbe})
+		require.Empty(t, other.sockets)
+		other.isDown = true
+		m.send(protocol.Response{Type: protocol.TypeProbe})
+		require.Equal(t, []protocol.Request{{Type: protocol.TypeProbed, DelayMillis: 42}}, m.servers[testURLs[0]].requests)
+		require.Empty(t, m.disconnects)
+	})
+}
+
+func TestNewConnectionAvoidsAServerOnlyIfItHasAChoice(t *testing.T) {
+	for avoidedCount, expectedURL := range append(testURLs[:3:3], testURLs[0]) {
+		runWithMocks(t, testURLs, func(m *mockCluster) {
+			for _, serverURL := range testURLs[:avoidedCount] {
+				m.servers[serverURL].hello.IsAvoided = true
+			}
+			m.connect(Options{URLs: testURLs})
+			require.Equal(t, expectedURL, m.currentURL)
+			require.Empty(t, m.disconnects)
+		})
+	}
+}
+
+func TestCloseEndsTheWaitForAHello(t *testing.T) {
+	runWithMocks(t, testURLs[:1], func(m *mockCluster) {
+		m.servers[testURLs[0]].delay = time.Minute
+		m.connect(Options{URLs: testURLs[:1]})
+		time.AfterFunc(time.Millisecond, m.client.Close)
+		startTime := time.Now()
+		_, err := m.client.Mutate(context.Background(), "loads:claim", nil)
+		require.ErrorIs(t, err, ErrClosed)
+		require.Equal(t, time.Millisecond, time.Since(startTime))
+	})
+}

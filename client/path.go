@@ -1,0 +1,66 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+const (
+	// On a path of up to goodRoundTrip, TCP repairs a loss before the client leaves a silent server. Each further millisecond
+	// allows allowanceFactor more of silence, up to maxAllowance. See journal/slow-paths.md.
+	goodRoundTrip   = 50 * time.Millisecond
+	allowanceFactor = 50
+	maxAllowance    = 6 * time.Second
+	// While the path is slow, pings look for an improvement at intervals that double between these. The longest replaces
+	// the server's own ping.
+	minPingInterval, maxPingInterval = 500 * time.Millisecond, 16 * time.Second
+)
+
+// path estimates the round trip of the client's own network. Only a handshake raises the estimate, and any faster ping
+// lowers it, so a server that becomes slow does not lengthen the wait for itself. It is safe for concurrent use.
+type path struct {
+	startTime time.Time
+
+	mutex        sync.Mutex
+	roundTrip    time.Duration
+	pingInterval time.Duration
+	nextPingTime time.Time
+}
+
+// recordHandshake takes the time of at least two round trips.
+func (p *path) recordHandshake(duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.roundTrip, p.pingInterval, p.nextPingTime = duration/2, minPingInterval, time.Time{}
+}
+
+// newPing returns a ping whose id is its time.
+func (p *path) newPing() *protocol.Request {
+	return &protocol.Request{Type: protocol.TypePing, ID: 1 + uint64(time.Since(p.startTime).Microseconds())}
+}
+
+func (p *path) recordPong(id uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.roundTrip = min(p.roundTrip, time.Since(p.startTime)-time.Duration(id-1)*time.Microsecond)
+}
+
+// getAllowance returns how much longer than on a good path the client waits for a server.
+func (p *path) getAllowance() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return min(allowanceFactor*max(0, p.roundTrip-goodRoundTrip), maxAllowance)
+}
+
+// takeDuePing reports whether the caller must send a ping.
+func (p *path) takeDuePing() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.roundTrip <= goodRoundTrip || time.Now().Before(p.nextPingTime) {
+		return false
+	}
+	p.nextPingTime, p.pingInterval = time.Now().Add(p.pingInterval), min(2*p.pingInterval, maxPingInterval)
+	return true
+}

@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/protocol"
+)
+
+// startLateServer returns a server whose local delay the test sets.
+func startLateServer(t *testing.T, store *kvtest.Store) (*testServer, *atomic.Int64) {
+	delay := new(atomic.Int64)
+	return startServer(t, store, func(g *Gateway) {
+		g.config.MeasureDelays = func() Delays { return Delays{Local: time.Duration(delay.Load())} }
+	}), delay
+}
+
+func (s *testServer) countMoveRequests(reason string) int {
+	return int(testutil.ToFloat64(s.metrics.moveRequests.WithLabelValues(reason)))
+}
+
+func TestLateServerShedsItsClientsOnlyOnceAnotherIsBetter(t *testing.T) {
+	store := newStore()
+	late, ownDelay := startLateServer(t, store)
+	other, otherDelay := startLateServer(t, store)
+	late.write("a", "1")
+	other.LimitLoad(true, 0)
+	var logs []*updateLog
+	for range 5 {
+		logs = append(logs, subscribe(t, newClient(t, client.Options{URLs: []string{late.url, other.url}}), "keys:get", "a"))
+		logs[len(logs)-1].waitForValue("1")
+	}
+	waitUntil(t, func() bool { return other.CountConnections() == 0 })
+
+	otherDelay.Store(int64(2 * time.Second))
+	waitUntil(t, func() bool { return other.shedder.getReportedDelay() == 2*time.Second })
+	ownDelay.Store(int64(3 * time.Second))
+	waitUntil(t, func() bool {
+		late.shedder.mutex.Lock()
+		defer late.shedder.mutex.Unlock()
+		return !slices.Contains(late.shedder.verdicts[:], verdict{})
+	})
+	require.Zero(t, late.countMoveRequests("late"))
+	require.False(t, late.IsImpaired())
+
+	otherDelay.Store(0)
+	waitUntil(t, func() bool { return late.CountConnections() == 0 })
+	require.True(t, late.IsImpaired())
+	other.write("a", "2")
+	for _, log := range logs {
+		log.waitForValue("2")
+	}
+}
+
+func TestServerWhosePingsGoUnansweredIsLate(t *testing.T) {
+	s, _ := startLateServer(t, newStore())
+	for range 4 * minPingedCount {
+		s.dial() // it answers pings only while it receives
+	}
+	waitUntil(t, func() bool { return s.shedder.getReportedDelay() >= lateDelay })
+}
+
+func TestProbeResultCountsOnlyIfItWasRequested(t *testing.T) {
+	s, delay := startLateServer(t, newStore())
+	socket := s.dial()
+	socket.send(`{"type":"probed","delayMs":0}`, `{"type":"authenticate"}`)
+	socket.expect(protocol.TypeAuthenticated)
+	require.Zero(t, s.shedder.verdicts)
+	delay.Store(int64(2 * time.Second))
+	socket.expect(protocol.TypeProbe)
+	socket.send(`{"type":"probed","delayMs":1000}`)
+	response := protocol.Response{Type: protocol.TypeProbe}
+	for response.Type == protocol.TypeProbe {
+		response, _ = socket.receive()
+	}
+	require.Equal(t, protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 1000}, response)
+}
+
+func TestFullServerSendsClientsToAnAdvertisedOne(t *testing.T) {
+	store := newStore()
+	full, other := startServer(t, store), startServer(t, store)
+	socket, urls := full.dial(), []string{full.url, other.url}
+	full.SetServerURLs(urls)
+	require.Equal(t, urls, socket.expect(protocol.TypeServers).ServerURLs)
+
+	other.LimitLoad(true, 0)
+	full.write("a", "1")
+	connect := func(index int) {
+		options := client.Options{URLs: urls[:1], AffinityKey: fmt.Sprint(index), IsTrustedServer: func(*url.URL) bool { return true }}
+		subscribe(t, newClient(t, options), "keys:get", "a").waitForValue("1")
+	}
+	for index := range 4 {
+		connect(index)
+	}
+	require.NoError(t, socket.Close())
+	waitUntil(t, func() bool { return full.registry.countConnections() == 4 && other.CountConnections() == 0 })
+	other.LimitLoad(false, 0)
+	full.LimitLoad(true, 3)
+	connect(4)
+	waitUntil(t, func() bool { return full.CountConnections() == 1 && other.CountConnections() == 4 })
+	require.Equal(t, 3, full.countMoveRequests("load"))
+}
