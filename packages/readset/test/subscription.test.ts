@@ -57,8 +57,8 @@ test("a silent socket is abandoned, and the subscription resumes on the next ser
   const { id } = await first.receive();
   await first.send({ type: "result", id, timestamp: 7, value: [1] });
 
-  assert.equal((await first.receive()).type, "ping");
   const second = await healthy.accept(); // the probe becomes the connection
+  assert.notEqual(first.pingCount, 0);
   const hash = createHash("sha256").update("[1]").digest("hex").slice(0, 32);
   assert.deepEqual((await second.receive())["resume"], { timestamp: 7, hash });
   assert.equal(subscription.getState().isStale, true);
@@ -177,17 +177,4 @@ test("invalid options and arguments are refused before anything is sent", async 
   await assert.rejects(client.mutate("m:m", { text: "é".repeat(9 << 20) }), { code: "limit_exceeded" });
   await connection.send({ type: "heartbeat" });
   assert.deepEqual(connection.unreadLines, []);
-});
-
-test("a server that reports only staleness is left for the next", async (t) => {
-  t.mock.method(Math, "random", () => 0);
-  const [isolated, healthy] = [await startMockServer(t), await startMockServer(t)];
-  const client = createClient(t, { urls: [isolated.url, healthy.url] });
-  const errors: unknown[] = [];
-  client.subscribeConnectionState(({ error }) => error && errors.push(error.message));
-  client.subscribe("m:q", {});
-  const first = await isolated.accept();
-  await first.send({ type: "stale", id: (await first.receive()).id });
-  assert.equal((await (await healthy.accept()).receive()).type, "subscribe");
-  assert.deepEqual(errors, [`${isolated.url} makes no progress`]);
 });

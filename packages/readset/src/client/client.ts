@@ -16,6 +16,7 @@ import {
 import { checkRequestId, copyCalls, type Call } from "./protocol.js";
 import { QueryRunner } from "./queries.js";
 import { SubscriptionRegistry } from "./registry.js";
+import { ServerList } from "./servers.js";
 import { checkStorage, createDefaultStorage, type MutationStorage } from "./storage.js";
 import { getUserKey, type GetToken, type Identity } from "./token.js";
 import {
@@ -43,6 +44,16 @@ export interface ClientOptions {
   urls: string | readonly string[];
   /** Try the servers in a random order, which spreads clients evenly. If false, in the given order. Default: true. */
   shuffle?: boolean;
+  /**
+   * Names what this client mostly reads, such as a depot or a company. Clients with the same key prefer the same server,
+   * which then shares their queries and cached rows. The key is not sent. It takes precedence over `shuffle`.
+   */
+  affinityKey?: string | undefined;
+  /**
+   * Decides whether the client may connect, and so send its token, to a server that the cluster advertises. Without it,
+   * the client connects only to `urls`.
+   */
+  isTrustedServer?: (url: URL) => boolean;
   /** Omit it for an anonymous caller. */
   getToken?: GetToken;
   /** Holds pending mutations across restarts. `null` keeps them in memory. Default: IndexedDB in browsers, else null. */
@@ -82,14 +93,14 @@ export class ReadsetClient {
   #lastId = 0;
 
   constructor(options: ClientOptions) {
-    const { shuffle = true, getToken, storage = createDefaultStorage(), onRestoredOutcome = logFailure } = options;
+    const { getToken, storage = createDefaultStorage(), onRestoredOutcome = logFailure } = options;
     if (typeof options.urls !== "string" && !Array.isArray(options.urls)) {
       throw new TypeError('expected options such as { urls: "http://127.0.0.1:7411" }');
     }
     const urls: readonly string[] = typeof options.urls === "string" ? [options.urls] : options.urls;
     if (storage !== null) checkStorage(storage);
     this.#hasTokenSource = getToken !== undefined;
-    this.#connection = new Connection(urls, shuffle, getToken, {
+    this.#connection = new Connection(new ServerList(urls, options), getToken, {
       handleIdentity: (key) => this.#handleIdentity(key),
       handleTokenFailure: () => void this.#presumeLastUser(),
       handleConnect: () => {
@@ -236,6 +247,12 @@ export class ReadsetClient {
     this.#clearResults();
     this.#connection.setGetToken(getToken);
     this.#startIdentity();
+  }
+
+  /** Changes the `affinityKey` option, as after signing in. The client moves if the key's server has room. */
+  setAffinityKey(affinityKey: string | undefined): void {
+    this.#checkOpen();
+    this.#connection.setAffinityKey(affinityKey);
   }
 
   getConnectionState(): ConnectionState {

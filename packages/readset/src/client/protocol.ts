@@ -20,7 +20,8 @@ export type ClientLine =
   | { type: "authenticate"; token: string }
   | ({ type: "subscribe"; id: number; resume?: { timestamp: number; hash?: string } } & (Call | { group: Call[] }))
   | { type: "unsubscribe"; id: number }
-  | { type: "ping" }
+  | { type: "ping"; id: number }
+  | { type: "probed"; delayMs: number }
   | { type: "advance"; id: number; timestamp: number }
   | ({ type: "query"; id: number } & Call)
   | ({ type: "mutation"; id: number; requestId: string; sequence: number } & Call);
@@ -43,12 +44,25 @@ export type AddressedLine =
   | { type: "reply"; id: number; timestamp: number; value: unknown }
   | { type: "error"; id: number; timestamp?: number; ended?: boolean; error: ErrorBody };
 
-export type ConnectionLine = { id?: undefined } & (
-  | { type: "hello"; version: number; heartbeatIntervalMs: number }
-  | { type: "authenticated"; expiresInMs?: number }
-  | { type: "error"; error: ErrorBody }
-  | { type: "heartbeat" | "drain" }
-);
+export interface HelloLine {
+  type: "hello";
+  version: number;
+  heartbeatIntervalMs: number;
+  delayMs?: number;
+  avoid?: boolean;
+  servers?: string[];
+}
+
+export type ConnectionLine =
+  | { type: "heartbeat"; id?: number }
+  | ({ id?: undefined } & (
+      | HelloLine
+      | { type: "authenticated"; expiresInMs?: number }
+      | { type: "error"; error: ErrorBody }
+      | { type: "servers"; servers: string[] }
+      | { type: "move"; maxDelayMs?: number }
+      | { type: "probe" | "drain" }
+    ));
 
 const encoder = new TextEncoder();
 const decoder = new TextDecoder("utf-8", { fatal: true });

@@ -10,10 +10,16 @@ export type Line = { type: string; id?: number } & Record<string, unknown>;
 /** The server's side of one WebSocket. The test reads and writes every line but `hello`. */
 export class MockConnection {
   readonly unreadLines: Line[] = [];
+  /** Pings are not among the lines, since a client sends more of them after a slow handshake. */
+  pingCount = 0;
 
   constructor(readonly socket: WebSocket) {
     socket.on("message", (data: Buffer) => {
-      for (const text of data.toString().split("\n")) this.unreadLines.push(JSON.parse(text) as Line);
+      for (const text of data.toString().split("\n")) {
+        const line = JSON.parse(text) as Line;
+        if (line.type === "ping") this.pingCount++;
+        else this.unreadLines.push(line);
+      }
     });
   }
 
@@ -37,10 +43,13 @@ export class MockConnection {
   }
 }
 
+/** Each connection gets the fields that `hello` then has. */
 export async function startMockServer(t: TestContext, hello: object = {}) {
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   const unaccepted: MockConnection[] = [];
+  let connectionCount = 0;
   server.on("connection", (socket) => {
+    connectionCount++;
     unaccepted.push(new MockConnection(socket));
     socket.send(JSON.stringify({ type: "hello", version: 1, heartbeatIntervalMs: 60_000, ...hello }));
   });
@@ -51,6 +60,7 @@ export async function startMockServer(t: TestContext, hello: object = {}) {
   });
   return {
     url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    countConnections: () => connectionCount,
     accept: () => waitUntil(() => unaccepted.shift()),
   };
 }

@@ -1,0 +1,51 @@
+import type { ClientLine } from "./protocol.js";
+
+/**
+ * On a path of up to this round trip, TCP repairs a loss before the client leaves a silent server. Each further
+ * millisecond allows `ALLOWANCE_FACTOR` more of silence, up to `MAX_ALLOWANCE_MS`. See journal/slow-paths.md.
+ */
+const GOOD_ROUND_TRIP_MS = 50;
+const ALLOWANCE_FACTOR = 50;
+const MAX_ALLOWANCE_MS = 6000;
+/** While the path is slow, pings look for an improvement at intervals that double between these. */
+const MIN_PING_INTERVAL_MS = 500;
+const MAX_PING_INTERVAL_MS = 16_000;
+
+/**
+ * Estimates the round trip of the client's own network. Only a handshake raises the estimate, and any faster ping lowers
+ * it, so a server that becomes slow does not lengthen the wait for itself.
+ */
+export class Path {
+  #roundTripMs = 0;
+  #pingIntervalMs = 0;
+  #nextPingAt = 0;
+
+  /** How much longer than on a good path the client waits for a server. */
+  get allowanceMs(): number {
+    return Math.min(ALLOWANCE_FACTOR * Math.max(0, this.#roundTripMs - GOOD_ROUND_TRIP_MS), MAX_ALLOWANCE_MS);
+  }
+
+  /** Takes the time of at least two round trips. */
+  recordHandshake(durationMs: number): void {
+    this.#roundTripMs = durationMs / 2;
+    this.#pingIntervalMs = MIN_PING_INTERVAL_MS;
+    this.#nextPingAt = 0;
+  }
+
+  /** Returns a ping whose id is its time. */
+  createPing(): Extract<ClientLine, { type: "ping" }> {
+    return { type: "ping", id: 1 + Math.floor(performance.now()) };
+  }
+
+  recordPong(id: number): void {
+    this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - (id - 1));
+  }
+
+  /** Returns whether the caller must send a ping. */
+  takeDuePing(): boolean {
+    if (this.#roundTripMs <= GOOD_ROUND_TRIP_MS || performance.now() < this.#nextPingAt) return false;
+    this.#nextPingAt = performance.now() + this.#pingIntervalMs;
+    this.#pingIntervalMs = Math.min(2 * this.#pingIntervalMs, MAX_PING_INTERVAL_MS);
+    return true;
+  }
+}

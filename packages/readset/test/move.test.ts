@@ -1,0 +1,106 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import type { ClientOptions } from "readset/client";
+import { ServerList } from "../src/client/servers";
+import { api } from "./api";
+import { createClient, startMockServer, type MockConnection } from "./support/mock-server";
+import { waitUntil } from "./support/wait";
+
+function waitUntilClosed({ socket }: MockConnection): Promise<boolean> {
+  return waitUntil(() => socket.readyState === socket.CLOSED);
+}
+
+async function connectToFirst(t: TestContext, hellos: object[], options: Partial<ClientOptions> = {}) {
+  const servers = await Promise.all(hellos.map((hello) => startMockServer(t, hello)));
+  const client = createClient(t, { urls: servers.map(({ url }) => url), ...options });
+  client.subscribe(api.logs.read, { id: "a" });
+  return { servers, client };
+}
+
+/** Resolves once the client has closed its next socket to `server`, having sent nothing on it. */
+async function expectOnlyProbe(server: { accept(): Promise<MockConnection> }): Promise<void> {
+  const probe = await server.accept();
+  await waitUntilClosed(probe);
+  assert.deepEqual(probe.unreadLines, []);
+}
+
+test("a client that has moved returns to its first server once that has room, and resumes there", async (t) => {
+  const hello = { avoid: false, delayMs: 0 };
+  const [first, second] = [await startMockServer(t, hello), await startMockServer(t)];
+  t.mock.method(Math, "random", () => 0.5);
+  const timers = t.mock.method(globalThis, "setTimeout");
+  const findFailbackTimer = () => timers.mock.calls.findLast((call) => call.arguments[1] === 40_000);
+  createClient(t, { urls: [first.url, second.url] }).subscribe(api.logs.read, { id: "a" });
+  const original = await first.accept();
+  const { id } = await original.receive();
+  assert.equal(findFailbackTimer(), undefined);
+  await original.send({ type: "drain" });
+
+  const temporary = await second.accept();
+  await temporary.receive();
+  for (const state of [{ avoid: true }, { avoid: false, delayMs: 501 }]) {
+    Object.assign(hello, state);
+    findFailbackTimer()!.arguments[0]();
+    await expectOnlyProbe(first);
+  }
+  hello.delayMs = 500;
+  findFailbackTimer()!.arguments[0]();
+  const request = await (await first.accept()).receive();
+  assert.deepEqual([request.type, request.id], ["subscribe", id]);
+  await waitUntilClosed(temporary);
+});
+
+for (const [reason, move, worse, better] of [
+  ["late", { maxDelayMs: 700 }, { delayMs: 701 }, { delayMs: 700, avoid: true }],
+  ["overloaded", {}, { avoid: true }, {}],
+] as const) {
+  test(`a client leaves a server that is ${reason} only for a better one`, async (t) => {
+    const { servers, client } = await connectToFirst(t, [{}, worse, better]);
+    const connection = await servers[0]!.accept();
+    const subscribe = await connection.receive();
+    await connection.send({ type: "move", ...move });
+    await expectOnlyProbe(servers[1]!);
+    assert.equal(client.getConnectionState().url, servers[0]!.url);
+    await connection.send({ type: "move", ...move });
+    assert.deepEqual(await (await servers[2]!.accept()).receive(), subscribe);
+    await waitUntilClosed(connection);
+  });
+}
+
+test("a probe reports the delay of another server", async (t) => {
+  const { servers } = await connectToFirst(t, [{}, { delayMs: 42 }]);
+  const connection = await servers[0]!.accept();
+  await connection.receive();
+  await connection.send({ type: "probe" });
+  assert.deepEqual(await connection.receive(), { type: "probed", delayMs: 42 });
+  await expectOnlyProbe(servers[1]!);
+});
+
+test("a new connection avoids a server only if it has a choice", async (t) => {
+  for (const expectedIndex of [0, 1]) {
+    const { servers } = await connectToFirst(t, [{ avoid: true }, { avoid: expectedIndex === 0 }]);
+    assert.equal((await (await servers[expectedIndex]!.accept()).receive()).type, "subscribe");
+    await expectOnlyProbe(servers[1 - expectedIndex]!);
+  }
+});
+
+test("a token goes to an advertised server only if the app trusts it", async (t) => {
+  const [trusted, untrusted] = [await startMockServer(t), await startMockServer(t)];
+  const hello = { avoid: true, servers: [untrusted.url, trusted.url] };
+  const { servers } = await connectToFirst(t, [hello], { getToken: () => "token" });
+  assert.equal((await (await servers[0]!.accept()).receive()).type, "authenticate");
+  assert.equal(trusted.countConnections(), 0);
+
+  await connectToFirst(t, [hello], { getToken: () => "token", isTrustedServer: (url) => url.origin === trusted.url });
+  assert.equal((await (await trusted.accept()).receive()).type, "authenticate");
+  assert.equal(untrusted.countConnections(), 0);
+});
+
+test("setAffinityKey moves the client to the server of the new key", async (t) => {
+  const { servers, client } = await connectToFirst(t, [{}, {}]);
+  const subscribe = await (await servers[0]!.accept()).receive();
+  const urls = servers.map(({ url }) => url);
+  const keys = Array.from({ length: 100 }, (_, index) => `depot-${index}`);
+  client.setAffinityKey(keys.find((affinityKey) => new ServerList(urls, { affinityKey }).first.url === urls[1]));
+  assert.deepEqual(await (await servers[1]!.accept()).receive(), subscribe);
+});
