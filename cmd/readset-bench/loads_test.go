@@ -55,7 +55,7 @@ func TestUnknownOutcomesAreResolvedByRequestID(t *testing.T) {
 	require.NoError(t, err)
 	defer system.Close()
 	identity := workload.Identity{Subject: "driver"}
-	socket, err := system.Connect(identity, ignoringListener{})
+	socket, err := system.Connect(identity, "", ignoringListener{})
 	require.NoError(t, err)
 	defer socket.Close()
 	httpMutator, err := system.NewHTTPMutator(identity, ignoringListener{})

@@ -36,6 +36,7 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 	flags.StringVar(&options.Functions, "functions", "go", "language of the app's functions: go or typescript")
 	flags.StringVar(&options.MutationTransport, "mutation-transport", scenario.MutationTransports[0],
 		"what carries the mutations: "+strings.Join(scenario.MutationTransports, ", "))
+	flags.BoolVar(&options.HasAffinity, "affinity", false, "drivers give their depot as their affinity key, and the servers advertise their URLs")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data, the traffic and the faults (default: a fresh one)")
 	flags.DurationVar(&options.Ramp, "ramp", 0, "time before the warm-up in which the traffic rises from a tenth to its full rate")
 	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "traffic before measuring")

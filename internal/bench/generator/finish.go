@@ -122,7 +122,7 @@ func (w *Worker) Audit(audit Audit, _ *None) (err error) {
 	var group errgroup.Group
 	for share := range slices.Chunk(queries, len(queries)/auditSocketCount+1) {
 		group.Go(func() error {
-			auditor, err := w.connectUser(system, workload.Identity{Subject: "auditor", Role: workload.DispatcherRole})
+			auditor, err := w.connectUser(system, workload.Identity{Subject: "auditor", Role: workload.DispatcherRole}, "")
 			if err != nil {
 				return err
 			}

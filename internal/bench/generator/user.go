@@ -36,10 +36,10 @@ type subscription struct {
 	onFirst     func() // called once, at the first label or the end of the subscription
 }
 
-func (w *Worker) connectUser(system target.System, identity workload.Identity) (*user, error) {
+func (w *Worker) connectUser(system target.System, identity workload.Identity, affinityKey string) (*user, error) {
 	u := &user{worker: w, identity: identity, open: map[*subscription]struct{}{}}
 	var err error
-	if u.connection, err = system.Connect(identity, u); err != nil {
+	if u.connection, err = system.Connect(identity, affinityKey, u); err != nil {
 		return nil, err
 	}
 	switch {

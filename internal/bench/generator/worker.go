@@ -44,6 +44,7 @@ type Config struct {
 	SocketsPerDistrict int
 	MutationTransport  string // empty means OwnSocket
 	HasNoSubscriptions bool
+	HasAffinity        bool // each driver gives its depot as its affinity key
 	// SampleFraction is the share of subscriptions whose every result is checked. The last result of
 	// each subscription is always checked.
 	SampleFraction float64
@@ -225,7 +226,11 @@ func (w *Worker) connectUsers(plans []workload.User) ([]*user, []*subscription, 
 	group.SetLimit(connectConcurrency)
 	for index := 0; index < len(plans) && ctx.Err() == nil; index++ {
 		group.Go(func() (err error) {
-			if users[index], err = w.connectUser(w.system, plans[index].Identity); err == nil {
+			affinityKey := ""
+			if w.config.HasAffinity {
+				affinityKey = plans[index].DepotID
+			}
+			if users[index], err = w.connectUser(w.system, plans[index].Identity, affinityKey); err == nil {
 				subscriptions[index], err = users[index].subscribeAndWait(ctx, plans[index].Queries)
 			}
 			return err

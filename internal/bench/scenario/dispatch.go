@@ -112,7 +112,7 @@ func RunDispatch(ctx context.Context, options DispatchOptions) (*DispatchReport,
 	var delayed variant
 	if options.RoundTrip > 0 {
 		delayed = variant{hasOwnAddresses: true, prepare: func(ctx context.Context, r *run) error {
-			restore, err := testbed.ImpairLinks(ctx, testbed.AllHosts, testbed.LinkConditions{Delay: options.RoundTrip / 2})
+			restore, err := testbed.ImpairLinks(ctx, testbed.AllHosts, testbed.AnyPeer, testbed.LinkConditions{Delay: options.RoundTrip / 2})
 			if err == nil {
 				r.addCleanup(func() { _ = restore() }) // the namespace ends with the run
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/readset/readset/internal/bench/checker"
 	"github.com/readset/readset/internal/bench/generator"
+	"github.com/readset/readset/internal/bench/target"
 	"github.com/readset/readset/internal/bench/testbed"
 	"github.com/readset/readset/internal/bench/workload"
 )
@@ -84,12 +85,14 @@ var faults = []fault{
 	{name: "slow-cpu-server", perform: newCPUThrottler(busiestServer), slowsNode: true, isOptional: true},
 	{name: "slow-cpu-storage", perform: newCPUThrottler(anyStorageNode), slowsNode: true, isOptional: true},
 	{name: "slow-cpu-oracle", perform: newCPUThrottler(oracleLeader), slowsNode: true, isOptional: true},
-	{name: "slow-link-server", perform: newLinkThrottler(busiestServer), slowsNode: true, cutsLinks: true, isOptional: true},
-	{name: "slow-link-storage", perform: newLinkThrottler(anyStorageNode), slowsNode: true, cutsLinks: true, isOptional: true},
-	{name: "slow-link-oracle", perform: newLinkThrottler(oracleLeader), slowsNode: true, cutsLinks: true, isOptional: true},
-	{name: "lossy-link-server", perform: newPacketDropper(busiestServer), slowsNode: true, cutsLinks: true, isOptional: true},
-	{name: "lossy-link-storage", perform: newPacketDropper(anyStorageNode), slowsNode: true, cutsLinks: true, isOptional: true},
-	{name: "lossy-link-oracle", perform: newPacketDropper(oracleLeader), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "slow-link-server", perform: newLinkThrottler(busiestServer, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "slow-link-storage", perform: newLinkThrottler(anyStorageNode, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "slow-link-oracle", perform: newLinkThrottler(oracleLeader, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "lossy-link-server", perform: newPacketDropper(busiestServer, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "lossy-link-storage", perform: newPacketDropper(anyStorageNode, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "lossy-link-oracle", perform: newPacketDropper(oracleLeader, testbed.AnyPeer), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "slow-link-to-clients", perform: newLinkThrottler(busiestServer, target.ClientHosts), slowsNode: true, cutsLinks: true, isOptional: true},
+	{name: "lossy-link-to-clients", perform: newPacketDropper(busiestServer, target.ClientHosts), slowsNode: true, cutsLinks: true, isOptional: true},
 	{name: "mobile-clients", perform: (*injection).impairClients, slowsClients: true, cutsLinks: true, isOptional: true},
 	{name: "kill-zone", perform: (*injection).killZone, boundsOutage: true, failsServer: true, failsZone: true, isOptional: true},
 	{name: "isolate-zone", perform: (*injection).isolateZone, boundsOutage: true, failsServer: true, failsZone: true, cutsLinks: true, isOptional: true},

@@ -39,6 +39,7 @@ type Options struct {
 	SampleFraction float64
 	// These are as in generator.Config.
 	MutationTransport                     string
+	HasAffinity                           bool
 	HasInexactLabels, LacksRequestRecords bool
 	CheckpointsPerTruck                   int
 	SettleTimeout                         time.Duration

@@ -111,7 +111,7 @@ func (r *run) openCluster(ctx context.Context, fail func(error)) (err error) {
 		r.cluster, err = testbed.Start(ctx, testbed.Options{
 			DataDirectory: r.DataDirectory, StorageNodeCount: r.StorageNodeCount, ServerCount: r.ServerCount,
 			UsesTypeScript: r.Functions == "typescript", HasOwnAddresses: r.variant.hasOwnAddresses, OnCrash: fail,
-			ZoneCount: r.variant.zoneCount, Executable: r.ServerExecutable, Pinning: r.Pinning,
+			ZoneCount: r.variant.zoneCount, Executable: r.ServerExecutable, Pinning: r.Pinning, AdvertisesURLs: r.HasAffinity,
 		})
 		if err != nil {
 			return err
@@ -153,7 +153,7 @@ func (r *run) startPool(ctx context.Context) error {
 	r.addCleanup(r.pool.Close)
 	return r.pool.Configure(ctx, generator.Config{
 		Fleet: r.fleet, Traffic: r.variant.traffic, URLs: r.listClientURLs(), SocketsPerDistrict: r.SocketCount / r.fleet.DistrictCount,
-		SampleFraction: r.SampleFraction, HasInexactLabels: r.HasInexactLabels, SettleTimeout: r.SettleTimeout,
+		SampleFraction: r.SampleFraction, HasInexactLabels: r.HasInexactLabels, SettleTimeout: r.SettleTimeout, HasAffinity: r.HasAffinity,
 		MutationTransport: r.MutationTransport, HasNoSubscriptions: r.variant.hasNoSubscriptions, LacksRequestRecords: r.LacksRequestRecords,
 	})
 }

@@ -57,29 +57,29 @@ func newCPUThrottler(pick picker) func(*injection, context.Context) error {
 	}
 }
 
-func newLinkThrottler(pick picker) func(*injection, context.Context) error {
+func newLinkThrottler(pick picker, peers netip.Prefix) func(*injection, context.Context) error {
 	return func(i *injection, ctx context.Context) error {
 		hosts := pick(i).GetHosts()
 		i.addDetail("%g Mbit/s", i.options.Slow.MegabitsPerSecond)
-		return i.impairForHold(ctx, hosts, testbed.LinkConditions{BitsPerSecond: 1e6 * i.options.Slow.MegabitsPerSecond})
+		return i.impairForHold(ctx, hosts, peers, testbed.LinkConditions{BitsPerSecond: 1e6 * i.options.Slow.MegabitsPerSecond})
 	}
 }
 
-func newPacketDropper(pick picker) func(*injection, context.Context) error {
+func newPacketDropper(pick picker, peers netip.Prefix) func(*injection, context.Context) error {
 	return func(i *injection, ctx context.Context) error {
 		hosts := pick(i).GetHosts()
 		i.addDetail("%g%% of packets", 100*i.options.Slow.LossFraction)
-		return i.impairForHold(ctx, hosts, testbed.LinkConditions{LossFraction: i.options.Slow.LossFraction})
+		return i.impairForHold(ctx, hosts, peers, testbed.LinkConditions{LossFraction: i.options.Slow.LossFraction})
 	}
 }
 
 // impairClients puts every client on mobileLink.
 func (i *injection) impairClients(ctx context.Context) error {
-	return i.impairForHold(ctx, target.ClientHosts, mobileLink)
+	return i.impairForHold(ctx, target.ClientHosts, testbed.AnyPeer, mobileLink)
 }
 
-func (i *injection) impairForHold(ctx context.Context, hosts netip.Prefix, conditions testbed.LinkConditions) error {
-	restore, err := testbed.ImpairLinks(ctx, hosts, conditions)
+func (i *injection) impairForHold(ctx context.Context, hosts, peers netip.Prefix, conditions testbed.LinkConditions) error {
+	restore, err := testbed.ImpairLinks(ctx, hosts, peers, conditions)
 	if err != nil {
 		return err
 	}

@@ -77,12 +77,13 @@ func (s *readsetSystem) Close() {
 	}
 }
 
-func (s *readsetSystem) Connect(identity workload.Identity, listener Listener) (Connection, error) {
+func (s *readsetSystem) Connect(identity workload.Identity, affinityKey string, listener Listener) (Connection, error) {
 	isConnected := false // only the client's goroutine uses it
 	connected, err := client.New(client.Options{
-		URLs:     s.urls,
-		Dial:     s.counters.Dial,
-		GetToken: func(context.Context) (string, error) { return s.credentials.SignToken(identity) },
+		URLs:        s.urls,
+		AffinityKey: affinityKey,
+		Dial:        s.counters.Dial,
+		GetToken:    func(context.Context) (string, error) { return s.credentials.SignToken(identity) },
 		OnConnectionChange: func(_ string, err error) {
 			if errors.Is(err, client.ErrProtocolViolation) {
 				listener.HandleProtocolViolation(err)

@@ -16,8 +16,8 @@ type Opener func(urls []string, counters *Counters) (System, error)
 type System interface {
 	// Insert stores initial rows.
 	Insert(ctx context.Context, batch workload.Batch) error
-	// Connect opens a socket to a random server in the background, and keeps one open from then on.
-	Connect(identity workload.Identity, listener Listener) (Connection, error)
+	// Connect opens a socket in the background, and keeps one open from then on. Without affinityKey, the server is a random one.
+	Connect(identity workload.Identity, affinityKey string, listener Listener) (Connection, error)
 	// NewHTTPMutator returns a sender that uses a pool of HTTP connections, which all identities share.
 	NewHTTPMutator(identity workload.Identity, listener Listener) (Mutator, error)
 	// Close releases what Insert used.

@@ -42,6 +42,7 @@ type Options struct {
 	StorageNodeCount, ServerCount int
 	UsesTypeScript                bool
 	HasOwnAddresses               bool // each node has its own loopback address, as partitions require
+	AdvertisesURLs                bool
 	// ZoneCount, unless it is 0, is the number of zones over which the nodes of each tier are spread.
 	ZoneCount int
 	// Executable is the readset-bench that runs the nodes. Default: this process's.
@@ -121,6 +122,9 @@ func startProcesses(ctx context.Context, options Options, credentials target.Cre
 
 func (o Options) adjustCommand(role string, index int, command []string) []string {
 	if role == localcluster.RoleServer {
+		if o.AdvertisesURLs {
+			command = append(command, "--advertise-url=http://"+command[slices.Index(command, "--listen")+1])
+		}
 		return o.Pinning.Servers.PinCommand(command...)
 	}
 	if o.ZoneCount > 0 {

@@ -28,6 +28,9 @@ const (
 // AllHosts covers the nodes and the clients of a cluster with Options.HasOwnAddresses.
 var AllHosts = netip.MustParsePrefix("127.0.0.0/8")
 
+// AnyPeer also covers a socket that has no address yet.
+var AnyPeer = netip.MustParsePrefix("0.0.0.0/0")
+
 // GetHosts returns the address of n.
 func (n *Node) GetHosts() netip.Prefix { return netip.PrefixFrom(netip.MustParseAddr(n.getIP()), 32) }
 
@@ -73,9 +76,9 @@ type tunnel struct {
 	isClosed    atomic.Bool
 }
 
-// ImpairLinks applies conditions to the packets to and from hosts, but for those of 127.0.0.1, which reads the
+// ImpairLinks applies conditions to the packets between hosts and peers, but for those of 127.0.0.1, which reads the
 // nodes' metrics and status. restore fails if there was no such packet, since the fault then tested nothing.
-func ImpairLinks(ctx context.Context, hosts netip.Prefix, conditions LinkConditions) (restore func() error, err error) {
+func ImpairLinks(ctx context.Context, hosts, peers netip.Prefix, conditions LinkConditions) (restore func() error, err error) {
 	device, err := openTunnelDevice()
 	if err != nil {
 		return nil, fmt.Errorf("create the TUN device that slow links need: %w", err)
@@ -94,7 +97,7 @@ func ImpairLinks(ctx context.Context, hosts netip.Prefix, conditions LinkConditi
 	// The rule of priority 0, which delivers all loopback addresses directly, gives way to these.
 	rules := []string{
 		"pref 1 iif " + tunnelName + " lookup local", "pref 2 from 127.0.0.1 lookup local", "pref 3 to 127.0.0.1 lookup local",
-		fmt.Sprintf("pref 4 from %s lookup 100", hosts), fmt.Sprintf("pref 5 to %s lookup 100", hosts), "pref 6 lookup local",
+		fmt.Sprintf("pref 4 from %s to %s lookup 100", hosts, peers), fmt.Sprintf("pref 5 from %s to %s lookup 100", peers, hosts), "pref 6 lookup local",
 	}
 	if err := errors.Join(
 		runIPCommands(ctx, "", fmt.Sprintf("link set %s mtu %d txqueuelen 10000 up", tunnelName, tunnelMTU),

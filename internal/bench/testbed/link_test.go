@@ -35,6 +35,6 @@ func TestLinkModelDelaysAndLosesPackets(t *testing.T) {
 }
 
 func TestImpairLinksRefusesASharedNetwork(t *testing.T) {
-	_, err := ImpairLinks(t.Context(), AllHosts, LinkConditions{})
+	_, err := ImpairLinks(t.Context(), AllHosts, AnyPeer, LinkConditions{})
 	assert.ErrorIs(t, err, errSharedNetwork)
 }

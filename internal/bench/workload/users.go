@@ -24,6 +24,7 @@ type Identity struct {
 type User struct {
 	Identity Identity
 	Queries  []Query
+	DepotID  string // of a driver's first load board
 }
 
 // ListUsers returns the district's users on socketCount sockets. User i, or i modulo socketCount, is
@@ -39,9 +40,11 @@ func (d District) ListUsers(socketCount int) []User {
 	for truck := range TruckCount {
 		driver, dispatcher := &users[truck], &users[TruckCount+truck%DispatcherCount]
 		driver.Identity = Identity{Subject: d.GetDriverID(truck), Role: "driver"}
+		depot := d.pickDepot(random)
+		driver.DepotID = d.GetDepotID(depot)
 		driver.Queries = []Query{
 			d.makeQuery(RouteView, truck), d.makeQuery(DriverOffers, truck),
-			d.makeQuery(LoadBoard, d.pickDepot(random)), d.makeQuery(DepotQueue, d.pickDepot(random)),
+			d.makeQuery(LoadBoard, depot), d.makeQuery(DepotQueue, d.pickDepot(random)),
 		}
 		if truck < HubSubscriptionCount {
 			driver.Queries = append(driver.Queries, hubBoard)
