@@ -221,7 +221,7 @@ func TestSlowQueryRestsButMeetsThePushDeadline(t *testing.T) {
 					require.GreaterOrEqual(t, r.getLabel(), timestamps[index-19])
 				}
 			}
-			require.InDelta(t, float64(10*time.Second/min(restFactor*runTime, runTime+maxRestTime)), len(r.results), 2)
+			require.InDelta(t, float64(10*time.Second/min(restFactor*runTime, runTime+maxRestTime)), len(r.getEvents()), 2)
 		})
 	}
 }
@@ -285,7 +285,7 @@ func TestLoopingQueriesDoNotDelayHealthyOnes(t *testing.T) {
 		for index := range 10 {
 			looping = append(looping, f.subscribeLooping(strconv.Itoa(index), "looper"))
 		}
-		for index := range 200 {
+		for index := range 500 { // the loops of one caller take turns on one processor
 			timestamp := f.write("a", strconv.Itoa(index))
 			sleepFor(50 * time.Millisecond)
 			require.GreaterOrEqual(t, healthy.getLabel(), timestamp)

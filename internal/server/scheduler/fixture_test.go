@@ -122,7 +122,7 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 		defer time.Sleep(time.Minute) // lets every task end
 		defer c.Close()
 		defer f.Close()
-		sleepFor(restAllowance) // a query starts with no more allowance than the age of the process
+		sleepFor(time.Second) // a query starts with no more allowance than the age of the process
 		test(t, f)
 	})
 }
