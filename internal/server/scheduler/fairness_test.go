@@ -221,7 +221,7 @@ func TestSlowQueryRestsButMeetsThePushDeadline(t *testing.T) {
 					require.GreaterOrEqual(t, r.getLabel(), timestamps[index-19])
 				}
 			}
-			require.InDelta(t, float64(10*time.Second/min(restFactor*runTime, runTime+maxRestTime)), len(r.getEvents()), 2)
+			require.InDelta(t, float64(10*time.Second/min(restFactor*runTime, runTime+maxRestTime)), f.program["slow"].RunCount.Load(), 2)
 		})
 	}
 }

@@ -58,7 +58,7 @@ func TestMassReconnectOnSlowStorageYieldsToOtherWork(t *testing.T) {
 }
 
 func TestResumedSubscriptionsWaitWhileRerunsAreLate(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.commitToEach(f.subscribeHerd(2400))
 		sleepFor(300 * time.Millisecond)
 		resumed := f.subscribe(newResumedRequest("get", "a"))

@@ -247,7 +247,7 @@ func TestSubscriptionsAreStaleWhileStampsAreLate(t *testing.T) {
 			sleepFor(100 * time.Millisecond)
 		}
 		r.requireEvents("", "stale")
-		f.store.stampDelay.Store(0)
+		f.store.stampDelay.Store(int64(time.Microsecond)) // with 0, the probes would race with the checks of staleness
 		sleepFor(2 * time.Second)
 		r.requireEvents("", "stale", "")
 	})
