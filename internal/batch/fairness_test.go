@@ -55,7 +55,7 @@ func (l *workload) getStatistics() (statistics workloadStatistics) {
 
 // RunJob refuses itself if it is overdue, as a mutation does.
 func (l *workload) RunJob(w *Worker) {
-	if l.update(func() { l.maxWaitTime = max(l.maxWaitTime, w.GetWaitTime()) }); w.IsOverdue() {
+	if l.update(func() { l.maxWaitTime = max(l.maxWaitTime, w.GetWaitTime()) }); w.flow.IsNewWork && w.GetWaitTime() >= MaxWaitTime {
 		l.update(func() { l.overdueCount++ })
 		return
 	}
@@ -63,7 +63,7 @@ func (l *workload) RunJob(w *Worker) {
 		return
 	}
 	if w.flow.IsNewWork {
-		defer w.TakeTicket().Release()
+		defer w.TakeTicket().Release(true)
 	}
 	if l.blockTime > 0 {
 		w.RunBlocking(func() { time.Sleep(l.blockTime) })
@@ -162,7 +162,8 @@ func TestWindowSettlesAtTheTargetLatency(t *testing.T) {
 			now := pool.host.Now()
 			doneTime = max(doneTime, now) + serviceTime
 			latency = doneTime - now
-			time.AfterFunc(latency, w.TakeTicket().Release)
+			ticket := w.TakeTicket()
+			time.AfterFunc(latency, func() { ticket.Release(true) })
 			pool.AddTo(&Flow{IsNewWork: true}, job)
 		}
 		pool.AddTo(&Flow{IsNewWork: true}, job)
@@ -179,7 +180,7 @@ func TestWindowSettlesAtTheTargetLatency(t *testing.T) {
 
 func TestTicketsExpireAndALateReleaseFreesNothing(t *testing.T) {
 	runPool(t, 1, func() {}, func(t *testing.T, pool *Pool) {
-		const expiryTime = expiryPeriodCount * windowPeriod
+		const expiryTime = minExpiryPeriodCount * windowPeriod
 		var mutex sync.Mutex
 		var tickets []Ticket
 		getTickets := func() []Ticket {
@@ -197,12 +198,12 @@ func TestTicketsExpireAndALateReleaseFreesNothing(t *testing.T) {
 		sleepFor(expiryTime - time.Millisecond)
 		require.Len(t, getTickets(), minWindowSize)
 		sleepFor(time.Millisecond + LongJobTime)
-		getTickets()[0].Release()
-		Ticket{}.Release()
+		getTickets()[0].Release(true)
+		Ticket{}.Release(true)
 		sleepFor(0)
 		require.Len(t, getTickets(), 2*minWindowSize)
 		sleepFor((targetPeriodCount + 1) * windowPeriod)
-		getTickets()[minWindowSize].Release()
+		getTickets()[minWindowSize].Release(true)
 		sleepFor(0)
 		require.Len(t, getTickets(), 2*minWindowSize+1)
 	})

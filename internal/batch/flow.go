@@ -19,15 +19,20 @@ const (
 // Flow is a queue of jobs that are charged together, such as those of one caller or one commit. The zero value is ready for
 // use with one Pool, whose mutex guards it.
 type Flow struct {
-	// IsNewWork subjects the jobs to admission. Set it before the first.
-	IsNewWork bool
+	// IsCaller means that one caller can cause any number of the jobs. IsNewWork implies it, and subjects them to admission.
+	// Set both before the first job.
+	IsCaller, IsNewWork bool
+
+	admitted *Flow // see Pool.AddAdmitted; nil until then
 
 	jobs fifo.Queue[queuedJob]
 	// clock is when the flow would have finished its jobs so far, had it run on its share alone.
 	clock        time.Duration
 	dueTime      time.Duration // of the first job
+	requeueTime  time.Duration // when a job last came back from a Class, where its wait delayed no other flow
 	runningCount int           // not blocked
-	position     int           // 1 plus its index in a flowHeap, or 0
+	blockedCount int
+	position     int // 1 plus its index in a flowHeap, or 0
 }
 
 type queuedJob struct {
@@ -35,13 +40,34 @@ type queuedJob struct {
 	time time.Duration
 }
 
+// flowKind selects one of Pool.queues.
+type flowKind int
+
+const (
+	systemKind flowKind = iota
+	callerKind
+	newWorkKind
+	kindCount
+)
+
+func (f *Flow) getKind() flowKind {
+	switch {
+	case f.IsNewWork:
+		return newWorkKind
+	case f.IsCaller:
+		return callerKind
+	}
+	return systemKind
+}
+
+func (f *Flow) addCharge(cost, now time.Duration) {
+	f.clock = max(f.clock, min(f.clock+shareDivisor*cost, now+maxDebt))
+}
+
 // updateFlow follows each change of a flow's first job, clock or running jobs.
 func (p *Pool) updateFlow(flow *Flow) {
-	flows := &p.ongoing
-	if flow.IsNewWork {
-		flows = &p.newWork
-	}
-	if flow.jobs.GetLength() == 0 {
+	flows := &p.queues[flow.getKind()]
+	if flow.jobs.GetLength() == 0 || flow.blockedCount >= maxBlockedCount && !flow.IsNewWork && flow != &p.plain {
 		if flow.position > 0 {
 			heap.Remove(flows, flow.position-1)
 		}
@@ -83,24 +109,19 @@ func (p *Pool) GetDelay() time.Duration {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.ongoing.getDelay(now)
+	return max(p.queues[systemKind].getDelay(now), p.queues[callerKind].getDelay(now))
 }
 
-// flowHeap holds the flows that have jobs, by dueTime.
+// flowHeap holds the flows that have jobs to start, by dueTime.
 type flowHeap []*Flow
 
-func (h flowHeap) getFirst() *Flow {
-	if len(h) == 0 {
-		return nil
-	}
-	return h[0]
-}
+func (h flowHeap) hasDueJob(now time.Duration) bool { return len(h) > 0 && h[0].dueTime <= now }
 
 func (h flowHeap) getDelay(now time.Duration) time.Duration {
 	if len(h) == 0 {
 		return 0
 	}
-	return max(0, now-h[0].dueTime)
+	return max(0, now-max(h[0].dueTime, h[0].requeueTime))
 }
 
 func (h flowHeap) Len() int           { return len(h) }

@@ -95,7 +95,8 @@ func (j *modelJob) RunJob(w *Worker) {
 			j.addJob()
 		default:
 			for range 1 + 100*j.drawInt(2) {
-				j.host.AfterFunc(time.Duration(j.drawInt(300))*time.Millisecond, w.TakeTicket().Release)
+				ticket, isSuccess := w.TakeTicket(), j.drawInt(4) > 0
+				j.host.AfterFunc(time.Duration(j.drawInt(300))*time.Millisecond, func() { ticket.Release(isSuccess) })
 			}
 		}
 	}
@@ -119,23 +120,23 @@ func (m *model) checkInvariants() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var counts [stateCount]int
-	runningCounts, longCounts, earlyCount, hasFreeWorker := map[*Flow]int{}, map[*Class]int{}, 0, false
+	runningCounts, longCounts, spareUsages, hasFreeWorker := map[*Flow]int{}, map[*Class]int{}, map[bool]int{}, false
 	for _, w := range p.busy {
 		counts[w.state]++
 		longCounts[w.longClass]++
 		if hasFreeWorker = hasFreeWorker || w.flow == nil; w.state != blocked {
 			runningCounts[w.flow]++
 		}
-		if w.isEarly {
-			earlyCount++
+		if w.isOnSpare || w.state == runningLong {
+			spareUsages[w.flow.IsCaller || w.flow.IsNewWork]++
 		}
 	}
 	assert.Equal(t, counts, p.counts)
-	assert.Equal(t, earlyCount, p.earlyCount)
+	assert.Equal(t, [2]int{spareUsages[false], spareUsages[true]}, [2]int{p.systemSpareUsage, p.callerSpareUsage})
 	assert.LessOrEqual(t, counts[running], p.processorCount+1)
 	assert.LessOrEqual(t, len(p.idle), maxIdleCount)
 	for _, flow := range m.flows {
-		flows := map[bool]flowHeap{false: p.ongoing, true: p.newWork}[flow.IsNewWork]
+		flows := p.queues[flow.getKind()]
 		assert.Equal(t, slices.Index(flows, flow)+1, flow.position)
 		assert.Equal(t, flow.jobs.GetLength() > 0, flow.position > 0)
 		assert.True(t, flow.position == 0 || flow.dueTime >= flows[0].dueTime)
@@ -147,7 +148,7 @@ func (m *model) checkInvariants() {
 		assert.EqualValues(t, longCounts[class], class.longCount.Load())
 		assert.True(t, class.waiters.GetLength() == 0 || longCounts[class] > 0, "no job will return the waiters of a class")
 	}
-	if len(p.ongoing)+len(p.newWork)+len(p.resuming) > 0 {
+	if p.hasQueuedJob() || len(p.resuming) > 0 {
 		assert.True(t, p.isCheckPending || hasFreeWorker, "jobs wait without a wake-up")
 	}
 	sum := func(counts []int) (total int) {
@@ -172,7 +173,7 @@ func runModel(t *testing.T, h host.Host, seed uint64, isSerial bool) {
 	p := NewPool(h, 1<<m.drawInt(4), m.flush)
 	m.pool, m.flows = p, []*Flow{&p.plain}
 	for range 1 + m.drawInt(12) {
-		m.flows = append(m.flows, &Flow{IsNewWork: m.drawInt(2) == 0})
+		m.flows = append(m.flows, &Flow{IsCaller: m.drawInt(2) == 0, IsNewWork: m.drawInt(2) == 0})
 	}
 	for step := 0; (step < 500 || !m.isFinished()) && !t.Failed(); step++ {
 		if step < 500 && m.drawInt(20) == 0 {
@@ -188,8 +189,8 @@ func runModel(t *testing.T, h host.Host, seed uint64, isSerial bool) {
 	m.checkInvariants()
 	assert.Equal(t, Admission{WindowSize: minWindowSize}, p.GetAdmission(nil))
 	p.mutex.Lock()
-	assert.Zero(t, len(p.busy)+len(p.resuming)+len(p.ongoing)+len(p.newWork)+p.window.openCount)
-	assert.False(t, p.isCheckPending || p.isStarting, "an idle pool has a timer or a task")
+	assert.Zero(t, len(p.busy)+len(p.resuming)+p.window.openCount)
+	assert.False(t, p.hasQueuedJob() || p.isCheckPending || p.isStarting, "an idle pool has a job, a timer or a task")
 	p.mutex.Unlock()
 	p.Close()
 	m.mutex.Lock()

@@ -23,9 +23,11 @@ const (
 	LongJobTime = 5 * time.Millisecond
 	// A worker with a backlog flushes once it has worked workPerFlush times as long as its last flush took.
 	workPerFlush = 8
-	// maxWorkerCount bounds the jobs in progress, blocked ones included. Those that are not due get a quarter of it.
-	maxWorkerCount = 1024
-	maxIdleCount   = 64
+	// maxWorkerCount bounds the jobs in progress, blocked ones included. New work is admitted to half of it.
+	maxWorkerCount = 1 << 14
+	// maxBlockedCount bounds the blocked jobs of one flow. Only new work that is due may exceed it.
+	maxBlockedCount = 256
+	maxIdleCount    = 64
 )
 
 // Job is a unit of work.
@@ -47,15 +49,15 @@ type Pool struct {
 
 	mutex sync.Mutex
 	// plain holds the jobs that belong to no flow. It is never charged.
-	plain            Flow
-	ongoing, newWork flowHeap
-	window           window
-	busy             []*Worker
-	resuming         []*Worker // of those, the ones that wait in EndBlocking
-	idle             []*Worker // the last is woken first, since its stack is still cached
-	// The counts of busy workers by state, and of the short jobs that started before they were due.
-	counts                               [stateCount]int
-	earlyCount                           int
+	plain    Flow
+	queues   [kindCount]flowHeap
+	window   window
+	busy     []*Worker
+	resuming []*Worker       // of those, the ones that wait in EndBlocking
+	idle     []*Worker       // the last is woken first, since its stack is still cached
+	counts   [stateCount]int // of busy workers
+	// The numbers of jobs that are long or started before they were due.
+	systemSpareUsage, callerSpareUsage   int
 	isStarting, isCheckPending, isClosed bool
 	closed                               host.Signal
 }
@@ -73,6 +75,22 @@ func (p *Pool) AddTo(flow *Flow, job Job) {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.addJob(flow, job, now)
+}
+
+// AddAdmitted queues a job that continues earlier work of caller, and so is exempt from admission. Such jobs form a second
+// flow of that caller. It does not block.
+func (p *Pool) AddAdmitted(caller *Flow, job Job) {
+	now := p.host.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if caller.admitted == nil {
+		caller.admitted = &Flow{IsCaller: true}
+	}
+	p.addJob(caller.admitted, job, now)
+}
+
+func (p *Pool) addJob(flow *Flow, job Job, now time.Duration) {
 	if p.isClosed {
 		return
 	}
@@ -100,33 +118,47 @@ func (p *Pool) Close() {
 // runtime polls the network only every 10 ms, which would delay each step of everybody else.
 func (p *Pool) getSpareCount() int { return max(1, p.processorCount/2) }
 
-func (p *Pool) hasSpareProcessor() bool {
-	return p.earlyCount+p.counts[runningLong] < p.getSpareCount()
+// getSpareUsage counts the flows of callers apart from the others, so that no caller's long jobs keep a herd waiting.
+func (p *Pool) getSpareUsage(flow *Flow) *int {
+	if flow.getKind() == systemKind {
+		return &p.systemSpareUsage
+	}
+	return &p.callerSpareUsage
+}
+
+func (p *Pool) hasSpareProcessor(flow *Flow) bool { return *p.getSpareUsage(flow) < p.getSpareCount() }
+
+func (p *Pool) hasQueuedJob() bool {
+	return len(p.queues[systemKind])+len(p.queues[callerKind])+len(p.queues[newWorkKind]) > 0
+}
+
+// isAdmitted reports whether admission lets a job of flow start.
+func (p *Pool) isAdmitted(flow *Flow, now time.Duration) bool {
+	return !flow.IsNewWork || !p.queues[systemKind].hasDueJob(now) && !p.queues[callerKind].hasDueJob(now) &&
+		len(p.busy) < maxWorkerCount/2 && p.window.hasRoom(now)
 }
 
 // chooseFlow returns the flow whose first job may start now, or nil.
-func (p *Pool) chooseFlow(now time.Duration) *Flow {
-	first := p.ongoing.getFirst()
-	if fresh := p.newWork.getFirst(); fresh != nil {
-		dueTime := fresh.dueTime + MaxWaitTime // when it comes up to be refused
-		if (first == nil || first.dueTime > now) && p.window.hasRoom(now) {
-			dueTime = fresh.dueTime
-		} else if dueTime > now {
-			dueTime = host.Forever
+func (p *Pool) chooseFlow(now time.Duration) (chosen *Flow) {
+	chosenTime := host.Forever
+	for _, flows := range &p.queues {
+		if len(flows) == 0 || p.isClosed {
+			continue
 		}
-		if dueTime != host.Forever && (first == nil || dueTime < first.dueTime) {
-			first = fresh
+		flow := flows[0]
+		dueTime, canStartEarly := flow.dueTime, p.hasSpareProcessor(flow) && flow.blockedCount < maxBlockedCount
+		if !p.isAdmitted(flow, now) {
+			dueTime, canStartEarly = dueTime+MaxWaitTime, false
+		}
+		if dueTime < chosenTime && (dueTime <= now || canStartEarly) {
+			chosen, chosenTime = flow, dueTime
 		}
 	}
-	if first == nil || p.isClosed ||
-		first.dueTime > now && (!p.hasSpareProcessor() || p.counts[blocked] >= maxWorkerCount/4) {
-		return nil
-	}
-	return first
+	return chosen
 }
 
 func (p *Pool) startWorkerIfLate(now time.Duration) {
-	if len(p.ongoing)+len(p.newWork) == 0 || p.isClosed {
+	if !p.hasQueuedJob() || p.isClosed {
 		return
 	}
 	runningCount := p.counts[running]
@@ -158,19 +190,19 @@ func (p *Pool) startWorker() {
 	p.counts[running]++
 }
 
-// checkWorkers finds the long jobs. It repeats while jobs wait, or one may be holding back the output of others.
+// checkWorkers finds the long jobs. It repeats while jobs wait or are long, or one may be holding back the output of others.
 func (p *Pool) checkWorkers() {
 	now, needsFlush := p.host.Now(), false
 	p.mutex.Lock()
 	for _, w := range p.busy {
-		if w.flow != nil && w.state != blocked && (w.state == runningLong || now-w.chargedTime >= LongJobTime) {
-			w.setState(runningLong, now)
+		if w.flow != nil && w.state != blocked && now-w.chargedTime >= LongJobTime {
+			w.markOverrun(now)
 		}
 		needsFlush = needsFlush || w.hasOutput
 		w.hasOutput = false
 	}
 	p.isCheckPending = false
-	if p.resumeWorkers(now); len(p.resuming) > 0 {
+	if p.resumeWorkers(now); len(p.resuming)+p.counts[runningLong] > 0 {
 		p.armCheck()
 	}
 	p.startWorkerIfLate(now)

@@ -12,17 +12,22 @@ const (
 	// The window's size is the number of tickets that ended in the last targetPeriodCount periods. By Little's law it grows
 	// while a ticket lasts less than those, and shrinks while it lasts longer.
 	targetPeriodCount = 4
-	// A ticket ends by itself after expiryPeriodCount periods, so that work which waits for a region that is down does not
-	// keep out the rest.
-	expiryPeriodCount = 10
+	// A ticket expires after twice the mean duration of successful ones, within these bounds. Work that waits for a region that
+	// is down thus does not keep out the rest, while work that waits in the queue of slow storage still counts.
+	minExpiryPeriodCount = 10
+	maxExpiryPeriodCount = int64(MaxWaitTime / windowPeriod)
+	// meanSampleCount is the inverse of a sample's weight in window.meanDuration.
+	meanSampleCount = 8
 )
 
 // window bounds the new work in progress, and so the queues that it builds in other processes.
 type window struct {
 	period                int64
+	firstPeriod           int64         // the tickets of earlier ones have expired
+	meanDuration          time.Duration // of successful tickets
 	openCount, endedCount int
 	// By the period in which they began, and that in which they ended.
-	opened [expiryPeriodCount]int
+	opened [maxExpiryPeriodCount]int
 	ended  [targetPeriodCount + 1]int
 }
 
@@ -34,12 +39,22 @@ type Ticket struct {
 
 func (w *window) advance(now time.Duration) {
 	period := int64(now / windowPeriod)
-	for w.period = max(w.period, period-2*expiryPeriodCount); w.period < period; {
+	for w.period = max(w.period, period-2*maxExpiryPeriodCount); w.period < period; {
 		w.period++
-		expired, ended := &w.opened[w.period%expiryPeriodCount], &w.ended[w.period%int64(len(w.ended))]
-		w.openCount, w.endedCount = w.openCount-*expired, w.endedCount-*ended+*expired
-		*ended, *expired = *expired, 0
+		ended := &w.ended[w.period%int64(len(w.ended))]
+		w.endedCount, *ended = w.endedCount-*ended, 0
+		lastExpired := w.period - min(max(int64(2*w.meanDuration/windowPeriod), minExpiryPeriodCount), maxExpiryPeriodCount)
+		for w.firstPeriod = max(w.firstPeriod, lastExpired-maxExpiryPeriodCount); w.firstPeriod <= lastExpired; w.firstPeriod++ {
+			w.endTickets(w.firstPeriod, w.opened[w.firstPeriod%maxExpiryPeriodCount])
+		}
 	}
+}
+
+// endTickets ends count open tickets that began in period.
+func (w *window) endTickets(period int64, count int) {
+	w.opened[period%maxExpiryPeriodCount] -= count
+	w.ended[w.period%int64(len(w.ended))] += count
+	w.openCount, w.endedCount = w.openCount-count, w.endedCount+count
 }
 
 func (w *window) getSize() int { return max(minWindowSize, w.endedCount) }
@@ -55,13 +70,17 @@ func (w *Worker) TakeTicket() Ticket {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.window.advance(w.chargedTime)
-	p.window.opened[p.window.period%expiryPeriodCount]++
-	p.window.openCount++
+	p.window.opened[p.window.period%maxExpiryPeriodCount]++
+	// A scarce ticket costs the flow its part of the window's time, so that flows share storage as they share processors.
+	if p.window.openCount++; 2*p.window.openCount > p.window.getSize() {
+		w.flow.addCharge(targetPeriodCount*windowPeriod/time.Duration(p.window.getSize()), w.chargedTime)
+		p.updateFlow(w.flow)
+	}
 	return Ticket{p, p.window.period}
 }
 
-// Release does not block. It does nothing for the zero Ticket.
-func (t Ticket) Release() {
+// Release reports how the work ended. It does not block, and does nothing for the zero Ticket.
+func (t Ticket) Release(isSuccess bool) {
 	p := t.pool
 	if p == nil {
 		return
@@ -69,10 +88,11 @@ func (t Ticket) Release() {
 	now, w := p.host.Now(), &p.window
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if w.advance(now); w.period-t.period < expiryPeriodCount {
-		w.opened[t.period%expiryPeriodCount]--
-		w.ended[w.period%int64(len(w.ended))]++
-		w.openCount, w.endedCount = w.openCount-1, w.endedCount+1
+	if w.advance(now); t.period >= w.firstPeriod {
+		w.endTickets(t.period, 1)
+	}
+	if isSuccess {
+		w.meanDuration += (min(time.Duration(w.period-t.period)*windowPeriod, MaxWaitTime) - w.meanDuration) / meanSampleCount
 	}
 	p.startWorkerIfLate(now)
 }
@@ -90,7 +110,7 @@ func (p *Pool) GetAdmission(flow *Flow) Admission {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.window.advance(now)
-	admission := Admission{p.window.getSize(), p.newWork.getDelay(now)}
+	admission := Admission{p.window.getSize(), p.queues[newWorkKind].getDelay(now)}
 	if flow != nil && flow.jobs.GetLength() > 0 {
 		admission.Delay = max(admission.Delay, now-flow.jobs.GetFirst().time)
 	}

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/readset/readset/internal/fifo"
 	"github.com/readset/readset/internal/host"
 )
 
@@ -23,18 +22,21 @@ type Worker struct {
 	// Scratch belongs to the jobs, for memory that they reuse.
 	Scratch any
 
-	pool  *Pool
-	wake  host.Signal
-	class atomic.Pointer[Class]
-	job   queuedJob
+	pool      *Pool
+	wake      host.Signal
+	class     atomic.Pointer[Class]
+	job       queuedJob
+	dueTime   time.Duration // of job
+	isOverdue bool
 
 	// Pool.mutex guards the fields below.
 	state       workerState
 	flow        *Flow         // nil between jobs
 	chargedTime time.Duration // up to which flow has been charged
-	isEarly     bool
-	longClass   *Class // that counts the job as long
-	hasOutput   bool   // of earlier jobs, which has not been flushed
+	isOnSpare   bool          // the job is long, or started before it was due
+	longClass   *Class        // that counts the job as long
+	isOverrun   bool          // it has been measured to be long, and not only expected to
+	hasOutput   bool          // of earlier jobs, which has not been flushed
 }
 
 func (w *Worker) run() {
@@ -77,7 +79,7 @@ func (w *Worker) runJobs() {
 			p.mutex.Lock()
 			w.endJob(now)
 		default:
-			if len(p.ongoing)+len(p.newWork)+len(p.resuming) > 0 {
+			if p.hasQueuedJob() || len(p.resuming) > 0 {
 				p.armCheck()
 			}
 			return
@@ -88,7 +90,8 @@ func (w *Worker) runJobs() {
 func (w *Worker) takeJob(flow *Flow, now time.Duration) {
 	p := w.pool
 	w.job, w.flow, w.chargedTime = flow.jobs.Pop(), flow, now
-	w.setEarly(flow.dueTime > now)
+	w.dueTime, w.isOverdue = flow.dueTime, !p.isAdmitted(flow, now)
+	w.setOnSpare(flow.dueTime > now)
 	flow.clock = max(flow.clock, w.job.time)
 	flow.runningCount++
 	p.updateFlow(flow)
@@ -105,12 +108,13 @@ func (w *Worker) endJob(now time.Duration) {
 	w.pool.resumeWorkers(now)
 }
 
-func (w *Worker) setEarly(isEarly bool) {
-	if w.isEarly {
-		w.pool.earlyCount--
+func (w *Worker) setOnSpare(isOnSpare bool) {
+	usage := w.pool.getSpareUsage(w.flow)
+	if w.isOnSpare {
+		*usage--
 	}
-	if w.isEarly = isEarly; isEarly {
-		w.pool.earlyCount++
+	if w.isOnSpare = isOnSpare; isOnSpare {
+		*usage++
 	}
 }
 
@@ -119,14 +123,16 @@ func (w *Worker) setState(state workerState, now time.Duration) {
 	p, class := w.pool, w.class.Load()
 	if state == blocked {
 		w.flow.runningCount--
+		w.flow.blockedCount++
 	}
 	if w.state == blocked {
 		w.flow.runningCount++
+		w.flow.blockedCount--
 	} else {
-		w.flow.clock = min(w.flow.clock+shareDivisor*max(0, now-w.chargedTime), now+maxDebt)
+		w.flow.addCharge(max(0, now-w.chargedTime), now)
 	}
 	p.updateFlow(w.flow)
-	w.setEarly(false)
+	w.setOnSpare(state == runningLong)
 	p.counts[w.state]--
 	p.counts[state]++
 	w.state, w.chargedTime = state, now
@@ -134,16 +140,23 @@ func (w *Worker) setState(state workerState, now time.Duration) {
 		w.longClass = class
 		class.longCount.Add(1)
 	} else if state != runningLong && w.longClass != nil {
-		p.endLongJob(w.longClass)
-		w.longClass = nil
+		w.endLongJob(now)
+	}
+}
+
+// markOverrun follows each LongJobTime that the job runs.
+func (w *Worker) markOverrun(now time.Duration) {
+	if w.setState(runningLong, now); w.longClass != nil && !w.isOverrun {
+		w.isOverrun = true
+		w.longClass.overrunCount.Add(1)
 	}
 }
 
 // GetWaitTime returns how long the job was queued.
 func (w *Worker) GetWaitTime() time.Duration { return w.pool.host.Now() - w.job.time }
 
-// IsOverdue reports whether the job is new work that admission has held for MaxWaitTime.
-func (w *Worker) IsOverdue() bool { return w.flow.IsNewWork && w.GetWaitTime() >= MaxWaitTime }
+// IsOverdue reports whether the job is new work that has started without admission, because it has been due for MaxWaitTime.
+func (w *Worker) IsOverdue() bool { return w.isOverdue }
 
 // BeginBlocking lets the job wait at no cost, and without delaying the other jobs or their output.
 func (w *Worker) BeginBlocking() {
@@ -175,15 +188,16 @@ func (w *Worker) EndBlocking() {
 
 func (w *Worker) tryResume(now time.Duration) bool {
 	p, class := w.pool, w.class.Load()
-	isEarly, isLong := p.getDueTime(w.flow) > now, class != nil && class.longCount.Load() > 0
-	if !p.isClosed && (p.counts[running] > p.processorCount || isEarly && !p.hasSpareProcessor() || isLong && p.isFull(class)) {
+	isEarly, isLong := p.getDueTime(w.flow) > now, class != nil && class.overrunCount.Load() > 0
+	if !p.isClosed && (p.counts[running] > p.processorCount || isEarly && !p.hasSpareProcessor(w.flow) || isLong && p.isFull(class)) {
 		return false
 	}
 	if isLong {
 		w.setState(runningLong, now)
+		p.armCheck()
 	} else {
 		w.setState(running, now)
-		w.setEarly(isEarly)
+		w.setOnSpare(isEarly)
 	}
 	return true
 }
@@ -204,48 +218,4 @@ func (w *Worker) RunBlocking(wait func()) {
 	w.BeginBlocking()
 	defer w.EndBlocking()
 	wait()
-}
-
-// Class is the jobs of any flows that run the same code. It keeps code that is slow for everybody from taking all processors.
-// The zero value is ready for use with one Pool.
-type Class struct {
-	longCount atomic.Int64
-	waiters   fifo.Queue[classWaiter] // guarded by Pool.mutex
-}
-
-type classWaiter struct {
-	flow *Flow
-	job  queuedJob
-}
-
-// Enter adds the job to class, once. If it reports false, the job must return: the class has too many long jobs, and this
-// one will run again when one of them ends.
-func (w *Worker) Enter(class *Class) bool {
-	if class.longCount.Load() == 0 {
-		w.class.Store(class)
-		return true
-	}
-	p := w.pool
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isFull(class) {
-		class.waiters.Push(classWaiter{w.flow, w.job})
-		return false
-	}
-	w.class.Store(class)
-	w.setState(runningLong, p.host.Now())
-	return true
-}
-
-// isFull allows one job beyond the spare processors, for a flow that has not used its share.
-func (p *Pool) isFull(class *Class) bool { return int(class.longCount.Load()) > p.getSpareCount() }
-
-// endLongJob returns one waiter to its flow, or all after the last long job.
-func (p *Pool) endLongJob(class *Class) {
-	isLast := class.longCount.Add(-1) == 0
-	for isFirst := true; class.waiters.GetLength() > 0 && (isFirst || isLast); isFirst = false {
-		waiter := class.waiters.Pop()
-		waiter.flow.jobs.Push(waiter.job)
-		p.updateFlow(waiter.flow)
-	}
 }

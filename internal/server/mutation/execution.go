@@ -89,7 +89,7 @@ func (e *execution) handleFailure(err error) {
 
 func (e *execution) finish(reply Reply, err error) {
 	t := e.executor.transactor
-	e.ticket.Release()
+	e.ticket.Release(err == nil)
 	if err != nil {
 		e.done(Reply{}, t.recordFailure(err))
 		return

@@ -152,7 +152,7 @@ func (f *fixture) growWindow(size int) {
 	defer synctest.Wait()
 	f.pool.Add(batch.JobFunc(func(w *batch.Worker) {
 		for range size {
-			w.TakeTicket().Release()
+			w.TakeTicket().Release(true)
 		}
 	}))
 }

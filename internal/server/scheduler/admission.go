@@ -29,16 +29,16 @@ type stampQueue struct {
 }
 
 func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
-	if request := &subscriptions[0].request; !request.IsResumed {
-		if delay := max(s.pool.GetAdmission(request.Flow).Delay, s.pool.GetAdmission(s.backlog.flow).Delay); delay > maxAdmissionDelay {
-			return function.NewError(function.CodeOverloaded, "new work waits %v to start; a subscription is refused above %v", delay.Round(time.Millisecond), maxAdmissionDelay)
-		}
-	}
 	for _, u := range subscriptions {
 		u.request.Flow = cmp.Or(u.request.Flow, s.backlog.flow)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !subscriptions[0].request.IsResumed {
+		if delay := s.getFirstRunDelay(subscriptions); delay > maxAdmissionDelay {
+			return function.NewError(function.CodeOverloaded, "new work waits %v to start; a subscription is refused above %v", delay.Round(time.Millisecond), maxAdmissionDelay)
+		}
+	}
 	queue := &s.stampRequests
 	if len(queue.admissions) >= maxAdmissionCount {
 		return function.NewError(function.CodeOverloaded, "server has its limit of %d subscriptions waiting to start", maxAdmissionCount)
@@ -47,6 +47,21 @@ func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
 	queue.admissions = append(queue.admissions, subscriptions...)
 	queue.signal.Notify()
 	return nil
+}
+
+// getFirstRunDelay returns the longest delay of the queues that the first runs of one caller's subscriptions would wait in.
+// It requires s.mutex.
+func (s *Scheduler) getFirstRunDelay(subscriptions []*Subscription) time.Duration {
+	delay := s.pool.GetAdmission(subscriptions[0].request.Flow).Delay
+	if delay > batch.MaxWaitTime/2 { // otherwise they will not enter the backlog, which may hold only resumed subscriptions
+		delay = max(delay, s.pool.GetAdmission(s.backlog.flow).Delay)
+	}
+	for _, u := range subscriptions {
+		if known := s.profiles[u.request.Function]; known != nil {
+			delay = max(delay, s.pool.GetClassDelay(&known.class))
+		}
+	}
+	return delay
 }
 
 func (s *Scheduler) enqueueAdvance(u *Subscription) {

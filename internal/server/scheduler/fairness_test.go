@@ -53,8 +53,9 @@ func TestHerdDoesNotDelayBystanders(t *testing.T) {
 	})
 }
 
+// The herd gets two of the four processors.
 func TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
+	runFixtureOn(t, 4, func(t *testing.T, f *fixture) {
 		const passTime, writeGap = time.Second, 100 * time.Millisecond
 		herd := f.subscribeHerd(2 * int(passTime/time.Millisecond))
 		var timestamps []kv.Timestamp
@@ -75,8 +76,8 @@ func TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd(t *testing.T) {
 type newWork struct{ isAdmitted, isRefused atomic.Bool }
 
 func (n *newWork) RunJob(w *batch.Worker) {
-	n.isAdmitted.Store(!w.IsOverdue())
-	n.isRefused.Store(w.IsOverdue())
+	n.isRefused.Store(w.GetWaitTime() >= batch.MaxWaitTime)
+	n.isAdmitted.Store(!n.isRefused.Load())
 }
 
 func (f *fixture) startNewWork() *newWork {
@@ -146,7 +147,7 @@ func TestLateHerdIsStaleAndRefusesNothing(t *testing.T) {
 	})
 }
 
-// The herd needs 1 s of one processor, and the loops take the one that is spare.
+// The herd needs 1 s of one processor, and the loops keep the other busy.
 func TestLoopsOfOneCallerDoNotMakeAHerdLate(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.addLoopingFunction()
@@ -189,6 +190,22 @@ func TestBacklogOfOneCallerRefusesNoOther(t *testing.T) {
 	})
 }
 
+// The function serves 33 callers a second, and gets 100.
+func TestSubscriptionsToAnOverloadedFunctionAreRefused(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.addSlowQuery(60 * time.Millisecond)
+		refusalCount := 0
+		for index := range 2000 {
+			if _, err := f.Subscribe(newRequest("slow", strconv.Itoa(index)), &recorder{t: t}); err != nil {
+				refusalCount++
+			}
+			sleepFor(10 * time.Millisecond)
+		}
+		require.Greater(t, refusalCount, 800)
+		f.requireAdmission()
+	})
+}
+
 // New work of other callers keeps the admission window full.
 func TestSlowQueryStaysCurrentWhileNewWorkIsRefused(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
@@ -199,7 +216,8 @@ func TestSlowQueryStaysCurrentWhileNewWorkIsRefused(t *testing.T) {
 			for range 1000 {
 				f.pool.AddTo(&batch.Flow{IsNewWork: true}, batch.JobFunc(func(w *batch.Worker) {
 					if !w.IsOverdue() {
-						time.AfterFunc(200*time.Millisecond, w.TakeTicket().Release)
+						ticket := w.TakeTicket()
+						time.AfterFunc(200*time.Millisecond, func() { ticket.Release(true) })
 					}
 				}))
 			}
@@ -393,7 +411,7 @@ func TestWritesThatInvalidateVeryManyQueriesArePaced(t *testing.T) {
 		for _, r := range herd {
 			events := r.getEvents()
 			require.Equal(t, "29", events[len(events)-1])
-			require.LessOrEqual(t, len(events), 2+2*3, "three passes, in each of which a query may run for the first and the newest write")
+			require.LessOrEqual(t, len(events), 2+3, "three passes")
 		}
 	})
 }

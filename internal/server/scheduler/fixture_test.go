@@ -110,14 +110,16 @@ type fixture struct {
 	*Scheduler
 }
 
-func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
+func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) { runFixtureOn(t, 2, test) }
+
+func runFixtureOn(t *testing.T, processorCount int, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := host.NewSystem()
 		f := &fixture{t: t, store: &laggingStore{Store: kvtest.NewStore(h)}, registry: prometheus.NewRegistry(), flows: map[string]*batch.Flow{}}
 		f.program = functiontest.Program{"get": {Body: getValue}, "list": {Body: listValues}}
 		f.catalog.SetProgram(0, f.program)
 		c := cache.New(cache.Config{Host: h, Store: f.store, Registerer: f.registry})
-		f.Scheduler = New(Config{Host: h, Store: f.store, Cache: c, Catalog: &f.catalog, Pool: batch.NewPool(h, 2, f.store.Flush), Registerer: f.registry})
+		f.Scheduler = New(Config{Host: h, Store: f.store, Cache: c, Catalog: &f.catalog, Pool: batch.NewPool(h, processorCount, f.store.Flush), Registerer: f.registry})
 		defer f.pool.Close()
 		defer time.Sleep(time.Minute) // lets every task end
 		defer c.Close()

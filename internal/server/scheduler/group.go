@@ -205,7 +205,7 @@ func (g *Group) advanceRounds() {
 		}
 		if index := slices.IndexFunc(g.members, func(m *groupMember) bool { return m.chosen.since > round }); index >= 0 {
 			g.isRunning = true
-			g.scheduler.pool.Add(g.members[index])
+			g.scheduler.pool.AddAdmitted(g.members[index].subscription.request.Flow, g.members[index])
 			return
 		}
 		results := make([]*Result, len(g.members))

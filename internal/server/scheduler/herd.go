@@ -3,9 +3,11 @@ package scheduler
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/kv"
 )
 
 const (
@@ -20,6 +22,10 @@ const (
 type herd struct {
 	flow batch.Flow
 	size int
+	// newest is the stamp of the last write. A re-run prefers it, although the pass for that write may not have begun.
+	newest atomic.Pointer[kv.Stamp]
+	// nextIndex follows the query that was queued last. A pass starts there, so that the queries keep their cyclic order.
+	nextIndex atomic.Int64
 
 	// Scheduler.mutex guards these.
 	passTime time.Duration // when the last began
@@ -52,6 +58,7 @@ func (s *Scheduler) chooseHerd(ids []uint32) *herd {
 // scheduleHerd has workers schedule the marked queries. It requires s.mutex, and retains no argument.
 func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 	h := s.chooseHerd(ids)
+	h.newest.Store(new(marked.stamp))
 	marked.key = bytes.Clone(marked.key)
 	// Of many writes to one row, only the first, for the metrics, and the newest are kept.
 	if last := len(h.deferred) - 1; last > 0 && slices.Equal(h.deferred[last].ids, ids) {
@@ -74,30 +81,50 @@ func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 
 // startPass requires s.mutex.
 func (s *Scheduler) startPass(h *herd) {
-	h.passTime = s.host.Now()
-	flow := &batch.Flow{}
-	for _, deferred := range h.deferred {
-		for ids := range slices.Chunk(deferred.ids, scheduleChunkSize) {
-			s.pool.AddTo(flow, batch.JobFunc(func(*batch.Worker) { s.scheduleChunk(ids, deferred.change, h) }))
-		}
-	}
-	h.deferred = nil
+	next := &pass{scheduler: s, herd: h, changes: h.deferred}
+	h.passTime, h.deferred = s.host.Now(), nil
+	s.pool.AddTo(&next.flow, next)
 }
 
-func (s *Scheduler) scheduleChunk(ids []uint32, marked change, queue *herd) {
-	queries := make([]*query, len(ids))
+// pass is the job that schedules the queries of a herd's changes, one chunk at a time.
+type pass struct {
+	scheduler *Scheduler
+	herd      *herd
+	flow      batch.Flow
+	changes   []herdChange
+	// The ids of changes[0] are visited cyclically, from startIndex.
+	startIndex, visitedCount int
+}
+
+// RunJob implements batch.Job.
+func (p *pass) RunJob(*batch.Worker) {
+	s, h, marked := p.scheduler, p.herd, p.changes[0]
+	if p.visitedCount == 0 {
+		p.startIndex = int(h.nextIndex.Load())
+	}
+	index := (p.startIndex + p.visitedCount) % len(marked.ids)
+	queries := make([]*query, min(scheduleChunkSize, len(marked.ids)-index, len(marked.ids)-p.visitedCount))
 	s.mutex.Lock()
-	for index, id := range ids {
-		queries[index] = s.queries[id]
+	for offset := range queries {
+		queries[offset] = s.queries[marked.ids[index+offset]]
 	}
 	s.mutex.Unlock()
-	for _, q := range queries {
+	for offset, q := range queries {
 		// The id may have passed to another query meanwhile.
 		if q != nil && q.cell.changedAt.Load() >= marked.stamp.Timestamp {
 			q.mutex.Lock()
-			q.herd = queue
-			s.scheduleChange(q, marked, cause{&queue.flow, herdPass, true})
+			wasIdle := q.state == idle
+			q.herd = h
+			if s.scheduleChange(q, marked.change, cause{&h.flow, herdPass, true}); wasIdle && q.state != idle {
+				h.nextIndex.Store(int64(index + offset + 1))
+			}
 			q.mutex.Unlock()
 		}
+	}
+	if p.visitedCount += len(queries); p.visitedCount == len(marked.ids) {
+		p.changes, p.visitedCount = p.changes[1:], 0
+	}
+	if len(p.changes) > 0 {
+		s.pool.AddTo(&p.flow, p)
 	}
 }

@@ -121,6 +121,9 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		wasAborted:      q.wasAborted,
 		newerStamps:     [2]kv.Stamp{chooseNewer(q.target, recent), recent},
 	}
+	if q.herd != nil {
+		r.newerStamps[0] = chooseNewer(r.newerStamps[0], *q.herd.newest.Load())
+	}
 	if q.isProbing {
 		r.stamp, r.newerStamps, r.isProbe = chooseNewer(r.stamp, recent), [2]kv.Stamp{}, true
 	}
@@ -236,7 +239,9 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	q.functionVersion, q.readSet, q.isIndexWider = r.functionVersion, r.readSet, r.isIndexWider
 	q.recordRunTime(runTime, w.blockedTime)
 	now := s.host.Now()
-	q.chargeRefresh(runTime-w.blockedTime, len(recipients), now)
+	if r.previous.result != nil {
+		q.chargeRerun(runTime-w.blockedTime, len(recipients), now)
+	}
 	q.mutex.Unlock()
 
 	if r.previous.result != nil {

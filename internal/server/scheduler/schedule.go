@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// A query that changes all the time rests for restFactor times what each refresh cost, once that adds up to more than
-	// restAllowance. Its changes coalesce meanwhile. It rests for at most maxRestTime, unless a run takes longer.
+	// The re-runs of a query that changes all the time start restFactor times their cost apart, once that adds up to more than
+	// restAllowance. Its changes coalesce meanwhile. It rests for at most maxRestTime.
 	restFactor    = 3
-	restAllowance = 100 * time.Millisecond
+	restAllowance = 250 * time.Millisecond
 	maxRestTime   = 500 * time.Millisecond
 	// pushCost is about the time of one write to a socket.
 	pushCost = 10 * time.Microsecond
@@ -98,9 +98,9 @@ func (s *Scheduler) enqueueQuery(q *query) {
 	q.state = queued
 	switch {
 	case q.isRemoved.Load():
-	case q.mustRest && s.startRest(q):
-	case q.slowRunCount >= minSlowRunCount:
-		s.pool.AddTo(q.chooseCaller().request.Flow, q)
+	case q.mustRest && q.needsRun() && s.startRest(q):
+	case q.slowRunCount >= minSlowRunCount && q.needsRun():
+		s.pool.AddAdmitted(q.chooseCaller().request.Flow, q)
 	case q.isProbing:
 		s.pool.AddTo(s.recovery.flow, q)
 	default:
@@ -108,10 +108,10 @@ func (s *Scheduler) enqueueQuery(q *query) {
 	}
 }
 
-// chargeRefresh sets how long q rests before its next refresh.
-func (q *query) chargeRefresh(runTime time.Duration, recipientCount int, now time.Duration) {
+// chargeRerun sets how long q rests before the next.
+func (q *query) chargeRerun(runTime time.Duration, recipientCount int, now time.Duration) {
 	cost := runTime + time.Duration(recipientCount)*pushCost
-	q.restEndTime = min(max(q.restEndTime, now-restAllowance)+restFactor*cost, now+max(maxRestTime, restFactor*runTime))
+	q.restEndTime = min(max(q.restEndTime, now-restAllowance)+restFactor*cost, now+maxRestTime)
 	q.mustRest = q.restEndTime > now
 }
 

@@ -79,7 +79,8 @@ func TestLaggingFeedDelaysTheFirstResult(t *testing.T) {
 }
 
 func TestCommitBetweenSnapshotAndRegistration(t *testing.T) {
-	for _, delay := range []time.Duration{time.Millisecond, 5 * time.Second} { // the second outlasts the log
+	// The second delay outlasts the log, and ends between two checks of staleness.
+	for _, delay := range []time.Duration{time.Millisecond, 5*time.Second + staleCheckPeriod/2} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			var once sync.Once
 			f.program["racing"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {

@@ -55,6 +55,6 @@ func (w *worker) runFunction(callee function.Function, arguments []byte, identit
 	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot}
 	outcome, err := callee.Run(&w.call)
 	w.snapshot.End()
-	w.ticket.Release()
+	w.ticket.Release(err == nil && w.snapshot.Err() == nil)
 	return outcome, cmp.Or(w.snapshot.Err(), err)
 }
