@@ -26,12 +26,21 @@ type flushQueue struct {
 
 	mutex       sync.Mutex
 	connections fifo.Queue[*connection]
+	jobCount    int // that have not started
 }
 
 func (q *flushQueue) addConnection(c *connection) {
 	q.mutex.Lock()
 	q.connections.Push(c)
-	needsJob := q.connections.GetLength()%flushChunkSize == 1
+	q.scheduleAndUnlock()
+}
+
+// scheduleAndUnlock keeps a job queued for each chunk. Running jobs do not count, since one flush may take long.
+func (q *flushQueue) scheduleAndUnlock() {
+	needsJob := q.jobCount*flushChunkSize < q.connections.GetLength()
+	if needsJob {
+		q.jobCount++
+	}
 	q.mutex.Unlock()
 	if needsJob && q.flow != nil {
 		q.pool.AddTo(q.flow, q)
@@ -42,16 +51,22 @@ func (q *flushQueue) addConnection(c *connection) {
 
 // RunJob implements batch.Job.
 func (q *flushQueue) RunJob(w *batch.Worker) {
-	q.waitSeconds.Observe(w.GetWaitTime().Seconds())
-	var buffer [flushChunkSize]*connection
-	chunk := buffer[:0]
-	q.mutex.Lock()
-	for len(chunk) < flushChunkSize && q.connections.GetLength() > 0 {
-		chunk = append(chunk, q.connections.Pop())
-	}
-	q.mutex.Unlock()
-	for index := range chunk {
-		flushFirst(chunk[index:])
+	for index := range flushChunkSize {
+		q.mutex.Lock()
+		if index == 0 {
+			q.jobCount = max(0, q.jobCount-1)
+		}
+		var next [3]*connection
+		count := copy(next[:], q.connections.GetElements())
+		if count == 0 {
+			q.mutex.Unlock()
+			return
+		}
+		q.connections.Pop()
+		if q.scheduleAndUnlock(); index == 0 {
+			q.waitSeconds.Observe(w.GetWaitTime().Seconds())
+		}
+		flushFirst(next[:count])
 	}
 }
 
