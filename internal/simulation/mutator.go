@@ -21,12 +21,20 @@ type workload struct {
 	areSubscribersOn bool
 	subscriberCount  int
 	refusalCount     int // of subscriptions
+	lastClientID     int
+}
+
+// newClientID returns the key of a client's flow on each server.
+func (w *workload) newClientID() int {
+	w.lastClientID++
+	return w.lastClientID
 }
 
 // request is a mutation and what its client knows about it.
 type request struct {
 	mutation.Request
-	record *history.Mutation
+	clientID int
+	record   *history.Mutation
 	// doubtCount is the number of attempts that may have committed, or may yet.
 	doubtCount int
 }
@@ -70,13 +78,15 @@ func (w *world) drawCall(operations []application.Operation) application.Call {
 
 func (w *world) runMutator() {
 	// With one table per client, an outage of the other table does not stop its writes.
-	table := w.Random.IntN(application.TableCount)
+	table, clientID := w.Random.IntN(application.TableCount), w.newClientID()
 	for ; w.areMutatorsOn; w.sleepBetween(0, w.config.maxThinkTime) {
 		call := w.drawCall(w.config.mutations)
 		if w.config.areTablesIndependent {
 			call.Table, call.OtherTable = table, table
 		}
-		w.completeRequest(w.newRequest(call))
+		r := w.newRequest(call)
+		r.clientID = clientID
+		w.completeRequest(r)
 		if old := choose(w, w.requests...); old.isAcknowledged() && w.DrawBool(0.05) {
 			w.startAttempt(old, w.chooseServer(), time.Second)
 		}
@@ -84,9 +94,10 @@ func (w *world) runMutator() {
 	w.mutatorCount--
 }
 
+// newRequest returns the request of a new client.
 func (w *world) newRequest(call application.Call) *request {
 	call.Tag = len(w.requests)
-	r := &request{record: &history.Mutation{Call: call, StartTime: w.Now()}}
+	r := &request{clientID: w.newClientID(), record: &history.Mutation{Call: call, StartTime: w.Now()}}
 	r.Function, r.Arguments, r.Identity = application.MutationName, call.EncodeArguments(), call.GetIdentity()
 	const uuidVersion7 = 0x7000
 	binary.BigEndian.PutUint64(r.ID[:], uint64(w.process.WallClock().UnixMilli())<<16|uuidVersion7)
@@ -117,12 +128,14 @@ func (w *world) completeRequest(r *request) {
 // startAttempt returns a signal that is notified if the attempt ends.
 func (w *world) startAttempt(r *request, s *server, timeout time.Duration) host.Signal {
 	done, executor, address := w.process.NewSignal(), s.executor, s.address
+	sent := r.Request
+	sent.Flow = s.getFlow(r.clientID)
 	r.doubtCount++
 	s.process.Go(func() {
 		defer done.Notify()
 		w.trace("%s executes %+v", address, r.record.Call)
 		startTime := w.Now()
-		reply, err := executor.Execute(r.Request, timeout)
+		reply, err := executor.Execute(sent, timeout)
 		r.record.Attempts = append(r.record.Attempts, history.Attempt{Server: address, StartTime: startTime, EndTime: w.Now()})
 		w.trace("%s answers %+v with %d %s %v", address, r.record.Call, reply.Timestamp, reply.Value, err)
 		failure, isFailure := errors.AsType[*function.Error](err)

@@ -70,6 +70,7 @@ var scriptedScenarios = []scenario{
 	{"single-node", useSingleNode, runTotalPowerLoss},
 	{"subscriptions-during-growth", useManyRegions, runSubscriptionsDuringGrowth},
 	{"congested-feed", useBusyNodes, runCongestedFeed},
+	{"storage-overload", useSlowStorage, runStorageOverload},
 }
 
 func useFixedLayout(w *world) {
@@ -123,8 +124,7 @@ func useManySubscribers(w *world) {
 	w.config.mutatorCount, w.config.maxThinkTime, w.config.advanceProbability = 2, 200*time.Millisecond, 0.01
 }
 
-// useFewWorkers lets slow queries overload the server. Its subscribers share about 90 queries, and four
-// workers with their overruns can work off that many before any has waited long enough for a refusal.
+// useFewWorkers lets slow queries overload the server.
 func useFewWorkers(w *world) {
 	useManySubscribers(w)
 	w.config.maxWorkerCount = 2

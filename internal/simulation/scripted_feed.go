@@ -95,18 +95,6 @@ func runReconnectStorm(w *world) {
 	w.sleep(history.MaxPushDelay + time.Second)
 }
 
-// runOverload slows functions until the server cannot keep up. It must refuse work explicitly, and
-// keep its bounds again afterwards.
-func runOverload(w *world) {
-	endOutage, usualTime := w.beginOutage(history.Outage{}), w.config.maxComputeTime
-	w.config.maxComputeTime = 40 * time.Millisecond
-	w.sleep(singleFaultDuration)
-	w.waitUntil("the server refuses subscriptions", func() bool { return w.refusalCount > 0 })
-	w.config.maxComputeTime = usualTime
-	endOutage()
-	w.sleep(history.MaxPushDelay + time.Second)
-}
-
 func useManyRegions(w *world) { w.config.splitCount = 40 }
 
 // runSubscriptionsDuringGrowth opens subscriptions while two nodes join, and requires a first result for each.

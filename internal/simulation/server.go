@@ -27,6 +27,7 @@ type server struct {
 	cache     *cache.Cache
 	scheduler *scheduler.Scheduler
 	executor  *mutation.Executor
+	flows     map[int]*batch.Flow // by client
 }
 
 func (w *world) newClient(process *machine.Process, address string) *kvclient.Client {
@@ -47,9 +48,10 @@ func (s *server) start() {
 	store := &recordingStore{Store: w.newClient(s.process, s.address), world: w, name: s.address}
 	s.store = store
 	s.cache = cache.New(cache.Config{Host: s.process, Store: store, MaxBytes: w.config.cacheBytes, Logger: logger})
-	process := s.process
-	catalog := application.Catalog{Compute: func() { w.simulateComputation(process) }}
-	pool := batch.NewPool(process, min(choose(w, 1, 2, 4), w.config.maxWorkerCount), store.Flush)
+	cpu := &processors{world: w, process: s.process, count: min(choose(w, 1, 2, 4), w.config.maxWorkerCount)}
+	catalog := application.Catalog{Compute: cpu.simulateComputation}
+	pool := batch.NewPool(s.process, cpu.count, store.Flush)
+	s.flows = map[int]*batch.Flow{}
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: s.process, Store: store, Cache: s.cache, Catalog: catalog, Pool: pool, Logger: logger,
 	})
@@ -57,14 +59,34 @@ func (s *server) start() {
 	s.executor = mutation.NewExecutor(transactor, catalog, pool)
 }
 
-func (w *world) simulateComputation(process *machine.Process) {
+// getFlow returns the flow that the gateway of the current process would give a client.
+func (s *server) getFlow(clientID int) *batch.Flow {
+	if s.flows[clientID] == nil {
+		s.flows[clientID] = &batch.Flow{IsNewWork: true}
+	}
+	return s.flows[clientID]
+}
+
+// timeSlice is how often a computation notices that the number of others has changed.
+const timeSlice = 5 * time.Millisecond
+
+// processors are shared equally by the functions that compute in one process.
+type processors struct {
+	world                 *world
+	process               *machine.Process
+	count, computingCount int
+}
+
+func (p *processors) simulateComputation() {
+	w := p.world
 	duration := w.DrawDuration(0, w.config.maxComputeTime)
 	if w.DrawBool(w.LongDelayProbability / 10) {
 		duration = 60 * time.Millisecond // makes the scheduler treat the query as expensive
 	}
-	if duration > 0 {
-		host.Sleep(process, duration)
+	for p.computingCount++; duration > 0; duration -= timeSlice {
+		host.Sleep(p.process, min(duration, timeSlice)*time.Duration(max(p.computingCount, p.count))/time.Duration(p.count))
 	}
+	p.computingCount--
 }
 
 func (s *server) isIdle() bool {

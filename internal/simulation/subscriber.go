@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -48,19 +49,20 @@ func (w *world) drawQuery() application.Call {
 
 // runSubscriber holds one subscription at a time, and moves between queries and servers.
 func (w *world) runSubscriber() {
+	clientID := w.newClientID()
 	for w.areSubscribersOn {
 		calls := []application.Call{w.drawQuery()}
 		for w.DrawBool(0.2) {
 			calls = append(calls, w.drawQuery())
 		}
 		if w.DrawBool(0.1) {
-			w.startQuery(w.chooseServer(), calls[0])
+			w.startQuery(clientID, w.chooseServer(), calls[0])
 		}
 		functionName := application.QueryName
 		if len(calls) == 1 && w.DrawBool(0.03) {
 			functionName = application.FailingQuery
 		}
-		u := w.subscribe(w.chooseServer(), functionName, calls...)
+		u := w.subscribeAs(clientID, w.chooseServer(), functionName, calls...)
 		endTime := w.Now() + choose(w, 5*time.Millisecond, 300*time.Millisecond, 3*time.Second, 10*time.Second)
 		for w.areSubscribersOn && w.Now() < endTime && !u.isEnded() {
 			w.sleepBetween(0, min(200*time.Millisecond, max(0, endTime-w.Now())))
@@ -71,15 +73,16 @@ func (w *world) runSubscriber() {
 	w.subscriberCount--
 }
 
-func newQueryRequest(functionName string, call application.Call) scheduler.Request {
-	return scheduler.Request{Function: functionName, Arguments: call.EncodeArguments(), Identity: call.GetIdentity()}
+func newQueryRequest(functionName string, call application.Call, flow *batch.Flow) scheduler.Request {
+	return scheduler.Request{Function: functionName, Arguments: call.EncodeArguments(), Identity: call.GetIdentity(), Flow: flow}
 }
 
 // startQuery records a query that succeeds as a subscription that ends with its first push.
-func (w *world) startQuery(s *server, call application.Call) {
+func (w *world) startQuery(clientID int, s *server, call application.Call) {
 	record, target := &history.Subscription{Server: s.address, Calls: []application.Call{call}, StartTime: w.Now()}, s.scheduler
+	request := newQueryRequest(application.QueryName, call, s.getFlow(clientID))
 	s.process.Go(func() {
-		if result, label, err := target.Query(newQueryRequest(application.QueryName, call), time.Second); err == nil {
+		if result, label, err := target.Query(request, time.Second); err == nil {
 			record.EndTime = w.Now()
 			record.Pushes = []history.Push{{Time: record.EndTime, Label: label, Results: []application.Result{application.DecodeResult(result.Value, result.Thrown)}}}
 			w.history.Subscriptions = append(w.history.Subscriptions, record)
@@ -87,7 +90,12 @@ func (w *world) startQuery(s *server, call application.Call) {
 	})
 }
 
+// subscribe is subscribeAs for a new client.
 func (w *world) subscribe(s *server, functionName string, calls ...application.Call) *subscription {
+	return w.subscribeAs(w.newClientID(), s, functionName, calls...)
+}
+
+func (w *world) subscribeAs(clientID int, s *server, functionName string, calls ...application.Call) *subscription {
 	record := &history.Subscription{Server: s.address, Calls: calls, StartTime: w.Now()}
 	u := &subscription{world: w, record: record, process: s.process, isFailing: functionName == application.FailingQuery}
 	if !u.isFailing {
@@ -95,7 +103,7 @@ func (w *world) subscribe(s *server, functionName string, calls ...application.C
 	}
 	var requests []scheduler.Request
 	for _, call := range calls {
-		requests = append(requests, newQueryRequest(functionName, call))
+		requests = append(requests, newQueryRequest(functionName, call, s.getFlow(clientID)))
 	}
 	target := s.scheduler
 	s.process.Go(func() {
