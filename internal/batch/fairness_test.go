@@ -265,3 +265,29 @@ func TestBlockedJobsDelayNoBystander(t *testing.T) {
 		})
 	}
 }
+
+// The blocked jobs stand for retries that read a region which is down, and the tickets for first attempts that do.
+func TestAdmittedJobWaitsNeitherForTheWindowNorForBlockedJobs(t *testing.T) {
+	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+		caller := &Flow{IsNewWork: true}
+		blocked, prompt := &workload{pool: pool, flow: caller, blockTime: 10 * time.Second}, &workload{pool: pool}
+		blocked.addJobs(4 * minWindowSize)
+		for range 2 * maxBlockedCount {
+			pool.AddAdmitted(caller, blocked)
+		}
+		pool.AddAdmitted(caller, prompt)
+		sleepFor(0)
+		require.Positive(t, pool.GetLength(caller))
+		require.Equal(t, 1, prompt.getStatistics().endedCount)
+	})
+}
+
+func TestLongJobsOfCallersLeaveOtherFlowsTheirSpareProcessors(t *testing.T) {
+	runPool(t, 8, func() {}, func(t *testing.T, pool *Pool) {
+		(&workload{pool: pool, flow: &Flow{IsCaller: true}, computeTime: 400 * time.Millisecond}).addJobs(100)
+		sleepFor(time.Second)
+		herd := (&workload{pool: pool, flow: &Flow{}, computeTime: time.Millisecond}).addJobs(10_000)
+		require.LessOrEqual(t, measureBystander(t, pool, true, time.Second), LongJobTime)
+		require.InEpsilon(t, 4000, herd.getStatistics().endedCount, 0.1)
+	})
+}

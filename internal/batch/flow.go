@@ -67,7 +67,7 @@ func (f *Flow) addCharge(cost, now time.Duration) {
 // updateFlow follows each change of a flow's first job, clock or running jobs.
 func (p *Pool) updateFlow(flow *Flow) {
 	flows := &p.queues[flow.getKind()]
-	if flow.jobs.GetLength() == 0 || flow.blockedCount >= maxBlockedCount && !flow.IsNewWork && flow != &p.plain {
+	if flow.jobs.GetLength() == 0 || flow.blockedCount >= maxBlockedCount && flow.getKind() == systemKind && flow != &p.plain {
 		if flow.position > 0 {
 			heap.Remove(flows, flow.position-1)
 		}

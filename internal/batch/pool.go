@@ -4,6 +4,7 @@
 //     handles each event at once, and a busy one shares each system call among the events that arrived during the last.
 //   - Jobs run in the order in which they are due. A job is due on arrival, unless its Flow has used more than its share.
 //     Until then it runs only on processors that are spare.
+//     Callers share one half of the processors for that, and the other flows another.
 //   - New work starts only when no other job is due, and while the admission window has room.
 package batch
 
@@ -25,7 +26,8 @@ const (
 	workPerFlush = 8
 	// maxWorkerCount bounds the jobs in progress, blocked ones included. New work is admitted to half of it.
 	maxWorkerCount = 1 << 14
-	// maxBlockedCount bounds the blocked jobs of one flow. Only new work that is due may exceed it.
+	// maxBlockedCount bounds the blocked jobs of one flow. Only a caller's jobs that are due may exceed it, since they may
+	// need another region than the blocked ones.
 	maxBlockedCount = 256
 	maxIdleCount    = 64
 )

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 )
 
-// execution is one request of a client. Its first attempt is a job of the Executor's pool, and no
-// task waits for that attempt's commit.
+// execution is one request of a client. Each attempt is a job of the Executor's pool. No
+// task waits for the commit of the first.
 type execution struct {
 	invocation
 	member    member
@@ -51,6 +52,24 @@ func (e *execution) RunJob(w *batch.Worker) {
 	} else if len(x.members) > 0 {
 		t.store.StartCommit(x.attempt, x.getTimeout(), e.receiveOutcome)
 	}
+}
+
+// awaitAttempt charges a retry to the request's caller, and likewise the attempt of a group whose first member it is.
+func (e *execution) awaitAttempt(x *transaction) (err error) {
+	done := x.host.NewSignal()
+	e.executor.pool.AddAdmitted(e.request.Flow, batch.JobFunc(func(w *batch.Worker) {
+		switch {
+		case x.getTimeout() <= 0:
+			err = kv.ErrUnavailable
+		case e.callee != nil && !w.Enter(e.executor.getClass(e.request.Function)):
+			return
+		default:
+			err = x.prepareAttempt(w)
+		}
+		done.Notify()
+	}))
+	done.Wait(host.Forever)
+	return err
 }
 
 func (e *execution) receiveOutcome(result kv.CommitResult, err error) {

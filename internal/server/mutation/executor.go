@@ -51,7 +51,7 @@ type Reply struct {
 type Executor struct {
 	transactor *Transactor
 	catalog    function.Catalog
-	pool       *batch.Pool // for first attempts
+	pool       *batch.Pool
 	sharedFlow batch.Flow
 	classes    sync.Map // of *batch.Class, by function name
 }
@@ -84,12 +84,13 @@ func (e *Executor) Execute(request Request, timeout time.Duration) (reply Reply,
 // Start is Execute without blocking. It calls done once, and done must not block.
 func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply, error)) {
 	t := e.transactor
-	now, flow := t.host.Now(), cmp.Or(request.Flow, &e.sharedFlow)
-	if delay := e.pool.GetAdmission(flow).Delay; delay >= batch.MaxWaitTime {
+	request.Flow = cmp.Or(request.Flow, &e.sharedFlow)
+	if delay := e.pool.GetAdmission(request.Flow).Delay; delay >= batch.MaxWaitTime {
 		done(Reply{}, t.recordFailure(newOverloadError(delay)))
 		return
 	}
-	e.pool.AddTo(flow, &execution{invocation: invocation{executor: e, request: request}, member: member{deadline: now + timeout}, startTime: now, done: done})
+	now := t.host.Now()
+	e.pool.AddTo(request.Flow, &execution{invocation: invocation{executor: e, request: request}, member: member{deadline: now + timeout}, startTime: now, done: done})
 }
 
 func newOverloadError(delay time.Duration) error {

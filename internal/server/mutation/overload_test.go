@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -165,6 +167,33 @@ func TestSlowMutationsDelayNoOtherCaller(t *testing.T) {
 				f.requireBystanderServed(t, load{duration: 4 * time.Second, interval: 2 * time.Millisecond, name: "slow", flow: flow}, 4*batch.LongJobTime)
 			})
 		}
+	}
+}
+
+// Each mutation is instant in its first attempt, which storage fails, and slow in its second.
+func TestRetriesAreChargedToTheirCaller(t *testing.T) {
+	for _, failure := range []error{kv.ErrConflict, kv.ErrCatalogChanged} { // the first makes each retry a group
+		runFixture(t, func(t *testing.T, f *fixture) {
+			var startedKeys, failedKeys sync.Map
+			var runningCount atomic.Int64
+			f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+				if _, isRetry := startedKeys.LoadOrStore(string(call.Arguments), true); isRetry {
+					assert.LessOrEqual(t, runningCount.Add(1), int64(2), "%v", failure)
+					time.Sleep(60 * time.Millisecond)
+					runningCount.Add(-1)
+				}
+			}))
+			f.store.findFailure = func(transaction *kv.Transaction) error {
+				key := string(transaction.Writes[0].Key)
+				if _, hasFailed := failedKeys.LoadOrStore(key, true); !hasFailed && strings.HasPrefix(key, "heavy") {
+					return failure
+				}
+				return nil
+			}
+			heavy := load{duration: 200 * time.Millisecond, interval: 2 * time.Millisecond, name: "slow", keyPrefix: "heavy", flow: &batch.Flow{IsNewWork: true}}
+			f.requireBystanderServed(t, heavy, 4*batch.LongJobTime)
+			require.EqualValues(t, 100+160, f.store.commitCount.Load())
+		})
 	}
 }
 

@@ -25,6 +25,8 @@ const groupTimeout = time.Second
 
 // operation is what a member executes. Exactly one of its handlers is called, which must not block.
 type operation interface {
+	// awaitAttempt calls x.prepareAttempt where the operation's code may run, and returns its error.
+	awaitAttempt(x *transaction) error
 	// runBody returns the writes of one run, and the reply to store with them.
 	runBody(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, reply []byte, err error)
 	// handleCommit reports that the last run has committed.
@@ -87,7 +89,7 @@ func (x *transaction) getTimeout() time.Duration {
 
 // runAttempt returns nil if no member is left.
 func (x *transaction) runAttempt() error {
-	if err := x.prepareAttempt(nil); err != nil || len(x.members) == 0 {
+	if err := x.members[0].awaitAttempt(x); err != nil || len(x.members) == 0 {
 		return err
 	}
 	var result kv.CommitResult

@@ -79,6 +79,8 @@ type transactCall struct {
 	err       error
 }
 
+func (*transactCall) awaitAttempt(x *transaction) error { return x.prepareAttempt(nil) }
+
 func (c *transactCall) runBody(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
 	writes, err := c.body(snapshot, at)
 	return writes, nil, err

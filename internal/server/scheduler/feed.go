@@ -80,9 +80,9 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 // FinishUpdate queues the marked queries, which can run now that their frontier is published.
 func (l *feedListener) FinishUpdate() {
 	for _, next := range l.marked {
-		next.query.mutex.Lock()
+		next.mutex.Lock()
 		l.scheduleChange(next.query, next.change, next.reason)
-		next.query.mutex.Unlock()
+		next.mutex.Unlock()
 	}
 	clear(l.marked)
 	l.marked = l.marked[:0]
