@@ -63,7 +63,7 @@ func (l *workload) RunJob(w *Worker) {
 		return
 	}
 	if w.flow.IsNewWork {
-		defer w.TakeTicket().Release(true)
+		defer w.AcquirePermit().Release(true)
 	}
 	if l.blockTime > 0 {
 		w.RunBlocking(func() { time.Sleep(l.blockTime) })
@@ -162,8 +162,8 @@ func TestWindowSettlesAtTheTargetLatency(t *testing.T) {
 			now := pool.host.Now()
 			doneTime = max(doneTime, now) + serviceTime
 			latency = doneTime - now
-			ticket := w.TakeTicket()
-			time.AfterFunc(latency, func() { ticket.Release(true) })
+			permit := w.AcquirePermit()
+			time.AfterFunc(latency, func() { permit.Release(true) })
 			pool.AddTo(&Flow{IsNewWork: true}, job)
 		}
 		pool.AddTo(&Flow{IsNewWork: true}, job)
@@ -178,34 +178,34 @@ func TestWindowSettlesAtTheTargetLatency(t *testing.T) {
 	})
 }
 
-func TestTicketsExpireAndALateReleaseFreesNothing(t *testing.T) {
+func TestPermitsExpireAndALateReleaseFreesNothing(t *testing.T) {
 	runPool(t, 1, func() {}, func(t *testing.T, pool *Pool) {
 		const expiryTime = minExpiryPeriodCount * windowPeriod
 		var mutex sync.Mutex
-		var tickets []Ticket
-		getTickets := func() []Ticket {
+		var permits []Permit
+		getPermits := func() []Permit {
 			mutex.Lock()
 			defer mutex.Unlock()
-			return tickets
+			return permits
 		}
 		for range 3 * minWindowSize {
 			pool.AddTo(&Flow{IsNewWork: true}, JobFunc(func(w *Worker) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				tickets = append(tickets, w.TakeTicket())
+				permits = append(permits, w.AcquirePermit())
 			}))
 		}
 		sleepFor(expiryTime - time.Millisecond)
-		require.Len(t, getTickets(), minWindowSize)
+		require.Len(t, getPermits(), minWindowSize)
 		sleepFor(time.Millisecond + LongJobTime)
-		getTickets()[0].Release(true)
-		Ticket{}.Release(true)
+		getPermits()[0].Release(true)
+		Permit{}.Release(true)
 		sleepFor(0)
-		require.Len(t, getTickets(), 2*minWindowSize)
+		require.Len(t, getPermits(), 2*minWindowSize)
 		sleepFor((targetPeriodCount + 1) * windowPeriod)
-		getTickets()[minWindowSize].Release(true)
+		getPermits()[minWindowSize].Release(true)
 		sleepFor(0)
-		require.Len(t, getTickets(), 2*minWindowSize+1)
+		require.Len(t, getPermits(), 2*minWindowSize+1)
 	})
 }
 
@@ -266,7 +266,7 @@ func TestBlockedJobsDelayNoBystander(t *testing.T) {
 	}
 }
 
-// The blocked jobs stand for retries that read a region which is down, and the tickets for first attempts that do.
+// The blocked jobs stand for retries that read a region which is down, and the permits for first attempts that do.
 func TestAdmittedJobWaitsNeitherForTheWindowNorForBlockedJobs(t *testing.T) {
 	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
 		caller := &Flow{IsNewWork: true}

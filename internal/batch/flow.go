@@ -89,7 +89,7 @@ func (p *Pool) getDueTime(flow *Flow) time.Duration {
 	return flow.clock - burstTime + time.Duration(flow.runningCount)*shareDivisor*LongJobTime
 }
 
-// GetDebt returns how long flow has to rest before its jobs are due on arrival again.
+// GetDebt returns how long flow has to be idle before its jobs are due on arrival again.
 func (p *Pool) GetDebt(flow *Flow) time.Duration {
 	now := p.host.Now()
 	p.mutex.Lock()

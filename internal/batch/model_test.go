@@ -52,7 +52,7 @@ func (m *model) drawInt(limit int) int {
 	return m.random.IntN(limit)
 }
 
-// sleepRandomly mostly takes microseconds, sometimes about LongJobTime, and rarely longer than a ticket lasts.
+// sleepRandomly mostly takes microseconds, sometimes about LongJobTime, and rarely longer than a permit lasts.
 func (m *model) sleepRandomly() {
 	limit := 300 * time.Microsecond
 	if choice := m.drawInt(100); choice < 1 {
@@ -95,8 +95,8 @@ func (j *modelJob) RunJob(w *Worker) {
 			j.addJob()
 		default:
 			for range 1 + 100*j.drawInt(2) {
-				ticket, isSuccess := w.TakeTicket(), j.drawInt(4) > 0
-				j.host.AfterFunc(time.Duration(j.drawInt(300))*time.Millisecond, func() { ticket.Release(isSuccess) })
+				permit, isSuccess := w.AcquirePermit(), j.drawInt(4) > 0
+				j.host.AfterFunc(time.Duration(j.drawInt(300))*time.Millisecond, func() { permit.Release(isSuccess) })
 			}
 		}
 	}

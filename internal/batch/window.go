@@ -9,10 +9,10 @@ const (
 
 	minWindowSize = 128
 	windowPeriod  = 25 * time.Millisecond
-	// The window's size is the number of tickets that ended in the last targetPeriodCount periods. By Little's law it grows
-	// while a ticket lasts less than those, and shrinks while it lasts longer.
+	// The window's size is the number of permits that ended in the last targetPeriodCount periods. By Little's law it grows
+	// while a permit lasts less than those, and shrinks while it lasts longer.
 	targetPeriodCount = 4
-	// A ticket expires after twice the mean duration of successful ones, within these bounds. Work that waits for a region that
+	// A permit expires after twice the mean duration of successful ones, within these bounds. Work that waits for a region that
 	// is down thus does not keep out the rest, while work that waits in the queue of slow storage still counts.
 	minExpiryPeriodCount = 10
 	maxExpiryPeriodCount = int64(MaxWaitTime / windowPeriod)
@@ -23,16 +23,16 @@ const (
 // window bounds the new work in progress, and so the queues that it builds in other processes.
 type window struct {
 	period                int64
-	firstPeriod           int64         // the tickets of earlier ones have expired
-	meanDuration          time.Duration // of successful tickets
+	firstPeriod           int64         // the permits of earlier ones have expired
+	meanDuration          time.Duration // of successful permits
 	openCount, endedCount int
 	// By the period in which they began, and that in which they ended.
 	opened [maxExpiryPeriodCount]int
 	ended  [targetPeriodCount + 1]int
 }
 
-// Ticket is one unit of new work in progress.
-type Ticket struct {
+// Permit is one unit of new work in progress.
+type Permit struct {
 	pool   *Pool
 	period int64
 }
@@ -45,13 +45,13 @@ func (w *window) advance(now time.Duration) {
 		w.endedCount, *ended = w.endedCount-*ended, 0
 		lastExpired := w.period - min(max(int64(2*w.meanDuration/windowPeriod), minExpiryPeriodCount), maxExpiryPeriodCount)
 		for w.firstPeriod = max(w.firstPeriod, lastExpired-maxExpiryPeriodCount); w.firstPeriod <= lastExpired; w.firstPeriod++ {
-			w.endTickets(w.firstPeriod, w.opened[w.firstPeriod%maxExpiryPeriodCount])
+			w.endPermits(w.firstPeriod, w.opened[w.firstPeriod%maxExpiryPeriodCount])
 		}
 	}
 }
 
-// endTickets ends count open tickets that began in period.
-func (w *window) endTickets(period int64, count int) {
+// endPermits ends count open permits that began in period.
+func (w *window) endPermits(period int64, count int) {
 	w.opened[period%maxExpiryPeriodCount] -= count
 	w.ended[w.period%int64(len(w.ended))] += count
 	w.openCount, w.endedCount = w.openCount-count, w.endedCount+count
@@ -64,23 +64,23 @@ func (w *window) hasRoom(now time.Duration) bool {
 	return w.openCount < w.getSize()
 }
 
-// TakeTicket counts the job's work against the admission window, until Ticket.Release.
-func (w *Worker) TakeTicket() Ticket {
+// AcquirePermit counts the job's work against the admission window, until Permit.Release.
+func (w *Worker) AcquirePermit() Permit {
 	p := w.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.window.advance(w.chargedTime)
 	p.window.opened[p.window.period%maxExpiryPeriodCount]++
-	// A scarce ticket costs the flow its part of the window's time, so that flows share storage as they share processors.
+	// A scarce permit costs the flow its part of the window's time, so that flows share storage as they share processors.
 	if p.window.openCount++; 2*p.window.openCount > p.window.getSize() {
 		w.flow.addCharge(targetPeriodCount*windowPeriod/time.Duration(p.window.getSize()), w.chargedTime)
 		p.updateFlow(w.flow)
 	}
-	return Ticket{p, p.window.period}
+	return Permit{p, p.window.period}
 }
 
-// Release reports how the work ended. It does not block, and does nothing for the zero Ticket.
-func (t Ticket) Release(isSuccess bool) {
+// Release reports how the work ended. It does not block, and does nothing for the zero Permit.
+func (t Permit) Release(isSuccess bool) {
 	p := t.pool
 	if p == nil {
 		return
@@ -89,7 +89,7 @@ func (t Ticket) Release(isSuccess bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if w.advance(now); t.period >= w.firstPeriod {
-		w.endTickets(t.period, 1)
+		w.endPermits(t.period, 1)
 	}
 	if isSuccess {
 		w.meanDuration += (min(time.Duration(w.period-t.period)*windowPeriod, MaxWaitTime) - w.meanDuration) / meanSampleCount

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/simulation/application"
 	"github.com/readset/readset/internal/simulation/history"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/wire"
@@ -114,7 +113,7 @@ func runSubscriptionsDuringGrowth(w *world) {
 	w.stopMutators()
 	stopSubscribing := w.startLoop(func() {
 		areAllAnswered()
-		pending = append(pending, w.subscribe(w.chooseServer(), application.QueryName, w.drawQuery()))
+		pending = append(pending, w.subscribe(w.chooseServer(), w.drawQuery()))
 		w.sleepBetween(0, 40*time.Millisecond)
 	})
 	for range 2 {

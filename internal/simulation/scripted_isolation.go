@@ -51,7 +51,7 @@ func runGroupWithLostMajority(w *world) {
 	const lastRow = application.RowCount - 1
 	deleteLastRow := application.Call{Operation: application.Delete, Table: 1, Row: lastRow}
 	w.commitCall(deleteLastRow)
-	u := w.subscribe(s, application.QueryName,
+	u := w.subscribe(s,
 		application.Call{Operation: application.Personal, Table: 1, Row: lastRow}, application.Call{Operation: application.Counter})
 	defer u.close()
 	w.waitUntil("the group has a result", func() bool { return len(u.record.Pushes) > 0 })
@@ -78,7 +78,7 @@ func runFirstRunsWithLostMajority(w *world) {
 	var waiting []*subscription
 	for index := range 1000 {
 		call := application.Call{Operation: application.GetRow, Table: 1, Row: index % (application.RowCount / 2), Tag: index}
-		waiting = append(waiting, w.subscribe(s, application.QueryName, call))
+		waiting = append(waiting, w.subscribe(s, call))
 	}
 	w.sleep(time.Second)
 	w.sleepBetween(0, 100*time.Millisecond)

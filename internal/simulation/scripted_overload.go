@@ -25,7 +25,7 @@ func runOverload(w *world) {
 	// The workload's queries alone coalesce, and so never queue for long. These are all distinct.
 	var distinct []*subscription
 	stopSubscribing := w.startLoop(func() {
-		distinct = append(distinct, w.subscribe(w.servers[0], application.QueryName, application.Call{Operation: application.Counter, Tag: 1 + len(distinct)}))
+		distinct = append(distinct, w.subscribe(w.servers[0], application.Call{Operation: application.Counter, Tag: 1 + len(distinct)}))
 		w.sleep(10 * time.Millisecond)
 	})
 	w.sleep(singleFaultDuration)

@@ -90,9 +90,9 @@ func (w *world) startQuery(clientID int, s *server, call application.Call) {
 	})
 }
 
-// subscribe is subscribeAs for a new client.
-func (w *world) subscribe(s *server, functionName string, calls ...application.Call) *subscription {
-	return w.subscribeAs(w.newClientID(), s, functionName, calls...)
+// subscribe is subscribeAs for a new client and the usual query.
+func (w *world) subscribe(s *server, calls ...application.Call) *subscription {
+	return w.subscribeAs(w.newClientID(), s, application.QueryName, calls...)
 }
 
 func (w *world) subscribeAs(clientID int, s *server, functionName string, calls ...application.Call) *subscription {
@@ -188,7 +188,7 @@ func (w *world) requireQuery(s *server, call application.Call) {
 func (w *world) subscribeUntilPush(s *server, call application.Call) (u *subscription) {
 	w.waitUntil(fmt.Sprintf("%s answers %+v", s.address, call), func() bool {
 		if u == nil || u.isEnded() {
-			u = w.subscribe(s, application.QueryName, call)
+			u = w.subscribe(s, call)
 		}
 		return len(u.record.Pushes) > 0
 	})

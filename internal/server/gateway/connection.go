@@ -138,7 +138,7 @@ func (c *connection) HandlePing(payload []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queueControlFrame(ws.NewPongFrame(payload))
-	c.hasRemainder = true // one write at the end of the turn answers all its pings
+	c.hasRemainder = true // one write at the end of the job answers all its pings
 }
 
 // HandlePong implements protocol.LineHandler.

@@ -362,7 +362,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	})
 }
 
-func TestBulkQueueDeliversToEverySubscriberOnce(t *testing.T) {
+func TestLowPriorityQueueDeliversToEverySubscriberOnce(t *testing.T) {
 	checkFanOut(t, startServer(t, newStore()), 4, maxPromptPushCount/3)
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// flushChunkSize is the number of connections that one job writes, in about 200 µs.
 	flushChunkSize = 16
-	// maxPromptPushCount is the number of subscribers of one change above which the rest are bulk.
+	// maxPromptPushCount is the number of subscribers of one change above which the rest have low priority.
 	maxPromptPushCount = 1024
 )
 

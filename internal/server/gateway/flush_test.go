@@ -50,7 +50,7 @@ func TestRequestThatArrivesByteByByte(t *testing.T) {
 	})
 }
 
-func TestEndOfInputInTheTurnOfARequestClosesTheConnection(t *testing.T) {
+func TestEndOfInputInTheJobOfARequestClosesTheConnection(t *testing.T) {
 	s := startServer(t, newStore())
 	socket := s.dial()
 	socket.send(formatSubscribe(1, "keys:get", "a"))
@@ -61,16 +61,16 @@ func TestEndOfInputInTheTurnOfARequestClosesTheConnection(t *testing.T) {
 func TestSlowFlushDelaysNoOtherConnection(t *testing.T) {
 	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Tick = time.Hour })
 	slow := s.dial()
-	held := s.registry.listConnections()[0]
+	locked := s.registry.listConnections()[0]
 	other := s.dial()
 	slow.send(formatMutation(1, "a"))
 	slow.expect(protocol.TypeReply)
-	held.mutex.Lock() // as while a large value is encoded
-	defer held.mutex.Unlock()
+	locked.mutex.Lock() // as while a large value is encoded
+	defer locked.mutex.Unlock()
 	queue := &flushQueue{pool: s.config.Pool, waitSeconds: s.promptFlushes.waitSeconds}
-	queue.connections.Push(held)
+	queue.connections.Push(locked)
 	for _, c := range s.registry.listConnections() {
-		if c != held { // both are in the chunk of one job
+		if c != locked { // both are in the chunk of one job
 			c.mutex.Lock()
 			c.queueResponse(&protocol.Response{Type: protocol.TypeDrain})
 			c.mutex.Unlock()
@@ -81,7 +81,7 @@ func TestSlowFlushDelaysNoOtherConnection(t *testing.T) {
 	other.expect(protocol.TypeDrain)
 }
 
-func TestPingsOfOneTurnAreAnsweredInOneWrite(t *testing.T) {
+func TestPingsOfOneJobAreAnsweredInOneWrite(t *testing.T) {
 	socket := startServer(t, newStore()).dial()
 	socket.send(`{"type":"ping"}`, `{"type":"ping"}`)
 	message, err := wsutil.ReadServerText(socket.reader)

@@ -103,24 +103,24 @@ type Gateway struct {
 	registry                            registry
 	subscriptionRetries, requestRetries retryPacer
 	sockets                             socketTable
-	promptFlushes, bulkFlushes          flushQueue
+	promptFlushes, lowPriorityFlushes   flushQueue
 	labelFlushes                        delayedFlushes
 }
 
 // New returns a Gateway that is not yet serving.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		config:        config,
-		timeouts:      defaultTimeouts,
-		startTime:     time.Now(),
-		limits:        &limiter{quotas: defaultQuotas, identities: map[identityKey]*usage{}},
-		promptFlushes: flushQueue{pool: config.Pool, waitSeconds: stage.NewObserver(config.Registerer, "write")},
-		bulkFlushes:   flushQueue{pool: config.Pool, flow: &batch.Flow{}, waitSeconds: stage.NewObserver(config.Registerer, "bulk_write")},
-		routes:        http.NewServeMux(),
-		draining:      make(chan struct{}),
-		closed:        make(chan struct{}),
+		config:             config,
+		timeouts:           defaultTimeouts,
+		startTime:          time.Now(),
+		limits:             &limiter{quotas: defaultQuotas, identities: map[identityKey]*usage{}},
+		promptFlushes:      flushQueue{pool: config.Pool, waitSeconds: stage.NewObserver(config.Registerer, "write")},
+		lowPriorityFlushes: flushQueue{pool: config.Pool, flow: &batch.Flow{}, waitSeconds: stage.NewObserver(config.Registerer, "low_priority_write")},
+		routes:             http.NewServeMux(),
+		draining:           make(chan struct{}),
+		closed:             make(chan struct{}),
 	}
-	g.labelFlushes.target = &g.bulkFlushes
+	g.labelFlushes.target = &g.lowPriorityFlushes
 	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)
 	g.metrics = newMetrics(config.Registerer, g.limits, config.Memory)
 	g.registry.connections = map[*connection]struct{}{}

@@ -14,8 +14,8 @@ import (
 
 const (
 	readBufferBytes = 16 << 10
-	// maxTurnBytes is how much of one connection's input is handled before the others get their turn.
-	maxTurnBytes = 16 << 10
+	// maxJobBytes is how much of a connection's input one job handles.
+	maxJobBytes = 16 << 10
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
@@ -23,7 +23,7 @@ var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) 
 // input is the state of a connection's reading. Only its job uses it.
 type input struct {
 	worker      *batch.Worker // the one that runs the job
-	flow        batch.Flow    // for the turns after the first of a large input
+	flow        batch.Flow    // for the jobs after the first of a large input
 	reader      protocol.LineReader
 	inputCharge budget.Charge // for the buffers of reader
 	// isDiscarding follows a failure. Closing with unread input would reset the connection, which may
@@ -42,7 +42,7 @@ func (c *connection) requestJob() {
 	}
 }
 
-// RunJob implements batch.Job. It gives the connection one turn to read, and to write what a flush
+// RunJob implements batch.Job. It reads up to maxJobBytes, and writes what a flush
 // has left.
 func (c *connection) RunJob(w *batch.Worker) {
 	eventCount := c.eventCount.Load()
@@ -80,25 +80,25 @@ func (c *connection) RunJob(w *batch.Worker) {
 	}
 }
 
-// readInput returns nil if the turn ends before the input does.
+// readInput returns nil if it reaches maxJobBytes before the input ends.
 func (c *connection) readInput() (err error) {
 	buffer := readBuffers.Get().(*[readBufferBytes]byte)
 	defer readBuffers.Put(buffer)
-	turnBytes := 0
-	for turnBytes < maxTurnBytes && err == nil {
+	readBytes := 0
+	for readBytes < maxJobBytes && err == nil {
 		var count int
 		if c.isDiscarding {
 			count, err = c.stream.Read(buffer[:])
 		} else {
 			count, err = c.reader.ReadOnce(c.stream, buffer[:], c)
 		}
-		turnBytes += count
+		readBytes += count
 		if failure := reserveInput(&c.memory, &c.inputCharge, c.reader.GetBufferedBytes()); failure != nil {
 			c.reader, err = protocol.LineReader{}, failure
 			c.memory.Release(&c.inputCharge)
 		}
 	}
-	if turnBytes > 0 {
+	if readBytes > 0 {
 		c.lastReadTime.Store(int64(c.gateway.getTime()))
 	}
 	return err

@@ -121,7 +121,7 @@ func (c *connection) notify(s *subscription, when urgency) {
 		}
 		c.lastDirty = s
 	}
-	if when == inBulk && !s.latest.isBulk && s.latest.pushCount.Load() < maxPromptPushCount {
+	if when == atLowPriority && !s.latest.isLowPriority && s.latest.pushCount.Load() < maxPromptPushCount {
 		s.latest.pushCount.Add(1)
 		when = promptly
 	}
@@ -137,8 +137,8 @@ func (c *connection) queueFlushAndUnlock(when urgency) {
 	case isQueued:
 	case when == promptly:
 		c.gateway.promptFlushes.addConnection(c)
-	case when == inBulk:
-		c.gateway.bulkFlushes.addConnection(c)
+	case when == atLowPriority:
+		c.gateway.lowPriorityFlushes.addConnection(c)
 	default:
 		c.gateway.labelFlushes.addConnection(c, c.gateway.timeouts.Tick)
 	}

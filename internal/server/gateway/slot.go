@@ -15,8 +15,8 @@ type urgency uint8
 const (
 	// atNextTick is for a label alone.
 	atNextTick urgency = iota + 1
-	// inBulk is for bulk writes, and for a changed value but for its first subscribers.
-	inBulk
+	// atLowPriority is for the results of a herd, and for a changed value but for its first subscribers.
+	atLowPriority
 	// promptly is for what a client waits for.
 	promptly
 )
@@ -64,7 +64,7 @@ func (s *slot) setResult(value *encodedValue, label kv.Timestamp) (urgency, *fun
 	case s.isStaleSent:
 		return promptly, nil
 	default:
-		return inBulk, nil
+		return atLowPriority, nil
 	}
 }
 

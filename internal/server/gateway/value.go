@@ -30,10 +30,10 @@ var lastValueID atomic.Uint64
 // encodedValue is the wire form of one result. All subscribers of the result share it, so its
 // deltas and its hash are computed once.
 type encodedValue struct {
-	id     uint64          // names the value as a base without keeping it alive
-	text   []byte          // nil if the query threw
-	isBulk bool            // see scheduler.Result
-	thrown *function.Error // nil if it returned
+	id            uint64          // names the value as a base without keeping it alive
+	text          []byte          // nil if the query threw
+	isLowPriority bool            // see scheduler.Result
+	thrown        *function.Error // nil if it returned
 
 	pushCount atomic.Int32 // of subscribers that changed to the value; it stops near maxImmediatePushes
 	deltas    atomic.Pointer[cachedDelta]
@@ -52,7 +52,7 @@ type cachedDelta struct {
 
 func getEncodedValue(result *scheduler.Result) *encodedValue {
 	if result.Encoding.Load() == nil {
-		value := &encodedValue{id: lastValueID.Add(1), text: normalizeValue(result.Value), thrown: result.Thrown, isBulk: result.IsBulk}
+		value := &encodedValue{id: lastValueID.Add(1), text: normalizeValue(result.Value), thrown: result.Thrown, isLowPriority: result.IsLowPriority}
 		value.memory.ByteCount = valueBytes + result.GetRetainedBytes()
 		if len(value.text) > 0 && &value.text[0] != &result.Value[0] {
 			value.memory.ByteCount += cap(value.text)

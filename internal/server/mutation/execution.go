@@ -17,7 +17,7 @@ type execution struct {
 	member    member
 	first     transaction
 	members   [1]*member // of first
-	ticket    batch.Ticket
+	permit    batch.Permit
 	startTime time.Duration
 	done      func(Reply, error)
 }
@@ -43,7 +43,7 @@ func (e *execution) RunJob(w *batch.Worker) {
 		return
 	}
 	t.metrics.queueSeconds.Observe(waitTime.Seconds())
-	if e.ticket = w.TakeTicket(); !isResolved {
+	if e.permit = w.AcquirePermit(); !isResolved {
 		t.restartMember(&e.member)
 		return
 	}
@@ -77,7 +77,7 @@ func (e *execution) receiveOutcome(result kv.CommitResult, err error) {
 	if err = x.recordOutcome(result, err); err != nil {
 		x.host.Go(func() { x.retryUntilDone(err) })
 	} else {
-		x.passKeys()
+		x.transferKeys()
 	}
 }
 
@@ -108,7 +108,7 @@ func (e *execution) handleFailure(err error) {
 
 func (e *execution) finish(reply Reply, err error) {
 	t := e.executor.transactor
-	e.ticket.Release(err == nil)
+	e.permit.Release(err == nil)
 	if err != nil {
 		e.done(Reply{}, t.recordFailure(err))
 		return

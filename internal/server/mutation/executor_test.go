@@ -135,9 +135,9 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 		defer f.pool.Close()
 		defer time.Sleep(time.Minute) // lets every task end
 		test(t, f)
-		time.Sleep(2 * holdTimeout)
+		time.Sleep(2 * keyWaitTimeout)
 		synctest.Wait()
-		require.Empty(t, f.transactor.queues.holders)
+		require.Empty(t, f.transactor.queues.owners)
 	})
 }
 
@@ -152,7 +152,7 @@ func (f *fixture) growWindow(size int) {
 	defer synctest.Wait()
 	f.pool.Add(batch.JobFunc(func(w *batch.Worker) {
 		for range size {
-			w.TakeTicket().Release(true)
+			w.AcquirePermit().Release(true)
 		}
 	}))
 }
@@ -242,7 +242,7 @@ func TestHotCounterCommitsInGroups(t *testing.T) {
 }
 
 // The stuck mutations share the key "a" with the bystander, and each needs something else that is unavailable.
-func TestStuckHoldersOfAKeyDelayOthersOnlyBriefly(t *testing.T) {
+func TestStuckOwnersOfAKeyDelayOthersOnlyBriefly(t *testing.T) {
 	const stuckCount = 50
 	stuckKeys, stuckRecords := kv.Span{Start: []byte("x"), End: []byte("y")}, kv.Span{Start: []byte{kv.RequestPrefix, 0x80}, End: []byte{kv.CatalogPrefix}}
 	for name, test := range map[string]struct {
@@ -250,17 +250,17 @@ func TestStuckHoldersOfAKeyDelayOthersOnlyBriefly(t *testing.T) {
 		err         error
 		maxDelay    time.Duration
 	}{
-		"a region of keys is down":          {stuckKeys, kv.ErrUnavailable, 3 * holdTimeout},
-		"a region of records is down":       {stuckRecords, kv.ErrUnavailable, 3 * holdTimeout},
-		"a transaction in doubt has a lock": {kv.Span{}, kv.ErrConflict, 3 * holdTimeout},
+		"a region of keys is down":          {stuckKeys, kv.ErrUnavailable, 3 * keyWaitTimeout},
+		"a region of records is down":       {stuckRecords, kv.ErrUnavailable, 3 * keyWaitTimeout},
+		"a transaction in doubt has a lock": {kv.Span{}, kv.ErrConflict, 3 * keyWaitTimeout},
 		// The bystander is in a group that times out, and then in a part of it.
-		"a leader does not answer": {kv.Span{}, kv.ErrUnavailable, 2*holdTimeout + 2*groupTimeout},
+		"a leader does not answer": {kv.Span{}, kv.ErrUnavailable, 2*keyWaitTimeout + 2*groupTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
 				if test.stalledSpan.Start != nil {
 					f.store.StallSpan(test.stalledSpan)
-					time.Sleep(2 * holdTimeout)
+					time.Sleep(2 * keyWaitTimeout)
 					f.store.Write(kv.Pair{Key: []byte("other"), Value: []byte("1")})
 				}
 				f.store.findFailure = func(transaction *kv.Transaction) error {
@@ -309,7 +309,7 @@ func TestWaitersWhoseReadsStallDelayOthersOnlyBriefly(t *testing.T) {
 		f.store.StallSpan(kv.Span{Start: []byte("x"), End: []byte("y")})
 		startTime := time.Now()
 		f.requireValue(t, newRequest("increment", "a"), "2")
-		require.Less(t, time.Since(startTime), 3*holdTimeout)
+		require.Less(t, time.Since(startTime), 3*keyWaitTimeout)
 		time.Sleep(2 * testTimeout)
 	})
 }

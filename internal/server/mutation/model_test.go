@@ -30,7 +30,7 @@ import (
 const (
 	modelTimeout = 6 * time.Second
 	// maxOverrun is how long a call may outlast its timeout: a wait in a queue, and then each wait of one attempt of a group.
-	maxOverrun = holdTimeout + 3*groupTimeout
+	maxOverrun = keyWaitTimeout + 3*groupTimeout
 )
 
 // remoteSpan is the region that stalls.
@@ -320,7 +320,7 @@ func (m *model) run() {
 	m.checkHistory()
 	require.Empty(m.t, m.reservations)
 	for _, executor := range executors {
-		require.Empty(m.t, executor.transactor.queues.holders)
+		require.Empty(m.t, executor.transactor.queues.owners)
 	}
 }
 

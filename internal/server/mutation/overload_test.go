@@ -99,7 +99,7 @@ func TestStallOfNearlySaturatedStorageCausesNoRefusal(t *testing.T) {
 	})
 }
 
-// The slower storage serves fewer commits than the smallest window admits when all its tickets expire.
+// The slower storage serves fewer commits than the smallest window admits when all its permits expire.
 func TestOverloadedStorageKeepsItsThroughputAndABoundedQueue(t *testing.T) {
 	for _, serviceTime := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
 		t.Run(serviceTime.String(), func(t *testing.T) {
@@ -204,8 +204,8 @@ func TestCallerWhoOverloadsStorageDelaysNoOther(t *testing.T) {
 	})
 }
 
-// Tickets that are not released keep the calls after the 128th waiting until they expire.
-func TestEveryOutcomeReleasesItsTicket(t *testing.T) {
+// Permits that are not released keep the calls after the 128th waiting until they expire.
+func TestEveryOutcomeReleasesItsPermit(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		var increments, claims, missing, invalid []Request
 		for index := range 300 {

@@ -14,23 +14,23 @@ const (
 	// A mutation with more keys or bytes than these neither waits for others nor makes them wait.
 	maxQueuedKeyCount = 128
 	maxQueuedBytes    = maxGroupBytes / 8
-	// holdTimeout is how long waiters wait for one transaction, which may be stuck on a region that they do not need.
-	holdTimeout = 500 * time.Millisecond
+	// keyWaitTimeout is how long waiters wait for one transaction, which may be stuck on a region that they do not need.
+	keyWaitTimeout = 500 * time.Millisecond
 )
 
 // keyQueues names, for each key that this server is writing, the transaction that others wait for. Of n concurrent
 // transactions on one key only one can commit, so without a queue they make n*n/2 attempts and n commits. The queues
 // save work only: safety never depends on them.
 type keyQueues struct {
-	mutex   sync.Mutex
-	holders map[uint64]*transaction // by the hash of the key
+	mutex  sync.Mutex
+	owners map[uint64]*transaction // by the hash of the key
 }
 
 // queueState is the part of a transaction that keyQueues.mutex guards.
 type queueState struct {
-	heldKeys []uint64
-	waiters  []*member
-	isTimed  bool // holdTimeout is running
+	ownedKeys []uint64
+	waiters   []*member
+	isTimed   bool // keyWaitTimeout is running
 }
 
 // canQueue reports whether the only member of x would not delay a group.
@@ -40,18 +40,18 @@ func (x *transaction) canQueue() bool {
 		len(attempt.Reads)+len(attempt.Writes) > maxQueuedKeyCount || attempt.GetByteCount() > maxQueuedBytes {
 		return false
 	}
-	frontier, overdue := x.cache.GetFrontier(), attempt.Snapshot.Timestamp-kv.Timestamp(holdTimeout.Microseconds())
+	frontier, overdue := x.cache.GetFrontier(), attempt.Snapshot.Timestamp-kv.Timestamp(keyWaitTimeout.Microseconds())
 	isStalled := func(span kv.Span) bool { return !frontier.IsResolved(span, overdue) }
 	return frontier.GetMinimum() >= overdue ||
 		!isStalled(kv.Span{Start: attempt.Requests[0].GetAnchor()}) && !slices.ContainsFunc(attempt.Reads, isStalled) &&
 			!slices.ContainsFunc(attempt.Writes, func(write kv.Pair) bool { return isStalled(kv.Span{Start: write.Key}) })
 }
 
-// holdKeysOrQueue makes x the holder of the free keys that its attempt writes. If x is no group and a key that it needs
-// has another holder, its member waits for that one instead.
-func (x *transaction) holdKeysOrQueue() {
+// acquireKeysOrWait makes x the owner of the free keys that its attempt writes. If x is no group and a key that it needs
+// has another owner, its member waits for that one instead.
+func (x *transaction) acquireKeysOrWait() {
 	if x.isDivided || !x.isGroup && !x.canQueue() {
-		x.passKeys()
+		x.transferKeys()
 		return
 	}
 	written := make([]uint64, len(x.attempt.Writes))
@@ -62,44 +62,44 @@ func (x *transaction) holdKeysOrQueue() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !x.isGroup {
-		if holder := x.findHolder(written); holder != nil {
+		if owner := x.findOwner(written); owner != nil {
 			x.members[0].soloAttempt = x.attempt
-			holder.addWaiters(x.members)
+			owner.addWaiters(x.members)
 			x.members = nil
 			x.metrics.retries.WithLabelValues(retryQueued).Inc()
 			return
 		}
 	}
 	x.releaseKeys()
-	x.holdKeys(written)
+	x.acquireKeys(written)
 }
 
-func (x *transaction) findHolder(written []uint64) *transaction {
+func (x *transaction) findOwner(written []uint64) *transaction {
 	for _, key := range written {
-		if holder := x.queues.holders[key]; holder != nil && holder != x {
-			return holder
+		if owner := x.queues.owners[key]; owner != nil && owner != x {
+			return owner
 		}
 	}
 	for _, span := range x.attempt.Reads {
-		if holder := x.queues.holders[xxh3.Hash(span.Start)]; holder != nil && holder != x && span.IsPoint() {
-			return holder
+		if owner := x.queues.owners[xxh3.Hash(span.Start)]; owner != nil && owner != x && span.IsPoint() {
+			return owner
 		}
 	}
 	return nil
 }
 
-func (x *transaction) holdKeys(keys []uint64) {
-	x.heldKeys = slices.DeleteFunc(keys, func(key uint64) bool { return x.queues.holders[key] != nil })
-	for _, key := range x.heldKeys {
-		x.queues.holders[key] = x
+func (x *transaction) acquireKeys(keys []uint64) {
+	x.ownedKeys = slices.DeleteFunc(keys, func(key uint64) bool { return x.queues.owners[key] != nil })
+	for _, key := range x.ownedKeys {
+		x.queues.owners[key] = x
 	}
 }
 
 func (x *transaction) releaseKeys() (released []uint64) {
-	for _, key := range x.heldKeys {
-		delete(x.queues.holders, key)
+	for _, key := range x.ownedKeys {
+		delete(x.queues.owners, key)
 	}
-	released, x.heldKeys = x.heldKeys, nil
+	released, x.ownedKeys = x.ownedKeys, nil
 	return released
 }
 
@@ -107,7 +107,7 @@ func (x *transaction) addWaiters(waiters []*member) {
 	if x.waiters = append(x.waiters, waiters...); len(x.waiters) > 0 && !x.isTimed {
 		x.isTimed = true
 		// Some of the waiters may be stuck too, and would each keep the others waiting in turn.
-		x.host.AfterFunc(holdTimeout, func() { x.startSuccessors(divisionCount, kv.Stamp{}, true) })
+		x.host.AfterFunc(keyWaitTimeout, func() { x.startSuccessors(divisionCount, kv.Stamp{}, true) })
 	}
 }
 
@@ -127,8 +127,8 @@ func (x *transaction) takeWaiter() bool {
 	return true
 }
 
-// passKeys ends the hold of x. It does not block.
-func (x *transaction) passKeys() { x.startSuccessors(1, x.stamp, x.isContended) }
+// transferKeys gives the keys of x to its waiters. It does not block.
+func (x *transaction) transferKeys() { x.startSuccessors(1, x.stamp, x.isContended) }
 
 // startSuccessors makes up to count groups of the waiters, which read at or above stamp. The first gets the keys.
 func (x *transaction) startSuccessors(count int, stamp kv.Stamp, isContended bool) {
@@ -138,7 +138,7 @@ func (x *transaction) startSuccessors(count int, stamp kv.Stamp, isContended boo
 	x.waiters, x.isTimed = nil, false
 	for part := range slices.Chunk(waiters, getPartSize(len(waiters), count)) {
 		successor := &transaction{Transactor: x.Transactor, members: []*member{part[0]}, isGroup: true, isContended: isContended, stamp: stamp}
-		successor.holdKeys(keys)
+		successor.acquireKeys(keys)
 		successor.addWaiters(part[1:])
 		x.host.Go(func() { successor.runAfter(retryQueued) })
 		keys = nil

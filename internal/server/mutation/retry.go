@@ -64,7 +64,7 @@ func (x *transaction) retryUntilDone(err error) {
 		}
 	}
 	x.releaseReservation()
-	x.passKeys()
+	x.transferKeys()
 }
 
 // applyFailure removes the members that do not take part in the next attempt, and returns the reason for it.
@@ -93,11 +93,11 @@ func (x *transaction) applyFailure(err error) string {
 		x.metrics.retries.WithLabelValues(reason).Inc()
 	}
 	// The cause may be a region or a lock that only some members need, and that the waiters do not.
-	if x.divisionTime = cmp.Or(x.divisionTime, now+holdTimeout); x.isGroup && (isOutage || now >= x.divisionTime) {
+	if x.divisionTime = cmp.Or(x.divisionTime, now+keyWaitTimeout); x.isGroup && (isOutage || now >= x.divisionTime) {
 		x.divideGroup()
 	}
 	if isOutage {
-		x.passKeys()
+		x.transferKeys()
 	}
 	return reason
 }

@@ -66,7 +66,7 @@ type transaction struct {
 	isGroup bool
 	// isFull means that the next attempt takes no further members, each of which could be another duplicate.
 	isFull bool
-	// isDivided means that it is a part of a group that failed. It holds no keys, and so does not grow.
+	// isDivided means that it is a part of a group that failed. It owns no keys, and so does not grow.
 	isDivided bool
 	// isContended means that other servers want its keys, so that each attempt needs a reservation.
 	isContended bool
@@ -135,7 +135,7 @@ func (x *transaction) prepareAttempt(blocker cache.Blocker) error {
 	if x.getTimeout() <= 0 {
 		return kv.ErrUnavailable
 	}
-	x.holdKeysOrQueue()
+	x.acquireKeysOrWait()
 	return nil
 }
 

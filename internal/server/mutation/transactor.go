@@ -48,7 +48,7 @@ func NewTransactor(config Config) *Transactor {
 		host:   config.Host,
 		store:  config.Store,
 		cache:  config.Cache,
-		queues: keyQueues{holders: map[uint64]*transaction{}},
+		queues: keyQueues{owners: map[uint64]*transaction{}},
 	}
 	t.metrics = newMetrics(config.Registerer)
 	return t

@@ -216,8 +216,8 @@ func TestSlowQueryStaysCurrentWhileNewWorkIsRefused(t *testing.T) {
 			for range 1000 {
 				f.pool.AddTo(&batch.Flow{IsNewWork: true}, batch.JobFunc(func(w *batch.Worker) {
 					if !w.IsOverdue() {
-						ticket := w.TakeTicket()
-						time.AfterFunc(200*time.Millisecond, func() { ticket.Release(true) })
+						permit := w.AcquirePermit()
+						time.AfterFunc(200*time.Millisecond, func() { permit.Release(true) })
 					}
 				}))
 			}
@@ -227,7 +227,7 @@ func TestSlowQueryStaysCurrentWhileNewWorkIsRefused(t *testing.T) {
 	})
 }
 
-func TestSlowQueryRestsButMeetsThePushDeadline(t *testing.T) {
+func TestSlowQueryIsThrottledButMeetsThePushDeadline(t *testing.T) {
 	for _, runTime := range []time.Duration{100 * time.Millisecond, 600 * time.Millisecond} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			f.addSlowQuery(runTime)
@@ -239,12 +239,12 @@ func TestSlowQueryRestsButMeetsThePushDeadline(t *testing.T) {
 					require.GreaterOrEqual(t, r.getLabel(), timestamps[index-19])
 				}
 			}
-			require.InDelta(t, float64(10*time.Second/min(restFactor*runTime, runTime+maxRestTime)), f.program["slow"].RunCount.Load(), 2)
+			require.InDelta(t, float64(10*time.Second/min(throttleFactor*runTime, runTime+maxThrottleDelay)), f.program["slow"].RunCount.Load(), 2)
 		})
 	}
 }
 
-func TestRestDelaysNoNewSubscriber(t *testing.T) {
+func TestThrottlingDelaysNoNewSubscriber(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.addSlowQuery(200 * time.Millisecond)
 		f.subscribe(newRequest("slow", "a"))
@@ -303,7 +303,7 @@ func TestLoopingQueriesDoNotDelayHealthyOnes(t *testing.T) {
 		for index := range 10 {
 			looping = append(looping, f.subscribeLooping(strconv.Itoa(index), "looper"))
 		}
-		for index := range 500 { // the loops of one caller take turns on one processor
+		for index := range 500 { // the loops of one caller share one processor
 			timestamp := f.write("a", strconv.Itoa(index))
 			sleepFor(50 * time.Millisecond)
 			require.GreaterOrEqual(t, healthy.getLabel(), timestamp)
@@ -316,7 +316,7 @@ func TestLoopingQueriesDoNotDelayHealthyOnes(t *testing.T) {
 	})
 }
 
-func TestLoopsInManyFunctionsDoNotHoldEverySlot(t *testing.T) {
+func TestLoopsInManyFunctionsDoNotTakeEveryWorker(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		const functionCount = 12
 		f.addLoopingFunction()
@@ -378,7 +378,7 @@ func TestWritesToAQueryWithVeryManySubscribersArePaced(t *testing.T) {
 			f.commit("a", strconv.Itoa(index))
 			sleepFor(time.Millisecond)
 		}
-		sleepFor(restFactor * largeCount * pushCost)
+		sleepFor(throttleFactor * largeCount * pushCost)
 		events := r.getEvents()
 		require.LessOrEqual(t, len(events), 2+4)
 		require.Equal(t, "99", events[len(events)-1])
@@ -401,13 +401,13 @@ func TestWritesThatInvalidateVeryManyQueriesArePaced(t *testing.T) {
 		f.write("hot", "first")
 		sleepFor(period)
 		herd[len(herd)-1].requireEvents("initial", "first")
-		require.True(t, herd[0].results[1].IsBulk)
-		require.False(t, herd[0].results[0].IsBulk)
+		require.True(t, herd[0].results[1].IsLowPriority)
+		require.False(t, herd[0].results[0].IsLowPriority)
 		for index := range 30 {
 			f.write("hot", strconv.Itoa(index))
 			sleepFor(period / 10)
 		}
-		sleepFor(maxRestTime + period)
+		sleepFor(maxThrottleDelay + period)
 		for _, r := range herd {
 			events := r.getEvents()
 			require.Equal(t, "29", events[len(events)-1])

@@ -30,12 +30,12 @@ type GroupSink interface {
 // Group is a set of subscriptions that move to each label together.
 //
 // Its members share queries like any subscription. When one of them re-runs, the group starts a
-// round at the highest label among them, and asks the others for a label at least as high. A member
-// normally answers with a result that was already exact at the round's stamp. One that has changed
-// since then is run again at that stamp, so a round ends even under constant writes. If that run fails
-// or reads a stalled key, the group skips the round.
+// barrier at the highest label among them, and asks the others for a label at least as high. A member
+// normally answers with a result that was already exact at the barrier's stamp. One that has changed
+// since then is run again at that stamp, so a barrier ends even under constant writes. If that run fails
+// or reads a stalled key, the group skips the barrier.
 //
-// The waits of a round add up, so the group can be stale while no member is.
+// The waits of a barrier add up, so the group can be stale while no member is.
 type Group struct {
 	scheduler *Scheduler
 	sink      GroupSink
@@ -44,15 +44,15 @@ type Group struct {
 
 	// mutex serializes the calls to sink, and guards the fields below and those of the members.
 	mutex         sync.Mutex
-	required      kv.Stamp // the next round starts if this is above lastLabel
-	round         kv.Stamp // of the round in progress, if above lastLabel
+	required      kv.Stamp // the next barrier starts if this is above lastLabel
+	barrier       kv.Stamp // of the barrier in progress, if above lastLabel
 	lastLabel     kv.Timestamp
-	isRunning     bool // members are being run at round
+	isRunning     bool // members are being run at barrier
 	isInterrupted bool // the sink was told of staleness or an error since lastLabel
-	// The times since which the oldest undelivered change has been pending, of those that round covers and
+	// The times since which the oldest undelivered change has been pending, of those that barrier covers and
 	// of those above it. Each is host.Forever if there is none.
-	roundSince, requiredSince time.Duration
-	isCheckScheduled          bool // checkStaleness is due
+	barrierSince, requiredSince time.Duration
+	isCheckScheduled            bool // checkStaleness is due
 }
 
 type groupMember struct {
@@ -61,7 +61,7 @@ type groupMember struct {
 	subscription *Subscription
 	invocation   invocation // set before the first result
 	latest       labeledResult
-	chosen       labeledResult // the first result with a label at or above the round
+	chosen       labeledResult // the first result with a label at or above the barrier
 	// What the member reported after latest.
 	staleHolder string
 	failure     *function.Error
@@ -72,7 +72,7 @@ func (s *Scheduler) SubscribeGroup(requests []Request, sink GroupSink) (*Group, 
 	if len(requests) == 0 || len(requests) > MaxGroupSize {
 		return nil, function.NewError(function.CodeLimitExceeded, "a group has 1 to %d queries, not %d", MaxGroupSize, len(requests))
 	}
-	g := &Group{scheduler: s, sink: sink, roundSince: host.Forever, requiredSince: host.Forever}
+	g := &Group{scheduler: s, sink: sink, barrierSince: host.Forever, requiredSince: host.Forever}
 	subscriptions := make([]*Subscription, len(requests))
 	for index, request := range requests {
 		member := &groupMember{group: g, index: index}
@@ -104,22 +104,22 @@ func (g *Group) requireLabel(stamp kv.Stamp) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.recordChange(stamp.Timestamp, stamp, g.scheduler.host.Now())
-	g.advanceRounds()
+	g.advanceBarriers()
 }
 
 // recordChange makes the group deliver a label at or above changedAt, which label is. It requires g.mutex.
 func (g *Group) recordChange(changedAt kv.Timestamp, label kv.Stamp, pendingSince time.Duration) {
 	switch {
-	case changedAt > g.round.Timestamp:
+	case changedAt > g.barrier.Timestamp:
 		g.required, g.requiredSince = chooseNewer(g.required, label), min(g.requiredSince, pendingSince)
 	case changedAt > g.lastLabel:
-		g.roundSince = min(g.roundSince, pendingSince)
+		g.barrierSince = min(g.barrierSince, pendingSince)
 	}
 	g.scheduleCheck()
 }
 
 func (g *Group) scheduleCheck() {
-	if !g.isCheckScheduled && !g.isInterrupted && min(g.roundSince, g.requiredSince) != host.Forever {
+	if !g.isCheckScheduled && !g.isInterrupted && min(g.barrierSince, g.requiredSince) != host.Forever {
 		g.isCheckScheduled = true
 		g.scheduler.host.AfterFunc(groupCheckPeriod, g.checkStaleness)
 	}
@@ -132,7 +132,7 @@ func (g *Group) checkStaleness() {
 	g.isCheckScheduled = false
 	switch s := g.scheduler; {
 	case g.isInterrupted || g.isClosed.Load() || s.isClosed.Load():
-	case min(g.roundSince, g.requiredSince) <= s.host.Now()-staleDelay:
+	case min(g.barrierSince, g.requiredSince) <= s.host.Now()-staleDelay:
 		g.isInterrupted = true
 		s.metrics.staleNotices.Inc()
 		g.sink.DeliverStale("the group is waiting for its members to reach one label")
@@ -145,7 +145,7 @@ func (m *groupMember) receiveResult(labeled labeledResult) {
 	g := m.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	// A relabeling starts no round, or the answers to one round would start the next.
+	// A relabeling starts no barrier, or the answers to one barrier would start the next.
 	changedAt := labeled.since
 	if m.staleHolder != "" || m.failure != nil {
 		changedAt = labeled.label.Timestamp
@@ -153,10 +153,10 @@ func (m *groupMember) receiveResult(labeled labeledResult) {
 	g.recordChange(changedAt, labeled.label, labeled.pendingSince)
 	m.observeResult(labeled.result)
 	m.latest, m.staleHolder, m.failure = labeled, "", nil
-	if m.chosen.label.Timestamp < g.round.Timestamp {
+	if m.chosen.label.Timestamp < g.barrier.Timestamp {
 		m.chosen = labeled
 	}
-	g.advanceRounds()
+	g.advanceBarriers()
 }
 
 func (m *groupMember) DeliverStale(holder string) {
@@ -193,17 +193,17 @@ func (g *Group) reportStatus(m *groupMember) {
 	}
 }
 
-// advanceRounds starts and completes rounds as far as it can. It requires g.mutex.
-func (g *Group) advanceRounds() {
+// advanceBarriers starts and completes barriers as far as it can. It requires g.mutex.
+func (g *Group) advanceBarriers() {
 	for !g.isRunning && !g.isClosed.Load() {
-		if g.round.Timestamp <= g.lastLabel && !g.startRound() {
+		if g.barrier.Timestamp <= g.lastLabel && !g.startBarrier() {
 			return
 		}
-		round := g.round.Timestamp
-		if slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.chosen.label.Timestamp < round }) {
+		barrier := g.barrier.Timestamp
+		if slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.chosen.label.Timestamp < barrier }) {
 			return
 		}
-		if index := slices.IndexFunc(g.members, func(m *groupMember) bool { return m.chosen.since > round }); index >= 0 {
+		if index := slices.IndexFunc(g.members, func(m *groupMember) bool { return m.chosen.since > barrier }); index >= 0 {
 			g.isRunning = true
 			g.scheduler.pool.AddAdmitted(g.members[index].subscription.request.Flow, g.members[index])
 			return
@@ -212,42 +212,42 @@ func (g *Group) advanceRounds() {
 		for index, member := range g.members {
 			results[index] = member.chosen.result
 		}
-		g.lastLabel, g.isInterrupted, g.roundSince = round, false, host.Forever
-		g.sink.DeliverResults(results, round)
+		g.lastLabel, g.isInterrupted, g.barrierSince = barrier, false, host.Forever
+		g.sink.DeliverResults(results, barrier)
 		for _, member := range g.members {
-			g.reportStatus(member) // the round may have begun before the member's report
+			g.reportStatus(member) // the barrier may have begun before the member's report
 		}
 		g.scheduleCheck()
 	}
 }
 
-func (g *Group) startRound() bool {
+func (g *Group) startBarrier() bool {
 	if g.required.Timestamp <= g.lastLabel || slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.latest.result == nil }) {
 		return false
 	}
-	g.round, g.roundSince, g.requiredSince = g.required, min(g.roundSince, g.requiredSince), host.Forever
+	g.barrier, g.barrierSince, g.requiredSince = g.required, min(g.barrierSince, g.requiredSince), host.Forever
 	for _, member := range g.members {
-		g.round = chooseNewer(g.round, member.latest.label)
+		g.barrier = chooseNewer(g.barrier, member.latest.label)
 	}
 	reason := newCause()
 	for _, member := range g.members {
-		if member.chosen = member.latest; member.chosen.label.Timestamp < g.round.Timestamp {
-			g.scheduler.requireLabel(member.subscription, g.round, reason)
+		if member.chosen = member.latest; member.chosen.label.Timestamp < g.barrier.Timestamp {
+			g.scheduler.requireLabel(member.subscription, g.barrier, reason)
 		}
 	}
 	return true
 }
 
-// RunJob runs the member's query at the stamp of the round, for this group alone.
+// RunJob runs the member's query at the stamp of the barrier, for this group alone.
 func (m *groupMember) RunJob(owner *batch.Worker) {
 	g, u := m.group, m.subscription
 	w := g.scheduler.getWorker(owner)
-	s, round := g.scheduler, g.round // round is fixed while isRunning
-	callee, arguments, err := s.resolveFunction(m.invocation, round)
+	s, barrier := g.scheduler, g.barrier // barrier is fixed while isRunning
+	callee, arguments, err := s.resolveFunction(m.invocation, barrier)
 	var outcome function.Outcome
 	if err == nil {
 		startTime := s.host.Now()
-		outcome, err = w.runFunction(callee, arguments, u.request.Identity, cache.Options{At: round, IsStalled: s.isStalled})
+		outcome, err = w.runFunction(callee, arguments, u.request.Identity, cache.Options{At: barrier, IsStalled: s.isStalled})
 		s.metrics.recordRun(s.host.Now()-startTime, false)
 	}
 	g.mutex.Lock()
@@ -256,10 +256,10 @@ func (m *groupMember) RunJob(owner *batch.Worker) {
 		s.host.Go(g.releaseMemory)
 	}
 	if err != nil {
-		// The member has a result at a higher label, where the next round starts.
-		g.lastLabel = round.Timestamp
+		// The member has a result at a higher label, where the next barrier starts.
+		g.lastLabel = barrier.Timestamp
 	} else {
-		m.chosen = labeledResult{result: &Result{Value: outcome.Value, Thrown: outcome.Thrown}, since: round.Timestamp, label: round}
+		m.chosen = labeledResult{result: &Result{Value: outcome.Value, Thrown: outcome.Thrown}, since: barrier.Timestamp, label: barrier}
 	}
-	g.advanceRounds()
+	g.advanceBarriers()
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // herd is the cause of the re-runs of many queries that one write invalidated. While its flow is in debt, it starts a pass at
-// most once in maxRestTime, so repeated writes coalesce instead of taking every spare processor.
+// most once in maxThrottleDelay, so repeated writes coalesce instead of taking every spare processor.
 type herd struct {
 	flow batch.Flow
 	size int
@@ -68,7 +68,7 @@ func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 	if h.deferred = append(h.deferred, herdChange{marked, slices.Clone(ids)}); len(h.deferred) > 1 {
 		return
 	}
-	if delay := min(s.pool.GetDebt(&h.flow)-restAllowance, h.passTime+maxRestTime-s.host.Now()); delay > 0 {
+	if delay := min(s.pool.GetDebt(&h.flow)-throttleAllowance, h.passTime+maxThrottleDelay-s.host.Now()); delay > 0 {
 		s.host.AfterFunc(delay, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

@@ -147,7 +147,7 @@ func TestGroupSkipsATimestampAtWhichAMemberReadsALostRegion(t *testing.T) {
 }
 
 // No member is late by itself in these groups.
-func TestGroupIsStaleWhenItsRoundIsLate(t *testing.T) {
+func TestGroupIsStaleWhenItsBarrierIsLate(t *testing.T) {
 	// addSlowFunction adds a query that takes 1.2 s for the value "slow", and 4 s for "slower".
 	addSlowFunction := func(f *fixture) {
 		f.program["slow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
@@ -169,7 +169,7 @@ func TestGroupIsStaleWhenItsRoundIsLate(t *testing.T) {
 			require.Equal(t, "slow|slow", r.getEvents()[len(r.getEvents())-1])
 		})
 	})
-	t.Run("a member is slow only at the timestamp of the round", func(t *testing.T) {
+	t.Run("a member is slow only at the timestamp of the barrier", func(t *testing.T) {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			addSlowFunction(f)
 			_, r := f.subscribeGroup(newRequest("slow", "a"), newRequest("get", "b"))

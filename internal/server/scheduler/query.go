@@ -78,7 +78,7 @@ const (
 	parked                       // waiting for a frontier
 	queued                       // waiting for a worker
 	running                      // with a worker, until its result is delivered
-	resting                      // waiting for restEndTime
+	throttled                    // waiting for throttleEndTime
 	backingOff                   // waiting for retryTimer
 )
 
@@ -160,8 +160,8 @@ type query struct {
 	failureCount       int
 	retryTimer         host.Timer
 	slowRunCount       int // consecutive runs above slowRunTime
-	restEndTime        time.Duration
-	mustRest           bool
+	throttleEndTime    time.Duration
+	needsThrottling    bool
 	runCount           uint64
 	runTime            time.Duration
 }

@@ -32,7 +32,7 @@ type refresh struct {
 	stamp           kv.Stamp
 	readSet         cache.ReadSet
 	isIndexWider    bool
-	isBulk          bool
+	isLowPriority   bool
 	urgency         urgency
 	previous        labeledResult
 	pendingSince    time.Duration
@@ -111,7 +111,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		stamp:           q.pinned,
 		readSet:         q.readSet,
 		isIndexWider:    q.isIndexWider,
-		isBulk:          q.cause.isBulk,
+		isLowPriority:   q.cause.isLowPriority,
 		urgency:         q.cause.urgency,
 		previous:        q.current,
 		pendingSince:    q.pendingSince,
@@ -211,7 +211,7 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 	q := r.query
 	labeled := labeledResult{r.previous.result, r.stamp.Timestamp, r.stamp, r.pendingSince}
 	if readSetBytes := len(w.snapshot.GetReadSet()); labeled.result == nil || !labeled.result.isEqual(outcome) || labeled.result.isOutgrown(readSetBytes) {
-		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsBulk: r.isBulk, readSetBytes: readSetBytes}
+		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsLowPriority: r.isLowPriority, readSetBytes: readSetBytes}
 		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)
 	}
 	s.metrics.recordRun(runTime, r.previous.result == nil)

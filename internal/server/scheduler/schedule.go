@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// The re-runs of a query that changes all the time start restFactor times their cost apart, once that adds up to more than
-	// restAllowance. Its changes coalesce meanwhile. It rests for at most maxRestTime.
-	restFactor    = 3
-	restAllowance = 250 * time.Millisecond
-	maxRestTime   = 500 * time.Millisecond
+	// The re-runs of a query that changes all the time start throttleFactor times their cost apart, once that adds up to more than
+	// throttleAllowance. Its changes coalesce meanwhile. It is delayed by at most maxThrottleDelay.
+	throttleFactor    = 3
+	throttleAllowance = 250 * time.Millisecond
+	maxThrottleDelay  = 500 * time.Millisecond
 	// pushCost is about the time of one write to a socket.
 	pushCost = 10 * time.Microsecond
 	// After minSlowRunCount runs in a row above slowRunTime, a query is charged to a caller. A single one may only have been
@@ -25,9 +25,9 @@ const (
 
 // cause is the reason for a refresh, and the flow that pays for it.
 type cause struct {
-	flow    *batch.Flow
-	urgency urgency
-	isBulk  bool // it is one of very many
+	flow          *batch.Flow
+	urgency       urgency
+	isLowPriority bool // it is one of very many
 }
 
 type urgency uint8
@@ -98,7 +98,7 @@ func (s *Scheduler) enqueueQuery(q *query) {
 	q.state = queued
 	switch {
 	case q.isRemoved.Load():
-	case q.mustRest && q.needsRun() && s.startRest(q):
+	case q.needsThrottling && q.needsRun() && s.startThrottling(q):
 	case q.slowRunCount >= minSlowRunCount && q.needsRun():
 		s.pool.AddAdmitted(q.chooseCaller().request.Flow, q)
 	case q.isProbing:
@@ -108,20 +108,20 @@ func (s *Scheduler) enqueueQuery(q *query) {
 	}
 }
 
-// chargeRerun sets how long q rests before the next.
+// chargeRerun sets how long the next re-run of q is delayed.
 func (q *query) chargeRerun(runTime time.Duration, recipientCount int, now time.Duration) {
 	cost := runTime + time.Duration(recipientCount)*pushCost
-	q.restEndTime = min(max(q.restEndTime, now-restAllowance)+restFactor*cost, now+maxRestTime)
-	q.mustRest = q.restEndTime > now
+	q.throttleEndTime = min(max(q.throttleEndTime, now-throttleAllowance)+throttleFactor*cost, now+maxThrottleDelay)
+	q.needsThrottling = q.throttleEndTime > now
 }
 
-// startRest reports false if the rest is over.
-func (s *Scheduler) startRest(q *query) bool {
-	delay := q.restEndTime - s.host.Now()
-	if q.mustRest = false; delay <= 0 {
+// startThrottling reports false if the delay has passed.
+func (s *Scheduler) startThrottling(q *query) bool {
+	delay := q.throttleEndTime - s.host.Now()
+	if q.needsThrottling = false; delay <= 0 {
 		return false
 	}
-	q.state = resting
+	q.state = throttled
 	s.host.AfterFunc(delay, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()

@@ -28,8 +28,8 @@ type Request struct {
 type Result struct {
 	Value  []byte // JSON; nil if the function threw
 	Thrown *function.Error
-	// IsBulk marks one of very many different results that one write has changed.
-	IsBulk bool
+	// IsLowPriority marks one of very many different results that one write has changed.
+	IsLowPriority bool
 	// Encoding belongs to the sinks, which cache their wire form in it.
 	Encoding atomic.Value
 

@@ -18,8 +18,8 @@ type worker struct {
 	call     function.Call
 
 	// Of the current run:
-	needsTicket bool // once it reads storage
-	ticket      batch.Ticket
+	needsPermit bool // once it reads storage
+	permit      batch.Permit
 	blockedTime time.Duration
 }
 
@@ -34,8 +34,8 @@ func (s *Scheduler) getWorker(owner *batch.Worker) *worker {
 
 // BeginBlocking implements cache.Blocker.
 func (w *worker) BeginBlocking() {
-	if w.needsTicket {
-		w.ticket, w.needsTicket = w.TakeTicket(), false
+	if w.needsPermit {
+		w.permit, w.needsPermit = w.AcquirePermit(), false
 	}
 	w.blockedTime -= w.host.Now()
 	w.Worker.BeginBlocking()
@@ -50,11 +50,11 @@ func (w *worker) EndBlocking() {
 // runFunction leaves the read set in w.snapshot.
 func (w *worker) runFunction(callee function.Function, arguments []byte, identity function.Identity, options cache.Options) (function.Outcome, error) {
 	options.Timeout, options.Blocker = readTimeout, w
-	w.needsTicket, w.ticket, w.blockedTime = options.IsQuery && options.Previous == nil, batch.Ticket{}, 0
+	w.needsPermit, w.permit, w.blockedTime = options.IsQuery && options.Previous == nil, batch.Permit{}, 0
 	w.snapshot.Begin(options)
 	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot}
 	outcome, err := callee.Run(&w.call)
 	w.snapshot.End()
-	w.ticket.Release(err == nil && w.snapshot.Err() == nil)
+	w.permit.Release(err == nil && w.snapshot.Err() == nil)
 	return outcome, cmp.Or(w.snapshot.Err(), err)
 }
