@@ -14,8 +14,8 @@ const (
 	// A server is better if this one's delay is at least betterFactor times its own.
 	betterFactor = 2
 	// maxSharedDelay caps the delays that may follow the clients to their next server. They thus move clients slowly, and keep
-	// none on a server whose local delay is above 1.5 s.
-	maxSharedDelay = 750 * time.Millisecond
+	// none on a server whose local delay is above 1.2 s.
+	maxSharedDelay = 600 * time.Millisecond
 	maxDelay       = 10 * time.Second
 
 	// A server reports the highest delay of its last peakSampleCount samples, or the mean over about meanSampleCount if that
@@ -28,7 +28,7 @@ const (
 	// At lateDelay a server sheds minShedShare of its clients per shedInterval, which is 10% a second. The share doubles with
 	// each shareDoublingDelay, so that all have been asked before a push is 2 s late.
 	minShedShare       = 0.005
-	shareDoublingDelay = 150 * time.Millisecond
+	shareDoublingDelay = 100 * time.Millisecond
 	// impairmentDuration is how long clients stay away after a server has shed some. Without them it seems to keep up.
 	impairmentDuration = time.Minute
 )

@@ -23,7 +23,7 @@ func TestShedRateGrowsWithDelayAndEvidence(t *testing.T) {
 		"all equally late":        {Delays{Local: time.Hour}, []bool{true, false, false, false, false}, 0, 0},
 		"few better servers":      {Delays{Local: time.Hour}, []bool{true, false, false, false}, 0, clientCount / 4},
 		"expired probe":           {Delays{Local: time.Hour}, []bool{true}, verdictLifetime, 0},
-		"delay that would follow": {Delays{Shared: time.Hour}, []bool{true}, 0, 159},
+		"delay that would follow": {Delays{Shared: time.Hour}, []bool{true}, 0, 100},
 		"only resumes wait":       {Delays{Resume: time.Hour}, []bool{true}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
