@@ -118,6 +118,7 @@ func (d *dialedSocket) discard() {
 func (c *Client) dialBestServer(target server) (*dialedSocket, error) {
 	first, err := c.dialServer(c.lifetime, target)
 	if err != nil {
+		c.path.recordFailedDial()
 		return nil, err
 	}
 	c.path.recordHandshake(first.handshakeTime)

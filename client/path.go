@@ -13,6 +13,8 @@ const (
 	goodRoundTrip   = 50 * time.Millisecond
 	allowanceFactor = 50
 	maxAllowance    = 6 * time.Second
+	// After this many failed dials in a row, a handshake gets maxAllowance: the path may be too slow to be measured.
+	maxFailedDialCount = 3
 	// While the path is slow, pings look for an improvement at intervals that double between these. The longest replaces
 	// the server's own ping.
 	minPingInterval, maxPingInterval = 500 * time.Millisecond, 16 * time.Second
@@ -23,17 +25,24 @@ const (
 type path struct {
 	startTime time.Time
 
-	mutex        sync.Mutex
-	roundTrip    time.Duration
-	pingInterval time.Duration
-	nextPingTime time.Time
+	mutex           sync.Mutex
+	roundTrip       time.Duration
+	failedDialCount int
+	pingInterval    time.Duration
+	nextPingTime    time.Time
 }
 
 // recordHandshake takes the time of at least two round trips.
 func (p *path) recordHandshake(duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.roundTrip, p.pingInterval, p.nextPingTime = duration/2, minPingInterval, time.Time{}
+	p.roundTrip, p.failedDialCount, p.pingInterval, p.nextPingTime = duration/2, 0, minPingInterval, time.Time{}
+}
+
+func (p *path) recordFailedDial() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.failedDialCount++
 }
 
 // newPing returns a ping whose id is its time.
@@ -51,6 +60,9 @@ func (p *path) recordPong(id uint64) {
 func (p *path) getAllowance() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.failedDialCount >= maxFailedDialCount {
+		return maxAllowance
+	}
 	return min(allowanceFactor*max(0, p.roundTrip-goodRoundTrip), maxAllowance)
 }
 

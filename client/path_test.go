@@ -39,3 +39,13 @@ func TestTimeToLeaveASilentServerFollowsThePath(t *testing.T) {
 		})
 	}
 }
+
+func TestClientConnectsOverAPathThatOutlastsTheFirstDialTimeout(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.roundTrip = dialTimeout
+		m.connect(Options{URLs: testURLs})
+		m.advanceTime(time.Minute)
+		require.NotEmpty(t, m.currentURL)
+		require.Len(t, m.disconnects, maxFailedDialCount)
+	})
+}

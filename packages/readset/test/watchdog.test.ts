@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import type { DialedSocket } from "../src/client/dial";
+import { dialBestServer, type DialedSocket } from "../src/client/dial";
 import { Path } from "../src/client/path";
+import { ServerList } from "../src/client/servers";
 import { Watchdog } from "../src/client/watchdog";
 
 const STEP_MS = 5;
@@ -60,4 +61,14 @@ for (const [name, estimateMs, roundTripMs, probeDelayMs, minMs, maxMs] of [
 
 test("a fast ping ends the allowance of a slow handshake", async (t) => {
   assert.ok((await measureLeaveMs(t, 220, 5, 0)) <= 1500);
+});
+
+test("three failed dials in a row allow a slower handshake", async () => {
+  const [path, servers] = [new Path(), new ServerList(["http://127.0.0.1:1"], {})];
+  for (const expectedMs of [0, 0, 6000]) {
+    await assert.rejects(dialBestServer(servers, servers.first, path, AbortSignal.abort()));
+    assert.equal(path.allowanceMs, expectedMs);
+  }
+  path.recordHandshake(10);
+  assert.equal(path.allowanceMs, 0);
 });

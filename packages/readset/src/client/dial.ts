@@ -101,7 +101,10 @@ export class DialedSocket {
 
 /** Connects to `target`, or to a better server that its hello reveals. */
 export async function dialBestServer(servers: ServerList, target: Server, path: Path, signal: AbortSignal) {
-  const first = await DialedSocket.dial(target, DIAL_TIMEOUT_MS + path.allowanceMs, signal);
+  const first = await DialedSocket.dial(target, DIAL_TIMEOUT_MS + path.allowanceMs, signal).catch((cause: unknown) => {
+    path.recordFailedDial();
+    throw cause;
+  });
   path.recordHandshake(first.handshakeMs);
   let start = target;
   try {

@@ -7,6 +7,8 @@ import type { ClientLine } from "./protocol.js";
 const GOOD_ROUND_TRIP_MS = 50;
 const ALLOWANCE_FACTOR = 50;
 const MAX_ALLOWANCE_MS = 6000;
+/** After this many failed dials in a row, a handshake gets the most: the path may be too slow to be measured. */
+const MAX_FAILED_DIAL_COUNT = 3;
 /** While the path is slow, pings look for an improvement at intervals that double between these. */
 const MIN_PING_INTERVAL_MS = 500;
 const MAX_PING_INTERVAL_MS = 16_000;
@@ -17,11 +19,13 @@ const MAX_PING_INTERVAL_MS = 16_000;
  */
 export class Path {
   #roundTripMs = 0;
+  #failedDialCount = 0;
   #pingIntervalMs = 0;
   #nextPingAt = 0;
 
   /** How much longer than on a good path the client waits for a server. */
   get allowanceMs(): number {
+    if (this.#failedDialCount >= MAX_FAILED_DIAL_COUNT) return MAX_ALLOWANCE_MS;
     return Math.min(ALLOWANCE_FACTOR * Math.max(0, this.#roundTripMs - GOOD_ROUND_TRIP_MS), MAX_ALLOWANCE_MS);
   }
 
@@ -30,6 +34,11 @@ export class Path {
     this.#roundTripMs = durationMs / 2;
     this.#pingIntervalMs = MIN_PING_INTERVAL_MS;
     this.#nextPingAt = 0;
+    this.#failedDialCount = 0;
+  }
+
+  recordFailedDial(): void {
+    this.#failedDialCount++;
   }
 
   /** Returns a ping whose id is its time. */
