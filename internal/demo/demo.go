@@ -101,6 +101,9 @@ func runDemo(ctx context.Context, options options, output io.Writer, logger *slo
 		return err
 	}
 	if options.hasTraffic {
+		if err := subscribeToDepots(admin); err != nil {
+			return err
+		}
 		go simulateTraffic(ctx, admin, logger)
 	}
 	if err := printInstructions(output, "http://"+listener.Addr().String(), cluster); err != nil {

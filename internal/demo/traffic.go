@@ -61,6 +61,19 @@ func seedData(ctx context.Context, admin *client.Client) error {
 	return group.Wait()
 }
 
+// subscribeToDepots simulates a dispatcher at each depot, so that the dashboard shows queries and
+// pushes before a visitor opens the page. The subscriptions end with admin.
+func subscribeToDepots(admin *client.Client) error {
+	for _, query := range district.ListQueries() {
+		if query.Kind == workload.LoadBoard || query.Kind == workload.DepotQueue {
+			if _, err := admin.Subscribe(query.GetFunction(), map[string]string{"depot": query.Subject}, func(client.Update) {}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // simulateTraffic sends the workload's mutations until ctx ends. Each arrival waits for the one
 // before, so a slow or unavailable cluster slows the traffic down and no backlog builds up.
 func simulateTraffic(ctx context.Context, admin *client.Client, logger *slog.Logger) {
