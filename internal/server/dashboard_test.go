@@ -18,6 +18,7 @@ import (
 )
 
 type dashboardOverview struct {
+	Total   struct{ ConnectionCount int }
 	Samples []struct{ ConnectionCount int }
 	Servers []struct{ Sample *struct{} }
 }
@@ -55,7 +56,8 @@ func TestDashboardListsRunningAndRecentlyLostServers(t *testing.T) {
 					silentCount++
 				}
 			}
-			return len(overview.Servers) == currentCount+1 && silentCount == 1 && overview.Samples[len(overview.Samples)-1].ConnectionCount == 0
+			return len(overview.Servers) == currentCount+1 && silentCount == 1 && overview.Total.ConnectionCount == 0 &&
+				overview.Samples[len(overview.Samples)-1].ConnectionCount == 0
 		}
 	}
 	first := startServer(t)

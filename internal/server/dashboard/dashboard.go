@@ -97,9 +97,10 @@ func (d *Dashboard) Run(ctx context.Context) error {
 
 type overview struct {
 	Servers []serverStatus `json:"servers"`
-	// CanReadPeers is false while the reports of the other servers cannot be read.
-	CanReadPeers bool     `json:"canReadPeers"`
-	Samples      []sample `json:"samples"`
+	// PeerProblem says why no other server has a sample, or is empty.
+	PeerProblem string   `json:"peerProblem"`
+	Total       sample   `json:"total"` // of the servers that have a sample
+	Samples     []sample `json:"samples"`
 }
 
 type serverStatus struct {
@@ -108,6 +109,8 @@ type serverStatus struct {
 	Sample         *sample `json:"sample"` // nil without a current report
 	FrontierHolder string  `json:"frontierHolder"`
 	SilenceSeconds float64 `json:"silenceSeconds"`
+	// IsSilent means that a report is overdue. An idle server can lack a current one without that.
+	IsSilent bool `json:"silent"`
 }
 
 func (d *Dashboard) buildOverview(*http.Request) (any, error) {
@@ -115,17 +118,31 @@ func (d *Dashboard) buildOverview(*http.Request) (any, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.viewTime = now
-	report := overview{CanReadPeers: d.peers.isCurrent(now), Samples: slices.Clone(d.samples)}
+	report := overview{PeerProblem: d.describePeerProblem(d.peers), Samples: slices.Clone(d.samples)}
 	report.Servers = []serverStatus{{Name: d.own.Name, IsSelf: true, Sample: new(sumReports(now, d.own)), FrontierHolder: d.own.FrontierHolder}}
+	current := []serverReport{d.own}
 	for _, peer := range d.peers.reports {
-		status := serverStatus{Name: peer.Name, FrontierHolder: peer.FrontierHolder, SilenceSeconds: d.peers.getAge(peer).Seconds()}
-		if report.CanReadPeers && !d.peers.isSilent(peer) {
-			status.Sample = new(sumReports(now, peer))
+		age := d.peers.getAge(peer)
+		status := serverStatus{Name: peer.Name, FrontierHolder: peer.FrontierHolder, SilenceSeconds: age.Seconds(), IsSilent: d.peers.isSilent(peer)}
+		if report.PeerProblem == "" && age <= maxReportAge {
+			status.Sample, current = new(sumReports(now, peer)), append(current, peer)
 		}
 		report.Servers = append(report.Servers, status)
 	}
+	report.Total = sumReports(now, current...)
 	slices.SortFunc(report.Servers, func(a, b serverStatus) int { return cmp.Compare(a.Name, b.Name) })
 	return report, nil
+}
+
+// describePeerProblem returns why peers says nothing of the other servers' present state, or "".
+func (d *Dashboard) describePeerProblem(peers peerReports) string {
+	switch {
+	case !peers.isCurrent(time.Now()):
+		return "The reports of other servers cannot be read from storage."
+	case !canStoreReports(d.config.Store.GetNewestStamp()):
+		return "Servers report to each other only once an app is deployed or restored."
+	}
+	return ""
 }
 
 type region struct {

@@ -126,7 +126,7 @@ func TestOnlyQueriesThatAreCertainlyEqualAreMerged(t *testing.T) {
 }
 
 func TestAssetsAreServed(t *testing.T) {
-	for name, expected := range map[string]string{"": "<title>readset", "main.js": `from "./api.js"`, "style.css": ":root", "base.css": "--page", "missing.js": "404"} {
+	for name, expected := range map[string]string{"": "<title>readset", "icon.svg": "<svg", "missing.js": "404"} {
 		recorder := httptest.NewRecorder()
 		serveAsset(recorder, httptest.NewRequest(http.MethodGet, Path+name, nil))
 		require.Contains(t, recorder.Body.String(), expected)

@@ -51,9 +51,10 @@ func (d *Dashboard) buildQueryReport(*http.Request) (any, error) {
 	}
 	return struct {
 		queryReport
-		ReportedCount int `json:"reportedCount"`
-		ServerCount   int `json:"serverCount"`
-	}{mergeQueryReports(reports), len(reports), len(peers.reports) + 1}, nil
+		ReportedCount int    `json:"reportedCount"`
+		ServerCount   int    `json:"serverCount"`
+		PeerProblem   string `json:"peerProblem"`
+	}{mergeQueryReports(reports), len(reports), len(peers.reports) + 1, d.describePeerProblem(peers)}, nil
 }
 
 func (d *Dashboard) collectQueries() queryReport {

@@ -158,10 +158,14 @@ func (d *Dashboard) writeReport(own serverReport) error {
 	return d.writeIfDeployed(writes...)
 }
 
-// writeIfDeployed leaves a new cluster empty, as a restore requires.
+// canStoreReports leaves a new cluster empty, as a restore requires.
+func canStoreReports(at kv.Stamp) bool {
+	return at.CatalogVersion != 0 && at.CatalogVersion&kv.RestoringFlag == 0
+}
+
 func (d *Dashboard) writeIfDeployed(writes ...kv.Pair) error {
 	_, err := d.config.Transactor.Transact(storageTimeout, func(_ function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-		if at.CatalogVersion == 0 || at.CatalogVersion&kv.RestoringFlag != 0 {
+		if !canStoreReports(at) {
 			return nil, errNoApp
 		}
 		return writes, nil

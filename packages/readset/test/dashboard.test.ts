@@ -3,9 +3,10 @@ import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, before, describe, test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
-import { REPOSITORY, startTestApp, type Cluster } from "./support/cluster";
+import { REPOSITORY, startCluster, startTestApp, type Cluster } from "./support/cluster";
 import { startProxy } from "./support/proxy";
 import { waitUntil } from "./support/wait";
 
@@ -47,6 +48,7 @@ async function openPagedList(): Promise<Page> {
 const findVisible = (tab: Page, text: string | RegExp) =>
   tab.getByText(text, { exact: true }).filter({ visible: true });
 const findRow = (tab: Page, text: string) => tab.getByRole("row").filter({ hasText: text });
+const getReportRoute = (name: string) => `**/admin/dashboard/${name}?*`;
 const getHost = (serverIndex: number) => new URL(cluster.urls[serverIndex]!).host;
 
 describe("the dashboard", NEEDS_BROWSER, () => {
@@ -66,6 +68,54 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     await tab.getByText("requires the admin token").waitFor();
     const response = await fetch(`${cluster.urls[0]}/v1/subscribe?function=_dashboard:listRows`);
     assert.equal(response.status, 404);
+  });
+
+  test("a token that cannot be sent or is no longer accepted is explained", async () => {
+    const tab = await openDashboard("functions/tasks%3Aput", `“${cluster.adminToken}”`);
+    await tab.getByText("not printable ASCII").waitFor();
+    const signIn = async () => {
+      await tab.getByLabel("Admin token").fill(cluster.adminToken);
+      await tab.keyboard.press("Enter");
+    };
+    await signIn();
+    await tab.getByLabel("Arguments").fill("a draft");
+    await tab.route(getReportRoute("app"), (route) => route.fulfill({ status: 401 }), { times: 1 });
+    await tab.getByText("no longer accepts the token").waitFor();
+    await signIn();
+    assert.equal(await tab.getByLabel("Arguments").inputValue(), "a draft");
+  });
+
+  test("the page works if its server fails right after sending it", async () => {
+    const tab = await browser.newPage();
+    await tab.route(/\/dashboard\/./, (route) => route.abort());
+    await tab.goto(cluster.urls[0]!);
+    await tab.getByLabel("Admin token").waitFor();
+    assert.equal(await tab.locator("form").evaluate((form) => getComputedStyle(form).display), "grid");
+  });
+
+  test("without an app, the overview does not speak for servers that it cannot see", async (t) => {
+    const empty = await startCluster("cluster", "up", "--storage-nodes=1", "--subscription-servers=2");
+    t.after(empty.stop);
+    const tab = await openDashboard("overview", empty.adminToken, empty.urls[0]);
+    await tab.getByText(/only once an app is deployed.* this server alone/).waitFor();
+    assert.equal(await findVisible(tab, "advancing").count(), 0);
+    await empty.deploy(join(REPOSITORY, "packages/readset/test/app"));
+    await tab.getByText("on 2 servers").first().waitFor();
+    await findVisible(tab, "advancing").waitFor();
+  });
+
+  test("the URL that the demo prints shows its traffic without a visitor", async (t) => {
+    const demo = await startCluster("demo");
+    t.after(demo.stop);
+    const [, url] = await demo.waitForOutput(/The dashboard is at (\S+)\/dashboard\//);
+    const tab = await openDashboard("overview", demo.adminToken, url);
+    for (const series of ["mutations", "pushes"])
+      await tab
+        .getByText(new RegExp(`^${series} [1-9]`))
+        .first()
+        .waitFor();
+    await tab.getByRole("link", { name: "queries" }).click();
+    await findRow(tab, "loads:loadBoard").getByText("The commit at").first().waitFor();
   });
 
   test("the overview and the storage page describe the cluster", async () => {
@@ -122,6 +172,68 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     assert.deepEqual(await tab.locator("tbody tr").allInnerTexts(), ["Loading…"]);
   });
 
+  test("the regions of one page do not stay while the next loads", async () => {
+    const tab = await openDashboard("overview");
+    await tab.route(getReportRoute("storage"), async (route) => {
+      if (route.request().url().endsWith("=50")) return; // never answered
+      await route.fulfill({ json: { ...((await (await route.fetch()).json()) as object), regionCount: 60 } });
+    });
+    await tab.getByRole("link", { name: "storage" }).click();
+    await tab.getByRole("button", { name: "Next" }).click();
+    assert.deepEqual(await tab.locator("tbody").last().locator("tr").allInnerTexts(), ["Loading…"]);
+  });
+
+  test("a cell shows a string so that it can be read, and pasted into a filter", async () => {
+    const lists = ["a  b", " a", "a\nb", '"a"', "", "W".repeat(300)];
+    for (const [rank, list] of lists.entries()) await putTask(`exact-${rank}`, list, rank);
+    for (const [rank, expected] of ["a  b", '" a"', '"a\\nb"', '"\\"a\\""', '""', lists[5]!].entries()) {
+      const tab = await openDashboard(`data/tasks?index=primary&equal=exact-${rank}`);
+      const cell = tab.locator(".cell").nth(1);
+      assert.equal(await cell.innerText(), expected);
+      await cell.click();
+      assert.equal(await cell.evaluate((box) => box.scrollWidth - box.clientWidth), 0);
+      await tab.getByLabel("Index").selectOption("by_list");
+      await tab.getByLabel("list").fill(expected);
+      await tab.getByRole("cell", { name: `exact-${rank}` }).waitFor();
+      assert.equal(await tab.locator("tbody tr").count(), 1);
+      await tab.close();
+    }
+  });
+
+  test("a filter that is refused shows the error, and neither live nor no rows", async () => {
+    const tab = await openDashboard("data/tasks?index=by_list&equal=a&equal=text");
+    await tab.getByText("expected a number, got a string").waitFor();
+    assert.equal(await findVisible(tab, /^(live|No rows\.)$/).count(), 0);
+    await tab.getByLabel("rank").fill("9007199254740993");
+    await tab.getByText("more digits than a number holds").waitFor();
+    await tab.getByLabel("rank").fill("-1");
+    for (const text of ["live", "No rows."]) await findVisible(tab, text).waitFor();
+  });
+
+  test("the runner sends its arguments as they were typed", async () => {
+    const tab = await openDashboard("functions/tasks%3Aput");
+    for (const [rank, expected] of [
+      ["9007199254740993", "more digits than a number holds"],
+      ['1, "rank": 2', "duplicate object member name"],
+      ['1}, "requestId": {"a": 1', "must be JSON"],
+    ] as const) {
+      await tab.getByLabel("Arguments").fill(`{"id": "typed", "list": "typed", "rank": ${rank}}`);
+      await tab.getByRole("button", { name: "Run mutation" }).click();
+      await tab.getByText(expected).waitFor();
+    }
+  });
+
+  test("at 320 px, every link of the header and the chosen item are on the screen", async () => {
+    const tab = await openDashboard("overview");
+    await tab.setViewportSize({ width: 320, height: 480 });
+    await tab.getByRole("link", { name: "functions" }).click();
+    await tab.getByLabel("Arguments").waitFor();
+    for (const element of [...(await tab.locator("header a").all()), tab.getByRole("heading")]) {
+      const { x, y, width, height } = (await element.boundingBox())!;
+      assert.ok(x >= 0 && x + width <= 320 && y >= 0 && y + height <= 300, await element.innerText());
+    }
+  });
+
   test("pages refresh and turn while text is selected, and keep the selection", async (t) => {
     const getSelectedText = (tab: Page) => tab.evaluate(() => getSelection()?.toString());
     await watchList(t, 0, "selected");
@@ -167,7 +279,10 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     let requestCount = 0;
     tab.on("request", (request) => (requestCount += Number(request.url().endsWith("/v1/mutation"))));
     const button = tab.getByRole("button", { name: "Run mutation" });
-    const waitForResult = () => tab.getByText("committed at").waitFor();
+    async function waitForResult() {
+      await tab.getByText("committed at").waitFor();
+      await waitUntil(() => button.isEnabled());
+    }
     await button.hover();
     for (const clickCount of [1, 2]) {
       await tab.mouse.down({ clickCount });
@@ -180,6 +295,19 @@ describe("the dashboard", NEEDS_BROWSER, () => {
       await waitForResult();
     }
     assert.equal(requestCount, 2);
+  });
+
+  test("a double-tap that has no click count runs a mutation once", async () => {
+    const tab = await openDashboard("functions/tasks%3Aput");
+    const button = tab.getByRole("button", { name: "Run mutation" });
+    await button.waitFor();
+    await tab.clock.install({ time: Date.now() });
+    await tab.clock.pauseAt(Date.now() + 10_000);
+    await button.dispatchEvent("click");
+    await tab.getByText("committed at").waitFor();
+    assert.ok(await button.isDisabled());
+    await tab.clock.resume();
+    await waitUntil(() => button.isEnabled());
   });
 
   test("a mutation whose reply was lost commits once, also after a reload", async () => {
@@ -247,6 +375,26 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     for (const claim of [...claims, findVisible(other, "advancing")]) await claim.waitFor();
   });
 
+  test("a server that failed while it was idle and unviewed is never shown as advancing", async (t) => {
+    const earlier = await openDashboard("overview");
+    await earlier.getByText("on 3 servers").first().waitFor();
+    await earlier.close();
+    await setTimeout(9000); // a view lasts 5 s, and its end reaches the other servers with the next reports
+    cluster.signalServer(2, "SIGSTOP");
+    t.after(() => cluster.signalServer(2, "SIGCONT"));
+    await setTimeout(4000); // its report is now outdated, but not yet overdue
+    const [overview, queries] = [await openDashboard("overview"), await openDashboard("queries")];
+    await overview.getByText("this server", { exact: true }).waitFor();
+    assert.equal(await findVisible(overview, "advancing").count(), 0);
+    await overview.getByText("on 2 of 3 servers").first().waitFor();
+    await overview.locator(".line").getByText(getHost(2)).waitFor();
+    await queries.getByText("The queries of 1 of 3 servers are missing").waitFor();
+    assert.equal(await queries.getByText("There are no subscriptions").count(), 0);
+    cluster.signalServer(2, "SIGCONT");
+    await findVisible(overview, "advancing").waitFor();
+    await queries.getByText("servers are missing").waitFor({ state: "detached" });
+  });
+
   test("a page that was opened while its server was unreachable loads once it is back", async (t) => {
     const proxy = await startProxy(cluster.urls[0]!);
     t.after(proxy.close);
@@ -263,6 +411,11 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     const [overview, storage] = [await openDashboard("overview"), await openDashboard("storage")];
     await findVisible(overview, "advancing").waitFor();
     await findVisible(storage, "oracle").waitFor();
+    // With the app's report frozen, only the subscription can tell, as when only the table's region is lost.
+    const [rows, queries] = [await openDashboard("data/tasks"), await openDashboard("queries")];
+    const json = (await (await rows.waitForResponse(getReportRoute("app"))).json()) as object;
+    await rows.route(getReportRoute("app"), (route) => route.fulfill({ json }));
+    await findVisible(rows, "live").waitFor();
     cluster.signalStorageNode(0, "SIGKILL");
     cluster.signalStorageNode(1, "SIGSTOP");
     t.after(() => cluster.signalStorageNode(1, "SIGCONT"));
@@ -276,11 +429,15 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     await waitUntil(async () => (await getLag()) > earlierLag + 1);
     await overview.getByText("held by the timestamp oracle").waitFor();
     assert.equal(await findVisible(overview, /^(advancing|healthy)$/).count(), 0);
+    await rows.getByText(/^Not updated since .*: the subscription is stale/).waitFor();
+    assert.equal(await rows.locator(".outdated table").count(), 1);
+    await queries.getByText("reports of other servers cannot be read").waitFor();
 
     const data = await openDashboard("data/tasks");
     await data.getByText("Not loaded yet").waitFor();
     cluster.signalStorageNode(1, "SIGCONT");
-    await findVisible(data, "live").waitFor();
+    for (const tab of [data, rows]) await findVisible(tab, "live").waitFor();
+    await storage.getByText("regions have fewer than 3 live replicas").waitFor();
     await findVisible(overview, "advancing").waitFor();
   });
 });

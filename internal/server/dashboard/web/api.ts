@@ -5,6 +5,7 @@ const tokenKey = "readset-admin-token";
 const silenceTimeoutMs = 3000;
 /** The server's own timeout is 10 s. */
 const callTimeoutMs = 15_000;
+const staleMessage = "the subscription is stale, because storage is unavailable or the server is overloaded";
 
 /** A body of the HTTP protocol, or the data of an event. */
 export interface Reply {
@@ -14,7 +15,9 @@ export interface Reply {
 }
 
 // The token lives in sessionStorage, which no other tab or origin can read, and is never a cookie.
-export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
+// It is "" once a server has refused it.
+export const hasToken = () => Boolean(sessionStorage.getItem(tokenKey));
+export const wasTokenRefused = () => sessionStorage.getItem(tokenKey) === "";
 
 export function signOut(): void {
   sessionStorage.clear();
@@ -23,6 +26,7 @@ export function signOut(): void {
 
 /** Stores token if the server accepts it. */
 export async function signIn(token: string): Promise<void> {
+  if (/[^ -~]/.test(token)) throw new Error("the token has a character that is not printable ASCII");
   const signal = AbortSignal.timeout(silenceTimeoutMs);
   const response = await sendRequest("admin/dashboard/overview", { signal }, token);
   if (!response.ok) throw await readFailure(response);
@@ -36,7 +40,10 @@ function throwSilence(cause: unknown): never {
 async function sendRequest(path: string, options: RequestInit, token = sessionStorage.getItem(tokenKey)) {
   const headers = new Headers({ Authorization: `Bearer ${token}` });
   const response = await fetch(`../${path}`, { ...options, headers }).catch(throwSilence);
-  if (response.status === 401 && hasToken()) signOut();
+  if (response.status === 401 && hasToken()) {
+    sessionStorage.setItem(tokenKey, ""); // drafts and pending request ids stay
+    location.reload();
+  }
   return response;
 }
 
@@ -63,30 +70,39 @@ export function createRequestId(): string {
   return `${time.slice(0, 8)}-${time.slice(8)}-7${digits.slice(0, 3)}-8${digits.slice(3, 6)}-${digits.slice(6)}`;
 }
 
+/**
+ * Returns the JSON of fields, which must have a member, and of one more member whose value is JSON text already.
+ * Parsing that text would round its large integers and drop its duplicate members, which the server refuses.
+ */
+export const encodeObject = (fields: object, name: string, json: string) =>
+  `${JSON.stringify(fields).slice(0, -1)},${JSON.stringify(name)}:${json}}`;
+
 export async function callFunction(
   kind: "query" | "mutation",
-  call: { function: string; args: unknown; requestId?: string },
+  call: { function: string; requestId?: string },
+  argumentsJson: string,
 ): Promise<Reply> {
-  const signal = AbortSignal.timeout(callTimeoutMs);
-  const response = await sendRequest(`v1/${kind}`, { method: "POST", body: JSON.stringify(call), signal });
+  const [body, signal] = [encodeObject(call, "args", argumentsJson), AbortSignal.timeout(callTimeoutMs)];
+  const response = await sendRequest(`v1/${kind}`, { method: "POST", body, signal });
   const reply = (await response.json().catch(() => ({}))) as Reply;
   if (!reply.timestamp && !reply.error) throw new Error(`HTTP status ${response.status}, without a reply`);
   return reply;
 }
 
 /**
- * Calls onEvent with the data of each server-sent event, until the stream ends or has no heartbeats. It throws if the
- * stream does not begin. EventSource cannot send a token.
+ * Calls onEvent with the data of each labeled server-sent event and onFailure for any other, until the stream ends
+ * or has no heartbeats. It throws if the stream does not begin. EventSource cannot send a token.
  */
 export async function readEvents(
   name: string,
-  args: unknown,
+  argumentsJson: string,
   signal: AbortSignal,
   onEvent: (reply: Reply) => void,
+  onFailure: (message: string) => void,
 ): Promise<void> {
   const silence = new AbortController();
   let timer = setTimeout(() => silence.abort(), silenceTimeoutMs);
-  const parameters = new URLSearchParams({ function: name, args: JSON.stringify(args) });
+  const parameters = new URLSearchParams({ function: name, args: argumentsJson });
   const response = await sendRequest(`v1/subscribe?${parameters.toString()}`, {
     signal: AbortSignal.any([signal, silence.signal]),
   });
@@ -102,7 +118,10 @@ export async function readEvents(
     incomplete = events.pop() ?? "";
     for (const event of events) {
       const [, data] = /\ndata: (.*)$/s.exec(event) ?? [];
-      if (data) onEvent(JSON.parse(data) as Reply);
+      if (!data) continue;
+      const reply = JSON.parse(data) as Reply;
+      if (reply.timestamp) onEvent(reply);
+      else onFailure(reply.error?.message ?? staleMessage);
     }
   }
 }

@@ -1,4 +1,4 @@
-import { readEvents } from "./api.js";
+import { encodeObject, readEvents } from "./api.js";
 import type { Reply } from "./api.js";
 import {
   createBadge,
@@ -28,19 +28,25 @@ interface Page {
   isDone: boolean;
 }
 
+/** Matches the strings that cannot be read, or typed in a filter, without the quotes and escapes of JSON. */
+const needsQuotes = /^$|^[" ]| $|[^\S ]|\p{Cc}/u;
+
 function renderCell(value: unknown): Child {
   if (value === undefined) return createMuted("–");
-  if (value === null || value === "") return createMuted(JSON.stringify(value));
-  const text = (typeof value === "string" ? value : JSON.stringify(value)).slice(0, maxCellLength);
-  return createElement("div", { className: "cell", title: text }, text);
+  if (value === null) return createMuted("null");
+  const text = typeof value === "string" && !needsQuotes.test(value) ? value : JSON.stringify(value);
+  const shown = text.length > maxCellLength ? `${text.slice(0, maxCellLength)}…` : text;
+  return createElement("div", { className: "cell", tabIndex: -1 }, shown); // focus expands it
 }
 
-/** The text of a filter is JSON, unless the field holds strings or the text is not JSON. */
-function parseFilter(field: Field | undefined, text: string): unknown {
+/** Returns JSON. A filter is a string if it is not JSON, or if it has no quotes and its field holds strings. */
+function encodeFilter(field: Field | undefined, text: string): string {
+  if ((field?.type === "string" || field?.type === "id") && !text.startsWith('"')) return JSON.stringify(text);
   try {
-    return field?.type === "string" || field?.type === "id" ? text : JSON.parse(text);
-  } catch {
+    JSON.parse(text);
     return text;
+  } catch {
+    return JSON.stringify(text);
   }
 }
 
@@ -60,7 +66,7 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
     parameters.get("index"),
   );
   const orderSelect = createSelect("Order", ["ascending", "descending"], parameters.get("order"));
-  const [banner, status, filters] = [createBanner(), createBox("badges"), createBox("filters")];
+  const [status, filters] = [createBox("badges"), createBox("filters")];
   const rows = createTable<Row>(
     table.fields.map(({ name, type, optional }) => ({
       title: createBox("stack", name, createMuted(optional ? `${type}, optional` : type)),
@@ -97,24 +103,26 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
     return used;
   }
 
-  const getArguments = () => ({
-    table: table.name,
-    index: indexSelect.value,
-    equal: collectFilters().map((input) =>
-      parseFilter(
+  function encodeArguments(): string {
+    const equal = collectFilters().map((input) =>
+      encodeFilter(
         table.fields.find(({ name }) => name === input.name),
         input.value,
       ),
-    ),
-    descending: orderSelect.value === "descending",
-    cursor: cursors.at(-1) ?? "",
-  });
+    );
+    const descending = orderSelect.value === "descending";
+    const fields = { table: table.name, index: indexSelect.value, descending, cursor: cursors.at(-1) ?? "" };
+    return encodeObject(fields, "equal", `[${equal.join()}]`);
+  }
 
-  function showEvent({ value, timestamp, error }: Reply): void {
-    updateChildren(banner, error?.message ?? "");
-    if (!timestamp) updateChildren(status, createBadge("stale", "warning"));
-    else updateChildren(status, `as of ${formatTimestamp(timestamp)}`, createBadge("live", "success"));
-    if (error) rows.setRows([]);
+  function showEvent({ value, timestamp = 0, error }: Reply): void {
+    if (error) {
+      page = undefined;
+      updateChildren(status);
+      rows.setRows([], createBanner(error.message));
+    } else {
+      updateChildren(status, `as of ${formatTimestamp(timestamp)}`, createBadge("live", "success"));
+    }
     if (value) {
       const previousRows = page && new Set(page.rows.map((row) => JSON.stringify(row)));
       page = value as Page;
@@ -144,7 +152,7 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
   showPager();
   const section = createLiveSection<Reply>(
     signal,
-    (attemptSignal, onEvent) => readEvents("_dashboard:listRows", getArguments(), attemptSignal, onEvent),
+    (attemptSignal, ...callbacks) => readEvents("_dashboard:listRows", encodeArguments(), attemptSignal, ...callbacks),
     showEvent,
     rows.element,
   );
@@ -154,7 +162,7 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
   };
   orderSelect.onchange = filters.oninput = () => selectPage([]);
   const toolbar = createBox("toolbar", createMuted("Index"), indexSelect, orderSelect, filters);
-  return createCard(table.name, status, toolbar, banner, section.element, pager.element);
+  return createCard(table.name, status, toolbar, section.element, pager.element);
 }
 
 export function renderData(tables: Table[] | null, signal: AbortSignal): HTMLElement {

@@ -29,10 +29,13 @@ export const createCode = (text: string) => createElement("code", {}, text);
 
 export const createMuted = (...children: Child[]) => createElement("span", { className: "muted" }, ...children);
 
-export const createBanner = () => createElement("p", { className: "banner", role: "alert" });
+export const createBanner = (...children: Child[]) =>
+  createElement("p", { className: "banner", role: "alert" }, ...children);
 
 export const createBadge = (text: string, tone: "success" | "warning" | "failure" | "accent" | "neutral") =>
   createElement("span", { className: `badge ${tone}` }, text);
+
+export const createLine = (badge: HTMLElement, text: string) => createElement("p", { className: "line" }, badge, text);
 
 export function createCard(title: string, note: Child, ...children: Child[]): HTMLElement {
   const header = createElement("header", {}, createElement("h2", {}, title), createMuted(note));
@@ -52,14 +55,14 @@ export interface Column<Row> {
 export function createTable<Row>(columns: Column<Row>[], emptyText: string) {
   const createCells = (tag: "th" | "td", getContent: (column: Column<Row>) => Child) =>
     columns.map((column) => createElement(tag, { className: column.isNumeric ? "numeric" : "" }, getContent(column)));
-  const createNote = (text: string) =>
+  const createNote = (text: Child) =>
     createElement("tr", {}, createElement("td", { className: "empty", colSpan: columns.length }, text));
   const head = createElement("thead", {}, createElement("tr", {}, ...createCells("th", (column) => column.title)));
   const body = createElement("tbody", {}, createNote("Loading…"));
   return {
     element: createBox("scroller", createElement("table", {}, head, body)),
     /** Shows note if there are no rows. */
-    setRows(rows: Row[] | null, note = emptyText): void {
+    setRows(rows: Row[] | null, note: Child = emptyText): void {
       const elements = (rows ?? []).map((row) =>
         createElement("tr", {}, ...createCells("td", (column) => column.render(row))),
       );

@@ -8,6 +8,8 @@ import { createChooser } from "./route.js";
 const retryAdvice =
   "The mutation may have committed. Run it again with the same arguments to find out: it commits at most once.";
 
+const doubleClickIntervalMs = 500;
+
 const placeholders: Record<string, unknown> = {
   string: "",
   id: "",
@@ -54,13 +56,13 @@ function renderRunner(callee: AppFunction): HTMLElement {
 
   /** A mutation keeps its request id until its outcome is known, so running it again cannot commit it twice. */
   async function runFunction(): Promise<HTMLElement> {
-    const call = { function: callee.name, args: JSON.parse(editor.value) as unknown };
-    const pendingKey = `request-id ${JSON.stringify(call)}`;
+    const call = { function: callee.name };
+    const pendingKey = `request-id ${callee.name} ${JSON.stringify(JSON.parse(editor.value))}`;
     const requestId = sessionStorage.getItem(pendingKey) ?? createRequestId();
     const isMutation = callee.kind === "mutation";
     if (isMutation) sessionStorage.setItem(pendingKey, requestId);
     const startTime = performance.now();
-    const reply = await callFunction(callee.kind, isMutation ? { ...call, requestId } : call);
+    const reply = await callFunction(callee.kind, isMutation ? { ...call, requestId } : call, editor.value);
     if (!reply.error?.retryable) sessionStorage.removeItem(pendingKey);
     return renderReply(callee, reply, (performance.now() - startTime) / 1000);
   }
@@ -72,11 +74,14 @@ function renderRunner(callee: AppFunction): HTMLElement {
   }
 
   // A run often ends before the second click of a double-click, or the repeat of a key that is held.
+  // Not every touch screen counts clicks in event.detail.
   button.onclick = async (event) => {
     if (event.detail > 1) return;
     button.disabled = true;
+    const interval = new Promise((resolve) => setTimeout(resolve, doubleClickIntervalMs));
     output.replaceChildren(createBox("card empty", "Running…"));
     output.replaceChildren(await runFunction().catch(renderFailure));
+    await interval;
     button.disabled = false;
   };
   button.onkeydown = (event) => !event.repeat;

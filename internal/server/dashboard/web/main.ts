@@ -1,4 +1,4 @@
-import { createReportLoader, describeError, hasToken, signIn, signOut } from "./api.js";
+import { createReportLoader, describeError, hasToken, signIn, signOut, wasTokenRefused } from "./api.js";
 import { renderData } from "./data.js";
 import { createBanner, createBox, createCode, createElement, createMuted } from "./dom.js";
 import { renderFunctions } from "./functions.js";
@@ -69,24 +69,27 @@ function showDashboard(): void {
 }
 
 function showSignIn(): void {
-  const banner = createBanner();
+  const banner = wasTokenRefused() ? createBanner("The server no longer accepts the token.") : createBanner();
   const input = createElement("input", {
     type: "password",
     required: true,
     autocomplete: "current-password",
   });
+  const button = createElement("button", { className: "primary" }, "Sign in");
   const form = createElement(
     "form",
     { className: "card sign-in" },
     createLogo(),
     createElement("label", {}, "Admin token", input),
     banner,
-    createElement("button", { className: "primary" }, "Sign in"),
+    button,
     createMuted("For a local cluster, it is in the file ", createCode("admin-token"), " of the data directory."),
   );
   form.onsubmit = (event) => {
     event.preventDefault();
+    button.disabled = true;
     signIn(input.value.trim()).then(showDashboard, (error: unknown) => {
+      button.disabled = false;
       banner.textContent = `Not signed in: ${describeError(error)}`;
     });
   };

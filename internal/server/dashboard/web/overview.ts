@@ -3,7 +3,7 @@ import {
   createBadge,
   createBox,
   createCard,
-  createElement,
+  createLine,
   createMuted,
   createTable,
   createTile,
@@ -14,15 +14,14 @@ import { formatBytes, formatCount, formatDuration, formatRate, formatServerScope
 import { createPlot } from "./plot.js";
 import type { Overview, Sample, Server, StorageReport } from "./reports.js";
 import { createLiveSection } from "./section.js";
+import { describeStorage } from "./storage.js";
 
 /** Below this lag, a frontier is waiting for commits in progress. */
 const maxHealthyLagSeconds = 1;
 
-const createLine = (badge: HTMLElement, text: string) => createElement("p", { className: "line" }, badge, text);
-
 const getLag = ({ sample }: Server) => sample?.frontierLagSeconds ?? 0;
 
-function describeServers({ servers, canReadPeers }: Overview): HTMLElement[] {
+function describeServers({ servers, peerProblem }: Overview): HTMLElement[] {
   const lines: HTMLElement[] = [];
   const [slowest, ...others] = servers
     .filter((server) => getLag(server) >= maxHealthyLagSeconds)
@@ -32,39 +31,22 @@ function describeServers({ servers, canReadPeers }: Overview): HTMLElement[] {
     const text = `The lowest frontier of ${slowest.name} is held by ${slowest.frontierHolder}.${rest}`;
     lines.push(createLine(createBadge(`${formatDuration(getLag(slowest))} behind`, "failure"), text));
   }
-  if (!canReadPeers) {
-    const text = "Reports of other servers cannot be read from storage. The figures are of this server alone.";
+  if (peerProblem) {
+    const text = `${peerProblem} The figures are of this server alone.`;
     return [...lines, createLine(createBadge("unknown", "warning"), text)];
   }
-  for (const { name, silenceSeconds } of servers.filter(({ sample }) => !sample)) {
+  for (const { name, silenceSeconds } of servers.filter(({ silent }) => silent)) {
     lines.push(
       createLine(createBadge("silent", "failure"), `${name} has not reported for ${formatDuration(silenceSeconds)}.`),
     );
   }
+  const idleNames = servers.filter(({ sample, silent }) => !sample && !silent).map(({ name }) => name);
+  if (idleNames.length > 0) {
+    const text = `Waiting for the next report of servers that were idle: ${idleNames.join(", ")}.`;
+    lines.push(createLine(createBadge("unknown", "warning"), text));
+  }
   const text = "Every frontier of every server is less than a second behind.";
   return lines.length > 0 ? lines : [createLine(createBadge("advancing", "success"), text)];
-}
-
-function describeStorage({
-  problems,
-  nodes,
-  regionCount,
-  replicationFactor,
-  frontierHolders,
-}: StorageReport): HTMLElement[] {
-  const text = `Storage nodes: ${nodes.length}. Regions: ${formatCount(regionCount)}. Replicas of each: ${replicationFactor}.`;
-  return [
-    ...(problems.length === 0 ? [createLine(createBadge("healthy", "success"), text)] : []),
-    ...problems.map((problem) => createLine(createBadge("degraded", "failure"), problem)),
-    ...frontierHolders
-      .filter(({ lagMs }) => lagMs === undefined || lagMs >= 100)
-      .map(({ description, lagMs }) =>
-        createLine(
-          createBadge(lagMs ? formatDuration(lagMs / 1000) : "stalled", "warning"),
-          `A frontier is held by ${description}.`,
-        ),
-      ),
-  ];
 }
 
 function createSampleColumn(title: string, key: keyof Sample, format: (value: number) => string): Column<Server> {
@@ -78,12 +60,12 @@ function createSampleColumn(title: string, key: keyof Sample, format: (value: nu
 const serverColumns: Column<Server>[] = [
   {
     title: "Server",
-    render: ({ name, self, sample }) =>
+    render: ({ name, self, sample, silent }) =>
       createBox(
         "badges",
         name,
         self ? createBadge("this server", "accent") : "",
-        sample ? "" : createBadge("no report", "failure"),
+        sample ? "" : createBadge("no report", silent ? "failure" : "warning"),
       ),
   },
   createSampleColumn("Connections", "connectionCount", formatCount),
@@ -95,18 +77,13 @@ const serverColumns: Column<Server>[] = [
   createSampleColumn("Frontier lag", "frontierLagSeconds", formatDuration),
 ];
 
-function createTiles({ servers, samples }: Overview): HTMLElement[] {
-  const sample = samples?.at(-1);
+function createTiles({ servers, total }: Overview): HTMLElement[] {
   const scope = formatServerScope(servers.filter((server) => server.sample).length, servers.length);
   return [
-    createTile("Connections", formatCount(sample?.connectionCount ?? 0), scope),
-    createTile("Subscriptions", formatCount(sample?.subscriptionCount ?? 0), scope),
-    createTile("Queries", formatCount(sample?.queryCount ?? 0), "shared by the subscriptions of a server"),
-    createTile(
-      "Read intervals",
-      formatCount(sample?.intervalCount ?? 0),
-      `${formatBytes(sample?.indexBytes ?? 0)} in the index`,
-    ),
+    createTile("Connections", formatCount(total.connectionCount), scope),
+    createTile("Subscriptions", formatCount(total.subscriptionCount), scope),
+    createTile("Queries", formatCount(total.queryCount), "shared by the subscriptions of a server"),
+    createTile("Read intervals", formatCount(total.intervalCount), `${formatBytes(total.indexBytes)} in the index`),
   ];
 }
 

@@ -5,6 +5,7 @@ import {
   createCard,
   createCode,
   createElement,
+  createLine,
   createMuted,
   createTable,
   updateChildren,
@@ -59,8 +60,17 @@ function describeLastRerun({ lastChange }: QueryCost): Child {
   );
 }
 
+function describeOmission({ reportedCount, serverCount, peerProblem }: QueryReport): string {
+  if (peerProblem) return `${peerProblem} The figures are of this server alone.`;
+  if (reportedCount === serverCount) return "";
+  return (
+    `The queries of ${serverCount - reportedCount} of ${serverCount} servers are missing. ` +
+    "They arrive about 5 s after this page opens, except from the servers that Overview lists as silent."
+  );
+}
+
 export function renderQueries(signal: AbortSignal): HTMLElement {
-  const scope = createMuted();
+  const [scope, warning] = [createMuted(), createBox("card")];
   const queries = createTable<QueryCost>(
     [
       { title: "Query", render: describeQuery },
@@ -111,15 +121,19 @@ export function renderQueries(signal: AbortSignal): HTMLElement {
   );
   function showReport(report: QueryReport): void {
     const { reportedCount, serverCount } = report;
+    const omission = describeOmission(report);
+    const emptyNote = omission ? "None on the servers that have reported." : undefined;
+    updateChildren(warning, ...(omission ? [createLine(createBadge("incomplete", "warning"), omission)] : []));
     updateChildren(scope, `by total run time, ${formatServerScope(reportedCount, serverCount)}`);
-    queries.setRows(report.queries);
-    functions.setRows(report.functions);
-    keys.setRows(report.keys);
+    queries.setRows(report.queries, emptyNote);
+    functions.setRows(report.functions, emptyNote);
+    keys.setRows(report.keys, emptyNote);
   }
   return createLiveSection(
     signal,
     createReportLoader("queries"),
     showReport,
+    warning,
     createCard("Costliest queries", scope, queries.element),
     createBox(
       "columns",

@@ -22,11 +22,14 @@ export interface Server {
   sample: Sample | null;
   frontierHolder: string;
   silenceSeconds: number;
+  /** Its report is overdue. An idle server can lack a sample without that. */
+  silent: boolean;
 }
 
 export interface Overview {
   servers: Server[];
-  canReadPeers: boolean;
+  peerProblem: string;
+  total: Sample;
   samples: Sample[] | null;
 }
 
@@ -87,6 +90,7 @@ export interface QueryCost extends FunctionCost {
 export interface QueryReport {
   reportedCount: number;
   serverCount: number;
+  peerProblem: string;
   functions: FunctionCost[] | null;
   queries: QueryCost[] | null;
   keys:

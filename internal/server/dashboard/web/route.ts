@@ -35,6 +35,7 @@ export function createChooser<Item extends { name: string }>(
       ...describe(item),
     ),
   );
+  requestAnimationFrame(() => links.find((link) => link.ariaCurrent)?.scrollIntoView({ block: "nearest" }));
   const content = selected ? render(selected) : createBox("card empty", `The deployed app has no ${name}.`);
   return createBox("split", createElement("nav", { className: "card sidebar" }, ...links), content);
 }

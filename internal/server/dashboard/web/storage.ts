@@ -1,10 +1,10 @@
 import { createReportLoader } from "./api.js";
 import {
   createBadge,
-  createBanner,
   createBox,
   createCard,
   createCode,
+  createLine,
   createMuted,
   createPager,
   createTable,
@@ -45,6 +45,28 @@ const regionColumns: Column<Region>[] = [
   },
 ];
 
+export function describeStorage({
+  problems,
+  nodes,
+  regionCount,
+  replicationFactor,
+  frontierHolders,
+}: StorageReport): HTMLElement[] {
+  const text = `Storage nodes: ${nodes.length}. Regions: ${formatCount(regionCount)}. Replicas of each: ${replicationFactor}.`;
+  return [
+    ...(problems.length === 0 ? [createLine(createBadge("healthy", "success"), text)] : []),
+    ...problems.map((problem) => createLine(createBadge("degraded", "failure"), problem)),
+    ...frontierHolders
+      .filter(({ lagMs }) => lagMs === undefined || lagMs >= 100)
+      .map(({ description, lagMs }) =>
+        createLine(
+          createBadge(lagMs ? formatDuration(lagMs / 1000) : "stalled", "warning"),
+          `A frontier is held by ${description}.`,
+        ),
+      ),
+  ];
+}
+
 function describeNodeState(node: StorageNode): HTMLElement {
   if (!node.live)
     return createBadge(node.silenceMs ? `silent for ${formatDuration(node.silenceMs / 1000)}` : "silent", "failure");
@@ -72,7 +94,7 @@ function createNodeColumns(getOracleLeader: () => string): Column<StorageNode>[]
 export function renderStorage(signal: AbortSignal): HTMLElement {
   let offset = Math.max(0, Math.trunc(Number(readRoute().parameters.get("offset"))) || 0);
   let shown: StorageReport | undefined;
-  const [clusterNote, problem] = [createMuted(), createBanner()];
+  const [clusterNote, state] = [createMuted(), createBox("card")];
   const nodes = createTable(
     createNodeColumns(() => shown?.oracleLeader ?? ""),
     "No storage node has joined.",
@@ -82,7 +104,8 @@ export function renderStorage(signal: AbortSignal): HTMLElement {
   const turnPage = (direction: number) => {
     offset = Math.max(0, offset + direction * (shown?.regionPageSize ?? 0));
     saveParameters([["offset", String(offset)]]);
-    pager.setState("Loading…", false, false);
+    regions.setRows([], "Loading…");
+    pager.setState("", false, false);
     section.restart();
   };
   const pager = createPager(
@@ -94,7 +117,7 @@ export function renderStorage(signal: AbortSignal): HTMLElement {
     shown = report;
     const end = offset + (report.regions?.length ?? 0);
     const note = report.oracleLeader ? undefined : "Regions are unknown while the system region has no leader.";
-    updateChildren(problem, report.oracleLeader ? "" : (report.problems[0] ?? ""));
+    updateChildren(state, ...describeStorage(report));
     updateChildren(clusterNote, `cluster ${report.clusterId}`);
     nodes.setRows(report.nodes);
     hottestRegions.setRows(
@@ -110,7 +133,7 @@ export function renderStorage(signal: AbortSignal): HTMLElement {
     signal,
     createReportLoader("storage", () => `regionOffset=${offset}`),
     showReport,
-    problem,
+    state,
     createCard("Storage nodes", clusterNote, nodes.element),
     createCard("Hottest ranges", "regions by their write rate", hottestRegions.element),
     createCard("All regions", "in key order", regions.element, pager.element),
