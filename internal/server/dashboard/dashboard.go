@@ -110,7 +110,8 @@ type serverStatus struct {
 	FrontierHolder string  `json:"frontierHolder"`
 	SilenceSeconds float64 `json:"silenceSeconds"`
 	// IsSilent means that a report is overdue. An idle server can lack a current one without that.
-	IsSilent bool `json:"silent"`
+	IsSilent   bool `json:"silent"`
+	IsImpaired bool `json:"impaired"`
 }
 
 func (d *Dashboard) buildOverview(*http.Request) (any, error) {
@@ -119,17 +120,17 @@ func (d *Dashboard) buildOverview(*http.Request) (any, error) {
 	defer d.mutex.Unlock()
 	d.viewTime = now
 	report := overview{PeerProblem: d.describePeerProblem(d.peers), Samples: slices.Clone(d.samples)}
-	report.Servers = []serverStatus{{Name: d.own.Name, IsSelf: true, Sample: new(sumReports(now, d.own)), FrontierHolder: d.own.FrontierHolder}}
-	current := []serverReport{d.own}
+	report.Total = sumReports(now, append(d.peers.listCurrent(now), d.own)...)
+	report.Servers = []serverStatus{{
+		Name: d.own.Name, IsSelf: true, Sample: new(sumReports(now, d.own)), FrontierHolder: d.own.FrontierHolder, IsImpaired: d.gateway.IsImpaired(),
+	}}
 	for _, peer := range d.peers.reports {
-		age := d.peers.getAge(peer)
-		status := serverStatus{Name: peer.Name, FrontierHolder: peer.FrontierHolder, SilenceSeconds: age.Seconds(), IsSilent: d.peers.isSilent(peer)}
-		if report.PeerProblem == "" && age <= maxReportAge {
-			status.Sample, current = new(sumReports(now, peer)), append(current, peer)
+		status := serverStatus{Name: peer.Name, SilenceSeconds: d.peers.getAge(peer).Seconds(), IsSilent: d.peers.isSilent(peer)}
+		if d.peers.isReportCurrent(peer, now) {
+			status.Sample, status.FrontierHolder, status.IsImpaired = new(sumReports(now, peer)), peer.FrontierHolder, peer.IsImpaired
 		}
 		report.Servers = append(report.Servers, status)
 	}
-	report.Total = sumReports(now, current...)
 	slices.SortFunc(report.Servers, func(a, b serverStatus) int { return cmp.Compare(a.Name, b.Name) })
 	return report, nil
 }

@@ -104,6 +104,8 @@ func TestIdleServerReportsOnlyChangesAndBeforeItCountsAsSilent(t *testing.T) {
 	}
 	require.False(t, peerReports{timestamp: 33e6}.isSilent(earlier))
 	require.True(t, peerReports{timestamp: 35e6}.isSilent(earlier))
+	now := time.Now()
+	require.Equal(t, []serverReport{later}, peerReports{[]serverReport{earlier, later}, 33e6, now}.listCurrent(now))
 }
 
 func TestOnlyQueriesThatAreCertainlyEqualAreMerged(t *testing.T) {

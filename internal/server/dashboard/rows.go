@@ -55,7 +55,7 @@ func (q listRowsQuery) Run(call *function.Call) (function.Outcome, error) {
 	if err == nil || session.Err() != nil {
 		return session.Finish(page, nil)
 	}
-	return session.Finish(nil, function.NewError(function.CodeFunctionError, "%v", err))
+	return session.Finish(nil, function.NewError(function.CodeFunctionError, "%s", function.GetMessage(err)))
 }
 
 func (q listRowsQuery) encodePage(session *table.Session, arguments listRowsArguments) ([]byte, error) {

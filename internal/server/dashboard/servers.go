@@ -77,11 +77,14 @@ func (p peerReports) isSilent(report serverReport) bool {
 	return p.getAge(report) > maxReportAge
 }
 
-// listCurrent returns a new slice without the silent servers.
+// isReportCurrent is false for an idle server's old report too, since the server may have failed since.
+func (p peerReports) isReportCurrent(report serverReport, now time.Time) bool {
+	return p.isCurrent(now) && p.getAge(report) <= maxReportAge
+}
+
+// listCurrent returns a new slice.
 func (p peerReports) listCurrent(now time.Time) []serverReport {
-	return slices.DeleteFunc(slices.Clone(p.reports), func(report serverReport) bool {
-		return !p.isCurrent(now) || p.isSilent(report)
-	})
+	return slices.DeleteFunc(slices.Clone(p.reports), func(report serverReport) bool { return !p.isReportCurrent(report, now) })
 }
 
 // Peer is another server that advertises a URL.

@@ -104,6 +104,16 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     await findVisible(tab, "advancing").waitFor();
   });
 
+  test("a server that sends its clients away is named", async (t) => {
+    const app = join(REPOSITORY, "packages/readset/test/app");
+    const draining = await startCluster("cluster", "up", "--storage-nodes=1", "--app", app, "--", "--drain-delay=8s");
+    t.after(draining.stop);
+    const tab = await openDashboard("overview", draining.adminToken, draining.urls[0]);
+    await tab.getByText("on 2 servers").first().waitFor();
+    draining.signalServer(1, "SIGTERM");
+    await tab.getByText(new RegExp(`^impaired.*shutting down.*${new URL(draining.urls[1]!).host}`)).waitFor();
+  });
+
   test("the URL that the demo prints shows its traffic without a visitor", async (t) => {
     const demo = await startCluster("demo");
     t.after(demo.stop);
@@ -202,7 +212,7 @@ describe("the dashboard", NEEDS_BROWSER, () => {
 
   test("a filter that is refused shows the error, and neither live nor no rows", async () => {
     const tab = await openDashboard("data/tasks?index=by_list&equal=a&equal=text");
-    await tab.getByText("expected a number, got a string").waitFor();
+    await tab.getByText(/^index "by_list".*expected a number, got a string/).waitFor();
     assert.equal(await findVisible(tab, /^(live|No rows\.)$/).count(), 0);
     await tab.getByLabel("rank").fill("9007199254740993");
     await tab.getByText("more digits than a number holds").waitFor();

@@ -118,10 +118,7 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
   function showEvent({ value, timestamp = 0, error }: Reply): void {
     if (error) {
       page = undefined;
-      updateChildren(status);
       rows.setRows([], createBanner(error.message));
-    } else {
-      updateChildren(status, `as of ${formatTimestamp(timestamp)}`, createBadge("live", "success"));
     }
     if (value) {
       const previousRows = page && new Set(page.rows.map((row) => JSON.stringify(row)));
@@ -129,6 +126,7 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
       rows.setRows(page.rows);
       page.rows.forEach((row, index) => previousRows?.has(JSON.stringify(row)) === false && rows.highlightRow(index));
     }
+    updateChildren(status, ...(page ? [`as of ${formatTimestamp(timestamp)}`, createBadge("live", "success")] : []));
     showPager();
   }
 

@@ -31,6 +31,11 @@ function describeServers({ servers, peerProblem }: Overview): HTMLElement[] {
     const text = `The lowest frontier of ${slowest.name} is held by ${slowest.frontierHolder}.${rest}`;
     lines.push(createLine(createBadge(`${formatDuration(getLag(slowest))} behind`, "failure"), text));
   }
+  const impairedNames = servers.filter(({ impaired }) => impaired).map(({ name }) => name);
+  if (impairedNames.length > 0) {
+    const text = `Sending clients away while shutting down, overloaded or cut off from storage: ${impairedNames.join(", ")}.`;
+    lines.push(createLine(createBadge("impaired", "warning"), text));
+  }
   if (peerProblem) {
     const text = `${peerProblem} The figures are of this server alone.`;
     return [...lines, createLine(createBadge("unknown", "warning"), text)];

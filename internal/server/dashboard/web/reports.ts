@@ -24,6 +24,7 @@ export interface Server {
   silenceSeconds: number;
   /** Its report is overdue. An idle server can lack a sample without that. */
   silent: boolean;
+  impaired: boolean;
 }
 
 export interface Overview {

@@ -24,7 +24,7 @@ export async function startCluster(...commandArguments: string[]) {
   const directory = await mkdtemp(join(tmpdir(), "readset-test-"));
   const [binary, dataDirectory] = [join(directory, "readset"), join(directory, "data")];
   await runCommand("go", ["build", "-o", binary, "./cmd/readset"], { cwd: REPOSITORY });
-  const child = spawn(binary, [...commandArguments, "--data-dir", dataDirectory]);
+  const child = spawn(binary, [commandArguments[0]!, `--data-dir=${dataDirectory}`, ...commandArguments.slice(1)]);
   const exit = once(child, "exit");
   let output = "";
   for (const stream of [child.stdout, child.stderr]) stream.on("data", (data: Buffer) => (output += data.toString()));
