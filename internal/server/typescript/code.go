@@ -162,7 +162,7 @@ func (c *Code) ListFunctions() []string {
 func (c *Code) Bind(tables *schema.Schema) (function.Program, error) {
 	bound := &program{code: c, tables: tables, functions: map[string]*boundFunction{}}
 	for _, loaded := range c.modules {
-		instances := new(sync.Pool)
+		instances := newInstancePool(maxIdleBytes / int64(len(c.modules)))
 		for index, declared := range loaded.functions {
 			name := loaded.getFunctionName(index)
 			kind := function.Query

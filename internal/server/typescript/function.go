@@ -3,8 +3,6 @@ package typescript
 import (
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/server/function"
@@ -20,15 +18,11 @@ var defaultLimits = quickjs.Limits{
 	RunTime:     5 * time.Second,
 }
 
-// maxActiveRunCount bounds the VMs of one program: a run keeps its VM while it waits for storage.
-const maxActiveRunCount = 8192
-
 // program implements function.Program.
 type program struct {
-	code           *Code
-	tables         *schema.Schema
-	functions      map[string]*boundFunction
-	activeRunCount atomic.Int64
+	code      *Code
+	tables    *schema.Schema
+	functions map[string]*boundFunction
 }
 
 func (p *program) FindFunction(name string) (function.Function, error) {
@@ -40,15 +34,13 @@ func (p *program) FindFunction(name string) (function.Function, error) {
 
 // boundFunction implements function.Function.
 type boundFunction struct {
-	program *program
-	module  *module
-	index   int // in module.functions
-	name    string
-	kind    function.Kind
-	version uint64
-	// instances holds the idle VMs of the module. A sync.Pool returns the one that is most likely in
-	// this processor's cache, and drops those that stay idle.
-	instances *sync.Pool
+	program   *program
+	module    *module
+	index     int // in module.functions
+	name      string
+	kind      function.Kind
+	version   uint64
+	instances *instancePool // of the module
 }
 
 func (f *boundFunction) Kind() function.Kind { return f.kind }
@@ -66,12 +58,7 @@ func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) 
 }
 
 func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
-	defer f.program.activeRunCount.Add(-1)
-	if f.program.activeRunCount.Add(1) > maxActiveRunCount {
-		return function.Outcome{}, function.NewError(function.CodeOverloaded,
-			"%d TypeScript functions are running already", maxActiveRunCount)
-	}
-	sandbox, _ := f.instances.Get().(*instance)
+	sandbox := f.instances.take()
 	if sandbox == nil {
 		var err error
 		if sandbox, err = newInstance(f.program.code, f.module, (*instance).prepareModule); err != nil {
@@ -82,11 +69,7 @@ func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
 		}
 	}
 	outcome, err := sandbox.runFunction(f, call)
-	if sandbox.vm.IsReusable() {
-		f.instances.Put(sandbox)
-	} else {
-		sandbox.vm.Close()
-	}
+	f.instances.release(sandbox)
 	if errors.Is(err, quickjs.ErrBudgetExhausted) {
 		err = function.NewError(function.CodeOverloaded, "%s needs memory that other large runs are using", f.name)
 	}

@@ -13,9 +13,10 @@ import (
 
 // instance is a VM that holds the runtime and one module. It runs one function at a time.
 type instance struct {
-	vm     *quickjs.VM
-	code   *Code
-	module *module
+	vm        *quickjs.VM
+	code      *Code
+	module    *module
+	idleShare *idleShare // nil until its first run has ended
 
 	// These values are part of the VM's snapshot.
 	runtime                       quickjs.Value // the exports of runtime/index.ts

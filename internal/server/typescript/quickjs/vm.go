@@ -4,7 +4,7 @@
 // that copy, so no state survives a run and nothing has to be freed: the Values that Go obtains
 // stay valid until the next Run, and Go never releases them.
 //
-// Except for New, Run, Close and IsReusable, the methods of VM and Value may be called only by the
+// Except for New, Run, Close, IsReusable and GetResidentBytes, the methods of VM and Value may be called only by the
 // goroutine that is inside Run. Any of them may unwind to Run when a limit is reached, so Go code
 // must not call them while it holds a lock.
 package quickjs
@@ -56,6 +56,8 @@ type VM struct {
 	context  uintptr
 	snapshot []byte
 	isBroken bool
+	// touchedBytes is the longest prefix of the arena that an earlier run has used.
+	touchedBytes int
 
 	promiseShape uintptr
 	asyncState
@@ -140,6 +142,11 @@ func (vm *VM) IsReusable() bool {
 	return !vm.isBroken && vm.borrowedBytes == 0
 }
 
+// GetResidentBytes estimates the memory of a reusable VM.
+func (vm *VM) GetResidentBytes() int {
+	return max(vm.touchedBytes, vm.arena.getHeader().usedBytes) + len(vm.snapshot)
+}
+
 // Snapshot makes the current heap the starting state of every later Run. Values that exist now
 // stay valid for the life of the VM.
 func (vm *VM) Snapshot() {
@@ -155,6 +162,7 @@ func (vm *VM) Run(body func() error) (err error) {
 	if vm.isBroken {
 		panic("quickjs: Run on a VM that is not reusable")
 	}
+	vm.touchedBytes = max(vm.touchedBytes, vm.arena.getHeader().usedBytes)
 	copy(vm.arena, vm.snapshot)
 	vm.rejections = vm.rejections[:0]
 	vm.reset()
