@@ -88,6 +88,37 @@ func TestLeadershipsLeaveAStalledDisk(t *testing.T) {
 	})
 }
 
+func TestLeadershipsLeaveOnlyANodeThatIsSlowerThanItsPeers(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSlow                func(from, to string) bool
+		duration              time.Duration
+		expectedSheddingCount int
+	}{
+		"one node":  {func(from, _ string) bool { return from == "node0" }, 3 * time.Second, 1},
+		"briefly":   {func(from, _ string) bool { return from == "node0" }, 400 * time.Millisecond, 0},
+		"one link":  {func(from, to string) bool { return from == "node0" && to == "node1" }, 5 * time.Second, 0},
+		"all nodes": {func(_, _ string) bool { return true }, 5 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnOneLeader(t, 3, func(c *testCluster) {
+				stop := c.network.AddRule(func(packet network.Packet) (verdict network.Verdict) {
+					if test.isSlow(packet.From, packet.To) {
+						verdict.Delay = 80 * time.Millisecond
+					}
+					return verdict
+				})
+				c.sleep(test.duration)
+				stop()
+				c.sleep(time.Second)
+				require.Equal(t, test.expectedSheddingCount, c.getMetric(0, "shedding_leaders"))
+				require.Zero(t, c.getMetric(1, "shedding_leaders")+c.getMetric(2, "shedding_leaders"))
+				require.Equal(t, 4*(1-test.expectedSheddingCount), c.getMetric(0, "leaders"))
+				c.waitUntil("the penalty has ended", 2*timeout, func() bool { return c.getMetric(0, "shedding_leaders") == 0 })
+			})
+		})
+	}
+}
+
 func TestDiskFailureStopsTheNode(t *testing.T) {
 	runOnOneLeader(t, 3, func(c *testCluster) {
 		errDisk, rows := errors.New("the disk is broken"), model{}

@@ -157,10 +157,12 @@ func (n *Node) startTask(run func() error) {
 func (n *Node) runTicker() error {
 	for tickCount := 1; !n.tickerSignal.Wait(peer.TickInterval - n.Host.Now()%peer.TickInterval); tickCount++ {
 		now := n.Host.Now()
-		isSlow := n.WAL.Tick()
-		if isShedding := isSlow || n.isDraining.Load(); n.Peers.SetDiskSlow(isShedding) != isShedding {
-			if n.regions.TickAll(); isSlow {
+		isDiskSlow, isLagging := n.WAL.Tick(), n.Peers.IsLagging()
+		if isShedding := isDiskSlow || isLagging || n.isDraining.Load(); n.Peers.SetDiskSlow(isShedding) != isShedding {
+			if n.regions.TickAll(); isDiskSlow {
 				n.Logger.Warn("disk is slow; handing over leaderships")
+			} else if isLagging {
+				n.Logger.Warn("round trips to peers are slow; handing over leaderships")
 			}
 			n.OnPlacementChange()
 		}

@@ -39,8 +39,13 @@ type PeerBatch struct {
 	SnapshotAcks    []*SnapshotAck         `protobuf:"bytes,10,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
 	NeedsHeartbeats bool                   `protobuf:"varint,11,opt,name=needs_heartbeats,json=needsHeartbeats,proto3" json:"needs_heartbeats,omitempty"` // the sender has a replica that depends on the recipient
 	WallClockMicros uint64                 `protobuf:"varint,12,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's monotonic time; the recipient's in the last batch that the sender handled, plus the time since; and the
+	// sender's typical round trip to its peers.
+	SendMicros    uint64 `protobuf:"varint,13,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
+	EchoMicros    uint64 `protobuf:"varint,14,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	LagMicros     uint64 `protobuf:"varint,15,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerBatch) Reset() {
@@ -153,6 +158,27 @@ func (x *PeerBatch) GetNeedsHeartbeats() bool {
 func (x *PeerBatch) GetWallClockMicros() uint64 {
 	if x != nil {
 		return x.WallClockMicros
+	}
+	return 0
+}
+
+func (x *PeerBatch) GetSendMicros() uint64 {
+	if x != nil {
+		return x.SendMicros
+	}
+	return 0
+}
+
+func (x *PeerBatch) GetEchoMicros() uint64 {
+	if x != nil {
+		return x.EchoMicros
+	}
+	return 0
+}
+
+func (x *PeerBatch) GetLagMicros() uint64 {
+	if x != nil {
+		return x.LagMicros
 	}
 	return 0
 }
@@ -586,7 +612,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\x92\x04\n" +
+	"data.proto\"\xf3\x04\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -602,7 +628,13 @@ const file_peer_proto_rawDesc = "" +
 	"\rsnapshot_acks\x18\n" +
 	" \x03(\v2\x14.readset.SnapshotAckR\fsnapshotAcks\x12)\n" +
 	"\x10needs_heartbeats\x18\v \x01(\bR\x0fneedsHeartbeats\x12*\n" +
-	"\x11wall_clock_micros\x18\f \x01(\x04R\x0fwallClockMicros\"M\n" +
+	"\x11wall_clock_micros\x18\f \x01(\x04R\x0fwallClockMicros\x12\x1f\n" +
+	"\vsend_micros\x18\r \x01(\x04R\n" +
+	"sendMicros\x12\x1f\n" +
+	"\vecho_micros\x18\x0e \x01(\x04R\n" +
+	"echoMicros\x12\x1d\n" +
+	"\n" +
+	"lag_micros\x18\x0f \x01(\x04R\tlagMicros\"M\n" +
 	"\x04Boot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1d\n" +

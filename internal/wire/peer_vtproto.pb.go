@@ -34,6 +34,9 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.IsDiskSlow = m.IsDiskSlow
 	r.NeedsHeartbeats = m.NeedsHeartbeats
 	r.WallClockMicros = m.WallClockMicros
+	r.SendMicros = m.SendMicros
+	r.EchoMicros = m.EchoMicros
+	r.LagMicros = m.LagMicros
 	if rhs := m.RaftMessages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -223,6 +226,21 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMicros))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.EchoMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoMicros))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.SendMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendMicros))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.WallClockMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallClockMicros))
@@ -745,6 +763,15 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.WallClockMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallClockMicros))
 	}
+	if m.SendMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendMicros))
+	}
+	if m.EchoMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoMicros))
+	}
+	if m.LagMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1205,6 +1232,63 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WallClockMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendMicros", wireType)
+			}
+			m.SendMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoMicros", wireType)
+			}
+			m.EchoMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMicros", wireType)
+			}
+			m.LagMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMicros |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -44,6 +44,7 @@ type Peer struct {
 	sendTick        int
 	usedUntilTick   int // by the replicas of this store
 	neededUntilTick int // by those of the peer
+	roundTrips      roundTrips
 	outbox          []*wire.PeerBatch
 	outboxByteCount int // of the last batch
 }
@@ -102,6 +103,7 @@ func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h heade
 			outdated.Reset()
 		}
 		p.unheardTicks.Store(downTicks)
+		p.roundTrips = roundTrips{}
 	}
 	p.silentTicks = 0
 	if batch.RecipientBootId != identity.GetBootID() {

@@ -48,6 +48,7 @@ type Table struct {
 	all       []*Peer
 	pending   []*Peer // that have an outbox
 	tickCount int
+	detector  lagDetector
 }
 
 // NewTable returns a Table that greets every store of info. An old disk does not know which stores it has shared
@@ -123,7 +124,10 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 		return nil, false, err
 	}
 	p.setAddress(from)
-	p.clockOffset.Store(int64(batch.WallClockMicros) - t.config.Host.Now().Microseconds())
+	now := t.config.Host.Now()
+	if p.clockOffset.Store(int64(batch.WallClockMicros) - now.Microseconds()); h.isValid {
+		p.roundTrips.observe(batch, now)
+	}
 	if batch.NeedsHeartbeats {
 		p.neededUntilTick = t.tickCount + downTicks
 	}
@@ -152,6 +156,7 @@ func (t *Table) Tick() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.tickCount++
+	t.detectLag(t.config.Host.Now())
 	isVouched := t.checkVouched()
 	for _, p := range t.all {
 		if p.useCount.Load() > 0 {
@@ -216,10 +221,11 @@ func (t *Table) Flush() {
 	if len(t.pending) == 0 {
 		return
 	}
-	wallClock := uint64(max(0, t.config.Host.WallClock().UnixMicro()))
+	now, wallClock := t.config.Host.Now(), uint64(max(0, t.config.Host.WallClock().UnixMicro()))
 	for _, p := range t.pending {
 		for _, batch := range p.outbox {
 			p.writeHeader(t.config.Identity, batch)
+			t.writeTimes(p, batch, now)
 			batch.IsDiskSlow, batch.NeedsHeartbeats, batch.WallClockMicros = t.IsDiskSlow(), t.tickCount < p.usedUntilTick, wallClock
 			t.config.Send(p.GetAddress(), &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: batch}})
 		}
