@@ -96,6 +96,25 @@ func TestOperationDoesNotWaitForADeadStore(t *testing.T) {
 	}
 }
 
+func TestMoveThatCannotFinishAddsNoVoter(t *testing.T) {
+	runCluster(t, 5, storage.Tuning{}, func(c *testCluster) {
+		regionID := c.findRegion("z").Region.Id
+		c.moveRegion(regionID, 0, 1, 2)
+		storeIDs := c.getStoreIDs(0, 3, 4)
+		c.nodes[2].Kill()
+		c.nodes[4].Kill()
+		c.sleep(time.Second)
+		c.observeMemberships(regionID, func(descriptor *wire.Region) {
+			require.Len(t, slices.DeleteFunc(descriptor.Replicas, (*wire.Replica).GetIsLearner), 3)
+		})
+		c.deliver(0, "caller", &wire.Message{ClusterId: c.nodes[0].node.GetClusterInfo().ClusterId, Body: &wire.Message_Operation{
+			Operation: &wire.Operation{RegionId: regionID, VoterStoreIds: storeIDs},
+		}})
+		c.sleep(time.Second)
+		require.Len(t, c.findRegion("z").Region.Replicas, 5)
+	})
+}
+
 func TestLeavingLeaderHandsOverDespiteADeadSuccessor(t *testing.T) {
 	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
 		regionID := c.findRegion("z").Region.Id

@@ -130,7 +130,7 @@ func (r *Replica) promoteLearner() {
 			areAllReady = false
 		}
 	})
-	if ready != nil && (areAllReady || r.CountLiveVoters() != len(r.operation.VoterStoreIds)) {
+	if ready != nil && (areAllReady || r.countVoters(func(*member) bool { return true }) != len(r.operation.VoterStoreIds)) {
 		r.proposeMembership(raftpb.ConfChangeAddNode, ready)
 	}
 }
