@@ -25,9 +25,9 @@ const (
 	DefaultRepairDelay = 45 * time.Second
 	// DefaultRecoveryDelay keeps a flapping store from receiving leaders.
 	DefaultRecoveryDelay = 10 * time.Second
+	// SuspectSilence is the silence after which a store receives no replicas or leaders.
+	SuspectSilence = 2 * time.Second
 
-	// suspectSilence is the silence after which a store receives no replicas or leaders.
-	suspectSilence = 2 * time.Second
 	// retryDelay is how long an operation may show no progress before it counts as lost.
 	retryDelay = 2 * time.Second
 	// writeRateWindow is the time constant of the moving average of write rates.
@@ -108,7 +108,7 @@ func (p *Planner) loadStores(c *cluster, stores []Store) {
 	c.storesByID = make(map[uint64]*store, len(stores))
 	for _, input := range stores {
 		id, state := input.Record.Id, input.Record.State
-		isHealthy := input.Silence < min(suspectSilence, p.options.RepairDelay) && !input.IsDiskSlow
+		isHealthy := input.Silence < min(SuspectSilence, p.options.RepairDelay) && !input.IsDiskSlow
 		if !isHealthy {
 			p.recoveryTimes[id] = c.now + p.options.RecoveryDelay
 		}

@@ -175,6 +175,16 @@ func TestRemovesLeftoverReplicas(t *testing.T) {
 	}
 }
 
+// A move that a zone's failure interrupts can leave a fourth voter.
+func TestSurplusVoterLeavesTheZoneThatHasTwo(t *testing.T) {
+	m := newSettledModel(t, threeZones, 3, 1)
+	region := m.view.Regions[0].Region
+	region.Replicas = append(region.Replicas, &wire.Replica{StoreId: m.addStore(m.view.Stores[1].Record.Zone)})
+	m.view.Stores[0].Silence = DefaultRepairDelay / 2
+	m.settle()
+	m.requirePlaced(3)
+}
+
 func TestLimitsCopiesOfLargeRegions(t *testing.T) {
 	m := newSettledModel(t, oneZone, 3, 100)
 	for _, report := range m.view.Regions {

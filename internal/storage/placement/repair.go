@@ -35,8 +35,14 @@ func (c *cluster) repairRegions() {
 func (c *cluster) chooseRepairTarget(r *region) *copyset {
 	voters := slices.DeleteFunc(slices.Clone(r.copyset.stores), func(s *store) bool { return s.mustVacate })
 	for len(voters) > c.replicationFactor {
+		// A voter that is down may be the only one of its zone, so it stays unless the quorum needs the others.
+		usableCount := len(slices.DeleteFunc(slices.Clone(voters), func(s *store) bool { return !s.isUsable }))
 		worst := slices.MaxFunc(voters, func(a, b *store) int {
-			return cmp.Or(compareBools(b.isUsable, a.isUsable), countInZone(voters, a.zone)-countInZone(voters, b.zone), compareReplicaLoads(a, b))
+			byZone, byHealth := countInZone(voters, a.zone)-countInZone(voters, b.zone), compareBools(b.isUsable, a.isUsable)
+			if usableCount-1 <= c.replicationFactor/2 {
+				return cmp.Or(byHealth, byZone, compareReplicaLoads(a, b))
+			}
+			return cmp.Or(byZone, byHealth, compareReplicaLoads(a, b))
 		})
 		voters = slices.DeleteFunc(voters, func(s *store) bool { return s == worst })
 	}

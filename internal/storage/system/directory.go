@@ -169,10 +169,11 @@ func (d *Directory) isPlanDue() bool {
 		now-d.planTime >= time.Duration(len(d.regions))*time.Second/settledPlanRate
 }
 
-// Tick plans placement when that is due. Call it every TickInterval.
+// Tick plans placement when that is due. Call it every TickInterval. The first plan waits until the stores that failed
+// along with the previous leader count as silent.
 func (d *Directory) Tick(now time.Duration) {
 	system := d.Info
-	if d.now = now; now-d.planTime < planInterval || system.IsFormed && (now-d.startTime < reportTimeout || !d.isPlanDue()) {
+	if d.now = now; now-d.planTime < planInterval || system.IsFormed && (now-d.startTime < placement.SuspectSilence || !d.isPlanDue()) {
 		return
 	}
 	d.planTime, d.planVersion = now, system.Version

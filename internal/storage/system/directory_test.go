@@ -79,6 +79,20 @@ func TestRepairWaitsForTheDelayAndGoesToTheLeader(t *testing.T) {
 	require.Equal(t, getAddress(2), addresses[0])
 }
 
+func TestNewDirectoryGivesNoWorkToAStoreThatItHasNeverHeard(t *testing.T) {
+	d := newDirectory(newInfo(4))
+	var entries []*wire.RegionReport
+	for id := uint64(2); id < 30; id++ {
+		entries = append(entries, &wire.RegionReport{Region: newRegion(id, 1, 1, 2, 3), LeaderStoreId: 1})
+	}
+	d.run(4*time.Second, entries, 1, 2, 3)
+	operations, _ := take(&d.sent, (*wire.Message).GetOperation)
+	require.NotEmpty(t, operations)
+	for _, operation := range operations {
+		require.NotContains(t, operation.VoterStoreIds, uint64(4))
+	}
+}
+
 func TestClusterIsFormedOnceEveryRegionHasItsVoters(t *testing.T) {
 	info := newInfo(3)
 	info.IsFormed = false
