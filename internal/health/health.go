@@ -190,7 +190,7 @@ func (h *Cluster) assessNode(node *Node, store *wire.StoreStatus) {
 		h.addProblem("node %s has been silent for %.1f s", node.Address, float64(node.SilenceMillis)/1000)
 		return
 	case node.IsDiskSlow:
-		h.addProblem("node %s has a slow disk", node.Address)
+		h.addProblem("node %s has a slow disk, CPU or network", node.Address)
 	case node.IsDiskFull:
 		h.addProblem("node %s has a nearly full disk, and receives no replicas", node.Address)
 	}
