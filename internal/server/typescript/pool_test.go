@@ -45,7 +45,8 @@ func TestVMsOfStalledRunsAreClosedBeyondTheIdleLimit(t *testing.T) {
 	}
 	running.Wait()
 	idleCount := 0
-	for ; pool.idle.Get() != nil; idleCount++ { // drops them, as a collection does
+	for pool.idle.Get() != nil { // drops them, as a collection does
+		idleCount++
 	}
 	require.Positive(t, idleCount)
 	require.Less(t, idleCount, limitBytes>>20)
