@@ -54,10 +54,11 @@ func (e *execution) RunJob(w *batch.Worker) {
 	}
 }
 
-// awaitAttempt charges a retry to the request's caller, and likewise the attempt of a group whose first member it is.
+// awaitAttempt charges a retry to the request's caller. A group is a flow of its own, since its other members must not wait
+// for that caller's jobs. Each of them has paid for a first run.
 func (e *execution) awaitAttempt(x *transaction) (err error) {
 	done := x.host.NewSignal()
-	e.executor.pool.AddAdmitted(e.request.Flow, batch.JobFunc(func(w *batch.Worker) {
+	job := batch.JobFunc(func(w *batch.Worker) {
 		switch {
 		case x.getTimeout() <= 0:
 			err = kv.ErrUnavailable
@@ -67,7 +68,12 @@ func (e *execution) awaitAttempt(x *transaction) (err error) {
 			err = x.prepareAttempt(w)
 		}
 		done.Notify()
-	}))
+	})
+	if x.isGroup {
+		e.executor.pool.AddTo(&batch.Flow{IsCaller: true}, job)
+	} else {
+		e.executor.pool.AddAdmitted(e.request.Flow, job)
+	}
 	done.Wait(host.Forever)
 	return err
 }

@@ -171,7 +171,7 @@ func TestSlowMutationsDelayNoOtherCaller(t *testing.T) {
 }
 
 // Each mutation is instant in its first attempt, which storage fails, and slow in its second.
-func TestRetriesAreChargedToTheirCaller(t *testing.T) {
+func TestSlowRetriesDelayNoOtherCaller(t *testing.T) {
 	for _, failure := range []error{kv.ErrConflict, kv.ErrCatalogChanged} { // the first makes each retry a group
 		runFixture(t, func(t *testing.T, f *fixture) {
 			var startedKeys, failedKeys sync.Map
@@ -195,6 +195,26 @@ func TestRetriesAreChargedToTheirCaller(t *testing.T) {
 			require.EqualValues(t, 100+160, f.store.commitCount.Load())
 		})
 	}
+}
+
+// The heavy caller's slow queries fill its flow, and its mutation is the first member of a group.
+func TestGroupDoesNotWaitForTheCallerOfOneMember(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.requireValue(t, newRequest("increment", "a"), "1")
+		heavy := newRequest("increment", "a")
+		heavy.Flow = &batch.Flow{IsNewWork: true}
+		for range 10 {
+			f.pool.AddAdmitted(heavy.Flow, batch.JobFunc(func(*batch.Worker) { time.Sleep(time.Second) }))
+		}
+		time.Sleep(100 * time.Millisecond)
+		for _, request := range []Request{newRequest("increment", "a"), heavy} {
+			f.Start(request, testTimeout, func(Reply, error) {})
+			time.Sleep(100 * time.Microsecond)
+		}
+		startTime := time.Now()
+		f.requireValue(t, newRequest("increment", "a"), "4")
+		require.Less(t, time.Since(startTime), batch.LongJobTime)
+	})
 }
 
 func TestCallerWhoOverloadsStorageDelaysNoOther(t *testing.T) {
