@@ -54,8 +54,8 @@ func (e *execution) RunJob(w *batch.Worker) {
 	}
 }
 
-// awaitAttempt charges a retry to the request's caller. A group is a flow of its own, since its other members must not wait
-// for that caller's jobs. Each of them has paid for a first run.
+// awaitAttempt charges a retry to the request's caller. An attempt that other requests depend on is a flow of its own instead,
+// since they must not wait for that caller's jobs.
 func (e *execution) awaitAttempt(x *transaction) (err error) {
 	done := x.host.NewSignal()
 	job := batch.JobFunc(func(w *batch.Worker) {
@@ -69,10 +69,13 @@ func (e *execution) awaitAttempt(x *transaction) (err error) {
 		}
 		done.Notify()
 	})
-	if x.isGroup {
-		e.executor.pool.AddTo(&batch.Flow{IsCaller: true}, job)
+	if pool := e.executor.pool; x.isShared() {
+		pool.AddTo(&batch.Flow{IsCaller: true}, job)
 	} else {
-		e.executor.pool.AddAdmitted(e.request.Flow, job)
+		if pool.GetDebt(e.request.Flow) > 0 {
+			x.transferKeys() // so that no later request waits for it
+		}
+		pool.AddAdmitted(e.request.Flow, job)
 	}
 	done.Wait(host.Forever)
 	return err

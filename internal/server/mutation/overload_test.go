@@ -190,31 +190,35 @@ func TestSlowRetriesDelayNoOtherCaller(t *testing.T) {
 				}
 				return nil
 			}
-			heavy := load{duration: 200 * time.Millisecond, interval: 2 * time.Millisecond, name: "slow", keyPrefix: "heavy", flow: &batch.Flow{IsNewWork: true}}
+			heavy := load{duration: 100 * time.Microsecond, interval: time.Microsecond, name: "slow", keyPrefix: "heavy", flow: &batch.Flow{IsNewWork: true}}
 			f.requireBystanderServed(t, heavy, 4*batch.LongJobTime)
 			require.EqualValues(t, 100+160, f.store.commitCount.Load())
 		})
 	}
 }
 
-// The heavy caller's slow queries fill its flow, and its mutation is the first member of a group.
+// The heavy caller's slow queries use its share, and its mutation is the first member of a group. The bystander arrives before
+// that group starts and commits with it, or later and overtakes it.
 func TestGroupDoesNotWaitForTheCallerOfOneMember(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		f.requireValue(t, newRequest("increment", "a"), "1")
-		heavy := newRequest("increment", "a")
-		heavy.Flow = &batch.Flow{IsNewWork: true}
-		for range 10 {
-			f.pool.AddAdmitted(heavy.Flow, batch.JobFunc(func(*batch.Worker) { time.Sleep(time.Second) }))
-		}
-		time.Sleep(100 * time.Millisecond)
-		for _, request := range []Request{newRequest("increment", "a"), heavy} {
-			f.Start(request, testTimeout, func(Reply, error) {})
-			time.Sleep(100 * time.Microsecond)
-		}
-		startTime := time.Now()
-		f.requireValue(t, newRequest("increment", "a"), "4")
-		require.Less(t, time.Since(startTime), batch.LongJobTime)
-	})
+	const commitTime = 50 * time.Millisecond
+	for delay, expected := range map[time.Duration]string{commitTime / 2: "3", 3 * commitTime / 2: "2"} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.serializeCommits(time.Now(), commitTime)
+			heavy := newRequest("increment", "a")
+			heavy.Flow = &batch.Flow{IsNewWork: true}
+			for _, request := range []Request{newRequest("increment", "a"), heavy} {
+				f.Start(request, testTimeout, func(Reply, error) {})
+				time.Sleep(time.Millisecond)
+			}
+			for range 3 {
+				f.pool.AddAdmitted(heavy.Flow, batch.JobFunc(func(*batch.Worker) { time.Sleep(time.Second) }))
+			}
+			time.Sleep(delay)
+			startTime := time.Now()
+			f.requireValue(t, newRequest("increment", "a"), expected)
+			require.Less(t, time.Since(startTime), 2*commitTime)
+		})
+	}
 }
 
 func TestCallerWhoOverloadsStorageDelaysNoOther(t *testing.T) {

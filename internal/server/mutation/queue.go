@@ -111,6 +111,13 @@ func (x *transaction) addWaiters(waiters []*member) {
 	}
 }
 
+// isShared reports whether more than one request takes part in x or waits for it.
+func (x *transaction) isShared() bool {
+	x.queues.mutex.Lock()
+	defer x.queues.mutex.Unlock()
+	return len(x.members)+len(x.waiters) > 1
+}
+
 // takeWaiter adds a member, unless nobody waits but retries of the members.
 func (x *transaction) takeWaiter() bool {
 	x.queues.mutex.Lock()
