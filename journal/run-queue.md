@@ -29,7 +29,7 @@ sorted samples into fast and slow, and 46 constants in the scheduler alone. Each
 - **Admission.** Mutations and first runs start only when no other job is due, and while fewer are in progress than ended in the last 100 ms (at least 128).
   That is Little's law. One that lasts twice the mean of the successful ones (250 ms to 2 s) stops counting, so a region that is down keeps nothing else out.
   A mutation that has waited 2 s is refused.
-- **Admitted work.** A caller has a second flow, exempt from admission, for its mutation retries and the re-runs of its slow queries.
+- **Admitted work.** A caller has a second flow, exempt from admission, for its mutation retries and the re-runs of its slow queries. Both flows use one share.
 - **Throttling.** A query or a herd that changes all the time waits in proportion to its cost, for at most 500 ms.
 - **Output.** A worker flushes when it runs out of jobs. A second worker starts when a job has waited 200 µs.
 
@@ -72,8 +72,12 @@ The fairness and overload tests of the old pools run on a virtual clock, so thes
 | A write job took 16 connections at once | One slow flush stopped the other 15 | Take one at a time, and keep a job queued for the rest | |
 | Retries ran on tasks of their own | Nothing bounded the slow ones that ran at once | They are jobs of the caller's second flow | |
 
+The second flow first had a share of its own. Two looping first runs and one looping retry then filled their function's class on 4 cores, and
+`neighbor` measured 5,444 ms for another caller's query beside `looping-subscriptions`.
+
 A group of mutations was first charged to the caller of its first member. That caller's looping queries then delayed every writer of the row
-by 500 ms. A group is now a flow of its own, limited by its class; its members have each paid for a first run.
+by 500 ms. An attempt that several requests depend on is now a flow of its own, limited by its class; they have each paid for a first run.
+Doing that for every group failed too: a conflict makes a small mutation a group of one, so one caller's slow retries each got a share.
 
 When callers and a herd both use their half, no processor is idle, and the runtime polls the network only every 10 ms. No benchmark
 combines the two yet.

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 
@@ -23,16 +24,22 @@ type Flow struct {
 	// Set both before the first job.
 	IsCaller, IsNewWork bool
 
-	admitted *Flow // see Pool.AddAdmitted; nil until then
+	// admitted is the second flow of a caller, for Pool.AddAdmitted. It has this one as its parent, and uses its share.
+	admitted, parent *Flow
+	share            share
 
-	jobs fifo.Queue[queuedJob]
-	// clock is when the flow would have finished its jobs so far, had it run on its share alone.
-	clock        time.Duration
+	jobs         fifo.Queue[queuedJob]
 	dueTime      time.Duration // of the first job
 	requeueTime  time.Duration // when a job last came back from a Class, where its wait delayed no other flow
-	runningCount int           // not blocked
 	blockedCount int
 	position     int // 1 plus its index in a flowHeap, or 0
+}
+
+// share is a flow's use of the processors.
+type share struct {
+	// clock is when the flow would have finished its jobs so far, had it run on its share alone.
+	clock        time.Duration
+	runningCount int // not blocked
 }
 
 type queuedJob struct {
@@ -60,12 +67,21 @@ func (f *Flow) getKind() flowKind {
 	return systemKind
 }
 
-func (f *Flow) addCharge(cost, now time.Duration) {
-	f.clock = max(f.clock, min(f.clock+shareDivisor*cost, now+maxDebt))
+func (f *Flow) getShare() *share { return &cmp.Or(f.parent, f).share }
+
+func (s *share) addCharge(cost, now time.Duration) {
+	s.clock = max(s.clock, min(s.clock+shareDivisor*cost, now+maxDebt))
 }
 
 // updateFlow follows each change of a flow's first job, clock or running jobs.
 func (p *Pool) updateFlow(flow *Flow) {
+	p.updatePosition(flow)
+	if other := cmp.Or(flow.parent, flow.admitted); other != nil {
+		p.updatePosition(other)
+	}
+}
+
+func (p *Pool) updatePosition(flow *Flow) {
 	flows := &p.queues[flow.getKind()]
 	if flow.jobs.GetLength() == 0 || flow.blockedCount >= maxBlockedCount && flow.getKind() == systemKind && flow != &p.plain {
 		if flow.position > 0 {
@@ -86,7 +102,8 @@ func (p *Pool) getDueTime(flow *Flow) time.Duration {
 	if flow == &p.plain {
 		return 0
 	}
-	return flow.clock - burstTime + time.Duration(flow.runningCount)*shareDivisor*LongJobTime
+	used := flow.getShare()
+	return used.clock - burstTime + time.Duration(used.runningCount)*shareDivisor*LongJobTime
 }
 
 // GetDebt returns how long flow has to be idle before its jobs are due on arrival again.
@@ -94,7 +111,7 @@ func (p *Pool) GetDebt(flow *Flow) time.Duration {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return max(0, flow.clock-burstTime-now)
+	return max(0, flow.getShare().clock-burstTime-now)
 }
 
 // GetLength returns the number of jobs that wait in flow.

@@ -120,12 +120,12 @@ func (m *model) checkInvariants() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var counts [stateCount]int
-	runningCounts, longCounts, spareUsages, hasFreeWorker := map[*Flow]int{}, map[*Class]int{}, map[bool]int{}, false
+	runningCounts, longCounts, spareUsages, hasFreeWorker := map[*share]int{}, map[*Class]int{}, map[bool]int{}, false
 	for _, w := range p.busy {
 		counts[w.state]++
 		longCounts[w.longClass]++
-		if hasFreeWorker = hasFreeWorker || w.flow == nil; w.state != blocked {
-			runningCounts[w.flow]++
+		if hasFreeWorker = hasFreeWorker || w.flow == nil; w.flow != nil && w.state != blocked {
+			runningCounts[w.flow.getShare()]++
 		}
 		if w.isOnSpare || w.state == runningLong {
 			spareUsages[w.flow.IsCaller || w.flow.IsNewWork]++
@@ -139,9 +139,9 @@ func (m *model) checkInvariants() {
 		flows := p.queues[flow.getKind()]
 		assert.Equal(t, slices.Index(flows, flow)+1, flow.position)
 		assert.Equal(t, flow.jobs.GetLength() > 0, flow.position > 0)
-		assert.True(t, flow.position == 0 || flow.dueTime >= flows[0].dueTime)
-		assert.Equal(t, runningCounts[flow], flow.runningCount)
-		assert.LessOrEqual(t, flow.clock, m.host.Now()+maxDebt)
+		assert.True(t, flow.position == 0 || flow.dueTime >= max(flows[0].dueTime, p.getDueTime(flow)))
+		assert.Equal(t, runningCounts[flow.getShare()], flow.getShare().runningCount)
+		assert.LessOrEqual(t, flow.getShare().clock, m.host.Now()+maxDebt)
 	}
 	for index := range m.classes {
 		class := &m.classes[index]
@@ -174,6 +174,10 @@ func runModel(t *testing.T, h host.Host, seed uint64, isSerial bool) {
 	m.pool, m.flows = p, []*Flow{&p.plain}
 	for range 1 + m.drawInt(12) {
 		m.flows = append(m.flows, &Flow{IsCaller: m.drawInt(2) == 0, IsNewWork: m.drawInt(2) == 0})
+		if caller := m.flows[len(m.flows)-1]; m.drawInt(2) == 0 {
+			p.AddAdmitted(caller, JobFunc(func(*Worker) {}))
+			m.flows = append(m.flows, caller.admitted)
+		}
 	}
 	for step := 0; (step < 500 || !m.isFinished()) && !t.Failed(); step++ {
 		if step < 500 && m.drawInt(20) == 0 {

@@ -80,14 +80,14 @@ func (p *Pool) AddTo(flow *Flow, job Job) {
 	p.addJob(flow, job, now)
 }
 
-// AddAdmitted queues a job that continues earlier work of caller, and so is exempt from admission. Such jobs form a second
-// flow of that caller. It does not block.
+// AddAdmitted queues a job that continues earlier work of caller, and so is exempt from admission. It is charged to
+// caller, but does not wait behind its other jobs. It does not block.
 func (p *Pool) AddAdmitted(caller *Flow, job Job) {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if caller.admitted == nil {
-		caller.admitted = &Flow{IsCaller: true}
+		caller.admitted = &Flow{IsCaller: true, parent: caller}
 	}
 	p.addJob(caller.admitted, job, now)
 }
@@ -152,7 +152,9 @@ func (p *Pool) chooseFlow(now time.Duration) (chosen *Flow) {
 		if !p.isAdmitted(flow, now) {
 			dueTime, canStartEarly = dueTime+MaxWaitTime, false
 		}
-		if dueTime < chosenTime && (dueTime <= now || canStartEarly) {
+		// The two flows of one caller are often due at the same time.
+		isFirst := dueTime < chosenTime || dueTime == chosenTime && flow.jobs.GetFirst().time < chosen.jobs.GetFirst().time
+		if isFirst && (dueTime <= now || canStartEarly) {
 			chosen, chosenTime = flow, dueTime
 		}
 	}

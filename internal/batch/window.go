@@ -73,7 +73,7 @@ func (w *Worker) AcquirePermit() Permit {
 	p.window.opened[p.window.period%maxExpiryPeriodCount]++
 	// A scarce permit costs the flow its part of the window's time, so that flows share storage as they share processors.
 	if p.window.openCount++; 2*p.window.openCount > p.window.getSize() {
-		w.flow.addCharge(targetPeriodCount*windowPeriod/time.Duration(p.window.getSize()), w.chargedTime)
+		w.flow.getShare().addCharge(targetPeriodCount*windowPeriod/time.Duration(p.window.getSize()), w.chargedTime)
 		p.updateFlow(w.flow)
 	}
 	return Permit{p, p.window.period}

@@ -92,8 +92,9 @@ func (w *Worker) takeJob(flow *Flow, now time.Duration) {
 	w.job, w.flow, w.chargedTime = flow.jobs.Pop(), flow, now
 	w.dueTime, w.isOverdue = flow.dueTime, !p.isAdmitted(flow, now)
 	w.setOnSpare(flow.dueTime > now)
-	flow.clock = max(flow.clock, w.job.time)
-	flow.runningCount++
+	used := flow.getShare()
+	used.clock = max(used.clock, w.job.time)
+	used.runningCount++
 	p.updateFlow(flow)
 	if p.startWorkerIfLate(now); w.hasOutput {
 		p.armCheck()
@@ -101,7 +102,7 @@ func (w *Worker) takeJob(flow *Flow, now time.Duration) {
 }
 
 func (w *Worker) endJob(now time.Duration) {
-	w.flow.runningCount--
+	w.flow.getShare().runningCount--
 	w.setState(running, now)
 	w.job, w.flow, w.hasOutput = queuedJob{}, nil, true
 	w.class.Store(nil)
@@ -122,14 +123,14 @@ func (w *Worker) setOnSpare(isOnSpare bool) {
 func (w *Worker) setState(state workerState, now time.Duration) {
 	p, class := w.pool, w.class.Load()
 	if state == blocked {
-		w.flow.runningCount--
+		w.flow.getShare().runningCount--
 		w.flow.blockedCount++
 	}
 	if w.state == blocked {
-		w.flow.runningCount++
+		w.flow.getShare().runningCount++
 		w.flow.blockedCount--
 	} else {
-		w.flow.addCharge(max(0, now-w.chargedTime), now)
+		w.flow.getShare().addCharge(max(0, now-w.chargedTime), now)
 	}
 	p.updateFlow(w.flow)
 	w.setOnSpare(state == runningLong)

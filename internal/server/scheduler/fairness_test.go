@@ -316,6 +316,21 @@ func TestLoopingQueriesDoNotDelayHealthyOnes(t *testing.T) {
 	})
 }
 
+// The first runs and the retries of the loops are in two flows, which must not get a share each.
+func TestLoopsOfOneCallerLeaveTheirFunctionToOthers(t *testing.T) {
+	runFixtureOn(t, 4, func(t *testing.T, f *fixture) {
+		f.addLoopingFunction()
+		for index := range 8 {
+			f.subscribeLooping(strconv.Itoa(index), "looper")
+		}
+		for index := range 100 {
+			sleepFor(100 * time.Millisecond)
+			_, _, err := f.Query(newRequest("looping", "other"+strconv.Itoa(index)), 4*batch.LongJobTime)
+			require.NoError(t, err)
+		}
+	})
+}
+
 func TestLoopsInManyFunctionsDoNotTakeEveryWorker(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		const functionCount = 12
