@@ -132,13 +132,13 @@ func printInstructions(output io.Writer, pageURL string, cluster *localcluster.C
 The dispatch board is live at %s
 
 Open it in two tabs: the page links to a tab on the other server. Then claim a load, or try:
-  readset watch loads:loadBoard '{"depot":%q}' --url %s
+  %s watch loads:loadBoard '{"depot":%q}' --url %s
   kill -9 %d    # server 1: its tabs resume on server 2
   kill -9 %d    # one of %d storage nodes: the boards stay live
 
 The dashboard is at %s, and its admin token is in %s.
 Data, logs and the app's source are in %s. Press Ctrl-C to stop.
-`, pageURL, district.GetDepotID(0), cluster.Servers[1].URL, cluster.Servers[0].PID, cluster.StorageNodes[0].PID,
+`, pageURL, os.Args[0], district.GetDepotID(0), cluster.Servers[1].URL, cluster.Servers[0].PID, cluster.StorageNodes[0].PID,
 		storageNodeCount, cluster.Servers[1].URL+dashboard.Path, cluster.GetPath(localcluster.AdminTokenFile), cluster.GetPath(""))
 	return err
 }
