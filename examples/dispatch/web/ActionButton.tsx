@@ -1,10 +1,8 @@
-import type { MouseEvent } from "react";
+import { useLayoutEffect, useRef } from "react";
 import type { PendingMutation } from "readset/client";
 import { useConnectionState } from "readset/react";
 
-const DOUBLE_CLICK_MS = 500;
-
-let lastActionTime = -Infinity;
+const REACTION_TIME_MS = 500;
 
 interface ActionButtonProps {
   label: string;
@@ -15,18 +13,30 @@ interface ActionButtonProps {
   onAction: () => void;
 }
 
-/** A button in a live list. An action removes its row, so the second click of a double-click hits another row. */
+/** A button in a live list, whose rows can move under the pointer at any time. */
 export function ActionButton({ label, subject, pending, onAction }: ActionButtonProps) {
   const isConnected = useConnectionState().status === "connected";
-  function handleClick({ detail: clickCount, timeStamp }: MouseEvent) {
-    // Some touch screens count no clicks.
-    if (clickCount > 1 || timeStamp - lastActionTime < DOUBLE_CLICK_MS) return;
-    lastActionTime = timeStamp;
-    onAction();
-  }
+  const button = useRef<HTMLButtonElement>(null);
+  const previousTop = useRef(-Infinity);
+
+  // A click on a button that has just moved was aimed at the button that was there before.
+  useLayoutEffect(() => {
+    const top = button.current!.getBoundingClientRect().top + scrollY;
+    if (Math.abs(top - previousTop.current) < 1) return;
+    previousTop.current = top;
+    button.current!.animate({ opacity: [0.5, 1], pointerEvents: ["none", "none"] }, REACTION_TIME_MS);
+  });
+
   const text = pending ? (isConnected ? "Sending" : "Queued") : label;
   return (
-    <button className="action" aria-label={`${text} ${subject}`} disabled={!!pending} onClick={handleClick}>
+    <button
+      ref={button}
+      className="action"
+      aria-label={`${text} ${subject}`}
+      disabled={!!pending}
+      // The first click of a double-click may have removed another row.
+      onClick={({ detail: clickCount }) => clickCount <= 1 && onAction()}
+    >
       {text}
     </button>
   );

@@ -26,7 +26,11 @@ export function App({ config }: { config: Config }) {
         </h1>
         <Select label="Depot" choices={config.depots} value={depot} onChange={setDepot} />
         <Select label="Truck" choices={config.trucks} value={truck} onChange={setTruck} />
-        <ConnectionStatus serverUrls={config.serverUrls} otherTabParameters={{ depot, truck: otherTruck }} />
+        <ConnectionStatus
+          state={group}
+          serverUrls={config.serverUrls}
+          otherTabParameters={{ depot, truck: otherTruck }}
+        />
       </header>
       <main>
         <LoadBoard key={depot} board={group.value?.board} state={group} truck={truck} />

@@ -1,3 +1,4 @@
+import { useRef, useState } from "react";
 import type { QueryState, ResultOf } from "readset/client";
 import { useMutation, usePendingMutations } from "readset/react";
 import { ActionButton } from "./ActionButton";
@@ -5,6 +6,8 @@ import { api } from "./api";
 import { Card } from "./Card";
 import { formatId, formatRate, formatTime } from "./format";
 import { showOutcomeWhenSettled } from "./outcomes";
+
+const FREEZE_DURATION_MS = 1500;
 
 interface LoadBoardProps {
   board: ResultOf<typeof api.loads.loadBoard> | undefined;
@@ -16,8 +19,9 @@ export function LoadBoard({ board, state, truck }: LoadBoardProps) {
   // A claim can be lost, so it has no optimistic update: only the server's answer makes it a booking.
   const claimLoad = useMutation(api.loads.claimLoad);
   const pendingClaims = usePendingMutations(api.loads.claimLoad);
+  const [rows, freezeRows] = useFreezableRows(board?.loads ?? []);
 
-  function claim(load: string) {
+  function sendClaim(load: string) {
     const args = { load, truck };
     showOutcomeWhenSettled({ functionName: api.loads.claimLoad.functionName, args }, claimLoad(args));
   }
@@ -37,9 +41,13 @@ export function LoadBoard({ board, state, truck }: LoadBoardProps) {
             <th aria-label="Action" />
           </tr>
         </thead>
-        <tbody>
-          {board?.loads.map((load) => (
-            <tr key={load.id} className="entering" data-load={load.id}>
+        <tbody onPointerMove={freezeRows}>
+          {rows.map((load) => (
+            <tr
+              key={load.id}
+              className={board?.loads.some(({ id }) => id === load.id) ? "entering" : "removed"}
+              data-load={load.id}
+            >
               <td className="id">{formatId(load.id)}</td>
               <td className="destination">{load.destination}</td>
               <td className="optional">
@@ -53,14 +61,26 @@ export function LoadBoard({ board, state, truck }: LoadBoardProps) {
                   label="Claim"
                   subject={formatId(load.id)}
                   pending={pendingClaims.find(({ args }) => args.load === load.id)}
-                  onAction={() => claim(load.id)}
+                  onAction={() => sendClaim(load.id)}
                 />
               </td>
             </tr>
           ))}
         </tbody>
       </table>
-      {board?.loads.length === 0 && <p className="placeholder">This depot has no open loads.</p>}
+      {rows.length === 0 && <p className="placeholder">This depot has no open loads.</p>}
     </Card>
   );
+}
+
+/** Returns `rows`, and a function that freezes them for a moment so that the user can aim at one on a busy board. */
+function useFreezableRows<Row>(rows: Row[]): [Row[], () => void] {
+  const [frozenRows, setFrozenRows] = useState<Row[]>();
+  const timer = useRef<ReturnType<typeof setTimeout>>(undefined);
+  function freezeRows() {
+    setFrozenRows(frozenRows ?? rows);
+    clearTimeout(timer.current);
+    timer.current = setTimeout(() => setFrozenRows(undefined), FREEZE_DURATION_MS);
+  }
+  return [frozenRows ?? rows, freezeRows];
 }

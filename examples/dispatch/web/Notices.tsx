@@ -16,9 +16,12 @@ export function Notices() {
       {messages.map(({ id, tone, text }) => (
         <div key={id} className={`toast ${tone}`}>
           <p role="alert">{text}</p>
-          <button aria-label="Dismiss" onClick={() => dismissMessage(id)}>
-            ×
-          </button>
+          {/* A success disappears by itself, so a click aimed at it could hit a Claim button below. */}
+          {tone === "failure" && (
+            <button aria-label="Dismiss" onClick={() => dismissMessage(id)}>
+              ×
+            </button>
+          )}
         </div>
       ))}
     </div>

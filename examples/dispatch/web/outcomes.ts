@@ -65,7 +65,7 @@ function describeOutcome(call: Call, outcome: Reply<unknown> | Error): [Message[
       : ["success", `You completed a stop of truck ${truck}.`];
   }
   if (outcome.value === "claimed") return ["success", `You claimed ${load} for truck ${truck}.`];
-  if (outcome.value === "unavailable") return ["failure", `Another truck claimed ${load} first.`];
+  if (outcome.value === "unavailable") return ["failure", `${load} was already claimed.`];
   return ["failure", `${load} overlaps a load that truck ${truck} has booked.`];
 }
 

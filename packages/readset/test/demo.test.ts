@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { after, before, describe, test } from "node:test";
 import type { Browser, Page, WebSocketRoute } from "playwright-core";
-import { doubleClickSlowly, launchBrowser, NEEDS_BROWSER, waitForDoubleClickInterval } from "./support/browser";
+import { clickAfterRowsMove, doubleClickSlowly, launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, runCommand, startCluster, type Cluster } from "./support/cluster";
 import { waitUntil } from "./support/wait";
 
@@ -96,12 +98,58 @@ describe("the demo", NEEDS_BROWSER, () => {
     const tab = await openTab(1, 4);
     const [[load], stops] = [await readBoard(tab), await queryStops("000-T0004")];
     await doubleClickSlowly(tab.locator(`[data-load="${load}"] button`), tab.locator(`[data-load="${load}"]`));
-    await waitForDoubleClickInterval();
     await doubleClickSlowly(tab.getByRole("button", { name: /^Complete/ }), tab.locator(`[data-stop="${stops[0]}"]`));
     await tab.getByRole("status", { name: "Pending actions", includeHidden: true }).waitFor({ state: "detached" });
     assert.deepEqual(await readBookings(tab), [load!.slice(4)]);
     assert.equal(await tab.getByText("overlaps").count(), 0);
     assert.equal((await queryStops("000-T0004"))[0], stops[1]);
+  });
+
+  test("a click on a button that has just moved claims nothing", async () => {
+    const tab = await openTab(1, 7);
+    const [load, nextLoad] = await readBoard(tab);
+    await clickAfterRowsMove(tab.locator(`[data-load="${load}"] button`), async () => {
+      await callFunction("mutation", "loads:claimLoad", { load, truck: "000-T0098" });
+      await tab.locator(`[data-load="${load}"]`).waitFor({ state: "detached" });
+    });
+    // This is answered after any claim that the click made.
+    await tab.getByRole("button", { name: /^Complete/ }).click();
+    await tab.getByText("You completed").waitFor();
+    assert.equal((await queryBoard())[0], nextLoad);
+  });
+
+  test("rows stay in place while the pointer moves over them, and one that has left is marked", async () => {
+    const tab = await openTab(1, 8);
+    const loads = await readBoard(tab);
+    await tab.locator(`[data-load="${loads[1]}"] button`).hover();
+    const claim = callFunction("mutation", "loads:claimLoad", { load: loads[0], truck: "000-T0097" });
+    await waitUntil(async () => {
+      await tab.locator("tbody").dispatchEvent("pointermove");
+      return !(await tab.locator(`[data-load="${loads[0]}"] button`).isVisible());
+    });
+    assert.deepEqual([await readBoard(tab), await claim], [loads, "claimed"]);
+    await waitForBoard(tab, await queryBoard());
+  });
+
+  test("the page is not live while storage has no majority", async (t) => {
+    const tab = await openTab(1, 9);
+    const signalMajority = (signal: NodeJS.Signals) =>
+      [0, 1].forEach((index) => cluster.signalStorageNode(index, signal));
+    t.after(() => signalMajority("SIGCONT"));
+    signalMajority("SIGSTOP");
+    await tab.getByText("Waiting on server").waitFor();
+    await tab.reload();
+    await tab.getByText("Waiting on server").waitFor();
+    signalMajority("SIGCONT");
+    await tab.getByText("Live on server").waitFor();
+  });
+
+  test("the printed watch command runs without readset on PATH", async (t) => {
+    const command = (await cluster.waitForOutput(/^ +(\S+ watch .*)$/m))[1]!;
+    const child = spawn("/bin/sh", ["-c", `exec ${command}`], { env: { ...process.env, PATH: "/nonexistent" } });
+    t.after(() => child.kill());
+    const output: unknown[] = await Promise.race([once(child.stdout, "data"), once(child, "close")]);
+    assert.match(String(output), /"loads"/);
   });
 
   test("queued actions look queued, survive a reload, and each gets its own message", async () => {
@@ -110,7 +158,6 @@ describe("the demo", NEEDS_BROWSER, () => {
     const [[lost, won], stops] = [await readBoard(tab), await queryStops("000-T0005")];
     for (const name of [`Claim ${lost!.slice(4)}`, `Claim ${won!.slice(4)}`, /^Complete/]) {
       await tab.getByRole("button", { name }).click();
-      await waitForDoubleClickInterval();
     }
     assert.equal(await tab.getByRole("button", { name: /^Queued/, disabled: true }).count(), 3);
     assert.deepEqual([await readBookings(tab), await tab.getByRole("alert").count()], [[], 0]);
@@ -122,10 +169,11 @@ describe("the demo", NEEDS_BROWSER, () => {
     await callFunction("mutation", "routes:completeStop", { truck: "000-T0005" });
     reconnect();
     await tab.getByText(`You claimed ${won!.slice(4)}`).waitFor();
+    assert.equal(await tab.locator(".toast.success button").count(), 0);
     await tab.getByText("You claimed").waitFor({ state: "detached" });
     assert.deepEqual(await tab.getByRole("alert").allInnerTexts(), [
       "That stop of truck T0005 was already completed.",
-      `Another truck claimed ${lost!.slice(4)} first.`,
+      `${lost!.slice(4)} was already claimed.`,
     ]);
     assert.deepEqual([await readBookings(tab), (await queryStops("000-T0005"))[0]], [[won!.slice(4)], stops[1]]);
     await tab.getByRole("button", { name: "Dismiss" }).first().click();
@@ -157,7 +205,10 @@ describe("the demo", NEEDS_BROWSER, () => {
     cluster.signalServer(0, "SIGKILL");
 
     const toasts = await Promise.all(tabs.map((tab) => tab.getByRole("alert").innerText()));
-    assert.deepEqual(toasts.map((toast) => toast.split(" ")[0]).sort(), ["Another", "You"]);
+    assert.deepEqual(toasts.map((toast) => /was already claimed|You claimed/.exec(toast)?.[0]).sort(), [
+      "You claimed",
+      "was already claimed",
+    ]);
     const expected = await queryBoard();
     assert.deepEqual([expected.length, expected.includes(load!)], [25, false]);
     for (const [index, tab] of tabs.entries()) {

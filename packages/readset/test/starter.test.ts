@@ -7,8 +7,9 @@ import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
-import { doubleClickSlowly, launchBrowser, NEEDS_BROWSER, waitForDoubleClickInterval } from "./support/browser";
+import { clickAfterRowsMove, doubleClickSlowly, launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, runCommand } from "./support/cluster";
 import { createClient } from "./support/mock-server";
 import { startProxy } from "./support/proxy";
@@ -84,10 +85,11 @@ describe("the starter's page", NEEDS_BROWSER, () => {
     server.kill("SIGSTOP");
     await postLoad(tab, "Tulsa");
     await waitForStatus(tab, "Reconnecting");
-    assert.equal(await findButton(tab, "Tulsa", "Posting…").count(), 1);
+    await tab.getByText("Not confirmed yet: the post of the load to Tulsa.").waitFor();
     server.kill("SIGCONT");
     await waitForStatus(tab, "Live");
-    await findButton(tab, "Tulsa", "Posting…").waitFor({ state: "detached" });
+    await tab.getByText("Posted the load to Tulsa.").waitFor();
+    assert.equal(await tab.getByText("Not confirmed yet").count(), 0);
     assert.equal((await queryLoads("Tulsa")).length, 1);
   });
 
@@ -101,13 +103,14 @@ describe("the starter's page", NEEDS_BROWSER, () => {
     for (const destination of ["Reno", "Boise"]) {
       await findButton(tab, destination).click();
       await findButton(tab, destination, "Claiming…").waitFor();
-      await waitForDoubleClickInterval();
     }
     await client.mutate("loads:claim", { id: (await queryLoads("Reno"))[0], truck: "other" });
     proxy.setDown(false);
     await waitForStatus(tab, "Live");
     await tab.getByText("is going to Boise").waitFor();
-    await tab.getByText("Another truck took the load to Reno").waitFor();
+    for (let index = 0; index < 6; index++) await postLoad(tab, `Yuma ${index}`, 1);
+    await tab.getByText("Posted the load to Yuma 5.").waitFor();
+    assert.equal(await tab.getByText("The load to Reno was already claimed.").count(), 1);
   });
 
   test("a post that was made offline is sent after the tab is opened again", async (t) => {
@@ -116,8 +119,8 @@ describe("the starter's page", NEEDS_BROWSER, () => {
     proxy.setDown(true);
     await waitForStatus(tab, "Reconnecting");
     await postLoad(tab, "Fargo");
-    await findButton(tab, "Fargo", "Posting…").waitFor();
-    await waitForDoubleClickInterval();
+    await tab.getByText("Not confirmed yet").waitFor();
+    await setTimeout(550); // for the write to IndexedDB
     await tab.close();
     proxy.setDown(false);
     await findButton(await openTab(), "Fargo").waitFor();
@@ -132,6 +135,46 @@ describe("the starter's page", NEEDS_BROWSER, () => {
     for (const tab of tabs) await findButton(tab, "Omaha").waitFor();
   });
 
+  test("a click on a button that has just moved claims nothing", async (t) => {
+    const { client, openTab, queryLoads } = await startProfile(t);
+    const tab = await openTab();
+    await postLoad(tab, "Salem", 5000);
+    await findButton(tab, "Salem").waitFor();
+    await clickAfterRowsMove(findButton(tab, "Salem"), async () => {
+      await client.mutate("loads:post", { destination: "Provo", rate: 5001 });
+      await findButton(tab, "Provo").waitFor();
+    });
+    await findButton(tab, "Salem").click();
+    await tab.getByText("is going to Salem").waitFor();
+    assert.equal((await queryLoads("Provo")).length, 1);
+  });
+
+  test("an update keeps the keyboard focus and a click in progress", async (t) => {
+    const { client, openTab } = await startProfile(t);
+    const tab = await openTab();
+    await postLoad(tab, "Butte", 6000);
+    await findButton(tab, "Butte").hover();
+    await tab.mouse.down();
+    await client.mutate("loads:post", { destination: "Ogden", rate: 2 });
+    await findButton(tab, "Ogden").waitFor();
+    assert.equal(await findRow(tab, "Butte").locator(":focus").count(), 1);
+    await tab.mouse.up();
+    await tab.getByText("is going to Butte").waitFor();
+  });
+
+  test("a narrow screen clips nothing, and shows a queued post without scrolling", async (t) => {
+    const { proxy, openTab } = await startProfile(t);
+    const tab = await openTab();
+    await tab.setViewportSize({ width: 320, height: 400 });
+    for (const destination of ["W".repeat(80), "Waco", "Troy"]) await postLoad(tab, destination, 1234);
+    await findButton(tab, "Troy").waitFor();
+    proxy.setDown(true);
+    await postLoad(tab, "Erie");
+    const box = await tab.getByText("the load to Erie").boundingBox();
+    assert.ok(box!.y >= 0 && box!.y + box!.height <= 400);
+    assert.equal(await tab.evaluate(() => document.documentElement.scrollWidth), 320);
+  });
+
   test("a double-click claims one load, and a refused post names its cause", async (t) => {
     const { openTab, queryLoads } = await startProfile(t);
     const tab = await openTab();
@@ -141,7 +184,7 @@ describe("the starter's page", NEEDS_BROWSER, () => {
     await doubleClickSlowly(findButton(tab, "Miami"), findRow(tab, "Miami"));
     // This is answered after any claim that the second click made.
     await postLoad(tab, " ");
-    await tab.getByText("failed: A load needs a destination.").waitFor();
+    await tab.getByText(/Could not save the post .*: A load needs a destination/).waitFor();
     assert.deepEqual([(await queryLoads("Miami")).length, (await queryLoads("Tampa")).length], [0, 1]);
   });
 });

@@ -101,10 +101,11 @@ async function checkLivePage(): Promise<void> {
   await poster.getByLabel("Destination").fill(destination);
   await poster.getByLabel("Rate").fill("950");
   await poster.getByRole("button", { name: "Post" }).click();
-  await poster.getByText(destination).waitFor();
+  const row = poster.getByRole("listitem").filter({ hasText: destination });
+  await row.waitFor();
   await claimer.getByRole("listitem").filter({ hasText: destination }).getByRole("button").click();
   await claimer.getByText(`is going to ${destination}`).waitFor();
-  await poster.getByText(destination).waitFor({ state: "detached" });
+  await row.waitFor({ state: "detached" });
   await Promise.all([poster.close(), claimer.close()]);
 }
 

@@ -4,81 +4,114 @@ import { ReadsetClient } from "./readset.js";
 
 /* global document, location */
 
-const MAX_MESSAGE_COUNT = 5;
-const DOUBLE_CLICK_MS = 500;
+const REACTION_TIME_MS = 500;
 
-const [status, form, messages, board, template] = ["status", "post", "messages", "board", "load"].map((id) =>
-  document.getElementById(id),
-);
+const form = document.querySelector("form");
+const board = document.querySelector("#board");
 const truck = `truck-${Math.floor(Math.random() * 1000)}`;
-/** Of the loads that this page has claimed, by id. */
+/** The destinations of the loads that this page has claimed, by load id. */
 const destinations = new Map();
-let shownLoads;
-let lastClaimTime = -Infinity;
 
 // If another host serves this page, list the URLs of your servers here.
 const client = new ReadsetClient({ urls: location.origin, onRestoredOutcome: showOutcome });
-
-const subscription = client.subscribe("loads:board", {}, ({ value, error, isStale }) => {
-  const isConnected = client.getConnectionState().status === "connected";
-  status.textContent = error?.message ?? (isStale ? (isConnected ? "Delayed" : "Reconnecting") : "Live");
-  if (value !== shownLoads) renderBoard();
-});
-client.subscribePendingMutations(renderBoard);
+const subscription = client.subscribe("loads:board", {}, renderPage);
+client.subscribeConnectionState(renderPage);
+client.subscribePendingMutations(renderPage);
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   const { destination, rate } = form.elements;
-  mutate("loads:post", { destination: destination.value, rate: rate.valueAsNumber });
+  sendMutation("loads:post", { destination: destination.value, rate: rate.valueAsNumber });
   form.reset();
 });
 
-function mutate(functionName, args) {
-  const show = (outcome) => showOutcome({ functionName, args }, outcome);
-  client.mutate(functionName, args).then(show, show);
+function sendMutation(functionName, args) {
+  const handleOutcome = (outcome) => showOutcome({ functionName, args }, outcome);
+  client.mutate(functionName, args).then(handleOutcome, handleOutcome);
 }
 
-/** `outcome` is the mutation's reply or an error. */
-function showOutcome({ functionName, args }, outcome) {
-  const isClaim = functionName === "loads:claim";
+/** `outcome` is the reply to `call`, or an error. */
+function showOutcome(call, outcome) {
+  const message = document.createElement("p");
+  message.textContent = describeOutcome(call, outcome);
+  document.querySelector("#messages").prepend(message);
+}
+
+function describeOutcome(call, outcome) {
   if (outcome instanceof Error) {
-    const action = isClaim ? `The claim for ${args.truck}` : `The post to "${args.destination}"`;
-    showMessage(`${action} ${outcome.code === "outcome_unknown" ? "is not confirmed" : "failed"}: ${outcome.message}`);
-  } else if (isClaim) {
-    const name = destinations.get(args.id) ?? "the destination that you chose";
-    showMessage(outcome.value ? `${args.truck} is going to ${name}.` : `Another truck took the load to ${name}.`);
+    return `Could not ${outcome.code === "outcome_unknown" ? "confirm" : "save"} ${describeCall(call)}: ${outcome.message}`;
+  }
+  const destination = getDestination(call);
+  if (call.functionName === "loads:post") return `Posted the load to ${destination}.`;
+  return outcome.value
+    ? `${call.args.truck} is going to ${destination}.`
+    : `The load to ${destination} was already claimed.`;
+}
+
+function describeCall(call) {
+  return `the ${call.functionName === "loads:post" ? "post" : "claim"} of the load to ${getDestination(call)}`;
+}
+
+function getDestination({ args }) {
+  return args.destination ?? destinations.get(args.id) ?? "the destination that you chose";
+}
+
+function renderPage() {
+  const { value: loads, error } = subscription.getState();
+  const pending = client.getPendingMutations();
+  setText(document, "#status", error?.message ?? getStatus());
+  setText(
+    document,
+    "#pending",
+    pending.length > 0 ? `Not confirmed yet: ${pending.map(describeCall).join(", ")}.` : "",
+  );
+  board.ariaBusy = String(loads === undefined);
+  renderRows(loads ?? [], pending);
+}
+
+function getStatus() {
+  const connection = client.getConnectionState();
+  const { value, isStale } = subscription.getState();
+  if (connection.status !== "connected") return connection.error ? "Reconnecting" : "Connecting";
+  if (isStale) return "Delayed";
+  return value === undefined ? "Loading" : "Live";
+}
+
+/** Updates the rows in place, since a replaced row would lose the keyboard focus and a click in progress. */
+function renderRows(loads, pending) {
+  for (const row of [...board.children]) if (!loads.some((load) => load._id === row.id)) row.remove();
+  for (const [index, load] of loads.entries()) {
+    const row = document.getElementById(load._id) ?? createRow(load._id);
+    if (row !== board.children[index]) board.insertBefore(row, board.children[index]);
+    const isPending = pending.some(({ args }) => args.id === load._id);
+    setText(row, ".destination", load.destination);
+    setText(row, ".rate", load.rate.toLocaleString("en-US", { style: "currency", currency: "USD" }));
+    setText(row, "button", isPending ? "Claiming…" : "Claim");
+    row.querySelector("button").disabled = isPending;
+    blockPointerIfMoved(row);
   }
 }
 
-function showMessage(text) {
-  messages.prepend(Object.assign(document.createElement("p"), { textContent: text }));
-  messages.children[MAX_MESSAGE_COUNT]?.remove();
-}
-
-function renderBoard() {
-  shownLoads = subscription.getState().value;
-  const pending = client.getPendingMutations();
-  const posts = pending.filter(({ functionName }) => functionName === "loads:post");
-  const claimedIds = pending.map(({ args }) => args.id);
-  board.setAttribute("aria-busy", shownLoads === undefined);
-  board.replaceChildren(
-    ...(shownLoads ?? []).map((load) => renderLoad(load, claimedIds.includes(load._id) && "Claiming…")),
-    ...posts.map(({ args }) => renderLoad(args, "Posting…")),
-  );
-}
-
-function renderLoad(load, pendingText) {
-  const item = template.content.cloneNode(true);
-  item.querySelector(".destination").textContent = load.destination;
-  item.querySelector(".rate").textContent = load.rate.toLocaleString("en-US", { style: "currency", currency: "USD" });
-  const button = item.querySelector("button");
-  if (pendingText) Object.assign(button, { textContent: pendingText, disabled: true });
-  button.addEventListener("click", ({ detail: clickCount, timeStamp }) => {
-    // A claim removes its row, so the second click of a double-click hits another load.
-    if (clickCount > 1 || timeStamp - lastClaimTime < DOUBLE_CLICK_MS) return;
-    lastClaimTime = timeStamp;
-    destinations.set(load._id, load.destination);
-    mutate("loads:claim", { id: load._id, truck });
+function createRow(id) {
+  const row = document.querySelector("template").content.firstElementChild.cloneNode(true);
+  row.id = id;
+  row.querySelector("button").addEventListener("click", ({ detail: clickCount }) => {
+    if (clickCount > 1) return; // the first click of this double-click may have removed another row
+    destinations.set(id, row.querySelector(".destination").textContent);
+    sendMutation("loads:claim", { id, truck });
   });
-  return item;
+  return row;
+}
+
+/** A click on a row that has just moved was aimed at the row that was there before. */
+function blockPointerIfMoved(row) {
+  if (row.dataset.top === String(row.offsetTop)) return;
+  row.dataset.top = row.offsetTop;
+  row.querySelector("button").animate({ opacity: [0.3, 1], pointerEvents: ["none", "none"] }, REACTION_TIME_MS);
+}
+
+/** Leaves equal text alone, so that the user's selection stays. */
+function setText(parent, selector, text) {
+  const element = parent.querySelector(selector);
+  if (element.textContent !== text) element.textContent = text;
 }

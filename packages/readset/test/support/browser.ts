@@ -1,7 +1,6 @@
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { setTimeout } from "node:timers/promises";
-import { chromium, type Browser, type Locator } from "playwright-core";
+import { chromium, type Browser, type Locator, type Page } from "playwright-core";
 
 const MISSING_BROWSER = "needs chromium on PATH, or its path in CHROMIUM";
 
@@ -25,11 +24,25 @@ export async function doubleClickSlowly(button: Locator, row: Locator): Promise<
   const { mouse } = button.page();
   await button.click();
   await row.waitFor({ state: "detached" });
+  await waitForAnimations(button.page());
   await mouse.down({ clickCount: 2 });
   await mouse.up({ clickCount: 2 });
 }
 
-/** The pages ignore an action within 500 ms of the last. */
-export function waitForDoubleClickInterval(): Promise<void> {
-  return setTimeout(550);
+/** A button that has moved ignores the pointer until its animation ends. */
+export async function waitForAnimations(tab: Page): Promise<void> {
+  await tab.waitForFunction(() => document.getAnimations().length === 0);
+}
+
+/** Presses and releases the mouse on `button`'s position right after `moveRows`, however slow the machine is. */
+export async function clickAfterRowsMove(button: Locator, moveRows: () => Promise<unknown>): Promise<void> {
+  const tab = button.page();
+  await waitForAnimations(tab);
+  await button.hover();
+  const session = await tab.context().newCDPSession(tab);
+  await session.send("Animation.setPlaybackRate", { playbackRate: 0 });
+  await moveRows();
+  await tab.mouse.down();
+  await tab.mouse.up();
+  await session.send("Animation.setPlaybackRate", { playbackRate: 1 });
 }
