@@ -154,7 +154,7 @@ func TestStalledDiskReadDelaysNoOtherRegion(t *testing.T) {
 func TestTransactionOfManyPartsDelaysNoOtherTransaction(t *testing.T) {
 	const rowCount = 100_000
 	// A commit in the same region waits for one window of parts.
-	for bystanderKey, maxLatency := range map[string]time.Duration{"z": maxBystanderLatency, "n": 2 * maxBystanderLatency} {
+	for bystanderKey, maxLatency := range map[string]time.Duration{"z": maxBystanderLatency, "n": maxBystanderLatency} {
 		t.Run("key "+bystanderKey, func(t *testing.T) {
 			runOnOneLeader(t, 3, func(c *testCluster) {
 				for _, node := range c.nodes {

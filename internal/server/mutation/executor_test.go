@@ -248,13 +248,11 @@ func TestStuckOwnersOfAKeyDelayOthersOnlyBriefly(t *testing.T) {
 	for name, test := range map[string]struct {
 		stalledSpan kv.Span // that the frontier shows
 		err         error
-		maxDelay    time.Duration
 	}{
-		"a region of keys is down":          {stuckKeys, kv.ErrUnavailable, 3 * keyWaitTimeout},
-		"a region of records is down":       {stuckRecords, kv.ErrUnavailable, 3 * keyWaitTimeout},
-		"a transaction in doubt has a lock": {kv.Span{}, kv.ErrConflict, 3 * keyWaitTimeout},
-		// The bystander is in a group that times out, and then in a part of it.
-		"a leader does not answer": {kv.Span{}, kv.ErrUnavailable, 2*keyWaitTimeout + 2*groupTimeout},
+		"a region of keys is down":          {stuckKeys, kv.ErrUnavailable},
+		"a region of records is down":       {stuckRecords, kv.ErrUnavailable},
+		"a transaction in doubt has a lock": {kv.Span{}, kv.ErrConflict},
+		"a leader does not answer":          {kv.Span{}, kv.ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
@@ -286,7 +284,7 @@ func TestStuckOwnersOfAKeyDelayOthersOnlyBriefly(t *testing.T) {
 				synctest.Wait()
 				startTime := time.Now()
 				f.requireValue(t, findRequest("increment", false), "1")
-				require.Less(t, time.Since(startTime), test.maxDelay)
+				require.Less(t, time.Since(startTime), 3*keyWaitTimeout)
 				time.Sleep(2 * testTimeout)
 			})
 		})

@@ -21,7 +21,8 @@ const (
 )
 
 // groupTimeout bounds each wait of a group for storage. One member may need a region that is down, and the others not.
-const groupTimeout = time.Second
+// It outlasts a failover, and with keyWaitTimeout it is what such a member costs the others.
+const groupTimeout = 900 * time.Millisecond
 
 // operation is what a member executes. Exactly one of its handlers is called, which must not block.
 type operation interface {

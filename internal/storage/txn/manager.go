@@ -25,7 +25,7 @@ const (
 	// maxTimeout bounds how long the locks or the reservation of a vanished coordinator block others.
 	maxTimeout = 10 * time.Second
 	// partWindow is how many parts of a transaction await the log at a time. Other transactions pass between them.
-	partWindow = 4
+	partWindow = 3
 	// unbounded is the lower bound of a transaction that has yet to ask for its timestamp.
 	unbounded = kv.Timestamp(math.MaxUint64)
 )

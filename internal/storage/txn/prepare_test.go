@@ -345,7 +345,7 @@ func TestPartsAreLockedInOrderAndLoggedInWindows(t *testing.T) {
 	l.requireState(parts[0], wire.TransactionState_PREPARED, 200)
 
 	l.resolve(parts[0], 200)
-	require.Equal(t, []string{"value", lockedValue}, []string{l.read("d", 200), l.read("e", 200)})
+	require.Equal(t, []string{"value", lockedValue}, []string{l.read("abcdef"[partWindow-1:partWindow], 200), l.read("abcdef"[partWindow:partWindow+1], 200)})
 	l.applyAll()
 	require.Equal(t, "value", l.read("f", 200))
 	require.Empty(t, l.State.Prepares)
