@@ -43,6 +43,11 @@ var scriptedScenarios = []scenario{
 	{"oracle-returns", useFixedLayout, runOracleReturns},
 	{"oracle-ceiling", useFixedLayout, runOracleCeiling},
 	{"failure-during-catch-up", useFixedLayout, runFailureDuringCatchUp},
+	{"lock-in-gap", useLongHistory, runLockInGap},
+	{"late-value", useLongHistory, runLateValue},
+	{"late-fill", useLongHistory, func(w *world) { w.runLateFill(changeRowLongAgo) }},
+	{"late-fill-after-gap", useLongHistory, func(w *world) { w.runLateFill(changeRowInGap) }},
+	{"late-fill-after-reset", useNoHistory, func(w *world) { w.runLateFill(changeRowInGap) }},
 	{"leadership-after-snapshot", useSmallLimits, runLeadershipAfterSnapshot},
 	{"lagging-server", nil, runLaggingServer},
 	{"consumer-behind-collection", expectReset, runConsumerBehindCollection},
@@ -51,6 +56,7 @@ var scriptedScenarios = []scenario{
 	{"coordinator-in-doubt", useShortRetention, runCoordinatorInDoubt},
 	{"unlogged-resolve", useShortRetention, runUnloggedResolve},
 	{"refused-prepare-returns", useScriptedCommits, runRefusedPrepareReturns},
+	{"validation-after-delete", useNoHistory, runValidationAfterDelete},
 	{"held-lock", useFixedLayout, runHeldLock},
 	{"coordinator-kills", useFixedLayout, runCoordinatorKills},
 	{"late-and-repeated-requests", useSmallLimits, runLateAndRepeatedRequests},
@@ -58,6 +64,7 @@ var scriptedScenarios = []scenario{
 	{"group-with-lost-majority", useIndependentTables, runGroupWithLostMajority},
 	{"first-runs-with-lost-majority", useFastQueries, runFirstRunsWithLostMajority},
 	{"total-power-loss", nil, runTotalPowerLoss},
+	{"power-loss-during-checkpoint", useSlowCheckpoints, runTotalPowerLoss},
 	{"rolling-restart", nil, runRollingRestart},
 	{"decommission", useFixedLayout, runDecommission},
 	{"expired-requests", useSmallLimits, runExpiredRequests},
@@ -114,6 +121,11 @@ func useNoCollection(w *world) {
 func useNoCheckpoints(w *world) {
 	useNoCollection(w)
 	w.config.tuning.CheckpointInterval = time.Hour
+}
+
+// useSlowCheckpoints makes the nodes spend much of their time between writing a checkpoint and syncing it.
+func useSlowCheckpoints(w *world) {
+	w.config.syncDelay, w.config.tuning.CheckpointInterval = 10*time.Millisecond, 10*time.Millisecond
 }
 
 func useSingleNode(w *world) { w.config.nodeCount, w.config.replicationFactor = 1, 1 }

@@ -58,8 +58,7 @@ func (w *world) prepareStaleLeader() layout {
 		w.moveRegion(l.rowRegionID, voters...)
 		w.commitOn(w.servers[1], w.newRowRequest())
 	}
-	w.runServerFault(findFault(serverFaults, "server-kill"), w.servers[0], 0) // which empties its cache
-	w.sleep(time.Second)
+	w.emptyCache(w.servers[0])
 	return l
 }
 
@@ -148,7 +147,7 @@ func runLateConfirmations(w *world) {
 func runStaleLeaderInDoubt(w *world) {
 	l := w.stopWorkloadOnSeparateRegions()
 	defer w.beginOutage(history.Outage{})()
-	defer w.subscribeUntilPush(w.servers[0], application.Call{Operation: application.GetRow, Table: 1, Row: application.RowCount - 1}).close()
+	defer w.subscribeUntilPush(w.servers[0], rowQuery).close()
 	defer w.dropMessages(messageFilter{resolves, anyAddress, l.d.address})()
 	restoreQueries := w.dropMessages(messageFilter{recoveryQueries, l.d.address, anyAddress})
 	w.commitOn(w.servers[1], w.newRowRequest())

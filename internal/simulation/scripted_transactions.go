@@ -25,9 +25,11 @@ func runReaderInDoubt(w *world) {
 	l := w.stopWorkloadOnSeparateRegions()
 	defer w.beginOutage(history.Outage{})()
 	defer w.dropMessages(messageFilter{resolves, anyAddress, l.d.address})()
-	defer w.dropMessages(messageFilter{recoveryQueries, l.d.address, anyAddress})()
+	restoreQueries := w.dropMessages(messageFilter{recoveryQueries, l.d.address, anyAddress})
 	w.commitOn(w.servers[0], w.newRequest(application.Call{Operation: application.Copy, OtherTable: 1}))
 	w.sleep(outcomeLifetime)
+	restoreQueries()
+	w.sleep(5 * time.Second) // until the followers have heard that its resolve is committed
 }
 
 // runCoordinatorInDoubt keeps one participant's answers from a coordinator until that participant has forgotten the commit.
@@ -85,13 +87,30 @@ func runRefusedPrepareReturns(w *world) {
 	}
 }
 
+// runValidationAfterDelete delays the prepares of a transaction until a row that it has read is deleted, and the row's leader knows
+// of that only from its disk.
+func runValidationAfterDelete(w *world) {
+	s := w.servers[0]
+	w.stopWorkloadOnSeparateRegions()
+	defer w.beginOutage(history.Outage{})()
+	w.commitOn(s, w.newRowRequest())
+	r := w.newRequest(application.Call{Operation: application.Copy, OtherTable: 1, OtherRow: rowQuery.Row})
+	release := w.interceptMessages(messageFilter{joinKinds("prepares and queries", prepares, recoveryQueries), s.address, anyAddress}, holdVerdict)
+	w.startAttempt(r, s, recoveryTimeout)
+	w.sleep(100 * time.Millisecond)
+	w.commitOn(w.servers[1], w.newRequest(application.Call{Operation: application.Delete, Table: 1, Row: rowQuery.Row}))
+	w.sleep(1500 * time.Millisecond)
+	release()
+	w.waitUntil("the mutation is acknowledged", r.isAcknowledged)
+}
+
 // runHeldLock requires that a lock holds back only its own keys.
 func runHeldLock(w *world) {
 	w.separateRegions()
 	w.stopMutators()
 	w.sleep(time.Second) // the last mutation must be resolved before resolves are dropped
 	// A server waits only for the keys that it caches.
-	defer w.subscribeUntilPush(w.servers[1], application.Call{Operation: application.GetRow, Table: 1, Row: application.RowCount - 1}).close()
+	defer w.subscribeUntilPush(w.servers[1], rowQuery).close()
 	w.requireProgress(application.GetTableSpan(1))
 	defer w.beginOutage(history.Outage{Span: new(application.GetTableSpan(1))})()
 	defer w.interceptMessages(messageFilter{kind: resolves}, dropVerdict)()
