@@ -54,3 +54,13 @@ recoveries of commits that clients had abandoned after 20 ms. It now has no such
 Seeds 10,001 to 20,000 at commit 42845af all passed: 117,428 virtual seconds, 5.3 million commits and 9.3 million
 checked pushes, in 27 minutes with 9 workers on a loaded 32-core machine. In its 2,546 runs of `minority-faults`,
 the worst push delay was 877 ms and the worst mutation delay 1,186 ms, in virtual time.
+
+## Breakages of the intent feed
+
+Of the first 48 patches for the new commit path, the existing scenarios missed 11, and four more needed over 100 seeds. Random faults seldom leave a leader
+that believes in its quorum, and a retry hides a wrong abort from clients. The scenarios `stale-leader-*` and the check of one outcome catch most of
+them on the first seed. Eight more patches survived 20 seeds of the scenario chosen for them, and got scripts: late fills and values, a lock in a gap, validation from the disk, and
+power loss during a checkpoint. `reader-in-doubt` had ended before the wrong abort was committed.
+
+Four of the new scripts at first failed on every seed, patch or not, and so "caught" their patches. The runner therefore repeats the failing
+run without the patch. It also tests several patches at once, each only in its named scenario: 81 take 18 minutes of CPU time.
