@@ -14,3 +14,63 @@ Tests that asserted a mechanism which no longer exists, or that were wrong, and 
 | `TestLoopingQueriesDoNotDelayHealthyOnes` | One caller's ten loops now share a processor, and had not all timed out within 10 s | 500 writes instead of 200, each with the same bound |
 | The stand-ins for a mutation in the tests of `batch` and `scheduler` | `IsOverdue` now means that a job skipped admission | They refuse by their wait, as a mutation does |
 | The simulation's `overload` | Its 90 shared queries coalesced, and computing used no processor, so nothing was overloaded | Functions share the processors, and 100 distinct subscriptions arrive each second. A refusal is still required |
+
+## Audit of the fault tests that the intent feed changed
+
+The rewrite of the commit path ([intent-feed.md](intent-feed.md)) replaced or changed many tests. A model that wrote none of it compared each with
+its version at `a97cea8`: the simulation, the integration tests, and those of storage, kvclient and the cache.
+
+### Bounds that had been raised
+
+| Test | Change | Measured | Verdict |
+|---|---|---|---|
+| `TestStuckOwnersOfAKeyDelayOthersOnlyBriefly`, a leader that does not answer | 1.5 s to 3 s | 1.502 s: 0.5 s for the key's owner, and then one timeout of a group | Restored. A group's timeout is 0.9 s instead of 1 s, which still outlasts a failover. A bystander whose part of the divided group is also stuck waits for a second timeout |
+| `TestTransactionOfManyPartsDelaysNoOtherTransaction`, same region | 40 ms to 80 ms | 43 ms | Restored. With a window of 3 parts instead of 4 it is 33 ms, and the large transaction takes 1.29 s instead of 1.24 s |
+| `TestIdleTrafficOfTheSystemLeaderIsConstant` | Under 50 pings to the leader in 5 s, to 20 from each store that shares a region with it | 56; 104 if the nodes start at the same time | Weaker in the total, and not restored. See below |
+
+The pings are real. Heartbeats have no replies any more. When the acknowledgement of a report takes a heartbeat's echo, the next new echo is up to
+200 ms away, and the mesh pings after 150 ms. Pinging later would delay the search for a relay, to save 4 small messages a second on a few links. The
+property in the test's name is checked more strictly than before: a store that shares no region with the leader sends it no ping and no batch, and no
+store asks for a timestamp, where 100 requests were allowed.
+
+### Tests that went with their mechanism
+
+| Test | Verdict |
+|---|---|
+| `TestSnapshotRateYieldsToSlowCommits` | **No equivalent.** Snapshots now have a constant rate. `TestSnapshotDelaysNoOtherRegion` shows that they block no region, but virtual time has no shared processors or disk bandwidth. On 4 saturated cores the adaptive rate had cut the worst mutation outage of a rebuild from 4.1 s to 0.9 s ([admission-control.md](admission-control.md)). That run has to be repeated |
+| `TestSlowLargeEntryCausesNoElection` | As strict at the old test's rate of about 16 MB/s, and it adds values of 4 MiB. Parts replace the announcement of large entries. By arithmetic, a link below about 10 MB/s now takes longer for one such value than the 400 ms after which a peer is down; the announcement had covered that |
+| `TestLeaderThatFailsAfterAnnouncingALargeEntryIsReplacedInTime` | Stricter: the same three faults and 1.5 s, and no part may be visible |
+| `TestOldestPrepareOfATurnWinsItsLocks` | Prepares are no longer sorted in batches. `TestConflictsFollowWaitDie` and the tests of reservations cover the priorities |
+| `TestAbortThatOvertakesAPrepareOfItsTurnPreventsTheCommit` | `TestAbortThatOvertakesItsPrepareKeepsItFromLocking` |
+| The feed's windows, acknowledgements, restarts and progress requests (storage/feed, kvclient) | The feed is polled. Losses, copies and reordering are in `TestFollowerKeepsItsContractOnAnUnreliableNetwork`, and slow consumers in `TestSlowObserverGetsLargerUpdatesAndNoBacklog`, `TestFollowersAreBounded` and `server-pause` |
+| `TestDelayedFramesCauseFewRestarts` | It had no equivalent, and its fault came back for values: copies of late answers kept a slow link full. The unchanged `congested-feed` failed in 2 of 100 seeds |
+| `TestProgressRoundsSlowDownWithTheFollowerCount` | Stricter: exactly one frame per follower and timestamp |
+| `TestBurstOfOutcomesIsCollectedInSmallSteps` | Stricter: 90 messages in all, instead of 128 per link and 10 ms |
+| `TestPebbleStopsTheProcessOnDiskFailure`, `TestCallerNeverJoinsASentRequest`, `TestDecideAppliesWaitDie`, the overlap of span sets | Moved, some under new names |
+
+### Other changes
+
+| Test | Verdict |
+|---|---|
+| The simulation's bounds of 2 s and 3 s, and those of `frozen-follower` | Unchanged. The checks of stale notices and of one outcome are new |
+| The feed's checker | It accepts an intent in place of a value, as the contract now does, and checks each value and each abort. A group's writes may be reported at its last timestamp, and no fresh timestamp may lie inside a group |
+| `lost-commit-index`, `failure-during-catch-up` | After the port they tested nothing: one ended before a commit index was sent, and the other had no commit in its gap. Repaired |
+| `held-lock` | It first caches the locked key, since a server waits for no other. As strict |
+| `consumer-behind-collection` | A smaller history forces the reset that it still requires. As strict |
+| The counters of the integration tests | A value that its leader no longer has is excused. A reset excused every later value before, and still does |
+| `TestRegionOfRequestRecordsSplitsByLoad` | A limit of 5 writes a second instead of 20, since four records count as one write. It fails at the old limit by design |
+| `TestDeletedLargeRowsAreCollected` | Its retention and its waits both grew 2.5 times. As strict |
+| The cache's model | It adds intents, late values and unknown outcomes to the reordered, repeated and lost commits |
+| Breakages | Five were renamed with their mechanism: `commit-without-last-notice` is `commit-without-last-participant`, `confirmation-survives-vote` is `witness-term-ignored`, `resolve-without-quorum` is `read-without-quorum`, `successor-ignores-snapshot` is `early-resolve-without-rows`, and `wait-for-every-follower` is `wait-for-every-witness` |
+
+### The pool and the scheduler
+
+The same audit covered the first table of this page.
+
+| Test | Verdict |
+|---|---|
+| `TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd` | Weaker by design: the same bound now needs four processors instead of two |
+| `TestLoopingQueriesDoNotDelayHealthyOnes` | As strict for the healthy query. The loops may take 25 s instead of 10 s to report their timeouts, which delays only their own caller |
+| `TestWritesThatInvalidateVeryManyQueriesArePaced` | Stricter |
+| `overload` | It still requires a refusal, and the bounds afterwards, under a heavier load |
+| The other four | As strict: they move an event off a tie, or read the same fact without a race |
