@@ -63,4 +63,4 @@ them on the first seed. Eight more patches survived 20 seeds of the scenario cho
 power loss during a checkpoint. `reader-in-doubt` had ended before the wrong abort was committed.
 
 Four of the new scripts at first failed on every seed, patch or not, and so "caught" their patches. The runner therefore repeats the failing
-run without the patch. It also tests several patches at once, each only in its named scenario: 81 take 18 minutes of CPU time.
+run without the patch. It also tests several patches at once, each only in its named scenario: 81 take 16 minutes of CPU time.
