@@ -18,9 +18,11 @@ const (
 	maxSharedDelay = 600 * time.Millisecond
 	maxDelay       = 10 * time.Second
 
-	// A server reports the highest delay of its last peakSampleCount samples, or the mean over about meanSampleCount if that
-	// is higher. It does not look better because it recovers a moment sooner, or is between two stalls.
-	peakSampleCount, meanSampleCount = 5, 60
+	// A server reports the highest delay of its last peakSampleCount samples, or the median of the peaks of its last
+	// peakSecondCount seconds if that is higher. It does not look better because it recovers a moment sooner, or is between two
+	// stalls, but one stall is soon forgotten.
+	peakSampleCount, peakSecondCount = 5, 5
+	samplesPerSecond                 = int(time.Second / shedInterval)
 
 	// The last verdictCount probes count, each for verdictLifetime.
 	verdictCount    = 4
@@ -48,8 +50,8 @@ type Delays struct {
 // concurrent use. See journal/slow-servers.md.
 type shedder struct {
 	mutex         sync.Mutex
-	recentDelays  [peakSampleCount]time.Duration // the newest first
-	meanDelay     time.Duration
+	recentDelays  [peakSecondCount * samplesPerSecond]time.Duration // the newest first
+	reportedDelay time.Duration
 	verdicts      [verdictCount]verdict // the newest first
 	impairedUntil time.Duration
 	isFull        bool
@@ -73,7 +75,12 @@ func (s *shedder) addSample(now time.Duration, delays Delays, clientCount int) (
 	defer s.mutex.Unlock()
 	delay = max(min(delays.Local, maxDelay), min(delays.Shared, maxSharedDelay))
 	pushFront(s.recentDelays[:], max(delay, min(delays.Resume, maxSharedDelay)))
-	s.meanDelay += (s.recentDelays[0] - s.meanDelay) / meanSampleCount
+	var peaks [peakSecondCount]time.Duration
+	for index, sample := range s.recentDelays {
+		peaks[index/samplesPerSecond] = max(peaks[index/samplesPerSecond], sample)
+	}
+	slices.Sort(peaks[:])
+	s.reportedDelay = max(slices.Max(s.recentDelays[:peakSampleCount]), peaks[peakSecondCount/2])
 	var currentCount, betterCount float64
 	for _, past := range s.verdicts {
 		if now < past.expiryTime {
@@ -99,7 +106,7 @@ func (s *shedder) addVerdict(now time.Duration, isBetter bool) {
 func (s *shedder) getReportedDelay() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return max(s.meanDelay, slices.Max(s.recentDelays[:]))
+	return s.reportedDelay
 }
 
 func (s *shedder) setFull(isFull bool) {

@@ -39,7 +39,7 @@ func TestShedRateGrowsWithDelayAndEvidence(t *testing.T) {
 	}
 }
 
-func TestReportedDelayOutlastsAStall(t *testing.T) {
+func TestReportedDelayOutlastsOnlyStallsThatRecur(t *testing.T) {
 	var s shedder
 	addSamples := func(count int, delays Delays) time.Duration {
 		for range count {
@@ -48,9 +48,15 @@ func TestReportedDelayOutlastsAStall(t *testing.T) {
 		return s.getReportedDelay()
 	}
 	require.Equal(t, maxSharedDelay, addSamples(1, Delays{Resume: time.Hour}), "a server that is busy with resumes takes no more")
-	require.Equal(t, 2*time.Second, addSamples(meanSampleCount, Delays{Local: 2 * time.Second}))
-	require.Greater(t, addSamples(2*peakSampleCount, Delays{}), time.Second)
-	require.Less(t, addSamples(5*meanSampleCount, Delays{}), 10*time.Millisecond)
+	require.Equal(t, time.Second, addSamples(samplesPerSecond-1, Delays{Local: time.Second}))
+	require.Equal(t, time.Second, addSamples(peakSampleCount-1, Delays{}))
+	require.Zero(t, addSamples(1, Delays{}))
+	for range peakSecondCount {
+		addSamples(1, Delays{Local: 2 * time.Second})
+		addSamples(samplesPerSecond-1, Delays{})
+	}
+	require.Equal(t, 2*time.Second, addSamples(samplesPerSecond, Delays{}))
+	require.Zero(t, addSamples(2*samplesPerSecond, Delays{}))
 }
 
 func TestLinkDelayIgnoresAMinorityOfSlowClients(t *testing.T) {
