@@ -270,8 +270,12 @@ func TestBlockedJobsDelayNoBystander(t *testing.T) {
 func TestAdmittedJobWaitsNeitherForTheWindowNorForBlockedJobs(t *testing.T) {
 	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
 		caller := &Flow{IsNewWork: true}
-		blocked, prompt := &workload{pool: pool, flow: caller, blockTime: 10 * time.Second}, &workload{pool: pool}
-		blocked.addJobs(4 * minWindowSize)
+		blocked, prompt := &workload{pool: pool, blockTime: 10 * time.Second}, &workload{pool: pool}
+		for range minWindowSize {
+			pool.AddTo(&Flow{IsNewWork: true}, blocked)
+		}
+		sleepFor(0)
+		pool.AddTo(caller, prompt)
 		for range 2 * maxBlockedCount {
 			pool.AddAdmitted(caller, blocked)
 		}
