@@ -96,6 +96,7 @@ var faults = []fault{
 	{name: "mobile-clients", perform: (*injection).impairClients, slowsClients: true, cutsLinks: true, isOptional: true},
 	{name: "kill-zone", perform: (*injection).killZone, boundsOutage: true, failsServer: true, failsZone: true, isOptional: true},
 	{name: "isolate-zone", perform: (*injection).isolateZone, boundsOutage: true, failsServer: true, failsZone: true, cutsLinks: true, isOptional: true},
+	{name: "lose-request-region", perform: (*injection).loseRequestRegion, allowsLateUpdates: true, failsZone: true, isOptional: true},
 
 	{name: "grow", perform: (*injection).grow, boundsOutage: true, isOptional: true},
 	{name: "destroy", perform: (*injection).destroy, boundsOutage: true, isOptional: true},
@@ -334,6 +335,22 @@ func (i *injection) loseMajority(ctx context.Context) error {
 	})
 	i.isolation = &isolation
 	return errors.Join(err, testbed.StartNodes(ctx, pair...))
+}
+
+// loseRequestRegion takes the majority of one region of request records, and of no other. It moves two of that region's
+// voters to one zone, and kills the storage nodes there.
+func (i *injection) loseRequestRegion(ctx context.Context) error {
+	victim, oracle := i.cluster.ListStorageNodes()[0], i.pickOracleLeader()
+	if slices.Contains(i.cluster.ListZone(oracle), victim) {
+		victim = i.cluster.ListStorageNodes()[1]
+	}
+	pair := i.cluster.ListZone(victim)[:2]
+	regionCount, err := i.regions.MoveRequestRegion(pair[0], pair[1], oracle)
+	if err != nil {
+		return err
+	}
+	i.detail = fmt.Sprintf("%s and %s, 1 of %d request regions lost", pair[0], pair[1], regionCount)
+	return i.killForHold(ctx, pair...)
 }
 
 // pickMajorityPair returns the two nodes that share the fewest regions, but one of the busiest table and not the oracle's.

@@ -283,6 +283,21 @@ func (r *Regions) MoveRandomly(random *rand.Rand, keyRange workload.KeyRange) er
 	return r.client.MoveRegion(status.Regions[index].report.Region.Id, voters, voters[0], adminTimeout)
 }
 
+// MoveRequestRegion gives the second region of request records, which holds nothing else, voters on nodes. It returns the number of regions
+// of request records.
+func (r *Regions) MoveRequestRegion(nodes ...*Node) (regionCount int, _ error) {
+	status, err := r.ReadStatus()
+	if err != nil {
+		return 0, err
+	}
+	var voters []uint64
+	for _, node := range nodes {
+		voters = append(voters, status.storeIDs[node.GetAddress()])
+	}
+	regionCount = slices.IndexFunc(status.Regions, func(region Region) bool { return region.report.Region.Start[0] > kv.RequestPrefix })
+	return regionCount, r.client.MoveRegion(status.Regions[1].report.Region.Id, voters, voters[0], adminTimeout)
+}
+
 // Decommission returns once node holds no voter.
 func (r *Regions) Decommission(ctx context.Context, node *Node) error {
 	status, err := r.ReadStatus()
