@@ -57,7 +57,7 @@ func classifyRetry(err error) string {
 func (x *transaction) retryUntilDone(err error) {
 	for len(x.members) > 0 {
 		x.releaseReservation()
-		if reason := x.applyFailure(err); len(x.members) > 0 {
+		if reason := x.applyFailure(x.awaitStalledKey(err)); len(x.members) > 0 {
 			if err = x.prepareRetry(reason); err == nil {
 				err = x.runAttempt()
 			}

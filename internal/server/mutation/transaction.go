@@ -73,6 +73,7 @@ type transaction struct {
 	isContended bool
 	// hasWrongAssumption means that a key which an attempt assumed to be absent exists.
 	hasWrongAssumption bool
+	hasStalled         bool            // see newStallCheck
 	stamp              kv.Stamp        // of the next attempt, or of the commit
 	attempt            *kv.Transaction // the last
 	reservation        *kv.Transaction
@@ -113,7 +114,7 @@ func (x *transaction) prepareAttempt(blocker cache.Blocker) error {
 	startTime := x.host.Now()
 	snapshot := x.takeSnapshot()
 	defer x.returnSnapshot(snapshot)
-	snapshot.Begin(cache.Options{At: x.stamp, Timeout: x.getTimeout(), Blocker: blocker, CanAssumeAbsence: !x.hasWrongAssumption})
+	snapshot.Begin(cache.Options{At: x.stamp, Timeout: x.getTimeout(), Blocker: blocker, CanAssumeAbsence: !x.hasWrongAssumption, IsStalled: x.newStallCheck(startTime)})
 	if x.hasWrongAssumption && x.attempt != nil {
 		// A correct run may stop at the first key that exists, so an error or a limit of this read must not void it.
 		_ = snapshot.Prefetch(x.attempt.AbsentKeys)

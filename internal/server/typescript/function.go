@@ -3,6 +3,7 @@ package typescript
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/server/function"
@@ -18,11 +19,15 @@ var defaultLimits = quickjs.Limits{
 	RunTime:     5 * time.Second,
 }
 
+// maxActiveRunCount bounds the VMs of one program: a run keeps its VM while it waits for storage.
+const maxActiveRunCount = 4096
+
 // program implements function.Program.
 type program struct {
-	code      *Code
-	tables    *schema.Schema
-	functions map[string]*boundFunction
+	code           *Code
+	tables         *schema.Schema
+	functions      map[string]*boundFunction
+	activeRunCount atomic.Int64
 }
 
 func (p *program) FindFunction(name string) (function.Function, error) {
@@ -58,6 +63,11 @@ func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) 
 }
 
 func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
+	defer f.program.activeRunCount.Add(-1)
+	if f.program.activeRunCount.Add(1) > maxActiveRunCount {
+		return function.Outcome{}, function.NewError(function.CodeOverloaded,
+			"%d TypeScript functions are running already", maxActiveRunCount)
+	}
 	sandbox := f.instances.take()
 	if sandbox == nil {
 		var err error

@@ -29,7 +29,7 @@ func (s stalledSnapshot) Get([]byte) ([]byte, error) {
 func TestVMsOfStalledRunsAreClosedBeyondTheIdleLimit(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	const runCount, limitBytes = 64, 16 << 20
+	const runCount, limitBytes = 20, 8 << 20
 	app := newTestApp(t, `export const get = query({ args: {}, handler: async ({ db }) => [await db.get("loads", "a"), "x".repeat(1 << 20).length] });`)
 	get := app.findFunction("app:get").(*boundFunction)
 	pool := get.instances

@@ -1,0 +1,44 @@
+package mutation
+
+import (
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+func TestMutationsWaitForAStalledRegionOutsideTheirFunction(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const mutationCount = 50
+		var startCount, activeCount atomic.Int64
+		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+			startCount.Add(1)
+			activeCount.Add(1)
+			defer activeCount.Add(-1)
+			_, _ = call.Snapshot.Get(append([]byte("x"), call.Arguments...)) // an error voids the snapshot
+		}))
+		resume := f.store.StallSpan(kv.Span{Start: []byte("x"), End: []byte("y")})
+		f.requireValue(t, newRequest("increment", "a"), "1") // moves the snapshot past the frontier of the span
+		var group sync.WaitGroup
+		for index := range mutationCount {
+			group.Go(func() {
+				reply, err := f.Execute(newRequest("slow", strconv.Itoa(index)), testTimeout)
+				assert.NoError(t, err)
+				assert.Equal(t, "1", string(reply.Value))
+			})
+		}
+		time.Sleep(time.Second)
+		assert.Zero(t, activeCount.Load())
+		time.Sleep(testTimeout / 2)
+		resume()
+		group.Wait()
+		require.EqualValues(t, 2*mutationCount, startCount.Load())
+	})
+}
