@@ -69,9 +69,18 @@ func (e *execution) awaitAttempt(x *transaction) (err error) {
 		}
 		done.Notify()
 	})
-	if pool := e.executor.pool; x.isShared() {
+	switch pool := e.executor.pool; {
+	case x.isShared():
 		pool.AddTo(&batch.Flow{IsCaller: true}, job)
-	} else {
+	case x.needsAdmission:
+		pool.AddTo(e.request.Flow, batch.JobFunc(func(w *batch.Worker) {
+			if err = e.readmit(w, x); err != nil {
+				done.Notify()
+			} else {
+				job(w)
+			}
+		}))
+	default:
 		if pool.GetDebt(e.request.Flow) > 0 {
 			x.transferKeys() // so that no later request waits for it
 		}

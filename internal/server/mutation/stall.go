@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
 )
@@ -30,7 +31,17 @@ func (x *transaction) awaitStalledKey(err error) error {
 	if !isStalled {
 		return err
 	}
-	x.hasStalled = true
+	x.hasStalled, x.needsAdmission = true, true
 	_, _ = x.store.Read(x.stamp, []kv.ReadRange{{Span: stalled.Span, Limit: 1}}, max(0, x.getTimeout())) // the next attempt meets any error
 	return fmt.Errorf("%w: %s", kv.ErrUnavailable, stalled.Error())
+}
+
+// readmit counts the next attempt as new work, since all that waited for a region are ready at once when it returns.
+func (e *execution) readmit(w *batch.Worker, x *transaction) error {
+	if x.needsAdmission = false; w.IsOverdue() {
+		return newOverloadError(w.GetWaitTime())
+	}
+	e.permit.Release(false)
+	e.permit = w.AcquirePermit()
+	return nil
 }

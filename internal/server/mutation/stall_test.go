@@ -16,7 +16,7 @@ import (
 
 func TestMutationsWaitForAStalledRegionOutsideTheirFunction(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		const mutationCount = 50
+		const mutationCount, windowSize = 400, 128
 		var startCount, activeCount atomic.Int64
 		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
 			startCount.Add(1)
@@ -34,10 +34,12 @@ func TestMutationsWaitForAStalledRegionOutsideTheirFunction(t *testing.T) {
 				assert.Equal(t, "1", string(reply.Value))
 			})
 		}
-		time.Sleep(time.Second)
-		assert.Zero(t, activeCount.Load())
 		time.Sleep(testTimeout / 2)
+		assert.Zero(t, activeCount.Load())
+		f.serializeCommits(time.Now().Add(150*time.Millisecond), 0)
 		resume()
+		time.Sleep(140 * time.Millisecond)
+		assert.EqualValues(t, mutationCount+windowSize, startCount.Load(), "the second runs pass admission again")
 		group.Wait()
 		require.EqualValues(t, 2*mutationCount, startCount.Load())
 	})

@@ -72,14 +72,14 @@ type transaction struct {
 	// isContended means that other servers want its keys, so that each attempt needs a reservation.
 	isContended bool
 	// hasWrongAssumption means that a key which an attempt assumed to be absent exists.
-	hasWrongAssumption bool
-	hasStalled         bool            // see newStallCheck
-	stamp              kv.Stamp        // of the next attempt, or of the commit
-	attempt            *kv.Transaction // the last
-	reservation        *kv.Transaction
-	runTime            time.Duration // of the last attempt
-	commitStartTime    time.Duration
-	divisionTime       time.Duration // after which a failure divides the group; 0 before its first
+	hasWrongAssumption         bool
+	hasStalled, needsAdmission bool            // see stall.go
+	stamp                      kv.Stamp        // of the next attempt, or of the commit
+	attempt                    *kv.Transaction // the last
+	reservation                *kv.Transaction
+	runTime                    time.Duration // of the last attempt
+	commitStartTime            time.Duration
+	divisionTime               time.Duration // after which a failure divides the group; 0 before its first
 }
 
 func (x *transaction) getTimeout() time.Duration {
