@@ -19,7 +19,7 @@ func Dial(options Options, network transport.Options) (*Client, error) {
 		return nil, err
 	}
 	system := host.NewSystem()
-	client := New(system, mesh.New(system, carrier, mesh.Options{Address: carrier.GetAddress(), Logger: options.Logger}), options)
+	client := New(system, mesh.New(system, carrier, mesh.Options{Address: carrier.GetAddress(), Logger: options.Logger, Registerer: options.Registerer}), options)
 	client.describeSeeds = func() error {
 		var failures []error
 		for _, seed := range options.Seeds {

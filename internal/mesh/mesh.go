@@ -15,6 +15,8 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/transport"
 	"github.com/readset/readset/internal/wire"
@@ -22,9 +24,10 @@ import (
 
 // Options configures a Mesh.
 type Options struct {
-	Address  string       // this process's name on the transport
-	CanRelay bool         // set for storage nodes
-	Logger   *slog.Logger // may be nil
+	Address    string                // this process's name on the transport
+	CanRelay   bool                  // set for storage nodes
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
 }
 
 // Mesh is safe for concurrent use. It holds no lock while it sends, or calls the handler.
@@ -33,6 +36,7 @@ type Mesh struct {
 	transport transport.Transport
 	options   Options
 	handler   func(from string, messages []*wire.Message)
+	envelopes *envelopeCounters
 
 	mutex          sync.Mutex
 	peers          []*peer // in order of first contact
@@ -56,6 +60,7 @@ func New(h host.Host, carrier transport.Transport, options Options) *Mesh {
 		host:           h,
 		transport:      carrier,
 		options:        options,
+		envelopes:      newEnvelopeCounters(options.Registerer),
 		peersByAddress: map[string]*peer{},
 		sequence:       h.Uint64() >> 40,
 	}
@@ -159,6 +164,7 @@ func (m *Mesh) addressEnvelope(recipient, relay *peer, envelope *wire.Envelope) 
 		}
 	}
 	m.sequence++
+	m.envelopes.count(envelope)
 	envelope.Sequence, envelope.Echo, envelope.CanRelay = m.sequence, hop.receivedSequence, m.options.CanRelay
 	return transmission{address: hop.address, envelope: envelope}
 }

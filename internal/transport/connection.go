@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +28,7 @@ type connection struct {
 	reception    reception
 
 	mutex     sync.Mutex
-	socket    net.Conn   // nil while dialing
-	rawSocket *rawSocket // nil with TLS, whose writes cannot be left incomplete
+	socket    *socket // nil while dialing
 	queue     []byte
 	spare     []byte
 	isWriting bool // one goroutine at a time writes; true until the hellos are exchanged
@@ -59,14 +57,13 @@ func newConnection() *connection {
 }
 
 // attachSocket reports false if the connection was closed before.
-func (c *connection) attachSocket(socket net.Conn) bool {
+func (c *connection) attachSocket(socket *socket) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
 		return false
 	}
 	c.socket = socket
-	c.rawSocket, _ = socket.(*rawSocket)
 	return true
 }
 
@@ -94,13 +91,10 @@ func (c *connection) send(envelope *wire.Envelope, size int) bool {
 		return true
 	}
 	c.isWriting = true
-	if c.rawSocket == nil {
-		go c.drainQueue(nil)
-		return true
-	}
 	buffer := c.takeQueue()
 	c.mutex.Unlock()
-	unwritten := buffer[c.rawSocket.writeWithoutBlocking(buffer):]
+	buffer = c.socket.encrypt(buffer)
+	unwritten := buffer[c.socket.raw.writeWithoutBlocking(buffer):]
 	c.mutex.Lock()
 	if len(unwritten) == 0 {
 		c.recycleBuffer(buffer)
@@ -111,7 +105,7 @@ func (c *connection) send(envelope *wire.Envelope, size int) bool {
 	return true
 }
 
-// drainQueue writes buffer, then the queue until it is empty. Its caller has set isWriting.
+// drainQueue writes buffer, which is encrypted already, then the queue until it is empty. Its caller has set isWriting.
 func (c *connection) drainQueue(buffer []byte) {
 	for {
 		if err := c.writeAll(buffer); err != nil {
@@ -127,12 +121,13 @@ func (c *connection) drainQueue(buffer []byte) {
 		}
 		buffer = c.takeQueue()
 		c.mutex.Unlock()
+		buffer = c.socket.encrypt(buffer)
 	}
 }
 
 func (c *connection) writeAll(buffer []byte) error {
 	for len(buffer) > 0 {
-		count, err := c.socket.Write(buffer[:min(len(buffer), writeChunkBytes)])
+		count, err := c.socket.raw.Write(buffer[:min(len(buffer), writeChunkBytes)])
 		if err != nil {
 			return err
 		}
@@ -183,10 +178,7 @@ func (c *connection) close() {
 	socket := c.socket
 	c.isClosed, c.queue = true, nil
 	c.mutex.Unlock()
-	if secureSocket, ok := socket.(interface{ NetConn() net.Conn }); ok {
-		socket = secureSocket.NetConn() // closing the TLS layer would wait to write an alert
-	}
 	if socket != nil {
-		_ = socket.Close()
+		_ = socket.raw.Close() // closing the TLS layer would wait to write an alert
 	}
 }

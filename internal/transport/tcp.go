@@ -38,7 +38,7 @@ const (
 
 // Options configures a TCP transport.
 type Options struct {
-	// Listener accepts connections, and is closed with the transport. Nil for a process that only dials.
+	// Listener accepts TCP connections, and is closed with the transport. Nil for a process that only dials.
 	Listener net.Listener
 	// Address is the host:port at which others reach Listener. Default: the listener's own.
 	Address string
@@ -221,7 +221,7 @@ func (t *TCP) serveOutgoing(address string, connection *connection) {
 	}
 }
 
-func (t *TCP) dialSocket(address string) (net.Conn, error) {
+func (t *TCP) dialSocket(address string) (*socket, error) {
 	// Name resolution may take longer than connectTimeout.
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
@@ -231,14 +231,11 @@ func (t *TCP) dialSocket(address string) (net.Conn, error) {
 	if t.options.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: t.options.SourceIP}
 	}
-	socket, err := dialer.DialContext(t.lifetime, "tcp", resolved.String())
+	connection, err := dialer.DialContext(t.lifetime, "tcp", resolved.String())
 	if err != nil {
 		return nil, err
 	}
-	if socket = wrapSocket(socket); t.options.TLS == nil {
-		return socket, nil
-	}
-	return tls.Client(socket, t.options.TLS), nil
+	return newSocket(connection, t.options.TLS, tls.Client), nil
 }
 
 func (t *TCP) recordDialResult(address string, err error) {
@@ -259,7 +256,7 @@ func (t *TCP) acceptConnections() {
 	for t.lifetime.Err() == nil {
 		socket, err := t.options.Listener.Accept()
 		if err == nil {
-			t.tasks.Go(func() { t.serveIncoming(wrapSocket(socket)) })
+			t.tasks.Go(func() { t.serveIncoming(newSocket(socket, t.options.TLS, tls.Server)) })
 		} else if t.lifetime.Err() == nil {
 			t.logWarning("", err)
 			time.Sleep(maxRedialDelay) // the process may be out of file descriptors
@@ -267,10 +264,7 @@ func (t *TCP) acceptConnections() {
 	}
 }
 
-func (t *TCP) serveIncoming(socket net.Conn) {
-	if t.options.TLS != nil {
-		socket = tls.Server(socket, t.options.TLS)
-	}
+func (t *TCP) serveIncoming(socket *socket) {
 	connection := newConnection()
 	defer connection.close()
 	defer context.AfterFunc(t.lifetime, connection.close)()
@@ -289,9 +283,9 @@ func (t *TCP) serveIncoming(socket net.Conn) {
 }
 
 // exchangeHellos starts connection on socket, and returns the peer's name.
-func (t *TCP) exchangeHellos(connection *connection, socket net.Conn) (string, error) {
+func (t *TCP) exchangeHellos(connection *connection, socket *socket) (string, error) {
 	if !connection.attachSocket(socket) {
-		return "", errors.Join(net.ErrClosed, socket.Close())
+		return "", errors.Join(net.ErrClosed, socket.raw.Close())
 	}
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return "", err

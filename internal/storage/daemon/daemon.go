@@ -172,11 +172,11 @@ func (d *Daemon) startInstance() (*instance, error) {
 	if err != nil {
 		return nil, errors.Join(err, network.Listener.Close())
 	}
+	registry := prometheus.NewRegistry()
 	running := &instance{
-		mesh:     mesh.New(system, carrier, mesh.Options{Address: network.Address, CanRelay: true, Logger: options.Logger}),
+		mesh:     mesh.New(system, carrier, mesh.Options{Address: network.Address, CanRelay: true, Logger: options.Logger, Registerer: registry}),
 		failures: make(chan error, 1),
 	}
-	registry := prometheus.NewRegistry()
 	running.engine, err = engine.OpenPebble(d.getStoreDirectory(), engine.PebbleOptions{
 		BlockCacheBytes: options.BlockCacheBytes, Logger: options.Logger, Registerer: registry, MeasuredSpans: keys.SpansByKind,
 	})
