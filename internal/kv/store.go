@@ -162,6 +162,8 @@ type FeedUpdate struct {
 	// Values are the answers to FetchValue.
 	Values   []FetchedValue
 	Frontier Frontier
+	// Stamp is how far the intents have arrived. It is zero before the first.
+	Stamp Stamp
 }
 
 // Intent says that a transaction which writes Key has got Stamp.

@@ -113,6 +113,8 @@ func (c *Client) Close() {
 	c.follower.wake.Notify()
 	c.wakeOperations()
 	c.mutex.Unlock()
+	c.outbox.ReleaseDeferred()
+	c.Flush()
 	c.mesh.Close()
 }
 
@@ -216,6 +218,7 @@ func (c *Client) runTick() {
 	}
 	c.timer = c.host.AfterFunc(tickInterval, c.runTick)
 	now := c.host.Now()
+	c.outbox.ReleaseDeferred()
 	c.discoverCluster(now)
 	c.tickNodes(now)
 	c.oracle.Tick(now)

@@ -220,11 +220,16 @@ func (a *attempt) sendResolves(commitTimestamp kv.Timestamp) {
 			continue
 		}
 		region := member.leader.Region
-		if leader := a.client.table.findLeader(region.Start); leader != nil {
-			resolve := &wire.Resolve{RegionId: region.Id, Id: a.id, CommitTimestamp: commitTimestamp}
-			a.client.queueMessage(leader.node.address, &wire.Message{
-				ClusterId: a.client.info.ClusterId, Body: &wire.Message_Resolve{Resolve: resolve},
-			})
+		leader := a.client.table.findLeader(region.Start)
+		if leader == nil {
+			continue
+		}
+		resolve := &wire.Resolve{RegionId: region.Id, Id: a.id, CommitTimestamp: commitTimestamp}
+		message := &wire.Message{ClusterId: a.client.info.ClusterId, Body: &wire.Message_Resolve{Resolve: resolve}}
+		if commitTimestamp != 0 && !member.hasKeys { // only a second attempt of the request would wait for it
+			a.client.outbox.QueueDeferred(leader.node.address, message)
+		} else {
+			a.client.outbox.Queue(leader.node.address, message)
 		}
 	}
 }

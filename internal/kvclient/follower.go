@@ -23,6 +23,7 @@ type follower struct {
 	wake     host.Signal
 	// Every intent at or below position is in an update, or covered by a fetch.
 	position kv.Timestamp
+	stamp    kv.Stamp // of position, from the first frame on
 
 	request     *wire.Message // nil while its answer waits for the observer
 	address     string
@@ -59,6 +60,7 @@ func (c *Client) deliverUpdates() {
 		}
 		f.takeCommits()
 		update := f.pending
+		update.Stamp = f.stamp
 		f.pending, f.hasUpdate = kv.FeedUpdate{}, len(f.answered) > 0
 		position, haveHoldsChanged := f.position, f.haveHoldsChanged
 		var holds []hold
@@ -167,6 +169,6 @@ func (c *Client) receiveFrame(requestID uint64, frame *wire.IntentFrame, now tim
 			}
 		}
 	}
-	f.position, f.request = to.Timestamp, nil
+	f.position, f.stamp, f.request = to.Timestamp, to, nil
 	f.markUpdated()
 }

@@ -20,6 +20,7 @@ type participant struct {
 	*request // nil until the first part is sent
 	leader   *route
 	parts    []*wire.Prepare
+	hasKeys  bool // and not only request records
 	// Of the last part:
 	itemCount, byteCount int
 	sentCount            int
@@ -71,6 +72,9 @@ func (c *Client) planTransaction(transaction *kv.Transaction, listAnchors func(*
 	}
 	if !p.addReads(transaction.Reads) {
 		return p
+	}
+	for _, member := range p.participants {
+		member.hasKeys = true
 	}
 	for index := range transaction.Requests {
 		request := &transaction.Requests[index]

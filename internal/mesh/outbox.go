@@ -16,13 +16,15 @@ type Outbox struct {
 
 	mutex        sync.Mutex
 	byAddress    map[string]*destination
-	destinations []*destination // in order of first use since the last flush
+	destinations []*destination // those that are due, in that order
+	deferred     []string       // addresses that may have only deferred messages
 	spare        []*destination
 }
 
 type destination struct {
 	address  string
 	messages []*wire.Message
+	isDue    bool
 }
 
 // NewOutbox returns an Outbox that flushes through send, which must not keep its slice.
@@ -34,6 +36,31 @@ func NewOutbox(send func(address string, messages ...*wire.Message)) *Outbox {
 func (o *Outbox) Queue(address string, message *wire.Message) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	o.markDue(o.appendMessage(address, message))
+}
+
+// QueueDeferred adds a message that nobody waits for. It leaves with the next one for address, or after ReleaseDeferred.
+func (o *Outbox) QueueDeferred(address string, message *wire.Message) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if queued := o.appendMessage(address, message); len(queued.messages) == 1 {
+		o.deferred = append(o.deferred, address)
+	}
+}
+
+// ReleaseDeferred makes the next Flush send all messages.
+func (o *Outbox) ReleaseDeferred() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, address := range o.deferred {
+		if queued := o.byAddress[address]; queued != nil {
+			o.markDue(queued)
+		}
+	}
+	o.deferred = o.deferred[:0]
+}
+
+func (o *Outbox) appendMessage(address string, message *wire.Message) *destination {
 	queued := o.byAddress[address]
 	if queued == nil {
 		if last := len(o.spare) - 1; last >= 0 {
@@ -41,10 +68,16 @@ func (o *Outbox) Queue(address string, message *wire.Message) {
 		} else {
 			queued = &destination{}
 		}
-		queued.address = address
-		o.byAddress[address], o.destinations = queued, append(o.destinations, queued)
+		queued.address, queued.isDue, o.byAddress[address] = address, false, queued
 	}
 	queued.messages = append(queued.messages, message)
+	return queued
+}
+
+func (o *Outbox) markDue(queued *destination) {
+	if !queued.isDue {
+		queued.isDue, o.destinations = true, append(o.destinations, queued)
+	}
 }
 
 // Flush sends the queued messages, and reports whether there were any.
@@ -52,9 +85,10 @@ func (o *Outbox) Flush() bool {
 	var buffer [16]*destination
 	o.mutex.Lock()
 	destinations := append(buffer[:0], o.destinations...)
-	if o.destinations = o.destinations[:0]; len(destinations) > 0 {
-		clear(o.byAddress)
+	for _, queued := range destinations {
+		delete(o.byAddress, queued.address)
 	}
+	o.destinations = o.destinations[:0]
 	o.mutex.Unlock()
 	if len(destinations) == 0 {
 		return false

@@ -23,7 +23,7 @@ const (
 	maxGrantResendInterval = 800 * time.Millisecond
 	// The stores share clusterBatchCount requests in flight, which bounds the packets that the oracle gets in a round
 	// trip. Each has at least one, and at most maxInFlightCount.
-	clusterBatchCount = 24
+	clusterBatchCount = 60
 	maxInFlightCount  = 4
 )
 

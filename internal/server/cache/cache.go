@@ -65,6 +65,7 @@ type Cache struct {
 	// frontierMutex serializes the publishing of frontiers, and guards the fields below.
 	frontierMutex          sync.Mutex
 	delivered              kv.Frontier // of the last feed update that was applied
+	appliedStamp           kv.Stamp    // of that update
 	activeReset, nextReset *reset
 	frontierWaiters        []host.Signal
 

@@ -84,7 +84,21 @@ func (c *Cache) applyUpdate(update *kv.FeedUpdate) (needsTask bool) {
 	needsTask = len(update.Resets) > 0 && c.queueReset(update.Resets)
 	c.delivered = delivered
 	c.publishFrontier()
+	c.appliedStamp = update.Stamp
 	return needsTask
+}
+
+// GetRecentStamp returns a snapshot for a run whose reads will be validated, at or above minTimestamp, which the store has seen.
+// It prefers the position of the feed, since cached keys cannot answer a later one yet.
+func (c *Cache) GetRecentStamp(minTimestamp kv.Timestamp) kv.Stamp {
+	c.frontierMutex.Lock()
+	applied := c.appliedStamp
+	c.frontierMutex.Unlock()
+	newest := c.store.GetNewestStamp()
+	if applied.CatalogVersion != newest.CatalogVersion || applied.Timestamp == 0 || applied.Timestamp+kv.Timestamp(resolveTimeout.Microseconds()) < newest.Timestamp {
+		return newest
+	}
+	return kv.Stamp{Timestamp: max(applied.Timestamp, minTimestamp), CatalogVersion: applied.CatalogVersion}
 }
 
 // publishFrontier requires c.frontierMutex.

@@ -3,6 +3,7 @@ package cache
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/readset/readset/internal/stage"
 )
 

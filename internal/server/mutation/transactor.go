@@ -11,6 +11,7 @@ package mutation
 import (
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,11 +33,13 @@ type Config struct {
 // Transactor commits transactions, and retries them across conflicts and failures. It is safe for
 // concurrent use.
 type Transactor struct {
-	host    host.Host
-	store   kv.Store
-	cache   *cache.Cache
-	metrics metrics
-	queues  keyQueues
+	host  host.Host
+	store kv.Store
+	cache *cache.Cache
+	// lastCommitTimestamp keeps a caller's next mutation from conflicting with its last.
+	lastCommitTimestamp atomic.Uint64
+	metrics             metrics
+	queues              keyQueues
 
 	mutex     sync.Mutex
 	snapshots []*cache.Snapshot // unused ones
