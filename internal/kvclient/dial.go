@@ -13,7 +13,7 @@ func Dial(options Options, network transport.Options) (*Client, error) {
 	if len(options.Seeds) == 0 {
 		return nil, errors.New("the address of at least one storage node is required")
 	}
-	network.Logger = options.Logger
+	network.Logger, network.Registerer = options.Logger, options.Registerer
 	carrier, err := transport.NewTCP(network)
 	if err != nil {
 		return nil, err

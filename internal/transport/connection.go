@@ -26,6 +26,7 @@ const (
 type connection struct {
 	progressTime atomic.Pointer[time.Time] // of the latest read or large write; coarse
 	reception    reception
+	pacer        pacer
 
 	mutex     sync.Mutex
 	socket    *socket // nil while dialing
@@ -52,8 +53,8 @@ func (r *reception) isContinuing() bool {
 }
 
 // newConnection returns a connection that queues frames until drainQueue first runs.
-func newConnection() *connection {
-	return &connection{isWriting: true}
+func newConnection(observeRoundTrip func(seconds float64)) *connection {
+	return &connection{isWriting: true, pacer: pacer{observeRoundTrip: observeRoundTrip}}
 }
 
 // attachSocket reports false if the connection was closed before.
@@ -91,9 +92,10 @@ func (c *connection) send(envelope *wire.Envelope, size int) bool {
 		return true
 	}
 	c.isWriting = true
-	buffer := c.takeQueue()
-	c.mutex.Unlock()
-	buffer = c.socket.encrypt(buffer)
+	if c.deferWrite() {
+		return true
+	}
+	buffer := c.takeQueueAndUnlock()
 	unwritten := buffer[c.socket.raw.writeWithoutBlocking(buffer):]
 	c.mutex.Lock()
 	if len(unwritten) == 0 {
@@ -119,10 +121,21 @@ func (c *connection) drainQueue(buffer []byte) {
 			c.mutex.Unlock()
 			return
 		}
-		buffer = c.takeQueue()
-		c.mutex.Unlock()
-		buffer = c.socket.encrypt(buffer)
+		if c.deferWrite() {
+			c.mutex.Unlock()
+			return
+		}
+		buffer = c.takeQueueAndUnlock()
 	}
+}
+
+// deferWrite reports whether the pacer holds back the queue, which a timer then writes.
+func (c *connection) deferWrite() bool {
+	waitTime := c.pacer.getWaitTime(time.Since(pacerEpoch))
+	if waitTime > 0 {
+		time.AfterFunc(waitTime, func() { c.drainQueue(nil) })
+	}
+	return waitTime > 0
 }
 
 func (c *connection) writeAll(buffer []byte) error {
@@ -139,10 +152,13 @@ func (c *connection) writeAll(buffer []byte) error {
 	return nil
 }
 
-func (c *connection) takeQueue() []byte {
+// takeQueueAndUnlock returns the bytes to write to the raw socket.
+func (c *connection) takeQueueAndUnlock() []byte {
 	buffer := c.queue
 	c.queue, c.spare = c.spare, nil
-	return buffer
+	c.mutex.Unlock()
+	c.pacer.recordWrite(buffer, time.Since(pacerEpoch))
+	return c.socket.encrypt(buffer)
 }
 
 func (c *connection) recycleBuffer(buffer []byte) {

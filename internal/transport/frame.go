@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/readset/readset/internal/wire"
 )
@@ -14,7 +15,7 @@ import (
 // Each side of a connection sends a hello, then frames. Integers are big-endian.
 //
 //	hello: "readset\x00", uint16 protocol version, uint8 name length, name
-//	frame: uint32 length, wire.Envelope
+//	frame: uint32 length of the envelope, uint32 clock, uint32 echo (see pacer), wire.Envelope
 const (
 	// ProtocolVersion is the version of the node protocol. Any other is refused.
 	ProtocolVersion = 3
@@ -23,7 +24,9 @@ const (
 
 	helloMagic        = "readset\x00"
 	maxNameBytes      = 255
-	frameHeaderBytes  = 4
+	clockOffset       = 4
+	echoOffset        = 8
+	frameHeaderBytes  = 12
 	frameGrowthFactor = 16
 )
 
@@ -59,6 +62,7 @@ func readHello(reader io.Reader) (string, error) {
 // appendFrame requires size == envelope.SizeVT().
 func appendFrame(buffer []byte, envelope *wire.Envelope, size int) []byte {
 	buffer = binary.BigEndian.AppendUint32(slices.Grow(buffer, frameHeaderBytes+size), uint32(size))
+	buffer = binary.BigEndian.AppendUint64(buffer, 0)
 	start := len(buffer)
 	buffer = buffer[:start+size]
 	if _, err := envelope.MarshalToSizedBufferVT(buffer[start:]); err != nil {
@@ -67,7 +71,7 @@ func appendFrame(buffer []byte, envelope *wire.Envelope, size int) []byte {
 	return buffer
 }
 
-func readFrame(reader *bufio.Reader) (*wire.Envelope, error) {
+func readFrame(reader *bufio.Reader, pacer *pacer) (*wire.Envelope, error) {
 	header, err := reader.Peek(frameHeaderBytes)
 	if err != nil {
 		return nil, err
@@ -75,6 +79,9 @@ func readFrame(reader *bufio.Reader) (*wire.Envelope, error) {
 	size := binary.BigEndian.Uint32(header)
 	if size > MaxFrameBytes {
 		return nil, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", errProtocol, size, MaxFrameBytes)
+	}
+	if peerClock := binary.BigEndian.Uint32(header[clockOffset:]); peerClock != 0 {
+		pacer.recordArrival(peerClock, binary.BigEndian.Uint32(header[echoOffset:]), time.Since(pacerEpoch))
 	}
 	frame, err := readBytes(reader, frameHeaderBytes+int(size))
 	if err != nil {

@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"github.com/readset/readset/internal/wire"
@@ -45,18 +47,20 @@ type Options struct {
 	// SourceIP is the local address of outgoing connections. Default: chosen by the system.
 	SourceIP net.IP
 	// TLS, if set, secures connections in both directions.
-	TLS    *tls.Config
-	Logger *slog.Logger // may be nil
+	TLS        *tls.Config
+	Logger     *slog.Logger          // may be nil
+	Registerer prometheus.Registerer // may be nil
 }
 
 // TCP is the Transport of real deployments. Either end of a connection sends on it.
 type TCP struct {
-	options    Options
-	handler    func(from string, envelope *wire.Envelope)
-	lifetime   context.Context
-	cancel     context.CancelFunc
-	tasks      sync.WaitGroup
-	warningLog rate.Sometimes
+	options          Options
+	handler          func(from string, envelope *wire.Envelope)
+	lifetime         context.Context
+	cancel           context.CancelFunc
+	tasks            sync.WaitGroup
+	warningLog       rate.Sometimes
+	roundTripSeconds prometheus.Observer
 
 	mutex sync.RWMutex
 	// connections holds those of each address, oldest first. Frames go to the newest: a peer that
@@ -83,7 +87,10 @@ func NewTCP(options Options) (*TCP, error) {
 	}
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &TCP{
-		options:     options,
+		options: options,
+		roundTripSeconds: promauto.With(options.Registerer).NewHistogram(prometheus.HistogramOpts{
+			Name: "readset_round_trip_seconds", Help: "Round trips to other nodes.", Buckets: prometheus.ExponentialBuckets(0.00005, 2, 17),
+		}),
 		lifetime:    lifetime,
 		cancel:      cancel,
 		warningLog:  rate.Sometimes{Interval: 5 * time.Second},
@@ -172,7 +179,7 @@ func (t *TCP) getConnection(address string) *connection {
 	if connection = t.findNewestConnection(address); connection != nil || t.lifetime.Err() != nil {
 		return connection
 	}
-	dialed := newConnection()
+	dialed := newConnection(t.roundTripSeconds.Observe)
 	t.connections[address] = append(t.connections[address], dialed)
 	delay := t.failures[address].redialDelay
 	t.tasks.Go(func() {
@@ -265,7 +272,7 @@ func (t *TCP) acceptConnections() {
 }
 
 func (t *TCP) serveIncoming(socket *socket) {
-	connection := newConnection()
+	connection := newConnection(t.roundTripSeconds.Observe)
 	defer connection.close()
 	defer context.AfterFunc(t.lifetime, connection.close)()
 	name, err := t.exchangeHellos(connection, socket)
@@ -309,7 +316,7 @@ func (t *TCP) exchangeHellos(connection *connection, socket *socket) (string, er
 func (t *TCP) receiveFrames(from string, connection *connection) {
 	reader := bufio.NewReaderSize(connection, readBufferBytes)
 	for {
-		envelope, err := readFrame(reader)
+		envelope, err := readFrame(reader, &connection.pacer)
 		if err != nil {
 			if isConfigurationError(err) {
 				t.logWarning(from, err)

@@ -162,7 +162,8 @@ func (d *Daemon) getStoreDirectory() string {
 
 func (d *Daemon) startInstance() (*instance, error) {
 	options, system := d.options, host.NewSystem()
-	network := options.Network
+	network, registry := options.Network, prometheus.NewRegistry()
+	network.Registerer = registry
 	network.Logger, network.Address = options.Logger, cmp.Or(network.Address, options.ListenAddress)
 	var err error
 	if network.Listener, err = net.Listen("tcp", options.ListenAddress); err != nil {
@@ -172,7 +173,6 @@ func (d *Daemon) startInstance() (*instance, error) {
 	if err != nil {
 		return nil, errors.Join(err, network.Listener.Close())
 	}
-	registry := prometheus.NewRegistry()
 	running := &instance{
 		mesh:     mesh.New(system, carrier, mesh.Options{Address: network.Address, CanRelay: true, Logger: options.Logger, Registerer: registry}),
 		failures: make(chan error, 1),

@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"encoding/binary"
+	"sync"
+	"time"
+)
+
+const (
+	// minPacingInterval is the resolution of the runtime's timers.
+	minPacingInterval = time.Millisecond
+	maxPacingInterval = 10 * time.Millisecond
+	// The base round trip rises by this fraction of the time that passes, so that a longer route is not taken for a queue.
+	baseDriftDivisor = 10_000
+)
+
+var pacerEpoch = time.Now()
+
+// pacer spaces the writes of a connection by the time that its packets spend in queues, which is the round trip less its minimum.
+// A network with room thus delays no frame, and a congested one gets fewer packets with more frames in each.
+//
+// The first frame of each write carries the sender's clock, and the peer's last plus the time since that arrived.
+type pacer struct {
+	observeRoundTrip func(seconds float64)
+
+	mutex                   sync.Mutex
+	peerClock               uint32 // 0 once it has been echoed
+	arrivalTime, sampleTime time.Duration
+	base, queueDelay        time.Duration
+	writeTime               time.Duration
+}
+
+// toClock returns microseconds that wrap around, and are never 0.
+func toClock(duration time.Duration) uint32 { return uint32(duration.Microseconds()) | 1 }
+
+// getWaitTime returns how long the next write has to wait.
+func (p *pacer) getWaitTime(now time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.queueDelay < minPacingInterval {
+		return 0
+	}
+	return p.writeTime + p.queueDelay - now
+}
+
+// recordWrite fills in the clocks of the first frame.
+func (p *pacer) recordWrite(frames []byte, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	binary.BigEndian.PutUint32(frames[clockOffset:], toClock(now))
+	if p.peerClock != 0 {
+		binary.BigEndian.PutUint32(frames[echoOffset:], toClock(time.Duration(p.peerClock)*time.Microsecond+now-p.arrivalTime))
+	}
+	p.peerClock, p.writeTime = 0, now
+}
+
+// recordArrival takes the clocks of a frame, of which the first is not 0.
+func (p *pacer) recordArrival(peerClock, echo uint32, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.peerClock, p.arrivalTime = peerClock, now; echo == 0 {
+		return
+	}
+	roundTrip := max(time.Duration(int32(toClock(now)-echo)), 1) * time.Microsecond
+	p.observeRoundTrip(roundTrip.Seconds())
+	if p.base += (now - p.sampleTime) / baseDriftDivisor; p.sampleTime == 0 || roundTrip < p.base {
+		p.base = roundTrip
+	}
+	// One pause of either process must not pace the writes that follow it.
+	sample := min(roundTrip-p.base, 2*p.queueDelay+minPacingInterval, maxPacingInterval)
+	p.queueDelay, p.sampleTime = p.queueDelay+(sample-p.queueDelay)/8, now
+}
