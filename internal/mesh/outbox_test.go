@@ -57,3 +57,17 @@ func TestOutboxKeepsTheOrderOfMessagesThatArriveDuringAFlush(t *testing.T) {
 		require.Len(t, numbers, messageCount)
 	}
 }
+
+func TestDeferredMessageLeavesWithAnotherOrWhenReleased(t *testing.T) {
+	var sent []string
+	outbox := NewOutbox(func(address string, messages ...*wire.Message) { sent = append(sent, fmt.Sprint(address, len(messages))) })
+	outbox.QueueDeferred("a", &wire.Message{})
+	outbox.QueueDeferred("b", &wire.Message{})
+	require.False(t, outbox.Flush())
+	outbox.Queue("b", &wire.Message{})
+	outbox.Flush()
+	require.Equal(t, []string{"b2"}, sent)
+	outbox.ReleaseDeferred()
+	outbox.Flush()
+	require.Equal(t, []string{"b2", "a1"}, sent)
+}

@@ -88,9 +88,9 @@ func (c *Cache) applyUpdate(update *kv.FeedUpdate) (needsTask bool) {
 	return needsTask
 }
 
-// GetRecentStamp returns a snapshot for a run whose reads will be validated, at or above minTimestamp, which the store has seen.
-// It prefers the position of the feed, since cached keys cannot answer a later one yet.
-func (c *Cache) GetRecentStamp(minTimestamp kv.Timestamp) kv.Stamp {
+// GetRecentStamp returns a snapshot for a run whose reads will be validated. It prefers the position of the feed, since cached
+// keys cannot answer a later one yet.
+func (c *Cache) GetRecentStamp() kv.Stamp {
 	c.frontierMutex.Lock()
 	applied := c.appliedStamp
 	c.frontierMutex.Unlock()
@@ -98,7 +98,7 @@ func (c *Cache) GetRecentStamp(minTimestamp kv.Timestamp) kv.Stamp {
 	if applied.CatalogVersion != newest.CatalogVersion || applied.Timestamp == 0 || applied.Timestamp+kv.Timestamp(resolveTimeout.Microseconds()) < newest.Timestamp {
 		return newest
 	}
-	return kv.Stamp{Timestamp: max(applied.Timestamp, minTimestamp), CatalogVersion: applied.CatalogVersion}
+	return applied
 }
 
 // publishFrontier requires c.frontierMutex.

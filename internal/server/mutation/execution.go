@@ -36,7 +36,7 @@ func (e *execution) RunJob(w *batch.Worker) {
 		return
 	}
 	e.member.operation, e.member.priority, e.members[0] = e, t.newPriority(), &e.member
-	x.Transactor, x.members, x.stamp = t, e.members[:], t.cache.GetRecentStamp(t.lastCommitTimestamp.Load())
+	x.Transactor, x.members, x.stamp = t, e.members[:], t.cache.GetRecentStamp()
 	// The newest stamp may precede a deploy that the caller has seen, so only a fresh one can refuse.
 	isResolved := t.cache.IsReady() && e.resolveFunction(x.stamp) == nil
 	if isResolved && !w.Enter(e.executor.getClass(e.request.Function)) {

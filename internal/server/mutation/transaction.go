@@ -224,9 +224,6 @@ func (x *transaction) recordOutcome(result kv.CommitResult, err error) error {
 	now, members := x.host.Now(), x.members
 	x.metrics.commitSeconds.Observe((now - x.commitStartTime).Seconds())
 	x.members, x.stamp.Timestamp = nil, result.Timestamp
-	if result.Timestamp > x.lastCommitTimestamp.Load() { // a lost race costs at most a retry
-		x.lastCommitTimestamp.Store(result.Timestamp)
-	}
 	for index, committed := range members {
 		committed.handleCommit(result.Timestamp - kv.Timestamp(len(members)-1-index))
 	}

@@ -11,7 +11,6 @@ package mutation
 import (
 	"encoding/binary"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,13 +32,11 @@ type Config struct {
 // Transactor commits transactions, and retries them across conflicts and failures. It is safe for
 // concurrent use.
 type Transactor struct {
-	host  host.Host
-	store kv.Store
-	cache *cache.Cache
-	// lastCommitTimestamp keeps a caller's next mutation from conflicting with its last.
-	lastCommitTimestamp atomic.Uint64
-	metrics             metrics
-	queues              keyQueues
+	host    host.Host
+	store   kv.Store
+	cache   *cache.Cache
+	metrics metrics
+	queues  keyQueues
 
 	mutex     sync.Mutex
 	snapshots []*cache.Snapshot // unused ones
