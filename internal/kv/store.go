@@ -129,6 +129,9 @@ type Request struct {
 	RestoredTimestamp Timestamp
 }
 
+// RequestRecordSpan contains the keys at which requests are recorded.
+var RequestRecordSpan = Span{Start: []byte{RequestPrefix}, End: []byte{RequestPrefix + 1}}
+
 // GetAnchor returns the key at which the request is recorded, which depends on nothing but its id and its caller.
 func (r *Request) GetAnchor() []byte { return []byte{RequestPrefix, r.Hash[0]} }
 

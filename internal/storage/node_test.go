@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
@@ -123,9 +124,24 @@ func TestRegionOfRequestRecordsSplitsByLoad(t *testing.T) {
 	})
 }
 
+func TestBurstOfRequestRecordsSplitsTheirRegionAtOnce(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.splitAt("a")
+		for index := range 3 * 15_000 {
+			transaction := &kv.Transaction{Snapshot: c.client.GetNewestStamp(), Requests: []kv.Request{{TimeMillis: uint64(c.host.WallClock().UnixMilli())}}}
+			binary.LittleEndian.PutUint64(transaction.Requests[0].Hash[:], uint64(index))
+			if c.client.StartCommit(transaction, time.Second, func(kv.CommitResult, error) {}); index%150 == 0 {
+				c.client.Flush()
+				c.sleep(10 * time.Millisecond)
+			}
+		}
+		require.Equal(t, 3, c.countAnchorSplits())
+	})
+}
+
 func TestAnchorsSplitWithTheStoreCount(t *testing.T) {
 	runCluster(t, 5, storage.Tuning{}, func(c *testCluster) {
-		for _, step := range []struct{ nodeCount, expectedCount int }{{5, 0}, {6, 3}, {9, 3}, {10, 7}} {
+		for _, step := range []struct{ nodeCount, expectedCount int }{{5, 0}, {6, 3}, {7, 7}, {10, 7}} {
 			for len(c.nodes) < step.nodeCount {
 				c.addNode()
 			}

@@ -40,6 +40,8 @@ type leader struct {
 	activeReads  requestSet
 	split        *pendingSplit
 	collection   collection
+	// recordCountTime is when the count of request records last began.
+	recordCountTime time.Duration
 
 	// queued are the commands for the next entry, which is due at proposalTime.
 	queued       proposedEntry
@@ -59,7 +61,8 @@ type proposedEntry struct {
 // StartLeading implements replica.Machine.
 func (a *actor) StartLeading() {
 	t, r := a.table, a.replica
-	l := &leader{actor: a, state: r.State, collection: newCollection(a)}
+	l := &leader{actor: a, state: r.State, collection: newCollection(a), recordCountTime: a.now}
+	r.State.Load.TakeRecordCount()
 	l.closed = closedts.NewTracker(func(timestamp kv.Timestamp) {
 		t.Metrics.ConfirmationCount.Inc()
 		r.RequestConfirmation(timestamp)

@@ -3,6 +3,7 @@ package actor
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/kv"
@@ -17,8 +18,10 @@ const (
 	loadWindow = 5 * time.Second
 	// A region is small below Tuning.MaxRegionBytes divided by smallRegionDivisor.
 	smallRegionDivisor = 8
-	// anchorCount is the number of keys at which requests are recorded.
-	anchorCount = 256
+	// recordKeyCount is the number of keys at which requests are recorded.
+	recordKeyCount = 256
+	// maxRecordRate is the number of records per second that take a third of a leader's core.
+	maxRecordRate = 6000
 )
 
 // checkLoad splits a region that has been busy for two windows: at a key that divides its commits, or
@@ -115,25 +118,30 @@ func findColdBoundary(reader engine.Reader, timestamp kv.Timestamp, side kv.Read
 	return nil, nil
 }
 
-// splitAnchors spreads the request records over at least half as many regions as there are stores. Every commit has
-// one, so after an outage they carry the whole cluster's rate at once, and splitting by load would come too late. Fewer
-// regions share each log entry among more records.
-func (l *leader) splitAnchors() {
+// splitRecords spreads the request records over about as many regions as a large cluster has stores. Every commit has one, so after an
+// outage they carry the whole cluster's rate at once. Fewer regions share each log entry among more records, so a small cluster
+// splits them only under load. That needs no sample of keys, since they are hashes.
+func (l *leader) splitRecords() {
 	span := l.state.Region.GetSpan()
-	if !span.Overlaps(kv.Span{Start: []byte{kv.RequestPrefix}, End: []byte{kv.RequestPrefix + 1}}) {
+	if !span.Overlaps(kv.RequestRecordSpan) {
 		return
 	}
-	storeCount := l.table.GetClusterInfo().CountActiveStores()
-	if storeCount < placement.MinSpreadStoreCount {
-		return
-	}
-	// A power of two keeps the earlier boundaries useful as the cluster grows.
-	stride := max(1, anchorCount>>bits.Len(uint(storeCount/2-1)))
 	var keys [][]byte
-	for index := stride; index < anchorCount; index += stride {
-		if key := []byte{kv.RequestPrefix, byte(index)}; span.Contains(key) {
+	for index := 1; index < recordKeyCount; index++ {
+		if key := []byte{kv.RequestPrefix, byte(index)}; span.Contains(key) && !bytes.Equal(key, span.Start) {
 			keys = append(keys, key)
 		}
 	}
-	l.startSplit(wire.Requester{}, keys)
+	// Powers of two keep the earlier boundaries useful.
+	stride := recordKeyCount
+	if storeCount := l.table.GetClusterInfo().CountActiveStores(); storeCount >= placement.MinSpreadStoreCount {
+		stride = max(1, recordKeyCount>>bits.Len(uint(storeCount*3/4-1)))
+	}
+	if duration := l.now - l.recordCountTime; duration >= maintenanceInterval/2 {
+		rate := float64(l.state.Load.TakeRecordCount()) / duration.Seconds()
+		if l.recordCountTime = l.now; rate > maxRecordRate {
+			stride = min(stride, max(1, 1<<bits.Len(uint(len(keys)))>>bits.Len(uint(rate/maxRecordRate))))
+		}
+	}
+	l.startSplit(wire.Requester{}, slices.DeleteFunc(keys, func(key []byte) bool { return int(key[1])%stride != 0 }))
 }

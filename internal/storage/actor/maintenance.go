@@ -68,7 +68,7 @@ func (a *actor) tickMaintenance() {
 		a.checkLoad()
 		if l := a.leader; l != nil {
 			isActive = l.collect() || isActive || l.transactions.GetTransactionCount() > 0 || !l.HasLiveQuorum()
-			l.splitAnchors()
+			l.splitRecords()
 		}
 	}
 	if isActive || m.historyByteCount > 0 || !state.Load.IsIdle() || m.sweep != nil {

@@ -260,7 +260,7 @@ func TestLargeHotRegionMaySplitBeforeItIsCopied(t *testing.T) {
 	m := newSettledModel(t, oneZone, 3, 3)
 	m.addStore("")
 	for _, report := range m.view.Regions[1:] {
-		report.Region.End, report.ByteCount = []byte{byte(report.Region.Id)}, largeRegionBytes
+		report.Region.Start, report.Region.End, report.ByteCount = []byte{'a', byte(report.Region.Id)}, []byte{'a', byte(report.Region.Id + 1)}, largeRegionBytes
 		report.WritesPerSecond, m.writeRates[report.Region.Id] = 3000, 3000
 	}
 	for range hotCopyDelay / planInterval {

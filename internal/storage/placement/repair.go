@@ -90,7 +90,7 @@ func compareBools(a, b bool) int {
 // MinSpreadStoreCount is the size from which a cluster can commit much more than one region, and so spreads its request records.
 const MinSpreadStoreCount = 6
 
-// followSystemRegion gives the first region of a smaller cluster the voters of the system region. It holds the request records,
+// followSystemRegion gives the first regions of a smaller cluster the voters of the system region. They hold the request records,
 // and every commit needs one. So the cluster has a single majority that all depend on.
 func (c *cluster) followSystemRegion() {
 	storeCount := 0
@@ -102,12 +102,14 @@ func (c *cluster) followSystemRegion() {
 	if len(c.regions) < 2 || storeCount >= MinSpreadStoreCount {
 		return
 	}
-	system, first := &c.regions[0], &c.regions[1]
-	if system.report.Region.Id != wire.SystemRegionID || !first.report.Region.GetSpan().Contains([]byte{kv.RequestPrefix, 0}) {
-		return
-	}
-	first.isFollowing = true
-	if target := system.copyset; first.isBalanceable() && target != first.copyset && target.isWellFormed && target.isStable && first.canCopy(target) {
-		c.moveReplicas(first, target)
+	system := &c.regions[0]
+	for index := 1; index < len(c.regions) && system.report.Region.Id == wire.SystemRegionID; index++ {
+		r := &c.regions[index]
+		if r.isFollowing = r.report.Region.GetSpan().Overlaps(kv.RequestRecordSpan); !r.isFollowing {
+			return
+		}
+		if target := system.copyset; r.isBalanceable() && target != r.copyset && target.isWellFormed && target.isStable && r.canCopy(target) {
+			c.moveReplicas(r, target)
+		}
 	}
 }

@@ -19,6 +19,7 @@ const (
 // sees no change when leadership moves.
 type LoadSample struct {
 	commitCount uint64
+	recordCount int             // of commits with only request records; it outlasts the windows
 	commits     []sampledCommit // a uniform sample
 	// WritesPerSecond is that of the previous window.
 	WritesPerSecond float64
@@ -39,6 +40,12 @@ func (s *LoadSample) recordCommit(firstKey, lastKey []byte, timestamp kv.Timesta
 	}
 }
 
+// TakeRecordCount returns the number of commits with only request records since the last call.
+func (s *LoadSample) TakeRecordCount() (count int) {
+	count, s.recordCount = s.recordCount, 0
+	return count
+}
+
 // IsIdle reports whether neither window has a commit.
 func (s *LoadSample) IsIdle() bool { return s.commitCount == 0 && s.WritesPerSecond == 0 }
 
@@ -47,7 +54,7 @@ func (s *LoadSample) IsIdle() bool { return s.commitCount == 0 && s.WritesPerSec
 func (s *LoadSample) EndWindow(duration time.Duration, maxRate float64) (dividingKey []byte, hotSpan *kv.Span) {
 	earlier := *s
 	slices.SortFunc(s.commits, func(a, b sampledCommit) int { return bytes.Compare(a.firstKey, b.firstKey) })
-	*s = LoadSample{WritesPerSecond: float64(s.commitCount) / duration.Seconds(), previousCommits: s.commits}
+	*s = LoadSample{WritesPerSecond: float64(s.commitCount) / duration.Seconds(), previousCommits: s.commits, recordCount: s.recordCount}
 	if min(earlier.WritesPerSecond, s.WritesPerSecond) <= maxRate {
 		return nil, nil
 	}

@@ -198,7 +198,9 @@ func (s *State) writeCommit(prepare *format.Prepare, timestamp kv.Timestamp) {
 		s.Applied.MaxCommitTimestamp = max(s.Applied.MaxCommitTimestamp, timestamp)
 		s.History.Add(commit)
 		s.Load.recordCommit(commit.FirstKey, commit.LastKey, timestamp)
-	case len(prepare.Records) > 0 && timestamp%recordsPerWrite == 0:
-		s.Load.recordCommit(prepare.Records[0].Anchor, prepare.Records[0].Anchor, timestamp)
+	case len(prepare.Records) > 0:
+		if s.Load.recordCount++; timestamp%recordsPerWrite == 0 {
+			s.Load.recordCommit(prepare.Records[0].Anchor, prepare.Records[0].Anchor, timestamp)
+		}
 	}
 }
