@@ -81,3 +81,18 @@ Doing that for every group failed too: a conflict makes a small mutation a group
 
 When callers and a herd both use their half, no processor is idle, and the runtime polls the network only every 10 ms. No benchmark
 combines the two yet.
+
+With all of these, `neighbor --subscription-servers 1 --warmup 4s --duration 15s`, one run with the generator on the same 4 cores of a busy machine:
+
+| Bystanders' delay in ms | p99 | Maximum |
+|---|---|---|
+| `large-commit` | 92 | 177 |
+| `queue-head` | 40 | 44 |
+| `slow-mutations` | 44 | 51 |
+| `looping-mutations` | 67 | 121 |
+| `looping-subscriptions`, which includes queries of 80 ms | 125 | 125 |
+| `large-arguments` | 75 | 88 |
+| `oversized-query` | 29 | 38 |
+
+Moving retries and groups into the pool costs nothing measurable. At 2,100 increments of one row a second (`contention --scale 0.01`, three alternating
+runs), the answer's p50 was 5.8 to 6.8 ms before and 5.5 to 6.2 ms after, and its p99 28 to 35 ms and 24 to 27 ms.
