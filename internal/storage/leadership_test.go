@@ -119,6 +119,21 @@ func TestLeadershipsLeaveOnlyANodeThatIsSlowerThanItsPeers(t *testing.T) {
 	}
 }
 
+// The link of node 0 sends at half the rate at which its messages come, so they keep arriving, ever later.
+func TestRegionsLeaveANodeWhoseBacklogGrows(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		startTime := c.host.Now()
+		c.network.AddRule(func(packet network.Packet) (verdict network.Verdict) {
+			if packet.From == "node0" {
+				verdict.Delay = c.host.Now() - startTime
+			}
+			return verdict
+		})
+		c.waitUntil("the others lead", 2*time.Second, func() bool { return c.getMetric(1, "leaders")+c.getMetric(2, "leaders") == 4 })
+		c.write("v", "a", "z")
+	})
+}
+
 func TestDiskFailureStopsTheNode(t *testing.T) {
 	runOnOneLeader(t, 3, func(c *testCluster) {
 		errDisk, rows := errors.New("the disk is broken"), model{}

@@ -19,6 +19,9 @@ const (
 	lagIntervalCount = 3
 	// lagPenalty is how long it then counts as lagging.
 	lagPenalty = 10 * time.Second
+	// A batch whose round trip is maxRoundTrip, and lagFactor times the local lag, is no sign of life. Its sender could not
+	// hand over a leadership through that backlog.
+	maxRoundTrip = 500 * time.Millisecond
 )
 
 // roundTrips measures the link to one peer.
@@ -30,17 +33,23 @@ type roundTrips struct {
 }
 
 type lagDetector struct {
-	lag                         time.Duration
+	lag                         time.Duration // 0 with fewer than two peers
 	intervalEndTime, penaltyEnd time.Duration
 	laggingCount                int
 }
 
-// observe takes a batch that the peer's current boot has sent to this one.
-func (r *roundTrips) observe(batch *wire.PeerBatch, now time.Duration) {
+// observe takes a batch that the peer's current boot has sent to this one. It returns 0 if the batch shows no round trip.
+func (r *roundTrips) observe(batch *wire.PeerBatch, now time.Duration) (roundTrip time.Duration) {
 	r.echoOffset, r.reportedLag = time.Duration(batch.SendMicros)*time.Microsecond-now, time.Duration(batch.LagMicros)*time.Microsecond
 	if batch.EchoMicros != 0 {
-		r.longest = max(r.longest, now-time.Duration(batch.EchoMicros)*time.Microsecond)
+		roundTrip = now - time.Duration(batch.EchoMicros)*time.Microsecond
 	}
+	r.longest = max(r.longest, roundTrip)
+	return roundTrip
+}
+
+func (d *lagDetector) isOutdated(roundTrip time.Duration) bool {
+	return d.lag > 0 && roundTrip >= max(maxRoundTrip, lagFactor*d.lag)
 }
 
 func (t *Table) writeTimes(p *Peer, batch *wire.PeerBatch, now time.Duration) {
@@ -63,7 +72,7 @@ func (t *Table) detectLag(now time.Duration) {
 	}
 	var ownLags, peerLags []time.Duration
 	for _, p := range t.all {
-		if p.IsLive() {
+		if p.silentTicks < downTicks {
 			ownLags, peerLags = append(ownLags, p.roundTrips.longest), append(peerLags, p.roundTrips.reportedLag)
 		}
 		p.roundTrips.longest = 0

@@ -118,9 +118,6 @@ func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h heade
 		return h, nil
 	}
 	identity.recordHeard(p.heard, batch.Boot)
-	if batch.IsHearing {
-		p.unheardTicks.Store(0)
-	}
 	p.isDiskSlow.Store(batch.IsDiskSlow)
 	h.isValid = true
 	return h, nil

@@ -126,7 +126,9 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	p.setAddress(from)
 	now := t.config.Host.Now()
 	if p.clockOffset.Store(int64(batch.WallClockMicros) - now.Microseconds()); h.isValid {
-		p.roundTrips.observe(batch, now)
+		if roundTrip := p.roundTrips.observe(batch, now); batch.IsHearing && !t.detector.isOutdated(roundTrip) {
+			p.unheardTicks.Store(0)
+		}
 	}
 	if batch.NeedsHeartbeats {
 		p.neededUntilTick = t.tickCount + downTicks
