@@ -160,7 +160,7 @@ func TestMailboxesDeliverEveryEventInOrderAndFlushIt(t *testing.T) {
 	const mailboxCount, senderCount, eventCount = 8, 4, 2000
 	type event struct{ sender, number int }
 	var handledCount, flushedCount, misorderedCount atomic.Int64
-	flusher := NewFlusher(func() { flushedCount.Store(handledCount.Load()) })
+	flusher := NewFlusher(host.NewSystem(), func() { flushedCount.Store(handledCount.Load()) })
 	runPool(t, 4, flusher.Flush, func(t *testing.T, pool *Pool) {
 		var mailboxes []*Mailbox[event]
 		for index := range mailboxCount {
@@ -194,7 +194,7 @@ func TestMailboxesDeliverEveryEventInOrderAndFlushIt(t *testing.T) {
 func TestFlushDuringACallLeadsToExactlyOneMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var r recorder
-		flusher, startTime := NewFlusher(r.newCall("call", time.Second)), time.Now()
+		flusher, startTime := NewFlusher(host.NewSystem(), r.newCall("call", time.Second)), time.Now()
 		go flusher.Flush()
 		synctest.Wait()
 		for range 3 {
@@ -203,5 +203,24 @@ func TestFlushDuringACallLeadsToExactlyOneMore(t *testing.T) {
 		require.Zero(t, time.Since(startTime))
 		require.Equal(t, []string{"call"}, r.takeEvents(time.Second))
 		require.Equal(t, []string{"call"}, r.takeEvents(time.Minute))
+	})
+}
+
+// The caller may be the task that reads a connection, or that syncs the log.
+func TestFlushReturnsWhileOtherTasksKeepRequestingCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 1000
+		var flusher *Flusher
+		var callCount atomic.Int64
+		flusher = NewFlusher(host.NewSystem(), func() {
+			if time.Sleep(time.Millisecond); callCount.Add(1) < requestCount {
+				flusher.Flush()
+			}
+		})
+		startTime := time.Now()
+		flusher.Flush()
+		require.Less(t, time.Since(startTime), 10*time.Millisecond)
+		sleepFor(time.Minute)
+		require.EqualValues(t, requestCount, callCount.Load())
 	})
 }

@@ -96,7 +96,7 @@ func New(h host.Host, network *mesh.Mesh, options Options) *Client {
 	c.lastRequestID.Store(h.Uint64() >> 16)
 	c.newestStamp.Store(&kv.Stamp{})
 	c.oracle = oracleclient.New(oracleclient.Config{Clock: &c.clock, Send: c.outbox.Queue, NewRequestID: c.newRequestID})
-	c.flusher = batch.NewFlusher(func() {
+	c.flusher = batch.NewFlusher(h, func() {
 		c.oracle.Flush(h.Now())
 		c.outbox.Flush()
 	})

@@ -98,7 +98,7 @@ func (n *Node) connectComponents() {
 	config, h, tuning := n.config, n.config.Host, n.config.Tuning.WithDefaults()
 	metrics := newMetrics(config.Registerer)
 	n.outbox = newOutbox(config, n.info.Load)
-	n.flusher = batch.NewFlusher(n.sendQueued)
+	n.flusher = batch.NewFlusher(h, n.sendQueued)
 	n.Environment = actor.Environment{
 		Host: h, Logger: config.Logger, Address: config.Address, Tuning: tuning, Metrics: metrics.regions, Engine: config.Engine,
 		Pool: batch.NewPool(h, tuning.WorkerCount, n.flush), ReadPool: batch.NewPool(h, 2*tuning.WorkerCount, n.flusher.Flush), Tasks: host.NewGroup(h),
