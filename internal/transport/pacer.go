@@ -12,6 +12,8 @@ const (
 	maxPacingInterval = 10 * time.Millisecond
 	// The base round trip rises by this fraction of the time that passes, so that a longer route is not taken for a queue.
 	baseDriftDivisor = 10_000
+	// maxEchoDelay bounds the error that the drift between two clocks adds to a round trip. One that is too short lowers the base.
+	maxEchoDelay = time.Second
 )
 
 var pacerEpoch = time.Now()
@@ -48,7 +50,7 @@ func (p *pacer) recordWrite(frames []byte, now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	binary.BigEndian.PutUint32(frames[clockOffset:], toClock(now))
-	if p.peerClock != 0 {
+	if p.peerClock != 0 && now-p.arrivalTime <= maxEchoDelay {
 		binary.BigEndian.PutUint32(frames[echoOffset:], toClock(time.Duration(p.peerClock)*time.Microsecond+now-p.arrivalTime))
 	}
 	p.peerClock, p.writeTime = 0, now

@@ -19,18 +19,19 @@ func newPacedLink() *pacedLink {
 	return &pacedLink{local: pacer{observeRoundTrip: ignore}, remote: pacer{observeRoundTrip: ignore}, now: 1<<32*time.Microsecond - time.Second}
 }
 
+func (l *pacedLink) transfer(from, to *pacer, fromOffset, toOffset, delay time.Duration) {
+	frame := make([]byte, frameHeaderBytes)
+	from.recordWrite(frame, l.now+fromOffset)
+	l.now += delay
+	to.recordArrival(binary.BigEndian.Uint32(frame[clockOffset:]), binary.BigEndian.Uint32(frame[echoOffset:]), l.now+toOffset)
+}
+
 // exchange makes count round trips that the peer answers 30 ms late, and returns the wait after one more write.
 func (l *pacedLink) exchange(count int, roundTrip time.Duration) time.Duration {
-	transfer := func(from, to *pacer, fromOffset, toOffset time.Duration) {
-		frame := make([]byte, frameHeaderBytes)
-		from.recordWrite(frame, l.now+fromOffset)
-		l.now += roundTrip / 2
-		to.recordArrival(binary.BigEndian.Uint32(frame[clockOffset:]), binary.BigEndian.Uint32(frame[echoOffset:]), l.now+toOffset)
-	}
 	for range count {
-		transfer(&l.local, &l.remote, 0, time.Hour)
+		l.transfer(&l.local, &l.remote, 0, time.Hour, roundTrip/2)
 		l.now += 30 * time.Millisecond
-		transfer(&l.remote, &l.local, time.Hour, 0)
+		l.transfer(&l.remote, &l.local, time.Hour, 0, roundTrip/2)
 	}
 	l.local.recordWrite(make([]byte, frameHeaderBytes), l.now)
 	return l.local.getWaitTime(l.now)
@@ -44,6 +45,16 @@ func TestWritesAreSpacedByTheQueueDelayAlone(t *testing.T) {
 	require.InDelta(t, maxPacingInterval, link.exchange(50, 200*time.Millisecond), float64(time.Millisecond/10))
 	require.Zero(t, link.exchange(50, 80*time.Millisecond), "the queue has drained")
 	require.Zero(t, link.exchange(1000, 84*time.Millisecond), "a longer route")
+}
+
+func TestClockDriftDuringAnIdlePeriodPacesNoWrite(t *testing.T) {
+	const roundTrip, idleTime, drift = 3 * time.Millisecond, time.Minute, 3 * time.Millisecond
+	link := newPacedLink()
+	link.exchange(50, roundTrip)
+	link.transfer(&link.local, &link.remote, 0, time.Hour, roundTrip/2)
+	link.now += idleTime
+	link.transfer(&link.remote, &link.local, time.Hour+drift, 0, roundTrip/2)
+	require.Zero(t, link.exchange(50, roundTrip))
 }
 
 func TestPacedFramesArriveInOrder(t *testing.T) {
