@@ -247,3 +247,17 @@ func TestEveryOutcomeReleasesItsPermit(t *testing.T) {
 		}
 	})
 }
+
+// The key serves fewer mutations than the smallest window admits when all its permits expire.
+func TestQueueOfAnOverloadedKeyIsBoundedByTheTimeout(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+			time.Sleep(maxGroupRunTime * 4 / 5)
+			call.Arguments = []byte(`"hot"`)
+		}))
+		result := f.offerLoad(load{duration: time.Minute, interval: 10 * time.Millisecond, name: "slow"})
+		require.Greater(t, result.commitCount, 2000)
+		require.Less(t, result.worstLatency, testTimeout+100*time.Millisecond)
+		f.requireValue(t, newRequest("increment", "hot"), strconv.Itoa(result.commitCount+1))
+	})
+}

@@ -194,6 +194,11 @@ func (x *transaction) runGroup(attempt *kv.Transaction, snapshot *cache.Snapshot
 	}
 	for index := 0; index < len(x.members) || canGrow() && x.takeWaiter(); {
 		next := x.members[index]
+		if startTime >= next.deadline { // nothing else bounds the queue of a key that is overloaded
+			x.members = slices.Delete(x.members, index, index+1)
+			next.fail(kv.ErrConflict)
+			continue
+		}
 		writes, err := next.appendRun(attempt, view)
 		switch {
 		case snapshot.Err() != nil:
