@@ -50,6 +50,34 @@ func TestLargeTransactionOnSlowLinksCausesNoElection(t *testing.T) {
 	}
 }
 
+// An entry above the limit of a frame could never be replicated.
+func TestConcurrentLargeRepliesDoNotShareALogEntry(t *testing.T) {
+	const replyBytes, transactionCount = 1 << 20, 16
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.write("small", "a")
+		maxBatchBytes, commitCount := 0, 0
+		c.observeMessages(func(_ network.Packet, message *wire.Message) {
+			maxBatchBytes = max(maxBatchBytes, message.GetPeerBatch().SizeVT())
+		})
+		var transactions []*kv.Transaction
+		for range transactionCount {
+			transaction := c.newTransaction("")
+			transaction.Requests[0].Reply = make([]byte, replyBytes)
+			transactions = append(transactions, transaction)
+		}
+		for _, transaction := range transactions {
+			c.client.StartCommit(transaction, timeout, func(_ kv.CommitResult, err error) {
+				if err == nil {
+					commitCount++
+				}
+			})
+		}
+		c.client.Flush()
+		c.waitUntil("all have committed", timeout, func() bool { return commitCount == transactionCount })
+		require.InEpsilon(t, replyBytes, maxBatchBytes, 0.01)
+	})
+}
+
 func TestLeaderThatFailsDuringALargeTransactionIsReplacedInTime(t *testing.T) {
 	for name, injectFault := range map[string]func(c *testCluster, nodeIndex int){
 		"killed": func(c *testCluster, nodeIndex int) { c.nodes[nodeIndex].Kill() },

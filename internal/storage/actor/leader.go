@@ -239,7 +239,11 @@ func (l *leader) proposeQueued() {
 			if commands[count].GetSplit() != nil {
 				isRoutine = false
 			}
-			byteCount += len(commands[count].GetPrepare().GetWrites()) + len(commands[count].GetPrepare().GetReads())
+			prepare := commands[count].GetPrepare()
+			byteCount += len(prepare.GetWrites()) + len(prepare.GetReads())
+			for _, record := range prepare.GetRecords() {
+				byteCount += len(record.Reply)
+			}
 		}
 		rest := proposedEntry{}
 		if count < len(commands) {
