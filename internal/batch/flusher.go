@@ -32,7 +32,7 @@ func (f *Flusher) Flush() {
 		}
 	}
 	f.host.Go(func() {
-		for f.serveRequests() { //nolint:revive // the condition does the work
+		for f.serveRequests() {
 		}
 	})
 }
