@@ -6,10 +6,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"time"
 )
 
 // Timestamp is a value issued by the oracle, close to microseconds since the Unix epoch.
 type Timestamp = uint64
+
+// SubtractDuration returns the timestamp that was current duration before timestamp, or 0 if there was none.
+func SubtractDuration(timestamp Timestamp, duration time.Duration) Timestamp {
+	return timestamp - min(timestamp, Timestamp(duration.Microseconds()))
+}
 
 // Stamp is a timestamp together with the catalog version in force at it. Only the oracle creates
 // stamps, so holding one proves that its timestamp has been issued.

@@ -49,8 +49,7 @@ func (c *Clock) GetTimestamp() kv.Timestamp { return c.timestamp.Load() }
 
 // GetTimestampBefore returns the timestamp that was current duration ago.
 func (c *Clock) GetTimestampBefore(duration time.Duration) kv.Timestamp {
-	newest := c.GetTimestamp()
-	return newest - min(newest, kv.Timestamp(duration.Microseconds()))
+	return kv.SubtractDuration(c.GetTimestamp(), duration)
 }
 
 // GetStamp returns the newest argument of ObserveStamp, or nil.

@@ -95,7 +95,7 @@ func (c *Cache) GetRecentStamp() kv.Stamp {
 	applied := c.appliedStamp
 	c.frontierMutex.Unlock()
 	newest := c.store.GetNewestStamp()
-	if applied.CatalogVersion != newest.CatalogVersion || applied.Timestamp == 0 || applied.Timestamp+kv.Timestamp(resolveTimeout.Microseconds()) < newest.Timestamp {
+	if applied.CatalogVersion != newest.CatalogVersion || applied.Timestamp == 0 || applied.Timestamp < kv.SubtractDuration(newest.Timestamp, resolveTimeout) {
 		return newest
 	}
 	return applied

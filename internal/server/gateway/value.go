@@ -35,7 +35,7 @@ type encodedValue struct {
 	isLowPriority bool            // see scheduler.Result
 	thrown        *function.Error // nil if it returned
 
-	pushCount atomic.Int32 // of subscribers that changed to the value; it stops near maxImmediatePushes
+	pushCount atomic.Int32 // of subscribers that changed to the value; it stops near maxPromptPushCount
 	deltas    atomic.Pointer[cachedDelta]
 	mutex     sync.Mutex // held to compute a delta, and guards hash
 	hash      string

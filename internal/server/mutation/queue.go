@@ -40,7 +40,7 @@ func (x *transaction) canQueue() bool {
 		len(attempt.Reads)+len(attempt.Writes) > maxQueuedKeyCount || attempt.GetByteCount() > maxQueuedBytes {
 		return false
 	}
-	frontier, overdue := x.cache.GetFrontier(), attempt.Snapshot.Timestamp-kv.Timestamp(keyWaitTimeout.Microseconds())
+	frontier, overdue := x.cache.GetFrontier(), kv.SubtractDuration(attempt.Snapshot.Timestamp, keyWaitTimeout)
 	isStalled := func(span kv.Span) bool { return !frontier.IsResolved(span, overdue) }
 	return frontier.GetMinimum() >= overdue ||
 		!isStalled(kv.Span{Start: attempt.Requests[0].GetAnchor()}) && !slices.ContainsFunc(attempt.Reads, isStalled) &&

@@ -53,8 +53,7 @@ func (l *leader) proposeCollect(collect *format.Collect, onApplied func(*wire.Fa
 // computeFloor returns the timestamp that was current retention ago. A floor never falls, so it follows only what the oracle
 // itself has said, and no timestamp in a request.
 func (t *Table) computeFloor(retention time.Duration) kv.Timestamp {
-	newest := t.Clock.GetStamp().GetTimestamp()
-	return newest - min(newest, kv.Timestamp(retention.Microseconds()))
+	return kv.SubtractDuration(t.Clock.GetStamp().GetTimestamp(), retention)
 }
 
 // collect proposes what is due, and reports whether more will be soon.

@@ -287,11 +287,7 @@ func (l *leader) Reply(to wire.Requester, message *wire.Message) { l.table.Reply
 // RequestGrant implements txn.Leader.
 func (l *leader) RequestGrant(request *wire.GrantRequest, onGranted func(kv.Stamp)) {
 	l.table.OracleClient.RequestGrant(request, func(stamp kv.Stamp) {
-		l.Post(func() {
-			if l.leader == l {
-				onGranted(stamp)
-			}
-		}, true)
+		l.postIfLeading(func() { onGranted(stamp) })
 	})
 }
 

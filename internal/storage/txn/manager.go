@@ -237,8 +237,7 @@ func (m *Manager) Stop(failure *wire.Failure) {
 
 // getSnapshotFloor returns the snapshot timestamp below which transactions are refused.
 func (m *Manager) getSnapshotFloor() kv.Timestamp {
-	newest := m.Leader.GetNewestTimestamp()
-	return max(newest-min(newest, kv.Timestamp(m.Retention.Microseconds())), m.State.Floors.GetTransaction())
+	return max(kv.SubtractDuration(m.Leader.GetNewestTimestamp(), m.Retention), m.State.Floors.GetTransaction())
 }
 
 // ForgetAnswers drops those of the transactions that are too old to be accepted, and reports whether any is left.
