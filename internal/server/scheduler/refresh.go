@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/batch"
@@ -14,15 +13,8 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
-const (
-	// readTimeout bounds all the storage waits of one run.
-	readTimeout       = 10 * time.Second
-	storageRetryDelay = 50 * time.Millisecond
-	minFailureDelay   = 250 * time.Millisecond
-	maxFailureDelay   = 10 * time.Second
-	// fanOutChunkSize is the number of sinks that one job calls.
-	fanOutChunkSize = 64
-)
+// readTimeout bounds all the storage waits of one run.
+const readTimeout = 10 * time.Second
 
 // refresh is one attempt to give a query a new label. It holds copies of the query's fields, for
 // use without its mutex.
@@ -291,46 +283,6 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 	return recipients
 }
 
-// fanOut delivers labeled, and then ends the refresh, through pending if the read set has changed.
-// A large audience is split among the workers.
-func (s *Scheduler) fanOut(q *query, recipients []*Subscription, labeled labeledResult, pending *registration) {
-	if len(recipients) > fanOutChunkSize {
-		s.submitChunks(q, recipients, labeled, pending)
-		return
-	}
-	for _, u := range recipients {
-		u.deliverResult(labeled)
-	}
-	if pending != nil {
-		s.registerReadSet(pending)
-	} else {
-		s.endRefresh(q, labeled.label, change{})
-	}
-}
-
-func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled labeledResult, pending *registration) {
-	var remainingCount atomic.Int64
-	remainingCount.Store(int64(len(recipients)))
-	// The query has its label, so monitorStaleness no longer sees that some recipients still wait for it.
-	lateTimer := s.host.AfterFunc(max(labeled.pendingSince+staleDelay-s.host.Now(), 0), func() {
-		for _, u := range recipients {
-			u.deliverStale(nil, labeled.label.Timestamp-1, "the result is waiting for a worker")
-		}
-	})
-	flow := &batch.Flow{}
-	for chunk := range slices.Chunk(recipients, fanOutChunkSize) {
-		s.pool.AddTo(flow, batch.JobFunc(func(*batch.Worker) {
-			for _, u := range chunk {
-				u.deliverResult(labeled)
-			}
-			if remainingCount.Add(-int64(len(chunk))) == 0 {
-				lateTimer.Stop()
-				s.fanOut(q, nil, labeled, pending)
-			}
-		}))
-	}
-}
-
 // recordPush requires q.mutex.
 func (s *Scheduler) recordPush(q *query, label kv.Stamp) {
 	if q.firstChangedAt != 0 && q.firstChangedAt <= label.Timestamp {
@@ -364,69 +316,4 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 		q.state, q.cause = idle, cause{}
 		q.cell.isPending.Store(q.needsBroadcast)
 	}
-}
-
-// regroupAfterFailure returns the members that agree on the claims that a failed run read, and moves
-// the others to their own queries. The query keeps its last result, so its claims may only grow.
-func (s *Scheduler) regroupAfterFailure(r *refresh, claimsRead []string) []*Subscription {
-	q, claimNames := r.query, slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.claimNames, claimsRead))))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.isRemoved.Load() || len(claimNames) == len(r.claimNames) {
-		return q.members
-	}
-	return s.regroupMembers(q, claimNames, r.identity, r.stamp)
-}
-
-// failRefresh retries the query after a delay. Storage errors appear to subscribers as staleness.
-func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string, wasExpensive bool) {
-	q := r.query
-	failure, isReported := errors.AsType[*function.Error](err)
-	isReported = isReported && !failure.Code.IsRetryable()
-	delay := storageRetryDelay
-	var recipients []*Subscription
-	if isReported {
-		recipients = s.regroupAfterFailure(r, claimsRead)
-	}
-	q.mutex.Lock()
-	if isReported {
-		delay = min(minFailureDelay<<min(q.failureCount, 16), maxFailureDelay)
-		q.needsBroadcast = true
-		if wasExpensive {
-			q.slowRunCount = minSlowRunCount
-		}
-		q.failureCount++
-	}
-	isFirstFailure := q.failureCount == 1
-	q.mutex.Unlock()
-	if isReported {
-		s.metrics.failedRuns.Inc()
-		if isFirstFailure {
-			s.logger.Warn("query failed", "function", q.profile.name, "error", failure.Message, "detail", failure.Detail)
-		}
-	} else {
-		s.logger.Debug("query could not read", "function", q.profile.name, "error", err)
-	}
-	for _, u := range recipients {
-		u.deliverError(failure, false)
-	}
-
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.isRemoved.Load() {
-		return
-	}
-	if r.stamp.CatalogVersion != s.store.GetNewestStamp().CatalogVersion {
-		delay = storageRetryDelay
-	}
-	q.state = backingOff
-	q.retryTimer = s.host.AfterFunc(delay, func() {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.target = chooseNewer(q.target, s.store.GetNewestStamp())
-		s.pinTarget(q)
-		s.enqueueQuery(q)
-	})
 }

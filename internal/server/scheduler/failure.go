@@ -1,0 +1,80 @@
+package scheduler
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/server/function"
+)
+
+const (
+	storageRetryDelay = 50 * time.Millisecond
+	minFailureDelay   = 250 * time.Millisecond
+	maxFailureDelay   = 10 * time.Second
+)
+
+// regroupAfterFailure returns the members that agree on the claims that a failed run read, and moves
+// the others to their own queries. The query keeps its last result, so its claims may only grow.
+func (s *Scheduler) regroupAfterFailure(r *refresh, claimsRead []string) []*Subscription {
+	q, claimNames := r.query, slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.claimNames, claimsRead))))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isRemoved.Load() || len(claimNames) == len(r.claimNames) {
+		return q.members
+	}
+	return s.regroupMembers(q, claimNames, r.identity, r.stamp)
+}
+
+// failRefresh retries the query after a delay. Storage errors appear to subscribers as staleness.
+func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string, wasExpensive bool) {
+	q := r.query
+	failure, isReported := errors.AsType[*function.Error](err)
+	isReported = isReported && !failure.Code.IsRetryable()
+	delay := storageRetryDelay
+	var recipients []*Subscription
+	if isReported {
+		recipients = s.regroupAfterFailure(r, claimsRead)
+	}
+	q.mutex.Lock()
+	if isReported {
+		delay = min(minFailureDelay<<min(q.failureCount, 16), maxFailureDelay)
+		q.needsBroadcast = true
+		if wasExpensive {
+			q.slowRunCount = minSlowRunCount
+		}
+		q.failureCount++
+	}
+	isFirstFailure := q.failureCount == 1
+	q.mutex.Unlock()
+	if isReported {
+		s.metrics.failedRuns.Inc()
+		if isFirstFailure {
+			s.logger.Warn("query failed", "function", q.profile.name, "error", failure.Message, "detail", failure.Detail)
+		}
+	} else {
+		s.logger.Debug("query could not read", "function", q.profile.name, "error", err)
+	}
+	for _, u := range recipients {
+		u.deliverError(failure, false)
+	}
+
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isRemoved.Load() {
+		return
+	}
+	if r.stamp.CatalogVersion != s.store.GetNewestStamp().CatalogVersion {
+		delay = storageRetryDelay
+	}
+	q.state = backingOff
+	q.retryTimer = s.host.AfterFunc(delay, func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.target = chooseNewer(q.target, s.store.GetNewestStamp())
+		s.pinTarget(q)
+		s.enqueueQuery(q)
+	})
+}
