@@ -4,6 +4,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - misspell
     - nilnil
@@ -13,6 +14,14 @@ linters:
     - unparam
     - usestdlibvars
     - wastedassign
+  settings:
+    depguard:
+      rules:
+        outside-the-tiers:
+          files: ["${config-path}/client/*", "**/internal/kvclient/*", "**/internal/oracleclient/*", "**/internal/protocol/*", "!$test"]
+          deny:
+            - { pkg: github.com/readset/readset/internal/server, desc: this package imports nothing from inside a tier }
+            - { pkg: github.com/readset/readset/internal/storage, desc: this package imports nothing from inside a tier }
   exclusions:
     presets:
       - std-error-handling

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"runtime/debug"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/recurrence"
@@ -84,7 +85,7 @@ func declareFunction[Arguments, Result any](
 			result    Result
 		}{}
 		if err := argumentCodec.DecodeArguments(arguments, &frame.arguments); err != nil {
-			return nil, function.NewError(function.CodeInvalidArguments, "args: %v", err)
+			return nil, function.NewError(errorcode.InvalidArguments, "args: %v", err)
 		}
 		frame.ctx.run = current
 		defer func() { frame.ctx.run = nil }() // a later run reuses current
@@ -146,7 +147,7 @@ func (f *boundFunction) invokeAndRecover(current *run, arguments []byte) (result
 
 func convertError(err error) *function.Error {
 	if application, ok := errors.AsType[*Error](err); ok {
-		thrown := &function.Error{Code: function.CodeFunctionError, Message: application.Message}
+		thrown := &function.Error{Code: errorcode.FunctionError, Message: application.Message}
 		if application.Data != nil {
 			if thrown.Data, err = codec.Marshal(application.Data); err != nil {
 				return newOpaqueError(fmt.Sprintf("encode the data of error %q: %v", application.Message, err))
@@ -162,5 +163,5 @@ func convertError(err error) *function.Error {
 
 // newOpaqueError keeps detail, which may quote any row, from the caller.
 func newOpaqueError(detail string) *function.Error {
-	return &function.Error{Code: function.CodeFunctionError, Message: "the function failed", Detail: detail}
+	return &function.Error{Code: errorcode.FunctionError, Message: "the function failed", Detail: detail}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv/kvtest"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
@@ -219,7 +220,7 @@ func TestOnlyApplicationErrorsReachTheCaller(t *testing.T) {
 			return fail()
 		})
 		thrown, _ := errors.AsType[*function.Error](err)
-		expected := function.Error{Code: function.CodeFunctionError, Message: "the function failed"}
+		expected := function.Error{Code: errorcode.FunctionError, Message: "the function failed"}
 		if name == "application" {
 			expected.Message, expected.Data = "full", []byte("[1]")
 		}

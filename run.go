@@ -3,6 +3,7 @@ package readset
 import (
 	"sync"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/table"
@@ -53,7 +54,7 @@ func appendKey(dst []value.Value, components []any) ([]value.Value, error) {
 	for _, component := range components {
 		converted, err := codec.ConvertKey(component)
 		if err != nil {
-			return nil, function.NewError(function.CodeFunctionError, "key: %v", err)
+			return nil, function.NewError(errorcode.FunctionError, "key: %v", err)
 		}
 		dst = append(dst, converted)
 	}

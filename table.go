@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/codec"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
@@ -202,5 +203,5 @@ func (a *tableAccess[Row]) describeError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return function.NewError(function.CodeFunctionError, "table %q: %v", a.table.Name, err)
+	return function.NewError(errorcode.FunctionError, "table %q: %v", a.table.Name, err)
 }

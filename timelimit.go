@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cpuclock"
 	"github.com/readset/readset/internal/server/function"
@@ -72,7 +73,7 @@ func (s *timedSnapshot) checkTimeLimit() (chargedTime time.Duration, err error) 
 	return chargedTime, err
 }
 
-var errTimeLimit = function.NewError(function.CodeFunctionTimeout, "the function ran longer than the limit of %v", timeLimit)
+var errTimeLimit = function.NewError(errorcode.FunctionTimeout, "the function ran longer than the limit of %v", timeLimit)
 
 func (s *timedSnapshot) endRead(chargedTime time.Duration) {
 	s.unchargedTime = time.Duration(s.totalTime.Load()) - chargedTime

@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
-	"github.com/readset/readset/internal/server/function"
 )
 
 // Error is a failure that a server reported. docs/errors.md lists the values of its Code.
@@ -134,7 +134,7 @@ func encodeCall(functionName string, arguments any) (protocol.Call, error) {
 // checkCallSize refuses a line for which the server would close every connection that carries it.
 func checkCallSize(byteCount int) error {
 	if byteCount > maxCallBytes {
-		return protocol.NewError(function.CodeLimitExceeded, "args has %d bytes; the limit is %d", byteCount, maxCallBytes)
+		return protocol.NewError(errorcode.LimitExceeded, "args has %d bytes; the limit is %d", byteCount, maxCallBytes)
 	}
 	return nil
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
-	"github.com/readset/readset/internal/server/function"
 )
 
 const (
@@ -90,7 +90,7 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 		return ErrClosed
 	}
 	if len(c.requests) >= maxPendingRequests {
-		return protocol.NewError(function.CodeOverloaded, "the client has %d pending requests, which is the limit", len(c.requests))
+		return protocol.NewError(errorcode.Overloaded, "the client has %d pending requests, which is the limit", len(c.requests))
 	}
 	if line.Type == protocol.TypeMutation && line.RequestID == "" {
 		line.RequestID = uuid.Must(uuid.NewV7()).String()
@@ -140,7 +140,7 @@ func (c *Client) handleReply(pending *request, response *protocol.Response) {
 	case !isRemoved:
 	case response.Error == nil:
 		pending.onDone(Result{Value: slices.Clone(response.Value), Timestamp: response.Timestamp}, nil)
-	case response.Timestamp != 0 || response.Error.Code == function.CodeRequestExpired:
+	case response.Timestamp != 0 || response.Error.Code == errorcode.RequestExpired:
 		pending.onDone(Result{Timestamp: response.Timestamp}, response.Error)
 	default:
 		pending.fail(response.Error)
@@ -150,7 +150,7 @@ func (c *Client) handleReply(pending *request, response *protocol.Response) {
 // retryRequest schedules another attempt, or returns false if Options.ShouldRetry declines.
 func (c *Client) retryRequest(pending *request, cause *Error) bool {
 	c.mutex.Lock()
-	isInDoubt := pending.isInDoubt || cause.Code == function.CodeOutcomeUnknown
+	isInDoubt := pending.isInDoubt || cause.Code == errorcode.OutcomeUnknown
 	c.mutex.Unlock()
 	if !isInDoubt && c.options.ShouldRetry != nil && !c.options.ShouldRetry(pending.line.Function, cause) {
 		return false
@@ -203,7 +203,7 @@ func (c *Client) abandonRequest(pending *request, cause error) {
 // fail ends a removed request. The refusal of one attempt says nothing about an earlier one.
 func (r *request) fail(cause error) {
 	if r.isInDoubt && r.line.Type == protocol.TypeMutation {
-		unknown := protocol.NewError(function.CodeOutcomeUnknown, "mutation %s may have committed", r.line.Function)
+		unknown := protocol.NewError(errorcode.OutcomeUnknown, "mutation %s may have committed", r.line.Function)
 		unknown.RequestID = r.line.RequestID
 		cause = fmt.Errorf("%w: %w", unknown, cause)
 	}

@@ -8,7 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/errorcode"
 )
 
 // Version is the protocol version that a hello line announces.
@@ -34,14 +34,6 @@ const (
 	TypePing         = "ping"
 	TypeProbed       = "probed"
 )
-
-// GetRequestType returns the type of the Request that calls a function of this kind once.
-func GetRequestType(kind function.Kind) string {
-	if kind == function.Mutation {
-		return TypeMutation
-	}
-	return TypeQuery
-}
 
 // The types of a Response.
 const (
@@ -106,7 +98,7 @@ type Response struct {
 
 // Error is a failure as a client sees it.
 type Error struct {
-	Code             function.Code   `json:"code"`
+	Code             errorcode.Code  `json:"code"`
 	Message          string          `json:"message"`
 	IsRetryable      bool            `json:"retryable"`
 	RetryAfterMillis int64           `json:"retryAfterMs,omitempty"`
@@ -117,7 +109,7 @@ type Error struct {
 }
 
 // NewError returns an Error with a formatted message.
-func NewError(code function.Code, format string, arguments ...any) *Error {
+func NewError(code errorcode.Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...), IsRetryable: code.IsRetryable()}
 }
 

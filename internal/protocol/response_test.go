@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/errorcode"
 )
 
 func TestResponseCodecAgreesWithEncodingJSON(t *testing.T) {
@@ -23,7 +23,7 @@ func TestResponseCodecAgreesWithEncodingJSON(t *testing.T) {
 			{Type: TypeUnchanged},
 			{Type: TypeHeartbeat},
 			{Type: TypeHello, Version: 1, HeartbeatIntervalMillis: 5000},
-			{Type: TypeError, IsEnded: true, Error: NewError(function.CodeOverloaded, "line 1\nline 2")},
+			{Type: TypeError, IsEnded: true, Error: NewError(errorcode.Overloaded, "line 1\nline 2")},
 		}).Draw(t, "response")
 		response.ID, response.Timestamp = integer.Draw(t, "id"), integer.Draw(t, "timestamp")
 		expected, err := json.Marshal(response)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/function"
@@ -45,13 +45,13 @@ func (s *Server) serveFunction(writer http.ResponseWriter, request *http.Request
 		gateway.WriteError(writer, err, principal.IsAdmin)
 		return
 	}
-	gateway.WriteJSON(writer, FunctionDescription{Kind: protocol.GetRequestType(found.Kind())})
+	gateway.WriteJSON(writer, FunctionDescription{Kind: found.Kind().String()})
 }
 
 func (s *Server) findFunction(name string, isAdmin bool) (function.Function, error) {
 	at, err := s.config.Store.GetFreshStamp(storageTimeout)
 	if err != nil {
-		return nil, function.NewError(function.CodeUnavailable, "storage is unavailable")
+		return nil, function.NewError(errorcode.Unavailable, "storage is unavailable")
 	}
 	program, err := s.catalog.GetProgram(at)
 	if err != nil {

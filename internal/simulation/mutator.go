@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
@@ -143,11 +144,11 @@ func (w *world) startAttempt(r *request, s *server, timeout time.Duration) host.
 		case !isFailure:
 			result := application.DecodeResult(reply.Value, reply.Thrown)
 			r.record.Replies = append(r.record.Replies, history.Reply{Time: w.Now(), Timestamp: reply.Timestamp, Result: result})
-		case failure.Code == function.CodeRequestExpired && r.isAcknowledged():
+		case failure.Code == errorcode.RequestExpired && r.isAcknowledged():
 			w.expiredCount++
 		case !failure.Code.IsRetryable():
 			w.fail("%s failed the valid mutation %+v: %w (%s)", address, r.record.Call, failure, failure.Detail)
-		case failure.Code != function.CodeOutcomeUnknown:
+		case failure.Code != errorcode.OutcomeUnknown:
 			r.doubtCount--
 		}
 	})

@@ -14,9 +14,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/bulk"
-	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 	"github.com/readset/readset/internal/server/value"
@@ -169,7 +169,7 @@ func (p *importPass) checkKey(current *row) {
 func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
 	var result bulk.ImportResult
 	err := p.call(ctx, http.MethodPost, bulk.ImportPath, slices.Concat(p.requestLine, []byte("\n"), rows.lines), &result)
-	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == function.CodeLimitExceeded && len(rows.lineNumbers) > 1 {
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == errorcode.LimitExceeded && len(rows.lineNumbers) > 1 {
 		first, second := rows.split()
 		if err := p.sendBatch(ctx, first); err != nil {
 			return err

@@ -4,8 +4,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/readset/readset/bench/alternatives/app"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
-	"github.com/readset/readset/internal/server/function"
 )
 
 // maxQueuedCallCount bounds the mutations that wait for a round. Beyond it, sockets are not read.
@@ -58,7 +58,7 @@ func (s *service) commitCalls(calls []*call) {
 	for _, pending := range calls {
 		response := protocol.Response{Type: protocol.TypeReply, ID: pending.id, Timestamp: pending.Timestamp, Value: pending.Reply}
 		if err != nil {
-			response = protocol.Response{Type: protocol.TypeError, ID: pending.id, Error: protocol.NewError(function.CodeInternal, "%v", err)}
+			response = protocol.Response{Type: protocol.TypeError, ID: pending.id, Error: protocol.NewError(errorcode.Internal, "%v", err)}
 		}
 		pending.connection.send(&response)
 	}

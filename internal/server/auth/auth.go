@@ -15,6 +15,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -180,14 +181,14 @@ func (a *Authenticator) CheckCaller(principal Principal) error {
 // but the server's own.
 func (a *Authenticator) CheckAdmin(request *http.Request) error {
 	if origin := request.Header.Get("Origin"); origin != "" && !isSameOrigin(origin, request) {
-		return function.NewError(function.CodeForbidden, "admin endpoints refuse cross-origin requests")
+		return function.NewError(errorcode.Forbidden, "admin endpoints refuse cross-origin requests")
 	}
 	principal, err := a.AuthenticateRequest(request)
 	switch {
 	case principal.IsAdmin:
 		return nil
 	case err == nil && principal.Identity != nil:
-		return function.NewError(function.CodeForbidden, "this endpoint requires the admin token, not a JWT")
+		return function.NewError(errorcode.Forbidden, "this endpoint requires the admin token, not a JWT")
 	case a.config.AdminToken == "":
 		return newRefusal("admin endpoints are disabled: the server was started without --admin-token-file")
 	case request.Header.Get("Authorization") != "":
@@ -198,5 +199,5 @@ func (a *Authenticator) CheckAdmin(request *http.Request) error {
 }
 
 func newRefusal(format string, arguments ...any) error {
-	return function.NewError(function.CodeUnauthenticated, format, arguments...)
+	return function.NewError(errorcode.Unauthenticated, format, arguments...)
 }

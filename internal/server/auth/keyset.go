@@ -13,6 +13,7 @@ import (
 	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -25,7 +26,7 @@ const (
 )
 
 // errKeysUnavailable is retryable, since the token may be valid. It does not show callers the cause.
-var errKeysUnavailable = function.NewError(function.CodeUnavailable, "this server cannot get the identity provider's keys")
+var errKeysUnavailable = function.NewError(errorcode.Unavailable, "this server cannot get the identity provider's keys")
 
 // keySet follows the public keys of an identity provider. The library's own HTTP client is not used: it
 // discards a whole set for one bad key, and reports a failed fetch as an unknown key.

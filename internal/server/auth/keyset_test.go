@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -73,7 +74,7 @@ func (f *providerFixture) publishKeys(keys ...string) {
 }
 
 // authenticate returns the code of the refusal of a token, or "".
-func (f *providerFixture) authenticate(keyID string) function.Code {
+func (f *providerFixture) authenticate(keyID string) errorcode.Code {
 	_, err := f.authenticator.Authenticate(signToken(f.t, jwt.SigningMethodEdDSA, getPrivateKey(keyID), keyID, nil))
 	if err == nil {
 		return ""
@@ -85,7 +86,7 @@ func TestProviderThatIsDownAtStartCausesOnlyRetryableErrors(t *testing.T) {
 	runProviderFixture(t, nil, func(t *testing.T, f *providerFixture) {
 		time.Sleep(time.Minute)
 		require.Error(t, f.authenticator.CheckReady())
-		require.Equal(t, function.CodeUnavailable, f.authenticate("a"))
+		require.Equal(t, errorcode.Unavailable, f.authenticate("a"))
 		f.publishKeys(formatKey("a"))
 		time.Sleep(2 * minFetchInterval)
 		require.NoError(t, f.authenticator.CheckReady())
@@ -99,7 +100,7 @@ func TestKeysOutlastAnOutage(t *testing.T) {
 		time.Sleep(3 * keyRefreshInterval)
 		require.NoError(t, f.authenticator.CheckReady())
 		require.Empty(t, f.authenticate("a"))
-		require.Equal(t, function.CodeUnavailable, f.authenticate("b"), "the provider may have added it")
+		require.Equal(t, errorcode.Unavailable, f.authenticate("b"), "the provider may have added it")
 	})
 }
 
@@ -109,7 +110,7 @@ func TestBadKeysDoNotBlockARotation(t *testing.T) {
 			strings.Replace(formatKey("e"), "{", `{"use":"enc",`, 1), formatKey("b"))
 		require.Empty(t, f.authenticate("b"))
 		for _, keyID := range []string{"a", "c", "d", "e"} {
-			require.Equal(t, function.CodeUnauthenticated, f.authenticate(keyID), keyID)
+			require.Equal(t, errorcode.Unauthenticated, f.authenticate(keyID), keyID)
 		}
 	})
 }
@@ -126,7 +127,7 @@ func TestUnknownKeysShareFetchesAndHideNoNewKey(t *testing.T) {
 	runProviderFixture(t, []string{formatKey("a")}, func(t *testing.T, f *providerFixture) {
 		var callers sync.WaitGroup
 		for index := range 100 {
-			callers.Go(func() { assert.Equal(t, function.CodeUnauthenticated, f.authenticate(fmt.Sprint("unknown", index))) })
+			callers.Go(func() { assert.Equal(t, errorcode.Unauthenticated, f.authenticate(fmt.Sprint("unknown", index))) })
 		}
 		callers.Wait()
 		f.publishKeys(formatKey("b"))

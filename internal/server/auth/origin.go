@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -43,7 +44,7 @@ func (p *OriginPolicy) Check(request *http.Request) error {
 	// After DNS rebinding a foreign page is on the server's own origin, and only Host shows it.
 	host := strings.ToLower((&url.URL{Host: request.Host}).Hostname())
 	if p.isLoopbackListener && !IsLoopbackHost(host) && !p.hosts[host] {
-		return function.NewError(function.CodeForbidden, "Host %.100q is not a loopback name; to serve it through a proxy, add it to --allowed-origins", host)
+		return function.NewError(errorcode.Forbidden, "Host %.100q is not a loopback name; to serve it through a proxy, add it to --allowed-origins", host)
 	}
 	origin := strings.ToLower(request.Header.Get("Origin"))
 	if origin == "" || p.origins[origin] || isSameOrigin(origin, request) {
@@ -52,7 +53,7 @@ func (p *OriginPolicy) Check(request *http.Request) error {
 	if parsed, err := url.Parse(origin); err == nil && IsLoopbackHost(parsed.Hostname()) {
 		return nil
 	}
-	return function.NewError(function.CodeForbidden, "Origin %.100q is not in --allowed-origins", origin)
+	return function.NewError(errorcode.Forbidden, "Origin %.100q is not in --allowed-origins", origin)
 }
 
 // isSameOrigin ignores the scheme, which a proxy that terminates TLS changes.

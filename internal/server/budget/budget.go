@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -152,11 +153,11 @@ func (a *Account) checkRoom(payer *caller, addedBytes, chargeBytes int64, purpos
 	case chargeBytes > accountLimit:
 		return function.NewLimitError("this needs about %s of memory; the limit of a connection is %s", formatBytes(chargeBytes), formatBytes(accountLimit))
 	case heldBytes > accountLimit && purpose == ForRequest:
-		return function.NewError(function.CodeOverloaded, "this connection has reached its limit of %s of memory", formatBytes(accountLimit))
+		return function.NewError(errorcode.Overloaded, "this connection has reached its limit of %s of memory", formatBytes(accountLimit))
 	case heldBytes > accountLimit:
 		return function.NewLimitError("this connection has reached its limit of %s of memory", formatBytes(accountLimit))
 	case heldBytes+payer.usedBytes.Load()+addedBytes > freeBytes:
-		return function.NewError(function.CodeOverloaded, "this caller has reached its share of the server's %s of memory for clients", formatBytes(b.limitBytes))
+		return function.NewError(errorcode.Overloaded, "this caller has reached its share of the server's %s of memory for clients", formatBytes(b.limitBytes))
 	}
 	return nil
 }

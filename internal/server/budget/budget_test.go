@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/value"
 )
 
@@ -57,17 +57,17 @@ func TestUpdatesContinueWhileNewWorkIsRefused(t *testing.T) {
 		fillAccount(openAccount(b, fmt.Sprint(index)), 4<<10, ForSubscription)
 	}
 	account := openAccount(b, "late")
-	require.Equal(t, function.CodeOverloaded, account.Resize(new(Charge), 4<<10, ForSubscription).Code)
+	require.Equal(t, errorcode.Overloaded, account.Resize(new(Charge), 4<<10, ForSubscription).Code)
 	require.Nil(t, account.Resize(new(Charge), 1<<20, ForUpdate))
 }
 
 func TestRefusalIsFinalOnlyIfWaitingCannotHelp(t *testing.T) {
 	const limit = testLimitBytes / 4
 	account := openAccount(New(testLimitBytes), "a")
-	require.Equal(t, function.CodeLimitExceeded, account.Resize(new(Charge), limit+1, ForRequest).Code)
+	require.Equal(t, errorcode.LimitExceeded, account.Resize(new(Charge), limit+1, ForRequest).Code)
 	require.Nil(t, account.Resize(new(Charge), limit, ForRequest))
-	require.Equal(t, function.CodeOverloaded, account.Resize(new(Charge), 1, ForRequest).Code)
-	require.Equal(t, function.CodeLimitExceeded, account.Resize(new(Charge), 1, ForSubscription).Code)
+	require.Equal(t, errorcode.Overloaded, account.Resize(new(Charge), 1, ForRequest).Code)
+	require.Equal(t, errorcode.LimitExceeded, account.Resize(new(Charge), 1, ForSubscription).Code)
 }
 
 func TestUsedBytesAgreeWithAModel(t *testing.T) {

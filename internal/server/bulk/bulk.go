@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
@@ -57,7 +58,7 @@ func classifyError(err error) error {
 	if _, ok := errors.AsType[*function.Error](err); ok {
 		return err
 	}
-	return function.NewError(function.CodeUnavailable, "%v", err)
+	return function.NewError(errorcode.Unavailable, "%v", err)
 }
 
 func (s *Service) serveSchema(writer http.ResponseWriter, _ *http.Request) error {
@@ -80,7 +81,7 @@ func (s *Service) getFreshSchema() (kv.Stamp, *schema.Schema, error) {
 func findTable(current *schema.Schema, name string) (*schema.Table, error) {
 	found, err := current.FindTable(name)
 	if err != nil {
-		return nil, function.NewError(function.CodeNotFound, "the schema has no table %q", name)
+		return nil, function.NewError(errorcode.NotFound, "the schema has no table %q", name)
 	}
 	return found, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/gateway"
@@ -77,10 +78,10 @@ func (s *Service) serveImport(writer http.ResponseWriter, request *http.Request)
 	var parameters ImportRequest
 	firstLine, lines, _ := bytes.Cut(body, []byte("\n"))
 	if err := json.Unmarshal(firstLine, &parameters, json.RejectUnknownMembers(true)); err != nil {
-		return function.NewError(function.CodeInvalidRequest, "the first line must be an import request: %v", err)
+		return function.NewError(errorcode.InvalidRequest, "the first line must be an import request: %v", err)
 	}
 	if !slices.Contains([]Mode{Add, Merge, Replace, Erase}, parameters.Mode) {
-		return function.NewError(function.CodeInvalidRequest, "unknown import mode %.100q", parameters.Mode)
+		return function.NewError(errorcode.InvalidRequest, "unknown import mode %.100q", parameters.Mode)
 	}
 	var result ImportResult
 	_, err = s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
@@ -126,7 +127,7 @@ func (s *Service) openBatch(parameters *ImportRequest, snapshot function.Snapsho
 		return nil, err
 	}
 	if target.LacksGoCode() {
-		return nil, function.NewError(function.CodeInvalidRequest,
+		return nil, function.NewError(errorcode.InvalidRequest,
 			"only a server with the current Go app can check the rows of table %q; use another server", target.Name)
 	}
 	b := &importBatch{
@@ -163,12 +164,12 @@ func (b *importBatch) writeRows(lines []byte) error {
 			continue
 		}
 		err := b.writeRow(b.session, fields, &b.result)
-		if err != nil && function.ToError(err).Code == function.CodeLimitExceeded {
+		if err != nil && function.ToError(err).Code == errorcode.LimitExceeded {
 			alone := table.Open(&b.call, function.Mutation)
 			aloneErr := b.writeRow(alone, fields, &ImportResult{})
 			if _, voidErr := alone.Finish(nil, nil); voidErr != nil {
 				return voidErr
-			} else if aloneErr == nil || function.ToError(aloneErr).Code != function.CodeLimitExceeded {
+			} else if aloneErr == nil || function.ToError(aloneErr).Code != errorcode.LimitExceeded {
 				return err
 			}
 			err = aloneErr

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -321,7 +322,7 @@ func (s *Snapshot) runBlocking(wait func()) {
 // checkBounds reports whether the run may read span.
 func (s *Snapshot) checkBounds(span kv.Span) bool {
 	if size := max(len(span.Start), len(span.End)); size > maxBoundBytes && s.err == nil {
-		s.err = function.NewError(function.CodeLimitExceeded, "key of %d bytes exceeds the limit of %d bytes", size, kv.MaxKeyBytes)
+		s.err = function.NewError(errorcode.LimitExceeded, "key of %d bytes exceeds the limit of %d bytes", size, kv.MaxKeyBytes)
 	}
 	return s.err == nil
 }
@@ -337,9 +338,9 @@ func (s *Snapshot) checkLimits() bool {
 	switch {
 	case s.err != nil:
 	case s.keyCount > maxReadKeyCount:
-		s.err = function.NewError(function.CodeLimitExceeded, "function read more than the limit of %d rows and index entries", maxReadKeyCount)
+		s.err = function.NewError(errorcode.LimitExceeded, "function read more than the limit of %d rows and index entries", maxReadKeyCount)
 	case s.byteCount > maxReadBytes || s.fetchedBytes > maxReadBytes:
-		s.err = function.NewError(function.CodeLimitExceeded, "function read more than the limit of %d bytes", maxReadBytes)
+		s.err = function.NewError(errorcode.LimitExceeded, "function read more than the limit of %d bytes", maxReadBytes)
 	}
 	return s.err == nil
 }

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
@@ -237,7 +238,7 @@ func (p *program) FindFunction(name string) (function.Function, error) {
 	case isGo || p.lacksGoCode && p.record.Active.TypeScript.hasFunction(name):
 		// Running other code than the catalog names would give two results for one label. The writes
 		// of a TypeScript function run Go code too.
-		return nil, function.NewError(function.CodeUnavailable,
+		return nil, function.NewError(errorcode.Unavailable,
 			"this server does not have the current version of function %q; use another server", name)
 	case p.systemFunctions[name] != nil:
 		return p.systemFunctions[name], nil

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -297,7 +298,7 @@ func TestGoUpgradeAndRollback(t *testing.T) {
 	starts.Wait()
 	_, err := old.Call("items:version", "")
 	failure, _ := errors.AsType[*function.Error](err)
-	require.Equal(t, function.CodeUnavailable, failure.Code)
+	require.Equal(t, errorcode.Unavailable, failure.Code)
 	require.Error(t, old.CheckReady())
 	require.ErrorContains(t, c.deploy(old, "indexed"), "defined both in Go and in TypeScript")
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
@@ -37,7 +38,7 @@ type DeployOptions struct {
 // A refusal is a *function.Error.
 func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptions) (Deployment, error) {
 	if len(bundle) > MaxBundleBytes {
-		return Deployment{}, function.NewError(function.CodeLimitExceeded,
+		return Deployment{}, function.NewError(errorcode.LimitExceeded,
 			"the bundle of %d bytes exceeds the limit of %d", len(bundle), MaxBundleBytes)
 	}
 	code, err := c.LoadBundle(bundle)
@@ -104,7 +105,7 @@ func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
 var errAlreadyActive = errors.New("the release is already active")
 
 func newRefusal(format string, arguments ...any) error {
-	return function.NewError(function.CodeInvalidRequest, format, arguments...)
+	return function.NewError(errorcode.InvalidRequest, format, arguments...)
 }
 
 // adoptSharedTables lets a bundle use a table of the Go app, but not change it. It returns

@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
@@ -128,7 +129,7 @@ func decodeRecord(encoded []byte) (*record, error) {
 	var decoded record
 	err := json.Unmarshal(encoded, &decoded)
 	if decoded.FormatVersion > recordFormatVersion {
-		return nil, function.NewError(function.CodeUnavailable, "the catalog has format version %d, but this server reads "+
+		return nil, function.NewError(errorcode.Unavailable, "the catalog has format version %d, but this server reads "+
 			"only up to version %d; upgrade it", decoded.FormatVersion, recordFormatVersion)
 	}
 	if err != nil {
@@ -150,7 +151,7 @@ func readRecord(store kv.Store, at kv.Stamp) (*record, error) {
 		return &record{}, nil
 	}
 	if at.CatalogVersion&kv.RestoringFlag != 0 {
-		return nil, function.NewError(function.CodeUnavailable, "the cluster holds an unfinished restore")
+		return nil, function.NewError(errorcode.Unavailable, "the cluster holds an unfinished restore")
 	}
 	encoded, err := readKey(store, at, getRecordKey(at.CatalogVersion))
 	if err == nil && encoded == nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -73,7 +74,7 @@ func (r *rollout) advance() (time.Duration, error) {
 	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
 		return 0, newRefusal("the schema is refused: %s", stored.Refusal.Reason)
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
-		return 0, function.NewError(function.CodeConflict, "a later deploy replaced this one")
+		return 0, function.NewError(errorcode.Conflict, "a later deploy replaced this one")
 	}
 	progress, isOwner, err := r.advanceChange(current)
 	if err == nil && progress.Table != "" && r.Report != nil {

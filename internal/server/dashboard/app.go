@@ -3,8 +3,8 @@ package dashboard
 import (
 	"net/http"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 )
@@ -41,7 +41,7 @@ type functionDescription struct {
 func (d *Dashboard) buildAppReport(*http.Request) (any, error) {
 	at, err := d.config.Store.GetFreshStamp(storageTimeout)
 	if err != nil {
-		return nil, function.NewError(function.CodeUnavailable, "%v", err)
+		return nil, function.NewError(errorcode.Unavailable, "%v", err)
 	}
 	tables, err := d.config.Catalog.GetSchema(at)
 	if err != nil {
@@ -94,7 +94,7 @@ func (d *Dashboard) describeFunctions(at kv.Stamp) (functions []functionDescript
 		if err != nil {
 			return nil, err
 		}
-		described := functionDescription{Name: name, Kind: protocol.GetRequestType(found.Kind()), IsInternal: found.IsInternal()}
+		described := functionDescription{Name: name, Kind: found.Kind().String(), IsInternal: found.IsInternal()}
 		if typed, ok := found.(interface{ GetArgumentValidator() *schema.Validator }); ok {
 			for _, field := range typed.GetArgumentValidator().Fields {
 				described.Arguments = append(described.Arguments, describeField(field))

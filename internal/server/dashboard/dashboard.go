@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/health"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
@@ -161,11 +162,11 @@ type storageReport struct {
 func (d *Dashboard) buildStorageReport(request *http.Request) (any, error) {
 	source, ok := d.config.Store.(health.Source)
 	if !ok {
-		return nil, function.NewError(function.CodeNotFound, "this server's store has no nodes")
+		return nil, function.NewError(errorcode.NotFound, "this server's store has no nodes")
 	}
 	cluster, err := health.Inspect(source, storageTimeout)
 	if err != nil {
-		return nil, function.NewError(function.CodeUnavailable, "%v", err)
+		return nil, function.NewError(errorcode.Unavailable, "%v", err)
 	}
 	report := storageReport{Cluster: cluster, RegionPageSize: regionPageSize}
 	report.FrontierHolders = report.FrontierHolders[:min(len(report.FrontierHolders), maxHolderCount)]

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strconv"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
@@ -55,7 +56,7 @@ func (q listRowsQuery) Run(call *function.Call) (function.Outcome, error) {
 	if err == nil || session.Err() != nil {
 		return session.Finish(page, nil)
 	}
-	return session.Finish(nil, function.NewError(function.CodeFunctionError, "%s", function.GetMessage(err)))
+	return session.Finish(nil, function.NewError(errorcode.FunctionError, "%s", function.GetMessage(err)))
 }
 
 func (q listRowsQuery) encodePage(session *table.Session, arguments listRowsArguments) ([]byte, error) {

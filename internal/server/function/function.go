@@ -34,6 +34,14 @@ const (
 	Mutation
 )
 
+// String returns the name of the kind in the client protocol.
+func (k Kind) String() string {
+	if k == Mutation {
+		return "mutation"
+	}
+	return "query"
+}
+
 // Identity is the verified claims of a caller, each as canonical JSON. It is nil for an anonymous
 // caller, and immutable.
 type Identity map[string]string

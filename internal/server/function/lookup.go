@@ -1,5 +1,7 @@
 package function
 
+import "github.com/readset/readset/internal/errorcode"
+
 // FindCallable returns the function name if it has the expected kind and the caller may call it.
 // To anyone but the admin, an internal function does not exist.
 func FindCallable(program Program, name string, kind Kind, isAdmin bool) (Function, error) {
@@ -10,14 +12,14 @@ func FindCallable(program Program, name string, kind Kind, isAdmin bool) (Functi
 	case found.IsInternal() && !isAdmin:
 		return nil, NewNotFoundError(name)
 	case found.Kind() == Mutation && kind == Query:
-		return nil, NewError(CodeInvalidRequest, "function %q is a mutation, not a query", name)
+		return nil, NewError(errorcode.InvalidRequest, "function %q is a mutation, not a query", name)
 	case found.Kind() != kind:
-		return nil, NewError(CodeInvalidRequest, "function %q is a query, not a mutation", name)
+		return nil, NewError(errorcode.InvalidRequest, "function %q is a query, not a mutation", name)
 	}
 	return found, nil
 }
 
 // NewNotFoundError returns the error of Program.FindFunction for an unknown name.
 func NewNotFoundError(name string) *Error {
-	return NewError(CodeNotFound, "function %q does not exist", name)
+	return NewError(errorcode.NotFound, "function %q does not exist", name)
 }

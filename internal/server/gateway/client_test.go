@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/server/function"
 )
 
 // faultyNetwork dials connections whose incoming bytes a test can discard.
@@ -117,7 +117,7 @@ func TestClientReportsAnUnknownOutcome(t *testing.T) {
 	_, err = connection.Mutate(ctx, "keys:increment", keyArguments{"a"})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	failure, _ := errors.AsType[*client.Error](err)
-	require.Equal(t, function.CodeOutcomeUnknown, failure.Code)
+	require.Equal(t, errorcode.OutcomeUnknown, failure.Code)
 
 	result, err := connection.MutateWithRequestID(t.Context(), "keys:increment", keyArguments{"a"}, failure.RequestID)
 	require.NoError(t, err)
@@ -147,7 +147,7 @@ func TestClientDoesNotRetryAMutationAsAnotherUser(t *testing.T) {
 	result, queryErr := connection.Query(t.Context(), "keys:get", keyArguments{"a"})
 	require.NoError(t, queryErr)
 	require.Equal(t, "2", string(result.Value))
-	require.ErrorContains(t, err, string(function.CodeOutcomeUnknown))
+	require.ErrorContains(t, err, string(errorcode.OutcomeUnknown))
 }
 
 func TestClientRetriesRefusalsUnlessToldNotTo(t *testing.T) {
@@ -168,11 +168,11 @@ func TestClientResubscribesAfterARetryableRefusal(t *testing.T) {
 	connection := newClient(t, client.Options{URLs: []string{s.url}})
 	first, second := subscribe(t, connection, "keys:get", "a"), subscribe(t, connection, "keys:get", "b")
 	first.expect(client.Changed, "null")
-	require.Equal(t, function.CodeOverloaded, second.expect(client.Stale, "").Err.Code)
+	require.Equal(t, errorcode.Overloaded, second.expect(client.Stale, "").Err.Code)
 	first.Close()
 	second.waitForValue("null")
 	second.Close()
-	require.Equal(t, function.CodeNotFound, subscribe(t, connection, "keys:missing", "").expect(client.Ended, "").Err.Code)
+	require.Equal(t, errorcode.NotFound, subscribe(t, connection, "keys:missing", "").expect(client.Ended, "").Err.Code)
 }
 
 func TestClientSurvivesAFailingTokenCallback(t *testing.T) {

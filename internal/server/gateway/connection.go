@@ -15,6 +15,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
@@ -328,7 +329,7 @@ func (c *connection) advance(id, label uint64) {
 	}
 }
 
-var errTokenExpired = function.NewError(function.CodeUnauthenticated, "token has expired")
+var errTokenExpired = function.NewError(errorcode.Unauthenticated, "token has expired")
 
 func hasExpired(principal auth.Principal) bool {
 	return !principal.ExpiresAt.IsZero() && !time.Now().Before(principal.ExpiresAt)

@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
-	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/scheduler"
 )
 
@@ -43,7 +43,7 @@ func TestSubscriptionGetsFullThenDeltaThenUnchanged(t *testing.T) {
 	require.GreaterOrEqual(t, socket.expect(protocol.TypeUnchanged).Timestamp, commit)
 
 	commit = s.write("a", `"throw"`)
-	thrown := socket.expectError(function.CodeFunctionError, "thrown")
+	thrown := socket.expectError(errorcode.FunctionError, "thrown")
 	require.GreaterOrEqual(t, thrown.Timestamp, commit)
 	require.Equal(t, "7", string(thrown.Error.Data))
 	require.Empty(t, thrown.Error.Detail)
@@ -84,7 +84,7 @@ func TestResume(t *testing.T) {
 		require.Equal(t, "1", string(response.Value))
 		require.Greater(t, response.Timestamp, label)
 	}
-	require.True(t, resume(protocol.MaxInteger, hash).expectError(function.CodeInvalidRequest, "resume timestamp").IsEnded)
+	require.True(t, resume(protocol.MaxInteger, hash).expectError(errorcode.InvalidRequest, "resume timestamp").IsEnded)
 
 	// The second server's feed is behind the label that the client already holds.
 	store.PauseFeed()
@@ -134,26 +134,26 @@ func TestMalformedCallIsRefusedAlone(t *testing.T) {
 	socket := s.dial()
 	for _, test := range []struct {
 		line    string
-		code    function.Code
+		code    errorcode.Code
 		message string
 	}{
-		{`{"type":"subscribe","id":1}`, function.CodeInvalidRequest, "function is required"},
-		{`{"type":"subscribe","function":5,"id":1}`, function.CodeInvalidRequest, "function must be a string"},
-		{`{"type":"subscribe","arguments":{},"id":1}`, function.CodeInvalidRequest, `unknown field "arguments"`},
-		{`{"type":"subscribe","id":1,"function":"keys:get","args":[]}`, function.CodeInvalidRequest, "args must be a JSON object"},
-		{`{"type":"subscribe","id":1,"function":"keys:get","resume":{"timestamp":-1}}`, function.CodeInvalidRequest, "resume.timestamp must be a non-negative integer"},
-		{`{"type":"subscribe","id":1,"function":"keys:missing"}`, function.CodeNotFound, "keys:missing"},
-		{`{"type":"subscribe","id":1,"group":[]}`, function.CodeInvalidRequest, "group is empty"},
-		{`{"type":"subscribe","id":1,"group":[{"function":"keys:get"},{"function":"keys:missing"}]}`, function.CodeNotFound, "keys:missing"},
-		{`{"type":"subscribe","id":1,"group":[` + strings.Repeat("{},", scheduler.MaxGroupSize) + `{}]}`, function.CodeLimitExceeded, "the limit is 256"},
-		{formatSubscribe(1, "keys:get", strings.Repeat("a", maxSubscriptionBytes)), function.CodeLimitExceeded, "65536"},
-		{formatSubscribe(1, strings.Repeat("a", 257), ""), function.CodeLimitExceeded, "function has 257 bytes; the limit is 256"},
-		{"{\"type\":\"query\",\"id\":1,\"function\":\"keys:get\",\"args\":{\"key\":\"\xff\"}}", function.CodeInvalidRequest, "UTF-8"},
-		{`{"args":{"key":"\ud83d"},"type":"query","id":1}`, function.CodeInvalidRequest, "args.key is not valid JSON: invalid surrogate"},
-		{`{"type":"query","id":1,"args":` + strings.Repeat("[", 20_000), function.CodeInvalidRequest, "max depth"},
-		{`{"type":"query","id":1,"function":"a:b","function":"c:d"}`, function.CodeInvalidRequest, "duplicate"},
-		{`{"type":"mutation","id":1,"function":"keys:increment"}`, function.CodeInvalidRequest, "requestId must be a UUIDv7"},
-		{`{"type":"mutation","id":1,"function":"keys:increment","home":2}`, function.CodeInvalidRequest, `unknown field "home"`},
+		{`{"type":"subscribe","id":1}`, errorcode.InvalidRequest, "function is required"},
+		{`{"type":"subscribe","function":5,"id":1}`, errorcode.InvalidRequest, "function must be a string"},
+		{`{"type":"subscribe","arguments":{},"id":1}`, errorcode.InvalidRequest, `unknown field "arguments"`},
+		{`{"type":"subscribe","id":1,"function":"keys:get","args":[]}`, errorcode.InvalidRequest, "args must be a JSON object"},
+		{`{"type":"subscribe","id":1,"function":"keys:get","resume":{"timestamp":-1}}`, errorcode.InvalidRequest, "resume.timestamp must be a non-negative integer"},
+		{`{"type":"subscribe","id":1,"function":"keys:missing"}`, errorcode.NotFound, "keys:missing"},
+		{`{"type":"subscribe","id":1,"group":[]}`, errorcode.InvalidRequest, "group is empty"},
+		{`{"type":"subscribe","id":1,"group":[{"function":"keys:get"},{"function":"keys:missing"}]}`, errorcode.NotFound, "keys:missing"},
+		{`{"type":"subscribe","id":1,"group":[` + strings.Repeat("{},", scheduler.MaxGroupSize) + `{}]}`, errorcode.LimitExceeded, "the limit is 256"},
+		{formatSubscribe(1, "keys:get", strings.Repeat("a", maxSubscriptionBytes)), errorcode.LimitExceeded, "65536"},
+		{formatSubscribe(1, strings.Repeat("a", 257), ""), errorcode.LimitExceeded, "function has 257 bytes; the limit is 256"},
+		{"{\"type\":\"query\",\"id\":1,\"function\":\"keys:get\",\"args\":{\"key\":\"\xff\"}}", errorcode.InvalidRequest, "UTF-8"},
+		{`{"args":{"key":"\ud83d"},"type":"query","id":1}`, errorcode.InvalidRequest, "args.key is not valid JSON: invalid surrogate"},
+		{`{"type":"query","id":1,"args":` + strings.Repeat("[", 20_000), errorcode.InvalidRequest, "max depth"},
+		{`{"type":"query","id":1,"function":"a:b","function":"c:d"}`, errorcode.InvalidRequest, "duplicate"},
+		{`{"type":"mutation","id":1,"function":"keys:increment"}`, errorcode.InvalidRequest, "requestId must be a UUIDv7"},
+		{`{"type":"mutation","id":1,"function":"keys:increment","home":2}`, errorcode.InvalidRequest, `unknown field "home"`},
 	} {
 		socket.send(test.line)
 		response := socket.expectError(test.code, test.message)
@@ -167,22 +167,22 @@ func TestMalformedLineClosesTheConnectionAndSkipsLaterLines(t *testing.T) {
 	s := startServer(t, newStore())
 	for _, test := range []struct {
 		line    string
-		code    function.Code
+		code    errorcode.Code
 		message string
 	}{
-		{`{"type":`, function.CodeInvalidRequest, "not valid JSON"},
-		{`[]`, function.CodeInvalidRequest, "the request must be an object"},
-		{`{"type":"ping"} x`, function.CodeInvalidRequest, "after top-level value"},
-		{`{"type":"shout"}`, function.CodeInvalidRequest, `got "shout"`},
-		{`{"type":"query","id":"1"}`, function.CodeInvalidRequest, "id must be a non-negative integer"},
-		{`{"type":"query","id":9007199254740992}`, function.CodeInvalidRequest, "id must be an integer from 1"},
-		{`{"type":"authenticate","token":"invalid"}`, function.CodeUnauthenticated, "malformed"},
-		{strings.Repeat(" ", protocol.MaxRequestBytes), function.CodeLimitExceeded, "16777216 bytes"},
+		{`{"type":`, errorcode.InvalidRequest, "not valid JSON"},
+		{`[]`, errorcode.InvalidRequest, "the request must be an object"},
+		{`{"type":"ping"} x`, errorcode.InvalidRequest, "after top-level value"},
+		{`{"type":"shout"}`, errorcode.InvalidRequest, `got "shout"`},
+		{`{"type":"query","id":"1"}`, errorcode.InvalidRequest, "id must be a non-negative integer"},
+		{`{"type":"query","id":9007199254740992}`, errorcode.InvalidRequest, "id must be an integer from 1"},
+		{`{"type":"authenticate","token":"invalid"}`, errorcode.Unauthenticated, "malformed"},
+		{strings.Repeat(" ", protocol.MaxRequestBytes), errorcode.LimitExceeded, "16777216 bytes"},
 	} {
 		socket := s.dial()
 		socket.send(test.line, formatMutation(1, "a"))
 		require.Zero(t, socket.expectError(test.code, test.message).ID)
-		if test.code == function.CodeLimitExceeded {
+		if test.code == errorcode.LimitExceeded {
 			socket.expectClose(ws.StatusMessageTooBig)
 		} else {
 			socket.expectClose(ws.StatusPolicyViolation)
@@ -198,7 +198,7 @@ func TestDuplicateSubscriptionIDClosesTheConnection(t *testing.T) {
 	socket.send(formatSubscribe(1, "keys:get", "a"))
 	socket.expect(protocol.TypeResult)
 	socket.send(formatSubscribe(1, "keys:get", "b"))
-	socket.expectError(function.CodeInvalidRequest, "id 1")
+	socket.expectError(errorcode.InvalidRequest, "id 1")
 	socket.expectClose(ws.StatusPolicyViolation)
 }
 
@@ -244,7 +244,7 @@ func TestExpiredTokenEndsTheConnection(t *testing.T) {
 	socket.send(formatAuthenticate(signToken(t, "alice", 2*time.Second)), formatSubscribe(1, "keys:get", "a"))
 	require.InDelta(t, 1000, socket.expect(protocol.TypeAuthenticated).ExpiresInMillis, 1000)
 	socket.expect(protocol.TypeResult)
-	socket.expectError(function.CodeUnauthenticated, "expired")
+	socket.expectError(errorcode.Unauthenticated, "expired")
 	socket.expectClose(ws.StatusPolicyViolation)
 	s.waitForUsage(usage{})
 }
@@ -269,12 +269,12 @@ func TestQuotas(t *testing.T) {
 	first.send(formatSubscribe(4, "keys:get", "a"))
 	first.expect(protocol.TypeResult)
 	first.send(formatSubscribe(5, "keys:get", "a"))
-	first.expectError(function.CodeLimitExceeded, "this connection has reached its limit of 2 subscriptions")
+	first.expectError(errorcode.LimitExceeded, "this connection has reached its limit of 2 subscriptions")
 	second.send(formatSubscribe(6, "keys:get", "a"))
-	refusal := second.expectError(function.CodeOverloaded, "this identity has reached its limit of 3 subscriptions").Error
+	refusal := second.expectError(errorcode.Overloaded, "this identity has reached its limit of 3 subscriptions").Error
 	require.True(t, refusal.IsRetryable)
 	require.Positive(t, refusal.RetryAfterMillis)
-	dialAs("alice").expectError(function.CodeOverloaded, "limit of 2 connections")
+	dialAs("alice").expectError(errorcode.Overloaded, "limit of 2 connections")
 	other.send(formatSubscribe(7, "keys:get", "a"))
 	other.expect(protocol.TypeResult)
 

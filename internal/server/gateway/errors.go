@@ -6,35 +6,36 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
 )
 
-var statusByCode = map[function.Code]int{
-	function.CodeInvalidRequest:   http.StatusBadRequest,
-	function.CodeInvalidArguments: http.StatusBadRequest,
-	function.CodeNotFound:         http.StatusNotFound,
-	function.CodeUnauthenticated:  http.StatusUnauthorized,
-	function.CodeForbidden:        http.StatusForbidden,
-	function.CodeLimitExceeded:    http.StatusRequestEntityTooLarge,
-	function.CodeFunctionError:    http.StatusUnprocessableEntity,
-	function.CodeFunctionTimeout:  http.StatusUnprocessableEntity,
-	function.CodeConflict:         http.StatusConflict,
-	function.CodeOverloaded:       http.StatusTooManyRequests,
-	function.CodeUnavailable:      http.StatusServiceUnavailable,
-	function.CodeOutcomeUnknown:   http.StatusGatewayTimeout,
-	function.CodeRequestExpired:   http.StatusGone,
-	function.CodeSequenceAborted:  http.StatusFailedDependency,
-	function.CodeInternal:         http.StatusInternalServerError,
+var statusByCode = map[errorcode.Code]int{
+	errorcode.InvalidRequest:   http.StatusBadRequest,
+	errorcode.InvalidArguments: http.StatusBadRequest,
+	errorcode.NotFound:         http.StatusNotFound,
+	errorcode.Unauthenticated:  http.StatusUnauthorized,
+	errorcode.Forbidden:        http.StatusForbidden,
+	errorcode.LimitExceeded:    http.StatusRequestEntityTooLarge,
+	errorcode.FunctionError:    http.StatusUnprocessableEntity,
+	errorcode.FunctionTimeout:  http.StatusUnprocessableEntity,
+	errorcode.Conflict:         http.StatusConflict,
+	errorcode.Overloaded:       http.StatusTooManyRequests,
+	errorcode.Unavailable:      http.StatusServiceUnavailable,
+	errorcode.OutcomeUnknown:   http.StatusGatewayTimeout,
+	errorcode.RequestExpired:   http.StatusGone,
+	errorcode.SequenceAborted:  http.StatusFailedDependency,
+	errorcode.Internal:         http.StatusInternalServerError,
 }
 
 func newInvalidRequest(format string, arguments ...any) *function.Error {
-	return function.NewError(function.CodeInvalidRequest, format, arguments...)
+	return function.NewError(errorcode.InvalidRequest, format, arguments...)
 }
 
 func toClientError(failure *function.Error, isAdmin bool) *protocol.Error {
 	visible := &protocol.Error{Code: failure.Code, Message: failure.Message, IsRetryable: failure.Code.IsRetryable(), Data: normalizeValue(failure.Data)}
-	if failure.Code == function.CodeOverloaded {
+	if failure.Code == errorcode.Overloaded {
 		visible.RetryAfterMillis = minRetryDelay.Milliseconds()
 	}
 	if isAdmin {

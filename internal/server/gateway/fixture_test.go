@@ -26,6 +26,7 @@ import (
 
 	"github.com/readset/readset/client"
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -66,7 +67,7 @@ func getStorageKey(name string) []byte { return append([]byte{kv.TablePrefix}, n
 var program = functiontest.Program{
 	"keys:get": newKeyFunction(function.Query, func(_ *function.Call, _, value []byte) function.Outcome {
 		if string(value) == `"throw"` {
-			return function.Outcome{Thrown: &function.Error{Code: function.CodeFunctionError, Message: "thrown", Data: []byte("7"), Detail: "private stack"}}
+			return function.Outcome{Thrown: &function.Error{Code: errorcode.FunctionError, Message: "thrown", Data: []byte("7"), Detail: "private stack"}}
 		}
 		return function.Outcome{Value: value}
 	}),
@@ -87,7 +88,7 @@ var program = functiontest.Program{
 		return function.Outcome{Value: []byte("null")}, err
 	}},
 	"keys:fail": {Body: func(*function.Call) (function.Outcome, error) {
-		return function.Outcome{}, function.NewError(function.CodeFunctionTimeout, "the query never has a result")
+		return function.Outcome{}, function.NewError(errorcode.FunctionTimeout, "the query never has a result")
 	}},
 	// Each run makes its own copy, as a real function does.
 	"keys:copy": newKeyFunction(function.Query, func(_ *function.Call, _, value []byte) function.Outcome {
@@ -124,7 +125,7 @@ type refusingCatalog struct {
 
 func (c refusingCatalog) GetProgram(at kv.Stamp) (function.Program, error) {
 	if c.isOverloaded.Load() {
-		return nil, function.NewError(function.CodeOverloaded, "the test refuses mutations")
+		return nil, function.NewError(errorcode.Overloaded, "the test refuses mutations")
 	}
 	return c.Catalog.GetProgram(at)
 }
@@ -284,7 +285,7 @@ func (r *rawSocket) expect(responseType string) protocol.Response {
 	return response
 }
 
-func (r *rawSocket) expectError(code function.Code, text string) protocol.Response {
+func (r *rawSocket) expectError(code errorcode.Code, text string) protocol.Response {
 	r.t.Helper()
 	response := r.expect(protocol.TypeError)
 	require.Equal(r.t, code, response.Error.Code, response.Error.Message)

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
@@ -76,9 +77,9 @@ var defaultTimeouts = timeouts{
 }
 
 var (
-	errDraining     = function.NewError(function.CodeUnavailable, "the server is shutting down")
-	errIsolated     = function.NewError(function.CodeUnavailable, "this server cannot reach storage")
-	errNotAccepting = function.NewError(function.CodeUnavailable, "this server cannot run the cluster's current functions")
+	errDraining     = function.NewError(errorcode.Unavailable, "the server is shutting down")
+	errIsolated     = function.NewError(errorcode.Unavailable, "this server cannot reach storage")
+	errNotAccepting = function.NewError(errorcode.Unavailable, "this server cannot run the cluster's current functions")
 )
 
 // Gateway is the HTTP server of a subscription server.

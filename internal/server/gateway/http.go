@@ -12,6 +12,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/rs/cors"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
@@ -47,7 +48,7 @@ func (g *Gateway) newHandler() http.Handler {
 			g.files.ServeHTTP(writer, request)
 			return
 		}
-		WriteError(writer, function.NewError(function.CodeNotFound, "no endpoint at %s %.100q", request.Method, request.URL.Path), false)
+		WriteError(writer, function.NewError(errorcode.NotFound, "no endpoint at %s %.100q", request.Method, request.URL.Path), false)
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
@@ -91,7 +92,7 @@ func requireMethod(method string, handler http.Handler) http.HandlerFunc {
 		}
 		writer.Header().Set("Allow", method)
 		writeBody(writer, http.StatusMethodNotAllowed, &protocol.Response{
-			Error: protocol.NewError(function.CodeInvalidRequest, "%s requires the method %s", request.URL.Path, method),
+			Error: protocol.NewError(errorcode.InvalidRequest, "%s requires the method %s", request.URL.Path, method),
 		})
 	}
 }
@@ -124,7 +125,7 @@ func (g *Gateway) CheckReadiness() error {
 		return errDraining
 	}
 	if err := g.config.CheckReadiness(); err != nil {
-		return function.NewError(function.CodeUnavailable, "not ready: %v", err)
+		return function.NewError(errorcode.Unavailable, "not ready: %v", err)
 	}
 	if g.isRefusing.Load() {
 		return errNotAccepting
@@ -189,7 +190,7 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, p
 	defer memory.Release(&outputCharge)
 	if failure := reserveOutput(&memory, &outputCharge, 0, getPayloadBytes(&response)); failure != nil {
 		if call.Type == protocol.TypeMutation { // any other code would say that it did not commit
-			failure = function.NewError(function.CodeOutcomeUnknown, "the reply cannot be sent now, because %s", failure.Message)
+			failure = function.NewError(errorcode.OutcomeUnknown, "the reply cannot be sent now, because %s", failure.Message)
 		}
 		response = protocol.Response{Error: toClientError(failure, false)}
 	}
@@ -209,7 +210,7 @@ func readAll(writer http.ResponseWriter, source io.Reader, maxBytes int64) ([]by
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout)) // the read reports a closed socket
 	body, err := io.ReadAll(http.MaxBytesReader(writer, io.NopCloser(source), maxBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, function.NewError(function.CodeLimitExceeded, "the request body exceeds the limit of %d bytes", maxBytes)
+		return nil, function.NewError(errorcode.LimitExceeded, "the request body exceeds the limit of %d bytes", maxBytes)
 	}
 	if failure, isRefusal := errors.AsType[*function.Error](err); isRefusal {
 		return nil, failure

@@ -13,8 +13,8 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
-	"github.com/readset/readset/internal/server/function"
 )
 
 func TestHTTPMutationTakesEffectOncePerRequestID(t *testing.T) {
@@ -81,7 +81,7 @@ func TestInvalidCredentialIsRefusedOnEveryEndpoint(t *testing.T) {
 	s := startServer(t, newStore())
 	for path, method := range map[string]string{"/v1/query": "POST", "/v1/mutation": "POST", "/v1/subscribe": "GET", "/v1/sync": "GET"} {
 		for _, header := range []string{"Bearer " + signToken(t, "alice", -time.Second), "Bearer x", "Bearer", "Basic YTpi"} {
-			require.Equal(t, function.CodeUnauthenticated, s.sendHTTP(method, path, `{"function":"keys:get"}`, "Authorization", header).Error.Code)
+			require.Equal(t, errorcode.Unauthenticated, s.sendHTTP(method, path, `{"function":"keys:get"}`, "Authorization", header).Error.Code)
 		}
 	}
 }
@@ -182,7 +182,7 @@ func TestExpiredTokenEndsEvents(t *testing.T) {
 	readEvent := startServer(t, newStore()).openEvents("a", "Authorization", "Bearer "+signToken(t, "alice", 2*time.Second))
 	require.Equal(t, protocol.TypeResult, readEvent().Type)
 	last := readEvent()
-	require.Equal(t, function.CodeUnauthenticated, last.Error.Code)
+	require.Equal(t, errorcode.Unauthenticated, last.Error.Code)
 	require.True(t, last.IsEnded)
 	require.Zero(t, readEvent())
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
@@ -115,11 +116,11 @@ func describeInputFailure(err error) (*function.Error, ws.StatusCode) {
 	switch {
 	case errors.Is(err, protocol.ErrClosedByPeer):
 	case errors.Is(err, protocol.ErrMessageTooLarge):
-		failure = function.NewError(function.CodeLimitExceeded, "the message exceeds the limit of %d bytes", protocol.MaxRequestBytes)
+		failure = function.NewError(errorcode.LimitExceeded, "the message exceeds the limit of %d bytes", protocol.MaxRequestBytes)
 	case isFrameError && failure == nil:
 		failure = newInvalidRequest("the WebSocket frame is invalid: %v", err)
 	case isFrameError || failure == nil:
-	case failure.Code == function.CodeUnavailable:
+	case failure.Code == errorcode.Unavailable:
 		status = ws.StatusGoingAway
 	default:
 		status = ws.StatusPolicyViolation

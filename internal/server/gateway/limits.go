@@ -3,6 +3,7 @@ package gateway
 import (
 	"sync"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -44,9 +45,9 @@ func (u *usage) add(amount usage, sign int) {
 func (u *usage) checkLimit(amount, limit usage, scope string) *function.Error {
 	for index := range u {
 		if amount[index] > 0 && u[index]+amount[index] > limit[index] {
-			code := function.CodeOverloaded
+			code := errorcode.Overloaded
 			if scope == connectionScope && amount[resourceSubscriptions] > 0 {
-				code = function.CodeLimitExceeded
+				code = errorcode.LimitExceeded
 			}
 			return function.NewError(code, "this %s has reached its limit of %d %s", scope, limit[index], resourceNames[index])
 		}

@@ -13,10 +13,10 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
-	"github.com/readset/readset/internal/server/function"
 )
 
 // The tests of this file measure the process's heap, so none is parallel.
@@ -89,9 +89,9 @@ func TestArgumentsAreRefusedByTheirParsedSizeBeforeParsing(t *testing.T) {
 	require.Equal(t, http.StatusRequestEntityTooLarge, reply.status)
 	require.Contains(t, reply.Error.Message, "the limit of a connection is 8.0 MiB")
 	socket.send(`{` + objects + `,"type":"query","function":"keys:get","id":7}`)
-	require.EqualValues(t, 7, socket.expectError(function.CodeLimitExceeded, "MiB of memory").ID)
+	require.EqualValues(t, 7, socket.expectError(errorcode.LimitExceeded, "MiB of memory").ID)
 	socket.send(`{"type":"subscribe","id":8,"group":[` + strings.Repeat("{},", 1<<17) + `{}]}`)
-	require.True(t, socket.expectError(function.CodeLimitExceeded, "MiB of memory").IsEnded)
+	require.True(t, socket.expectError(errorcode.LimitExceeded, "MiB of memory").IsEnded)
 	require.Less(t, getAllocatedBytes()-startBytes, 20<<20)
 
 	require.Equal(t, http.StatusOK, s.sendHTTP(http.MethodPost, "/v1/query", `{"function":"keys:get",`+text+`}`).status)
@@ -111,8 +111,8 @@ func TestLineRefusedBeforeDecodingAbortsItsSequence(t *testing.T) {
 	socket.expect(protocol.TypeAuthenticated)
 	resume()
 	socket.expectReply(1, "1")
-	socket.expectError(function.CodeOverloaded, "limit of 8.0 MiB of memory")
-	socket.expectError(function.CodeSequenceAborted, "")
+	socket.expectError(errorcode.Overloaded, "limit of 8.0 MiB of memory")
+	socket.expectError(errorcode.SequenceAborted, "")
 }
 
 func TestIncompleteRequestsShareTheirCallersMemory(t *testing.T) {
@@ -123,7 +123,7 @@ func TestIncompleteRequestsShareTheirCallersMemory(t *testing.T) {
 	waitUntil(t, func() bool { return s.config.Memory.GetUsedBytes() > inputGrowthFactor*len(start) })
 	other := s.dial()
 	other.send(start)
-	require.Zero(t, other.expectError(function.CodeOverloaded, "its share").ID)
+	require.Zero(t, other.expectError(errorcode.Overloaded, "its share").ID)
 	large := start[:1<<20] + `"}}`
 	require.Contains(t, s.sendHTTP(http.MethodPost, "/v1/query", large).Error.Message, "its share")
 	require.Equal(t, http.StatusOK, s.sendHTTP(http.MethodPost, "/v1/query", `{"function":"keys:get"}`).status)
@@ -136,7 +136,7 @@ func TestResultsCountTowardTheConnectionsLimit(t *testing.T) {
 	s := startSmallServer(t)
 	socket := s.dial()
 	openCount, refusal := socket.subscribeUntilRefused(0)
-	require.Equal(t, function.CodeLimitExceeded, refusal.Code)
+	require.Equal(t, errorcode.LimitExceeded, refusal.Code)
 	require.InDelta(t, 30, openCount, 2)
 
 	s.write("a", formatLargeValue(1))
@@ -162,7 +162,7 @@ func TestOneCallerLeavesMemoryForTheOthers(t *testing.T) {
 			for index := range 20 {
 				_, refusal = dialAs(token).subscribeUntilRefused(1000 * index)
 			}
-			require.Equal(t, function.CodeOverloaded, refusal.Code)
+			require.Equal(t, errorcode.Overloaded, refusal.Code)
 			require.Less(t, s.config.Memory.GetUsedBytes(), testBudgetBytes/2)
 			require.Less(t, getLiveBytes()-startBytes, float64(testBudgetBytes*3/4)) // the sockets of the test keep their last messages
 
@@ -193,7 +193,7 @@ func TestGroupIsRefusedBeforeItsValueIsJoined(t *testing.T) {
 	socket, startBytes := s.dial(), getAllocatedBytes()
 	for _, memberCount := range []int{256, 25} { // the members of the second fit, but not also its value
 		socket.send(formatGroup(slices.Repeat([]string{formatCopy(0)}, memberCount)...))
-		require.True(t, socket.expectError(function.CodeLimitExceeded, "of memory").IsEnded)
+		require.True(t, socket.expectError(errorcode.LimitExceeded, "of memory").IsEnded)
 	}
 	require.Less(t, getAllocatedBytes()-startBytes, 20*testValueBytes)
 	socket.send(formatGroup(formatCopies(0, 10)...))
@@ -207,7 +207,7 @@ func TestGroupThatNeverDeliversIsChargedForItsMembers(t *testing.T) {
 	for !response.IsEnded {
 		response = socket.expect(protocol.TypeError)
 	}
-	require.Equal(t, function.CodeLimitExceeded, response.Error.Code)
+	require.Equal(t, errorcode.LimitExceeded, response.Error.Code)
 }
 
 func TestReadSetIsChargedAsItGrows(t *testing.T) {
@@ -246,7 +246,7 @@ func TestUnreadRepliesEndTheirConnection(t *testing.T) {
 		socket.send(fmt.Sprintf(`{"type":"query","id":%d,%s}`, id+1, formatCopy(0)))
 	}
 	s.waitForUsage(usage{})
-	require.Positive(t, s.countDisconnections(string(function.CodeOverloaded)))
+	require.Positive(t, s.countDisconnections(string(errorcode.Overloaded)))
 }
 
 func TestHTTPResultsAreCharged(t *testing.T) {

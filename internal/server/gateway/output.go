@@ -6,6 +6,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
@@ -69,7 +70,7 @@ func (c *connection) queueResponse(response *protocol.Response) {
 // resumes and retries on another server.
 func (c *connection) appendResponse(buffer []byte, response *protocol.Response) []byte {
 	if reserveOutput(&c.memory, &c.outputCharge, c.backlogBytes, len(buffer)+getPayloadBytes(response)) != nil {
-		c.queueClose(string(function.CodeOverloaded), ws.StatusPolicyViolation)
+		c.queueClose(string(errorcode.Overloaded), ws.StatusPolicyViolation)
 		return buffer
 	}
 	return protocol.AppendResponse(buffer, response)

@@ -13,6 +13,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
@@ -93,7 +94,7 @@ func normalizeCall(call *protocol.Call) *function.Error {
 	case call.Function == "":
 		return newInvalidRequest(`function is required, in the form "module:export"`)
 	case len(call.Function) > maxFunctionNameBytes:
-		return function.NewError(function.CodeLimitExceeded, "function has %d bytes; the limit is %d", len(call.Function), maxFunctionNameBytes)
+		return function.NewError(errorcode.LimitExceeded, "function has %d bytes; the limit is %d", len(call.Function), maxFunctionNameBytes)
 	case len(call.Arguments) == 0 || string(call.Arguments) == "null":
 		call.Arguments = emptyArguments
 	case call.Arguments[0] != '{':
@@ -113,14 +114,14 @@ func newSubscription(request *protocol.Request) (*subscription, *function.Error)
 	case len(s.calls) == 0:
 		return nil, newInvalidRequest("group is empty")
 	case len(s.calls) > scheduler.MaxGroupSize:
-		return nil, function.NewError(function.CodeLimitExceeded, "group has %d members; the limit is %d", len(s.calls), scheduler.MaxGroupSize)
+		return nil, function.NewError(errorcode.LimitExceeded, "group has %d members; the limit is %d", len(s.calls), scheduler.MaxGroupSize)
 	}
 	for index := range s.calls {
 		if failure := normalizeCall(&s.calls[index]); failure != nil {
 			return nil, failure
 		}
 		if byteCount := len(s.calls[index].Arguments); byteCount > maxSubscriptionBytes {
-			return nil, function.NewError(function.CodeLimitExceeded, "args has %d bytes; the limit for a subscription is %d", byteCount, maxSubscriptionBytes)
+			return nil, function.NewError(errorcode.LimitExceeded, "args has %d bytes; the limit for a subscription is %d", byteCount, maxSubscriptionBytes)
 		}
 	}
 	return s, nil
@@ -182,7 +183,7 @@ func (g *Gateway) makeResponse(request *protocol.Request, isAdmin bool, reply mu
 	switch {
 	case err != nil:
 		failure := function.ToError(err)
-		if failure.Code == function.CodeInternal {
+		if failure.Code == errorcode.Internal {
 			g.config.Logger.Error("request failed", "function", request.Function, "error", failure.Message, "detail", failure.Detail)
 		}
 		response.Timestamp, response.Error = 0, toClientError(failure, isAdmin)
@@ -206,7 +207,7 @@ func parseRequestID(text string) (uuid.UUID, *function.Error) {
 		return uuid.Nil, newInvalidRequest("requestId must be a UUIDv7, got %.64q", text)
 	}
 	if created := time.Unix(id.Time().UnixTime()); host.GetWallClock().Sub(created) > mutation.MaxClockSkew {
-		return uuid.Nil, function.NewError(function.CodeRequestExpired, "the time in requestId, %s, is more than %v ago; "+
+		return uuid.Nil, function.NewError(errorcode.RequestExpired, "the time in requestId, %s, is more than %v ago; "+
 			"it was not run now, and whether it committed earlier is unknown", created.UTC().Format(time.RFC3339), mutation.MaxClockSkew)
 	}
 	return id, nil

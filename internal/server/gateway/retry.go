@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
-	"github.com/readset/readset/internal/server/function"
 )
 
 const (
@@ -62,7 +62,7 @@ func (p *retryPacer) reserveDelay(now time.Duration, policy retryPolicy) time.Du
 // Subscriptions are paced apart, so that a mass reconnect does not delay the retry of a mutation.
 func (g *Gateway) recordOutcome(requestType string, failure *protocol.Error) {
 	g.metrics.countRequest(requestType, failure)
-	if failure == nil || failure.Code != function.CodeOverloaded {
+	if failure == nil || failure.Code != errorcode.Overloaded {
 		return
 	}
 	pacer, policy := &g.requestRetries, requestRetryPolicy

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
@@ -17,7 +18,7 @@ const (
 	maxAbortedCount = 64
 )
 
-var errSequenceAborted = function.NewError(function.CodeSequenceAborted,
+var errSequenceAborted = function.NewError(errorcode.SequenceAborted,
 	"an earlier mutation of this sequence ended with an error that has no timestamp; resend those without an outcome, in order, with a higher sequence")
 
 // sequences orders the mutations of one connection that share a sequence number. connection.mutex

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/protocol"
-	"github.com/readset/readset/internal/server/function"
 )
 
 func addSequence(line string, sequence int) string {
@@ -68,10 +68,10 @@ func TestSequenceDelaysOnlyItsOwnMutations(t *testing.T) {
 func TestFinalErrorWithoutATimestampAbortsItsSequence(t *testing.T) {
 	for name, test := range map[string]struct {
 		original, replacement string
-		expectedCode          function.Code
+		expectedCode          errorcode.Code
 	}{
-		"after its run":  {"keys:increment", "keys:missing", function.CodeNotFound},
-		"on its arrival": {`"args"`, `"arguments"`, function.CodeInvalidRequest},
+		"after its run":  {"keys:increment", "keys:missing", errorcode.NotFound},
+		"on its arrival": {`"args"`, `"arguments"`, errorcode.InvalidRequest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startServer(t, newStore())
@@ -80,7 +80,7 @@ func TestFinalErrorWithoutATimestampAbortsItsSequence(t *testing.T) {
 			socket.send(lines...)
 			socket.expectReply(1, "1")
 			require.EqualValues(t, 2, socket.expectError(test.expectedCode, "").ID)
-			require.EqualValues(t, 3, socket.expectError(function.CodeSequenceAborted, "").ID)
+			require.EqualValues(t, 3, socket.expectError(errorcode.SequenceAborted, "").ID)
 			require.Equal(t, "1", s.readKey("a"))
 		})
 	}
@@ -95,11 +95,11 @@ func TestRetryableErrorAbortsTheRestOfItsSequence(t *testing.T) {
 	s.isOverloaded.Store(true)
 	resume()
 	socket.expectReply(1, "1")
-	require.EqualValues(t, 2, socket.expectError(function.CodeOverloaded, "").ID)
-	require.True(t, socket.expectError(function.CodeSequenceAborted, "").Error.IsRetryable)
+	require.EqualValues(t, 2, socket.expectError(errorcode.Overloaded, "").ID)
+	require.True(t, socket.expectError(errorcode.SequenceAborted, "").Error.IsRetryable)
 	s.isOverloaded.Store(false)
 	socket.send(addSequence(lines[3], 7))
-	require.EqualValues(t, 4, socket.expectError(function.CodeSequenceAborted, "").ID)
+	require.EqualValues(t, 4, socket.expectError(errorcode.SequenceAborted, "").ID)
 
 	socket.send(addSequence(formatMutation(5, "b"), 6))
 	socket.expectReply(5, "1")
@@ -117,8 +117,8 @@ func TestRefusalAtArrivalIsAnsweredInOrder(t *testing.T) {
 	resume()
 	socket.expectReply(1, "1")
 	socket.expectReply(2, "2")
-	require.EqualValues(t, 3, socket.expectError(function.CodeOverloaded, "requests in flight").ID)
-	require.EqualValues(t, 4, socket.expectError(function.CodeSequenceAborted, "").ID)
+	require.EqualValues(t, 3, socket.expectError(errorcode.Overloaded, "requests in flight").ID)
+	require.EqualValues(t, 4, socket.expectError(errorcode.SequenceAborted, "").ID)
 }
 
 func TestClosedConnectionDropsItsQueuedMutations(t *testing.T) {
@@ -126,7 +126,7 @@ func TestClosedConnectionDropsItsQueuedMutations(t *testing.T) {
 	socket, resume := s.dial(), s.stallKeyA()
 	socket.send(slices.Repeat(formatSequence(1), maxSequencedCount)...)
 	socket.send(formatSequence(1)...)
-	require.Zero(t, socket.expectError(function.CodeLimitExceeded, "16384 unanswered mutations").ID)
+	require.Zero(t, socket.expectError(errorcode.LimitExceeded, "16384 unanswered mutations").ID)
 
 	other := s.dial()
 	other.send(addSequence(formatMutation(1, "a"), 1), addSequence(formatMutation(2, "b"), 1))
@@ -160,6 +160,6 @@ func TestInvalidSequenceIsRefused(t *testing.T) {
 	socket := startServer(t, newStore()).dial()
 	for _, line := range []string{addSequence(formatMutation(1, "a"), 0), addSequence(formatMutation(1, "a"), -1), addSequence(formatSubscribe(1, "keys:get", "a"), 1)} {
 		socket.send(line)
-		require.EqualValues(t, 1, socket.expectError(function.CodeInvalidRequest, "sequence must be").ID)
+		require.EqualValues(t, 1, socket.expectError(errorcode.InvalidRequest, "sequence must be").ID)
 	}
 }

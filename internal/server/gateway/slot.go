@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
@@ -52,7 +53,7 @@ func newSlot(resume *protocol.Resume) slot {
 // this cluster never issued.
 func (s *slot) setResult(value *encodedValue, label kv.Timestamp) (urgency, *function.Error) {
 	if label <= s.latestLabel {
-		return 0, function.NewError(function.CodeInvalidRequest,
+		return 0, function.NewError(errorcode.InvalidRequest,
 			"resume timestamp %d is not below this cluster's current timestamp %d", s.latestLabel, label)
 	}
 	s.latest, s.latestLabel, s.failure, s.isStale = value, label, nil, false

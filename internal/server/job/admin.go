@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
@@ -28,7 +29,7 @@ func (r *Runner) VisitJobs(filter Filter, visit func(*jobstore.Job) bool) error 
 	case slices.Contains(jobstore.States, filter.State):
 		spans = spans[:1]
 	default:
-		return function.NewError(function.CodeInvalidRequest, "the state must be one of %q, got %.100q", jobstore.States, filter.State)
+		return function.NewError(errorcode.InvalidRequest, "the state must be one of %q, got %.100q", jobstore.States, filter.State)
 	}
 	return r.visitPairs(spans, func(pair kv.Pair) (bool, error) {
 		if jobstore.IsMarker(pair.Key) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
@@ -69,7 +70,7 @@ func TestJobThatThrowsIsKeptUntilItIsRetried(t *testing.T) {
 	require.Equal(t, id, strconv.Quote(failed.ID.String()))
 	require.Equal(t, "jobs:execute", failed.Function)
 	require.Contains(t, string(failed.Arguments), `"name":"thrown"`)
-	require.Equal(t, &function.Error{Code: function.CodeFunctionError, Message: "no truck", Data: []byte("[7]")}, failed.Failure)
+	require.Equal(t, &function.Error{Code: errorcode.FunctionError, Message: "no truck", Data: []byte("[7]")}, failed.Failure)
 	require.Equal(t, 3, failed.FailureCount, "an attempt counts once, however many servers make it")
 	require.GreaterOrEqual(t, failed.FailureTime.Sub(startTime), 250*time.Millisecond)
 	c.requireCounts(0, `{}`)
@@ -126,11 +127,11 @@ func TestCancelFindsAJobInEveryState(t *testing.T) {
 }
 
 func TestDeployThatBreaksJobsLosesNone(t *testing.T) {
-	for expectedCode, source := range map[function.Code]string{
-		function.CodeInvalidArguments: `export const execute = mutation({ args: { name: v.string(), added: v.number() }, handler() {} });`,
-		function.CodeNotFound:         ``,
-		function.CodeInvalidRequest:   `export const execute = query(() => {});`,
-		function.CodeLimitExceeded:    `export const execute = mutation({ args: { name: v.string() }, handler: (ctx) => record(ctx, "x".repeat(3 << 20)) });`,
+	for expectedCode, source := range map[errorcode.Code]string{
+		errorcode.InvalidArguments: `export const execute = mutation({ args: { name: v.string(), added: v.number() }, handler() {} });`,
+		errorcode.NotFound:         ``,
+		errorcode.InvalidRequest:   `export const execute = query(() => {});`,
+		errorcode.LimitExceeded:    `export const execute = mutation({ args: { name: v.string() }, handler: (ctx) => record(ctx, "x".repeat(3 << 20)) });`,
 	} {
 		t.Run(string(expectedCode), func(t *testing.T) {
 			c := newTypeScriptCluster(t)
@@ -157,7 +158,7 @@ func TestJobThatLoopsIsKeptAsTimedOut(t *testing.T) {
 	c.deploy(`export const execute = mutation({ args: { name: v.string() }, handler() { for (;;) {} } });`)
 	c.startRunner()
 	c.schedule(`{"name":"loop"}`)
-	require.Equal(t, function.CodeFunctionTimeout, c.waitForJobs(jobstore.Failed, 1)[0].Failure.Code)
+	require.Equal(t, errorcode.FunctionTimeout, c.waitForJobs(jobstore.Failed, 1)[0].Failure.Code)
 }
 
 func TestJobOfFormatVersion1Runs(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/gateway"
@@ -76,7 +77,7 @@ func (r *Runner) serveList(writer http.ResponseWriter, request *http.Request) {
 	case isRefusal:
 		gateway.WriteError(writer, err, true)
 	default:
-		gateway.WriteError(writer, function.NewError(function.CodeUnavailable, "%v", err), true)
+		gateway.WriteError(writer, function.NewError(errorcode.Unavailable, "%v", err), true)
 	}
 }
 
@@ -86,7 +87,7 @@ func newChangeHandler(change func(id string) error) http.HandlerFunc {
 		var ids []string
 		body, err := gateway.ReadBody(writer, request, maxBodyBytes)
 		if err == nil && (json.Unmarshal(body, &ids) != nil || len(ids) > MaxIDCount) {
-			err = function.NewError(function.CodeInvalidRequest, "the body must be a JSON array of at most %d job ids", MaxIDCount)
+			err = function.NewError(errorcode.InvalidRequest, "the body must be a JSON array of at most %d job ids", MaxIDCount)
 		}
 		if err != nil {
 			gateway.WriteError(writer, err, true)

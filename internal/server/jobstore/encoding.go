@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
@@ -114,7 +115,7 @@ func decodePair(pair kv.Pair) (*Job, error) {
 	job.DueTime, job.FailureTime = decodeTime(fields[dueTimeColumn]), decodeTime(fields[failureTimeColumn])
 	job.FailureCount = int(fields[failureCountColumn].Number)
 	if code := fields[codeColumn].Text; code != "" {
-		job.Failure = &function.Error{Code: function.Code(code), Message: fields[messageColumn].Text, Detail: fields[detailColumn].Text}
+		job.Failure = &function.Error{Code: errorcode.Code(code), Message: fields[messageColumn].Text, Detail: fields[detailColumn].Text}
 		if data := fields[dataColumn].Text; data != "" {
 			job.Failure.Data = []byte(data)
 		}

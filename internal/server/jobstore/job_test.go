@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -16,7 +17,7 @@ func newTestJob(state State) *Job {
 	job := &Job{ID: NewID(dueTime, [16]byte{1}), State: state, Function: "a:b", Arguments: []byte(`{"c":"<é>"}`), DueTime: dueTime}
 	if state != Pending {
 		job.DueTime, job.FailureTime, job.FailureCount, job.Name, job.Schedule = dueTime.Add(time.Hour), dueTime, 2, "name", "every 1s"
-		job.Failure = &function.Error{Code: function.CodeFunctionError, Message: "message", Data: []byte("[1]"), Detail: "detail"}
+		job.Failure = &function.Error{Code: errorcode.FunctionError, Message: "message", Data: []byte("[1]"), Detail: "detail"}
 	}
 	if state == Failed {
 		job.DueTime = time.Time{}
@@ -58,11 +59,11 @@ func TestStoredForm(t *testing.T) {
 
 func TestLargeFailureIsTruncated(t *testing.T) {
 	job, large := newTestJob(Failed), "x"+strings.Repeat("é", 1<<20)
-	job.Failure = &function.Error{Code: function.CodeFunctionError, Message: large, Data: []byte(`"` + large + `"`), Detail: large}
+	job.Failure = &function.Error{Code: errorcode.FunctionError, Message: large, Data: []byte(`"` + large + `"`), Detail: large}
 	decoded, err := Decode(ListWrites(nil, job)[0])
 	require.NoError(t, err)
 	expected := large[:maxFailureBytes-1] + "\uFFFD"
-	require.Equal(t, &function.Error{Code: function.CodeFunctionError, Message: expected, Detail: expected}, decoded.Failure)
+	require.Equal(t, &function.Error{Code: errorcode.FunctionError, Message: expected, Detail: expected}, decoded.Failure)
 }
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
@@ -92,7 +93,7 @@ func (e executors) execute(t *testing.T, serverIndex int, name, key string) stri
 	request := newRequest(name, key)
 	for {
 		reply, err := e[serverIndex%len(e)].Execute(request, clusterTimeout)
-		if err == nil || toFailure(err).Code != function.CodeOverloaded {
+		if err == nil || toFailure(err).Code != errorcode.Overloaded {
 			assert.NoError(t, err)
 			return string(reply.Value)
 		}
@@ -131,7 +132,7 @@ func TestContentionOnRealStorage(t *testing.T) {
 
 		request = newRequest("increment", "retried")
 		_, err = withoutFunctions.Execute(request, clusterTimeout)
-		require.ErrorContains(t, err, string(function.CodeNotFound))
+		require.ErrorContains(t, err, string(errorcode.NotFound))
 		second, err := servers[0].Execute(request, clusterTimeout)
 		require.NoError(t, err, "the search for a reply stores none")
 		require.Equal(t, "2", string(second.Value))
@@ -218,7 +219,7 @@ func TestGroupsWithRetriesAndExpiredIDsOnRealStorage(t *testing.T) {
 				group.Go(func() {
 					var err error
 					if replies[index][copyIndex], err = servers[(index+copyIndex/2)%3].Execute(request, clusterTimeout); index%10 == 0 {
-						assert.ErrorContains(t, err, string(function.CodeRequestExpired))
+						assert.ErrorContains(t, err, string(errorcode.RequestExpired))
 					} else {
 						assert.NoError(t, err)
 					}

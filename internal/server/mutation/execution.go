@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -107,7 +108,7 @@ func (e *execution) handleDuplicate(committed kv.CommittedRequest) {
 	e.executor.transactor.metrics.duplicates.Inc()
 	stored, err := decodeRecord(committed.Reply)
 	if err == nil && stored.fingerprint != e.record.fingerprint {
-		err = function.NewError(function.CodeInvalidRequest, "requestId %s was already used with another function or other arguments", e.request.ID)
+		err = function.NewError(errorcode.InvalidRequest, "requestId %s was already used with another function or other arguments", e.request.ID)
 	}
 	e.finish(Reply{stored.value, stored.thrown, committed.Timestamp}, err)
 }

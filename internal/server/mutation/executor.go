@@ -11,6 +11,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -94,7 +95,7 @@ func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply
 }
 
 func newOverloadError(delay time.Duration) error {
-	return function.NewError(function.CodeOverloaded, "new work waits %v to start; a mutation is refused after %v", delay.Round(time.Millisecond), batch.MaxWaitTime)
+	return function.NewError(errorcode.Overloaded, "new work waits %v to start; a mutation is refused after %v", delay.Round(time.Millisecond), batch.MaxWaitTime)
 }
 
 // findEarlierReply returns the reply of an attempt that committed, as under code that a deploy has
@@ -123,11 +124,11 @@ func (e *Executor) findEarlierReply(request *Request, identified kv.Request, ref
 // identifyRequest scopes the request id to its caller, so that nobody can read another's reply.
 func identifyRequest(request *Request, now time.Time) (kv.Request, error) {
 	if version := request.ID.Version(); version != 7 {
-		return kv.Request{}, function.NewError(function.CodeInvalidRequest, "requestId must be a UUID of version 7, not %d", version)
+		return kv.Request{}, function.NewError(errorcode.InvalidRequest, "requestId must be a UUID of version 7, not %d", version)
 	}
 	timeMillis := binary.BigEndian.Uint64(request.ID[:]) >> 16
 	if created := time.UnixMilli(int64(timeMillis)); created.Sub(now) > MaxClockSkew {
-		return kv.Request{}, function.NewError(function.CodeInvalidRequest, "the time in requestId, %s, is more than %v ahead of the server",
+		return kv.Request{}, function.NewError(errorcode.InvalidRequest, "the time in requestId, %s, is more than %v ahead of the server",
 			created.UTC().Format(time.RFC3339), MaxClockSkew)
 	}
 	subject := request.Identity["sub"]
@@ -194,7 +195,7 @@ func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair
 	i.record.value, i.record.thrown = outcome.Value, outcome.Thrown
 	reply := i.record.encode()
 	if len(reply) > MaxReplyBytes {
-		return nil, nil, function.NewError(function.CodeLimitExceeded, "mutation result of %d bytes exceeds the limit of %d bytes", len(reply), MaxReplyBytes)
+		return nil, nil, function.NewError(errorcode.LimitExceeded, "mutation result of %d bytes exceeds the limit of %d bytes", len(reply), MaxReplyBytes)
 	}
 	return outcome.Writes, reply, nil
 }
@@ -214,17 +215,17 @@ func toFailure(err error) *function.Error {
 	failure := function.ToError(err)
 	switch {
 	case errors.Is(err, kv.ErrOutcomeUnknown):
-		failure.Code, failure.Message = function.CodeOutcomeUnknown, "the mutation may have committed; retry with the same requestId"
+		failure.Code, failure.Message = errorcode.OutcomeUnknown, "the mutation may have committed; retry with the same requestId"
 	case errors.Is(err, kv.ErrRequestExpired):
-		failure.Code, failure.Message = function.CodeRequestExpired, "requestId is older than the retained request records; whether it committed earlier is unknown"
+		failure.Code, failure.Message = errorcode.RequestExpired, "requestId is older than the retained request records; whether it committed earlier is unknown"
 	case errors.Is(err, kv.ErrConflict), errors.Is(err, kv.ErrKeyExists):
-		failure.Code, failure.Message = function.CodeConflict, "the mutation kept conflicting with others until its timeout, and did not commit"
+		failure.Code, failure.Message = errorcode.Conflict, "the mutation kept conflicting with others until its timeout, and did not commit"
 	case errors.Is(err, kv.ErrOverloaded):
-		failure.Code, failure.Message = function.CodeOverloaded, "storage is overloaded; the mutation did not commit"
+		failure.Code, failure.Message = errorcode.Overloaded, "storage is overloaded; the mutation did not commit"
 	case errors.Is(err, kv.ErrInvalid):
-		failure.Code, failure.Message = function.CodeInvalidRequest, err.Error()
+		failure.Code, failure.Message = errorcode.InvalidRequest, err.Error()
 	case classifyRetry(err) != "":
-		failure.Code, failure.Message = function.CodeUnavailable, "storage is unavailable; the mutation did not commit"
+		failure.Code, failure.Message = errorcode.Unavailable, "storage is unavailable; the mutation did not commit"
 	}
 	return failure
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -91,7 +92,7 @@ func newMutation(update func(value string) (newValue, result string)) *functiont
 		value, err := call.Snapshot.Get([]byte(key))
 		newValue, result := update(string(value))
 		if result == "throw" {
-			return function.Outcome{Thrown: &function.Error{Code: function.CodeFunctionError, Message: "taken", Data: []byte(`{"a":1}`)}}, err
+			return function.Outcome{Thrown: &function.Error{Code: errorcode.FunctionError, Message: "taken", Data: []byte(`{"a":1}`)}}, err
 		}
 		outcome := function.Outcome{Value: []byte(result)}
 		if newValue != "" {
@@ -165,7 +166,7 @@ func (f *fixture) requireValue(t *testing.T, request Request, expected string) R
 	return reply
 }
 
-func (f *fixture) requireFailure(t *testing.T, request Request, expected function.Code) {
+func (f *fixture) requireFailure(t *testing.T, request Request, expected errorcode.Code) {
 	t.Helper()
 	_, err := f.Execute(request, testTimeout)
 	var failure *function.Error
@@ -183,7 +184,7 @@ func TestRetryReturnsTheStoredReply(t *testing.T) {
 
 		reused := request
 		reused.Arguments = []byte(`"b"`)
-		f.requireFailure(t, reused, function.CodeInvalidRequest)
+		f.requireFailure(t, reused, errorcode.InvalidRequest)
 		request.Identity = function.Identity{"sub": `"bob"`}
 		f.requireValue(t, request, "2")
 	})
@@ -210,7 +211,7 @@ func TestUncontendedMutationNeedsNoFreshStampEvenDuringAStall(t *testing.T) {
 		}
 		require.Equal(t, stampCount, f.store.stampCount.Load())
 		require.EqualValues(t, 5, f.store.commitCount.Load())
-		f.requireFailure(t, newRequest("increment", "x1"), function.CodeUnavailable)
+		f.requireFailure(t, newRequest("increment", "x1"), errorcode.Unavailable)
 	})
 }
 
@@ -384,7 +385,7 @@ func TestUnknownOutcomeIsNeverReportedAsNotCommitted(t *testing.T) {
 				}
 				return kv.CommitResult{}, laterError
 			}
-			f.requireFailure(t, newRequest("increment", "a"), function.CodeOutcomeUnknown)
+			f.requireFailure(t, newRequest("increment", "a"), errorcode.OutcomeUnknown)
 		})
 	}
 }
@@ -410,8 +411,8 @@ func TestExpiredIDLeavesTheOutcomeOfItsGroupOpen(t *testing.T) {
 		old := newRequest("increment", "a")
 		time.Sleep(time.Hour)
 		f.startHolder(t)
-		go f.requireFailure(t, old, function.CodeOutcomeUnknown)
-		f.requireFailure(t, newRequest("increment", "a"), function.CodeOutcomeUnknown)
+		go f.requireFailure(t, old, errorcode.OutcomeUnknown)
+		f.requireFailure(t, newRequest("increment", "a"), errorcode.OutcomeUnknown)
 	})
 }
 
@@ -422,7 +423,7 @@ func TestGroupWhoseOnlyMemberFailsOnAWrongAssumption(t *testing.T) {
 			outcome, _ := program["increment"].Body(call) // an error voids the snapshot
 			key := append([]byte("row"), outcome.Value...)
 			if existing, _ := call.Snapshot.GetBeforeWrite(key); existing == nil && string(key) == "row2" {
-				return outcome, function.NewError(function.CodeLimitExceeded, "only a void run gets here")
+				return outcome, function.NewError(errorcode.LimitExceeded, "only a void run gets here")
 			}
 			outcome.Writes = append(outcome.Writes, kv.Pair{Key: key, Value: []byte("new")})
 			return outcome, nil
@@ -447,11 +448,11 @@ func TestDeployDuringAMutationRunsTheNewCode(t *testing.T) {
 
 func TestRetryFindsItsReplyAfterADeployThatRefusesTheCall(t *testing.T) {
 	timeOut := func(*function.Call) (function.Outcome, error) {
-		return function.Outcome{}, function.NewError(function.CodeFunctionTimeout, "too slow")
+		return function.Outcome{}, function.NewError(errorcode.FunctionTimeout, "too slow")
 	}
-	for code, program := range map[function.Code]functiontest.Program{
-		function.CodeNotFound:        {},
-		function.CodeFunctionTimeout: {"increment": {IsMutation: true, Body: timeOut}},
+	for code, program := range map[errorcode.Code]functiontest.Program{
+		errorcode.NotFound:        {},
+		errorcode.FunctionTimeout: {"increment": {IsMutation: true, Body: timeOut}},
 	} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			request := newRequest("increment", "a")
@@ -497,11 +498,11 @@ func TestStaleSnapshotNeverPrecedesItsCatalogVersion(t *testing.T) {
 
 func TestInvalidRequestsCommitNothing(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		f.requireFailure(t, newRequest("missing", "a"), function.CodeNotFound)
-		f.requireFailure(t, Request{Function: "increment", ID: uuid.New()}, function.CodeInvalidRequest)
+		f.requireFailure(t, newRequest("missing", "a"), errorcode.NotFound)
+		f.requireFailure(t, Request{Function: "increment", ID: uuid.New()}, errorcode.InvalidRequest)
 		request := newRequest("increment", "a")
 		request.ID[0] = 0xff
-		f.requireFailure(t, request, function.CodeInvalidRequest)
+		f.requireFailure(t, request, errorcode.InvalidRequest)
 		require.Zero(t, f.store.commitCount.Load())
 	})
 }
@@ -573,7 +574,7 @@ func TestInsertsOfScatteredKeysAreCheckedTogether(t *testing.T) {
 
 func FuzzDecodeRecord(f *testing.F) {
 	f.Add((&record{value: []byte("1")}).encode())
-	f.Add((&record{thrown: function.NewError(function.CodeFunctionError, "thrown")}).encode())
+	f.Add((&record{thrown: function.NewError(errorcode.FunctionError, "thrown")}).encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := decodeRecord(encoded)
 		if err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -82,9 +83,9 @@ func runModelProgram(seed, version uint64, snapshot function.Snapshot) (outcome 
 	case err != nil:
 		return function.Outcome{}, err
 	case xxh3.Hash(trace)%6 == 0:
-		return function.Outcome{Thrown: &function.Error{Code: function.CodeFunctionError, Message: string(trace)}}, nil
+		return function.Outcome{Thrown: &function.Error{Code: errorcode.FunctionError, Message: string(trace)}}, nil
 	case mayFail(seed) && xxh3.Hash(trace)%4 == 1:
-		return function.Outcome{}, function.NewError(function.CodeFunctionTimeout, "the program has failed")
+		return function.Outcome{}, function.NewError(errorcode.FunctionTimeout, "the program has failed")
 	}
 	outcome.Value = trace
 	return outcome, nil
@@ -361,16 +362,16 @@ func (m *model) checkCalls(request *modelRequest, expected Reply) {
 			continue
 		}
 		switch code := toFailure(call.err).Code; code {
-		case function.CodeRequestExpired:
+		case errorcode.RequestExpired:
 			require.True(m.t, request.isExpired)
 			mayHaveCommitted = true
-		case function.CodeFunctionTimeout:
+		case errorcode.FunctionTimeout:
 			require.True(m.t, mayFail(request.programSeed))
 		default:
 			// The outcome of a group with an expired id is unknown, and that hides a later error of the program.
-			hasCause := m.hasCommitFaults || m.hasStall && needsRemoteSpan(request.programSeed) || code == function.CodeOutcomeUnknown && mayFail(request.programSeed)
+			hasCause := m.hasCommitFaults || m.hasStall && needsRemoteSpan(request.programSeed) || code == errorcode.OutcomeUnknown && mayFail(request.programSeed)
 			require.True(m.t, hasCause, "failed without a fault: %v", call.err)
-			mayHaveCommitted = mayHaveCommitted || code == function.CodeOutcomeUnknown
+			mayHaveCommitted = mayHaveCommitted || code == errorcode.OutcomeUnknown
 		}
 	}
 	require.True(m.t, mayHaveCommitted || request.timestamp == 0, "a request that has committed failed with %v", request.calls[0].err)

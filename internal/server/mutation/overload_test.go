@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -49,7 +50,7 @@ func (f *fixture) offerLoad(l load) (result loadResult) {
 			defer mutex.Unlock()
 			if err == nil {
 				result.commitCount, result.worstLatency = result.commitCount+1, max(result.worstLatency, time.Since(startTime))
-			} else if toFailure(err).Code == function.CodeOverloaded {
+			} else if toFailure(err).Code == errorcode.Overloaded {
 				result.refusalCount, result.worstRefusalTime = result.refusalCount+1, max(result.worstRefusalTime, time.Since(startTime))
 			}
 		})

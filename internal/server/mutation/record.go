@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -24,9 +25,9 @@ type record struct {
 
 // storedError omits function.Error.Detail, which may be large and is only for the log.
 type storedError struct {
-	Code    function.Code `json:"code"`
-	Message string        `json:"message"`
-	Data    []byte        `json:"data,omitempty"`
+	Code    errorcode.Code `json:"code"`
+	Message string         `json:"message"`
+	Data    []byte         `json:"data,omitempty"`
 }
 
 func (r *record) encode() []byte {
@@ -39,10 +40,10 @@ func (r *record) encode() []byte {
 	return append(append(append(encoded, r.fingerprint[:]...), kind), payload...)
 }
 
-// decodeRecord fails with CodeOutcomeUnknown: the request committed, but its reply is unreadable.
+// decodeRecord fails with errorcode.OutcomeUnknown: the request committed, but its reply is unreadable.
 func decodeRecord(encoded []byte) (record, error) {
 	newFailure := func(cause string) error {
-		return function.NewError(function.CodeOutcomeUnknown, "the stored reply of this requestId is unreadable: %s", cause)
+		return function.NewError(errorcode.OutcomeUnknown, "the stored reply of this requestId is unreadable: %s", cause)
 	}
 	if len(encoded) > 0 && encoded[0] != recordFormatVersion {
 		return record{}, newFailure(fmt.Sprintf("it has format version %d, and this server reads version %d", encoded[0], recordFormatVersion))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
@@ -132,7 +133,7 @@ func (x *transaction) prepareAttempt(blocker cache.Blocker) error {
 	x.runTime = x.commitStartTime - startTime
 	x.metrics.runSeconds.Observe(x.runTime.Seconds())
 	if byteCount := attempt.GetByteCount(); byteCount > kv.MaxTransactionBytes {
-		return function.NewError(function.CodeLimitExceeded, "the writes and the keys read total %d bytes; the limit of a transaction is %d bytes", byteCount, kv.MaxTransactionBytes)
+		return function.NewError(errorcode.LimitExceeded, "the writes and the keys read total %d bytes; the limit of a transaction is %d bytes", byteCount, kv.MaxTransactionBytes)
 	}
 	if x.getTimeout() <= 0 {
 		return kv.ErrUnavailable

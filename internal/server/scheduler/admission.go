@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -36,12 +37,12 @@ func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
 	defer s.mutex.Unlock()
 	if !subscriptions[0].request.IsResumed {
 		if delay := s.getFirstRunDelay(subscriptions); delay > maxAdmissionDelay {
-			return function.NewError(function.CodeOverloaded, "new work waits %v to start; a subscription is refused above %v", delay.Round(time.Millisecond), maxAdmissionDelay)
+			return function.NewError(errorcode.Overloaded, "new work waits %v to start; a subscription is refused above %v", delay.Round(time.Millisecond), maxAdmissionDelay)
 		}
 	}
 	queue := &s.stampRequests
 	if len(queue.admissions) >= maxAdmissionCount {
-		return function.NewError(function.CodeOverloaded, "server has its limit of %d subscriptions waiting to start", maxAdmissionCount)
+		return function.NewError(errorcode.Overloaded, "server has its limit of %d subscriptions waiting to start", maxAdmissionCount)
 	}
 	s.subscriptionCount += len(subscriptions)
 	queue.admissions = append(queue.admissions, subscriptions...)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -115,7 +116,7 @@ func TestOverloadDelaysNewWorkThenRefusesItAndRecovers(t *testing.T) {
 			require.False(t, mutation.isAdmitted.Load())
 			_, err := f.Subscribe(newRequest("get", "b"), &recorder{t: t})
 			if require.Equal(t, busyTime > maxAdmissionDelay, err != nil); err != nil {
-				require.Equal(t, function.CodeOverloaded, function.ToError(err).Code)
+				require.Equal(t, errorcode.Overloaded, function.ToError(err).Code)
 			}
 			resumed := f.subscribe(newResumedRequest("get", "c"))
 
@@ -280,7 +281,7 @@ func (f *fixture) addLoopingFunction() {
 		value, err := call.Snapshot.Get([]byte("loop"))
 		if value != nil && call.Identity["sub"] == "looper" {
 			time.Sleep(time.Second)
-			return function.Outcome{ClaimsRead: []string{"sub"}}, function.NewError(function.CodeFunctionTimeout, "timeout")
+			return function.Outcome{ClaimsRead: []string{"sub"}}, function.NewError(errorcode.FunctionTimeout, "timeout")
 		}
 		return function.Outcome{Value: []byte("done"), ClaimsRead: []string{"sub"}}, err
 	}}

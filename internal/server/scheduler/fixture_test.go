@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
@@ -142,7 +143,7 @@ func getValue(call *function.Call) (function.Outcome, error) {
 		value, err = call.Snapshot.Get([]byte(next))
 	}
 	if string(value) == "throw" {
-		return function.Outcome{Thrown: function.NewError(function.CodeFunctionError, "thrown")}, err
+		return function.Outcome{Thrown: function.NewError(errorcode.FunctionError, "thrown")}, err
 	}
 	return function.Outcome{Value: value}, err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
@@ -70,7 +71,7 @@ type groupMember struct {
 // SubscribeGroup is Subscribe for a group of 1 to MaxGroupSize requests.
 func (s *Scheduler) SubscribeGroup(requests []Request, sink GroupSink) (*Group, error) {
 	if len(requests) == 0 || len(requests) > MaxGroupSize {
-		return nil, function.NewError(function.CodeLimitExceeded, "a group has 1 to %d queries, not %d", MaxGroupSize, len(requests))
+		return nil, function.NewError(errorcode.LimitExceeded, "a group has 1 to %d queries, not %d", MaxGroupSize, len(requests))
 	}
 	g := &Group{scheduler: s, sink: sink, barrierSince: host.Forever, requiredSince: host.Forever}
 	subscriptions := make([]*Subscription, len(requests))

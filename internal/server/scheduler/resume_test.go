@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -80,7 +81,7 @@ func TestSubscriptionsThatWaitForAStampAreBounded(t *testing.T) {
 			subscription.Close()
 		}
 		_, err := f.Subscribe(first.request, first)
-		require.Equal(t, function.CodeOverloaded, function.ToError(err).Code)
+		require.Equal(t, errorcode.Overloaded, function.ToError(err).Code)
 		f.store.stampDelay.Store(0)
 		sleepFor(time.Second)
 		f.subscribe(newResumedRequest("get", "a")).requireEvents("")

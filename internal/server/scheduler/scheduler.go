@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/cache"
@@ -136,7 +137,7 @@ func (s *Scheduler) Query(request Request, timeout time.Duration) (*Result, kv.T
 	}
 	defer sink.closeQuery(subscription)
 	if !sink.signal.Wait(timeout) {
-		return nil, 0, function.NewError(function.CodeUnavailable, "query %s got no result within %v", request.Function, timeout)
+		return nil, 0, function.NewError(errorcode.Unavailable, "query %s got no result within %v", request.Function, timeout)
 	}
 	if sink.failure != nil {
 		return nil, 0, sink.failure

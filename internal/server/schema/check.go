@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -50,7 +51,7 @@ func newUndeclaredViolation(name string) *Violation {
 // values. Empty arguments are the empty object. The error is a *function.Error.
 func (v *Validator) CanonicalizeArguments(arguments []byte) ([]byte, error) {
 	if len(arguments) > MaxArgumentBytes {
-		return nil, function.NewError(function.CodeLimitExceeded,
+		return nil, function.NewError(errorcode.LimitExceeded,
 			"args: %d bytes exceed the limit of %d", len(arguments), MaxArgumentBytes)
 	}
 	if len(arguments) == 0 {
@@ -91,10 +92,10 @@ func (v *Validator) canonicalizeFlatObject(arguments []byte) []byte {
 func (v *Validator) canonicalizeObject(arguments []byte) ([]byte, error) {
 	object, err := parseObject(arguments)
 	if err != nil {
-		return nil, function.NewError(function.CodeInvalidArguments, "args: %v", err)
+		return nil, function.NewError(errorcode.InvalidArguments, "args: %v", err)
 	}
 	if violation := v.checkTree(object); violation != nil {
-		return nil, function.NewError(function.CodeInvalidArguments, "args: %v", violation)
+		return nil, function.NewError(errorcode.InvalidArguments, "args: %v", violation)
 	}
 	return value.AppendTree(make([]byte, 0, len(arguments)), object), nil
 }

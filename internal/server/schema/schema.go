@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
@@ -167,7 +168,7 @@ func (s *Schema) FindTable(name string) (*Table, error) {
 	if table := s.tablesByName[name]; table != nil {
 		return table, nil
 	}
-	return nil, function.NewError(function.CodeFunctionError, "the schema has no table %.200q", name)
+	return nil, function.NewError(errorcode.FunctionError, "the schema has no table %.200q", name)
 }
 
 // FindIndex returns the index called name, which may be "primary", or a *function.Error.
@@ -180,7 +181,7 @@ func (t *Table) FindIndex(name string) (*Index, error) {
 			return index, nil
 		}
 	}
-	return nil, function.NewError(function.CodeFunctionError, "table %q has no index %.200q", t.Name, name)
+	return nil, function.NewError(errorcode.FunctionError, "table %q has no index %.200q", t.Name, name)
 }
 
 // FindColumn returns the column of the field called name, or nil.

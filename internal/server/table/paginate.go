@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
@@ -38,7 +39,7 @@ func (s *Session) Paginate(query *Query, request PageRequest, accept func(value.
 	if isPinned {
 		request.ItemCount = 0
 	} else if request.ItemCount < 1 || request.ItemCount > MaxReadCount {
-		return PageEnd{}, function.NewError(function.CodeInvalidArguments,
+		return PageEnd{}, function.NewError(errorcode.InvalidArguments,
 			"numItems must be between 1 and %d, got %d", MaxReadCount, request.ItemCount)
 	}
 	iterator, err := s.Scan(query, request.ItemCount)
@@ -103,7 +104,7 @@ func (it *Iterator) parseCursor(name, cursor string) ([]byte, error) {
 	}
 	key, err := base64.RawURLEncoding.DecodeString(cursor)
 	if err != nil || len(key) > MaxKeyBytes || !it.span.Contains(key) {
-		return nil, function.NewError(function.CodeInvalidArguments,
+		return nil, function.NewError(errorcode.InvalidArguments,
 			"%s does not belong to this query; start again from the first page", name)
 	}
 	if it.descending {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -81,7 +82,7 @@ func (s *Session) Abort(err error) error {
 // AbortCorrupt voids the run because stored data could not be decoded, and returns Err.
 func (s *Session) AbortCorrupt(cause error) error {
 	return s.Abort(&function.Error{
-		Code:    function.CodeInternal,
+		Code:    errorcode.Internal,
 		Message: "stored data could not be decoded",
 		Detail:  cause.Error(),
 	})

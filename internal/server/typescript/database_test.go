@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
@@ -200,7 +201,7 @@ func TestOperationsAwaitedTogetherShareARoundTrip(t *testing.T) {
 
 func TestStorageFailureCannotBeCaught(t *testing.T) {
 	for _, read := range []string{`db.get("loads", "l1")`, `loads.first()`, `loads[Symbol.asyncIterator]().next()`, `Promise.all([db.get("loads", "l1"), db.get("loads", "l2")])`} {
-		for _, failure := range []error{errors.New("connection lost"), function.NewError(function.CodeUnavailable, "no majority")} {
+		for _, failure := range []error{errors.New("connection lost"), function.NewError(errorcode.Unavailable, "no majority")} {
 			app := newSeededApp(t, `try { await `+read+` } catch { return "wrong" } return "right"`)
 			app.snapshot.err = failure
 			_, err := app.run("app:test", "{}")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-sourcemap/sourcemap"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
@@ -73,7 +74,7 @@ func (i *instance) explainRunError(err error) (*function.Error, error) {
 // describeException shows the caller only an ApplicationError, a message of the server's own, or
 // else opaqueMessage.
 func (i *instance) describeException(exception *quickjs.Exception) *function.Error {
-	result := &function.Error{Code: function.CodeFunctionError, Message: opaqueMessage}
+	result := &function.Error{Code: errorcode.FunctionError, Message: opaqueMessage}
 	description, err := i.callRuntime("describeError", exception.Value)
 	if err != nil {
 		result.Detail = "the thrown value could not be converted to a string"

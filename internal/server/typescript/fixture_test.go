@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/btree"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
@@ -161,7 +162,7 @@ func (a *testApp) requireThrown(name string) *function.Error {
 	return outcome.Thrown
 }
 
-func requireErrorCode(t testing.TB, expected function.Code, err error) {
+func requireErrorCode(t testing.TB, expected errorcode.Code, err error) {
 	actual, isClassified := errors.AsType[*function.Error](err)
 	require.True(t, isClassified, "error: %v", err)
 	require.Equal(t, expected, actual.Code)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
@@ -65,7 +66,7 @@ func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) 
 func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
 	defer f.program.activeRunCount.Add(-1)
 	if f.program.activeRunCount.Add(1) > maxActiveRunCount {
-		return function.Outcome{}, function.NewError(function.CodeOverloaded,
+		return function.Outcome{}, function.NewError(errorcode.Overloaded,
 			"%d TypeScript functions are running already", maxActiveRunCount)
 	}
 	sandbox := f.instances.take()
@@ -74,17 +75,17 @@ func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {
 		if sandbox, err = newInstance(f.program.code, f.module, (*instance).prepareModule); err != nil {
 			// The module loaded before, so the cause is this server's lack of time or memory.
 			return function.Outcome{}, &function.Error{
-				Code: function.CodeOverloaded, Message: fmt.Sprintf("could not start %s", f.name), Detail: err.Error(),
+				Code: errorcode.Overloaded, Message: fmt.Sprintf("could not start %s", f.name), Detail: err.Error(),
 			}
 		}
 	}
 	outcome, err := sandbox.runFunction(f, call)
 	f.instances.release(sandbox)
 	if errors.Is(err, quickjs.ErrBudgetExhausted) {
-		err = function.NewError(function.CodeOverloaded, "%s needs memory that other large runs are using", f.name)
+		err = function.NewError(errorcode.Overloaded, "%s needs memory that other large runs are using", f.name)
 	}
 	if errors.Is(err, quickjs.ErrTimeout) {
-		err = function.NewError(function.CodeFunctionTimeout, "%s ran for more than the limit of %v", f.name, f.program.code.limits.RunTime)
+		err = function.NewError(errorcode.FunctionTimeout, "%s ran for more than the limit of %v", f.name, f.program.code.limits.RunTime)
 	}
 	return outcome, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/process"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -32,9 +33,9 @@ func TestDeclarations(t *testing.T) {
 	assert.JSONEq(t, `{"name":"x","count":2}`, app.requireValue("app:echo", `{"name":"x","count":2}`))
 	assert.Equal(t, "null", app.requireValue("app:hidden", "{}"))
 	_, err := app.run("app:echo", `{"name":1}`)
-	requireErrorCode(t, function.CodeInvalidArguments, err)
+	requireErrorCode(t, errorcode.InvalidArguments, err)
 	_, err = app.program.FindFunction("app:helper")
-	requireErrorCode(t, function.CodeNotFound, err)
+	requireErrorCode(t, errorcode.NotFound, err)
 
 	echo, hidden := app.findFunction("app:echo"), app.findFunction("app:hidden")
 	assert.Equal(t, []any{function.Query, false}, []any{echo.Kind(), echo.IsInternal()})
@@ -197,7 +198,7 @@ func TestLimitsHarmOnlyTheCaller(t *testing.T) {
 	require.NoError(t, err)
 	for name, expectedClaims := range map[string][]string{"app:spin": {function.AuthenticatedClaim}, "app:spinOnReads": nil} {
 		outcome, err := app.run(name, "{}")
-		requireErrorCode(t, function.CodeFunctionTimeout, err)
+		requireErrorCode(t, errorcode.FunctionTimeout, err)
 		assert.Equal(t, expectedClaims, outcome.ClaimsRead)
 	}
 	app.snapshot.cachedKeys, app.snapshot.delay = map[string]bool{}, limits.RunTime
@@ -228,7 +229,7 @@ func TestWaitingForACPUIsNotRunningTime(t *testing.T) {
 	}
 	_, err = app.run("app:spin", "{}")
 	runs.Wait()
-	requireErrorCode(t, function.CodeFunctionTimeout, err)
+	requireErrorCode(t, errorcode.FunctionTimeout, err)
 }
 
 func TestConsoleOutputIsBounded(t *testing.T) {

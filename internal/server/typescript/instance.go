@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/table"
@@ -187,7 +188,7 @@ func (i *instance) encodeResult(result quickjs.Value) ([]byte, error) {
 	if validator := i.module.functions[i.function.index].resultValidator; err == nil && validator != nil {
 		if violation := validator.CheckJSON(text); violation != nil {
 			// The name of an undeclared field is as private as the field.
-			err = &function.Error{Code: function.CodeFunctionError, Message: opaqueMessage, Detail: `the result does not match "returns": ` + violation.Error()}
+			err = &function.Error{Code: errorcode.FunctionError, Message: opaqueMessage, Detail: `the result does not match "returns": ` + violation.Error()}
 		}
 	}
 	if err != nil || cap(text) > maxReusedBytes {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -37,7 +38,7 @@ type program struct {
 
 func (p program) FindFunction(name string) (function.Function, error) {
 	if !slices.Contains([]string{QueryName, MutationName, FailingQuery}, name) {
-		return nil, function.NewError(function.CodeNotFound, "no function is named %q", name)
+		return nil, function.NewError(errorcode.NotFound, "no function is named %q", name)
 	}
 	return versionedFunction{p, name}, nil
 }
@@ -64,7 +65,7 @@ func (versionedFunction) CanonicalizeArguments(arguments []byte) ([]byte, error)
 
 func (f versionedFunction) Run(input *function.Call) (function.Outcome, error) {
 	if f.name == FailingQuery {
-		return function.Outcome{}, function.NewError(function.CodeFunctionTimeout, "the function timed out")
+		return function.Outcome{}, function.NewError(errorcode.FunctionTimeout, "the function timed out")
 	}
 	var call Call
 	mustUnmarshal(input.Arguments, &call)
@@ -77,7 +78,7 @@ func (f versionedFunction) Run(input *function.Call) (function.Outcome, error) {
 	}
 	outcome := function.Outcome{Writes: execution.Writes}
 	if encoded := mustMarshal(execution.Result); execution.Result.IsThrown {
-		outcome.Thrown = &function.Error{Code: function.CodeFunctionError, Message: "thrown", Data: encoded}
+		outcome.Thrown = &function.Error{Code: errorcode.FunctionError, Message: "thrown", Data: encoded}
 	} else {
 		outcome.Value = encoded
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -39,7 +40,7 @@ func (f *Function) Version() uint64 { return f.CodeVersion }
 func (*Function) CanonicalizeArguments(arguments []byte) ([]byte, error) {
 	var compact bytes.Buffer
 	if err := json.Compact(&compact, arguments); err != nil {
-		return nil, function.NewError(function.CodeInvalidArguments, "args: %v", err)
+		return nil, function.NewError(errorcode.InvalidArguments, "args: %v", err)
 	}
 	return compact.Bytes(), nil
 }
