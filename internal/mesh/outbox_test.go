@@ -60,7 +60,9 @@ func TestOutboxKeepsTheOrderOfMessagesThatArriveDuringAFlush(t *testing.T) {
 
 func TestDeferredMessageLeavesWithAnotherOrWhenReleased(t *testing.T) {
 	var sent []string
-	outbox := NewOutbox(func(address string, messages ...*wire.Message) { sent = append(sent, fmt.Sprint(address, len(messages))) })
+	outbox := NewOutbox(func(address string, messages ...*wire.Message) {
+		sent = append(sent, fmt.Sprint(address, len(messages)))
+	})
 	outbox.QueueDeferred("a", &wire.Message{})
 	outbox.QueueDeferred("b", &wire.Message{})
 	require.False(t, outbox.Flush())
