@@ -92,3 +92,39 @@ As a user, in a fresh clone: the demo, the tutorial in both languages with the n
 
 `repeatCommitIndex` keeps a test of the members before its visit. Without it, each idle region would copy Raft's progress
 at every round of maintenance.
+
+## Third review: the intent feed
+
+A model that wrote none of the code read the source of `batch`, `transport`, `mesh`, `oracleclient`, `kvclient`, `client`, the server's `cache`,
+`mutation`, `scheduler` and `gateway`, and `storage` except placement, the daemon, the simulated engine and parts of `mvcc` and `engine`. It traced
+the orderings on which results depend (lock, grant and fence; intent, fetch and fill; registration and the log; checkpoint and replay), and found
+no wrong result and no loss. That is an argument from reading; the models and the simulation are the checks.
+
+It found four faults. Each has a test that failed first.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A log entry's size left out the stored replies. Above the frame limit of 256 MiB it could never be replicated, and its region would stop | 16 concurrent replies of 1 MiB shared one entry; the limit is 128 KiB | They count |
+| `Flusher` made one task flush for as long as others asked. That task can be a connection's reader, the log's writer or the node's ticker | A caller made 1,000 flushes in a row | After four, a new task takes over |
+| The queue of a key had no bound, and ignored deadlines. Expired permits admit 64 mutations a second, and a key may serve fewer | At 100 a second of 20 ms each, a mutation with a timeout of 10 s committed after 32 s | A group fails a member that is past its deadline |
+| The pacer echoed a clock of any age. Drift during an idle period lowered the base round trip, so the true one looked like a queue | 3 ms of drift in a minute spaced the next writes by 2.9 ms | No echo after a second |
+
+| Structure | Result |
+|---|---|
+| `storage.Node` | 15 methods instead of 130, and no subpackage knows it. `txn`, `replica`, `closedts`, `snapshot` and `system` each take a narrow interface or a few functions |
+| Imports | `protocol` and `client` imported `server/function` for the error codes. Those are now `errorcode`, and `depguard` enforces the rule |
+| Repeated logic | Five subtractions of a duration from a timestamp are `kv.SubtractDuration`. The other shared runs of lines are imports, generated code, and the stored formats, which repeat the network's on purpose |
+| Files with several jobs | Sweeps, fan-out, failed runs, and the client's tokens and reconnects have their own |
+
+Left as it is:
+
+- `actor.leader` embeds `actor`, which reaches the whole `Environment`: about 100 methods share that state, and the package has no tests of its own. Reads and
+  splits could be state machines like `txn`.
+- `Pool.resumeWorkers` visits every resuming worker after each job, and `stopWorker` searches the busy ones, under the pool's mutex. After an outage that
+  blocks thousands of jobs this is quadratic. It was not measured; a heap by due time would avoid it.
+- A refused request for changes is repeated every 25 ms without a backoff, also after `OVERLOADED`.
+- An empty cache segment merges with an empty neighbor that an intent has invalidated, and takes its limit. That costs a read.
+- A worker that combines registrations can be kept at it by the others, as `Flusher` was. It delays no connection, but its flow is charged.
+- The mutations that wait for an overloaded key are served oldest first, so each waits nearly its whole timeout. Refusing them on arrival would be faster.
+- The write-ahead log keeps two buffers of the size of its largest frame.
+- Round trips are estimated three times, with three clock echoes or pings: by the pacer, by `peer` and by `mesh`. The first could serve the others, but the simulation has no pacer.
