@@ -100,7 +100,7 @@ A model that wrote none of the code read the source of `batch`, `transport`, `me
 the orderings on which results depend (lock, grant and fence; intent, fetch and fill; registration and the log; checkpoint and replay), and found
 no wrong result and no loss. That is an argument from reading; the models and the simulation are the checks.
 
-It found four faults. Each has a test that failed first.
+It found five faults. The last has a benchmark, and each of the others a test that failed first.
 
 | Fault | Evidence | Fix |
 |---|---|---|
@@ -108,6 +108,7 @@ It found four faults. Each has a test that failed first.
 | `Flusher` made one task flush for as long as others asked. That task can be a connection's reader, the log's writer or the node's ticker | A caller made 1,000 flushes in a row | After four, a new task takes over |
 | The queue of a key had no bound, and ignored deadlines. Expired permits admit 64 mutations a second, and a key may serve fewer | At 100 a second of 20 ms each, a mutation with a timeout of 10 s committed after 32 s | A group fails a member that is past its deadline |
 | The pacer echoed a clock of any age. Drift during an idle period lowered the base round trip, so the true one looked like a queue | 3 ms of drift in a minute spaced the next writes by 2.9 ms | No echo after a second |
+| After each job the pool visited every job that waited to resume, under its mutex. After an outage that is quadratic | 8,000 jobs of 20 µs on 4 cores took 1.33 to 1.39 s (`BenchmarkResumeAfterAnOutage`, three runs) | It stops once the processors are taken: 0.12 s |
 
 | Structure | Result |
 |---|---|
@@ -120,8 +121,7 @@ Left as it is:
 
 - `actor.leader` embeds `actor`, which reaches the whole `Environment`: about 100 methods share that state, and the package has no tests of its own. Reads and
   splits could be state machines like `txn`.
-- `Pool.resumeWorkers` visits every resuming worker after each job, and `stopWorker` searches the busy ones, under the pool's mutex. After an outage that
-  blocks thousands of jobs this is quadratic. It was not measured; a heap by due time would avoid it.
+- `Pool.resumeWorkers` still visits every resuming job whose flow is in debt, and `stopWorker` searches the busy workers. A heap by due time would avoid the first.
 - A refused request for changes is repeated every 25 ms without a backoff, also after `OVERLOADED`.
 - An empty cache segment merges with an empty neighbor that an intent has invalidated, and takes its limit. That costs a read.
 - A worker that combines registrations can be kept at it by the others, as `Flusher` was. It delays no connection, but its flow is charged.

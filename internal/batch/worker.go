@@ -190,7 +190,7 @@ func (w *Worker) EndBlocking() {
 func (w *Worker) tryResume(now time.Duration) bool {
 	p, class := w.pool, w.class.Load()
 	isEarly, isLong := p.getDueTime(w.flow) > now, class != nil && class.overrunCount.Load() > 0
-	if !p.isClosed && (p.counts[running] > p.processorCount || isEarly && !p.hasSpareProcessor(w.flow) || isLong && p.isFull(class)) {
+	if !p.canResume() || !p.isClosed && (isEarly && !p.hasSpareProcessor(w.flow) || isLong && p.isFull(class)) {
 		return false
 	}
 	if isLong {
@@ -203,16 +203,21 @@ func (w *Worker) tryResume(now time.Duration) bool {
 	return true
 }
 
-// resumeWorkers continues the jobs that wait in EndBlocking, as far as it can.
+// resumeWorkers continues the jobs that wait in EndBlocking, as far as it can. It follows each job, and thousands wait after
+// an outage, so it stops once the processors are taken.
 func (p *Pool) resumeWorkers(now time.Duration) {
-	p.resuming = slices.DeleteFunc(p.resuming, func(w *Worker) bool {
-		isResumed := w.tryResume(now)
-		if isResumed {
+	keptCount, index := 0, 0
+	for ; index < len(p.resuming) && p.canResume(); index++ {
+		if w := p.resuming[index]; w.tryResume(now) {
 			w.wake.Notify()
+		} else {
+			p.resuming[keptCount], keptCount = w, keptCount+1
 		}
-		return isResumed
-	})
+	}
+	p.resuming = slices.Delete(p.resuming, keptCount, index)
 }
+
+func (p *Pool) canResume() bool { return p.isClosed || p.counts[running] <= p.processorCount }
 
 // RunBlocking calls wait between BeginBlocking and EndBlocking.
 func (w *Worker) RunBlocking(wait func()) {
