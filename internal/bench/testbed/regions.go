@@ -102,7 +102,7 @@ func (r *Regions) SplitAndBalance(ctx context.Context, emptyCount int) error {
 	return nil
 }
 
-// WaitUntilBalanced waits until the regions are fully replicated, every store leads at least half its
+// WaitUntilBalanced waits until the regions are fully replicated, every store but the oracle's leads at least half its
 // share, and placement has stopped moving replicas.
 func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
 	var lastGenerations uint64
@@ -118,7 +118,7 @@ func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
 			lastGenerations, lastChange = generations, time.Now()
 		}
 		for _, address := range status.LiveAddresses {
-			if 2*leaderCounts[address]*len(status.LiveAddresses) < len(status.Regions) {
+			if address != status.Regions[0].Leader && 2*leaderCounts[address]*len(status.LiveAddresses) < len(status.Regions) {
 				return fmt.Sprintf("%s leads only %d of %d regions", address, leaderCounts[address], len(status.Regions))
 			}
 		}
