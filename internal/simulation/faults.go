@@ -53,6 +53,11 @@ var nodeFaults = []fault[*node]{
 		disk.SetStalled(true)
 		return func() { disk.SetStalled(false) }
 	}},
+	{"stalled-reads", func(_ *world, n *node) func() {
+		disk := n.engine
+		disk.SetReadsStalled(true)
+		return func() { disk.SetReadsStalled(false) }
+	}},
 	{"slow-disk", func(w *world, n *node) func() {
 		disk := n.engine
 		disk.SetSyncDelay(choose(w, 30*time.Millisecond, 150*time.Millisecond, 600*time.Millisecond))

@@ -182,6 +182,28 @@ func runLeadershipOnSlowDisk(w *world) {
 	l.b.engine.SetSyncDelay(w.config.syncDelay)
 }
 
+// runStalledTurn blocks the leader of the request records in a read of its disk, where it cannot hand over. Its node can
+// then finish no checkpoint, and must stop adding to its write-ahead log.
+func runStalledTurn(w *world) {
+	l := w.arrangeRegions()
+	getLogByteCount := func() (byteCount int) {
+		w.requireSuccess("read a log", l.b.engine.GetLog().Replay(func(frame []byte) error {
+			byteCount += len(frame)
+			return nil
+		}))
+		return byteCount
+	}
+	r := w.newRowRequest()
+	w.commitOn(w.servers[0], r)
+	defer findFault(nodeFaults, "stalled-reads").inject(w, l.b)()
+	w.startAttempt(r, w.servers[0], recoveryTimeout) // which finds the record of the first
+	w.sleep(12 * time.Second)
+	byteCount := getLogByteCount()
+	if w.sleep(2 * time.Second); getLogByteCount() > byteCount {
+		w.fail("the write-ahead log of a node without checkpoints has grown from %d to %d bytes", byteCount, getLogByteCount())
+	}
+}
+
 // runOracleReturns moves the oracle away and back while its requests or its answers are in flight.
 func runOracleReturns(w *world) {
 	l := w.arrangeRegions()

@@ -16,7 +16,7 @@ func (n *Node) receiveMessages(from string, messages []*wire.Message) {
 // Otherwise a worker will flush.
 func (n *Node) receiveMessage(from string, message *wire.Message) (needsFlush bool) {
 	to, info := wire.Requester{Address: from, RequestID: message.RequestId}, n.info.Load()
-	if n.isStopping.Load() {
+	if n.isStopping.Load() || n.isSilent.Load() {
 		return false
 	}
 	switch message.Body.(type) {

@@ -32,6 +32,10 @@ const (
 	// checkpointBytes is the growth of the write-ahead log that starts a checkpoint early. It bounds the entries in memory,
 	// and the time that a restart takes.
 	checkpointBytes = 64 << 20
+	// A read of the disk that takes slowReadTicks makes the disk count as slow. It may keep a region from its checkpoint, so after
+	// stalledReadTicks the node is silent until the read returns, and its write-ahead log stops growing.
+	slowReadTicks    = int(300 * time.Millisecond / peer.TickInterval)
+	stalledReadTicks = int(10 * time.Second / peer.TickInterval)
 )
 
 // Node is a running storage node. Its methods are safe for concurrent use.
@@ -47,9 +51,9 @@ type Node struct {
 	directory  *directoryService
 	watermarks watermarkTable
 
-	isDraining, isStopping         atomic.Bool
-	tickerSignal, checkpointSignal host.Signal
-	failOnce, stopOnce             sync.Once
+	isDraining, isSilent, isStopping atomic.Bool
+	tickerSignal, checkpointSignal   host.Signal
+	failOnce, stopOnce               sync.Once
 }
 
 // Start opens the store on config.Engine, formatting it if it is empty, and starts serving.
@@ -157,7 +161,14 @@ func (n *Node) startTask(run func() error) {
 func (n *Node) runTicker() error {
 	for tickCount := 1; !n.tickerSignal.Wait(peer.TickInterval - n.Host.Now()%peer.TickInterval); tickCount++ {
 		now := n.Host.Now()
-		isDiskSlow, isLagging := n.WAL.Tick(), n.Peers.IsLagging()
+		readTickCount := n.Engine.TickReads()
+		if n.isSilent.Store(readTickCount >= stalledReadTicks); readTickCount == stalledReadTicks {
+			n.Logger.Error("a read of the disk does not return; the node is silent until it does")
+		}
+		if readTickCount >= slowReadTicks {
+			n.regions.ResignBlockedReplicas()
+		}
+		isDiskSlow, isLagging := n.WAL.Tick(readTickCount >= slowReadTicks), n.Peers.IsLagging()
 		if isShedding := isDiskSlow || isLagging || n.isDraining.Load(); n.Peers.SetDiskSlow(isShedding) != isShedding {
 			if n.regions.TickAll(); isDiskSlow {
 				n.Logger.Warn("disk is slow; handing over leaderships")
@@ -172,7 +183,7 @@ func (n *Node) runTicker() error {
 		if tickCount%positionSaveTicks == 0 && n.identity.HasUnsavedPositions() {
 			n.WAL.RequestSync()
 		}
-		if tickCount%int(system.TickInterval/peer.TickInterval) == 0 {
+		if tickCount%int(system.TickInterval/peer.TickInterval) == 0 && !n.isSilent.Load() {
 			n.member.tick()
 			n.directory.tick()
 			n.watermarks.tick(&n.Environment, n.outbox.sendUnmonitored)

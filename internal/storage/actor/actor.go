@@ -32,6 +32,9 @@ type actor struct {
 	wakeTick atomic.Int64                         // 0 unless the region is in Table.timers
 	// dataVersion rises before rows that a read could have needed leave the engine.
 	dataVersion atomic.Uint64
+	// turnCount is odd during a turn. checkedTurnCount is its value at the last call of Table.ResignBlockedReplicas.
+	turnCount        atomic.Uint64
+	checkedTurnCount uint64
 
 	// Only the region's turns use the fields below.
 	now, deadline time.Duration
@@ -60,6 +63,8 @@ type event struct {
 func newActor(table *Table, regionID uint64) *actor {
 	a := &actor{table: table, regionID: regionID, now: table.Host.Now(), deadline: host.Forever, disk: disk.New(table.Engine)}
 	a.mailbox = batch.NewMailbox(table.Pool, func(events []event) {
+		a.turnCount.Add(1)
+		defer a.turnCount.Add(1)
 		if err := a.runTurn(events); err != nil {
 			table.Fail(err)
 		}

@@ -178,6 +178,18 @@ func (t *Table) TickAll() {
 	}
 }
 
+// ResignBlockedReplicas starts an election in each region whose turn has lasted since the previous call, if the local replica
+// leads. It cannot hand over, and its followers see a live store. One task calls it, while a read of the disk is slow.
+func (t *Table) ResignBlockedReplicas() {
+	for _, a := range t.listActors() {
+		turnCount, status := a.turnCount.Load(), a.status.Load()
+		if turnCount%2 == 1 && turnCount == a.checkedTurnCount && status != nil && status.Report != nil {
+			replica.Resign(t.Peers, status.Report.Region, status.ReplicaID, status.Report.Term)
+		}
+		a.checkedTurnCount = turnCount
+	}
+}
+
 // visitActors calls visit in each region's turn, and blocks until all are done. It reports false after Interrupt.
 func (t *Table) visitActors(visit func(*actor)) bool {
 	done := t.Host.NewSignal()

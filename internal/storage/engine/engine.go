@@ -20,6 +20,8 @@ type Engine interface {
 	NewIngestion(spans []kv.Span) (Ingestion, error)
 	// GetLog returns the write-ahead log, whose durability is independent of that of the batches.
 	GetLog() Log
+	// TickReads returns how many of its calls in a row some read of the disk has outlasted. One task calls it.
+	TickReads() (stalledTickCount int)
 	Close() error
 }
 

@@ -13,13 +13,14 @@ import (
 type fatalFileSystem struct {
 	vfs.FS
 	logger pebbleLogger
+	reads  *readMonitor
 }
 
 func (s fatalFileSystem) wrapFile(path string, file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &fatalFile{File: file, path: path, logger: s.logger}, nil
+	return &fatalFile{File: file, path: path, logger: s.logger, reads: s.reads}, nil
 }
 
 func (s fatalFileSystem) Unwrap() vfs.FS { return s.FS }
@@ -54,6 +55,7 @@ type fatalFile struct {
 	vfs.File
 	path   string
 	logger pebbleLogger
+	reads  *readMonitor
 }
 
 // exitOnError returns only nil or io.EOF.
@@ -70,6 +72,7 @@ func (f *fatalFile) Read(buffer []byte) (int, error) {
 }
 
 func (f *fatalFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.reads.beginRead().Add(-1)
 	byteCount, err := f.File.ReadAt(buffer, offset)
 	return byteCount, f.exitOnError("read", err)
 }

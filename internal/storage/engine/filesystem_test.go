@@ -127,3 +127,32 @@ func TestCorruptTableEndsTheProcess(t *testing.T) {
 		readContents(t, e)
 	})
 }
+
+func TestReadThatDoesNotReturnIsCounted(t *testing.T) {
+	var isStalled atomic.Bool
+	hasBegun, release := make(chan struct{}), make(chan struct{})
+	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && isStalled.CompareAndSwap(true, false) {
+			close(hasBegun)
+			<-release
+		}
+		return nil
+	}))
+	e, err := OpenPebble("store", PebbleOptions{FileSystem: fileSystem})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(commitPair(e, "a"), e.(*pebbleEngine).db.Flush()))
+	isStalled.Store(true)
+	done := make(chan error)
+	go func() {
+		_, err := e.Get([]byte("a"))
+		done <- err
+	}()
+	<-hasBegun
+	for range 9 {
+		e.TickReads()
+	}
+	require.GreaterOrEqual(t, e.TickReads(), 9)
+	close(release)
+	require.NoError(t, errors.Join(<-done, e.Close()))
+	require.Zero(t, e.TickReads())
+}

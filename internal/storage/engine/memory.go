@@ -5,13 +5,14 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 )
 
-// stallPollInterval is how often a stalled Sync checks whether the stall has ended.
+// stallPollInterval is how often a stalled call checks whether the stall has ended.
 const stallPollInterval = 10 * time.Millisecond
 
 var errClosed = errors.New("engine is closed")
@@ -25,7 +26,9 @@ type Image struct {
 
 // Memory is a deterministic Engine with injectable faults. It blocks only through its host.
 type Memory struct {
-	host host.Host
+	readMonitor
+	host            host.Host
+	areReadsStalled atomic.Bool
 
 	mutex   sync.Mutex
 	current *tree // all committed batches
@@ -69,6 +72,16 @@ func (m *Memory) SetStalled(isStalled bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isStalled = isStalled
+}
+
+// SetReadsStalled decides whether Get and NewIterator block.
+func (m *Memory) SetReadsStalled(isStalled bool) { m.areReadsStalled.Store(isStalled) }
+
+func (m *Memory) waitForRead() {
+	defer m.beginRead().Add(-1)
+	for m.areReadsStalled.Load() {
+		host.Sleep(m.host, stallPollInterval)
+	}
 }
 
 // FailWrites makes every later commit and sync return err, as a full or broken disk does.
@@ -161,6 +174,7 @@ func (m *Memory) commit(batch []operation, isDurable bool) error {
 
 // Get implements Reader.
 func (m *Memory) Get(key []byte) ([]byte, error) {
+	m.waitForRead()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return treeSnapshot{m.current}.Get(key)
@@ -168,6 +182,7 @@ func (m *Memory) Get(key []byte) ([]byte, error) {
 
 // NewIterator implements Reader.
 func (m *Memory) NewIterator(lower, upper []byte) (Iterator, error) {
+	m.waitForRead()
 	return m.NewSnapshot().NewIterator(lower, upper)
 }
 

@@ -44,6 +44,7 @@ type PebbleOptions struct {
 // returned to a caller. Each logs its cause and ends the process with exit code 1.
 func OpenPebble(directory string, options PebbleOptions) (Engine, error) {
 	pebbleOptions := buildPebbleOptions(directory, options)
+	reads := pebbleOptions.FS.(fatalFileSystem).reads
 	db, err := pebble.Open(directory, pebbleOptions)
 	if errors.Is(err, syscall.EAGAIN) { // from the lock file
 		return nil, fmt.Errorf("the database in %s is in use by another process", directory)
@@ -53,6 +54,7 @@ func OpenPebble(directory string, options PebbleOptions) (Engine, error) {
 	}
 	e := &pebbleEngine{
 		pebbleReader:     pebbleReader{db},
+		readMonitor:      reads,
 		db:               db,
 		options:          pebbleOptions,
 		collector:        &pebbleCollector{directory: directory, fileSystem: pebbleOptions.FS, spans: options.MeasuredSpans, db: db},
@@ -82,7 +84,7 @@ func buildPebbleOptions(directory string, options PebbleOptions) *pebble.Options
 	}
 	logger := pebbleLogger{options.Logger.With("directory", directory)}
 	result := &pebble.Options{
-		FS:        fatalFileSystem{cmp.Or(options.FileSystem, vfs.Default), logger},
+		FS:        fatalFileSystem{cmp.Or(options.FileSystem, vfs.Default), logger, &readMonitor{}},
 		CacheSize: options.BlockCacheBytes,
 		Logger:    logger,
 		// A fixed version, so that a library upgrade never changes the stored format.
@@ -142,6 +144,7 @@ func (l pebbleLogger) exitOnDiskError(operation string, err error) {
 
 type pebbleEngine struct {
 	pebbleReader
+	*readMonitor
 	db               *pebble.DB
 	options          *pebble.Options
 	log              *fileLog

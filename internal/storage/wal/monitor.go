@@ -33,8 +33,8 @@ func (m *monitor) finishSync(wasSynced bool) {
 	}
 }
 
-// Tick is called every peer.TickInterval, and reports whether the disk is slow.
-func (w *Writer) Tick() (isSlow bool) {
+// Tick is called every peer.TickInterval, and reports whether the disk is slow. hasSlowRead makes it so.
+func (w *Writer) Tick(hasSlowRead bool) (isSlow bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	m := &w.monitor
@@ -42,6 +42,9 @@ func (w *Writer) Tick() (isSlow bool) {
 		if m.syncTickCount++; m.syncTickCount >= slowSyncTicks || m.laggingTickCount >= laggingRunTicks {
 			m.penaltyTickCount = penaltyTicks
 		}
+	}
+	if hasSlowRead {
+		m.penaltyTickCount = penaltyTicks
 	}
 	return m.penaltyTickCount > 0
 }

@@ -193,13 +193,13 @@ func TestDiskIsSlowAfterOneLongSyncOrARunOfLaggingOnes(t *testing.T) {
 				w.Flush()
 				w.sleep(time.Second) // only ticks count, since the whole process may have been paused
 				for range tickCount {
-					w.Tick()
+					w.Tick(false)
 				}
 				w.engine.SetStalled(false)
 				w.sleep(time.Second)
 			}
 			slowTickCount := 0
-			for w.Tick() {
+			for w.Tick(false) {
 				slowTickCount++
 			}
 			if assert.Equal(t, test.isSlow, slowTickCount > 0, name) && test.isSlow {
