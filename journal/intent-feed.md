@@ -75,6 +75,10 @@ The first 2,500 seeds found no wrong result, and three other faults:
 
 The next 6,500 found four late stale notices: a query's delay was counted from the arrival of its intent, and not from the commit.
 
+`congested-feed` failed in 2 of 100 seeds: a server never caught up on a link with 1.5 times the rate that it needed. Each request for a value was
+repeated after 250 ms, every copy was answered, and the 4.5 answers per request kept the queue long. Now a request is repeated only if a later one
+has been answered, or no answer at all has arrived for 250 ms. The first attempt repeated nothing for a second after any late answer.
+
 ## Measured on the way
 
 - A request for a value first asked for a confirmation, and then waited for the lock. The fence moves with every leader's first grant, so half of the

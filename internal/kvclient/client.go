@@ -207,6 +207,8 @@ func (c *Client) receiveMessage(from string, message *wire.Message, now time.Dur
 		pending.receiveAnswer(message)
 	} else if f := c.fetches.byRequestID[message.RequestId]; f != nil {
 		c.receiveChanges(f, message, now)
+	} else if message.GetChangesReply() != nil {
+		c.follower.answers.record(0, now)
 	}
 }
 

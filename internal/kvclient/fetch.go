@@ -30,6 +30,24 @@ type fetch struct {
 	lossCount uint64
 	// sendTime is when to send it again.
 	sendTime, resendDelay time.Duration
+	firstSendTime         time.Duration // of requestID
+}
+
+// feedAnswers tells requests whose answers are queued on a slow link from those that are lost. Copies of the former would
+// lengthen that queue until it never empties.
+type feedAnswers struct {
+	arrivalTime time.Duration // of the last, which may be a copy
+	requestTime time.Duration // the latest at which a request was first sent that has been answered
+}
+
+// record takes a requestTime of 0 for a copy.
+func (a *feedAnswers) record(requestTime, now time.Duration) {
+	a.arrivalTime, a.requestTime = now, max(a.requestTime, requestTime)
+}
+
+// areQueuedAt reports whether answers are still arriving, but only for requests from before sendTime.
+func (a *feedAnswers) areQueuedAt(sendTime, now time.Duration) bool {
+	return a.requestTime <= sendTime && now-a.arrivalTime < minFetchResendDelay
 }
 
 type fetchTable struct {
@@ -92,7 +110,7 @@ func (c *Client) sendFetch(f *fetch, now time.Duration) {
 		return
 	}
 	if f.requestID == 0 {
-		f.requestID = c.newRequestID()
+		f.requestID, f.firstSendTime = c.newRequestID(), now
 		c.fetches.byRequestID[f.requestID] = f
 	}
 	f.resendDelay = min(max(2*f.resendDelay, minFetchResendDelay), maxFetchResendDelay)
@@ -113,7 +131,8 @@ func (c *Client) resendFetches(now time.Duration, haveRoutesChanged bool) {
 				continue
 			}
 		}
-		if now >= f.sendTime || haveRoutesChanged && (c.table.findLeader(f.span.Start) != f.route || f.route != nil && f.route.node.lossCount != f.lossCount) {
+		isDue := now >= f.sendTime && (f.resendDelay == 0 || !c.follower.answers.areQueuedAt(f.sendTime-f.resendDelay, now))
+		if isDue || haveRoutesChanged && (c.table.findLeader(f.span.Start) != f.route || f.route != nil && f.route.node.lossCount != f.lossCount) {
 			c.sendFetch(f, now)
 		}
 	}
@@ -130,7 +149,7 @@ func (c *Client) receiveChanges(f *fetch, answer *wire.Message, now time.Duratio
 		f.sendTime, f.resendDelay = now+tickInterval, 0
 		return
 	}
-	if f.span.IsPoint() && len(reply.LockedSpans) > 0 {
+	if c.follower.answers.record(f.firstSendTime, now); f.span.IsPoint() && len(reply.LockedSpans) > 0 {
 		c.sendFetch(f, now)
 		return
 	}

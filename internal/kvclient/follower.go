@@ -28,6 +28,7 @@ type follower struct {
 	request     *wire.Message // nil while its answer waits for the observer
 	address     string
 	requestTime time.Duration
+	answers     feedAnswers
 
 	pending          kv.FeedUpdate
 	answered         []*fetch // of ranges, which are held until their commits are in an update
@@ -145,13 +146,15 @@ func (c *Client) checkFollow(now time.Duration) {
 	case f.address != c.oracle.GetLeaderAddress():
 		c.sendFollow(now, c.oracle.GetLeaderAddress())
 	case now >= f.requestTime+followTimeout:
-		c.sendFollow(now, c.oracle.GetVoterAddresses()...)
+		isQueued := func(address string) bool { return address == f.address && f.answers.areQueuedAt(f.requestTime, now) }
+		c.sendFollow(now, slices.DeleteFunc(c.oracle.GetVoterAddresses(), isQueued)...)
 	}
 }
 
 func (c *Client) receiveFrame(requestID uint64, frame *wire.IntentFrame, now time.Duration) {
 	f, to := &c.follower, frame.GetTo().ToKV()
 	if f.request == nil || requestID != f.request.RequestId || to.Timestamp <= f.position {
+		f.answers.record(0, now)
 		return
 	}
 	c.clock.ObserveStamp(frame.To)

@@ -440,6 +440,28 @@ func TestUnansweredFetchBacksOff(t *testing.T) {
 	})
 }
 
+func TestFetchIsNotRepeatedWhileOnlyEarlierAnswersArrive(t *testing.T) {
+	runSettled(t, func(t *testing.T, h *feedHarness) {
+		countRepeatsBehindQueue := func() int {
+			for range 20 {
+				h.deliver(packet{node: h.nodes[0], message: &wire.Message{Body: &wire.Message_ChangesReply{ChangesReply: &wire.ChangesReply{}}}, isAnswer: true})
+				time.Sleep(100 * time.Millisecond)
+			}
+			return len(h.takeRequests(isChanges))
+		}
+		h.grant(false, h.lockKey([]byte("a"), 0))
+		h.deliverAll()
+		h.parked = slices.DeleteFunc(h.parked, func(lost packet) bool { return isChanges(lost.message) })
+		require.Zero(t, countRepeatsBehindQueue())
+
+		later := h.lockKey([]byte("b"), 0)
+		h.grant(false, later)
+		h.resolve(later, true)
+		h.deliverAll()
+		require.Equal(t, 1, countRepeatsBehindQueue(), "a later request has been answered")
+	})
+}
+
 func TestSlowObserverGetsLargerUpdatesAndNoBacklog(t *testing.T) {
 	runSettled(t, func(t *testing.T, h *feedHarness) {
 		for range 50 {
