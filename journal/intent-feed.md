@@ -74,6 +74,7 @@ The first 2,500 seeds found no wrong result, and three other faults:
 | 1158 | A frontier fell, when a new leader locked a key that its predecessor had reported as settled | A repeated request only narrows the held keys |
 
 The next 6,500 found four late stale notices: a query's delay was counted from the arrival of its intent, and not from the commit.
+A group's own delay had the same fault, which showed in 1 of 1,400 later seeds.
 
 `congested-feed` failed in 2 of 100 seeds: a server never caught up on a link with 1.5 times the rate that it needed. Each request for a value was
 repeated after 250 ms, every copy was answered, and the 4.5 answers per request kept the queue long. Now a request is repeated only if a later one

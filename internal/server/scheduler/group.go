@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,10 +51,21 @@ type Group struct {
 	lastLabel     kv.Timestamp
 	isRunning     bool // members are being run at barrier
 	isInterrupted bool // the sink was told of staleness or an error since lastLabel
-	// The times since which the oldest undelivered change has been pending, of those that barrier covers and
-	// of those above it. Each is host.Forever if there is none.
-	barrierSince, requiredSince time.Duration
-	isCheckScheduled            bool // checkStaleness is due
+	// The oldest undelivered changes of those that barrier covers, and of those above it.
+	barrierChange, requiredChange pendingChange
+	isCheckScheduled              bool // checkStaleness is due
+}
+
+// pendingChange is the age of a change. A late feed makes its commit older than the time since which it is pending.
+type pendingChange struct {
+	since           time.Duration
+	commitTimestamp kv.Timestamp // math.MaxUint64 if it is not known
+}
+
+var noPendingChange = pendingChange{host.Forever, math.MaxUint64}
+
+func (c pendingChange) merge(other pendingChange) pendingChange {
+	return pendingChange{min(c.since, other.since), min(c.commitTimestamp, other.commitTimestamp)}
 }
 
 type groupMember struct {
@@ -73,7 +85,7 @@ func (s *Scheduler) SubscribeGroup(requests []Request, sink GroupSink) (*Group, 
 	if len(requests) == 0 || len(requests) > MaxGroupSize {
 		return nil, function.NewError(errorcode.LimitExceeded, "a group has 1 to %d queries, not %d", MaxGroupSize, len(requests))
 	}
-	g := &Group{scheduler: s, sink: sink, barrierSince: host.Forever, requiredSince: host.Forever}
+	g := &Group{scheduler: s, sink: sink, barrierChange: noPendingChange, requiredChange: noPendingChange}
 	subscriptions := make([]*Subscription, len(requests))
 	for index, request := range requests {
 		member := &groupMember{group: g, index: index}
@@ -104,23 +116,23 @@ func (g *Group) Advance() { g.members[0].subscription.Advance() }
 func (g *Group) requireLabel(stamp kv.Stamp) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.recordChange(stamp.Timestamp, stamp, g.scheduler.host.Now())
+	g.recordChange(stamp.Timestamp, stamp, pendingChange{g.scheduler.host.Now(), math.MaxUint64})
 	g.advanceBarriers()
 }
 
 // recordChange makes the group deliver a label at or above changedAt, which label is. It requires g.mutex.
-func (g *Group) recordChange(changedAt kv.Timestamp, label kv.Stamp, pendingSince time.Duration) {
+func (g *Group) recordChange(changedAt kv.Timestamp, label kv.Stamp, pending pendingChange) {
 	switch {
 	case changedAt > g.barrier.Timestamp:
-		g.required, g.requiredSince = chooseNewer(g.required, label), min(g.requiredSince, pendingSince)
+		g.required, g.requiredChange = chooseNewer(g.required, label), g.requiredChange.merge(pending)
 	case changedAt > g.lastLabel:
-		g.barrierSince = min(g.barrierSince, pendingSince)
+		g.barrierChange = g.barrierChange.merge(pending)
 	}
 	g.scheduleCheck()
 }
 
 func (g *Group) scheduleCheck() {
-	if !g.isCheckScheduled && !g.isInterrupted && min(g.barrierSince, g.requiredSince) != host.Forever {
+	if !g.isCheckScheduled && !g.isInterrupted && g.barrierChange.merge(g.requiredChange) != noPendingChange {
 		g.isCheckScheduled = true
 		g.scheduler.host.AfterFunc(groupCheckPeriod, g.checkStaleness)
 	}
@@ -131,9 +143,9 @@ func (g *Group) checkStaleness() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.isCheckScheduled = false
-	switch s := g.scheduler; {
+	switch s, oldest := g.scheduler, g.barrierChange.merge(g.requiredChange); {
 	case g.isInterrupted || g.isClosed.Load() || s.isClosed.Load():
-	case min(g.barrierSince, g.requiredSince) <= s.host.Now()-staleDelay:
+	case oldest.since <= s.host.Now()-staleDelay || oldest.commitTimestamp <= s.overdue.Load():
 		g.isInterrupted = true
 		s.metrics.staleNotices.Inc()
 		g.sink.DeliverStale("the group is waiting for its members to reach one label")
@@ -151,7 +163,11 @@ func (m *groupMember) receiveResult(labeled labeledResult) {
 	if m.staleHolder != "" || m.failure != nil {
 		changedAt = labeled.label.Timestamp
 	}
-	g.recordChange(changedAt, labeled.label, labeled.pendingSince)
+	pending := pendingChange{labeled.pendingSince, math.MaxUint64}
+	if m.latest.result != nil && labeled.firstChangedAt > m.latest.label.Timestamp {
+		pending.commitTimestamp = labeled.firstChangedAt
+	}
+	g.recordChange(changedAt, labeled.label, pending)
 	m.observeResult(labeled.result)
 	m.latest, m.staleHolder, m.failure = labeled, "", nil
 	if m.chosen.label.Timestamp < g.barrier.Timestamp {
@@ -213,7 +229,7 @@ func (g *Group) advanceBarriers() {
 		for index, member := range g.members {
 			results[index] = member.chosen.result
 		}
-		g.lastLabel, g.isInterrupted, g.barrierSince = barrier, false, host.Forever
+		g.lastLabel, g.isInterrupted, g.barrierChange = barrier, false, noPendingChange
 		g.sink.DeliverResults(results, barrier)
 		for _, member := range g.members {
 			g.reportStatus(member) // the barrier may have begun before the member's report
@@ -226,7 +242,7 @@ func (g *Group) startBarrier() bool {
 	if g.required.Timestamp <= g.lastLabel || slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.latest.result == nil }) {
 		return false
 	}
-	g.barrier, g.barrierSince, g.requiredSince = g.required, min(g.barrierSince, g.requiredSince), host.Forever
+	g.barrier, g.barrierChange, g.requiredChange = g.required, g.barrierChange.merge(g.requiredChange), noPendingChange
 	for _, member := range g.members {
 		g.barrier = chooseNewer(g.barrier, member.latest.label)
 	}

@@ -169,6 +169,19 @@ func TestGroupIsStaleWhenItsBarrierIsLate(t *testing.T) {
 			require.Equal(t, "slow|slow", r.getEvents()[len(r.getEvents())-1])
 		})
 	})
+	t.Run("the feed is late, and then a member is slow", func(t *testing.T) {
+		runFixture(t, func(_ *testing.T, f *fixture) {
+			addSlowFunction(f)
+			_, r := f.subscribeGroup(newRequest("get", "a"), newRequest("slow", "b"))
+			f.store.PauseFeed()
+			f.write("a", "1")
+			sleepFor(time.Second)
+			f.write("b", "slow")
+			f.store.ResumeFeed()
+			sleepFor(pushDeadline - time.Second)
+			r.requireEvents("|", "stale")
+		})
+	})
 	t.Run("a member is slow only at the timestamp of the barrier", func(t *testing.T) {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			addSlowFunction(f)

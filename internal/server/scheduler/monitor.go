@@ -111,6 +111,7 @@ func (s *Scheduler) monitorStaleness() {
 		} else if startTime-known[0].time >= staleDelay {
 			overdue = known[1].timestamp
 		}
+		s.overdue.Store(overdue)
 		isStalled := s.cache.GetFrontier().GetMinimum() <= overdue
 		s.visitQueries(!isStalled, func(q *query) { s.checkStaleness(q, startTime, s.cache.GetFrontier(), overdue) })
 		// Checking every read set during a stall takes at most half of a core.

@@ -28,6 +28,7 @@ type refresh struct {
 	urgency         urgency
 	previous        labeledResult
 	pendingSince    time.Duration
+	firstChangedAt  kv.Timestamp
 	functionVersion uint64
 	needsRun        bool
 	claimNames      []string
@@ -107,6 +108,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		urgency:         q.cause.urgency,
 		previous:        q.current,
 		pendingSince:    q.pendingSince,
+		firstChangedAt:  q.firstChangedAt,
 		functionVersion: q.functionVersion,
 		needsRun:        q.needsRun(),
 		claimNames:      q.claimNames,
@@ -189,7 +191,7 @@ func (s *Scheduler) relabelResult(r *refresh) {
 		q.mutex.Unlock()
 		return
 	}
-	labeled := labeledResult{q.current.result, q.current.since, r.stamp, r.pendingSince}
+	labeled := labeledResult{q.current.result, q.current.since, r.stamp, r.pendingSince, r.firstChangedAt}
 	if r.stamp.CatalogVersion != q.current.label.CatalogVersion {
 		labeled.since = r.stamp.Timestamp // other code may have been in force in between
 	}
@@ -201,7 +203,7 @@ func (s *Scheduler) relabelResult(r *refresh) {
 
 func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome, runTime time.Duration) {
 	q := r.query
-	labeled := labeledResult{r.previous.result, r.stamp.Timestamp, r.stamp, r.pendingSince}
+	labeled := labeledResult{r.previous.result, r.stamp.Timestamp, r.stamp, r.pendingSince, r.firstChangedAt}
 	if readSetBytes := len(w.snapshot.GetReadSet()); labeled.result == nil || !labeled.result.isEqual(outcome) || labeled.result.isOutgrown(readSetBytes) {
 		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsLowPriority: r.isLowPriority, readSetBytes: readSetBytes}
 		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)

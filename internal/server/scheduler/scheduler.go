@@ -64,6 +64,7 @@ type Scheduler struct {
 
 	isClosed  atomic.Bool
 	lastProbe atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
+	overdue   atomic.Uint64                   // of monitorStaleness: a commit at or below it may be older than staleDelay
 
 	// recent trails the newest stamp by enough that frontiers have normally reached it. A run
 	// prefers it to an older stamp, which the cache might no longer answer.

@@ -69,6 +69,8 @@ type labeledResult struct {
 	label  kv.Stamp
 	// pendingSince is when the query began to wait for this label.
 	pendingSince time.Duration
+	// firstChangedAt is the oldest commit that the query had yet to push then, or 0.
+	firstChangedAt kv.Timestamp
 }
 
 // Subscription is one subscriber's membership in a query.
