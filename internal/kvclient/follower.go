@@ -16,6 +16,10 @@ const followTimeout = 250 * time.Millisecond
 // the observer applies a large one.
 const maxUpdateWriteCount = 512
 
+// maxSpanBacklog bounds the parts of large transactions that a server has yet to fetch or apply. Beyond it their spans are
+// reset, which costs the same however fast the cluster imports.
+const maxSpanBacklog = 512
+
 // follower turns the oracle's intents into the updates of the change feed. One request for them is in flight at a time, and
 // the next leaves only when the observer takes the last answer, so a slow observer gets larger updates and no backlog.
 type follower struct {
@@ -165,9 +169,13 @@ func (c *Client) receiveFrame(requestID uint64, frame *wire.IntentFrame, now tim
 	}
 	for timestamp, spans := range kv.PackedIntents(frame.Intents).All() {
 		for span := range spans.All() {
-			if span.IsPoint() {
+			switch {
+			case span.IsPoint():
 				f.pending.Intents = append(f.pending.Intents, kv.Intent{Stamp: kv.Stamp{Timestamp: timestamp, CatalogVersion: to.CatalogVersion}, Key: span.Start})
-			} else {
+			case len(c.fetches.spans)+len(f.answered) >= maxSpanBacklog:
+				c.metrics.feedResets.Inc()
+				f.pending.Resets = append(f.pending.Resets, span)
+			default:
 				c.startSpanFetch(&fetch{span: span, from: timestamp - 1, to: timestamp}, now)
 			}
 		}

@@ -118,7 +118,7 @@ func (r *Regions) WaitUntilBalanced(ctx context.Context) error {
 			lastGenerations, lastChange = generations, time.Now()
 		}
 		for _, address := range status.LiveAddresses {
-			if address != status.Regions[0].Leader && 2*leaderCounts[address]*len(status.LiveAddresses) < len(status.Regions) {
+			if address != status.System.Leader && 2*leaderCounts[address]*len(status.LiveAddresses) < len(status.Regions) {
 				return fmt.Sprintf("%s leads only %d of %d regions", address, leaderCounts[address], len(status.Regions))
 			}
 		}

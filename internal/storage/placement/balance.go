@@ -11,9 +11,9 @@ const (
 	newCopysetFactor = 12
 	// maxTransferCount bounds the leaderships that leave one store at a time for balance.
 	maxTransferCount = 128
-	// oracleShare is the cost of the oracle, which every commit passes, as a part of that of all leaders. From 40 stores on, its
-	// store thus leads nothing else.
-	oracleShare = 1.0 / 40
+	// From dedicatedOracleStoreCount stores on, the oracle handles as many messages as a store's leaders, so its store leads
+	// nothing else. Every commit waits in its queues.
+	dedicatedOracleStoreCount = 16
 )
 
 // getMargin returns the gain that a move must exceed, for stores that carry totalLoad together.

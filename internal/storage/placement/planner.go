@@ -146,8 +146,8 @@ func (p *Planner) loadRegions(c *cluster, reports []*wire.RegionReport) {
 		r.weight = 1 + r.history.writeRate/unitWriteRate
 		c.addRegion(r)
 	}
-	if len(c.regions) > 0 && c.regions[0].report.Region.Id == wire.SystemRegionID && c.regions[0].leader != nil {
-		c.regions[0].leader.leaderLoad += math.Floor(oracleShare * c.totalWeight)
+	if len(c.stores) >= dedicatedOracleStoreCount && len(c.regions) > 0 && c.regions[0].report.Region.Id == wire.SystemRegionID && c.regions[0].leader != nil {
+		c.regions[0].leader.leaderLoad += c.totalWeight
 	}
 }
 

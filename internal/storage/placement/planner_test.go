@@ -34,7 +34,12 @@ func TestSpreadsNewRegions(t *testing.T) {
 				duration := m.settle()
 				m.requirePlaced(len(zones))
 				m.requireEven(m.countReplicas(), size[0], 0.15)
-				m.requireEven(m.countLeaders(), size[0], 0.15)
+				leaderCounts := m.countLeaders()
+				if oracleStoreID := m.view.Regions[0].LeaderStoreId; size[0] >= dedicatedOracleStoreCount {
+					require.EqualValues(t, 1, leaderCounts[oracleStoreID])
+					delete(leaderCounts, oracleStoreID)
+				}
+				m.requireEven(leaderCounts, len(leaderCounts), 0.15)
 				peerCounts := m.countPeers()
 				t.Log(duration, m.copyCount, getMean(peerCounts), slices.Sorted(maps.Values(peerCounts)))
 				require.LessOrEqual(t, getMean(peerCounts), 8.01)
