@@ -17,6 +17,9 @@ const (
 	// none on a server whose local delay is above 1.2 s.
 	maxSharedDelay = 600 * time.Millisecond
 	maxDelay       = 10 * time.Second
+	// A shared delay moves clients once it has lasted this long. Among 50,000 commits a second some lock is often late, and each
+	// move makes the receiver later.
+	minSharedDuration = 3 * time.Second
 
 	// A server reports the highest delay of its last peakSampleCount samples, or the median of the peaks of its last
 	// peakSecondCount seconds if that is higher. It does not look better because it recovers a moment sooner, or is between two
@@ -54,6 +57,7 @@ type shedder struct {
 	reportedDelay time.Duration
 	verdicts      [verdictCount]verdict // the newest first
 	impairedUntil time.Duration
+	timelyTime    time.Duration // when the shared delay was last below lateDelay
 	isFull        bool
 }
 
@@ -89,7 +93,10 @@ func (s *shedder) addSample(now time.Duration, delays Delays, clientCount int) (
 			}
 		}
 	}
-	if delay < lateDelay || betterCount == 0 {
+	if delays.Shared < lateDelay {
+		s.timelyTime = now
+	}
+	if delay < lateDelay || betterCount == 0 || delays.Local < lateDelay && now < s.timelyTime+minSharedDuration {
 		return delay, 0
 	}
 	s.impairedUntil = now + impairmentDuration

@@ -15,16 +15,16 @@ func TestShedRateGrowsWithDelayAndEvidence(t *testing.T) {
 		verdictAge        time.Duration
 		expectedMoveCount int
 	}{
-		"not late":                {Delays{Local: lateDelay - 1}, []bool{true}, 0, 0},
-		"late":                    {Delays{Local: lateDelay}, []bool{true}, 0, 50},
-		"later":                   {Delays{Local: lateDelay + 2*shareDoublingDelay}, []bool{true}, 0, 200},
-		"stalled":                 {Delays{Local: time.Hour}, []bool{true}, 0, clientCount},
-		"no other server":         {Delays{Local: time.Hour}, nil, 0, 0},
-		"all equally late":        {Delays{Local: time.Hour}, []bool{true, false, false, false, false}, 0, 0},
-		"few better servers":      {Delays{Local: time.Hour}, []bool{true, false, false, false}, 0, clientCount / 4},
-		"expired probe":           {Delays{Local: time.Hour}, []bool{true}, verdictLifetime, 0},
-		"delay that would follow": {Delays{Shared: time.Hour}, []bool{true}, 0, 100},
-		"only resumes wait":       {Delays{Resume: time.Hour}, []bool{true}, 0, 0},
+		"not late":           {Delays{Local: lateDelay - 1}, []bool{true}, 0, 0},
+		"late":               {Delays{Local: lateDelay}, []bool{true}, 0, 50},
+		"later":              {Delays{Local: lateDelay + 2*shareDoublingDelay}, []bool{true}, 0, 200},
+		"stalled":            {Delays{Local: time.Hour}, []bool{true}, 0, clientCount},
+		"no other server":    {Delays{Local: time.Hour}, nil, 0, 0},
+		"all equally late":   {Delays{Local: time.Hour}, []bool{true, false, false, false, false}, 0, 0},
+		"few better servers": {Delays{Local: time.Hour}, []bool{true, false, false, false}, 0, clientCount / 4},
+		"expired probe":      {Delays{Local: time.Hour}, []bool{true}, verdictLifetime, 0},
+		"brief shared delay": {Delays{Shared: time.Hour}, []bool{true}, 0, 0},
+		"only resumes wait":  {Delays{Resume: time.Hour}, []bool{true}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var s shedder
@@ -37,6 +37,16 @@ func TestShedRateGrowsWithDelayAndEvidence(t *testing.T) {
 			require.False(t, s.isAvoided(impairmentDuration))
 		})
 	}
+}
+
+func TestLastingSharedDelayMovesClientsSlowly(t *testing.T) {
+	var s shedder
+	s.addVerdict(minSharedDuration, true)
+	_, moveCount := s.addSample(minSharedDuration, Delays{Shared: time.Hour}, 10_000)
+	require.Equal(t, 100, moveCount)
+	s.addSample(minSharedDuration, Delays{}, 10_000)
+	_, moveCount = s.addSample(minSharedDuration+time.Second, Delays{Shared: time.Hour}, 10_000)
+	require.Zero(t, moveCount)
 }
 
 func TestReportedDelayOutlastsOnlyStallsThatRecur(t *testing.T) {
