@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,9 +19,6 @@ import (
 	"github.com/readset/readset/internal/server/dashboard"
 	"github.com/readset/readset/internal/server/gateway"
 )
-
-// serverGCPercent halves the collector's work, which is mostly marking long-lived subscriptions.
-const serverGCPercent = 200
 
 // serverFlags configure a subscription server.
 type serverFlags struct {
@@ -114,9 +109,6 @@ func newServerCommand(options Options) *cobra.Command {
 			config, err := flags.loadConfig(command, options)
 			if err != nil {
 				return err
-			}
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(serverGCPercent)
 			}
 			process.Tune()
 			store, err := storage.connect(command, config.Registry)

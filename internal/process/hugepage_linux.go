@@ -32,11 +32,11 @@ func adviseHeap() {
 		return
 	}
 	blocks := make([][]byte, min(uint64(system.Totalram)*uint64(system.Unit)/4, maxAdvisedBytes)/blockBytes) //nolint:unconvert // the field's type differs by architecture
-	gcPercent := debug.SetGCPercent(-1)
+	previousPercent := debug.SetGCPercent(-1)
 	for index := range blocks {
 		blocks[index] = make([]byte, blockBytes)
 		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE)
 	}
-	debug.SetGCPercent(gcPercent)
+	debug.SetGCPercent(previousPercent)
 	debug.FreeOSMemory()
 }

@@ -11,8 +11,7 @@ import (
 // it takes another's goroutine, and no third thread is woken meanwhile, so each hop of a commit can wait that long.
 const timerSlack = 5 * time.Microsecond
 
-// Tune applies the settings. Call it once, before the heap grows.
-func Tune() {
+func tuneSystem() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0) // fails in a build with cgo
 	adviseHeap()
 }

@@ -2,5 +2,4 @@
 
 package process
 
-// Tune does nothing on this system.
-func Tune() {}
+func tuneSystem() {}
