@@ -479,6 +479,24 @@ func TestSlowObserverGetsLargerUpdatesAndNoBacklog(t *testing.T) {
 	})
 }
 
+func TestBacklogOfLargeTransactionsIsBounded(t *testing.T) {
+	runSettled(t, func(t *testing.T, h *feedHarness) {
+		write := h.lockKey([]byte("b"), 0)
+		for range maxSpanBacklog + 10 {
+			h.grant(true, write)
+		}
+		for range 3 {
+			h.deliverPackets()
+			h.checkUpdate()
+		}
+		require.LessOrEqual(t, len(h.client.fetches.spans), maxSpanBacklog)
+		require.Equal(t, 10, h.resetCount)
+		h.resetCount = 0
+		h.resolve(write, true)
+		h.deliverPackets()
+	})
+}
+
 func TestFrameThatNobodyAskedForIsIgnored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newFeedHarness(t)

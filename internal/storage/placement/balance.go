@@ -1,6 +1,10 @@
 package placement
 
-import "math"
+import (
+	"math"
+
+	"github.com/readset/readset/internal/wire"
+)
 
 const (
 	// A move must close a load difference of more than this part of the mean load, beyond the
@@ -100,6 +104,9 @@ func (c *cluster) findBestCopyset(r *region) (best *copyset, bestGain float64) {
 // balanceLeaders takes every leadership from stores that are not usable, and evens out the rest.
 func (c *cluster) balanceLeaders() {
 	margin := c.getMargin(c.totalWeight)
+	if len(c.stores) >= dedicatedOracleStoreCount && len(c.regions) > 0 && c.regions[0].report.Region.Id == wire.SystemRegionID && c.regions[0].leader != nil {
+		c.regions[0].leader.leaderLoad += c.totalWeight
+	}
 	for index := range c.regions {
 		r := &c.regions[index]
 		if !r.isIdle {

@@ -146,9 +146,6 @@ func (p *Planner) loadRegions(c *cluster, reports []*wire.RegionReport) {
 		r.weight = 1 + r.history.writeRate/unitWriteRate
 		c.addRegion(r)
 	}
-	if len(c.stores) >= dedicatedOracleStoreCount && len(c.regions) > 0 && c.regions[0].report.Region.Id == wire.SystemRegionID && c.regions[0].leader != nil {
-		c.regions[0].leader.leaderLoad += c.totalWeight
-	}
 }
 
 func (h *regionHistory) updateWriteRate(report *wire.RegionReport, now time.Duration, smoothing, hotWritesPerSecond float64) {
