@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/client"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
 	"github.com/readset/readset/internal/server"
@@ -77,4 +80,26 @@ func TestServerWithoutAnAppStoresNoReport(t *testing.T) {
 	results, err := config.Store.Read(config.Store.GetNewestStamp(), everything, testTimeout)
 	require.NoError(t, err)
 	require.Empty(t, results[0].Pairs)
+}
+
+func TestClientsLearnTheAdvertisedURLsOfAllServers(t *testing.T) {
+	t.Parallel()
+	store, offeredURLs := servertest.NewConfig().Store, new(sync.Map)
+	var running *server.Server
+	for _, advertisedURL := range []string{"http://A.test:80/", "http://b.test"} {
+		config := newVersionConfig(t, "1")
+		config.Store, config.AdvertisedURL = store, advertisedURL
+		running = servertest.Start(t, config)
+	}
+	connection, err := client.New(client.Options{URLs: []string{running.GetURL()}, IsTrustedServer: func(serverURL *url.URL) bool {
+		offeredURLs.Store(serverURL.String(), true)
+		return false
+	}})
+	require.NoError(t, err)
+	defer connection.Close()
+	require.Eventually(t, func() bool {
+		_, hasOther := offeredURLs.Load("http://a.test")
+		_, hasOwn := offeredURLs.Load("http://b.test")
+		return hasOther && hasOwn
+	}, testTimeout, 10*time.Millisecond)
 }
