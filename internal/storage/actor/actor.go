@@ -258,26 +258,17 @@ type entryEffects struct {
 	created     []*region.State
 }
 
-func (a *actor) applyCommand(command *format.Command, effects *entryEffects) (failure *wire.Failure) {
-	switch state := a.replica.State; body := command.Body.(type) {
-	case *format.Command_Prepare:
-		a.table.Clock.ObserveTimestamp(body.Prepare.Timestamp)
-		return state.ApplyPrepare(body.Prepare)
-	case *format.Command_Resolve:
-		state.ApplyResolve(body.Resolve)
-	case *format.Command_Refuse:
-		state.ApplyRefuse(body.Refuse.ToKV())
+func (a *actor) applyCommand(command *format.Command, effects *entryEffects) *wire.Failure {
+	if prepare := command.GetPrepare(); prepare != nil {
+		a.table.Clock.ObserveTimestamp(prepare.Timestamp)
+	}
+	created, failure := a.replica.State.ApplyCommand(command)
+	switch body := command.Body.(type) {
 	case *format.Command_Split:
-		effects.split = body.Split
-		effects.created, failure = state.ApplySplit(body.Split)
+		effects.split, effects.created = body.Split, created
 	case *format.Command_Collect:
-		state.ApplyCollect(body.Collect)
 		a.observeCollect(body.Collect)
 		effects.startsSweep = effects.startsSweep || body.Collect.Sweep
-	case *format.Command_System:
-		return state.ApplySystem(body.System)
-	default:
-		disk.Check(fmt.Errorf("region %d: the log holds a command that this release does not know", a.regionID))
 	}
 	return failure
 }

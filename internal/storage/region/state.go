@@ -151,6 +151,27 @@ func GetConfState(region *wire.Region) *raftpb.ConfState {
 	return members
 }
 
+// ApplyCommand applies one command of a log entry. created holds the new regions of a split.
+func (s *State) ApplyCommand(command *format.Command) (created []*State, failure *wire.Failure) {
+	switch body := command.Body.(type) {
+	case *format.Command_Prepare:
+		failure = s.ApplyPrepare(body.Prepare)
+	case *format.Command_Resolve:
+		s.ApplyResolve(body.Resolve)
+	case *format.Command_Refuse:
+		s.ApplyRefuse(body.Refuse.ToKV())
+	case *format.Command_Split:
+		created, failure = s.ApplySplit(body.Split)
+	case *format.Command_Collect:
+		s.ApplyCollect(body.Collect)
+	case *format.Command_System:
+		failure = s.ApplySystem(body.System)
+	default:
+		disk.Check(fmt.Errorf("region %d: the log holds a command that this release does not know", s.Region.Id))
+	}
+	return created, failure
+}
+
 // ApplyMembership replaces the descriptor with that of a membership change, unless another change or
 // a split came first.
 func (s *State) ApplyMembership(next *wire.Region) bool {

@@ -33,22 +33,9 @@ func newState() *State {
 	return state
 }
 
-// applyCommand dispatches as package actor does.
+// applyCommand applies command as a log entry of its own.
 func applyCommand(state *State, command *format.Command) (created []*State, failure *wire.Failure) {
-	switch body := command.Body.(type) {
-	case *format.Command_Prepare:
-		failure = state.ApplyPrepare(body.Prepare)
-	case *format.Command_Resolve:
-		state.ApplyResolve(body.Resolve)
-	case *format.Command_Refuse:
-		state.ApplyRefuse(body.Refuse.ToKV())
-	case *format.Command_Collect:
-		state.ApplyCollect(body.Collect)
-	case *format.Command_Split:
-		created, failure = state.ApplySplit(body.Split)
-	case *format.Command_System:
-		failure = state.ApplySystem(body.System)
-	}
+	created, failure = state.ApplyCommand(command)
 	state.Applied.Index++
 	return created, failure
 }

@@ -69,7 +69,7 @@ func newLeader(t *testing.T, regionID, term uint64, log []*format.Command) *test
 	state, d := region.New(descriptor, nil), disk.New(engine.NewMemory(host.NewSystem(), nil))
 	state.SetDisk(d)
 	for _, command := range log {
-		applyCommand(state, command)
+		state.ApplyCommand(command)
 	}
 	l := &testLeader{t: t, disk: d, newest: testSnapshot, hasQuorum: true, log: slices.Clone(log)}
 	l.startTerm(state, term)
@@ -97,22 +97,6 @@ func (l *testLeader) electSuccessor() *testLeader {
 func (l *testLeader) reelect() {
 	l.Stop(wire.NewFailure(wire.Failure_NOT_LEADER, "the term has ended"))
 	l.startTerm(l.State, l.Term+1)
-}
-
-func applyCommand(state *region.State, command *format.Command) (failure *wire.Failure) {
-	switch body := command.Body.(type) {
-	case *format.Command_Prepare:
-		failure = state.ApplyPrepare(body.Prepare)
-	case *format.Command_Resolve:
-		state.ApplyResolve(body.Resolve)
-	case *format.Command_Refuse:
-		state.ApplyRefuse(body.Refuse.ToKV())
-	case *format.Command_Collect:
-		state.ApplyCollect(body.Collect)
-	case *format.Command_Split:
-		_, failure = state.ApplySplit(body.Split)
-	}
-	return failure
 }
 
 func (l *testLeader) Now() time.Duration               { return l.now }
@@ -166,7 +150,7 @@ func (l *testLeader) advanceTime(duration time.Duration) {
 func (l *testLeader) applyNext() *wire.Failure {
 	next := l.proposals[0]
 	l.proposals, l.log = l.proposals[1:], append(l.log, next.Command)
-	failure := applyCommand(l.State, next.Command)
+	_, failure := l.State.ApplyCommand(next.Command)
 	if next.onApplied != nil {
 		next.onApplied(failure)
 	}

@@ -58,7 +58,8 @@ func TestCopyOfACommitWhoseRecordIsGoneIsNotRefusedFinally(t *testing.T) {
 		wire.Failure_WRONG_REGION:    {Body: &format.Command_Split{Split: &format.Split{Generation: 1, Keys: [][]byte{[]byte("k")}, FirstRegionId: 9}}},
 	} {
 		l := newLeftLeader(t)
-		require.Nil(t, applyCommand(l.State, command))
+		_, failure := l.State.ApplyCommand(command)
+		require.Nil(t, failure)
 		alone, shared := newPrepare(1, withWrites("b"), withRecord(1)), newPrepare(2, withWrites("b"), withRecord(1), withTwoRegions)
 		l.send(alone, shared)
 		l.requireFailure(alone, expected, false)
