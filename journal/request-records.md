@@ -25,3 +25,14 @@ resolves and two outcome records, where one entry would do. 90% of the dispatch 
 The floor first followed the oracle alone. If a majority of the nodes' clocks ran a day ahead for a few minutes, the floor
 followed, and every new request was refused as expired until real time caught up. The floor now also stays an hour behind
 the latest request that the region has recorded. The last hour of records of a region that goes idle is kept.
+
+## Records of format version 1
+
+Homes have left the protocol, so a server looks for a request of version 1 at the start of every region whose bound
+(`max_legacy_request_millis`) covers its time. The cluster's description carries a bound for all regions, so that a region
+without a leader delays only old requests.
+
+That field was new, and so 0 in the description that a store of version 1 had saved. Nodes hand out their saved description
+until a leader of the system region announces one, and 0 means "never had version 1". A retry in that interval ran a second time.
+`TestReleaseRetryFindsARecordInItsHomeRegion` failed on it once, on a busy machine. The first boot of a store now saves the
+bound as unknown, and `TestReleaseClusterInfoRulesOutNoRecord` asks a node that has no leader.

@@ -8,6 +8,7 @@ package storage
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,7 +94,10 @@ func (n *Node) openStore() (records map[uint64][]*format.LogRecord, err error) {
 		return nil, err
 	}
 	info := &format.ClusterInfo{}
-	d.Load(keys.ClusterInfo, info)
+	if d.Load(keys.ClusterInfo, info) && n.identity.GetFormatVersion() < 2 {
+		info.MaxLegacyRequestMillis = math.MaxUint64 // unknown until the next leader of the system region announces it
+		d.Put(keys.ClusterInfo, info)
+	}
 	n.info.Store(info.ToWire())
 	return records, n.identity.StartBoot(d)
 }

@@ -87,6 +87,9 @@ func (i *Identity) StartBoot(d *disk.Disk) error {
 	return d.Flush().Sync()
 }
 
+// GetFormatVersion returns the version of the last boot, which StartBoot raises.
+func (i *Identity) GetFormatVersion() uint32 { return i.stored.FormatVersion }
+
 // GetStoreID returns the id that the disk got when it was formatted.
 func (i *Identity) GetStoreID() uint64 { return i.stored.StoreId }
 
