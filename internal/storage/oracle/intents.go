@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxChunkBytes ends a chunk, and thus a frame.
 	maxChunkBytes = 64 << 10
+	// maxFrameBytes ends a frame after a chunk. A follower gets one frame per round trip, and 50,000 commits take 2.5 MB.
+	maxFrameBytes = 1 << 20
 	// maxFollowerCount bounds the requests that wait for a frame. Each process has one.
 	maxFollowerCount = 1 << 12
 )
@@ -81,13 +82,20 @@ func (l *intentLog) sendFrames(fence kv.Timestamp, send func(address string, mes
 	})
 }
 
-// newFrame returns the rest of the chunk that follows from.
+// newFrame returns the intents that follow from, up to a change of the catalog version.
 func (l *intentLog) newFrame(from, fence kv.Timestamp) *wire.IntentFrame {
 	from = max(from, l.floor)
-	chunk := l.chunks[sort.Search(len(l.chunks), func(index int) bool { return l.chunks[index].last.Timestamp > from })]
-	frame := &wire.IntentFrame{From: from, To: &wire.FencedStamp{Timestamp: chunk.last.Timestamp, CatalogVersion: chunk.last.CatalogVersion, Fence: fence}}
-	if index, _ := slices.BinarySearch(chunk.timestamps, from+1); index < len(chunk.offsets) {
-		frame.Intents = slices.Clip(chunk.intents[chunk.offsets[index]:])
+	chunks := l.chunks[sort.Search(len(l.chunks), func(index int) bool { return l.chunks[index].last.Timestamp > from }):]
+	frame, last := &wire.IntentFrame{From: from}, chunks[0].last
+	if index, _ := slices.BinarySearch(chunks[0].timestamps, from+1); index < len(chunks[0].offsets) {
+		frame.Intents = slices.Clip(chunks[0].intents[chunks[0].offsets[index]:])
 	}
+	for _, chunk := range chunks[1:] {
+		if chunk.last.CatalogVersion != last.CatalogVersion || len(frame.Intents) >= maxFrameBytes {
+			break
+		}
+		frame.Intents, last = append(frame.Intents, chunk.intents...), chunk.last
+	}
+	frame.To = &wire.FencedStamp{Timestamp: last.Timestamp, CatalogVersion: last.CatalogVersion, Fence: fence}
 	return frame
 }
