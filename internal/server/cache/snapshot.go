@@ -206,7 +206,7 @@ func (s *Snapshot) loadValue(key []byte, isRepeated, isResolved bool) []byte {
 	if value, isFetched := s.fetched[string(key)]; isFetched {
 		return value
 	}
-	if isResolved || s.findPair(key).Key != nil && s.awaitResolved(kv.Span{Start: key}) {
+	if isResolved || s.isWorthWaitingFor(key) && s.awaitResolved(kv.Span{Start: key}) {
 		if pair := s.findPair(key); pair.Key != nil {
 			return pair.Value
 		}
@@ -224,6 +224,12 @@ func (s *Snapshot) loadValue(key []byte, isRepeated, isResolved bool) []byte {
 	}
 	s.loadKeys([][]byte{key}, isRepeated)
 	return s.fetched[string(key)]
+}
+
+// isWorthWaitingFor reports whether key is cached, unless as absent while an insert may assume that.
+func (s *Snapshot) isWorthWaitingFor(key []byte) bool {
+	cached := s.findPair(key)
+	return cached.Key != nil && (len(cached.Value) > 0 || !s.isAssuming)
 }
 
 // Prefetch implements function.Snapshot.
