@@ -71,7 +71,7 @@ function describeNodeState(node: StorageNode): HTMLElement {
   if (!node.live)
     return createBadge(node.silenceMs ? `silent for ${formatDuration(node.silenceMs / 1000)}` : "silent", "failure");
   if (node.diskFull) return createBadge("disk nearly full", "warning");
-  if (node.diskSlow) return createBadge("slow disk", "warning");
+  if (node.diskSlow) return createBadge("slow", "warning");
   return createBadge(node.state, node.state === "active" ? "success" : "warning");
 }
 
