@@ -96,3 +96,106 @@ A run of six faults at `03c5486`, beside the whole test suite, had 56 ms for una
 | `pause-server` | 4.39, 2.80, 3.47 | 7.27 (over the bound), 3.46, 3.87 |
 
 The same faults at scale 0.01 and `286bc2c`, on cores that other tests saturated, had two late updates of up to 2.03 s during `pause-server`. The steady p99 of that run was 500 ms.
+
+## The last runs of the first commit path
+
+Thirty minutes at `ab3f725` and scale 0.03, on 14 cores: 112 faults, 33 million results, no violation. Under a minority's faults the worst push
+took 1.88 s (`pause-server`; 0.79 s for storage) and the worst outage was 2.03 s (`empty-disk`). It missed three bounds on a p99: delivery after two of five
+overloads (127 and 185 ms against 100), and unaffected queries in one of five losses of a majority (261 ms against 202). With 1.3 of 8 cores spare at scale 0.07,
+a failed server's subscriptions resumed in 4 to 5 s after a kill and 14 to 17 s after a pause.
+
+### Separate machines
+
+One run of `readset-bench chaos --urls ... --scale 0.02 --duration 6m --allow-late-updates` at `caef66a`, with 5 storage machines of 2 cores,
+and 3 servers beside the generator. Power loss dropped all unsynced writes. It checked 4.2 million results and 425,000 replies, with no
+violation, so no acknowledged commit was lost. [docs/fleet.md](../docs/fleet.md) has further runs on separate machines.
+
+| Fault | Worst push delay | Mutation outage |
+|---|---|---|
+| The oracle's leader loses power for 7 s | 0.50 s | 0.56 s |
+| A disk makes 40 operations a second, for 18 s | 0.23 s | 0.93 s |
+| Each storage clock in turn steps +1 h, -61 min and +1 min | 0.06 s | 0.24 s |
+| A storage node is cut off for 25 s | 0.12 s | 0.62 s |
+| All storage nodes lose power for 4 s | 1.19 s | 7.72 s |
+
+## First runs of the commit path with intents
+
+All at scale 0.02 on six cores of a busy machine. The 23 default faults and the operations passed at once. The rest did not.
+
+### A region in two zones
+
+The second `kill-zone` of a run stalled one region for the whole fault: 12 late updates and an outage of 11.3 s. The first guess was the
+moment in each move at which a region has four voters, but a later fault in the same run found another such region, which is too often. A log of
+every operation showed three defects in a row:
+
+1. A new system leader planned after 1.5 s, and a store counts as silent after 2 s. So it took the stores that had died with its predecessor for
+   healthy and empty, and sent them 47 regions and leaderships. It now waits 2 s.
+2. A move to one live and one dead store promoted the live learner early, because a voter was down. That adds no tolerance: three of four
+   voters are needed instead of two of three.
+3. Repair removed the surplus voter that was down, and not the one that shared a zone. Balance would have corrected that, but only 10 s after the zone returned.
+
+Afterwards 15 zone failures in a row had a worst outage of 0.83 s. The moment with four voters remains; joint consensus would remove it.
+
+### A slow node kept its regions
+
+The slow faults met their bounds on pushes, but only because commits were slow too. A starved node still answers heartbeats, and only a slow disk made it
+give up its regions. Its own queue delay is no signal, since every node has one under overload, and a slow link causes none. So stores measure round trips
+to each other. One whose round trips to most peers are four times those of its peers hands over, which at most a minority can do at once.
+
+| Fault | Outage before, s | After | p99 push delay before, ms | After |
+|---|---|---|---|---|
+| `slow-cpu-storage` | 2.55 | 1.75 | 158 | 80 |
+| `slow-cpu-oracle` | 3.66 | 1.35 | 414 | 113 |
+| `slow-link-storage` | 0.48 | 1.05 | 103 | 143 |
+| `slow-link-oracle` | 0.45 | 0.37 | 118 | 96 |
+| `lossy-link-storage` | 1.10 | 0.69 | 301 | 77 |
+| `lossy-link-oracle` | 2.37 | 1.09 | 594 | 135 |
+
+One run each, with different nodes chosen. No healthy node handed over. A relieved node looks healthy, so it gets regions again after about 22 s, and
+loses them 2 s later; that is the second peak of `slow-link-storage`. `slow-link-oracle` stayed below the threshold.
+
+The default faults are mild at this scale, so the run was repeated with a tenth of the CPU, 2 Mbit/s and 30% loss. The slow link then failed: pushes took 3.9 s
+beside a storage node and 11.1 s beside the oracle. The node knew that it lagged, but its transfers waited in its own backlog, and the heartbeats that trickled out
+kept its followers from campaigning. A batch whose round trip is 500 ms, and four times the recipient's own lag, now counts as silence. The same faults then took
+1.2, 1.3 and 1.7 s. Twelve times the load on the same cores made no store lag or go down.
+
+### Memory during an outage
+
+With TypeScript functions and `lose-majority --hold 40s`, a server grew by 13 MB a second. Idle VMs were the suspect, and were half of it.
+
+| | Largest server at the end of the outage, MB | After it | Late pushes |
+|---|---|---|---|
+| Before | 1,272 | 1,736 | 1, of 2.6 s |
+| Idle VMs limited to 256 MiB | 1,137 | 1,138 | 0 |
+| Mutations wait for a stalled key outside their function | 712 | 867 | 1, of 2.9 s |
+| They are then admitted again | 701 | 808 | 0 |
+
+A server had about 600 MB before the fault. A mutation that read a lost region kept its worker and its VM, 0.6 MB, for its whole timeout. Queries
+were already abandoned and parked in that case. The late pushes came when the region returned, and thousands of waiting mutations ran at once, ahead of the re-runs.
+The last run's storage nodes also restarted 3 s sooner than those of the third, so one run does not show that the late push cannot recur.
+
+### A region of request records
+
+From six stores on, `lose-request-region` takes the majority of one of four. Commits fell from 1,100 to 830 a second, so the other three quarters were not
+held up, and the p99 push delay was 0.37 s. The stall cannot be removed: a retry must find the first attempt's record from its id alone, and may not run while that is
+unknown. Keeping all records with the system region avoids it, but caps the cluster at what three stores can log.
+
+### Found by reading
+
+- A read's timestamp raised the node's clock, so one from tomorrow made it refuse commits. Ignoring these timestamps would let new locks starve a waiting
+  read. One that is over a second ahead of the oracle's last stamp is now checked with the oracle.
+- A read that is resent every 200, 400, 800 ms ran once for each copy. The leader drops copies of a read in progress.
+- With 4,000 locks queued on a key, each new one walked over the others. The table now orders them by mode and priority. Locks on ranges are still a list.
+
+### The last rounds
+
+Eleven minutes of default faults at `215872d` had no violation and no missed bound in 48 faults. Two later rounds had no wrong result, and these misses:
+
+| Commit | Fault | Miss | Cause |
+|---|---|---|---|
+| `c7f6120` | `isolate-server` | Outage of 3.44 s | It had nearly all clients, since another server had shed its own during a failover of storage. `470abd1` delays that shedding; the next round took 1.81 s |
+| `c7f6120` | `isolate-zone` | 2,619 pushes of up to 3.19 s, outage of 3.74 s, resume p99 of 5.01 s | Not traced. The zone's server began to shed after 0.9 s, and never called itself isolated, as it still reached storage nodes |
+| `9c0165a` | `isolate-zone` | 3 pushes of up to 2.19 s | Not traced |
+
+`pause-server` has little margin: its worst push took 1.49 to 1.96 s in six injections. In docs/guarantees.md the default faults, `kill-zone` and `isolate-zone` are from
+`9c0165a`, and the other rows from `c7f6120`.
