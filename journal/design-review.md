@@ -128,3 +128,18 @@ Left as it is:
 - The mutations that wait for an overloaded key are served oldest first, so each waits nearly its whole timeout. Refusing them on arrival would be faster.
 - The write-ahead log keeps two buffers of the size of its largest frame.
 - Round trips are estimated three times, with three clock echoes or pings: by the pacer, by `peer` and by `mesh`. The first could serve the others, but the simulation has no pacer.
+
+Earlier entries of the journal use the names on the left. Field numbers, stored bytes, flags, metrics and JSON keys did not change.
+
+| Before | After |
+|---|---|
+| `GarbageHold`, `HoldSnapshot` | `SnapshotProtection`, `ProtectSnapshot` |
+| `Hold` of a lock, split or missing quorum | `FrontierHold`, the one meaning that the metrics have |
+| `Hold` of shared memory, of a fault, of a packet | `Retain`, `FaultDuration`, `IsDeferred` |
+| Anchor of a request record | Routing key |
+| Vouch | Verify a disk |
+| Turn of an actor | Batch of events |
+| `IsDiskSlow`, which also meant lagging or draining | `IsShedding` |
+| `getUnexcusedDelay`, `IsBulkWork` | `getDelayOutsideOutages`, `MustSucceed` |
+
+`home` remains in the fixtures of `a97cea8`, whose protocol has that field.

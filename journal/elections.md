@@ -36,7 +36,7 @@ shared machine. Instead the slow store transfers its leaderships to peers that a
 write on its own disk, and campaigns later than the others. If all are slow, nothing moves.
 
 The same goes for a read that does not return. While one loop ran a whole node, such a read silenced the store, and its regions failed over.
-With regions on a pool, the heartbeats go on, and a leader that is blocked in its turn can neither serve nor hand over (`stalled-turn`). The engine now counts
+With regions on a pool, the heartbeats go on, and a leader that is blocked in its turn can neither serve nor hand over (`stalled-actor`). The engine now counts
 reads in progress, and after 300 ms the node sends the blocked leader's resignation for it; see below. A blocked region also blocks checkpoints, so
 after 10 s the node stops receiving, which bounds its write-ahead log.
 

@@ -32,7 +32,7 @@ type boardLoad struct {
 
 // getLoadBoard returns the best paying open loads of a depot. Everyone who watches a depot shares one run.
 func (db *database) getLoadBoard(ctx *readset.QueryContext, args depotArguments) (*board, error) {
-	home, err := requireRow(ctx, db.depots, args.Depot)
+	depotRow, err := requireRow(ctx, db.depots, args.Depot)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (db *database) getLoadBoard(ctx *readset.QueryContext, args depotArguments)
 			Shipper: s.Name, ShipperRating: s.Rating,
 		}
 	})
-	return &board{Name: home.Name, City: home.City, Notice: home.Notice, Loads: loads}, err
+	return &board{Name: depotRow.Name, City: depotRow.City, Notice: depotRow.Notice, Loads: loads}, err
 }
 
 type driverArguments struct {

@@ -39,7 +39,7 @@ func Create(ctx context.Context, client *kvclient.Client, location Location, opt
 	if c.stamp.CatalogVersion&kv.RestoringFlag != 0 {
 		return nil, errors.New("the cluster holds an unfinished restore")
 	}
-	release, err := client.HoldSnapshot(c.stamp.Timestamp, c.getTimeout())
+	release, err := client.ProtectSnapshot(c.stamp.Timestamp, c.getTimeout())
 	if err != nil {
 		return nil, err
 	}

@@ -106,7 +106,7 @@ func Assess(status *wire.Status) *Cluster {
 		node := &health.Nodes[index]
 		*node = newNode(store.Record)
 		node.IsLive = store.SilenceMillis <= maxLiveSilenceMillis && store.Record.State != wire.StoreRecord_REPLACED
-		node.IsDiskSlow, node.IsDiskFull, node.SilenceMillis = store.Report.GetIsDiskSlow(), store.Report.GetIsDiskFull(), store.SilenceMillis
+		node.IsDiskSlow, node.IsDiskFull, node.SilenceMillis = store.Report.GetIsShedding(), store.Report.GetIsDiskFull(), store.SilenceMillis
 		nodesByID[store.Record.Id] = node
 	}
 	for _, report := range status.Regions {
@@ -201,7 +201,7 @@ func (h *Cluster) assessNode(node *Node, store *wire.StoreStatus) {
 			continue
 		}
 		holder := FrontierHolder{
-			RegionID: hold.RegionId, Description: kvclient.DescribeHold(hold), LagMillis: (resolved - hold.Bound + 999) / 1000,
+			RegionID: hold.RegionId, Description: kvclient.DescribeFrontierHold(hold), LagMillis: (resolved - hold.Bound + 999) / 1000,
 		}
 		h.FrontierHolders = append(h.FrontierHolders, holder)
 		if holder.LagMillis > maxHealthyLagMillis {

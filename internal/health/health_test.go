@@ -29,11 +29,11 @@ func newStatus() *wire.Status {
 
 func TestAssessNamesFrontierHolders(t *testing.T) {
 	status := newStatus()
-	status.Stores[1].Report.Holds = []*wire.Hold{{Bound: 8_998_000, Reason: wire.Hold_SPLIT, RegionId: 2}}
+	status.Stores[1].Report.Holds = []*wire.FrontierHold{{Bound: 8_998_000, Reason: wire.FrontierHold_SPLIT, RegionId: 2}}
 	require.True(t, Assess(status).IsHealthy, "a short hold is normal")
 
 	status.Stores[1].Report.Holds = append(status.Stores[1].Report.Holds,
-		&wire.Hold{Bound: 6_000_000, Reason: wire.Hold_LOCK, RegionId: 2, TransactionId: &wire.TransactionID{SnapshotTimestamp: 5, Nonce: 1}})
+		&wire.FrontierHold{Bound: 6_000_000, Reason: wire.FrontierHold_LOCK, RegionId: 2, TransactionId: &wire.TransactionID{SnapshotTimestamp: 5, Nonce: 1}})
 	status.Stores[2].SilenceMillis = 4000
 	cluster := Assess(status)
 	require.Equal(t, []FrontierHolder{

@@ -309,7 +309,7 @@ func TestBackupOutlastsVersionRetention(t *testing.T) {
 	require.NoError(t, err)
 	_, dataBytes := manifest.GetTotals()
 	require.EqualValues(t, 2*(len(getKey("a"))+len("old")), dataBytes)
-	waitUntil(t, "the hold is released", func() bool { return isCollected(kv.Stamp{Timestamp: manifest.Timestamp}) })
+	waitUntil(t, "the snapshot is no longer protected", func() bool { return isCollected(kv.Stamp{Timestamp: manifest.Timestamp}) })
 }
 
 // startSeaweedFS returns the host:port of an S3 service with the given credentials.

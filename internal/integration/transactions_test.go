@@ -115,7 +115,7 @@ func TestRetriedRequestCommitsOnce(t *testing.T) {
 		{Hash: [16]byte{200}, TimeMillis: requestMillis, Timestamp: group.Timestamp, Reply: []byte("b1")},
 	}
 
-	require.NoError(t, c.client.SplitRegions([][]byte{{kv.RequestPrefix, 2}, {kv.RequestPrefix, 100}}, testTimeout)) // records move with their anchors
+	require.NoError(t, c.client.SplitRegions([][]byte{{kv.RequestPrefix, 2}, {kv.RequestPrefix, 100}}, testTimeout)) // records move with their routing keys
 	for _, record := range records {
 		require.Equal(t, kv.CommitResult{Duplicates: []kv.CommittedRequest{record}}, commit("c1", 3, record.Hash[0]))
 	}

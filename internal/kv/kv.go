@@ -30,7 +30,7 @@ const RestoringFlag = 1 << 62
 
 // The first byte of a key selects its owner.
 const (
-	// RequestPrefix starts the anchors of request records. No row is stored under it.
+	// RequestPrefix starts the routing keys of request records. No row is stored under it.
 	RequestPrefix = 0x01
 	// CatalogPrefix starts schemas, function bundles and other server metadata.
 	CatalogPrefix = 0x02

@@ -132,8 +132,8 @@ type Request struct {
 // RequestRecordSpan contains the keys at which requests are recorded.
 var RequestRecordSpan = Span{Start: []byte{RequestPrefix}, End: []byte{RequestPrefix + 1}}
 
-// GetAnchor returns the key at which the request is recorded, which depends on nothing but its id and its caller.
-func (r *Request) GetAnchor() []byte { return []byte{RequestPrefix, r.Hash[0]} }
+// GetRoutingKey returns the key at which the request is recorded, which depends on nothing but its id and its caller.
+func (r *Request) GetRoutingKey() []byte { return []byte{RequestPrefix, r.Hash[0]} }
 
 // CommittedRequest is the record of a request.
 type CommittedRequest struct {

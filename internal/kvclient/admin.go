@@ -88,9 +88,9 @@ func (c *Client) SetStoreState(storeID uint64, state wire.StoreRecord_State, tim
 	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SetStoreState{SetStoreState: record}}, timeout)
 }
 
-// HoldGarbage creates a hold, or replaces the one with the same id.
-func (c *Client) HoldGarbage(hold *wire.GarbageHold, timeout time.Duration) error {
-	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_HoldGarbage{HoldGarbage: hold}}, timeout)
+// SetSnapshotProtection creates a protection, or replaces the one with the same id.
+func (c *Client) SetSnapshotProtection(protection *wire.SnapshotProtection, timeout time.Duration) error {
+	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_ProtectSnapshot{ProtectSnapshot: protection}}, timeout)
 }
 
 // SkipToTimestamp makes all later timestamps exceed timestamp.

@@ -24,7 +24,7 @@ func (c *Client) StartCommit(transaction *kv.Transaction, timeout time.Duration,
 	operation := c.beginOperation(timeout)
 	defer c.mutex.Unlock()
 	c.requireRoutes()
-	started := &startedCommit{commit: commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount, listAnchors: listOwnAnchor}, done: done}
+	started := &startedCommit{commit: commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount, listRoutingKeys: listOwnRoutingKey}, done: done}
 	operation.started = started
 	if !c.isClosed && !c.mayBeLegacy(transaction.Requests) {
 		started.startAttempt()

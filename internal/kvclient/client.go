@@ -2,7 +2,7 @@
 // cluster.
 //
 // One mutex guards all state. Answers are processed on the task that received them, and a blocked caller is woken only
-// when it has something to decide: all its answers have arrived, one is bad news, a route has changed, or a retry is due.
+// when it has something to decide: all its answers have arrived, one is a refusal, a route has changed, or a retry is due.
 // Messages collect in an outbox, and leave in one envelope per node when a task has finished its batch or blocks.
 package kvclient
 

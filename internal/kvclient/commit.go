@@ -41,11 +41,11 @@ type attempt struct {
 
 // commit is one call of Commit or StartCommit.
 type commit struct {
-	attempt     // the current one
-	transaction *kv.Transaction
-	byteCount   int
-	listAnchors func(*kv.Request) [][]byte
-	isSent      bool // the attempt awaits its outcome
+	attempt         // the current one
+	transaction     *kv.Transaction
+	byteCount       int
+	listRoutingKeys func(*kv.Request) [][]byte
+	isSent          bool // the attempt awaits its outcome
 }
 
 // Commit implements kv.Store. It sends nothing until every participant has a leader, so a region
@@ -58,13 +58,13 @@ func (c *Client) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.
 	operation := c.beginOperation(timeout)
 	defer operation.end()
 	c.requireRoutes()
-	current := commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount, listAnchors: listOwnAnchor}
+	current := commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount, listRoutingKeys: listOwnRoutingKey}
 	return current.run()
 }
 
 func (m *commit) startAttempt() {
 	transaction := m.transaction
-	m.attempt = attempt{operation: m.operation, plan: m.client.planTransaction(transaction, m.listAnchors)}
+	m.attempt = attempt{operation: m.operation, plan: m.client.planTransaction(transaction, m.listRoutingKeys)}
 	if m.isSent = m.problem == ""; m.isSent {
 		itemCount := len(transaction.Reads) + len(transaction.Writes)
 		m.sendPrepares(transaction, prepareTimeout+time.Duration(m.byteCount)*prepareTimePerByte+time.Duration(itemCount)*prepareTimePerItem)

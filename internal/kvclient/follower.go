@@ -68,7 +68,7 @@ func (c *Client) deliverUpdates() {
 		update.Stamp = f.stamp
 		f.pending, f.hasUpdate = kv.FeedUpdate{}, len(f.answered) > 0
 		position, haveHoldsChanged := f.position, f.haveHoldsChanged
-		var holds []hold
+		var holds []frontierHold
 		if f.haveHoldsChanged = false; haveHoldsChanged {
 			holds = c.listHolds()
 		}
@@ -86,7 +86,7 @@ func (c *Client) deliverUpdates() {
 	c.mutex.Unlock()
 }
 
-// takeCommits moves up to maxUpdateWriteCount writes to the pending update. A fetch with more takes turns with the others.
+// takeCommits moves up to maxUpdateWriteCount writes to the pending update. The fetches with more are served round-robin.
 func (f *follower) takeCommits() {
 	for writeCount := 0; len(f.answered) > 0 && writeCount < maxUpdateWriteCount; {
 		next := f.answered[0]
@@ -111,10 +111,10 @@ func (f *follower) markUpdated() {
 
 // listHolds also holds the keys of a region without a leader. Nothing changes there, but their readers have to learn that
 // they could not be read either.
-func (c *Client) listHolds() (holds []hold) {
+func (c *Client) listHolds() (holds []frontierHold) {
 	for index, s := range c.table.segments {
 		if s.heldAt != 0 {
-			holds = append(holds, hold{span: c.table.getSegmentSpan(index), bound: s.heldAt, regionID: s.route.getRegionID(), isLeaderless: true})
+			holds = append(holds, frontierHold{span: c.table.getSegmentSpan(index), bound: s.heldAt, regionID: s.route.getRegionID(), isLeaderless: true})
 		}
 	}
 	for _, f := range slices.Concat(c.fetches.spans, c.follower.answered) {
@@ -122,7 +122,7 @@ func (c *Client) listHolds() (holds []hold) {
 		if !leader.isUsable() {
 			leader = c.table.findRoute(f.span.Start)
 		}
-		holds = append(holds, hold{span: f.span, keys: f.lockedKeys, bound: f.from, regionID: leader.getRegionID(), isLeaderless: !leader.isUsable()})
+		holds = append(holds, frontierHold{span: f.span, keys: f.lockedKeys, bound: f.from, regionID: leader.getRegionID(), isLeaderless: !leader.isUsable()})
 	}
 	return holds
 }

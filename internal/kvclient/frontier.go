@@ -16,8 +16,8 @@ type frontier struct {
 	holds    *holdIndex // nil if there are none, as is usual
 }
 
-// hold keeps keys resolved at no more than bound.
-type hold struct {
+// frontierHold keeps keys resolved at no more than bound.
+type frontierHold struct {
 	span  kv.Span    // a range
 	keys  kv.SpanSet // if not nil, the only ones of span that are held
 	bound kv.Timestamp
@@ -27,16 +27,16 @@ type hold struct {
 }
 
 type holdIndex struct {
-	holds   []hold   // by start
-	maxEnds [][]byte // the highest end of holds[:index+1]
+	holds   []frontierHold // by start
+	maxEnds [][]byte       // the highest end of holds[:index+1]
 	minimum kv.Timestamp
 }
 
-func newHoldIndex(holds []hold) *holdIndex {
+func newHoldIndex(holds []frontierHold) *holdIndex {
 	if len(holds) == 0 {
 		return nil
 	}
-	slices.SortFunc(holds, func(a, b hold) int { return bytes.Compare(a.span.Start, b.span.Start) })
+	slices.SortFunc(holds, func(a, b frontierHold) int { return bytes.Compare(a.span.Start, b.span.Start) })
 	index := &holdIndex{holds: holds, minimum: holds[0].bound}
 	var maxEnd []byte
 	for _, held := range holds {
@@ -49,7 +49,7 @@ func newHoldIndex(holds []hold) *holdIndex {
 }
 
 // findHolder returns the lowest resolved timestamp in span, and the hold that determines it, if any.
-func (f *frontier) findHolder(span kv.Span) (lowest kv.Timestamp, holder *hold) {
+func (f *frontier) findHolder(span kv.Span) (lowest kv.Timestamp, holder *frontierHold) {
 	if lowest = f.position; f.holds == nil {
 		return lowest, nil
 	}
@@ -102,13 +102,13 @@ func (f *frontier) DescribeHolder(span kv.Span) string {
 	}
 }
 
-// DescribeHold names the region or transaction behind a hold.
-func DescribeHold(hold *wire.Hold) string {
+// DescribeFrontierHold names the region or transaction behind a hold.
+func DescribeFrontierHold(hold *wire.FrontierHold) string {
 	switch hold.Reason {
-	case wire.Hold_LOCK:
+	case wire.FrontierHold_LOCK:
 		return fmt.Sprintf("transaction %d-%016x in region %d",
 			hold.TransactionId.GetSnapshotTimestamp(), hold.TransactionId.GetNonce(), hold.RegionId)
-	case wire.Hold_SPLIT:
+	case wire.FrontierHold_SPLIT:
 		return fmt.Sprintf("region %d, which is splitting", hold.RegionId)
 	default:
 		return fmt.Sprintf("region %d, whose leader has no quorum", hold.RegionId)

@@ -10,9 +10,9 @@ import (
 
 const (
 	// A node tells of a change at once. It is asked again after watchInterval in case that was lost, or after
-	// hurriedWatchInterval while some route is missing or has been refused.
-	watchInterval        = time.Second
-	hurriedWatchInterval = 100 * time.Millisecond
+	// shortWatchInterval while some route is missing or has been refused.
+	watchInterval      = time.Second
+	shortWatchInterval = 100 * time.Millisecond
 )
 
 // node is a storage node, with the regions that it leads.
@@ -97,7 +97,7 @@ func (c *Client) setRoutes(n *node, routes *wire.Routes) {
 func (c *Client) tickNodes(now time.Duration) {
 	interval := watchInterval
 	if !c.table.isComplete || now < c.refusalTime+watchInterval {
-		interval = hurriedWatchInterval
+		interval = shortWatchInterval
 	}
 	for _, n := range c.nodes {
 		isReachable, pathVersion := c.mesh.IsReachable(n.address), c.mesh.GetPathVersion(n.address)
@@ -105,7 +105,7 @@ func (c *Client) tickNodes(now time.Duration) {
 			n.lossCount++
 		}
 		hasChanged := isReachable != n.isReachable || pathVersion != n.pathVersion
-		if n.isReachable, n.pathVersion = isReachable, pathVersion; hasChanged || now >= n.watchTime+interval || n.bootID == 0 && now >= n.watchTime+hurriedWatchInterval {
+		if n.isReachable, n.pathVersion = isReachable, pathVersion; hasChanged || now >= n.watchTime+interval || n.bootID == 0 && now >= n.watchTime+shortWatchInterval {
 			c.watchRoutes(n, now)
 		}
 		c.haveRoutesChanged = c.haveRoutesChanged || hasChanged

@@ -8,7 +8,7 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// A part of a transaction ends at either limit. No message, log entry or turn of a region is then much larger, so
+// A part of a transaction ends at either limit. No message, log entry or event batch of a region is then much larger, so
 // small transactions pass between the parts of a large one.
 const (
 	defaultMaxPartItemCount = 512
@@ -58,8 +58,8 @@ func measureTransaction(transaction *kv.Transaction) (byteCount int, _ error) {
 	return byteCount, nil
 }
 
-// planTransaction stores each request at the anchors that listAnchors returns for it.
-func (c *Client) planTransaction(transaction *kv.Transaction, listAnchors func(*kv.Request) [][]byte) plan {
+// planTransaction stores each request at the routing keys that listRoutingKeys returns for it.
+func (c *Client) planTransaction(transaction *kv.Transaction, listRoutingKeys func(*kv.Request) [][]byte) plan {
 	p, absentKeys := plan{table: &c.table, maxPartItemCount: c.maxPartItemCount}, transaction.AbsentKeys
 	for _, write := range transaction.Writes {
 		part := p.addItem(write.Key, len(write.Key)+len(write.Value))
@@ -78,13 +78,13 @@ func (c *Client) planTransaction(transaction *kv.Transaction, listAnchors func(*
 	}
 	for index := range transaction.Requests {
 		request := &transaction.Requests[index]
-		for _, anchor := range listAnchors(request) {
-			part := p.addItem(anchor, len(request.Reply))
+		for _, routingKey := range listRoutingKeys(request) {
+			part := p.addItem(routingKey, len(request.Reply))
 			if part == nil {
 				return p
 			}
 			part.Records = append(part.Records, &wire.RequestRecord{
-				Anchor: anchor, Hash: bytes.Clone(request.Hash[:]), TimeMillis: request.TimeMillis, Reply: request.Reply,
+				RoutingKey: routingKey, Hash: bytes.Clone(request.Hash[:]), TimeMillis: request.TimeMillis, Reply: request.Reply,
 				TimestampOffset: uint32(len(transaction.Requests) - 1 - index), RestoredTimestamp: request.RestoredTimestamp,
 			})
 		}
@@ -95,7 +95,7 @@ func (c *Client) planTransaction(transaction *kv.Transaction, listAnchors func(*
 	return p
 }
 
-func listOwnAnchor(request *kv.Request) [][]byte { return [][]byte{request.GetAnchor()} }
+func listOwnRoutingKey(request *kv.Request) [][]byte { return [][]byte{request.GetRoutingKey()} }
 
 // addReads cuts spans at region boundaries, and reports whether all their regions have leaders.
 func (p *plan) addReads(spans kv.SpanSet) bool {

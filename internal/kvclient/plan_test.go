@@ -17,7 +17,7 @@ import (
 
 const planKeyCount = 40
 
-// formatPlanKey returns ascending keys, of which the first are anchors.
+// formatPlanKey returns ascending keys, of which the first are routing keys.
 func formatPlanKey(index int) []byte {
 	if index < 8 {
 		return []byte{kv.RequestPrefix, byte(index)}
@@ -66,7 +66,7 @@ func TestPartsHoldTheWholeTransaction(t *testing.T) {
 			c.table.addRoute(&route{Route: &wire.Route{Region: region, Term: region.Id + 100}, node: &node{isReachable: true}})
 		}
 		expected, actual := drawTransaction(t), &kv.Transaction{}
-		planned := c.planTransaction(expected, listOwnAnchor)
+		planned := c.planTransaction(expected, listOwnRoutingKey)
 		require.Empty(t, planned.problem)
 		require.NotEmpty(t, planned.participants)
 		slices.SortFunc(planned.participants, func(a, b *participant) int { return bytes.Compare(a.leader.Region.Start, b.leader.Region.Start) })
@@ -88,7 +88,7 @@ func TestPartsHoldTheWholeTransaction(t *testing.T) {
 
 		down := rapid.SampledFrom(planned.participants).Draw(t, "down").leader
 		down.node.isReachable = false
-		require.Equal(t, describeLeaderless(down), c.planTransaction(expected, listOwnAnchor).problem)
+		require.Equal(t, describeLeaderless(down), c.planTransaction(expected, listOwnRoutingKey).problem)
 	})
 }
 
@@ -106,9 +106,9 @@ func checkParts(t *rapid.T, member *participant, maxItemCount int, whole *kv.Tra
 			}
 		}
 		for _, record := range part.Records {
-			require.Equal(t, []byte{kv.RequestPrefix, record.Hash[0]}, record.Anchor)
+			require.Equal(t, []byte{kv.RequestPrefix, record.Hash[0]}, record.RoutingKey)
 			whole.Requests[len(whole.Requests)-1-int(record.TimestampOffset)] = kv.Request{Hash: [16]byte(record.Hash), TimeMillis: record.TimeMillis, Reply: record.Reply}
-			items = append(items, kv.Span{Start: record.Anchor})
+			items = append(items, kv.Span{Start: record.RoutingKey})
 		}
 		require.LessOrEqual(t, len(items), maxItemCount)
 		require.Less(t, part.SizeVT(), maxPartBytes*3/2+2000, "only its last item may exceed the limit")

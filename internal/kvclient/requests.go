@@ -54,13 +54,13 @@ func (o *operation) findLegacyRequests(requests []kv.Request) (kv.CommitResult, 
 	if !c.mayBeLegacy(requests) {
 		return kv.CommitResult{}, nil
 	}
-	lookup := commit{attempt: attempt{operation: o}, transaction: c.newLookup(requests), listAnchors: func(request *kv.Request) (anchors [][]byte) {
+	lookup := commit{attempt: attempt{operation: o}, transaction: c.newLookup(requests), listRoutingKeys: func(request *kv.Request) (routingKeys [][]byte) {
 		for _, s := range c.table.segments {
 			if request.TimeMillis <= s.route.MaxLegacyRequestMillis && slices.Equal(s.start, s.route.Region.Start) {
-				anchors = append(anchors, s.start)
+				routingKeys = append(routingKeys, s.start)
 			}
 		}
-		return anchors
+		return routingKeys
 	}}
 	defer o.forgetRequests()
 	result, err := lookup.runAttempts()

@@ -18,7 +18,7 @@ const (
 	resetTicks   = 10 // reset, and again at this interval
 	backoffTicks = 40 // probed only every backoffTickStride ticks
 
-	// maxBusyTicks bounds how long the reception of envelopes excuses an unconfirmed link.
+	// maxBusyTicks bounds how long the reception of envelopes postpones the timeout of an unconfirmed link.
 	maxBusyTicks      = 60
 	backoffTickStride = 4
 	// relayProbeCount is how many relays are tried per tick. It keeps the cost of a dead node

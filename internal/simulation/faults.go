@@ -32,10 +32,10 @@ var nodeFaults = []fault[*node]{
 		n.process.Pause()
 		return n.process.Resume
 	}},
-	{"partition", func(w *world, n *node) func() { return w.isolate(n.address, choose(w, dropVerdict, holdVerdict)) }},
+	{"partition", func(w *world, n *node) func() { return w.isolate(n.address, choose(w, dropVerdict, deferVerdict)) }},
 	{"one-way-partition", func(w *world, n *node) func() {
 		isOutgoing := w.DrawBool(0.5)
-		return w.addRule(choose(w, dropVerdict, holdVerdict), func(packet network.Packet) bool {
+		return w.addRule(choose(w, dropVerdict, deferVerdict), func(packet network.Packet) bool {
 			return isOutgoing && packet.From == n.address || !isOutgoing && packet.To == n.address
 		})
 	}},
@@ -44,7 +44,7 @@ var nodeFaults = []fault[*node]{
 		other := choose(w, choose(w, others...), choose(w, w.servers...).address)
 		isOneWay := w.DrawBool(0.3)
 		w.logger.Info("cut link", "peer", other, "is_one_way", isOneWay)
-		return w.addRule(choose(w, dropVerdict, holdVerdict), func(packet network.Packet) bool {
+		return w.addRule(choose(w, dropVerdict, deferVerdict), func(packet network.Packet) bool {
 			return packet.From == n.address && packet.To == other || !isOneWay && packet.From == other && packet.To == n.address
 		})
 	}},
@@ -106,7 +106,7 @@ var exclusiveNodeFaults = []fault[*node]{
 	}},
 }
 
-// serverFaults excuse the delays of that server's own subscribers only.
+// serverFaults permit delays for that server's own subscribers only.
 var serverFaults = []fault[*server]{
 	{"server-kill", func(_ *world, s *server) func() {
 		s.process.Kill()
@@ -121,7 +121,7 @@ var serverFaults = []fault[*server]{
 		process.ClockOffset = w.DrawDuration(-time.Hour, time.Hour)
 		return func() { process.ClockOffset = 0 }
 	}},
-	{"server-partition", func(w *world, s *server) func() { return w.isolate(s.address, choose(w, dropVerdict, holdVerdict)) }},
+	{"server-partition", func(w *world, s *server) func() { return w.isolate(s.address, choose(w, dropVerdict, deferVerdict)) }},
 }
 
 // drawFaultDuration covers faults that end before, during and long after a failover.
@@ -264,7 +264,7 @@ func (w *world) runAnyFault(duration time.Duration) {
 		if w.DrawBool(0.5) {
 			filter.from, filter.to = filter.to, filter.from
 		}
-		heal = w.interceptMessages(filter, choose(w, dropVerdict, holdVerdict, network.Verdict{DuplicateDelay: w.DrawDuration(1, 3*time.Second)}))
+		heal = w.interceptMessages(filter, choose(w, dropVerdict, deferVerdict, network.Verdict{DuplicateDelay: w.DrawDuration(1, 3*time.Second)}))
 	default:
 		w.runNodeFault(choose(w, nodeFaults...), n, duration)
 		return
@@ -297,5 +297,5 @@ func (w *world) splitNetwork() (heal func()) {
 		sides[s.address] = w.DrawBool(0.5)
 	}
 	w.logger.Info("split network", "sides", sides)
-	return w.addRule(choose(w, dropVerdict, holdVerdict), func(packet network.Packet) bool { return sides[packet.From] != sides[packet.To] })
+	return w.addRule(choose(w, dropVerdict, deferVerdict), func(packet network.Packet) bool { return sides[packet.From] != sides[packet.To] })
 }

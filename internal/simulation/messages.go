@@ -113,8 +113,8 @@ func (f messageFilter) matches(packet network.Packet) bool {
 }
 
 var (
-	dropVerdict = network.Verdict{IsDropped: true}
-	holdVerdict = network.Verdict{IsHeld: true}
+	dropVerdict  = network.Verdict{IsDropped: true}
+	deferVerdict = network.Verdict{IsDeferred: true}
 )
 
 // addRule applies verdict to the packets that isMatch selects, and returns the rule's removal.
@@ -145,13 +145,13 @@ func (w *world) dropMessages(filter messageFilter) (remove func()) {
 	})
 }
 
-// holdCopies lets the selected packets pass, and delivers each again when deliver is called.
-func (w *world) holdCopies(filter messageFilter) (deliver func()) {
+// deferCopies lets the selected packets pass, and delivers each again when deliver is called.
+func (w *world) deferCopies(filter messageFilter) (deliver func()) {
 	return w.network.AddRule(func(packet network.Packet) network.Verdict {
 		if !filter.matches(packet) {
 			return network.Verdict{}
 		}
-		return network.Verdict{IsHeld: true, Substitute: packet.Envelope}
+		return network.Verdict{IsDeferred: true, Substitute: packet.Envelope}
 	})
 }
 

@@ -40,7 +40,7 @@ var scriptedScenarios = []scenario{
 	{"lost-commit-index", useNoCollection, runLostCommitIndex},
 	{"abandoned-leader", useFixedLayout, runAbandonedLeader},
 	{"leadership-on-slow-disk", useFixedLayout, runLeadershipOnSlowDisk},
-	{"stalled-turn", useSmallLimits, runStalledTurn},
+	{"stalled-actor", useSmallLimits, runStalledActor},
 	{"oracle-returns", useFixedLayout, runOracleReturns},
 	{"oracle-ceiling", useFixedLayout, runOracleCeiling},
 	{"failure-during-catch-up", useFixedLayout, runFailureDuringCatchUp},

@@ -36,7 +36,7 @@ func (w *world) runLateFill(changeRow func(*world, layout)) {
 	l, s := w.stopWorkloadOnSeparateRegions(), w.servers[0]
 	defer w.beginOutage(history.Outage{})()
 	w.emptyCache(s)
-	release := w.interceptMessages(messageFilter{readReplies, anyAddress, s.address}, holdVerdict)
+	release := w.interceptMessages(messageFilter{readReplies, anyAddress, s.address}, deferVerdict)
 	r := w.newRequest(application.Call{Operation: application.Copy, OtherTable: 1, OtherRow: rowQuery.Row})
 	w.startAttempt(r, s, recoveryTimeout)
 	w.requireMessage(messageFilter{reads, s.address, l.d.address})
@@ -72,13 +72,13 @@ func runLateValue(w *world) {
 	w.stopWorkloadOnSeparateRegions()
 	defer w.beginOutage(history.Outage{})()
 	defer w.subscribeUntilPush(s, rowQuery).close()
-	isHoldingFirst := true
-	releaseFirst := w.addRule(holdVerdict, func(packet network.Packet) bool {
-		return isHoldingFirst && messageFilter{changeReplies, anyAddress, s.address}.matches(packet)
+	isDeferringFirst := true
+	releaseFirst := w.addRule(deferVerdict, func(packet network.Packet) bool {
+		return isDeferringFirst && messageFilter{changeReplies, anyAddress, s.address}.matches(packet)
 	})
 	w.commitOn(w.servers[1], w.newRowRequest())
 	w.sleep(100 * time.Millisecond)
-	isHoldingFirst = false
+	isDeferringFirst = false
 	defer w.dropMessages(messageFilter{changeRequests, s.address, anyAddress})()
 	w.commitOn(w.servers[1], w.newRowRequest())
 	w.sleep(100 * time.Millisecond)

@@ -13,7 +13,7 @@ import (
 func runFailureDuringCatchUp(w *world) {
 	l := w.arrangeRegions()
 	defer w.beginOutage(history.Outage{})()
-	defer w.interceptMessages(messageFilter{changeReplies, l.b.address, anyAddress}, holdVerdict)()
+	defer w.interceptMessages(messageFilter{changeReplies, l.b.address, anyAddress}, deferVerdict)()
 	w.moveRegion(l.rowRegionID, l.b, l.a, l.c)
 	restoreFrames := w.dropMessages(messageFilter{kind: intentFrames})
 	w.sleep(500 * time.Millisecond)

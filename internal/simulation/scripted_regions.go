@@ -13,7 +13,7 @@ func runSplitWithLaggingReplica(w *world) {
 	l := w.arrangeRegions()
 	filter := choose(w, messageFilter{appends, anyAddress, l.b.address}, messageFilter{appendReplies, anyAddress, l.a.address})
 	endOutage := w.beginOutage(history.Outage{})
-	release := w.interceptMessages(filter, holdVerdict)
+	release := w.interceptMessages(filter, deferVerdict)
 	w.process.AfterFunc(w.DrawDuration(100*time.Millisecond, time.Second), func() {
 		if w.DrawBool(0.5) {
 			l.a.losePower()
@@ -36,7 +36,7 @@ func runSplitWithLaggingLeader(w *world) {
 	defer findFault(nodeFaults, "stalled-disk").inject(w, l.a)()
 	defer w.interceptMessages(messageFilter{votes, l.a.address, anyAddress}, dropVerdict)()
 	for _, follower := range []*node{l.b, l.c} {
-		defer w.interceptMessages(messageFilter{joinKinds("routes and changes", routes, changeReplies), follower.address, w.servers[0].address}, holdVerdict)()
+		defer w.interceptMessages(messageFilter{joinKinds("routes and changes", routes, changeReplies), follower.address, w.servers[0].address}, deferVerdict)()
 	}
 	w.sleep(3 * time.Second)
 }
@@ -74,7 +74,7 @@ func runParkedWrite(w *world) {
 	l := w.arrangeRegions()
 	endOutage := w.beginOutage(history.Outage{})
 	isParking := true
-	release := w.addRule(holdVerdict, func(packet network.Packet) bool {
+	release := w.addRule(deferVerdict, func(packet network.Packet) bool {
 		return isParking && messageFilter{stampReplies, anyAddress, l.a.address}.matches(packet)
 	})
 	w.sleep(200 * time.Millisecond)
@@ -112,7 +112,7 @@ func runFrozenFollower(w *world) {
 // its successor's writes. One server hears nothing but that leader, and the oracle if hearsOracle.
 func (w *world) runDeposedLeader(deposed *node, hearsOracle bool) {
 	defer w.beginOutage(history.Outage{})()
-	release := w.interceptMessages(messageFilter{confirmations, anyAddress, deposed.address}, holdVerdict)
+	release := w.interceptMessages(messageFilter{confirmations, anyAddress, deposed.address}, deferVerdict)
 	w.sleepBetween(0, 150*time.Millisecond)
 	defer w.interceptMessages(messageFilter{peerBatches, deposed.address, anyAddress}, dropVerdict)()
 	defer w.interceptMessages(messageFilter{peerBatches, anyAddress, deposed.address}, dropVerdict)()
@@ -182,9 +182,9 @@ func runLeadershipOnSlowDisk(w *world) {
 	l.b.engine.SetSyncDelay(w.config.syncDelay)
 }
 
-// runStalledTurn blocks the leader of the request records in a read of its disk, where it cannot hand over. Its node can
+// runStalledActor blocks the leader of the request records in a read of its disk, where it cannot hand over. Its node can
 // then finish no checkpoint, and must stop adding to its write-ahead log.
-func runStalledTurn(w *world) {
+func runStalledActor(w *world) {
 	l := w.arrangeRegions()
 	getLogByteCount := func() (byteCount int) {
 		w.requireSuccess("read a log", l.b.engine.GetLog().Replay(func(frame []byte) error {
@@ -208,7 +208,7 @@ func runStalledTurn(w *world) {
 func runOracleReturns(w *world) {
 	l := w.arrangeRegions()
 	defer w.beginOutage(history.Outage{})()
-	defer w.interceptMessages(choose(w, messageFilter{stampRequests, anyAddress, l.c.address}, messageFilter{stampReplies, l.c.address, anyAddress}), holdVerdict)()
+	defer w.interceptMessages(choose(w, messageFilter{stampRequests, anyAddress, l.c.address}, messageFilter{stampReplies, l.c.address, anyAddress}), deferVerdict)()
 	w.moveRegion(wire.SystemRegionID, l.b, l.a, l.c)
 	w.sleep(500 * time.Millisecond)
 	w.moveRegion(wire.SystemRegionID, l.c, l.a, l.b)
@@ -219,7 +219,7 @@ func runOracleReturns(w *world) {
 func runOracleCeiling(w *world) {
 	l := w.arrangeRegions()
 	defer w.beginOutage(history.Outage{})()
-	defer w.interceptMessages(messageFilter{appends, l.c.address, anyAddress}, holdVerdict)()
+	defer w.interceptMessages(messageFilter{appends, l.c.address, anyAddress}, deferVerdict)()
 	for _, n := range w.nodes {
 		n.setClockOffset(15 * time.Second)
 	}

@@ -85,7 +85,7 @@ func (w *world) newOtherRowRequest() *request {
 
 // commitAfterReelection has the successor ask the oracle after the other participant.
 func commitAfterReelection(w *world, l layout) {
-	release := w.interceptMessages(messageFilter{prepares, anyAddress, l.e.address}, holdVerdict)
+	release := w.interceptMessages(messageFilter{prepares, anyAddress, l.e.address}, deferVerdict)
 	w.process.AfterFunc(100*time.Millisecond, release)
 	w.commitOn(w.servers[1], w.newRowRequest())
 }
@@ -124,14 +124,14 @@ func commitBeforeOracleElection(w *world, l layout) {
 // runLateConfirmations gives a stale leader a quorum for an entry and for a confirmation that it sent before it was
 // replaced, while a later read waits.
 func runLateConfirmations(w *world) {
-	l, r, isHolding := w.prepareStaleLeader(), w.newOtherRowRequest(), true
+	l, r, isDeferring := w.prepareStaleLeader(), w.newOtherRowRequest(), true
 	defer w.beginOutage(history.Outage{})()
-	release := w.interceptRaftMessages(l.rowRegionID, holdVerdict, func(_, to string, _ *wire.RaftMessage) bool { return isHolding && to == l.d.address })
+	release := w.interceptRaftMessages(l.rowRegionID, deferVerdict, func(_, to string, _ *wire.RaftMessage) bool { return isDeferring && to == l.d.address })
 	w.moveRegion(wire.SystemRegionID, l.b, l.a, l.c) // which raises the fence
 	w.tryRead(w.servers[0])
 	w.startAttempt(r, w.servers[0], staleReadTimeout)
 	w.sleep(staleReadTimeout)
-	isHolding = false
+	isDeferring = false
 	heal := w.deposeRowLeader(l)
 	w.commitOn(w.servers[1], w.newRowRequest())
 	done := w.startRead(w.servers[0])

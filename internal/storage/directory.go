@@ -42,7 +42,7 @@ func (s *directoryService) setClusterInfo(info *wire.ClusterInfo) {
 	})
 }
 
-// isServing is false for a leader that has lost its quorum, whose picture may be outdated.
+// isServing is false for a leader that has lost its quorum, whose view may be outdated.
 func (s *directoryService) isServing() bool {
 	if s.directory == nil {
 		return false

@@ -132,8 +132,8 @@ func TestScansOfTombstonesDelayNoOtherRegion(t *testing.T) {
 
 func TestStalledDiskReadDelaysNoOtherRegion(t *testing.T) {
 	for name, call := range map[string]func(c *testCluster, key string){
-		"beside the region's turn": func(c *testCluster, key string) { require.Equal(c.t, "v", c.read(key)) },
-		"in the region's turn": func(c *testCluster, key string) {
+		"outside the region's actor": func(c *testCluster, key string) { require.Equal(c.t, "v", c.read(key)) },
+		"on the region's actor": func(c *testCluster, key string) {
 			transaction := c.newTransaction("other", key)
 			transaction.Requests, transaction.AbsentKeys = nil, [][]byte{[]byte(key)}
 			_, err := c.client.Commit(transaction, timeout)

@@ -34,7 +34,7 @@ type member struct {
 
 	isDiskFull, hasUnreportedChange, haveRoutesChanged atomic.Bool
 
-	// Only its turns use the fields below.
+	// Only the mailbox's handler uses the fields below.
 	disk        *disk.Disk
 	reporter    system.Reporter
 	routes      system.RoutePublisher
@@ -62,14 +62,14 @@ func newMember(environment *actor.Environment, config Config, regions *actor.Tab
 		},
 	}
 	m.mailbox = batch.NewMailbox(m.Pool, func(calls []func()) {
-		if err := m.runTurn(calls); err != nil {
+		if err := m.processBatch(calls); err != nil {
 			m.Fail(err)
 		}
 	})
 	return m
 }
 
-func (m *member) runTurn(calls []func()) (err error) {
+func (m *member) processBatch(calls []func()) (err error) {
 	defer disk.Recover(&err)
 	for _, call := range calls {
 		call()
@@ -95,7 +95,7 @@ func (m *member) tick() {
 		m.routes.ExpireWatchers(now)
 		m.reporter.Tick(system.StoreState{
 			Info: m.info.Load(), OracleAddress: m.OracleClient.GetLeaderAddress(), Timestamp: m.Clock.GetTimestamp(),
-			IsVouched: m.Peers.IsVouched(), IsDiskSlow: m.Peers.IsDiskSlow(), IsDiskFull: m.isDiskFull.Load(),
+			IsDiskVerified: m.Peers.IsDiskVerified(), IsShedding: m.Peers.IsShedding(), IsDiskFull: m.isDiskFull.Load(),
 			IsChanged: m.hasUnreportedChange.Swap(false), ListReplicas: m.regions.ListReplicas,
 		})
 	}, maxControlMailboxLength)

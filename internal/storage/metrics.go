@@ -75,7 +75,7 @@ func (*metrics) registerGauges(registerer prometheus.Registerer, e *actor.Enviro
 	addSum("transactions", "Transactions in progress.", func(r *system.ReplicaStatus) int { return r.TransactionCount })
 	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: metricPrefix + "shedding_leaders", Help: "1 while the disk, CPU or network is slow, or the node is shutting down.",
-	}, func() float64 { return float64(toCount(e.Peers.IsDiskSlow())) }))
+	}, func() float64 { return float64(toCount(e.Peers.IsShedding())) }))
 	holdSeconds := prometheus.NewDesc(metricPrefix+"frontier_hold_seconds", "How far the oldest holds keep a frontier behind.", []string{"region", "reason", "transaction"}, nil)
 	registerer.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
 		for _, hold := range system.ListHolds(listReplicas()) {

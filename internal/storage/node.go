@@ -173,7 +173,7 @@ func (n *Node) runTicker() error {
 			n.regions.ResignBlockedReplicas()
 		}
 		isDiskSlow, isLagging := n.WAL.Tick(readTickCount >= slowReadTicks), n.Peers.IsLagging()
-		if isShedding := isDiskSlow || isLagging || n.isDraining.Load(); n.Peers.SetDiskSlow(isShedding) != isShedding {
+		if isShedding := isDiskSlow || isLagging || n.isDraining.Load(); n.Peers.SetShedding(isShedding) != isShedding {
 			if n.regions.TickAll(); isDiskSlow {
 				n.Logger.Warn("disk is slow; handing over leaderships")
 			} else if isLagging {

@@ -19,7 +19,7 @@ import (
 func TestReplicasSpreadAndAreRepaired(t *testing.T) {
 	runCluster(t, 6, storage.Tuning{Placement: placement.Options{RepairDelay: 3 * time.Second}}, func(c *testCluster) {
 		c.write("first", "a", "z")
-		c.split(115) // the anchors add 3 regions
+		c.split(115) // the request records add 3 regions
 		c.sleep(10 * time.Second)
 		for _, store := range c.getStatus().Stores {
 			require.InDelta(t, 60, store.Report.ReplicaCount, 10, store.Record.Address)
@@ -104,7 +104,7 @@ func TestSequentialInsertsSplitAndSpreadOverAllStores(t *testing.T) {
 	})
 }
 
-func (c *testCluster) countAnchorSplits() (count int) {
+func (c *testCluster) countRecordSplits() (count int) {
 	for _, report := range c.getStatus().Regions {
 		if start := report.Region.Start; len(start) > 0 && start[0] == kv.RequestPrefix {
 			count++
@@ -120,7 +120,7 @@ func TestRegionOfRequestRecordsSplitsByLoad(t *testing.T) {
 			c.write("v", "z")
 			c.sleep(25 * time.Millisecond)
 		}
-		require.Positive(t, c.countAnchorSplits())
+		require.Positive(t, c.countRecordSplits())
 	})
 }
 
@@ -135,18 +135,18 @@ func TestBurstOfRequestRecordsSplitsTheirRegionAtOnce(t *testing.T) {
 				c.sleep(10 * time.Millisecond)
 			}
 		}
-		require.Equal(t, 3, c.countAnchorSplits())
+		require.Equal(t, 3, c.countRecordSplits())
 	})
 }
 
-func TestAnchorsSplitWithTheStoreCount(t *testing.T) {
+func TestRequestRecordsSplitWithTheStoreCount(t *testing.T) {
 	runCluster(t, 5, storage.Tuning{}, func(c *testCluster) {
 		for _, step := range []struct{ nodeCount, expectedCount int }{{5, 0}, {6, 3}, {7, 7}, {10, 7}} {
 			for len(c.nodes) < step.nodeCount {
 				c.addNode()
 			}
 			c.sleep(10 * time.Second)
-			require.Equal(t, step.expectedCount, c.countAnchorSplits(), "nodeCount %d", step.nodeCount)
+			require.Equal(t, step.expectedCount, c.countRecordSplits(), "nodeCount %d", step.nodeCount)
 			c.write("v", "a")
 		}
 	})
@@ -214,11 +214,11 @@ func TestDeletedLargeRowsAreCollected(t *testing.T) {
 	})
 }
 
-func TestGarbageHoldKeepsVersionsReadable(t *testing.T) {
+func TestSnapshotProtectionKeepsVersionsReadable(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{VersionRetention: 2 * time.Second}, func(c *testCluster) {
 		c.write("old", "a")
 		stamp := c.getStamp()
-		require.NoError(t, c.client.HoldGarbage(&wire.GarbageHold{Id: 1, Timestamp: stamp.Timestamp, Expiry: stamp.Timestamp + 60e6}, timeout))
+		require.NoError(t, c.client.SetSnapshotProtection(&wire.SnapshotProtection{Id: 1, Timestamp: stamp.Timestamp, Expiry: stamp.Timestamp + 60e6}, timeout))
 		c.write("new", "a")
 		c.sleep(15 * time.Second)
 		results, err := c.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: []byte("a")}}}, timeout)
@@ -226,7 +226,7 @@ func TestGarbageHoldKeepsVersionsReadable(t *testing.T) {
 		require.Equal(t, "old", string(results[0].Pairs[0].Value))
 
 		c.sleep(time.Minute)
-		require.Equal(t, 1, c.countKeys(0, 'd'), "versions after the hold has expired")
+		require.Equal(t, 1, c.countKeys(0, 'd'), "versions after the protection has expired")
 	})
 }
 

@@ -48,7 +48,7 @@ func TestReadStopsBeforeALockAndWaitsOnlyAtItsFirstKey(t *testing.T) {
 
 		c.waitUntil("the lock is reported", 2*time.Second, func() bool { return len(c.getStatus().Stores[0].Report.Holds) > 0 })
 		hold := c.getStatus().Stores[0].Report.Holds[0]
-		require.Equal(t, []any{wire.Hold_LOCK, regionID, timestamp - 1}, []any{hold.Reason, hold.RegionId, hold.Bound})
+		require.Equal(t, []any{wire.FrontierHold_LOCK, regionID, timestamp - 1}, []any{hold.Reason, hold.RegionId, hold.Bound})
 		resolve()
 		require.Equal(t, `[{o new}] "";`, read(timestamp, locked))
 	})
@@ -130,7 +130,7 @@ func TestReadThatOverlapsASweepFails(t *testing.T) {
 func TestRequestRecordsAreListedAndExpired(t *testing.T) {
 	const requestCount = 40
 	runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
-		c.waitUntil("the anchors are split", timeout, func() bool { return c.countAnchorSplits() > 0 })
+		c.waitUntil("the request records are split", timeout, func() bool { return c.countRecordSplits() > 0 })
 		var hashes [][16]byte
 		var transaction *kv.Transaction
 		for range requestCount {

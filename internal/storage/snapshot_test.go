@@ -21,7 +21,7 @@ func TestReplacedDiskIsFilledAtTheSnapshotRate(t *testing.T) {
 	requireRepairAtSnapshotRate(t, 60, 256<<10)
 }
 
-// Each transfer waits for its turn longer than the recipient's timeout.
+// Each transfer waits for its share of the rate longer than the recipient's timeout.
 func TestSnapshotsFinishAtALowRate(t *testing.T) {
 	requireRepairAtSnapshotRate(t, 8, 4<<10)
 }

@@ -99,17 +99,17 @@ func TestTransfersOnThreads(t *testing.T) {
 		expectedCount := commitCount.Load() + 50
 		require.Eventually(t, func() bool { return commitCount.Load() >= expectedCount }, timeout, 10*time.Millisecond)
 	}
-	for round := range nodeCount {
+	for iteration := range nodeCount {
 		waitForCommits()
-		require.NoError(t, client.SplitRegions([][]byte{[]byte(getBusyKey(4 * (round + 1)))}, timeout))
+		require.NoError(t, client.SplitRegions([][]byte{[]byte(getBusyKey(4 * (iteration + 1)))}, timeout))
 		status, err := client.GetStatus(timeout)
 		require.NoError(t, err)
 		var storeIDs []uint64
 		for offset := range 3 {
-			storeIDs = append(storeIDs, status.Info.Stores[(round+offset)%len(status.Info.Stores)].Id)
+			storeIDs = append(storeIDs, status.Info.Stores[(iteration+offset)%len(status.Info.Stores)].Id)
 		}
-		require.NoError(t, client.MoveRegion(status.Regions[round].Region.Id, storeIDs, storeIDs[0], timeout))
-		_, err = registries[round].Gather()
+		require.NoError(t, client.MoveRegion(status.Regions[iteration].Region.Id, storeIDs, storeIDs[0], timeout))
+		_, err = registries[iteration].Gather()
 		require.NoError(t, err)
 	}
 	nodes[0].Drain(time.Second)

@@ -73,24 +73,24 @@ func (StoreRecord_State) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{3, 0}
 }
 
-type Hold_Reason int32
+type FrontierHold_Reason int32
 
 const (
-	Hold_REASON_UNSPECIFIED Hold_Reason = 0
-	Hold_LOCK               Hold_Reason = 1
-	Hold_SPLIT              Hold_Reason = 2
-	Hold_NO_QUORUM          Hold_Reason = 3
+	FrontierHold_REASON_UNSPECIFIED FrontierHold_Reason = 0
+	FrontierHold_LOCK               FrontierHold_Reason = 1
+	FrontierHold_SPLIT              FrontierHold_Reason = 2
+	FrontierHold_NO_QUORUM          FrontierHold_Reason = 3
 )
 
-// Enum value maps for Hold_Reason.
+// Enum value maps for FrontierHold_Reason.
 var (
-	Hold_Reason_name = map[int32]string{
+	FrontierHold_Reason_name = map[int32]string{
 		0: "REASON_UNSPECIFIED",
 		1: "LOCK",
 		2: "SPLIT",
 		3: "NO_QUORUM",
 	}
-	Hold_Reason_value = map[string]int32{
+	FrontierHold_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
 		"LOCK":               1,
 		"SPLIT":              2,
@@ -98,30 +98,30 @@ var (
 	}
 )
 
-func (x Hold_Reason) Enum() *Hold_Reason {
-	p := new(Hold_Reason)
+func (x FrontierHold_Reason) Enum() *FrontierHold_Reason {
+	p := new(FrontierHold_Reason)
 	*p = x
 	return p
 }
 
-func (x Hold_Reason) String() string {
+func (x FrontierHold_Reason) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Hold_Reason) Descriptor() protoreflect.EnumDescriptor {
+func (FrontierHold_Reason) Descriptor() protoreflect.EnumDescriptor {
 	return file_cluster_proto_enumTypes[1].Descriptor()
 }
 
-func (Hold_Reason) Type() protoreflect.EnumType {
+func (FrontierHold_Reason) Type() protoreflect.EnumType {
 	return &file_cluster_proto_enumTypes[1]
 }
 
-func (x Hold_Reason) Number() protoreflect.EnumNumber {
+func (x FrontierHold_Reason) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Hold_Reason.Descriptor instead.
-func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use FrontierHold_Reason.Descriptor instead.
+func (FrontierHold_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{10, 0}
 }
 
@@ -222,7 +222,7 @@ type ClusterInfo struct {
 	Stores              []*StoreRecord         `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
 	ReplicationFactor   uint32                 `protobuf:"varint,7,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
 	IsFormed            bool                   `protobuf:"varint,8,opt,name=is_formed,json=isFormed,proto3" json:"is_formed,omitempty"` // every region has had replication_factor voters
-	GarbageHolds        []*GarbageHold         `protobuf:"bytes,9,rep,name=garbage_holds,json=garbageHolds,proto3" json:"garbage_holds,omitempty"`
+	SnapshotProtections []*SnapshotProtection  `protobuf:"bytes,9,rep,name=snapshot_protections,json=snapshotProtections,proto3" json:"snapshot_protections,omitempty"`
 	// No request that format version 1 recorded has a later time. It is 0 if the cluster never had that version.
 	MaxLegacyRequestMillis uint64 `protobuf:"varint,10,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
 	unknownFields          protoimpl.UnknownFields
@@ -315,9 +315,9 @@ func (x *ClusterInfo) GetIsFormed() bool {
 	return false
 }
 
-func (x *ClusterInfo) GetGarbageHolds() []*GarbageHold {
+func (x *ClusterInfo) GetSnapshotProtections() []*SnapshotProtection {
 	if x != nil {
-		return x.GarbageHolds
+		return x.SnapshotProtections
 	}
 	return nil
 }
@@ -398,8 +398,8 @@ func (x *StoreRecord) GetState() StoreRecord_State {
 	return StoreRecord_ACTIVE
 }
 
-// GarbageHold keeps the versions that a read at timestamp needs, until the oracle passes expiry.
-type GarbageHold struct {
+// SnapshotProtection keeps the versions that a read at timestamp needs, until the oracle passes expiry.
+type SnapshotProtection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -408,20 +408,20 @@ type GarbageHold struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GarbageHold) Reset() {
-	*x = GarbageHold{}
+func (x *SnapshotProtection) Reset() {
+	*x = SnapshotProtection{}
 	mi := &file_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GarbageHold) String() string {
+func (x *SnapshotProtection) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GarbageHold) ProtoMessage() {}
+func (*SnapshotProtection) ProtoMessage() {}
 
-func (x *GarbageHold) ProtoReflect() protoreflect.Message {
+func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
 	mi := &file_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -433,26 +433,26 @@ func (x *GarbageHold) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GarbageHold.ProtoReflect.Descriptor instead.
-func (*GarbageHold) Descriptor() ([]byte, []int) {
+// Deprecated: Use SnapshotProtection.ProtoReflect.Descriptor instead.
+func (*SnapshotProtection) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *GarbageHold) GetId() uint64 {
+func (x *SnapshotProtection) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *GarbageHold) GetTimestamp() uint64 {
+func (x *SnapshotProtection) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
 	}
 	return 0
 }
 
-func (x *GarbageHold) GetExpiry() uint64 {
+func (x *SnapshotProtection) GetExpiry() uint64 {
 	if x != nil {
 		return x.Expiry
 	}
@@ -468,7 +468,7 @@ type SystemRequest struct {
 	//	*SystemRequest_SetStoreState
 	//	*SystemRequest_AllocateRegionIds
 	//	*SystemRequest_ActivateCatalog
-	//	*SystemRequest_HoldGarbage
+	//	*SystemRequest_ProtectSnapshot
 	//	*SystemRequest_SkipToTimestamp
 	//	*SystemRequest_MarkFormed
 	Change        isSystemRequest_Change `protobuf_oneof:"change"`
@@ -549,10 +549,10 @@ func (x *SystemRequest) GetActivateCatalog() *ActivateCatalog {
 	return nil
 }
 
-func (x *SystemRequest) GetHoldGarbage() *GarbageHold {
+func (x *SystemRequest) GetProtectSnapshot() *SnapshotProtection {
 	if x != nil {
-		if x, ok := x.Change.(*SystemRequest_HoldGarbage); ok {
-			return x.HoldGarbage
+		if x, ok := x.Change.(*SystemRequest_ProtectSnapshot); ok {
+			return x.ProtectSnapshot
 		}
 	}
 	return nil
@@ -596,8 +596,8 @@ type SystemRequest_ActivateCatalog struct {
 	ActivateCatalog *ActivateCatalog `protobuf:"bytes,4,opt,name=activate_catalog,json=activateCatalog,proto3,oneof"`
 }
 
-type SystemRequest_HoldGarbage struct {
-	HoldGarbage *GarbageHold `protobuf:"bytes,5,opt,name=hold_garbage,json=holdGarbage,proto3,oneof"` // replaces the hold with the same id
+type SystemRequest_ProtectSnapshot struct {
+	ProtectSnapshot *SnapshotProtection `protobuf:"bytes,5,opt,name=protect_snapshot,json=protectSnapshot,proto3,oneof"` // replaces the protection with the same id
 }
 
 type SystemRequest_SkipToTimestamp struct {
@@ -616,7 +616,7 @@ func (*SystemRequest_AllocateRegionIds) isSystemRequest_Change() {}
 
 func (*SystemRequest_ActivateCatalog) isSystemRequest_Change() {}
 
-func (*SystemRequest_HoldGarbage) isSystemRequest_Change() {}
+func (*SystemRequest_ProtectSnapshot) isSystemRequest_Change() {}
 
 func (*SystemRequest_SkipToTimestamp) isSystemRequest_Change() {}
 
@@ -816,9 +816,9 @@ type StoreReport struct {
 	StoreId           uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	InfoTerm          uint64                 `protobuf:"varint,2,opt,name=info_term,json=infoTerm,proto3" json:"info_term,omitempty"` // of the sender's ClusterInfo; an outdated one is answered with the newest
 	InfoVersion       uint64                 `protobuf:"varint,3,opt,name=info_version,json=infoVersion,proto3" json:"info_version,omitempty"`
-	IsDiskSlow        bool                   `protobuf:"varint,4,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
+	IsShedding        bool                   `protobuf:"varint,4,opt,name=is_shedding,json=isShedding,proto3" json:"is_shedding,omitempty"`
 	Regions           []*RegionReport        `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`                                               // those that it leads, or that have no leader
-	Holds             []*Hold                `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`                                                   // the oldest few
+	Holds             []*FrontierHold        `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`                                                   // the oldest few
 	ResolvedTimestamp uint64                 `protobuf:"varint,7,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"` // the newest that it has seen
 	ReplicaCount      uint32                 `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	AuditedReplicas   []*ReplicaName         `protobuf:"bytes,9,rep,name=audited_replicas,json=auditedReplicas,proto3" json:"audited_replicas,omitempty"` // a rotating sample of its followers
@@ -882,9 +882,9 @@ func (x *StoreReport) GetInfoVersion() uint64 {
 	return 0
 }
 
-func (x *StoreReport) GetIsDiskSlow() bool {
+func (x *StoreReport) GetIsShedding() bool {
 	if x != nil {
-		return x.IsDiskSlow
+		return x.IsShedding
 	}
 	return false
 }
@@ -896,7 +896,7 @@ func (x *StoreReport) GetRegions() []*RegionReport {
 	return nil
 }
 
-func (x *StoreReport) GetHolds() []*Hold {
+func (x *StoreReport) GetHolds() []*FrontierHold {
 	if x != nil {
 		return x.Holds
 	}
@@ -952,31 +952,31 @@ func (x *StoreReport) GetRemovedRegionIds() []uint64 {
 	return nil
 }
 
-// Hold is something that has kept keys of a region from being read above bound for a while.
-type Hold struct {
+// FrontierHold is something that has kept keys of a region from being read above bound for a while.
+type FrontierHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bound         uint64                 `protobuf:"varint,1,opt,name=bound,proto3" json:"bound,omitempty"`
-	Reason        Hold_Reason            `protobuf:"varint,2,opt,name=reason,proto3,enum=readset.Hold_Reason" json:"reason,omitempty"`
+	Reason        FrontierHold_Reason    `protobuf:"varint,2,opt,name=reason,proto3,enum=readset.FrontierHold_Reason" json:"reason,omitempty"`
 	RegionId      uint64                 `protobuf:"varint,3,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	TransactionId *TransactionID         `protobuf:"bytes,4,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Hold) Reset() {
-	*x = Hold{}
+func (x *FrontierHold) Reset() {
+	*x = FrontierHold{}
 	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Hold) String() string {
+func (x *FrontierHold) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Hold) ProtoMessage() {}
+func (*FrontierHold) ProtoMessage() {}
 
-func (x *Hold) ProtoReflect() protoreflect.Message {
+func (x *FrontierHold) ProtoReflect() protoreflect.Message {
 	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -988,33 +988,33 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
-func (*Hold) Descriptor() ([]byte, []int) {
+// Deprecated: Use FrontierHold.ProtoReflect.Descriptor instead.
+func (*FrontierHold) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Hold) GetBound() uint64 {
+func (x *FrontierHold) GetBound() uint64 {
 	if x != nil {
 		return x.Bound
 	}
 	return 0
 }
 
-func (x *Hold) GetReason() Hold_Reason {
+func (x *FrontierHold) GetReason() FrontierHold_Reason {
 	if x != nil {
 		return x.Reason
 	}
-	return Hold_REASON_UNSPECIFIED
+	return FrontierHold_REASON_UNSPECIFIED
 }
 
-func (x *Hold) GetRegionId() uint64 {
+func (x *FrontierHold) GetRegionId() uint64 {
 	if x != nil {
 		return x.RegionId
 	}
 	return 0
 }
 
-func (x *Hold) GetTransactionId() *TransactionID {
+func (x *FrontierHold) GetTransactionId() *TransactionID {
 	if x != nil {
 		return x.TransactionId
 	}
@@ -1435,7 +1435,7 @@ const file_cluster_proto_rawDesc = "" +
 	"data.proto\x1a\foracle.proto\x1a\x11transaction.proto\":\n" +
 	"\tBootstrap\x12-\n" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"\x14\n" +
-	"\x12ClusterInfoRequest\"\xc1\x03\n" +
+	"\x12ClusterInfoRequest\"\xd6\x03\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1446,8 +1446,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rsystem_region\x18\x05 \x01(\v2\x0f.readset.RegionR\fsystemRegion\x12,\n" +
 	"\x06stores\x18\x06 \x03(\v2\x14.readset.StoreRecordR\x06stores\x12-\n" +
 	"\x12replication_factor\x18\a \x01(\rR\x11replicationFactor\x12\x1b\n" +
-	"\tis_formed\x18\b \x01(\bR\bisFormed\x129\n" +
-	"\rgarbage_holds\x18\t \x03(\v2\x14.readset.GarbageHoldR\fgarbageHolds\x129\n" +
+	"\tis_formed\x18\b \x01(\bR\bisFormed\x12N\n" +
+	"\x14snapshot_protections\x18\t \x03(\v2\x1b.readset.SnapshotProtectionR\x13snapshotProtections\x129\n" +
 	"\x19max_legacy_request_millis\x18\n" +
 	" \x01(\x04R\x16maxLegacyRequestMillis\"\xc3\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
@@ -1460,17 +1460,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\f\n" +
-	"\bREPLACED\x10\x03\"S\n" +
-	"\vGarbageHold\x12\x0e\n" +
+	"\bREPLACED\x10\x03\"Z\n" +
+	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\x8a\x03\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\x99\x03\n" +
 	"\rSystemRequest\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.readset.StoreRecordH\x00R\x04join\x12>\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x14.readset.StoreRecordH\x00R\rsetStoreState\x120\n" +
 	"\x13allocate_region_ids\x18\x03 \x01(\rH\x00R\x11allocateRegionIds\x12E\n" +
-	"\x10activate_catalog\x18\x04 \x01(\v2\x18.readset.ActivateCatalogH\x00R\x0factivateCatalog\x129\n" +
-	"\fhold_garbage\x18\x05 \x01(\v2\x14.readset.GarbageHoldH\x00R\vholdGarbage\x12,\n" +
+	"\x10activate_catalog\x18\x04 \x01(\v2\x18.readset.ActivateCatalogH\x00R\x0factivateCatalog\x12H\n" +
+	"\x10protect_snapshot\x18\x05 \x01(\v2\x1b.readset.SnapshotProtectionH\x00R\x0fprotectSnapshot\x12,\n" +
 	"\x11skip_to_timestamp\x18\x06 \x01(\x04H\x00R\x0fskipToTimestamp\x12!\n" +
 	"\vmark_formed\x18\b \x01(\bH\x00R\n" +
 	"markFormedB\b\n" +
@@ -1488,15 +1488,15 @@ const file_cluster_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x0fvoter_store_ids\x18\x03 \x03(\x06R\rvoterStoreIds\x12&\n" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12\x1b\n" +
-	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\xee\x03\n" +
+	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\xf5\x03\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +
-	"\finfo_version\x18\x03 \x01(\x04R\vinfoVersion\x12 \n" +
-	"\fis_disk_slow\x18\x04 \x01(\bR\n" +
-	"isDiskSlow\x12/\n" +
-	"\aregions\x18\x05 \x03(\v2\x15.readset.RegionReportR\aregions\x12#\n" +
-	"\x05holds\x18\x06 \x03(\v2\r.readset.HoldR\x05holds\x12-\n" +
+	"\finfo_version\x18\x03 \x01(\x04R\vinfoVersion\x12\x1f\n" +
+	"\vis_shedding\x18\x04 \x01(\bR\n" +
+	"isShedding\x12/\n" +
+	"\aregions\x18\x05 \x03(\v2\x15.readset.RegionReportR\aregions\x12+\n" +
+	"\x05holds\x18\x06 \x03(\v2\x15.readset.FrontierHoldR\x05holds\x12-\n" +
 	"\x12resolved_timestamp\x18\a \x01(\x04R\x11resolvedTimestamp\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12?\n" +
 	"\x10audited_replicas\x18\t \x03(\v2\x14.readset.ReplicaNameR\x0fauditedReplicas\x12 \n" +
@@ -1505,10 +1505,10 @@ const file_cluster_proto_rawDesc = "" +
 	"isDiskFull\x12\x0e\n" +
 	"\x02id\x18\v \x01(\x04R\x02id\x12\x17\n" +
 	"\abase_id\x18\f \x01(\x04R\x06baseId\x12,\n" +
-	"\x12removed_region_ids\x18\r \x03(\x04R\x10removedRegionIds\"\xec\x01\n" +
-	"\x04Hold\x12\x14\n" +
-	"\x05bound\x18\x01 \x01(\x04R\x05bound\x12,\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x14.readset.Hold.ReasonR\x06reason\x12\x1b\n" +
+	"\x12removed_region_ids\x18\r \x03(\x04R\x10removedRegionIds\"\xfc\x01\n" +
+	"\fFrontierHold\x12\x14\n" +
+	"\x05bound\x18\x01 \x01(\x04R\x05bound\x124\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x1c.readset.FrontierHold.ReasonR\x06reason\x12\x1b\n" +
 	"\tregion_id\x18\x03 \x01(\x04R\bregionId\x12=\n" +
 	"\x0etransaction_id\x18\x04 \x01(\v2\x16.readset.TransactionIDR\rtransactionId\"D\n" +
 	"\x06Reason\x12\x16\n" +
@@ -1562,18 +1562,18 @@ var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cluster_proto_goTypes = []any{
 	(StoreRecord_State)(0),     // 0: readset.StoreRecord.State
-	(Hold_Reason)(0),           // 1: readset.Hold.Reason
+	(FrontierHold_Reason)(0),   // 1: readset.FrontierHold.Reason
 	(*Bootstrap)(nil),          // 2: readset.Bootstrap
 	(*ClusterInfoRequest)(nil), // 3: readset.ClusterInfoRequest
 	(*ClusterInfo)(nil),        // 4: readset.ClusterInfo
 	(*StoreRecord)(nil),        // 5: readset.StoreRecord
-	(*GarbageHold)(nil),        // 6: readset.GarbageHold
+	(*SnapshotProtection)(nil), // 6: readset.SnapshotProtection
 	(*SystemRequest)(nil),      // 7: readset.SystemRequest
 	(*ActivateCatalog)(nil),    // 8: readset.ActivateCatalog
 	(*Split)(nil),              // 9: readset.Split
 	(*Operation)(nil),          // 10: readset.Operation
 	(*StoreReport)(nil),        // 11: readset.StoreReport
-	(*Hold)(nil),               // 12: readset.Hold
+	(*FrontierHold)(nil),       // 12: readset.FrontierHold
 	(*ReportAck)(nil),          // 13: readset.ReportAck
 	(*ReplicaName)(nil),        // 14: readset.ReplicaName
 	(*RemovalNotice)(nil),      // 15: readset.RemovalNotice
@@ -1588,17 +1588,17 @@ var file_cluster_proto_goTypes = []any{
 var file_cluster_proto_depIdxs = []int32{
 	20, // 0: readset.ClusterInfo.system_region:type_name -> readset.Region
 	5,  // 1: readset.ClusterInfo.stores:type_name -> readset.StoreRecord
-	6,  // 2: readset.ClusterInfo.garbage_holds:type_name -> readset.GarbageHold
+	6,  // 2: readset.ClusterInfo.snapshot_protections:type_name -> readset.SnapshotProtection
 	0,  // 3: readset.StoreRecord.state:type_name -> readset.StoreRecord.State
 	5,  // 4: readset.SystemRequest.join:type_name -> readset.StoreRecord
 	5,  // 5: readset.SystemRequest.set_store_state:type_name -> readset.StoreRecord
 	8,  // 6: readset.SystemRequest.activate_catalog:type_name -> readset.ActivateCatalog
-	6,  // 7: readset.SystemRequest.hold_garbage:type_name -> readset.GarbageHold
+	6,  // 7: readset.SystemRequest.protect_snapshot:type_name -> readset.SnapshotProtection
 	16, // 8: readset.StoreReport.regions:type_name -> readset.RegionReport
-	12, // 9: readset.StoreReport.holds:type_name -> readset.Hold
+	12, // 9: readset.StoreReport.holds:type_name -> readset.FrontierHold
 	14, // 10: readset.StoreReport.audited_replicas:type_name -> readset.ReplicaName
-	1,  // 11: readset.Hold.reason:type_name -> readset.Hold.Reason
-	21, // 12: readset.Hold.transaction_id:type_name -> readset.TransactionID
+	1,  // 11: readset.FrontierHold.reason:type_name -> readset.FrontierHold.Reason
+	21, // 12: readset.FrontierHold.transaction_id:type_name -> readset.TransactionID
 	22, // 13: readset.ReportAck.newest:type_name -> readset.FencedStamp
 	14, // 14: readset.RemovalNotice.replicas:type_name -> readset.ReplicaName
 	20, // 15: readset.RegionReport.region:type_name -> readset.Region
@@ -1627,7 +1627,7 @@ func file_cluster_proto_init() {
 		(*SystemRequest_SetStoreState)(nil),
 		(*SystemRequest_AllocateRegionIds)(nil),
 		(*SystemRequest_ActivateCatalog)(nil),
-		(*SystemRequest_HoldGarbage)(nil),
+		(*SystemRequest_ProtectSnapshot)(nil),
 		(*SystemRequest_SkipToTimestamp)(nil),
 		(*SystemRequest_MarkFormed)(nil),
 	}

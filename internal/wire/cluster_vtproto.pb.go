@@ -74,12 +74,12 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 		}
 		r.Stores = tmpContainer
 	}
-	if rhs := m.GarbageHolds; rhs != nil {
-		tmpContainer := make([]*GarbageHold, len(rhs))
+	if rhs := m.SnapshotProtections; rhs != nil {
+		tmpContainer := make([]*SnapshotProtection, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.GarbageHolds = tmpContainer
+		r.SnapshotProtections = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -112,11 +112,11 @@ func (m *StoreRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *GarbageHold) CloneVT() *GarbageHold {
+func (m *SnapshotProtection) CloneVT() *SnapshotProtection {
 	if m == nil {
-		return (*GarbageHold)(nil)
+		return (*SnapshotProtection)(nil)
 	}
-	r := new(GarbageHold)
+	r := new(SnapshotProtection)
 	r.Id = m.Id
 	r.Timestamp = m.Timestamp
 	r.Expiry = m.Expiry
@@ -127,7 +127,7 @@ func (m *GarbageHold) CloneVT() *GarbageHold {
 	return r
 }
 
-func (m *GarbageHold) CloneMessageVT() proto.Message {
+func (m *SnapshotProtection) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -186,12 +186,12 @@ func (m *SystemRequest_ActivateCatalog) CloneVT() isSystemRequest_Change {
 	return r
 }
 
-func (m *SystemRequest_HoldGarbage) CloneVT() isSystemRequest_Change {
+func (m *SystemRequest_ProtectSnapshot) CloneVT() isSystemRequest_Change {
 	if m == nil {
-		return (*SystemRequest_HoldGarbage)(nil)
+		return (*SystemRequest_ProtectSnapshot)(nil)
 	}
-	r := new(SystemRequest_HoldGarbage)
-	r.HoldGarbage = m.HoldGarbage.CloneVT()
+	r := new(SystemRequest_ProtectSnapshot)
+	r.ProtectSnapshot = m.ProtectSnapshot.CloneVT()
 	return r
 }
 
@@ -290,7 +290,7 @@ func (m *StoreReport) CloneVT() *StoreReport {
 	r.StoreId = m.StoreId
 	r.InfoTerm = m.InfoTerm
 	r.InfoVersion = m.InfoVersion
-	r.IsDiskSlow = m.IsDiskSlow
+	r.IsShedding = m.IsShedding
 	r.ResolvedTimestamp = m.ResolvedTimestamp
 	r.ReplicaCount = m.ReplicaCount
 	r.IsDiskFull = m.IsDiskFull
@@ -304,7 +304,7 @@ func (m *StoreReport) CloneVT() *StoreReport {
 		r.Regions = tmpContainer
 	}
 	if rhs := m.Holds; rhs != nil {
-		tmpContainer := make([]*Hold, len(rhs))
+		tmpContainer := make([]*FrontierHold, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -333,11 +333,11 @@ func (m *StoreReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Hold) CloneVT() *Hold {
+func (m *FrontierHold) CloneVT() *FrontierHold {
 	if m == nil {
-		return (*Hold)(nil)
+		return (*FrontierHold)(nil)
 	}
-	r := new(Hold)
+	r := new(FrontierHold)
 	r.Bound = m.Bound
 	r.Reason = m.Reason
 	r.RegionId = m.RegionId
@@ -349,7 +349,7 @@ func (m *Hold) CloneVT() *Hold {
 	return r
 }
 
-func (m *Hold) CloneMessageVT() proto.Message {
+func (m *FrontierHold) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -608,9 +608,9 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if len(m.GarbageHolds) > 0 {
-		for iNdEx := len(m.GarbageHolds) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.GarbageHolds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.SnapshotProtections) > 0 {
+		for iNdEx := len(m.SnapshotProtections) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SnapshotProtections[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -741,7 +741,7 @@ func (m *StoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *GarbageHold) MarshalVT() (dAtA []byte, err error) {
+func (m *SnapshotProtection) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -754,12 +754,12 @@ func (m *GarbageHold) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *GarbageHold) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SnapshotProtection) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *GarbageHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SnapshotProtection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -913,15 +913,15 @@ func (m *SystemRequest_ActivateCatalog) MarshalToSizedBufferVT(dAtA []byte) (int
 	}
 	return len(dAtA) - i, nil
 }
-func (m *SystemRequest_HoldGarbage) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SystemRequest_ProtectSnapshot) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SystemRequest_HoldGarbage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SystemRequest_ProtectSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.HoldGarbage != nil {
-		size, err := m.HoldGarbage.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ProtectSnapshot != nil {
+		size, err := m.ProtectSnapshot.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1239,9 +1239,9 @@ func (m *StoreReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if m.IsDiskSlow {
+	if m.IsShedding {
 		i--
-		if m.IsDiskSlow {
+		if m.IsShedding {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1268,7 +1268,7 @@ func (m *StoreReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Hold) MarshalVT() (dAtA []byte, err error) {
+func (m *FrontierHold) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1281,12 +1281,12 @@ func (m *Hold) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Hold) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FrontierHold) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FrontierHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1768,8 +1768,8 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	if m.IsFormed {
 		n += 2
 	}
-	if len(m.GarbageHolds) > 0 {
-		for _, e := range m.GarbageHolds {
+	if len(m.SnapshotProtections) > 0 {
+		for _, e := range m.SnapshotProtections {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1805,7 +1805,7 @@ func (m *StoreRecord) SizeVT() (n int) {
 	return n
 }
 
-func (m *GarbageHold) SizeVT() (n int) {
+func (m *SnapshotProtection) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1888,14 +1888,14 @@ func (m *SystemRequest_ActivateCatalog) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *SystemRequest_HoldGarbage) SizeVT() (n int) {
+func (m *SystemRequest_ProtectSnapshot) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.HoldGarbage != nil {
-		l = m.HoldGarbage.SizeVT()
+	if m.ProtectSnapshot != nil {
+		l = m.ProtectSnapshot.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -1995,7 +1995,7 @@ func (m *StoreReport) SizeVT() (n int) {
 	if m.InfoVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InfoVersion))
 	}
-	if m.IsDiskSlow {
+	if m.IsShedding {
 		n += 2
 	}
 	if len(m.Regions) > 0 {
@@ -2042,7 +2042,7 @@ func (m *StoreReport) SizeVT() (n int) {
 	return n
 }
 
-func (m *Hold) SizeVT() (n int) {
+func (m *FrontierHold) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2547,7 +2547,7 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 			m.IsFormed = bool(v != 0)
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GarbageHolds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotProtections", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2574,8 +2574,8 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.GarbageHolds = append(m.GarbageHolds, &GarbageHold{})
-			if err := m.GarbageHolds[len(m.GarbageHolds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.SnapshotProtections = append(m.SnapshotProtections, &SnapshotProtection{})
+			if err := m.SnapshotProtections[len(m.SnapshotProtections)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2764,7 +2764,7 @@ func (m *StoreRecord) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *GarbageHold) UnmarshalVT(dAtA []byte) error {
+func (m *SnapshotProtection) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2787,10 +2787,10 @@ func (m *GarbageHold) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: GarbageHold: wiretype end group for non-group")
+			return fmt.Errorf("proto: SnapshotProtection: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: GarbageHold: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SnapshotProtection: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3037,7 +3037,7 @@ func (m *SystemRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldGarbage", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtectSnapshot", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3064,16 +3064,16 @@ func (m *SystemRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Change.(*SystemRequest_HoldGarbage); ok {
-				if err := oneof.HoldGarbage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Change.(*SystemRequest_ProtectSnapshot); ok {
+				if err := oneof.ProtectSnapshot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &GarbageHold{}
+				v := &SnapshotProtection{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Change = &SystemRequest_HoldGarbage{HoldGarbage: v}
+				m.Change = &SystemRequest_ProtectSnapshot{ProtectSnapshot: v}
 			}
 			iNdEx = postIndex
 		case 6:
@@ -3580,7 +3580,7 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskSlow", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShedding", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3597,7 +3597,7 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsDiskSlow = bool(v != 0)
+			m.IsShedding = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Regions", wireType)
@@ -3661,7 +3661,7 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Holds = append(m.Holds, &Hold{})
+			m.Holds = append(m.Holds, &FrontierHold{})
 			if err := m.Holds[len(m.Holds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3894,7 +3894,7 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Hold) UnmarshalVT(dAtA []byte) error {
+func (m *FrontierHold) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3917,10 +3917,10 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Hold: wiretype end group for non-group")
+			return fmt.Errorf("proto: FrontierHold: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Hold: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FrontierHold: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3956,7 +3956,7 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Reason |= Hold_Reason(b&0x7F) << shift
+				m.Reason |= FrontierHold_Reason(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

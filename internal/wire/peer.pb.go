@@ -29,11 +29,11 @@ type PeerBatch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	FromStoreId     uint64                 `protobuf:"fixed64,1,opt,name=from_store_id,json=fromStoreId,proto3" json:"from_store_id,omitempty"`
 	ToStoreId       uint64                 `protobuf:"fixed64,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
-	Boot            *Boot                  `protobuf:"bytes,3,opt,name=boot,proto3" json:"boot,omitempty"`                                                  // the sender's; sync_count is 0 until the recipient has vouched for the sender
+	Boot            *Boot                  `protobuf:"bytes,3,opt,name=boot,proto3" json:"boot,omitempty"`                                                  // the sender's; sync_count is 0 until the recipient has verified the sender's disk
 	Heard           *Boot                  `protobuf:"bytes,4,opt,name=heard,proto3" json:"heard,omitempty"`                                                // the newest durable position that the sender has heard from the recipient
 	RecipientBootId uint64                 `protobuf:"fixed64,5,opt,name=recipient_boot_id,json=recipientBootId,proto3" json:"recipient_boot_id,omitempty"` // proves that `heard` is not from before the recipient started
 	IsHearing       bool                   `protobuf:"varint,6,opt,name=is_hearing,json=isHearing,proto3" json:"is_hearing,omitempty"`                      // the sender has heard from the recipient recently
-	IsDiskSlow      bool                   `protobuf:"varint,7,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
+	IsShedding      bool                   `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"is_shedding,omitempty"`
 	RaftMessages    []*RaftMessage         `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
 	SnapshotChunks  []*SnapshotChunk       `protobuf:"bytes,9,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
 	SnapshotAcks    []*SnapshotAck         `protobuf:"bytes,10,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
@@ -120,9 +120,9 @@ func (x *PeerBatch) GetIsHearing() bool {
 	return false
 }
 
-func (x *PeerBatch) GetIsDiskSlow() bool {
+func (x *PeerBatch) GetIsShedding() bool {
 	if x != nil {
-		return x.IsDiskSlow
+		return x.IsShedding
 	}
 	return false
 }
@@ -612,7 +612,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\xf3\x04\n" +
+	"data.proto\"\xf2\x04\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -620,9 +620,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x05heard\x18\x04 \x01(\v2\r.readset.BootR\x05heard\x12*\n" +
 	"\x11recipient_boot_id\x18\x05 \x01(\x06R\x0frecipientBootId\x12\x1d\n" +
 	"\n" +
-	"is_hearing\x18\x06 \x01(\bR\tisHearing\x12 \n" +
-	"\fis_disk_slow\x18\a \x01(\bR\n" +
-	"isDiskSlow\x129\n" +
+	"is_hearing\x18\x06 \x01(\bR\tisHearing\x12\x1f\n" +
+	"\vis_shedding\x18\a \x01(\bR\n" +
+	"isShedding\x129\n" +
 	"\rraft_messages\x18\b \x03(\v2\x14.readset.RaftMessageR\fraftMessages\x12?\n" +
 	"\x0fsnapshot_chunks\x18\t \x03(\v2\x16.readset.SnapshotChunkR\x0esnapshotChunks\x129\n" +
 	"\rsnapshot_acks\x18\n" +

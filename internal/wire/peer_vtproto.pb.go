@@ -31,7 +31,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.Heard = m.Heard.CloneVT()
 	r.RecipientBootId = m.RecipientBootId
 	r.IsHearing = m.IsHearing
-	r.IsDiskSlow = m.IsDiskSlow
+	r.IsShedding = m.IsShedding
 	r.NeedsHeartbeats = m.NeedsHeartbeats
 	r.WallClockMicros = m.WallClockMicros
 	r.SendMicros = m.SendMicros
@@ -293,9 +293,9 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x42
 		}
 	}
-	if m.IsDiskSlow {
+	if m.IsShedding {
 		i--
-		if m.IsDiskSlow {
+		if m.IsShedding {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -736,7 +736,7 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.IsHearing {
 		n += 2
 	}
-	if m.IsDiskSlow {
+	if m.IsShedding {
 		n += 2
 	}
 	if len(m.RaftMessages) > 0 {
@@ -1077,7 +1077,7 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 			m.IsHearing = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskSlow", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShedding", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1094,7 +1094,7 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsDiskSlow = bool(v != 0)
+			m.IsShedding = bool(v != 0)
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RaftMessages", wireType)

@@ -391,11 +391,11 @@ func (x *Participant) GetStoreId() uint64 {
 	return 0
 }
 
-// RequestRecord is stored with the region that contains anchor, which is {kv.RequestPrefix, hash[0]}. Format
+// RequestRecord is stored with the region that contains routing_key, which is {kv.RequestPrefix, hash[0]}. Format
 // version 1 also stored records at the start keys of regions.
 type RequestRecord struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Anchor            []byte                 `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	RoutingKey        []byte                 `protobuf:"bytes,1,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
 	Hash              []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	TimeMillis        uint64                 `protobuf:"varint,3,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
 	Reply             []byte                 `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
@@ -435,9 +435,9 @@ func (*RequestRecord) Descriptor() ([]byte, []int) {
 	return file_transaction_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *RequestRecord) GetAnchor() []byte {
+func (x *RequestRecord) GetRoutingKey() []byte {
 	if x != nil {
-		return x.Anchor
+		return x.RoutingKey
 	}
 	return nil
 }
@@ -1191,9 +1191,10 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0etimeout_millis\x18\x0e \x01(\rR\rtimeoutMillis\"E\n" +
 	"\vParticipant\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xcc\x01\n" +
-	"\rRequestRecord\x12\x16\n" +
-	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x12\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xd5\x01\n" +
+	"\rRequestRecord\x12\x1f\n" +
+	"\vrouting_key\x18\x01 \x01(\fR\n" +
+	"routingKey\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1f\n" +
 	"\vtime_millis\x18\x03 \x01(\x04R\n" +
 	"timeMillis\x12\x14\n" +

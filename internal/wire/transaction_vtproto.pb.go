@@ -136,10 +136,10 @@ func (m *RequestRecord) CloneVT() *RequestRecord {
 	r.TimeMillis = m.TimeMillis
 	r.TimestampOffset = m.TimestampOffset
 	r.RestoredTimestamp = m.RestoredTimestamp
-	if rhs := m.Anchor; rhs != nil {
+	if rhs := m.RoutingKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Anchor = tmpBytes
+		r.RoutingKey = tmpBytes
 	}
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -748,10 +748,10 @@ func (m *RequestRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if len(m.Anchor) > 0 {
-		i -= len(m.Anchor)
-		copy(dAtA[i:], m.Anchor)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Anchor)))
+	if len(m.RoutingKey) > 0 {
+		i -= len(m.RoutingKey)
+		copy(dAtA[i:], m.RoutingKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RoutingKey)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1482,7 +1482,7 @@ func (m *RequestRecord) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Anchor)
+	l = len(m.RoutingKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2439,7 +2439,7 @@ func (m *RequestRecord) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Anchor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutingKey", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2466,9 +2466,9 @@ func (m *RequestRecord) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Anchor = append(m.Anchor[:0], dAtA[iNdEx:postIndex]...)
-			if m.Anchor == nil {
-				m.Anchor = []byte{}
+			m.RoutingKey = append(m.RoutingKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.RoutingKey == nil {
+				m.RoutingKey = []byte{}
 			}
 			iNdEx = postIndex
 		case 2:

@@ -88,12 +88,12 @@ func getAmount(row *Item, err error) (int, error) {
 	return row.Amount, nil
 }
 
-// spin computes for Count rounds. Its reads let the server stop it at the time limit.
+// spin computes for Count units of work. Its reads let the server stop it at the time limit.
 func spin(ctx readset.Context, table *readset.Table[Item], args Range) (int, error) {
-	const iterationsPerRound = 20_000
+	const iterationsPerUnit = 20_000
 	state := uint32(1)
 	for range args.Count {
-		for range iterationsPerRound {
+		for range iterationsPerUnit {
 			state = state*1664525 + 1013904223
 		}
 		if _, err := table.Get(ctx, args.makeID(args.Start)); err != nil {

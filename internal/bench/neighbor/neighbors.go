@@ -29,8 +29,8 @@ type Neighbor struct {
 	Name string
 	// Size counts its rows, calls or bytes.
 	Size int
-	// IsBulkWork marks valid work that must succeed, and whose effect on others is judged by their worst delay.
-	IsBulkWork bool
+	// MustSucceed marks valid work that must succeed, and whose effect on others is judged by their worst delay.
+	MustSucceed bool
 
 	prepare func(*Session, context.Context) error // may be nil
 	disturb func(*Session, context.Context)
@@ -38,8 +38,8 @@ type Neighbor struct {
 
 // All lists the neighbors.
 var All = []Neighbor{
-	{Name: "large-commit", Size: 100_000, IsBulkWork: true, disturb: (*Session).commitLargeTransactions},
-	{Name: "queue-head", Size: 2_000_000, IsBulkWork: true, prepare: (*Session).passRowsThroughQueue, disturb: (*Session).drainQueue},
+	{Name: "large-commit", Size: 100_000, MustSucceed: true, disturb: (*Session).commitLargeTransactions},
+	{Name: "queue-head", Size: 2_000_000, MustSucceed: true, prepare: (*Session).passRowsThroughQueue, disturb: (*Session).drainQueue},
 	{Name: "slow-mutations", Size: 2000, prepare: (*Session).calibrateSpin, disturb: (*Session).sendSlowMutations},
 	{Name: "looping-mutations", Size: 500, prepare: (*Session).calibrateSpin, disturb: (*Session).sendLoopingMutations},
 	{Name: "looping-subscriptions", Size: 4, prepare: (*Session).calibrateSpin, disturb: (*Session).openLoopingSubscriptions},
@@ -100,7 +100,7 @@ func (s *Session) recordCall(ctx context.Context, err error) {
 	case ctx.Err() != nil:
 	case err == nil:
 		s.outcome.CompletedCount++
-	case isFromServer && !s.IsBulkWork && (cause.IsRetryable || cause.Code == "function_timeout" || cause.Code == "limit_exceeded"):
+	case isFromServer && !s.MustSucceed && (cause.IsRetryable || cause.Code == "function_timeout" || cause.Code == "limit_exceeded"):
 		s.outcome.FailedCount, s.outcome.LastError = s.outcome.FailedCount+1, err.Error()
 	default:
 		s.defect = cmp.Or(s.defect, err)
@@ -168,7 +168,7 @@ func (s *Session) calibrateSpin(ctx context.Context) error {
 	}
 }
 
-func (s *Session) countRounds(duration time.Duration) int {
+func (s *Session) countSpinUnits(duration time.Duration) int {
 	return int(s.roundsPerSecond * duration.Seconds())
 }
 
@@ -179,7 +179,7 @@ func (s *Session) sendSpinningMutations(ctx context.Context, roundCount int) {
 }
 
 func (s *Session) sendSlowMutations(ctx context.Context) {
-	s.sendSpinningMutations(ctx, s.countRounds(slowMutationDuration))
+	s.sendSpinningMutations(ctx, s.countSpinUnits(slowMutationDuration))
 }
 
 func (s *Session) sendLoopingMutations(ctx context.Context) {
@@ -211,7 +211,7 @@ func (s *Session) openLoopingSubscriptions(ctx context.Context) {
 		time.Sleep(rand.N(10 * slowQueryDuration))
 		start := time.Now()
 		var subscription *client.Subscription
-		rows := bystander.makeRange(index, s.countRounds(slowQueryDuration))
+		rows := bystander.makeRange(index, s.countSpinUnits(slowQueryDuration))
 		if subscription, err = bystander.getClient(0).Subscribe(s.getFunction("spinQuery"), rows, func(client.Update) {}); err == nil {
 			err = subscription.WaitForTimestamp(ctx, 1)
 			subscription.Close()

@@ -39,8 +39,8 @@ type ChaosOptions struct {
 	// Faults are injected once each, in order, and then in random order until Duration has passed.
 	Faults   []string
 	Duration time.Duration
-	// Hold is how long a fault lasts.
-	Hold           time.Duration
+	// FaultDuration is how long a fault lasts.
+	FaultDuration  time.Duration
 	OverloadFactor float64
 	Slow           SlowOptions
 	// AllowsLateUpdates is for a run with Options.URLs in which a majority is lost on purpose.
@@ -120,7 +120,7 @@ func RunChaos(ctx context.Context, options ChaosOptions) (*ChaosReport, error) {
 	if err := checkChoices("--faults", options.Faults, ListFaults()); err != nil {
 		return nil, err
 	}
-	if len(options.Faults) == 0 || options.Hold <= 0 || !(options.OverloadFactor > 0) || len(options.URLs) > 0 && options.Duration <= 0 {
+	if len(options.Faults) == 0 || options.FaultDuration <= 0 || !(options.OverloadFactor > 0) || len(options.URLs) > 0 && options.Duration <= 0 {
 		return nil, errors.New("--faults must not be empty, --hold and --overload-factor must be positive, and --urls needs --duration")
 	}
 	if err := options.Slow.validate(); err != nil {
@@ -178,9 +178,9 @@ func (c *chaos) injectFaults(ctx context.Context) error {
 	}
 	deadline := time.Now().Add(c.options.Duration)
 	chosen := findFaults(c.options.Faults)
-	for round := 0; ; round++ {
+	for iteration := 0; ; iteration++ {
 		for _, fault := range chosen {
-			if round > 0 && time.Now().After(deadline) {
+			if iteration > 0 && time.Now().After(deadline) {
 				return nil
 			}
 			if err := c.inject(ctx, fault); err != nil {
@@ -291,7 +291,7 @@ func (i *injection) evaluate(findings *checker.Findings, report *ChaosReport) Fa
 	}
 	if i.isolation != nil {
 		result.UnaffectedPushDelay = summarize(findings.Windows[i.isolation.windowIndex].UnaffectedPushDelay)
-		if time.Duration(result.MutationOutage) < i.options.Hold || result.UnaffectedPushDelay.Count == 0 {
+		if time.Duration(result.MutationOutage) < i.options.FaultDuration || result.UnaffectedPushDelay.Count == 0 {
 			i.missedBounds = append(i.missedBounds, "the fault must stall some mutations for its duration, and leave some queries unaffected")
 		}
 		report.requireAtMost(name+"push delay of unaffected queries", result.UnaffectedPushDelay.Max, checker.MaxPushDelay)

@@ -79,7 +79,7 @@ var faults = []fault{
 	{name: "cut-server-from-oracle", perform: cutPair(oracleLeader, busiestServer), boundsOutage: true, cutsLinks: true},
 	{name: "lose-majority", perform: (*injection).loseMajority, allowsLateUpdates: true},
 	{name: "split-and-move", perform: (*injection).splitAndMove, boundsOutage: true},
-	{name: "rolling-restart", perform: (*injection).restartInTurn, boundsOutage: true},
+	{name: "rolling-restart", perform: (*injection).restartSequentially, boundsOutage: true},
 	{name: "overload", perform: (*injection).overload, allowsLateUpdates: true},
 
 	{name: "slow-cpu-server", perform: newCPUThrottler(busiestServer), slowsNode: true, isOptional: true},
@@ -131,12 +131,12 @@ func findFaults(names []string) (found []fault) {
 	return found
 }
 
-func (i *injection) hold(ctx context.Context) error {
+func (i *injection) waitFaultDuration(ctx context.Context) error {
 	if i.fault.failsServer {
 		// Clients that merely outwait the fault must not meet the bound.
-		return sleep(ctx, max(i.options.Hold, 2*resumeBound))
+		return sleep(ctx, max(i.options.FaultDuration, 2*resumeBound))
 	}
-	return sleep(ctx, i.options.Hold)
+	return sleep(ctx, i.options.FaultDuration)
 }
 
 func (i *injection) addDetail(format string, arguments ...any) {
@@ -176,11 +176,11 @@ func (i *injection) pickServer() *testbed.Node {
 }
 
 func newKillInjector(pick picker) func(*injection, context.Context) error {
-	return func(i *injection, ctx context.Context) error { return i.killForHold(ctx, pick(i)) }
+	return func(i *injection, ctx context.Context) error { return i.killTemporarily(ctx, pick(i)) }
 }
 
 func (i *injection) killAll(ctx context.Context) error {
-	return i.killForHold(ctx, i.cluster.ListNodes()...)
+	return i.killTemporarily(ctx, i.cluster.ListNodes()...)
 }
 
 // pickZone returns the nodes in the zone of the oracle's leader.
@@ -190,34 +190,36 @@ func (i *injection) pickZone() []*testbed.Node {
 	return nodes
 }
 
-func (i *injection) killZone(ctx context.Context) error { return i.killForHold(ctx, i.pickZone()...) }
-
-func (i *injection) isolateZone(ctx context.Context) error {
-	return i.cutForHold(ctx, i.listLinksToOthers(bothWays, i.pickZone()...))
+func (i *injection) killZone(ctx context.Context) error {
+	return i.killTemporarily(ctx, i.pickZone()...)
 }
 
-func (i *injection) killForHold(ctx context.Context, nodes ...*testbed.Node) error {
+func (i *injection) isolateZone(ctx context.Context) error {
+	return i.cutTemporarily(ctx, i.listLinksToOthers(bothWays, i.pickZone()...))
+}
+
+func (i *injection) killTemporarily(ctx context.Context, nodes ...*testbed.Node) error {
 	testbed.KillNodes(nodes...)
-	if err := i.hold(ctx); err != nil {
+	if err := i.waitFaultDuration(ctx); err != nil {
 		return err
 	}
 	return testbed.StartNodes(ctx, nodes...)
 }
 
 func newPauseInjector(pick picker) func(*injection, context.Context) error {
-	return func(i *injection, ctx context.Context) error { return i.pauseForHold(ctx, pick(i)) }
+	return func(i *injection, ctx context.Context) error { return i.pauseTemporarily(ctx, pick(i)) }
 }
 
 func (i *injection) pauseAll(ctx context.Context) error {
-	return i.pauseForHold(ctx, i.cluster.ListNodes()...)
+	return i.pauseTemporarily(ctx, i.cluster.ListNodes()...)
 }
 
-func (i *injection) pauseForHold(ctx context.Context, nodes ...*testbed.Node) error {
+func (i *injection) pauseTemporarily(ctx context.Context, nodes ...*testbed.Node) error {
 	for _, node := range nodes {
 		node.Pause()
 		defer node.Resume()
 	}
-	return i.hold(ctx)
+	return i.waitFaultDuration(ctx)
 }
 
 // pickDiskFaultTarget returns the oracle's leader half of the time, whose disk also holds the timestamp ceiling.
@@ -250,7 +252,7 @@ func (i *injection) restartOnOldDisk(ctx context.Context) (err error) {
 		node.Kill()
 		err = errors.Join(node.SaveDiskImage(), testbed.StartNodes(ctx, node))
 	}
-	if err := errors.Join(err, i.hold(ctx)); err != nil {
+	if err := errors.Join(err, i.waitFaultDuration(ctx)); err != nil {
 		return err
 	}
 	node.Kill()
@@ -268,7 +270,7 @@ func (i *injection) corruptFile(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(node.StartDamaged(), i.hold(ctx)); err != nil {
+	if err := errors.Join(node.StartDamaged(), i.waitFaultDuration(ctx)); err != nil {
 		return err
 	}
 	i.addDetail("%s, stopped by itself: %t", name, !node.IsRunning())
@@ -277,7 +279,7 @@ func (i *injection) corruptFile(ctx context.Context) error {
 
 func (i *injection) failWrites(ctx context.Context) error {
 	node := i.pickDiskFaultTarget()
-	if err := errors.Join(node.FailWrites(), i.hold(ctx)); err != nil {
+	if err := errors.Join(node.FailWrites(), i.waitFaultDuration(ctx)); err != nil {
 		return err
 	}
 	if node.IsRunning() {
@@ -288,7 +290,7 @@ func (i *injection) failWrites(ctx context.Context) error {
 
 func cutFromAll(pick picker, rule linkRule) func(*injection, context.Context) error {
 	return func(i *injection, ctx context.Context) error {
-		return i.cutForHold(ctx, i.listLinksToOthers(rule, pick(i)))
+		return i.cutTemporarily(ctx, i.listLinksToOthers(rule, pick(i)))
 	}
 }
 
@@ -305,15 +307,15 @@ func (i *injection) listLinksToOthers(rule linkRule, targets ...*testbed.Node) (
 
 func cutPair(pickFirst, pickSecond picker) func(*injection, context.Context) error {
 	return func(i *injection, ctx context.Context) error {
-		return i.cutForHold(ctx, bothWays(pickFirst(i), pickSecond(i)))
+		return i.cutTemporarily(ctx, bothWays(pickFirst(i), pickSecond(i)))
 	}
 }
 
-func (i *injection) cutForHold(ctx context.Context, links []testbed.Link) error {
+func (i *injection) cutTemporarily(ctx context.Context, links []testbed.Link) error {
 	if err := testbed.CutLinks(ctx, links); err != nil {
 		return err
 	}
-	return errors.Join(i.hold(ctx), testbed.HealLinks(ctx))
+	return errors.Join(i.waitFaultDuration(ctx), testbed.HealLinks(ctx))
 }
 
 // loseMajority kills two storage nodes, and measures the queries that read none of the regions which
@@ -331,7 +333,7 @@ func (i *injection) loseMajority(ctx context.Context) error {
 	isolation, err := i.measurePeriod(ctx, func(window *checker.Window) error {
 		window.ImpairedRanges = i.regions.ListRanges(i.status, isLost)
 		i.addDetail("%s and %s, %d partitions lost", pair[0], pair[1], len(window.ImpairedRanges))
-		return i.hold(ctx)
+		return i.waitFaultDuration(ctx)
 	})
 	i.isolation = &isolation
 	return errors.Join(err, testbed.StartNodes(ctx, pair...))
@@ -340,17 +342,17 @@ func (i *injection) loseMajority(ctx context.Context) error {
 // loseRequestRegion takes the majority of one region of request records, and of no other. It moves two of that region's
 // voters to one zone, and kills the storage nodes there.
 func (i *injection) loseRequestRegion(ctx context.Context) error {
-	victim, oracle := i.cluster.ListStorageNodes()[0], i.pickOracleLeader()
-	if slices.Contains(i.cluster.ListZone(oracle), victim) {
-		victim = i.cluster.ListStorageNodes()[1]
+	targetNode, oracle := i.cluster.ListStorageNodes()[0], i.pickOracleLeader()
+	if slices.Contains(i.cluster.ListZone(oracle), targetNode) {
+		targetNode = i.cluster.ListStorageNodes()[1]
 	}
-	pair := i.cluster.ListZone(victim)[:2]
+	pair := i.cluster.ListZone(targetNode)[:2]
 	regionCount, err := i.regions.MoveRequestRegion(pair[0], pair[1], oracle)
 	if err != nil {
 		return err
 	}
 	i.detail = fmt.Sprintf("%s and %s, 1 of %d request regions lost", pair[0], pair[1], regionCount)
-	return i.killForHold(ctx, pair...)
+	return i.killTemporarily(ctx, pair...)
 }
 
 // pickMajorityPair returns the two nodes that share the fewest regions, but one of the busiest table and not the oracle's.
@@ -387,7 +389,7 @@ func countVoters(region testbed.Region, nodes []*testbed.Node) (count int) {
 // splitAndMove splits and moves regions at keys that the traffic writes, one after another.
 func (i *injection) splitAndMove(ctx context.Context) error {
 	count := 0
-	for deadline := time.Now().Add(i.options.Hold); time.Now().Before(deadline) && ctx.Err() == nil; count++ {
+	for deadline := time.Now().Add(i.options.FaultDuration); time.Now().Before(deadline) && ctx.Err() == nil; count++ {
 		ranges := i.fleet.ListWriteRanges(workload.Mutation{
 			Kind:     workload.MutationKind(i.random.IntN(int(workload.MutationKindCount))),
 			District: int16(i.random.IntN(i.fleet.DistrictCount)),
@@ -402,7 +404,7 @@ func (i *injection) splitAndMove(ctx context.Context) error {
 	return nil
 }
 
-func (i *injection) restartInTurn(ctx context.Context) error {
+func (i *injection) restartSequentially(ctx context.Context) error {
 	for _, node := range i.cluster.ListNodes() {
 		node.Terminate()
 		if err := errors.Join(testbed.StartNodes(ctx, node), i.waitForRecovery(ctx)); err != nil {
@@ -417,7 +419,7 @@ func (i *injection) restartInTurn(ctx context.Context) error {
 func (i *injection) overload(ctx context.Context) error {
 	i.addDetail("%g times the load", i.options.OverloadFactor)
 	err := errors.Join(
-		i.pool.SetLoad(ctx, generator.Load{RateFactor: i.options.OverloadFactor, GivesUpWhenRefused: true}), sleep(ctx, 2*i.options.Hold),
+		i.pool.SetLoad(ctx, generator.Load{RateFactor: i.options.OverloadFactor, GivesUpWhenRefused: true}), sleep(ctx, 2*i.options.FaultDuration),
 		i.pool.SetLoad(ctx, generator.Load{RateFactor: 1, GivesUpWhenRefused: true}), sleep(ctx, overloadRecoveryPeriod),
 		i.pool.SetLoad(ctx, generator.Load{RateFactor: 1}))
 	if err != nil {

@@ -105,12 +105,12 @@ func (r *run) measureNeighbor(ctx context.Context, session *neighbor.Session, du
 		row.BystanderP99, row.BystanderMax = max(row.BystanderP99, latency.P99), max(row.BystanderMax, latency.Max)
 	}
 	verdict.merge(r.makeVerdict(findings))
-	if session.IsBulkWork {
+	if session.MustSucceed {
 		verdict.requireAtMost(row.Name+": worst bystander delay", row.BystanderMax, bystanderBound)
 	} else {
 		verdict.requireAtMost(row.Name+": bystander p99", row.BystanderP99, bystanderBound)
 	}
-	if session.IsBulkWork && row.CompletedCount == 0 {
+	if session.MustSucceed && row.CompletedCount == 0 {
 		verdict.MissedBounds = append(verdict.MissedBounds, fmt.Sprintf("%s completed no call in %s", row.Name, duration))
 	}
 	return row, nil

@@ -206,7 +206,7 @@ func (r *run) rampUp(ctx context.Context) error {
 	return err
 }
 
-// findBusiestServer picks the victim of a server's fault, since one that failed earlier may have no clients.
+// findBusiestServer picks the target of a server's fault, since one that failed earlier may have no clients.
 func (r *run) findBusiestServer() *testbed.Node {
 	return r.cluster.ListServers()[slices.Index(r.URLs, r.monitor.FindBusiestServer())]
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// minSlowHold lets a backlog grow beyond every bound, and outlasts the first returns of clients.
-	minSlowHold = 30 * time.Second
+	// minSlowFaultDuration lets a backlog grow beyond every bound, and outlasts the first returns of clients.
+	minSlowFaultDuration = 30 * time.Second
 	// slowNodeBound is how long pushes may be late, once, while the cluster works around a slow node.
 	slowNodeBound = 5 * time.Second
 
@@ -38,7 +38,9 @@ func (o SlowOptions) validate() error {
 	return nil
 }
 
-func (i *injection) getSlowHold() time.Duration { return max(i.options.Hold, minSlowHold) }
+func (i *injection) getSlowFaultDuration() time.Duration {
+	return max(i.options.FaultDuration, minSlowFaultDuration)
+}
 
 func newCPUThrottler(pick picker) func(*injection, context.Context) error {
 	return func(i *injection, ctx context.Context) error {
@@ -51,7 +53,7 @@ func newCPUThrottler(pick picker) func(*injection, context.Context) error {
 		}
 		usedCores := (after - before).Seconds()
 		i.addDetail("from %.2f to %.2f cores", usedCores, usedCores*i.options.Slow.CPUFraction)
-		ctx, cancel := context.WithTimeout(ctx, i.getSlowHold())
+		ctx, cancel := context.WithTimeout(ctx, i.getSlowFaultDuration())
 		defer cancel()
 		return node.ThrottleCPU(ctx, usedCores*i.options.Slow.CPUFraction)
 	}
@@ -61,7 +63,7 @@ func newLinkThrottler(pick picker, peers netip.Prefix) func(*injection, context.
 	return func(i *injection, ctx context.Context) error {
 		hosts := pick(i).GetHosts()
 		i.addDetail("%g Mbit/s", i.options.Slow.MegabitsPerSecond)
-		return i.impairForHold(ctx, hosts, peers, testbed.LinkConditions{BitsPerSecond: 1e6 * i.options.Slow.MegabitsPerSecond})
+		return i.impairTemporarily(ctx, hosts, peers, testbed.LinkConditions{BitsPerSecond: 1e6 * i.options.Slow.MegabitsPerSecond})
 	}
 }
 
@@ -69,21 +71,21 @@ func newPacketDropper(pick picker, peers netip.Prefix) func(*injection, context.
 	return func(i *injection, ctx context.Context) error {
 		hosts := pick(i).GetHosts()
 		i.addDetail("%g%% of packets", 100*i.options.Slow.LossFraction)
-		return i.impairForHold(ctx, hosts, peers, testbed.LinkConditions{LossFraction: i.options.Slow.LossFraction})
+		return i.impairTemporarily(ctx, hosts, peers, testbed.LinkConditions{LossFraction: i.options.Slow.LossFraction})
 	}
 }
 
 // impairClients puts every client on mobileLink.
 func (i *injection) impairClients(ctx context.Context) error {
-	return i.impairForHold(ctx, target.ClientHosts, testbed.AnyPeer, mobileLink)
+	return i.impairTemporarily(ctx, target.ClientHosts, testbed.AnyPeer, mobileLink)
 }
 
-func (i *injection) impairForHold(ctx context.Context, hosts, peers netip.Prefix, conditions testbed.LinkConditions) error {
+func (i *injection) impairTemporarily(ctx context.Context, hosts, peers netip.Prefix, conditions testbed.LinkConditions) error {
 	restore, err := testbed.ImpairLinks(ctx, hosts, peers, conditions)
 	if err != nil {
 		return err
 	}
-	return errors.Join(sleep(ctx, i.getSlowHold()), restore())
+	return errors.Join(sleep(ctx, i.getSlowFaultDuration()), restore())
 }
 
 // evaluateSlowFault adds the figures and bounds of the faults of this file.
@@ -94,7 +96,7 @@ func (i *injection) evaluateSlowFault(findings *checker.Findings, name string, r
 		verdict.requireAtMost(name+"worst push delay after the first late period", result.LaterMaxPushDelay, checker.MaxPushDelay)
 	}
 	if i.fault.slowsClients {
-		result.ReconnectsPerClientHour = divide(result.ReconnectCount, float64(i.setup.SocketCount)*i.getSlowHold().Hours())
+		result.ReconnectsPerClientHour = divide(result.ReconnectCount, float64(i.setup.SocketCount)*i.getSlowFaultDuration().Hours())
 		if i.addDetail("%.2f reconnects per client and hour", result.ReconnectsPerClientHour); result.ReconnectsPerClientHour > maxReconnectsPerClientHour {
 			i.missedBounds = append(i.missedBounds, i.detail+"; the bound is 0.5")
 		}

@@ -16,7 +16,7 @@ func makeTestTimeline(milliseconds ...time.Duration) (timeline []Second) {
 	return timeline
 }
 
-func TestOnlyOneLatePeriodIsExcused(t *testing.T) {
+func TestOnlyOneLatePeriodIsTolerated(t *testing.T) {
 	assert.Equal(t, 900.0, findLaterMaxPushDelay(makeTestTimeline(10, 900, 10)).ToFloat())
 	assert.Equal(t, 20.0, findLaterMaxPushDelay(makeTestTimeline(10, 4000, 3000, 10, 10, 2500, 20)).ToFloat())
 	assert.Equal(t, 2500.0, findLaterMaxPushDelay(makeTestTimeline(10, 4000, 10, 10, 10, 10, 2500)).ToFloat())

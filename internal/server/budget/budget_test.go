@@ -90,12 +90,12 @@ func TestUsedBytesAgreeWithAModel(t *testing.T) {
 				}
 				require.Equal(t, expected, charges[i].GetBytes())
 			},
-			"holdOrDrop": func(t *rapid.T) {
+			"retainOrDrop": func(t *rapid.T) {
 				i, j := index.Draw(t, "account"), index.Draw(t, "value")
 				if isHeld[i][j] {
 					accounts[i].Drop(&values[j])
 				}
-				isHeld[i][j] = !isHeld[i][j] && accounts[i].Hold(&values[j], ForUpdate) == nil
+				isHeld[i][j] = !isHeld[i][j] && accounts[i].Retain(&values[j], ForUpdate) == nil
 			},
 			"setCaller": func(t *rapid.T) {
 				accounts[index.Draw(t, "account")].SetCaller(CallerKey{Name: fmt.Sprint(index.Draw(t, "caller"))})
@@ -126,7 +126,7 @@ func TestConcurrentHoldersLeaveNothingCharged(t *testing.T) {
 		holders.Go(func() {
 			for range 20_000 {
 				account := openAccount(b, fmt.Sprint(index/2))
-				assert.Nil(t, account.Hold(shared, ForUpdate))
+				assert.Nil(t, account.Retain(shared, ForUpdate))
 				shared.SetExtraBytes(index)
 				account.Close()
 				account.Drop(shared)
@@ -177,7 +177,7 @@ func BenchmarkReplaceResult(b *testing.B) {
 		shared := &Shared{ByteCount: 5000}
 		account := openAccount(memory, fmt.Sprintf("%p", shared))
 		for loop.Next() {
-			if failure := account.Hold(shared, ForUpdate); failure != nil {
+			if failure := account.Retain(shared, ForUpdate); failure != nil {
 				b.Error(failure)
 			}
 			account.Drop(shared)

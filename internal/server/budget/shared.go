@@ -10,21 +10,21 @@ import (
 // Shared is memory that several accounts can hold, such as a query's result. It exists once, so the
 // server counts it once: the caller of its first holder pays until the last holder has dropped it.
 type Shared struct {
-	// ByteCount must not change after the first Hold.
+	// ByteCount must not change after the first Retain.
 	ByteCount int
 
 	mutex  sync.Mutex
 	charge Charge // of the caller and the server, and of no account
 
-	_           [32]byte // each push writes holderCount, and must not evict ByteCount from other processors
-	holderCount atomic.Int32
+	_              [32]byte // each push writes referenceCount, and must not evict ByteCount from other processors
+	referenceCount atomic.Int32
 }
 
-// Hold adds a reference to shared, or changes nothing and returns the refusal.
-func (a *Account) Hold(shared *Shared, purpose Purpose) *function.Error {
+// Retain adds a reference to shared, or changes nothing and returns the refusal.
+func (a *Account) Retain(shared *Shared, purpose Purpose) *function.Error {
 	byteCount := int64(shared.ByteCount)
 	heldBytes := a.usedBytes.Add(byteCount)
-	if shared.holderCount.Add(1) == 1 {
+	if shared.referenceCount.Add(1) == 1 {
 		shared.mutex.Lock()
 		if shared.charge.payer == nil { // the last Drop may not have refunded it yet
 			shared.charge = Charge{a.caller.Load(), byteCount}
@@ -41,12 +41,12 @@ func (a *Account) Hold(shared *Shared, purpose Purpose) *function.Error {
 	return failure
 }
 
-// Drop removes a reference that Hold has added.
+// Drop removes a reference that Retain has added.
 func (a *Account) Drop(shared *Shared) {
 	a.usedBytes.Add(-int64(shared.ByteCount))
-	if shared.holderCount.Add(-1) == 0 {
+	if shared.referenceCount.Add(-1) == 0 {
 		shared.mutex.Lock()
-		if charge := shared.charge; charge.payer != nil && shared.holderCount.Load() == 0 {
+		if charge := shared.charge; charge.payer != nil && shared.referenceCount.Load() == 0 {
 			shared.charge = Charge{}
 			charge.payer.addBytes(-charge.byteCount)
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/readset/readset/internal/server/schema"
 )
 
-// writeTimeout ends the export, and its hold on garbage collection, of a client that stops reading.
+// writeTimeout ends the export, and the protection of its snapshot, of a client that stops reading.
 const writeTimeout = 10 * time.Minute
 
 // ExportEvent has one field set. The last event of a complete export has Timestamp.
@@ -20,9 +20,9 @@ type ExportEvent struct {
 	Timestamp kv.Timestamp            `json:"timestamp,omitempty"`
 }
 
-// snapshotHolder is a kv.Store that collects garbage, and can be asked to wait.
-type snapshotHolder interface {
-	HoldSnapshot(timestamp kv.Timestamp, timeout time.Duration) (release func(), err error)
+// snapshotProtector is a kv.Store that collects garbage, and can be asked to wait.
+type snapshotProtector interface {
+	ProtectSnapshot(timestamp kv.Timestamp, timeout time.Duration) (release func(), err error)
 }
 
 func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request) error {
@@ -36,8 +36,8 @@ func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request)
 			return err
 		}
 	}
-	if holder, ok := s.Store.(snapshotHolder); ok {
-		release, err := holder.HoldSnapshot(at.Timestamp, storageTimeout)
+	if protector, ok := s.Store.(snapshotProtector); ok {
+		release, err := protector.ProtectSnapshot(at.Timestamp, storageTimeout)
 		if err != nil {
 			return err
 		}

@@ -125,7 +125,7 @@ func (c *Cache) applyWrites(update *kv.FeedUpdate) {
 	defer c.mutex.Unlock()
 	for _, intent := range update.Intents[:min(len(update.Intents), maxLookupCount)] {
 		hash := c.hashKey(intent.Key)
-		memory.Prefetch(c.points.getHomeSlot(hash))
+		memory.Prefetch(c.points.getInitialSlot(hash))
 		memory.Prefetch(&c.log.newestWrites[hash%keyFilterSize])
 	}
 	for _, intent := range update.Intents {

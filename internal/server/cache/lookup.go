@@ -25,7 +25,7 @@ func (s *Snapshot) lookUpKeys(lookups []lookup) {
 	var hashes [maxLookupCount]uint64
 	for index := range lookups {
 		hashes[index] = c.hashKey(lookups[index].key)
-		memory.Prefetch(c.points.getHomeSlot(hashes[index]))
+		memory.Prefetch(c.points.getInitialSlot(hashes[index]))
 	}
 	var slots [maxLookupCount]*slot
 	for index := range lookups {

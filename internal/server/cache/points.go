@@ -37,7 +37,7 @@ type slot struct {
 	usage usage
 }
 
-// The low bits of a hash select the shard, and the high half is the tag and the home slot.
+// The low bits of a hash select the shard, and the high half is the tag and the initial slot.
 func getTag(hash uint64) uint32 { return uint32(hash >> 32) }
 
 func (t *pointTable) getSlots(shard uint64) []slot {
@@ -45,8 +45,8 @@ func (t *pointTable) getSlots(shard uint64) []slot {
 	return unsafe.Slice(t.shards[shard].first.Load(), length)
 }
 
-// getHomeSlot returns the first slot that a lookup of hash probes, or nil.
-func (t *pointTable) getHomeSlot(hash uint64) *slot {
+// getInitialSlot returns the first slot that a lookup of hash probes, or nil.
+func (t *pointTable) getInitialSlot(hash uint64) *slot {
 	if slots := t.getSlots(hash % shardCount); len(slots) > 0 {
 		return &slots[int(getTag(hash))&(len(slots)-1)]
 	}

@@ -89,7 +89,7 @@ type runState struct {
 	prefetchFrontier kv.Frontier
 	err              error
 	readAhead        readAhead
-	hasWaitedInVain  bool
+	hasWaitTimedOut  bool
 	isAssuming       bool // during GetBeforeWrite
 	assumedKeys      [][]byte
 	// fetched holds what this run read from storage, which the cache may refuse or evict.
@@ -303,7 +303,7 @@ func (s *Snapshot) isResolved(frontier kv.Frontier, span kv.Span) bool {
 // it waits for is on its way, and a read of storage would wait for the same lock.
 func (s *Snapshot) awaitResolved(span kv.Span) bool {
 	c := s.cache
-	for deadline := min(s.deadline, c.host.Now()+resolveTimeout); !s.options.IsQuery && !s.hasWaitedInVain; {
+	for deadline := min(s.deadline, c.host.Now()+resolveTimeout); !s.options.IsQuery && !s.hasWaitTimedOut; {
 		c.frontierMutex.Lock()
 		isResolved := s.isResolved(c.GetFrontier(), span)
 		if !isResolved {
@@ -312,7 +312,7 @@ func (s *Snapshot) awaitResolved(span kv.Span) bool {
 		if c.frontierMutex.Unlock(); isResolved {
 			return true
 		}
-		s.runBlocking(func() { s.hasWaitedInVain = !s.signal.Wait(max(0, deadline-c.host.Now())) || c.host.Now() >= deadline })
+		s.runBlocking(func() { s.hasWaitTimedOut = !s.signal.Wait(max(0, deadline-c.host.Now())) || c.host.Now() >= deadline })
 	}
 	return false
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // The sockets of these benchmarks are never read, so the process's CPU time is the server's. Run
-// them with -benchtime 50x: more rounds would fill the receive buffers.
+// them with -benchtime 50x: more iterations would fill the receive buffers.
 const benchmarkSocketCount = 5000
 
 func getLiveBytes() float64 {
@@ -84,9 +84,9 @@ func BenchmarkHerd(b *testing.B) {
 			waitUntil(b, func() bool { return int(testutil.ToFloat64(s.metrics.fullUpdates)) == pushCount })
 			startWriteCount, startCPUTime := testutil.ToFloat64(s.metrics.writes), process.GetCPUTime()
 			b.ReportAllocs()
-			for round := 1; b.Loop(); round++ {
-				s.write("a", formatLongValue(strconv.Itoa(round)))
-				for int(testutil.ToFloat64(s.metrics.deltaUpdates)) < round*pushCount {
+			for iteration := 1; b.Loop(); iteration++ {
+				s.write("a", formatLongValue(strconv.Itoa(iteration)))
+				for int(testutil.ToFloat64(s.metrics.deltaUpdates)) < iteration*pushCount {
 					time.Sleep(500 * time.Microsecond)
 				}
 				b.StopTimer()

@@ -275,19 +275,19 @@ func TestManyClientsStayExactAcrossReconnects(t *testing.T) {
 		})
 	}
 	var commits []kv.Timestamp
-	for round := range 200 {
-		commits = append(commits, first.write("shared", formatLongValue(fmt.Sprint(round))))
+	for iteration := range 200 {
+		commits = append(commits, first.write("shared", formatLongValue(fmt.Sprint(iteration))))
 		time.Sleep(time.Millisecond)
 	}
 	clients.Wait()
 	for _, log := range logs {
-		for round := -1; round < len(commits)-1; {
+		for iteration := -1; iteration < len(commits)-1; {
 			update := receiveFrom(t, log.updates)
-			for round+1 < len(commits) && commits[round+1] <= update.Timestamp {
-				round++
+			for iteration+1 < len(commits) && commits[iteration+1] <= update.Timestamp {
+				iteration++
 			}
-			if round >= 0 {
-				require.Equal(t, formatLongValue(fmt.Sprint(round)), string(update.Value))
+			if iteration >= 0 {
+				require.Equal(t, formatLongValue(fmt.Sprint(iteration)), string(update.Value))
 			}
 		}
 	}

@@ -212,9 +212,9 @@ func TestNoResultCrossesAChangeOfIdentity(t *testing.T) {
 	socket.send(formatSubscribe(1, "users:getSubject", "a"))
 	var lastLabel uint64
 	var value []byte
-	for round := range 50 {
-		subject := fmt.Sprint("user-", round%3)
-		s.write("a", fmt.Sprint(round)) // a push for the previous identity races with the change
+	for iteration := range 50 {
+		subject := fmt.Sprint("user-", iteration%3)
+		s.write("a", fmt.Sprint(iteration)) // a push for the previous identity races with the change
 		socket.send(formatAuthenticate(signToken(t, subject, time.Hour)))
 		for isAuthenticated, isCurrent := false, false; !isCurrent; {
 			response, err := socket.receive()
@@ -231,7 +231,7 @@ func TestNoResultCrossesAChangeOfIdentity(t *testing.T) {
 				value = response.Value
 			}
 			if isCurrent = isAuthenticated; isCurrent {
-				require.Equal(t, fmt.Sprintf(`[%q,"%d"]`, subject, round), string(value))
+				require.Equal(t, fmt.Sprintf(`[%q,"%d"]`, subject, iteration), string(value))
 			}
 		}
 	}
@@ -284,9 +284,9 @@ func TestQuotas(t *testing.T) {
 	second.expect(protocol.TypeResult)
 }
 
-// formatLargeValue returns 256 KiB that have no delta from the value of another round.
-func formatLargeValue(round int) string {
-	return `"` + strings.Repeat(fmt.Sprintf("%08d", round), 32<<10) + `"`
+// formatLargeValue returns 256 KiB that have no delta from the value of another iteration.
+func formatLargeValue(iteration int) string {
+	return `"` + strings.Repeat(fmt.Sprintf("%08d", iteration), 32<<10) + `"`
 }
 
 func enableTLS(g *Gateway) {
@@ -297,12 +297,12 @@ func enableTLS(g *Gateway) {
 }
 
 // fillSocket writes more than a socket's buffers hold, while a healthy client gets every value.
-func fillSocket(t *testing.T, s *testServer, roundCount int) {
+func fillSocket(t *testing.T, s *testServer, iterationCount int) {
 	healthy := s.dial()
 	healthy.send(formatSubscribe(1, "keys:getLength", "a"))
 	healthy.expect(protocol.TypeResult)
-	for round := range roundCount {
-		commit := s.write("a", formatLargeValue(round))
+	for iteration := range iterationCount {
+		commit := s.write("a", formatLargeValue(iteration))
 		response, err := healthy.receive()
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, response.Timestamp, commit)
@@ -312,17 +312,17 @@ func fillSocket(t *testing.T, s *testServer, roundCount int) {
 
 func TestSlowReaderSkipsToTheNewestValue(t *testing.T) {
 	forEachTransport(t, func(t *testing.T, adjust func(*Gateway)) {
-		const roundCount = 100
+		const iterationCount = 100
 		s := startServer(t, newStore(), adjust)
 		slow := s.dial()
 		slow.send(formatSubscribe(1, "keys:get", "a"))
 		slow.expect(protocol.TypeResult)
-		fillSocket(t, s, roundCount)
+		fillSocket(t, s, iterationCount)
 		resultCount := 1
-		for string(slow.expect(protocol.TypeResult).Value) != formatLargeValue(roundCount-1) {
+		for string(slow.expect(protocol.TypeResult).Value) != formatLargeValue(iterationCount-1) {
 			resultCount++
 		}
-		require.Less(t, resultCount, roundCount/2)
+		require.Less(t, resultCount, iterationCount/2)
 	})
 }
 

@@ -106,8 +106,8 @@ func reserveOutput(memory *budget.Account, charge *budget.Charge, backlogBytes, 
 	return memory.Resize(charge, byteCount+outputChargeStep, budget.ForUpdate)
 }
 
-// heldValues are the values that a subscription keeps alive. The subscriber's lock guards them.
-type heldValues struct {
+// retainedValues are the values that a subscription keeps alive. The subscriber's lock guards them.
+type retainedValues struct {
 	slotValues   [2]*encodedValue // the slot's latest and sent, in any order
 	memberValues []*encodedValue  // the newest of each member of a group, which the scheduler keeps
 }
@@ -118,7 +118,7 @@ func replaceValue(memory *budget.Account, held **encodedValue, next *encodedValu
 		memory.Drop(&(*held).memory)
 	}
 	if *held = nil; next != nil {
-		if failure := memory.Hold(&next.memory, purpose); failure != nil {
+		if failure := memory.Retain(&next.memory, purpose); failure != nil {
 			return failure
 		}
 		*held = next
@@ -133,9 +133,9 @@ func (s *subscription) getPurpose() budget.Purpose {
 	return budget.ForUpdate
 }
 
-// holdValue precedes the delivery of value, which replaces the slot's unsent one. While memory is
+// retainValue precedes the delivery of value, which replaces the slot's unsent one. While memory is
 // short, it replaces the sent one too, which costs the client a delta but not its subscription.
-func (s *subscription) holdValue(value *encodedValue) *function.Error {
+func (s *subscription) retainValue(value *encodedValue) *function.Error {
 	if value == s.slotValues[0] || value == s.slotValues[1] {
 		return nil
 	}
@@ -163,7 +163,7 @@ func (s *subscription) dropUnusedValues() {
 	}
 }
 
-func (s *subscription) holdMemberValue(index int, value *encodedValue) *function.Error {
+func (s *subscription) retainMemberValue(index int, value *encodedValue) *function.Error {
 	if s.memberValues == nil {
 		s.memberValues = make([]*encodedValue, len(s.calls))
 	}

@@ -222,17 +222,17 @@ func TestReadSetIsChargedAsItGrows(t *testing.T) {
 
 // A query lists closed subscriptions until they outnumber its open ones.
 func TestClosedSubscriptionsOfASharedQueryRetainNothing(t *testing.T) {
-	const roundCount = 30
+	const iterationCount = 30
 	s := startSmallServer(t)
 	socket := s.dial()
-	for id := range 3 * roundCount {
+	for id := range 3 * iterationCount {
 		socket.send(formatSubscribe(id+2, "keys:get", "b"))
 		socket.expect(protocol.TypeResult)
 	}
 	padded := `"function":"keys:get","args":{"key":"c","padding":"` + strings.Repeat("x", 60<<10) + `"}`
 	startBytes := getLiveBytes()
-	for round := range roundCount {
-		socket.send(formatGroup(`"function":"keys:get","args":{"key":"b"}`, formatCopy(round), padded, padded, padded))
+	for iteration := range iterationCount {
+		socket.send(formatGroup(`"function":"keys:get","args":{"key":"b"}`, formatCopy(iteration), padded, padded, padded))
 		socket.expect(protocol.TypeResult)
 		socket.send(`{"type":"unsubscribe","id":1}`)
 	}

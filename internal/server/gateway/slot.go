@@ -30,7 +30,7 @@ const (
 type slot struct {
 	latest      *encodedValue
 	latestLabel kv.Timestamp
-	sent        *encodedValue // the client's value; nil before the first one, after an error and after holdValue dropped it
+	sent        *encodedValue // the client's value; nil before the first one, after an error and after retainValue dropped it
 	sentLabel   kv.Timestamp  // at most latestLabel; starts as the resume label
 	resumeHash  string        // of the value that the client holds from an earlier subscription
 	// awaitedLabel is a label for which the client waits, even with an unchanged value.

@@ -33,7 +33,7 @@ type subscription struct {
 	nextDirty *subscription
 	binding   *binding // nil once closed
 	memory    *budget.Account
-	heldValues
+	retainedValues
 
 	calls  []protocol.Call // nil once closed
 	charge budget.Charge   // for calls
@@ -151,7 +151,7 @@ func (b *binding) DeliverResult(result *scheduler.Result, label kv.Timestamp) {
 func (b *binding) ObserveMember(index int, result *scheduler.Result) {
 	value := getEncodedValue(result)
 	if b.lockIfCurrent() {
-		b.unlockOrEnd(b.subscription.holdMemberValue(index, value))
+		b.unlockOrEnd(b.subscription.retainMemberValue(index, value))
 	}
 }
 
@@ -192,7 +192,7 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 	}
 	s := b.subscription
 	var when urgency
-	failure := s.holdValue(value)
+	failure := s.retainValue(value)
 	if failure == nil {
 		when, failure = s.setResult(value, label)
 	}

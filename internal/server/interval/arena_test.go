@@ -12,13 +12,13 @@ import (
 func TestArenaKeepsBlocksApart(t *testing.T) {
 	a, random := newArena(32), rand.New(rand.NewPCG(1, 2))
 	blocks := make([]recordList, 20_000)
-	for round := range 3 {
+	for iteration := range 3 {
 		for index, old := range blocks {
 			length := random.IntN(1 << random.IntN(16))
 			block := a.resize(old.block, int(old.length), length)
 			for offset, word := range a.getWords(block)[:length] {
 				if offset < int(old.length) && word != uint32(index) {
-					require.Failf(t, "block overwritten", "round %d, block %d, offset %d", round, index, offset)
+					require.Failf(t, "block overwritten", "iteration %d, block %d, offset %d", iteration, index, offset)
 				}
 				a.getWords(block)[offset] = uint32(index)
 			}

@@ -54,8 +54,8 @@ func TestGateKeepsItsCountWhilePassesExpire(t *testing.T) {
 	var jobs sync.WaitGroup
 	for index := range 32 {
 		jobs.Go(func() {
-			for round := range 200 {
-				p := g.newPass(t.Context(), []byte{byte(index)}, time.Duration(index*round)*time.Microsecond)
+			for iteration := range 200 {
+				p := g.newPass(t.Context(), []byte{byte(index)}, time.Duration(index*iteration)*time.Microsecond)
 				if p.acquire() == nil {
 					admittedCount.Add(1)
 					runtime.Gosched()

@@ -202,7 +202,7 @@ func TestHotRowCommitsInGroupsWithoutStarvation(t *testing.T) {
 func TestGroupsWithRetriesAndExpiredIDsOnRealStorage(t *testing.T) {
 	const requestCount = 120
 	servers := startExecutors(t)
-	for round, key := range []string{"in one region", "in three regions"} {
+	for iteration, key := range []string{"in one region", "in three regions"} {
 		requests, replies := make([]Request, requestCount), make([][3]Reply, requestCount)
 		for index := range requests {
 			if requests[index] = newRequest("increment", key); index%10 == 0 {
@@ -210,7 +210,7 @@ func TestGroupsWithRetriesAndExpiredIDsOnRealStorage(t *testing.T) {
 			}
 		}
 		require.NoError(t, servers.getStore(0).ExpireRequests(uint64(time.Now().Add(-time.Hour).UnixMilli()), clusterTimeout))
-		if round > 0 {
+		if iteration > 0 {
 			require.NoError(t, servers.getStore(0).SplitRegions([][]byte{{kv.RequestPrefix, 0x80}, {kv.CatalogPrefix}}, clusterTimeout))
 		}
 		var group sync.WaitGroup

@@ -300,7 +300,7 @@ func TestWaitersWhoseReadsStallDelayOthersOnlyBriefly(t *testing.T) {
 			return program["increment"].Body(call)
 		}}
 		f.catalog.SetProgram(0, program)
-		f.startHolder(t)
+		f.startKeyOwner(t)
 		for range 200 {
 			f.Start(newRequest("readAndIncrement", "a"), testTimeout, func(_ Reply, err error) { assert.Error(t, err) })
 		}
@@ -390,8 +390,8 @@ func TestUnknownOutcomeIsNeverReportedAsNotCommitted(t *testing.T) {
 	}
 }
 
-// startHolder returns while the commit of an increment of key "a" is in flight, so that later ones form a group.
-func (f *fixture) startHolder(t *testing.T) {
+// startKeyOwner returns while the commit of an increment of key "a" is in flight, so that later ones form a group.
+func (f *fixture) startKeyOwner(t *testing.T) {
 	f.Start(newRequest("increment", "a"), testTimeout, func(_ Reply, err error) { assert.NoError(t, err) })
 	synctest.Wait()
 }
@@ -410,7 +410,7 @@ func TestExpiredIDLeavesTheOutcomeOfItsGroupOpen(t *testing.T) {
 		}
 		old := newRequest("increment", "a")
 		time.Sleep(time.Hour)
-		f.startHolder(t)
+		f.startKeyOwner(t)
 		go f.requireFailure(t, old, errorcode.OutcomeUnknown)
 		f.requireFailure(t, newRequest("increment", "a"), errorcode.OutcomeUnknown)
 	})
@@ -430,7 +430,7 @@ func TestGroupWhoseOnlyMemberFailsOnAWrongAssumption(t *testing.T) {
 		}}
 		f.catalog.SetProgram(0, program)
 		f.store.Write(kv.Pair{Key: []byte("row2"), Value: []byte("existing")})
-		f.startHolder(t)
+		f.startKeyOwner(t)
 		f.requireValue(t, newRequest("insert", "a"), "2")
 	})
 }

@@ -63,20 +63,20 @@ func (o *overlay) Scan(span kv.Span, reverse bool, expectedCount int, visit func
 		direction = -1
 		slices.Reverse(pending)
 	}
-	wantsMore := true
+	shouldContinue := true
 	visitWrite := func() {
-		wantsMore, pending = len(pending[0].Value) == 0 || visit(pending[0].Key, pending[0].Value), pending[1:]
+		shouldContinue, pending = len(pending[0].Value) == 0 || visit(pending[0].Key, pending[0].Value), pending[1:]
 	}
 	err := o.Snapshot.Scan(span, reverse, expectedCount, func(key, value []byte) bool {
 		isReplaced := false
-		for wantsMore && len(pending) > 0 && direction*bytes.Compare(pending[0].Key, key) <= 0 {
+		for shouldContinue && len(pending) > 0 && direction*bytes.Compare(pending[0].Key, key) <= 0 {
 			isReplaced = bytes.Equal(pending[0].Key, key)
 			visitWrite()
 		}
-		wantsMore = wantsMore && (isReplaced || visit(key, value))
-		return wantsMore
+		shouldContinue = shouldContinue && (isReplaced || visit(key, value))
+		return shouldContinue
 	})
-	for err == nil && wantsMore && len(pending) > 0 {
+	for err == nil && shouldContinue && len(pending) > 0 {
 		visitWrite()
 	}
 	return err

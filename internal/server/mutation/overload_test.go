@@ -244,7 +244,7 @@ func TestEveryOutcomeReleasesItsPermit(t *testing.T) {
 				f.Start(request, testTimeout, func(Reply, error) {})
 			}
 			time.Sleep(100 * time.Millisecond)
-			require.Zero(t, f.pool.GetLength(&f.sharedFlow), "round %d", index)
+			require.Zero(t, f.pool.GetLength(&f.sharedFlow), "iteration %d", index)
 		}
 	})
 }

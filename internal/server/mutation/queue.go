@@ -43,7 +43,7 @@ func (x *transaction) canQueue() bool {
 	frontier, overdue := x.cache.GetFrontier(), kv.SubtractDuration(attempt.Snapshot.Timestamp, keyWaitTimeout)
 	isStalled := func(span kv.Span) bool { return !frontier.IsResolved(span, overdue) }
 	return frontier.GetMinimum() >= overdue ||
-		!isStalled(kv.Span{Start: attempt.Requests[0].GetAnchor()}) && !slices.ContainsFunc(attempt.Reads, isStalled) &&
+		!isStalled(kv.Span{Start: attempt.Requests[0].GetRoutingKey()}) && !slices.ContainsFunc(attempt.Reads, isStalled) &&
 			!slices.ContainsFunc(attempt.Writes, func(write kv.Pair) bool { return isStalled(kv.Span{Start: write.Key}) })
 }
 

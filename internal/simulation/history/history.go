@@ -127,7 +127,7 @@ type Outage struct {
 // Report summarizes a valid history.
 type Report struct {
 	CommitCount, GroupCount, PushCount, ReadCount, ResetCount int
-	// MaxPushDelay is the longest delay of a push that no outage excuses.
+	// MaxPushDelay is the longest delay of a push outside outages.
 	MaxPushDelay time.Duration
 	// MaxPushDelayTime is when that delay ended.
 	MaxPushDelayTime time.Duration

@@ -123,12 +123,12 @@ func TestValidHistories(t *testing.T) {
 			h.Feeds[0].Updates = append(h.Feeds[0].Updates, newUpdate(26*time.Second, 250, "3"))
 			replaceEventByIntent(&h.Feeds[0].Updates[2], kv.IntentAborted, "")
 		},
-		"group":          func(h *History) { addGroup(h, false, newEarlyUpdate(302, "4")) },
-		"group in doubt": func(h *History) { addGroup(h, true, newEarlyUpdate(300, "3"), newEarlyUpdate(301, "4")) },
-		"partial read":   func(h *History) { h.Reads[0].Result = kv.ReadResult{ResumeKey: counterKey} },
-		"one claim wins": func(h *History) { addClaims(h, "") },
-		"excused delay":  func(h *History) { delayLastPush(h, Outage{StartTime: 22 * time.Second, EndTime: 29 * time.Second}) },
-		"ended in time":  func(h *History) { s := h.Subscriptions[0]; s.Pushes, s.EndTime = s.Pushes[:2], 22*time.Second },
+		"group":                  func(h *History) { addGroup(h, false, newEarlyUpdate(302, "4")) },
+		"group in doubt":         func(h *History) { addGroup(h, true, newEarlyUpdate(300, "3"), newEarlyUpdate(301, "4")) },
+		"partial read":           func(h *History) { h.Reads[0].Result = kv.ReadResult{ResumeKey: counterKey} },
+		"one claim wins":         func(h *History) { addClaims(h, "") },
+		"delay during an outage": func(h *History) { delayLastPush(h, Outage{StartTime: 22 * time.Second, EndTime: 29 * time.Second}) },
+		"ended in time":          func(h *History) { s := h.Subscriptions[0]; s.Pushes, s.EndTime = s.Pushes[:2], 22*time.Second },
 		"unrelated write": func(h *History) {
 			s := h.Subscriptions[0]
 			s.Calls[0].Table, s.Pushes = 1, s.Pushes[:1]

@@ -43,7 +43,7 @@ func (h *History) checkPushDelays(m *model, report *Report) error {
 			if pushCount < len(subscription.Pushes) {
 				pushTime = subscription.Pushes[pushCount].Time
 			}
-			delay := h.getUnexcusedDelay(subscription.Server, subscription.Calls, dueTime, pushTime)
+			delay := h.getDelayOutsideOutages(subscription.Server, subscription.Calls, dueTime, pushTime)
 			if delay > report.MaxPushDelay {
 				report.MaxPushDelay, report.MaxPushDelayTime = delay, pushTime
 			}
@@ -82,7 +82,7 @@ func (h *History) findNextPushCause(m *model, subscription *Subscription, pushCo
 func (h *History) checkMutationDelays(report *Report) error {
 	for _, mutation := range h.Mutations {
 		for _, attempt := range mutation.Attempts {
-			delay := h.getUnexcusedDelay(attempt.Server, []application.Call{mutation.Call}, attempt.StartTime, attempt.EndTime)
+			delay := h.getDelayOutsideOutages(attempt.Server, []application.Call{mutation.Call}, attempt.StartTime, attempt.EndTime)
 			if report.MaxMutationDelay = max(report.MaxMutationDelay, delay); delay > MaxMutationDelay {
 				return newViolation("P7 (mutation delay)", attempt.EndTime, "%s did not answer %+v for %v without an outage", attempt.Server, mutation.Call, delay)
 			}
@@ -91,9 +91,9 @@ func (h *History) checkMutationDelays(report *Report) error {
 	return nil
 }
 
-// getUnexcusedDelay returns the longest part of [startTime, endTime] without an outage that affects
+// getDelayOutsideOutages returns the longest part of [startTime, endTime] without an outage that affects
 // calls on server.
-func (h *History) getUnexcusedDelay(server string, calls []application.Call, startTime, endTime time.Duration) (delay time.Duration) {
+func (h *History) getDelayOutsideOutages(server string, calls []application.Call, startTime, endTime time.Duration) (delay time.Duration) {
 	for _, outage := range h.Outages {
 		isAffected := func(call application.Call) bool {
 			return outage.Span == nil || outage.Span.Overlaps(application.GetTableSpan(call.Table))

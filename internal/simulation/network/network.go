@@ -26,19 +26,19 @@ type Packet struct {
 // Verdict is a rule's decision on a packet. The zero Verdict delivers it normally.
 type Verdict struct {
 	IsDropped bool
-	// IsHeld delivers the packet when the rule is removed, as TCP does after a short partition.
-	IsHeld bool
+	// IsDeferred delivers the packet when the rule is removed, as TCP does after a short partition.
+	IsDeferred bool
 	// Delay lets later packets overtake this one.
 	Delay time.Duration
 	// DuplicateDelay, if positive, delivers a second copy that much later.
 	DuplicateDelay time.Duration
-	// Substitute, if set, continues in place of a packet that is dropped or held.
+	// Substitute, if set, continues in place of a packet that is dropped or deferred.
 	Substitute *wire.Envelope
 }
 
 type rule struct {
-	decide func(Packet) Verdict
-	held   []func()
+	decide   func(Packet) Verdict
+	deferred []func()
 }
 
 // Network connects endpoints. Without rules, each link delivers every packet once and in order.
@@ -66,10 +66,10 @@ func (n *Network) AddRule(decide func(Packet) Verdict) (remove func()) {
 	return func() {
 		// A copy, since a rule may remove itself while send iterates.
 		n.rules = slices.DeleteFunc(slices.Clone(n.rules), func(other *rule) bool { return other == added })
-		for _, release := range added.held {
+		for _, release := range added.deferred {
 			release()
 		}
-		added.held = nil
+		added.deferred = nil
 	}
 }
 
@@ -93,14 +93,14 @@ func (n *Network) send(packet Packet) {
 	var delay time.Duration
 	for _, r := range n.rules {
 		verdict := r.decide(packet)
-		if heldData := data; verdict.IsHeld {
-			r.held = append(r.held, func() { n.transmit(packet, heldData, 0) })
+		if deferredData := data; verdict.IsDeferred {
+			r.deferred = append(r.deferred, func() { n.transmit(packet, deferredData, 0) })
 		}
 		switch {
 		case verdict.Substitute != nil:
 			packet.Envelope = verdict.Substitute
 			data = marshalPacket(packet)
-		case verdict.IsDropped || verdict.IsHeld:
+		case verdict.IsDropped || verdict.IsDeferred:
 			return
 		case verdict.DuplicateDelay > 0:
 			n.transmit(packet, data, verdict.DuplicateDelay)

@@ -18,8 +18,8 @@ func TestVerdicts(t *testing.T) {
 	n.NewTransport(recipient, "b").Listen(func(_ string, envelope *wire.Envelope) {
 		sequences = append(sequences, envelope.Sequence)
 	})
-	verdicts := []Verdict{{IsHeld: true}, {Delay: time.Second}, {IsDropped: true}, {DuplicateDelay: 2 * time.Second}, {}, {}, {},
-		{IsHeld: true, Substitute: &wire.Envelope{Sequence: 10}}}
+	verdicts := []Verdict{{IsDeferred: true}, {Delay: time.Second}, {IsDropped: true}, {DuplicateDelay: 2 * time.Second}, {}, {}, {},
+		{IsDeferred: true, Substitute: &wire.Envelope{Sequence: 10}}}
 	removeRule := n.AddRule(func(packet Packet) Verdict { return verdicts[packet.Envelope.Sequence] })
 	process.Go(func() {
 		recipient.Pause()

@@ -32,11 +32,11 @@ type actor struct {
 	wakeTick atomic.Int64                         // 0 unless the region is in Table.timers
 	// dataVersion rises before rows that a read could have needed leave the engine.
 	dataVersion atomic.Uint64
-	// turnCount is odd during a turn. checkedTurnCount is its value at the last call of Table.ResignBlockedReplicas.
-	turnCount        atomic.Uint64
-	checkedTurnCount uint64
+	// handlerStepCount is odd while the handler runs. checkedStepCount is its value at the last call of Table.ResignBlockedReplicas.
+	handlerStepCount atomic.Uint64
+	checkedStepCount uint64
 
-	// Only the region's turns use the fields below.
+	// Only the mailbox's handler uses the fields below.
 	now, deadline time.Duration
 	disk          *disk.Disk
 	replica       *replica.Replica // or nil
@@ -63,17 +63,17 @@ type event struct {
 func newActor(table *Table, regionID uint64) *actor {
 	a := &actor{table: table, regionID: regionID, now: table.Host.Now(), deadline: host.Forever, disk: disk.New(table.Engine)}
 	a.mailbox = batch.NewMailbox(table.Pool, func(events []event) {
-		a.turnCount.Add(1)
-		defer a.turnCount.Add(1)
-		if err := a.runTurn(events); err != nil {
+		a.handlerStepCount.Add(1)
+		defer a.handlerStepCount.Add(1)
+		if err := a.processBatch(events); err != nil {
 			table.Fail(err)
 		}
 	})
 	return a
 }
 
-// runTurn takes the events that have arrived, and then carries out their effects together.
-func (a *actor) runTurn(events []event) (err error) {
+// processBatch takes the events that have arrived, and then carries out their effects together.
+func (a *actor) processBatch(events []event) (err error) {
 	defer disk.Recover(&err)
 	if a.table.isClosed.Load() {
 		return nil // its state may be inconsistent after a failure

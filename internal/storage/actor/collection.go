@@ -28,7 +28,7 @@ type collection struct {
 	// The region's written byte count one VersionRetention before the next sweep and before the last.
 	agedByteCount, sweptByteCount uint64
 	skippedSweepCount             int
-	wasSweepHeld                  bool // the last sweep left versions that a later one must delete
+	wasSweepLimited               bool // the last sweep left versions that a later one must delete
 	nextMeasureTime               time.Duration
 	needsMeasurement              bool
 	// nextColdScanByteCount is the written byte count from which splitColdRows may scan again.
@@ -80,36 +80,36 @@ func (l *leader) collectVersions() {
 	}
 	agedByteCount := c.agedByteCount
 	c.sweepTime, c.agedByteCount = l.now, l.state.Applied.WrittenByteCount
-	floor, isHeld := l.getVersionFloor()
+	floor, isProtected := l.getVersionFloor()
 	switch writtenByteCount := agedByteCount - c.sweptByteCount; {
-	case c.wasSweepHeld && !isHeld:
+	case c.wasSweepLimited && !isProtected:
 	case writtenByteCount == 0:
 		return
 	case writtenByteCount < l.state.MeasuredByteCount/rescanDivisor && c.skippedSweepCount < maxSkippedSweepCount:
 		c.skippedSweepCount++
 		return
 	}
-	c.sweptByteCount, c.skippedSweepCount, c.wasSweepHeld = agedByteCount, 0, isHeld
+	c.sweptByteCount, c.skippedSweepCount, c.wasSweepLimited = agedByteCount, 0, isProtected
 	// Clients' clocks must have passed the floor too. Timestamps never come back after the nodes' clocks
 	// ran ahead, and every new request would look expired.
 	requestMillis, retentionMillis := min(t.Clock.GetTimestamp()/1000, l.state.Applied.MaxRequestMillis), uint64(t.Tuning.RequestRetention.Milliseconds())
 	floors := &format.Floors{Version: floor, RequestMillis: requestMillis - min(requestMillis, retentionMillis)}
 	l.proposeCollect(&format.Collect{Floors: floors, Sweep: true}, func(*wire.Failure) {
-		c.wasSweepHeld = c.wasSweepHeld || l.state.Floors.GetVersion() < floor // by a prepare
+		c.wasSweepLimited = c.wasSweepLimited || l.state.Floors.GetVersion() < floor // by a prepare
 	})
 }
 
 // getVersionFloor returns the oldest timestamp that must stay readable, and whether a backup or an
 // export holds it back.
-func (l *leader) getVersionFloor() (floor kv.Timestamp, isHeld bool) {
+func (l *leader) getVersionFloor() (floor kv.Timestamp, isProtected bool) {
 	t := l.table
 	floor = t.computeFloor(t.Tuning.VersionRetention)
-	for _, hold := range t.GetClusterInfo().GarbageHolds {
-		if hold.Expiry >= t.Clock.GetTimestamp() && hold.Timestamp < floor {
-			floor, isHeld = hold.Timestamp, true
+	for _, protection := range t.GetClusterInfo().SnapshotProtections {
+		if protection.Expiry >= t.Clock.GetTimestamp() && protection.Timestamp < floor {
+			floor, isProtected = protection.Timestamp, true
 		}
 	}
-	return floor, isHeld
+	return floor, isProtected
 }
 
 // measure scans the region, records its size, and splits it in the middle if it is too large.

@@ -266,7 +266,7 @@ func (l *leader) takeProposedEntry() (entry proposedEntry) {
 	return entry
 }
 
-// postIfLeading runs call in a later turn, unless the term has ended by then.
+// postIfLeading runs call in a later batch of events, unless the term has ended by then.
 func (l *leader) postIfLeading(call func()) {
 	l.Post(func() {
 		if l.leader == l {

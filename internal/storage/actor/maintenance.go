@@ -129,7 +129,7 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 }
 
 // computeWatermark returns the value of wire.Watermarks, and what has kept reads waiting for a while, if anything.
-func (l *leader) computeWatermark() (watermark kv.Timestamp, hold *wire.Hold) {
+func (l *leader) computeWatermark() (watermark kv.Timestamp, hold *wire.FrontierHold) {
 	clock := l.table.Clock
 	if watermark = clock.GetStamp().GetTimestamp(); !l.closed.IsConfirmed(clock.GetRequiredConfirmation(watermark)) {
 		watermark = l.closed.GetConfirmed()
@@ -137,11 +137,11 @@ func (l *leader) computeWatermark() (watermark kv.Timestamp, hold *wire.Hold) {
 	id, lowerBound, isInDoubt := l.transactions.GetOldest()
 	switch oldBound := clock.GetTimestampBefore(minHoldAge); {
 	case !l.HasLiveQuorum():
-		hold = &wire.Hold{Reason: wire.Hold_NO_QUORUM, Bound: min(l.closed.GetConfirmed(), lowerBound), RegionId: l.regionID}
+		hold = &wire.FrontierHold{Reason: wire.FrontierHold_NO_QUORUM, Bound: min(l.closed.GetConfirmed(), lowerBound), RegionId: l.regionID}
 	case isInDoubt && lowerBound < oldBound:
-		hold = &wire.Hold{Reason: wire.Hold_LOCK, Bound: lowerBound, RegionId: l.regionID, TransactionId: wire.NewTransactionID(id)}
+		hold = &wire.FrontierHold{Reason: wire.FrontierHold_LOCK, Bound: lowerBound, RegionId: l.regionID, TransactionId: wire.NewTransactionID(id)}
 	case l.split != nil && l.split.blocks(l.split.leavingSpan, oldBound):
-		hold = &wire.Hold{Reason: wire.Hold_SPLIT, Bound: l.split.lowerBound, RegionId: l.regionID}
+		hold = &wire.FrontierHold{Reason: wire.FrontierHold_SPLIT, Bound: l.split.lowerBound, RegionId: l.regionID}
 	}
 	return min(watermark, lowerBound), hold
 }

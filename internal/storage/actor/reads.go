@@ -190,7 +190,7 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 	l.startReadJob(read.to, request, ranges)
 }
 
-// startReadJob reads beside the region's turns, since the rows may be on disk, or behind many deleted ones.
+// startReadJob reads outside the region's actor, since the rows may be on disk, or behind many deleted ones.
 func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv.ReadRange) {
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
 	t.Metrics.ReadCount.Inc()

@@ -171,26 +171,26 @@ func (t *Table) ObservePeer(change peer.Change) {
 	}
 }
 
-// TickAll makes every region check its timers, as after a change of peer.Table.IsDiskSlow.
+// TickAll makes every region check its timers, as after a change of peer.Table.IsShedding.
 func (t *Table) TickAll() {
 	for _, a := range t.listActors() {
 		a.Post(func() { a.WakeBy(0) }, true)
 	}
 }
 
-// ResignBlockedReplicas starts an election in each region whose turn has lasted since the previous call, if the local replica
+// ResignBlockedReplicas starts an election in each region whose handler has run since the previous call, if the local replica
 // leads. It cannot hand over, and its followers see a live store. One task calls it, while a read of the disk is slow.
 func (t *Table) ResignBlockedReplicas() {
 	for _, a := range t.listActors() {
-		turnCount, status := a.turnCount.Load(), a.status.Load()
-		if turnCount%2 == 1 && turnCount == a.checkedTurnCount && status != nil && status.Report != nil {
+		handlerStepCount, status := a.handlerStepCount.Load(), a.status.Load()
+		if handlerStepCount%2 == 1 && handlerStepCount == a.checkedStepCount && status != nil && status.Report != nil {
 			replica.Resign(t.Peers, status.Report.Region, status.ReplicaID, status.Report.Term)
 		}
-		a.checkedTurnCount = turnCount
+		a.checkedStepCount = handlerStepCount
 	}
 }
 
-// visitActors calls visit in each region's turn, and blocks until all are done. It reports false after Interrupt.
+// visitActors calls visit on each region's actor, and blocks until all are done. It reports false after Interrupt.
 func (t *Table) visitActors(visit func(*actor)) bool {
 	done := t.Host.NewSignal()
 	for group := range slices.Chunk(t.listActors(), visitGroupSize) {

@@ -41,7 +41,7 @@ func NewPrepare(prepare *wire.Prepare) *Prepare {
 		PartIndex: prepare.PartIndex, PartCount: prepare.PartCount,
 		Records: convertAll(prepare.Records, func(r *wire.RequestRecord) *RequestRecord {
 			return &RequestRecord{
-				Anchor: r.Anchor, Hash: r.Hash, TimeMillis: r.TimeMillis, Reply: r.Reply,
+				RoutingKey: r.RoutingKey, Hash: r.Hash, TimeMillis: r.TimeMillis, Reply: r.Reply,
 				TimestampOffset: r.TimestampOffset, RestoredTimestamp: r.RestoredTimestamp,
 			}
 		}),
@@ -87,12 +87,12 @@ func (s *StoreRecord) toWire() *wire.StoreRecord {
 	return &wire.StoreRecord{Id: s.Id, Address: s.Address, Zone: s.Zone, State: wire.StoreRecord_State(s.State)}
 }
 
-func newGarbageHold(h *wire.GarbageHold) *GarbageHold {
-	return &GarbageHold{Id: h.GetId(), Timestamp: h.GetTimestamp(), Expiry: h.GetExpiry()}
+func newSnapshotProtection(h *wire.SnapshotProtection) *SnapshotProtection {
+	return &SnapshotProtection{Id: h.GetId(), Timestamp: h.GetTimestamp(), Expiry: h.GetExpiry()}
 }
 
-func (h *GarbageHold) toWire() *wire.GarbageHold {
-	return &wire.GarbageHold{Id: h.Id, Timestamp: h.Timestamp, Expiry: h.Expiry}
+func (h *SnapshotProtection) toWire() *wire.SnapshotProtection {
+	return &wire.SnapshotProtection{Id: h.Id, Timestamp: h.Timestamp, Expiry: h.Expiry}
 }
 
 // NewClusterInfo converts a description of the cluster to its stored form.
@@ -100,7 +100,7 @@ func NewClusterInfo(c *wire.ClusterInfo) *ClusterInfo {
 	return &ClusterInfo{
 		ClusterId: c.ClusterId, SystemTerm: c.SystemTerm, Version: c.Version, SystemLeaderAddress: c.SystemLeaderAddress,
 		SystemRegion: NewRegion(c.SystemRegion), Stores: convertAll(c.Stores, NewStoreRecord), ReplicationFactor: c.ReplicationFactor,
-		IsFormed: c.IsFormed, GarbageHolds: convertAll(c.GarbageHolds, newGarbageHold), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
+		IsFormed: c.IsFormed, SnapshotProtections: convertAll(c.SnapshotProtections, newSnapshotProtection), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
 	}
 }
 
@@ -109,7 +109,7 @@ func (c *ClusterInfo) ToWire() *wire.ClusterInfo {
 	return &wire.ClusterInfo{
 		ClusterId: c.ClusterId, SystemTerm: c.SystemTerm, Version: c.Version, SystemLeaderAddress: c.SystemLeaderAddress,
 		SystemRegion: c.SystemRegion.ToWire(), Stores: convertAll(c.Stores, (*StoreRecord).toWire), ReplicationFactor: c.ReplicationFactor,
-		IsFormed: c.IsFormed, GarbageHolds: convertAll(c.GarbageHolds, (*GarbageHold).toWire), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
+		IsFormed: c.IsFormed, SnapshotProtections: convertAll(c.SnapshotProtections, (*SnapshotProtection).toWire), MaxLegacyRequestMillis: c.MaxLegacyRequestMillis,
 	}
 }
 
@@ -126,8 +126,8 @@ func NewSystemChange(request *wire.SystemRequest) *SystemChange {
 	case *wire.SystemRequest_ActivateCatalog:
 		activation := change.ActivateCatalog
 		stored.Change = &SystemChange_ActivateCatalog{&ActivateCatalog{ExpectedVersion: activation.GetExpectedVersion(), Version: activation.GetVersion()}}
-	case *wire.SystemRequest_HoldGarbage:
-		stored.Change = &SystemChange_HoldGarbage{newGarbageHold(change.HoldGarbage)}
+	case *wire.SystemRequest_ProtectSnapshot:
+		stored.Change = &SystemChange_ProtectSnapshot{newSnapshotProtection(change.ProtectSnapshot)}
 	case *wire.SystemRequest_SkipToTimestamp:
 		stored.Change = &SystemChange_SkipToTimestamp{change.SkipToTimestamp}
 	case *wire.SystemRequest_MarkFormed:

@@ -7,12 +7,11 @@
 package format
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1447,7 +1446,7 @@ func (x *Participant) GetStoreIds() []uint64 {
 
 type RequestRecord struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Anchor            []byte                 `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	RoutingKey        []byte                 `protobuf:"bytes,1,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
 	Hash              []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	TimeMillis        uint64                 `protobuf:"varint,3,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
 	Reply             []byte                 `protobuf:"bytes,4,opt,name=reply,proto3" json:"reply,omitempty"`
@@ -1487,9 +1486,9 @@ func (*RequestRecord) Descriptor() ([]byte, []int) {
 	return file_format_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *RequestRecord) GetAnchor() []byte {
+func (x *RequestRecord) GetRoutingKey() []byte {
 	if x != nil {
-		return x.Anchor
+		return x.RoutingKey
 	}
 	return nil
 }
@@ -1909,7 +1908,7 @@ type SystemChange struct {
 	//	*SystemChange_SetStoreState
 	//	*SystemChange_AllocateRegionIds
 	//	*SystemChange_ActivateCatalog
-	//	*SystemChange_HoldGarbage
+	//	*SystemChange_ProtectSnapshot
 	//	*SystemChange_SkipToTimestamp
 	//	*SystemChange_RaiseCeiling
 	//	*SystemChange_MarkFormed
@@ -1991,10 +1990,10 @@ func (x *SystemChange) GetActivateCatalog() *ActivateCatalog {
 	return nil
 }
 
-func (x *SystemChange) GetHoldGarbage() *GarbageHold {
+func (x *SystemChange) GetProtectSnapshot() *SnapshotProtection {
 	if x != nil {
-		if x, ok := x.Change.(*SystemChange_HoldGarbage); ok {
-			return x.HoldGarbage
+		if x, ok := x.Change.(*SystemChange_ProtectSnapshot); ok {
+			return x.ProtectSnapshot
 		}
 	}
 	return nil
@@ -2047,8 +2046,8 @@ type SystemChange_ActivateCatalog struct {
 	ActivateCatalog *ActivateCatalog `protobuf:"bytes,4,opt,name=activate_catalog,json=activateCatalog,proto3,oneof"`
 }
 
-type SystemChange_HoldGarbage struct {
-	HoldGarbage *GarbageHold `protobuf:"bytes,5,opt,name=hold_garbage,json=holdGarbage,proto3,oneof"`
+type SystemChange_ProtectSnapshot struct {
+	ProtectSnapshot *SnapshotProtection `protobuf:"bytes,5,opt,name=protect_snapshot,json=protectSnapshot,proto3,oneof"`
 }
 
 type SystemChange_SkipToTimestamp struct {
@@ -2071,7 +2070,7 @@ func (*SystemChange_AllocateRegionIds) isSystemChange_Change() {}
 
 func (*SystemChange_ActivateCatalog) isSystemChange_Change() {}
 
-func (*SystemChange_HoldGarbage) isSystemChange_Change() {}
+func (*SystemChange_ProtectSnapshot) isSystemChange_Change() {}
 
 func (*SystemChange_SkipToTimestamp) isSystemChange_Change() {}
 
@@ -2199,7 +2198,7 @@ func (x *StoreRecord) GetState() int32 {
 	return 0
 }
 
-type GarbageHold struct {
+type SnapshotProtection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -2208,20 +2207,20 @@ type GarbageHold struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GarbageHold) Reset() {
-	*x = GarbageHold{}
+func (x *SnapshotProtection) Reset() {
+	*x = SnapshotProtection{}
 	mi := &file_format_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GarbageHold) String() string {
+func (x *SnapshotProtection) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GarbageHold) ProtoMessage() {}
+func (*SnapshotProtection) ProtoMessage() {}
 
-func (x *GarbageHold) ProtoReflect() protoreflect.Message {
+func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
 	mi := &file_format_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2233,26 +2232,26 @@ func (x *GarbageHold) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GarbageHold.ProtoReflect.Descriptor instead.
-func (*GarbageHold) Descriptor() ([]byte, []int) {
+// Deprecated: Use SnapshotProtection.ProtoReflect.Descriptor instead.
+func (*SnapshotProtection) Descriptor() ([]byte, []int) {
 	return file_format_proto_rawDescGZIP(), []int{29}
 }
 
-func (x *GarbageHold) GetId() uint64 {
+func (x *SnapshotProtection) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *GarbageHold) GetTimestamp() uint64 {
+func (x *SnapshotProtection) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
 	}
 	return 0
 }
 
-func (x *GarbageHold) GetExpiry() uint64 {
+func (x *SnapshotProtection) GetExpiry() uint64 {
 	if x != nil {
 		return x.Expiry
 	}
@@ -2261,19 +2260,19 @@ func (x *GarbageHold) GetExpiry() uint64 {
 
 // SystemState is the state of the system region.
 type SystemState struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId         uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	ReplicationFactor uint32                 `protobuf:"varint,2,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
-	IsFormed          bool                   `protobuf:"varint,3,opt,name=is_formed,json=isFormed,proto3" json:"is_formed,omitempty"`
-	Version           uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"` // rises with every change that ClusterInfo shows
-	Ceiling           uint64                 `protobuf:"varint,5,opt,name=ceiling,proto3" json:"ceiling,omitempty"` // no issued timestamp exceeds it
-	SkippedTo         uint64                 `protobuf:"varint,6,opt,name=skipped_to,json=skippedTo,proto3" json:"skipped_to,omitempty"`
-	CatalogVersion    uint64                 `protobuf:"varint,7,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	NextRegionId      uint64                 `protobuf:"varint,8,opt,name=next_region_id,json=nextRegionId,proto3" json:"next_region_id,omitempty"`
-	Stores            []*StoreRecord         `protobuf:"bytes,9,rep,name=stores,proto3" json:"stores,omitempty"`
-	GarbageHolds      []*GarbageHold         `protobuf:"bytes,10,rep,name=garbage_holds,json=garbageHolds,proto3" json:"garbage_holds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId           uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ReplicationFactor   uint32                 `protobuf:"varint,2,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
+	IsFormed            bool                   `protobuf:"varint,3,opt,name=is_formed,json=isFormed,proto3" json:"is_formed,omitempty"`
+	Version             uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"` // rises with every change that ClusterInfo shows
+	Ceiling             uint64                 `protobuf:"varint,5,opt,name=ceiling,proto3" json:"ceiling,omitempty"` // no issued timestamp exceeds it
+	SkippedTo           uint64                 `protobuf:"varint,6,opt,name=skipped_to,json=skippedTo,proto3" json:"skipped_to,omitempty"`
+	CatalogVersion      uint64                 `protobuf:"varint,7,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	NextRegionId        uint64                 `protobuf:"varint,8,opt,name=next_region_id,json=nextRegionId,proto3" json:"next_region_id,omitempty"`
+	Stores              []*StoreRecord         `protobuf:"bytes,9,rep,name=stores,proto3" json:"stores,omitempty"`
+	SnapshotProtections []*SnapshotProtection  `protobuf:"bytes,10,rep,name=snapshot_protections,json=snapshotProtections,proto3" json:"snapshot_protections,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SystemState) Reset() {
@@ -2369,9 +2368,9 @@ func (x *SystemState) GetStores() []*StoreRecord {
 	return nil
 }
 
-func (x *SystemState) GetGarbageHolds() []*GarbageHold {
+func (x *SystemState) GetSnapshotProtections() []*SnapshotProtection {
 	if x != nil {
-		return x.GarbageHolds
+		return x.SnapshotProtections
 	}
 	return nil
 }
@@ -2387,7 +2386,7 @@ type ClusterInfo struct {
 	Stores                 []*StoreRecord         `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
 	ReplicationFactor      uint32                 `protobuf:"varint,7,opt,name=replication_factor,json=replicationFactor,proto3" json:"replication_factor,omitempty"`
 	IsFormed               bool                   `protobuf:"varint,8,opt,name=is_formed,json=isFormed,proto3" json:"is_formed,omitempty"`
-	GarbageHolds           []*GarbageHold         `protobuf:"bytes,9,rep,name=garbage_holds,json=garbageHolds,proto3" json:"garbage_holds,omitempty"`
+	SnapshotProtections    []*SnapshotProtection  `protobuf:"bytes,9,rep,name=snapshot_protections,json=snapshotProtections,proto3" json:"snapshot_protections,omitempty"`
 	MaxLegacyRequestMillis uint64                 `protobuf:"varint,10,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -2479,9 +2478,9 @@ func (x *ClusterInfo) GetIsFormed() bool {
 	return false
 }
 
-func (x *ClusterInfo) GetGarbageHolds() []*GarbageHold {
+func (x *ClusterInfo) GetSnapshotProtections() []*SnapshotProtection {
 	if x != nil {
-		return x.GarbageHolds
+		return x.SnapshotProtections
 	}
 	return nil
 }
@@ -2910,9 +2909,10 @@ const file_format_proto_rawDesc = "" +
 	" \x01(\rR\tpartCount\"G\n" +
 	"\vParticipant\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1b\n" +
-	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\"\xcc\x01\n" +
-	"\rRequestRecord\x12\x16\n" +
-	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x12\n" +
+	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\"\xd5\x01\n" +
+	"\rRequestRecord\x12\x1f\n" +
+	"\vrouting_key\x18\x01 \x01(\fR\n" +
+	"routingKey\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1f\n" +
 	"\vtime_millis\x18\x03 \x01(\x04R\n" +
 	"timeMillis\x12\x14\n" +
@@ -2949,13 +2949,13 @@ const file_format_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x121\n" +
-	"\x15at_written_byte_count\x18\x03 \x01(\x04R\x12atWrittenByteCount\"\xcc\x03\n" +
+	"\x15at_written_byte_count\x18\x03 \x01(\x04R\x12atWrittenByteCount\"\xdb\x03\n" +
 	"\fSystemChange\x121\n" +
 	"\x04join\x18\x01 \x01(\v2\x1b.readset.format.StoreRecordH\x00R\x04join\x12E\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x1b.readset.format.StoreRecordH\x00R\rsetStoreState\x120\n" +
 	"\x13allocate_region_ids\x18\x03 \x01(\rH\x00R\x11allocateRegionIds\x12L\n" +
-	"\x10activate_catalog\x18\x04 \x01(\v2\x1f.readset.format.ActivateCatalogH\x00R\x0factivateCatalog\x12@\n" +
-	"\fhold_garbage\x18\x05 \x01(\v2\x1b.readset.format.GarbageHoldH\x00R\vholdGarbage\x12,\n" +
+	"\x10activate_catalog\x18\x04 \x01(\v2\x1f.readset.format.ActivateCatalogH\x00R\x0factivateCatalog\x12O\n" +
+	"\x10protect_snapshot\x18\x05 \x01(\v2\".readset.format.SnapshotProtectionH\x00R\x0fprotectSnapshot\x12,\n" +
 	"\x11skip_to_timestamp\x18\x06 \x01(\x04H\x00R\x0fskipToTimestamp\x12%\n" +
 	"\rraise_ceiling\x18\a \x01(\x04H\x00R\fraiseCeiling\x12!\n" +
 	"\vmark_formed\x18\b \x01(\bH\x00R\n" +
@@ -2968,11 +2968,11 @@ const file_format_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\x05R\x05state\"S\n" +
-	"\vGarbageHold\x12\x0e\n" +
+	"\x05state\x18\x04 \x01(\x05R\x05state\"Z\n" +
+	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\x91\x03\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xa6\x03\n" +
 	"\vSystemState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
@@ -2984,9 +2984,9 @@ const file_format_proto_rawDesc = "" +
 	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\x12'\n" +
 	"\x0fcatalog_version\x18\a \x01(\x04R\x0ecatalogVersion\x12$\n" +
 	"\x0enext_region_id\x18\b \x01(\x04R\fnextRegionId\x123\n" +
-	"\x06stores\x18\t \x03(\v2\x1b.readset.format.StoreRecordR\x06stores\x12@\n" +
-	"\rgarbage_holds\x18\n" +
-	" \x03(\v2\x1b.readset.format.GarbageHoldR\fgarbageHolds\"\xd6\x03\n" +
+	"\x06stores\x18\t \x03(\v2\x1b.readset.format.StoreRecordR\x06stores\x12U\n" +
+	"\x14snapshot_protections\x18\n" +
+	" \x03(\v2\".readset.format.SnapshotProtectionR\x13snapshotProtections\"\xeb\x03\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -2997,8 +2997,8 @@ const file_format_proto_rawDesc = "" +
 	"\rsystem_region\x18\x05 \x01(\v2\x16.readset.format.RegionR\fsystemRegion\x123\n" +
 	"\x06stores\x18\x06 \x03(\v2\x1b.readset.format.StoreRecordR\x06stores\x12-\n" +
 	"\x12replication_factor\x18\a \x01(\rR\x11replicationFactor\x12\x1b\n" +
-	"\tis_formed\x18\b \x01(\bR\bisFormed\x12@\n" +
-	"\rgarbage_holds\x18\t \x03(\v2\x1b.readset.format.GarbageHoldR\fgarbageHolds\x129\n" +
+	"\tis_formed\x18\b \x01(\bR\bisFormed\x12U\n" +
+	"\x14snapshot_protections\x18\t \x03(\v2\".readset.format.SnapshotProtectionR\x13snapshotProtections\x129\n" +
 	"\x19max_legacy_request_millis\x18\n" +
 	" \x01(\x04R\x16maxLegacyRequestMillis\"r\n" +
 	"\x19LegacyPreparedTransaction\x127\n" +
@@ -3066,7 +3066,7 @@ var file_format_proto_goTypes = []any{
 	(*SystemChange)(nil),              // 26: readset.format.SystemChange
 	(*ActivateCatalog)(nil),           // 27: readset.format.ActivateCatalog
 	(*StoreRecord)(nil),               // 28: readset.format.StoreRecord
-	(*GarbageHold)(nil),               // 29: readset.format.GarbageHold
+	(*SnapshotProtection)(nil),        // 29: readset.format.SnapshotProtection
 	(*SystemState)(nil),               // 30: readset.format.SystemState
 	(*ClusterInfo)(nil),               // 31: readset.format.ClusterInfo
 	(*LegacyPreparedTransaction)(nil), // 32: readset.format.LegacyPreparedTransaction
@@ -3109,12 +3109,12 @@ var file_format_proto_depIdxs = []int32{
 	28, // 30: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
 	28, // 31: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
 	27, // 32: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
-	29, // 33: readset.format.SystemChange.hold_garbage:type_name -> readset.format.GarbageHold
+	29, // 33: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
 	28, // 34: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
-	29, // 35: readset.format.SystemState.garbage_holds:type_name -> readset.format.GarbageHold
+	29, // 35: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
 	8,  // 36: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
 	28, // 37: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
-	29, // 38: readset.format.ClusterInfo.garbage_holds:type_name -> readset.format.GarbageHold
+	29, // 38: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
 	33, // 39: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
 	15, // 40: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
 	16, // 41: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
@@ -3150,7 +3150,7 @@ func file_format_proto_init() {
 		(*SystemChange_SetStoreState)(nil),
 		(*SystemChange_AllocateRegionIds)(nil),
 		(*SystemChange_ActivateCatalog)(nil),
-		(*SystemChange_HoldGarbage)(nil),
+		(*SystemChange_ProtectSnapshot)(nil),
 		(*SystemChange_SkipToTimestamp)(nil),
 		(*SystemChange_RaiseCeiling)(nil),
 		(*SystemChange_MarkFormed)(nil),

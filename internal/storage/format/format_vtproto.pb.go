@@ -7,11 +7,10 @@ package format
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
 )
 
 const (
@@ -539,10 +538,10 @@ func (m *RequestRecord) CloneVT() *RequestRecord {
 	r.TimeMillis = m.TimeMillis
 	r.TimestampOffset = m.TimestampOffset
 	r.RestoredTimestamp = m.RestoredTimestamp
-	if rhs := m.Anchor; rhs != nil {
+	if rhs := m.RoutingKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Anchor = tmpBytes
+		r.RoutingKey = tmpBytes
 	}
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -763,12 +762,12 @@ func (m *SystemChange_ActivateCatalog) CloneVT() isSystemChange_Change {
 	return r
 }
 
-func (m *SystemChange_HoldGarbage) CloneVT() isSystemChange_Change {
+func (m *SystemChange_ProtectSnapshot) CloneVT() isSystemChange_Change {
 	if m == nil {
-		return (*SystemChange_HoldGarbage)(nil)
+		return (*SystemChange_ProtectSnapshot)(nil)
 	}
-	r := new(SystemChange_HoldGarbage)
-	r.HoldGarbage = m.HoldGarbage.CloneVT()
+	r := new(SystemChange_ProtectSnapshot)
+	r.ProtectSnapshot = m.ProtectSnapshot.CloneVT()
 	return r
 }
 
@@ -837,11 +836,11 @@ func (m *StoreRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *GarbageHold) CloneVT() *GarbageHold {
+func (m *SnapshotProtection) CloneVT() *SnapshotProtection {
 	if m == nil {
-		return (*GarbageHold)(nil)
+		return (*SnapshotProtection)(nil)
 	}
-	r := new(GarbageHold)
+	r := new(SnapshotProtection)
 	r.Id = m.Id
 	r.Timestamp = m.Timestamp
 	r.Expiry = m.Expiry
@@ -852,7 +851,7 @@ func (m *GarbageHold) CloneVT() *GarbageHold {
 	return r
 }
 
-func (m *GarbageHold) CloneMessageVT() proto.Message {
+func (m *SnapshotProtection) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -876,12 +875,12 @@ func (m *SystemState) CloneVT() *SystemState {
 		}
 		r.Stores = tmpContainer
 	}
-	if rhs := m.GarbageHolds; rhs != nil {
-		tmpContainer := make([]*GarbageHold, len(rhs))
+	if rhs := m.SnapshotProtections; rhs != nil {
+		tmpContainer := make([]*SnapshotProtection, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.GarbageHolds = tmpContainer
+		r.SnapshotProtections = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -914,12 +913,12 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 		}
 		r.Stores = tmpContainer
 	}
-	if rhs := m.GarbageHolds; rhs != nil {
-		tmpContainer := make([]*GarbageHold, len(rhs))
+	if rhs := m.SnapshotProtections; rhs != nil {
+		tmpContainer := make([]*SnapshotProtection, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.GarbageHolds = tmpContainer
+		r.SnapshotProtections = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2428,10 +2427,10 @@ func (m *RequestRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if len(m.Anchor) > 0 {
-		i -= len(m.Anchor)
-		copy(dAtA[i:], m.Anchor)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Anchor)))
+	if len(m.RoutingKey) > 0 {
+		i -= len(m.RoutingKey)
+		copy(dAtA[i:], m.RoutingKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RoutingKey)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2908,15 +2907,15 @@ func (m *SystemChange_ActivateCatalog) MarshalToSizedBufferVT(dAtA []byte) (int,
 	}
 	return len(dAtA) - i, nil
 }
-func (m *SystemChange_HoldGarbage) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SystemChange_ProtectSnapshot) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SystemChange_HoldGarbage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SystemChange_ProtectSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.HoldGarbage != nil {
-		size, err := m.HoldGarbage.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ProtectSnapshot != nil {
+		size, err := m.ProtectSnapshot.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3073,7 +3072,7 @@ func (m *StoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *GarbageHold) MarshalVT() (dAtA []byte, err error) {
+func (m *SnapshotProtection) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3086,12 +3085,12 @@ func (m *GarbageHold) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *GarbageHold) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SnapshotProtection) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *GarbageHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SnapshotProtection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3152,9 +3151,9 @@ func (m *SystemState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.GarbageHolds) > 0 {
-		for iNdEx := len(m.GarbageHolds) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.GarbageHolds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.SnapshotProtections) > 0 {
+		for iNdEx := len(m.SnapshotProtections) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SnapshotProtections[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -3260,9 +3259,9 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if len(m.GarbageHolds) > 0 {
-		for iNdEx := len(m.GarbageHolds) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.GarbageHolds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.SnapshotProtections) > 0 {
+		for iNdEx := len(m.SnapshotProtections) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SnapshotProtections[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -4193,7 +4192,7 @@ func (m *RequestRecord) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Anchor)
+	l = len(m.RoutingKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4410,14 +4409,14 @@ func (m *SystemChange_ActivateCatalog) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *SystemChange_HoldGarbage) SizeVT() (n int) {
+func (m *SystemChange_ProtectSnapshot) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.HoldGarbage != nil {
-		l = m.HoldGarbage.SizeVT()
+	if m.ProtectSnapshot != nil {
+		l = m.ProtectSnapshot.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -4491,7 +4490,7 @@ func (m *StoreRecord) SizeVT() (n int) {
 	return n
 }
 
-func (m *GarbageHold) SizeVT() (n int) {
+func (m *SnapshotProtection) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4546,8 +4545,8 @@ func (m *SystemState) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.GarbageHolds) > 0 {
-		for _, e := range m.GarbageHolds {
+	if len(m.SnapshotProtections) > 0 {
+		for _, e := range m.SnapshotProtections {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4591,8 +4590,8 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	if m.IsFormed {
 		n += 2
 	}
-	if len(m.GarbageHolds) > 0 {
-		for _, e := range m.GarbageHolds {
+	if len(m.SnapshotProtections) > 0 {
+		for _, e := range m.SnapshotProtections {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -7825,7 +7824,7 @@ func (m *RequestRecord) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Anchor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutingKey", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -7852,9 +7851,9 @@ func (m *RequestRecord) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Anchor = append(m.Anchor[:0], dAtA[iNdEx:postIndex]...)
-			if m.Anchor == nil {
-				m.Anchor = []byte{}
+			m.RoutingKey = append(m.RoutingKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.RoutingKey == nil {
+				m.RoutingKey = []byte{}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -9072,7 +9071,7 @@ func (m *SystemChange) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldGarbage", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtectSnapshot", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9099,16 +9098,16 @@ func (m *SystemChange) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Change.(*SystemChange_HoldGarbage); ok {
-				if err := oneof.HoldGarbage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Change.(*SystemChange_ProtectSnapshot); ok {
+				if err := oneof.ProtectSnapshot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &GarbageHold{}
+				v := &SnapshotProtection{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Change = &SystemChange_HoldGarbage{HoldGarbage: v}
+				m.Change = &SystemChange_ProtectSnapshot{ProtectSnapshot: v}
 			}
 			iNdEx = postIndex
 		case 6:
@@ -9427,7 +9426,7 @@ func (m *StoreRecord) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *GarbageHold) UnmarshalVT(dAtA []byte) error {
+func (m *SnapshotProtection) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9450,10 +9449,10 @@ func (m *GarbageHold) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: GarbageHold: wiretype end group for non-group")
+			return fmt.Errorf("proto: SnapshotProtection: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: GarbageHold: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SnapshotProtection: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9735,7 +9734,7 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GarbageHolds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotProtections", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9762,8 +9761,8 @@ func (m *SystemState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.GarbageHolds = append(m.GarbageHolds, &GarbageHold{})
-			if err := m.GarbageHolds[len(m.GarbageHolds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.SnapshotProtections = append(m.SnapshotProtections, &SnapshotProtection{})
+			if err := m.SnapshotProtections[len(m.SnapshotProtections)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10009,7 +10008,7 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 			m.IsFormed = bool(v != 0)
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GarbageHolds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotProtections", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10036,8 +10035,8 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.GarbageHolds = append(m.GarbageHolds, &GarbageHold{})
-			if err := m.GarbageHolds[len(m.GarbageHolds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.SnapshotProtections = append(m.SnapshotProtections, &SnapshotProtection{})
+			if err := m.SnapshotProtections[len(m.SnapshotProtections)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

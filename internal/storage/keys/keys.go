@@ -3,7 +3,7 @@
 //	d  versions of user keys (package mvcc)
 //	l  region id, index: the Raft log entries that a checkpoint had to keep
 //	m  region id, kind: the replicated state of a region, other than its rows and requests
-//	q  anchor, time, hash: request records
+//	q  routing key, time, hash: request records
 //	r  region id: the Raft state of a replica
 //	s  the state of the store itself
 //
@@ -57,8 +57,8 @@ const (
 	// RequestHashLength is the length of wire.RequestRecord.Hash.
 	RequestHashLength   = 16
 	requestSuffixLength = 8 + RequestHashLength
-	// RequestMillisLimit is above the time of every record. An anchor has no terminator, so the two leading zeros of a
-	// time are what sorts its records before those of a longer anchor.
+	// RequestMillisLimit is above the time of every record. A routing key has no terminator, so the two leading zeros of a
+	// time are what sorts its records before those of a longer routing key.
 	RequestMillisLimit = 1 << 48
 )
 
@@ -109,15 +109,15 @@ func GetStateKind(key []byte) StateKind { return StateKind(key[regionPrefixLengt
 // GetStateSpan returns the m keys of a region.
 func GetStateSpan(regionID uint64) kv.Span { return getPrefixSpan(getRegionPrefix('m', regionID)) }
 
-// GetRequestSpan returns the records whose anchors lie in span. Anchors are encoded like user keys.
+// GetRequestSpan returns the records whose routing keys lie in span. Routing keys are encoded like user keys.
 func GetRequestSpan(span kv.Span) kv.Span {
 	encoded := mvcc.GetEngineSpan(span)
 	return kv.Span{Start: append([]byte{'q'}, encoded.Start[1:]...), End: append([]byte{'q'}, encoded.End[1:]...)}
 }
 
 // GetRequest returns the key of a format.StoredRequest.
-func GetRequest(anchor []byte, timeMillis uint64, hash []byte) []byte {
-	key := mvcc.AppendBound(make([]byte, 0, 1+2*len(anchor)+requestSuffixLength), anchor)
+func GetRequest(routingKey []byte, timeMillis uint64, hash []byte) []byte {
+	key := mvcc.AppendBound(make([]byte, 0, 1+2*len(routingKey)+requestSuffixLength), routingKey)
 	key[0] = 'q'
 	return append(AppendRequestTime(key, timeMillis), hash...)
 }
@@ -128,13 +128,13 @@ func DecodeRequest(key []byte) (timeMillis uint64, hash []byte) {
 	return binary.BigEndian.Uint64(suffix), suffix[8:]
 }
 
-// GetRequestPrefix returns the part of a request key that all records of its anchor share.
+// GetRequestPrefix returns the part of a request key that all records of its routing key share.
 func GetRequestPrefix(key []byte) []byte {
 	length := len(key) - requestSuffixLength
 	return key[:length:length]
 }
 
-// AppendRequestTime returns the lowest key of an anchor's records at or after timeMillis.
+// AppendRequestTime returns the lowest key of a routing key's records at or after timeMillis.
 func AppendRequestTime(prefix []byte, timeMillis uint64) []byte {
 	return binary.BigEndian.AppendUint64(prefix, timeMillis)
 }

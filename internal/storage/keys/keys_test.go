@@ -39,10 +39,10 @@ func TestSnapshotOfARegionHasExactlyItsKeys(t *testing.T) {
 		spans := kv.SpanSet(GetReplicatedSpans(region))
 		require.Equal(t, spans, kv.NewSpanSet(slices.Clone(spans)), "they must be sorted and disjoint")
 
-		anchor, timeMillis := keyGenerator.Draw(t, "anchor"), rapid.Uint64Range(0, 1<<48-1).Draw(t, "timeMillis")
+		routingKey, timeMillis := keyGenerator.Draw(t, "routingKey"), rapid.Uint64Range(0, 1<<48-1).Draw(t, "timeMillis")
 		hash := rapid.SliceOfN(rapid.Byte(), RequestHashLength, RequestHashLength).Draw(t, "hash")
-		key := GetRequest(anchor, timeMillis, hash)
-		require.Equal(t, region.GetSpan().Contains(anchor), spans.Contains(key))
+		key := GetRequest(routingKey, timeMillis, hash)
+		require.Equal(t, region.GetSpan().Contains(routingKey), spans.Contains(key))
 		decodedMillis, decodedHash := DecodeRequest(key)
 		require.Equal(t, key, append(AppendRequestTime(GetRequestPrefix(key), decodedMillis), decodedHash...))
 		require.Equal(t, timeMillis, decodedMillis)

@@ -11,7 +11,7 @@ import (
 
 const (
 	// TickInterval is the period of Table.Tick. Silence is counted in the store's own ticks, so that
-	// a store which was paused itself accuses nobody.
+	// a store which was paused itself declares no peer down.
 	TickInterval = 25 * time.Millisecond
 	// heartbeatTicks is the longest time between two batches to a peer that is in use.
 	heartbeatTicks = 4
@@ -29,7 +29,7 @@ type Peer struct {
 
 	address      atomic.Pointer[string]
 	unheardTicks atomic.Int64 // since a batch that showed the link to work in both directions
-	isDiskSlow   atomic.Bool
+	isShedding   atomic.Bool
 	// clockOffset is its time of day minus host.Host.Now, as of its last batch.
 	clockOffset atomic.Int64
 	useCount    atomic.Int64
@@ -37,9 +37,9 @@ type Peer struct {
 	// Table.mutex guards the fields below.
 	heard *heardPosition
 	boot  *wire.Boot // its current one, as far as known
-	// hasVouched means that during this boot the peer reported a position that the disk includes.
+	// hasVerifiedDisk means that during this boot the peer reported a position that the disk includes.
 	// Until then the store tells it nothing that it could count as a vote or an acknowledgement.
-	hasVouched      bool
+	hasVerifiedDisk bool
 	silentTicks     int // since any batch
 	sendTick        int
 	usedUntilTick   int // by the replicas of this store
@@ -64,8 +64,8 @@ func (p *Peer) IsLive() bool { return p.unheardTicks.Load() < downTicks }
 // IsSuspect reports whether the peer is down or about to be declared so.
 func (p *Peer) IsSuspect() bool { return p.unheardTicks.Load() >= suspectTicks }
 
-// IsDiskSlow reports whether the peer is giving up its leaderships.
-func (p *Peer) IsDiskSlow() bool { return p.isDiskSlow.Load() }
+// IsShedding reports whether the peer is giving up its leaderships.
+func (p *Peer) IsShedding() bool { return p.isShedding.Load() }
 
 // EstimateWallClock returns the peer's time of day at now, in microseconds, or 0 if it is not live.
 func (p *Peer) EstimateWallClock(now time.Duration) uint64 {
@@ -110,23 +110,23 @@ func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h heade
 		h.needsAnswer = true
 		return h, nil
 	}
-	if !p.hasVouched {
-		p.hasVouched, h.needsAnswer = true, true
+	if !p.hasVerifiedDisk {
+		p.hasVerifiedDisk, h.needsAnswer = true, true
 	}
 	if batch.Boot.GetSyncCount() == 0 {
 		h.needsAnswer = true
 		return h, nil
 	}
 	identity.recordHeard(p.heard, batch.Boot)
-	p.isDiskSlow.Store(batch.IsDiskSlow)
+	p.isShedding.Store(batch.IsShedding)
 	h.isValid = true
 	return h, nil
 }
 
-// writeHeader completes a batch. It is only a header until the peer has vouched.
+// writeHeader completes a batch. It is only a header until the peer has verified the disk.
 func (p *Peer) writeHeader(identity *Identity, batch *wire.PeerBatch) {
 	boot := identity.getDurable()
-	if !p.hasVouched {
+	if !p.hasVerifiedDisk {
 		batch.Reset()
 		boot = &wire.Boot{Number: boot.Number, Id: boot.Id}
 	}

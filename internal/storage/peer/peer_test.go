@@ -88,8 +88,8 @@ func exchange(a, b *store, tickCount int) (batchCount int) {
 	for range tickCount {
 		a.Tick()
 		b.Tick()
-		for round := range 8 {
-			if from, to := [2]*store{a, b}[round%2], [2]*store{b, a}[round%2]; from.err == nil {
+		for iteration := range 8 {
+			if from, to := [2]*store{a, b}[iteration%2], [2]*store{b, a}[iteration%2]; from.err == nil {
 				sent := from.takeSent()
 				to.receive(sent)
 				batchCount += len(sent)
@@ -192,7 +192,7 @@ func TestSilentPeerIsSuspectAndThenDown(t *testing.T) {
 	}
 	require.Zero(t, p.EstimateWallClock(0))
 	exchange(a, b, 2*heartbeatTicks)
-	require.Equal(t, []Change{{Peer: p, HasLostLeaderships: true}, {Peer: p, IsBack: true}}, a.changes)
+	require.Equal(t, []Change{{Peer: p, HasLostLeaderships: true}, {Peer: p, HasRecovered: true}}, a.changes)
 }
 
 func TestLinkInOneDirectionIsDownForBothStores(t *testing.T) {
@@ -229,11 +229,11 @@ func TestStartingStoreWaitsForEveryKnownStoreUntilATimeout(t *testing.T) {
 	a, b := connect(t)
 	a = boot(t, a.getImage(), b.GetStoreID(), silentStoreID)
 	a.QueueRaftMessage(a.getPeerOf(b), &wire.RaftMessage{})
-	require.Empty(t, a.takeSent()[0].RaftMessages, "b has not vouched")
-	for tickCount := 1; tickCount <= vouchTicks; tickCount++ {
+	require.Empty(t, a.takeSent()[0].RaftMessages, "b has not verified the disk")
+	for tickCount := 1; tickCount <= verificationTicks; tickCount++ {
 		b.QueueRaftMessage(b.getPeerOf(a), &wire.RaftMessage{})
 		exchange(a, b, 1)
-		require.Equal(t, tickCount == vouchTicks, a.IsVouched())
+		require.Equal(t, tickCount == verificationTicks, a.IsDiskVerified())
 	}
 	require.Len(t, a.accepted, 1)
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// vouchTicks is how long a starting store waits for every other store to vouch for its disk,
+	// verificationTicks is how long a starting store waits for every other store to verify its disk,
 	// before it proceeds with those that have.
-	vouchTicks = int(500 * time.Millisecond / TickInterval)
+	verificationTicks = int(500 * time.Millisecond / TickInterval)
 	// maxBatchBytes starts a new batch. One entry may exceed it.
 	maxBatchBytes = 256 << 10
 )
@@ -22,8 +22,8 @@ const (
 // Change is a transition of a peer that replicas react to.
 type Change struct {
 	Peer *Peer
-	// HasLostLeaderships is set if the peer is down or has restarted, and IsBack if it is live again.
-	HasLostLeaderships, IsBack bool
+	// HasLostLeaderships is set if the peer is down or has restarted, and HasRecovered if it is live again.
+	HasLostLeaderships, HasRecovered bool
 }
 
 // Config holds the dependencies of a Table. Its functions must not call the Table.
@@ -38,9 +38,9 @@ type Config struct {
 // Table holds the stores that this one has talked to. It is safe for concurrent use.
 type Table struct {
 	config Config
-	// isVouched ends the wait at startup, during which the store accepts only headers.
-	isVouched  atomic.Bool
-	isDiskSlow atomic.Bool
+	// isDiskVerified ends the wait at startup, during which the store accepts only headers.
+	isDiskVerified atomic.Bool
+	isShedding     atomic.Bool
 
 	mutex     sync.Mutex
 	info      *wire.ClusterInfo
@@ -51,7 +51,7 @@ type Table struct {
 	detector  lagDetector
 }
 
-// NewTable returns a Table that greets every store of info. An old disk does not know which stores it has shared
+// NewTable returns a Table that contacts every store of info. An old disk does not know which stores it has shared
 // regions with since, so it asks them all.
 func NewTable(config Config, info *wire.ClusterInfo) *Table {
 	t := &Table{config: config, info: info, byStoreID: map[uint64]*Peer{}}
@@ -66,15 +66,15 @@ func NewTable(config Config, info *wire.ClusterInfo) *Table {
 // GetStoreID returns the id of the local store.
 func (t *Table) GetStoreID() uint64 { return t.config.Identity.GetStoreID() }
 
-// IsVouched reports whether the wait at startup is over. Raft messages pass only between stores that vouched for
-// each other, so the wait is for the stores that would not be in the first quorum.
-func (t *Table) IsVouched() bool { return t.isVouched.Load() }
+// IsDiskVerified reports whether the wait at startup is over. Raft messages pass only between stores that have verified
+// each other's disks, so the wait is for the stores that would not be in the first quorum.
+func (t *Table) IsDiskVerified() bool { return t.isDiskVerified.Load() }
 
-// SetDiskSlow says whether the local store is giving up its leaderships, and returns the previous value.
-func (t *Table) SetDiskSlow(isSlow bool) bool { return t.isDiskSlow.Swap(isSlow) }
+// SetShedding says whether the local store is giving up its leaderships, and returns the previous value.
+func (t *Table) SetShedding(isShedding bool) bool { return t.isShedding.Swap(isShedding) }
 
-// IsDiskSlow returns the value of SetDiskSlow.
-func (t *Table) IsDiskSlow() bool { return t.isDiskSlow.Load() }
+// IsShedding returns the value of SetShedding.
+func (t *Table) IsShedding() bool { return t.isShedding.Load() }
 
 // SetClusterInfo supplies the addresses of the stores that have not been heard.
 func (t *Table) SetClusterInfo(info *wire.ClusterInfo) {
@@ -136,21 +136,21 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	if h.needsAnswer {
 		t.getOutbox(p, 0)
 	}
-	change := Change{Peer: p, HasLostLeaderships: h.hasRestarted, IsBack: (!wasLive || h.hasRestarted) && p.IsLive()}
-	if change.IsBack {
+	change := Change{Peer: p, HasLostLeaderships: h.hasRestarted, HasRecovered: (!wasLive || h.hasRestarted) && p.IsLive()}
+	if change.HasRecovered {
 		t.config.Logger.Info("peer is up", "address", from)
 	}
-	if change.HasLostLeaderships || change.IsBack {
+	if change.HasLostLeaderships || change.HasRecovered {
 		t.config.OnChange(change)
 	}
-	return p, h.isValid && t.checkVouched(), nil
+	return p, h.isValid && t.updateDiskVerification(), nil
 }
 
-func (t *Table) checkVouched() bool {
-	if !t.IsVouched() && (t.tickCount >= vouchTicks || !slices.ContainsFunc(t.all, func(p *Peer) bool { return !p.hasVouched })) {
-		t.isVouched.Store(true)
+func (t *Table) updateDiskVerification() bool {
+	if !t.IsDiskVerified() && (t.tickCount >= verificationTicks || !slices.ContainsFunc(t.all, func(p *Peer) bool { return !p.hasVerifiedDisk })) {
+		t.isDiskVerified.Store(true)
 	}
-	return t.IsVouched()
+	return t.IsDiskVerified()
 }
 
 // Tick declares silent peers down, and queues heartbeats.
@@ -159,7 +159,7 @@ func (t *Table) Tick() {
 	defer t.mutex.Unlock()
 	t.tickCount++
 	t.detectLag(t.config.Host.Now())
-	isVouched := t.checkVouched()
+	isDiskVerified := t.updateDiskVerification()
 	for _, p := range t.all {
 		if p.useCount.Load() > 0 {
 			p.usedUntilTick = t.tickCount + retentionTicks
@@ -170,7 +170,7 @@ func (t *Table) Tick() {
 			}
 			t.config.OnChange(Change{Peer: p, HasLostLeaderships: true})
 		}
-		if t.tickCount < max(p.usedUntilTick, p.neededUntilTick) && (t.tickCount-p.sendTick >= heartbeatTicks || !isVouched) {
+		if t.tickCount < max(p.usedUntilTick, p.neededUntilTick) && (t.tickCount-p.sendTick >= heartbeatTicks || !isDiskVerified) {
 			t.getOutbox(p, 0)
 		}
 	}
@@ -228,7 +228,7 @@ func (t *Table) Flush() {
 		for _, batch := range p.outbox {
 			p.writeHeader(t.config.Identity, batch)
 			t.writeTimes(p, batch, now)
-			batch.IsDiskSlow, batch.NeedsHeartbeats, batch.WallClockMicros = t.IsDiskSlow(), t.tickCount < p.usedUntilTick, wallClock
+			batch.IsShedding, batch.NeedsHeartbeats, batch.WallClockMicros = t.IsShedding(), t.tickCount < p.usedUntilTick, wallClock
 			t.config.Send(p.GetAddress(), &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: batch}})
 		}
 		clear(p.outbox)

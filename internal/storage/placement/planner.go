@@ -57,7 +57,7 @@ type View struct {
 type Store struct {
 	Record     *wire.StoreRecord
 	Silence    time.Duration // since it was last heard
-	IsDiskSlow bool
+	IsShedding bool
 	IsDiskFull bool // more replicas could use up its free space
 }
 
@@ -108,7 +108,7 @@ func (p *Planner) loadStores(c *cluster, stores []Store) {
 	c.storesByID = make(map[uint64]*store, len(stores))
 	for _, input := range stores {
 		id, state := input.Record.Id, input.Record.State
-		isHealthy := input.Silence < min(SuspectSilence, p.options.RepairDelay) && !input.IsDiskSlow
+		isHealthy := input.Silence < min(SuspectSilence, p.options.RepairDelay) && !input.IsShedding
 		if !isHealthy {
 			p.recoveryTimes[id] = c.now + p.options.RecoveryDelay
 		}

@@ -138,7 +138,7 @@ func TestSpreadsOverNewZones(t *testing.T) {
 
 func TestDrainsLeadersAndReturnsThem(t *testing.T) {
 	for name, setFault := range map[string]func(*Store, bool){
-		"slow disk": func(s *Store, isFaulty bool) { s.IsDiskSlow = isFaulty },
+		"slow disk": func(s *Store, isFaulty bool) { s.IsShedding = isFaulty },
 		"draining": func(s *Store, isFaulty bool) {
 			s.Record.State = map[bool]wire.StoreRecord_State{true: wire.StoreRecord_DRAINING}[isFaulty]
 		},

@@ -98,7 +98,7 @@ func (m *regionModel) startTransaction(t *rapid.T) {
 
 func (m *regionModel) applyPart(t *rapid.T, transaction *modelTransaction) {
 	part := transaction.parts[transaction.proposedCount]
-	isAccepted := !transaction.isAborted && transaction.loggedCount == transaction.proposedCount && m.span.Contains(part.Records[0].Anchor) &&
+	isAccepted := !transaction.isAborted && transaction.loggedCount == transaction.proposedCount && m.span.Contains(part.Records[0].RoutingKey) &&
 		part.Id.SnapshotTimestamp >= max(m.floors.Transaction, m.floors.Version) && part.Records[0].TimeMillis >= m.floors.RequestMillis
 	m.apply(t, &format.Command{Body: &format.Command_Prepare{Prepare: part}}, isAccepted)
 	switch transaction.proposedCount++; {
@@ -171,7 +171,7 @@ func (m *regionModel) split(t *rapid.T) {
 		t.Skip("the region is too small")
 	}
 	isAccepted := !slices.ContainsFunc(m.transactions, func(transaction *modelTransaction) bool {
-		return slices.ContainsFunc(transaction.listStoredParts(), func(part *format.Prepare) bool { return part.Records[0].Anchor[0] >= key })
+		return slices.ContainsFunc(transaction.listStoredParts(), func(part *format.Prepare) bool { return part.Records[0].RoutingKey[0] >= key })
 	})
 	generation, bounds := m.replicas[0].Region.Generation, [][]byte{{key}, {key + 1}, m.span.End}
 	created := m.apply(t, &format.Command{Body: &format.Command_Split{Split: &format.Split{Generation: generation, Keys: bounds[:2], FirstRegionId: 10 * generation}}}, isAccepted)
@@ -240,7 +240,7 @@ func (m *regionModel) checkRows(t *rapid.T, r *modelReplica, span kv.Span) {
 	}
 	for _, transaction := range m.transactions {
 		for index, part := range transaction.parts {
-			key, timestamp := part.Records[0].Anchor, max(transaction.commitTimestamp, part.Timestamp)
+			key, timestamp := part.Records[0].RoutingKey, max(transaction.commitTimestamp, part.Timestamp)
 			if !span.Contains(key) {
 				continue
 			}

@@ -16,14 +16,14 @@ import (
 // every record, which spares the disk read.
 func (s *State) FindRequest(record *format.RequestRecord) *wire.CommittedRequest {
 	stored := &format.StoredRequest{}
-	if record.TimeMillis > s.Applied.MaxRequestMillis || !s.disk.Load(keys.GetRequest(record.Anchor, record.TimeMillis, record.Hash), stored) {
+	if record.TimeMillis > s.Applied.MaxRequestMillis || !s.disk.Load(keys.GetRequest(record.RoutingKey, record.TimeMillis, record.Hash), stored) {
 		return nil
 	}
 	return &wire.CommittedRequest{Hash: record.Hash, TimeMillis: record.TimeMillis, Timestamp: stored.CommitTimestamp, Reply: stored.Reply}
 }
 
 func (s *State) writeRequest(record *format.RequestRecord, timestamp kv.Timestamp) {
-	key := keys.GetRequest(record.Anchor, record.TimeMillis, record.Hash)
+	key := keys.GetRequest(record.RoutingKey, record.TimeMillis, record.Hash)
 	timestamp = cmp.Or(record.RestoredTimestamp, timestamp-kv.Timestamp(record.TimestampOffset))
 	s.Applied.WrittenByteCount += uint64(len(key) + s.disk.Put(key, &format.StoredRequest{CommitTimestamp: timestamp, Reply: record.Reply}))
 	s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, record.TimeMillis)
@@ -54,7 +54,7 @@ func (s *State) ReadRequests(request *wire.ReadRequests, maxBytes int) *wire.Req
 	return page
 }
 
-// DeleteExpiredRequests deletes the records below the floor, with one seek per anchor.
+// DeleteExpiredRequests deletes the records below the floor, with one seek per routing key.
 func (s *State) DeleteExpiredRequests() {
 	span := keys.GetRequestSpan(s.Region.GetSpan())
 	iterator, err := s.disk.Flush().NewIterator(span.Start, span.End)

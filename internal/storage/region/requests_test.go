@@ -13,17 +13,17 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-func newRecord(anchor string, timeMillis uint64) *format.RequestRecord {
-	hash := fmt.Appendf(nil, "%8s%8d", anchor, timeMillis)
-	return &format.RequestRecord{Anchor: []byte(anchor), TimeMillis: timeMillis, Hash: hash, Reply: hash}
+func newRecord(routingKey string, timeMillis uint64) *format.RequestRecord {
+	hash := fmt.Appendf(nil, "%8s%8d", routingKey, timeMillis)
+	return &format.RequestRecord{RoutingKey: []byte(routingKey), TimeMillis: timeMillis, Hash: hash, Reply: hash}
 }
 
 func TestRecordsAreFoundInAStoreWithoutMaxRequestMillis(t *testing.T) {
 	state := newState()
 	state.disk.Put(keys.GetState(testRegionID, keys.AppliedState), &format.AppliedState{Index: InitialIndex})
-	putRecord := func(anchor string, timeMillis uint64) *format.RequestRecord {
-		record := newRecord(anchor, timeMillis)
-		state.disk.Put(keys.GetRequest(record.Anchor, timeMillis, record.Hash), &format.StoredRequest{CommitTimestamp: 1})
+	putRecord := func(routingKey string, timeMillis uint64) *format.RequestRecord {
+		record := newRecord(routingKey, timeMillis)
+		state.disk.Put(keys.GetRequest(record.RoutingKey, timeMillis, record.Hash), &format.StoredRequest{CommitTimestamp: 1})
 		return record
 	}
 	putRecord("a", 99) // of the neighboring regions
@@ -45,21 +45,21 @@ func TestRecordTakesTheTimestampOfItsOwnRequest(t *testing.T) {
 	require.Equal(t, []kv.Timestamp{97, 7}, []kv.Timestamp{state.FindRequest(batched).Timestamp, state.FindRequest(restored).Timestamp})
 }
 
-// Some anchors are prefixes of others, and two belong to the neighboring regions.
-func TestRecordsAreListedAndExpiredUnderEveryAnchor(t *testing.T) {
+// Some routing keys are prefixes of others, and two belong to the neighboring regions.
+func TestRecordsAreListedAndExpiredUnderEveryRoutingKey(t *testing.T) {
 	const baseMillis = 1_800_000 // a time has zeros in its first two bytes
-	anchors, times := rapid.SampledFrom([]string{"a", "b", "c", "c\x00", "c\x00\x00", "cc", "c\xff", "z"}), rapid.Uint64Range(baseMillis, baseMillis+9)
+	routingKeys, times := rapid.SampledFrom([]string{"a", "b", "c", "c\x00", "c\x00\x00", "cc", "c\xff", "z"}), rapid.Uint64Range(baseMillis, baseMillis+9)
 	rapid.Check(t, func(t *rapid.T) {
 		state, records := newState(), map[string]*format.RequestRecord{}
 		for range rapid.IntRange(0, 30).Draw(t, "recordCount") {
-			record := newRecord(anchors.Draw(t, "anchor"), times.Draw(t, "time"))
+			record := newRecord(routingKeys.Draw(t, "routingKey"), times.Draw(t, "time"))
 			record.RestoredTimestamp, records[string(record.Hash)] = rapid.Uint64Range(1, 5).Draw(t, "timestamp"), record
 			state.writeRequest(record, 0)
 		}
 		request := &wire.ReadRequests{Timestamp: rapid.Uint64Range(1, 5).Draw(t, "readTimestamp"), MinTimeMillis: times.Draw(t, "minTime")}
 		var expected, actual []string
 		for hash, record := range records {
-			if state.Region.GetSpan().Contains(record.Anchor) && record.TimeMillis >= request.MinTimeMillis && record.RestoredTimestamp <= request.Timestamp {
+			if state.Region.GetSpan().Contains(record.RoutingKey) && record.TimeMillis >= request.MinTimeMillis && record.RestoredTimestamp <= request.Timestamp {
 				expected = append(expected, fmt.Sprint(hash, record.TimeMillis, record.RestoredTimestamp, string(record.Reply)))
 			}
 		}
@@ -76,7 +76,7 @@ func TestRecordsAreListedAndExpiredUnderEveryAnchor(t *testing.T) {
 		state.ApplyCollect(&format.Collect{Floors: &format.Floors{RequestMillis: floor}})
 		state.DeleteExpiredRequests()
 		for hash, record := range records {
-			isExpired := state.Region.GetSpan().Contains(record.Anchor) && record.TimeMillis < floor
+			isExpired := state.Region.GetSpan().Contains(record.RoutingKey) && record.TimeMillis < floor
 			require.Equal(t, isExpired, state.FindRequest(record) == nil, "%q", hash)
 		}
 	})

@@ -7,8 +7,8 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// maxGarbageHoldCount bounds the backups and exports that run at once.
-const maxGarbageHoldCount = 256
+// maxSnapshotProtectionCount bounds the backups and exports that run at once.
+const maxSnapshotProtectionCount = 256
 
 const replacedState = int32(wire.StoreRecord_REPLACED)
 
@@ -45,7 +45,7 @@ func (s *State) NewClusterInfo(term uint64, leaderAddress string) *wire.ClusterI
 	info := &format.ClusterInfo{
 		ClusterId: system.ClusterId, SystemTerm: term, Version: s.GetClusterInfoVersion(), SystemLeaderAddress: leaderAddress,
 		SystemRegion: format.NewRegion(s.Region), Stores: system.Stores, ReplicationFactor: system.ReplicationFactor,
-		IsFormed: system.IsFormed, GarbageHolds: system.GarbageHolds, MaxLegacyRequestMillis: s.Applied.MaxLegacyRequestMillis,
+		IsFormed: system.IsFormed, SnapshotProtections: system.SnapshotProtections, MaxLegacyRequestMillis: s.Applied.MaxLegacyRequestMillis,
 	}
 	return info.ToWire()
 }
@@ -83,14 +83,14 @@ func changeClusterInfo(system *format.SystemState, request *format.SystemChange)
 			return wire.NewFailure(wire.Failure_INVALID, "the cluster has no store %016x", change.SetStoreState.GetId())
 		}
 		system.Stores[index].State = change.SetStoreState.GetState()
-	case *format.SystemChange_HoldGarbage:
-		system.GarbageHolds = slices.DeleteFunc(system.GarbageHolds, func(hold *format.GarbageHold) bool {
-			return hold.Id == change.HoldGarbage.GetId() || hold.Expiry < system.Ceiling
+	case *format.SystemChange_ProtectSnapshot:
+		system.SnapshotProtections = slices.DeleteFunc(system.SnapshotProtections, func(protection *format.SnapshotProtection) bool {
+			return protection.Id == change.ProtectSnapshot.GetId() || protection.Expiry < system.Ceiling
 		})
-		if len(system.GarbageHolds) >= maxGarbageHoldCount {
-			return wire.NewFailure(wire.Failure_OVERLOADED, "the limit of %d garbage holds is reached", maxGarbageHoldCount)
+		if len(system.SnapshotProtections) >= maxSnapshotProtectionCount {
+			return wire.NewFailure(wire.Failure_OVERLOADED, "the limit of %d protected snapshots is reached", maxSnapshotProtectionCount)
 		}
-		system.GarbageHolds = append(system.GarbageHolds, change.HoldGarbage)
+		system.SnapshotProtections = append(system.SnapshotProtections, change.ProtectSnapshot)
 	default:
 		return wire.NewFailure(wire.Failure_INVALID, "the system request names no change")
 	}

@@ -31,8 +31,8 @@ func TestSystemChanges(t *testing.T) {
 	activate := func(expected, version uint64) wire.Failure_Code {
 		return apply(&wire.SystemRequest{Change: &wire.SystemRequest_ActivateCatalog{ActivateCatalog: &wire.ActivateCatalog{ExpectedVersion: expected, Version: version}}})
 	}
-	hold := func(id, expiry uint64) wire.Failure_Code {
-		return apply(&wire.SystemRequest{Change: &wire.SystemRequest_HoldGarbage{HoldGarbage: &wire.GarbageHold{Id: id, Expiry: expiry}}})
+	protect := func(id, expiry uint64) wire.Failure_Code {
+		return apply(&wire.SystemRequest{Change: &wire.SystemRequest_ProtectSnapshot{ProtectSnapshot: &wire.SnapshotProtection{Id: id, Expiry: expiry}}})
 	}
 
 	join(1, "first")
@@ -48,14 +48,14 @@ func TestSystemChanges(t *testing.T) {
 	require.Zero(t, activate(0, 5), "a repeated request succeeds")
 	require.Equal(t, wire.Failure_CATALOG_CHANGED, activate(0, 6))
 
-	for id := range uint64(maxGarbageHoldCount) {
-		require.Zero(t, hold(id, 150))
+	for id := range uint64(maxSnapshotProtectionCount) {
+		require.Zero(t, protect(id, 150))
 	}
-	require.Zero(t, hold(0, 300), "a renewal replaces its hold")
-	require.Equal(t, wire.Failure_OVERLOADED, hold(1000, 300))
+	require.Zero(t, protect(0, 300), "a renewal replaces its protection")
+	require.Equal(t, wire.Failure_OVERLOADED, protect(1000, 300))
 	require.Zero(t, apply(&wire.SystemRequest{Change: &wire.SystemRequest_SkipToTimestamp{SkipToTimestamp: 200}}))
 	require.Zero(t, apply(&wire.SystemRequest{Change: &wire.SystemRequest_SkipToTimestamp{SkipToTimestamp: 50}}))
 	require.Equal(t, []uint64{200, 200}, []uint64{state.System.Ceiling, state.System.SkippedTo})
-	require.Zero(t, hold(1000, 300))
-	require.Len(t, state.System.GarbageHolds, 2)
+	require.Zero(t, protect(1000, 300))
+	require.Len(t, state.System.SnapshotProtections, 2)
 }

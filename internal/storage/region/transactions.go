@@ -80,10 +80,10 @@ func (s *State) FindTransaction(id kv.TransactionID) *wire.TransactionState {
 	return nil
 }
 
-// IsInside reports whether span contains every key of the prepare, the anchors of its records included.
+// IsInside reports whether span contains every key of the prepare, the routing keys of its records included.
 func IsInside(prepare *format.Prepare, span kv.Span) bool {
 	for _, record := range prepare.Records {
-		if !span.Contains(record.Anchor) {
+		if !span.Contains(record.RoutingKey) {
 			return false
 		}
 	}
@@ -200,7 +200,7 @@ func (s *State) writeCommit(prepare *format.Prepare, timestamp kv.Timestamp) {
 		s.Load.recordCommit(commit.FirstKey, commit.LastKey, timestamp)
 	case len(prepare.Records) > 0:
 		if s.Load.recordCount++; timestamp%recordsPerWrite == 0 {
-			s.Load.recordCommit(prepare.Records[0].Anchor, prepare.Records[0].Anchor, timestamp)
+			s.Load.recordCommit(prepare.Records[0].RoutingKey, prepare.Records[0].RoutingKey, timestamp)
 		}
 	}
 }

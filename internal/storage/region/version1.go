@@ -58,7 +58,7 @@ func (s *State) ObserveLegacyPrepare(prepare *format.Prepare) {
 	}
 }
 
-// findMaxRequestMillis returns the latest time of the region's request records, with one seek per anchor. Stores of
+// findMaxRequestMillis returns the latest time of the region's request records, with one seek per routing key. Stores of
 // version 1 exist with and without AppliedState.MaxRequestMillis.
 func (s *State) findMaxRequestMillis() (maxMillis uint64) {
 	span := keys.GetRequestSpan(s.Region.GetSpan())

@@ -32,11 +32,11 @@ type election struct {
 func (r *Replica) scheduleCampaign() {
 	r.PostponeCampaign()
 	candidates := slices.DeleteFunc(slices.Clone(r.members), func(m member) bool {
-		return m.IsLearner || m.peer != nil && (m.peer.IsSuspect() || m.peer.IsDiskSlow())
+		return m.IsLearner || m.peer != nil && (m.peer.IsSuspect() || m.peer.IsShedding())
 	})
 	// A replica that has just granted a vote, or stepped down for one, waits for its result.
 	isVoting := r.raft.BasicStatus().GetVote() != raft.None && r.Term != r.Log.State.Term
-	if len(candidates) > 0 && candidates[r.RegionID%uint64(len(candidates))].peer == nil && !isVoting && !r.Peers.IsDiskSlow() {
+	if len(candidates) > 0 && candidates[r.RegionID%uint64(len(candidates))].peer == nil && !isVoting && !r.Peers.IsShedding() {
 		r.election.campaignTime = r.Machine.Now()
 		r.Machine.WakeBy(r.election.campaignTime)
 	}
@@ -45,7 +45,7 @@ func (r *Replica) scheduleCampaign() {
 // PostponeCampaign gives another replica the time to win an election.
 func (r *Replica) PostponeCampaign() {
 	interval := campaignInterval << r.election.doublings
-	if r.Peers.IsDiskSlow() {
+	if r.Peers.IsShedding() {
 		interval *= 4
 	}
 	r.election.campaignTime = r.Machine.Now() + interval*3/4 + time.Duration(r.Machine.Uint64()%uint64(interval/2))
@@ -113,7 +113,7 @@ func (r *Replica) Tick() {
 		// A leader cannot apply an entry before its own disk has it, so one with a slow disk leaves. A replica can also
 		// win an election, and then apply its own removal. Raft drops its proposals from then on, and followers start no
 		// election while its store is alive.
-		if r.Peers.IsDiskSlow() || !r.IsMember(r.ID) {
+		if r.Peers.IsShedding() || !r.IsMember(r.ID) {
 			r.transferLeadership(func(*member) bool { return true })
 			r.Machine.WakeBy(now + peer.TickInterval)
 		}
@@ -128,7 +128,7 @@ func (r *Replica) Tick() {
 	case r.KnowsLeader() || r.State == nil:
 	case now < r.election.campaignTime:
 		r.Machine.WakeBy(r.election.campaignTime)
-	case !r.Peers.IsVouched():
+	case !r.Peers.IsDiskVerified():
 		r.Machine.WakeBy(now + peer.TickInterval)
 	case r.HasLiveQuorum():
 		r.Campaign()
@@ -148,9 +148,9 @@ func (r *Replica) findSuccessor(isEligible func(*member) bool) *member {
 			candidates = append(candidates, m)
 		}
 	})
-	// A leader that has been removed can commit nothing, so a successor with a slow disk is better than none.
-	hasSlowDisk := func(m *member) bool { return m.peer.IsDiskSlow() }
-	if healthy := slices.DeleteFunc(slices.Clone(candidates), hasSlowDisk); len(healthy) > 0 || r.IsMember(r.ID) {
+	// A leader that has been removed can commit nothing, so a successor that is shedding is better than none.
+	isShedding := func(m *member) bool { return m.peer.IsShedding() }
+	if healthy := slices.DeleteFunc(slices.Clone(candidates), isShedding); len(healthy) > 0 || r.IsMember(r.ID) {
 		candidates = healthy
 	}
 	if len(candidates) == 0 {

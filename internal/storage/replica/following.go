@@ -69,7 +69,7 @@ func (r *Replica) HasRespondingQuorum() bool {
 	return r.countVoters(func(m *member) bool { return m.hasResponded }) >= r.quorumSize
 }
 
-// ObserveRemoval takes the news that the region has removed the replica, and reports whether it may be destroyed. A
+// ObserveRemoval takes the notice that the region has removed the replica, and reports whether it may be destroyed. A
 // leader that a quorum still follows may not: its followers would see a live store, and start no election.
 func (r *Replica) ObserveRemoval() bool {
 	if r.IsLeader() && r.HasRespondingQuorum() {

@@ -145,7 +145,7 @@ func (g *group) startStore(index int, checkpointImage, logImage *engine.Image) {
 	process.Go(func() {
 		for ; ; host.Sleep(process, peer.TickInterval) {
 			if s.peers.Tick(); s.Now() >= s.deadline {
-				s.runTurn(nil)
+				s.processBatch(nil)
 			}
 			s.peers.Flush()
 		}
@@ -181,7 +181,7 @@ func (s *store) getReplica(replicaID uint64) *replica.Replica {
 	return s.replica
 }
 
-func (s *store) runTurn(call func()) {
+func (s *store) processBatch(call func()) {
 	for _, call := range append(s.lazyCalls, call) {
 		if call != nil {
 			call()
@@ -204,7 +204,7 @@ func (s *store) runTurn(call func()) {
 	s.peers.Flush()
 }
 
-// post calls the replica, if there is one, in a turn of its own.
+// post calls the replica, if there is one, in a batch of its own.
 func (s *store) post(call func(*replica.Replica)) {
 	s.Post(func() {
 		if s.replica != nil {
@@ -230,7 +230,7 @@ func (s *store) receive(from int, batch *wire.PeerBatch) {
 	sender, isValid, err := s.peers.Receive(strconv.Itoa(from), batch)
 	require.NoError(s.group.t, err)
 	for _, message := range batch.RaftMessages {
-		s.runTurn(func() {
+		s.processBatch(func() {
 			if isValid && s.getReplica(message.To) != nil {
 				s.replica.Receive(sender, message)
 			}
@@ -246,7 +246,7 @@ func (s *store) Confirm(timestamp kv.Timestamp) { s.confirmed = append(s.confirm
 
 func (s *store) Post(call func(), isUrgent bool) {
 	if s.lazyCalls = append(s.lazyCalls, call); isUrgent {
-		s.Schedule(0, func() { s.runTurn(nil) })
+		s.Schedule(0, func() { s.processBatch(nil) })
 	}
 }
 
@@ -282,7 +282,7 @@ func (s *store) StartSnapshot(replicaID uint64, to *peer.Peer) {
 		}, true)
 	}
 	s.Schedule(5*time.Millisecond, func() {
-		s.runTurn(func() {
+		s.processBatch(func() {
 			if s.replica == r && r.Term == header.Term {
 				r.ReportSnapshot(replicaID, isInstalled)
 			}
@@ -326,7 +326,7 @@ func (g *group) findLeader() (leader *store) {
 }
 
 func (s *store) propose(data string, isRoutine bool) {
-	s.runTurn(func() {
+	s.processBatch(func() {
 		if s.isLeading {
 			s.replica.Propose([]byte(data), isRoutine)
 		}
@@ -338,7 +338,7 @@ func (s *store) setOperation(leaderIndex int, voterIndexes ...int) {
 	for _, index := range voterIndexes {
 		operation.VoterStoreIds = append(operation.VoterStoreIds, uint64(index+1))
 	}
-	s.runTurn(func() { s.replica.SetOperation(operation) })
+	s.processBatch(func() { s.replica.SetOperation(operation) })
 }
 
 // listMembers returns the indexes of the stores of the voters, and of the learners.

@@ -334,7 +334,7 @@ func newRaftSnapshot(descriptor *wire.Region, index, term uint64) *raftpb.Snapsh
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: region.GetConfState(descriptor), Index: &index, Term: &term}}
 }
 
-// raftLogger drops Raft's narration, which is several lines per region and election.
+// raftLogger drops Raft's informational messages, which are several lines per region and election.
 type raftLogger struct{}
 
 func (raftLogger) Debug(...any)                           {}

@@ -37,7 +37,7 @@ func TestRoutineEntryCostsOneRoundTrip(t *testing.T) {
 		require.Equal(t, []string{"routine", "", ""}, g.listLastData())
 
 		for _, expected := range []bool{true, true, false} {
-			leader.runTurn(func() { require.Equal(t, expected, leader.replica.RepeatCommitIndex()) })
+			leader.processBatch(func() { require.Equal(t, expected, leader.replica.RepeatCommitIndex()) })
 			g.sleep(10 * time.Millisecond)
 		}
 		require.Equal(t, []string{"routine", "routine", "routine"}, g.listLastData())
@@ -93,7 +93,7 @@ func TestFailedLeaderIsReplacedInOneElection(t *testing.T) {
 		"deaf":      {func(g *group) { g.isCut = func(_, to int) bool { return to == 0 } }, 700 * time.Millisecond},
 		"restarted": {func(g *group) { g.restart(0) }, 50 * time.Millisecond},
 		"with a slow disk": {func(g *group) {
-			g.stores[0].peers.SetDiskSlow(true)
+			g.stores[0].peers.SetShedding(true)
 			g.stores[0].WakeBy(0)
 		}, 50 * time.Millisecond},
 	} {
@@ -143,7 +143,7 @@ func TestVoteSurvivesAPowerLoss(t *testing.T) {
 		}
 		for candidateIndex := range 2 {
 			s, id := g.stores[2], uint64(candidateIndex+1)
-			s.runTurn(func() {
+			s.processBatch(func() {
 				s.replica.Receive(s.peers.GetPeer(id), &wire.RaftMessage{Type: int32(raftpb.MsgVote), From: id, To: 3, Term: term, LogTerm: term, Index: 100})
 			})
 			g.sleep(time.Second)
@@ -153,7 +153,7 @@ func TestVoteSurvivesAPowerLoss(t *testing.T) {
 }
 
 func (s *store) requestConfirmation(timestamp kv.Timestamp) {
-	s.runTurn(func() { s.replica.RequestConfirmation(timestamp) })
+	s.processBatch(func() { s.replica.RequestConfirmation(timestamp) })
 }
 
 func TestConfirmationNeedsAQuorumInTheLeadersTerm(t *testing.T) {
@@ -300,7 +300,7 @@ func TestLogIsNeededForAFollowerThatIsBehindOrDown(t *testing.T) {
 func TestLeaderIsDestroyedOnlyOnceNoQuorumFollowsIt(t *testing.T) {
 	runGroup(t, 1, 3, 3, func(g *group) {
 		observeRemoval := func(s *store) (isDestroyable bool) {
-			s.runTurn(func() { isDestroyable = s.replica.ObserveRemoval() })
+			s.processBatch(func() { isDestroyable = s.replica.ObserveRemoval() })
 			g.sleep(2 * time.Second)
 			return isDestroyable
 		}

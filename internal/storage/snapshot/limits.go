@@ -33,7 +33,7 @@ func (l *Limits) addTransfers(count *int, delta int) bool {
 	return true
 }
 
-// reserveBytes returns when a transfer that has read byteCount may read again. Transfers thus take turns.
+// reserveBytes returns when a transfer that has read byteCount may read again. Transfers thus share the rate.
 func (l *Limits) reserveBytes(byteCount int, now time.Duration) time.Duration {
 	const burst = 50 * time.Millisecond // covers the granularity of the transfers' timers
 	l.mutex.Lock()

@@ -73,7 +73,7 @@ func newReporter(info *wire.ClusterInfo, storeID uint64) *testReporter {
 		},
 		Monitor: func(address string) { r.monitoredAddresses = append(r.monitoredAddresses, address) },
 	}
-	r.state = StoreState{Info: info, OracleAddress: info.SystemLeaderAddress, IsVouched: true, ListReplicas: func() []*ReplicaStatus { return r.replicas }}
+	r.state = StoreState{Info: info, OracleAddress: info.SystemLeaderAddress, IsDiskVerified: true, ListReplicas: func() []*ReplicaStatus { return r.replicas }}
 	return r
 }
 

@@ -26,7 +26,7 @@ const (
 	statusBurst   = 100 * time.Millisecond
 )
 
-// Directory is the system leader's picture of the cluster, rebuilt from store reports in each term. Servers ask the
+// Directory is the system leader's view of the cluster, rebuilt from store reports in each term. Servers ask the
 // stores for routes instead, so no commit or push waits for it. It is not safe for concurrent use.
 type Directory struct {
 	Info      *wire.ClusterInfo
@@ -96,7 +96,7 @@ func (d *Directory) applyReport(report *wire.StoreReport) bool {
 		return false
 	}
 	isChanged := report.GetBaseId() == 0 || len(report.RemovedRegionIds) > 0 ||
-		report.IsDiskSlow != last.IsDiskSlow || report.IsDiskFull != last.IsDiskFull
+		report.IsShedding != last.IsShedding || report.IsDiskFull != last.IsDiskFull
 	for _, regionID := range report.GetRemovedRegionIds() {
 		delete(entries, regionID)
 	}
@@ -181,7 +181,7 @@ func (d *Directory) Tick(now time.Duration) {
 	for _, store := range system.Stores {
 		report := d.reports[store.Id]
 		view.Stores = append(view.Stores, placement.Store{
-			Record: store, Silence: d.getSilence(store.Id), IsDiskSlow: report.GetIsDiskSlow(),
+			Record: store, Silence: d.getSilence(store.Id), IsShedding: report.GetIsShedding(),
 			IsDiskFull: report.GetIsDiskFull() && system.IsFormed, // the first regions are empty
 		})
 	}
@@ -216,7 +216,7 @@ func (d *Directory) getStatus(timestamp kv.Timestamp) *wire.Status {
 		entry := &wire.StoreStatus{Record: store, SilenceMillis: uint64(d.getSilence(store.Id).Milliseconds())}
 		if report := d.reports[store.Id].StoreReport; report != nil {
 			entry.Report = &wire.StoreReport{
-				StoreId: store.Id, IsDiskSlow: report.IsDiskSlow, IsDiskFull: report.IsDiskFull, Holds: report.Holds,
+				StoreId: store.Id, IsShedding: report.IsShedding, IsDiskFull: report.IsDiskFull, Holds: report.Holds,
 				ResolvedTimestamp: report.ResolvedTimestamp, ReplicaCount: report.ReplicaCount,
 			}
 		}

@@ -39,19 +39,19 @@ type ReplicaStatus struct {
 
 	// Of a leader:
 	Route                            *wire.Route
-	Hold                             *wire.Hold // its oldest, or nil
+	Hold                             *wire.FrontierHold // its oldest, or nil
 	Watermark                        kv.Timestamp
 	LiveVoterCount, TransactionCount int
 }
 
 // ListHolds returns the oldest holds of the replicas.
-func ListHolds(replicas []*ReplicaStatus) (holds []*wire.Hold) {
+func ListHolds(replicas []*ReplicaStatus) (holds []*wire.FrontierHold) {
 	for _, replica := range replicas {
 		if replica.Hold != nil {
 			holds = append(holds, replica.Hold)
 		}
 	}
-	slices.SortStableFunc(holds, func(a, b *wire.Hold) int { return cmp.Compare(a.Bound, b.Bound) })
+	slices.SortStableFunc(holds, func(a, b *wire.FrontierHold) int { return cmp.Compare(a.Bound, b.Bound) })
 	return holds[:min(len(holds), MaxHoldCount)]
 }
 
@@ -59,9 +59,9 @@ func ListHolds(replicas []*ReplicaStatus) (holds []*wire.Hold) {
 type StoreState struct {
 	Info *wire.ClusterInfo // empty until the store knows its cluster
 	// OracleAddress is where the store's timestamp requests go, which may be newer than Info.
-	OracleAddress                     string
-	Timestamp                         kv.Timestamp
-	IsVouched, IsDiskSlow, IsDiskFull bool
+	OracleAddress                          string
+	Timestamp                              kv.Timestamp
+	IsDiskVerified, IsShedding, IsDiskFull bool
 	// IsChanged means that a replica's placement has changed since the last tick.
 	IsChanged    bool
 	ListReplicas func() []*ReplicaStatus
@@ -113,7 +113,7 @@ func (r *Reporter) Tick(state StoreState) {
 		r.requestClusterInfo(state.OracleAddress)
 	}
 	switch {
-	case !isJoined && info.ClusterId != 0 && state.IsVouched:
+	case !isJoined && info.ClusterId != 0 && state.IsDiskVerified:
 		join := &wire.SystemRequest{Change: &wire.SystemRequest_Join{Join: r.Record}}
 		r.Send(info.SystemLeaderAddress, &wire.Message{Body: &wire.Message_SystemRequest{SystemRequest: join}})
 	case !isJoined:
@@ -159,7 +159,7 @@ func (r *Reporter) newStoreReport(state StoreState) *wire.StoreReport {
 	replicas := state.ListReplicas()
 	count := len(replicas)
 	report := &wire.StoreReport{
-		StoreId: r.Record.Id, InfoTerm: r.info.SystemTerm, InfoVersion: r.info.Version, IsDiskSlow: state.IsDiskSlow, IsDiskFull: state.IsDiskFull,
+		StoreId: r.Record.Id, InfoTerm: r.info.SystemTerm, InfoVersion: r.info.Version, IsShedding: state.IsShedding, IsDiskFull: state.IsDiskFull,
 		ResolvedTimestamp: state.Timestamp, ReplicaCount: uint32(count), Holds: ListHolds(replicas),
 	}
 	r.startReport(report, r.Random.Uint64()|1)

@@ -93,9 +93,9 @@ func TestReportsAreUnmonitoredAndEmptyWhileTheyAreAcknowledged(t *testing.T) {
 	require.Subset(t, addresses, []string{getAddress(1), getAddress(3)}, "another voter may lead now")
 }
 
-func TestStoreJoinsOnceItKnowsTheClusterAndIsVouchedFor(t *testing.T) {
+func TestStoreJoinsOnceItKnowsTheClusterAndItsDiskIsVerified(t *testing.T) {
 	r := newReporter(&wire.ClusterInfo{}, 4)
-	r.JoinAddresses, r.state.IsVouched = []string{"a", "b", "c", "d", "e"}, false
+	r.JoinAddresses, r.state.IsDiskVerified = []string{"a", "b", "c", "d", "e"}, false
 	askedCounts := map[string]int{}
 	for range 5 {
 		r.runTicks(1)
@@ -113,7 +113,7 @@ func TestStoreJoinsOnceItKnowsTheClusterAndIsVouchedFor(t *testing.T) {
 		return len(requests) == 1 && requests[0].GetJoin() == r.Record
 	}
 	require.False(t, isJoining(newInfo(3)))
-	r.state.IsVouched = true
+	r.state.IsDiskVerified = true
 	require.True(t, isJoining(newInfo(3)))
 	require.False(t, isJoining(newInfo(4)))
 	for _, record := range []*wire.StoreRecord{{Address: "former"}, {Address: getAddress(4), Zone: "former"}, {Address: getAddress(4), State: wire.StoreRecord_REPLACED}} {
@@ -123,7 +123,7 @@ func TestStoreJoinsOnceItKnowsTheClusterAndIsVouchedFor(t *testing.T) {
 	}
 }
 
-func TestEveryReplicaIsAuditedInTurnAndASuspectOneAlways(t *testing.T) {
+func TestEveryReplicaIsAuditedRoundRobinAndASuspectOneAlways(t *testing.T) {
 	const replicaCount = 1000
 	r := newReporter(newInfo(3), 2)
 	for regionID := range uint64(replicaCount) {
@@ -146,7 +146,7 @@ func TestEveryReplicaIsAuditedInTurnAndASuspectOneAlways(t *testing.T) {
 func TestOnlyTheOldestHoldsAreListed(t *testing.T) {
 	replicas := []*ReplicaStatus{{}}
 	for _, bound := range rand.New(rand.NewPCG(1, 1)).Perm(3 * MaxHoldCount) {
-		replicas = append(replicas, &ReplicaStatus{Hold: &wire.Hold{Bound: kv.Timestamp(bound)}})
+		replicas = append(replicas, &ReplicaStatus{Hold: &wire.FrontierHold{Bound: kv.Timestamp(bound)}})
 	}
 	holds := ListHolds(replicas)
 	require.Len(t, holds, MaxHoldCount)

@@ -314,7 +314,7 @@ func withRead(start, end string) prepareOption {
 func withRecord(requestNumber byte) prepareOption {
 	return func(prepare *wire.Prepare) {
 		hash := slices.Repeat([]byte{requestNumber}, keys.RequestHashLength)
-		prepare.Records = append(prepare.Records, &wire.RequestRecord{Anchor: []byte("l"), Hash: hash, TimeMillis: 50, Reply: []byte("reply")})
+		prepare.Records = append(prepare.Records, &wire.RequestRecord{RoutingKey: []byte("l"), Hash: hash, TimeMillis: 50, Reply: []byte("reply")})
 	}
 }
 

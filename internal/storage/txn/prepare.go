@@ -368,7 +368,7 @@ func (m *Manager) refuse(t *transaction, failure *wire.Failure) {
 		// A copy of a transaction that committed alone leaves only its records, which may have expired or moved with
 		// a split.
 		isLost := func(record *wire.RequestRecord) bool {
-			return !m.State.Region.GetSpan().Contains(record.Anchor) || record.TimeMillis < m.State.Floors.GetRequestMillis()
+			return !m.State.Region.GetSpan().Contains(record.RoutingKey) || record.TimeMillis < m.State.Floors.GetRequestMillis()
 		}
 		failure.IsFinal = !t.commitsAlone() || !slices.ContainsFunc(t.request.Records, isLost)
 		m.Metrics.RefusalCount.WithLabelValues(failure.Code.String()).Inc()

@@ -135,7 +135,7 @@ func TestMalformedPrepareIsRefused(t *testing.T) {
 		"other participant": func(p *wire.Prepare) { p.Participants = []*wire.Participant{{RegionId: 8}, {RegionId: 9}} },
 		"truncated writes":  func(p *wire.Prepare) { p.Writes = []byte{1, 'b', 9} },
 		"truncated reads":   func(p *wire.Prepare) { p.Reads = []byte{1, 'b'} },
-		"short hash":        func(p *wire.Prepare) { p.Records = []*wire.RequestRecord{{Anchor: []byte("b"), Hash: []byte{1}}} },
+		"short hash":        func(p *wire.Prepare) { p.Records = []*wire.RequestRecord{{RoutingKey: []byte("b"), Hash: []byte{1}}} },
 		"request time":      func(p *wire.Prepare) { withRecord(1)(p); p.Records[0].TimeMillis = 1 << 48 },
 		"large value": func(p *wire.Prepare) {
 			p.Writes = kv.PackPairs([]kv.Pair{{Key: []byte("b"), Value: make([]byte, kv.MaxValueBytes+1)}})

@@ -9,7 +9,7 @@ import (
 )
 
 // ReceiveReserve starts, replaces or ends a reservation. Reservations of one key are granted from the oldest to the
-// youngest, so servers take turns on a contended row instead of aborting each other.
+// youngest, so servers write a contended row one after another instead of aborting each other.
 func (m *Manager) ReceiveReserve(to wire.Requester, reserve *wire.Reserve) {
 	t := &transaction{priority: reserve.GetPriority().ToKV(), requesters: []wire.Requester{to}, lowerBound: unbounded}
 	if old := m.reservations[t.priority]; old != nil {

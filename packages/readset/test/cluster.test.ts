@@ -134,7 +134,7 @@ test("stored mutations take effect once and in order while their client crashes 
     const onRestoredOutcome = (_: unknown, outcome: unknown) => outcome instanceof Error && errors.push(outcome);
     return { storage, client: createClient(t, { urls: cluster.urls, storage, onRestoredOutcome }) };
   }
-  for (let round = 0; round < 30; round++) {
+  for (let iteration = 0; iteration < 30; iteration++) {
     const { storage, client } = startClient();
     for (let count = 0; count < 10; count++) {
       client.mutate(api.logs.append, { id: "crashes", entry: expected.push(expected.length) - 1 }).catch(() => {});

@@ -115,9 +115,9 @@ export const takeHead = mutation({
 });
 
 function spin(_ctx: unknown, { count }: Items): number {
-  const iterationsPerRound = 1000;
+  const iterationsPerUnit = 1000;
   let state = 1;
-  for (let iteration = 0; iteration < count * iterationsPerRound; iteration++) {
+  for (let iteration = 0; iteration < count * iterationsPerUnit; iteration++) {
     state = (Math.imul(state, 1664525) + 1013904223) | 0;
   }
   return count * (state & 1);

@@ -35,7 +35,7 @@ export class MockConnection {
   /** Resolves once the client has handled `lines`, and whatever it sent in response has arrived. */
   async send(...lines: object[]): Promise<void> {
     this.socket.send(lines.map((line) => JSON.stringify(line)).join("\n"));
-    for (let round = 0; round < 2 && this.socket.readyState === this.socket.OPEN; round++) {
+    for (let iteration = 0; iteration < 2 && this.socket.readyState === this.socket.OPEN; iteration++) {
       let hasPong = false;
       this.socket.once("pong", () => (hasPong = true)).ping();
       await waitUntil(() => hasPong || this.socket.readyState !== this.socket.OPEN);
