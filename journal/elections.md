@@ -40,6 +40,15 @@ With regions on a pool, the heartbeats go on, and a leader that is blocked in it
 reads in progress, and after 300 ms the node sends the blocked leader's resignation for it; see below. A blocked region also blocks checkpoints, so
 after 10 s the node stops receiving, which bounds its write-ahead log.
 
+## Split votes
+
+A vote that does not finish doubles the wait for the next campaign, up to 1.4 to 2.4 s, so that slow disks can elect at all. One seed in 15,000
+(`overlapping-faults`) spent that wait on a vote that was already over. One of three voters was lost, another's disk was slow, and the two split their
+vote just as the disk recovered. Each knew within 1 ms, but Raft still expected the lost voter's answer, and the region had no leader for another 2.03 s.
+
+A lower cap would keep slower disks from electing. Instead a candidate counts rejections. Once the live voters that remain are no quorum, nobody can
+win the term, so the preferred voter campaigns at once and the others wait anew. A vote whose messages are lost still waits for the backoff.
+
 ## Removals
 
 Without election timers, two removals left a region without a leader for good. Both have a scenario.

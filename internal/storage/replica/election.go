@@ -65,6 +65,19 @@ func (r *Replica) Campaign() {
 	r.PostponeCampaign()
 }
 
+// observeRejectedVote ends the wait for a vote that is split among the live voters. Raft still expects the answers of
+// the others, and the backoff, which is for votes in progress, may last seconds.
+func (r *Replica) observeRejectedVote(message *wire.RaftMessage) {
+	voter := r.findMemberByID(message.From)
+	if voter == nil || message.Term != r.Term || r.role != raft.StateCandidate {
+		return
+	}
+	voter.rejectedTerm = r.Term
+	if r.countVoters(func(m *member) bool { return m.isLive() && m.rejectedTerm != r.Term }) < r.quorumSize {
+		r.scheduleCampaign()
+	}
+}
+
 // Resign makes the members of a region that follow a replica stop doing so, although its store is alive. The message is a
 // pre-vote with an empty log, which cannot win.
 func Resign(peers *peer.Table, descriptor *wire.Region, replicaID, term uint64) {

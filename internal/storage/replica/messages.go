@@ -53,6 +53,9 @@ func (r *Replica) Receive(from *peer.Peer, message *wire.RaftMessage) {
 	if messageType == raftpb.MsgVote {
 		r.PostponeCampaign()
 	}
+	if messageType == raftpb.MsgVoteResp && message.Reject {
+		r.observeRejectedVote(message)
+	}
 }
 
 // AddSender notes where answers to a replica go.

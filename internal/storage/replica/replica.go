@@ -100,6 +100,8 @@ type member struct {
 	hasResponded bool
 	// reportedCommit is the highest commit index in its responses, and offeredCommit that in Raft's last append to it.
 	reportedCommit, offeredCommit uint64
+	// rejectedTerm is the last term in which it refused the local replica its vote.
+	rejectedTerm uint64
 }
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.IsLive() }

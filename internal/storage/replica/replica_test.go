@@ -131,6 +131,33 @@ func TestFollowerThatLostContactDeposesNoLeader(t *testing.T) {
 	}
 }
 
+func TestSplitVoteIsRepeatedWithoutBackoff(t *testing.T) {
+	runGroup(t, 1, 3, 3, func(g *group) {
+		campaignAtOnce := func() {
+			for _, s := range g.stores[1:] {
+				s.processBatch(s.replica.Campaign)
+			}
+		}
+		g.isDropped = func(_, _ int, message *wire.RaftMessage) bool {
+			return raftpb.MessageType(message.Type) == raftpb.MsgVote
+		}
+		g.stores[0].Kill()
+		g.sleep(time.Second)
+		for range 6 { // the backoff reaches its maximum
+			campaignAtOnce()
+			g.sleep(20 * time.Millisecond)
+		}
+		g.stores[1].processBatch(g.stores[1].replica.Campaign) // the rejection tells it the other's term
+		g.sleep(20 * time.Millisecond)
+		require.Equal(t, g.stores[1].replica.Term, g.stores[2].replica.Term)
+		g.heal()
+		splitTerm := g.stores[1].replica.Term + 1
+		campaignAtOnce()
+		g.waitUntil("a replica leads", 100*time.Millisecond, func() bool { return g.findLeader() != nil })
+		require.Equal(t, splitTerm+1, g.findLeader().replica.Term)
+	})
+}
+
 func TestVoteSurvivesAPowerLoss(t *testing.T) {
 	runGroup(t, 1, 3, 3, func(g *group) {
 		term, grantCounts := g.stores[0].replica.Term+1, map[int]int{}
