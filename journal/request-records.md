@@ -15,10 +15,23 @@ resolves and two outcome records, where one entry would do. 90% of the dispatch 
 3. **Encode a region in the UUID.** The location stays a pure function of the id. But a marker and a region id
    leave about 30 random bits per millisecond, and ids made by ordinary UUID libraries would sometimes carry
    the marker by chance.
-4. **The client names a home region** (chosen). A reply suggests the region that the mutation wrote. The client
+4. **The client names a home region** (chosen at first). A reply suggests the region that the mutation wrote. The client
    remembers it per function, attaches it to later new requests, and repeats it on every retry. A region id
    keeps its start key forever, so the record is stored under that key and never moves. A request without a
    home uses one of 256 anchors by hash. A wrong suggestion costs one more participant, as before.
+
+## The id alone
+
+With option 4 a client that sent one id with three homes committed three times, and 96% of the commits over shared connections had two participants anyway.
+The record is now always at the hash, so every commit has a second participant, and that was made cheap:
+
+- Records share few regions, and so their log entries. A small cluster has one, with the voters of the system region.
+- Nobody waits for a record's resolve, which leaves with the next envelope to that node.
+- An insert does not read its key first; the leader checks that it is absent.
+
+One region carried 18,700 records a second, on one core. After a step to 26,000 it split only after two windows of 5 s, and the cluster refused a quarter of its load
+meanwhile. I first blamed the network, until a histogram of round trips showed 3.5 ms beside a `timestamp` stage of 62 ms. The keys are hashes, so a region above 6,000 a
+second now splits within a second, into as many parts as it needs.
 
 ## Expiry and wrong clocks
 
