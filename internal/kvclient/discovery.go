@@ -73,3 +73,10 @@ func (c *Client) IsIsolated() bool {
 	defer c.mutex.Unlock()
 	return c.info != nil && !slices.ContainsFunc(c.listStoreAddresses(), c.mesh.IsReachable)
 }
+
+// IsInMinority reports whether the client cannot reach a majority of the system region's voters.
+func (c *Client) IsInMinority() bool {
+	voters := c.oracle.GetVoterAddresses()
+	voterCount := len(voters)
+	return voterCount > 0 && 2*len(slices.DeleteFunc(voters, c.mesh.IsReachable)) >= voterCount
+}

@@ -36,6 +36,9 @@ import (
 const (
 	// storageTimeout bounds the storage round trip of a readiness check or a function look-up.
 	storageTimeout = 2 * time.Second
+	// minorityDelay is added to the delay of a server that reaches no majority of the oracle's voters. Its feed will stop, and
+	// its clients need about that long to move.
+	minorityDelay = time.Second
 	// maxIsolation is how long a server that reaches no storage node keeps its clients.
 	maxIsolation  = 500 * time.Millisecond
 	checkInterval = 100 * time.Millisecond
@@ -233,6 +236,9 @@ func (s *Server) measureDelays() gateway.Delays {
 		return gateway.Delays{Local: host.Forever}
 	}
 	delays := s.scheduler.GetDelays()
+	if store, isRemote := s.config.Store.(interface{ IsInMinority() bool }); isRemote && store.IsInMinority() {
+		delays.Feed += minorityDelay
+	}
 	return gateway.Delays{
 		Local: max(delays.Feed, s.pool.GetDelay()), Shared: max(delays.Frontier, s.pool.GetAdmission(nil).Delay), Resume: delays.Resume,
 	}
