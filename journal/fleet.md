@@ -153,3 +153,174 @@ inline. It now compares 24, and skips the lookup for a commit above every publis
 Three runs at scale 1 gave a p99 of 549 ms, one of 29 s, and a timeout while subscribing (docs/fleet.md). The faults and the hot write were to be
 repeated at scale 0.3, but an error in the script that starts the coordinator meant that they never ran. One `chaos` run at scale 0.3 on servers of 4 cores, into which no
 fault was injected, had pushes of up to 3.1 s and no wrong result.
+
+## Third pass, with the intent feed
+
+One run each, in order, without a ramp. The 12-server runs have 1,200 sockets.
+
+| Run | Claim p50 / p99, ms | What it showed |
+|---|---|---|
+| 0.25, 3 servers, 1,500 sockets | 91 / 16,318 | One server's tunnel saturated. Mutations waited 7 ms for the feed, since their snapshots were ahead of it |
+| 0.33, 4 servers, 264 sockets, storage on 3 cores | 85 / 301 | Replication took 9 ms, against 6 on 5 cores |
+| The same on 5 cores, without and with pacing | 75 / 220, 77 / 201 | The oracle's store also led four times the usual transactions |
+| 1, 12 servers | No first results | Section 8 |
+| With a bound on fetched spans | 189 / 19,530 | Section 9 |
+| With 3 s before a shared delay moves clients | 169 / 24,248 | Section 10 |
+| With frames of 1 MiB | 130 / 7,209 | The server on the machine with most steal time refused mutations |
+| 1, 36 servers, 340,000 sockets | 125 / 5,734 | One generator machine was saturated: its lag reached 3.6 s. 46,673 late updates |
+| The same with that machine replaced | 121 / 573 | 17,932 late updates, outside the measured time; the examples are 2.0 to 2.3 s, and I did not trace them |
+
+`a97cea8` had 116 / 348 ms on 36 servers, with a ramp and `--bulk-write-rate`. Its 20 ms clock sent far fewer packets, and on this network that is worth
+about as much as the round trips that the new path saves.
+
+### 8. Every server fetched every row of a bulk load
+
+A large transaction's intent names spans, and a server cannot tell whether its hash table caches a span, so it fetches the rows. Nothing bounded that queue, and
+each update rebuilt an index of all of it. After 85 s of loading, every server was 100 s behind and had 18 GB. Beyond 512 spans a server now resets them. Loading took 12 to 39 s.
+
+### 9. Shedding made the servers uneven
+
+Servers shed clients when their lowest frontier was 500 ms late, which among 50,000 commits a second is often one lock. All twelve did, with local delays of 11 to 92 ms,
+and then had 112,000 to 282,000 subscriptions. A shared delay now has to last 3 s.
+
+### 10. A frame was at most 64 KiB
+
+The fleet's intents are about 2.5 MB a second, and a server gets one frame per round trip. From a cycle of 25 ms on, it fell behind for good.
+
+### Wrong guesses
+
+- The kernel's TCP counters showed 99,000 segments a second, and I believed them. They include the tunnel's own connections; the device had 20,000 to 30,000.
+- The benchmark waited for every store to lead half its share, which the oracle's store no longer does. That cost one run.
+
+### Frames per commit
+
+At scale 1 on 12 servers, by the first message of each frame. Pacing puts several in one packet.
+
+| Raft | Prepare | Its answer | Resolve | Request for a value | Its answer | To the oracle | From it | Reads, both ways | Other |
+|---|---|---|---|---|---|---|---|---|---|
+| 3.2 | 1.7 | 1.5 | 1.5 | 1.4 | 1.5 | 0.4 | 1.0 | 0.3 | 0.2 |
+
+### Open
+
+- The oracle's egress: 90 MB/s to 36 servers. Intents need a relay, or a filter by interest.
+- Each of 23 leader transfers a second moves the fence, which cost 7,000 rounds of ReadIndex a second.
+- Spreading 8,000 new regions from one store took 18 to 243 s, with long pauses.
+- A packet that the tunnel drops stalls its link for the kernel's 200 ms. At scale 0.06 with 20,400 sockets, about one second in four had a push that late.
+
+## Figures of the 20 ms design
+
+These were in the manual at `a97cea8`.
+
+### Scaling
+
+**Scale 0.3 is the largest that this version ran without a late update, and only scale 0.1 meets the required claim-to-board p99
+of 150 ms.** At scale 1 the cluster takes all 50,000 commits a second and no result is wrong, but neither run is valid.
+
+| Scale | 0.1 | 0.3 | 1 | 1, other machines |
+|---|---|---|---|---|
+| Storage, server and generator machines | 6, 4, 4 | 18, 11, 10 | 60, 36, 28 | 60, 36, 30 |
+| Sockets | 34,000 | 102,000 | 340,000 | 340,000 |
+| Subscriptions, intervals | 0.2M, 10M | 0.6M, 30M | 2M, 100M | 2M, 101M |
+| Regions | 822 | 2,470 | 8,134 | 8,134 |
+| Commits per second, by scheduled time | 4,996 | 14,991 | 49,948 | 49,969 |
+| Claim to board, p50 | 74 ms | 95 ms | 129 ms | 219 ms |
+| Claim to board, p99 | 136 ms | **199 ms** | **549 ms** | **29 s** |
+| Cores of storage, of servers | 3.0, 3.6 | 11, 14 | 41, 74 | 44, 80 |
+| Subscriptions per busy core | 30,200 | 24,000 | 17,300 | 16,100 |
+| CPU per commit | 1.3 ms | 1.7 ms | 2.3 ms | 2.5 ms |
+| Clock error between generators | 9 ms | 10 ms | 12 ms | 17 ms |
+| Results checked | 0.4M | 1.3M | 4.0M | 3.8M |
+| Violations | 0 | 0 | **12,397 late updates** | 0, and 542,810 late updates in overload |
+| `--ramp`, `--warmup`; 30 s were measured | 15 s, 20 s | 15 s, 20 s | 20 s, 20 s | 20 s, 15 s |
+| Commit | `5421192` | `5421192` | `cc8eb55` | `7514e38` |
+
+- The late updates of the third run void it. None was in the measured time; its examples are from the ramp.
+- In the fourth, 3 of the 36 servers refused mutations, and three storage nodes often had no quorum in time.
+- A third attempt at scale 1 ended before its traffic, because a subscription had no first result within a minute. Servers were refusing
+  new subscriptions, and two storage nodes had just joined.
+- A [feed that never recovered from congestion](first-result-timeout.md) reproduces both on one machine. It is fixed, but no run on separate machines has that fix,
+  nor the one that keeps each storage node to about 7 peers.
+- Cost per commit at scale 1 is 1.75 times that of scale 0.1, against a required 2. Every server applies every commit.
+- All runs but the third set `net.ipv4.tcp_rto_min_us` to 40 ms. Without it and without `--bulk-write-rate`, scale 0.3 had a p99 of 237 ms.
+
+### Faults at scale
+
+This section and the next are from builds before `189d4d3`, which needed about twice the CPU, on larger machines. They have not been repeated.
+
+`readset-bench chaos --urls ... --sample 0.125 --allow-late-updates`, with the faults injected from outside. Neither run had a wrong
+result or a lost commit. Each cell is the worst push delay, then the mutation outage; the bounds are 2 s and 3 s.
+
+| Fault | Scale 0.3, 9 servers | Scale 0.6, 29 servers |
+|---|---|---|
+| None | 1.1 s, 0.8 s | 0.6 s, 0.7 s |
+| A storage node is killed | 1.1 s, 1.3 s | 0.6 s, 0.7 s |
+| The oracle's leader is killed | 0.8 s, 1.0 s | 1.3 s, 0.9 s |
+| A server is killed | 1.8 s, **3.8 s**; all resumed in 4.4 s | **15.8 s, 15.8 s**; resume p99 1.3 s |
+| One region loses its majority | Its readers wait for it | Its readers wait for it |
+| Delivery p99 of each second meanwhile, over all subscriptions | 0.16-0.75 s, as before it | 0.20-0.35 s after the first second; 0.16-0.34 s before it |
+
+At scale 0.6 the dead server's clients resumed quickly, but the cluster was then overloaded until the traffic stopped 18 s
+later, and 4,590 updates were over 4 s late with no notice of staleness. The cause was not found. A later change makes first runs
+yield to re-runs, and has not been run at this scale. Both runs also had late updates before or after the period of faults: 47,989 at scale 0.3, and
+1,889 at scale 0.6.
+
+### Hot write
+
+`readset-bench hot --urls ... --variants single,repeated`: 200,000 subscribers on 30,000 sockets, beside the load of scale 0.3 on 9
+servers. It was not run at scale 0.6. No result was wrong, and **every time bound was missed**; 79,216 updates were late. The
+steady load already takes most of these servers' packet rate. [performance.md](../docs/performance.md) has the figures of one machine.
+
+| Result | Writes | Delivery p50 | Last delivery (bound) | Bystander p99 (bound 0.25 s) | Extra storage reads |
+|---|---|---|---|---|---|
+| Shared | 5, one at a time | 0.44 s | 1.7 s (1 s) | 0.44 s | 2,972 |
+| Shared | 50, at 10 a second | 2.5 s | p99 4.9 s, maximum infinite (2 s) | 2.0 s | 6,102 |
+| All different | 5, one at a time | 0.32 s | 3.5 s (2.7 s) | 0.54 s | 4,304 |
+| All different | 50, at 10 a second | 0.98 s | p99 7.4 s, maximum infinite (2.7 s) | 6.9 s | 500,590 |
+
+### Machine faults
+
+[journal/chaos.md](chaos.md#separate-machines) has partitions, power loss, slow disks and clock steps, and the long fault runs.
+
+### Idle cost
+
+`readset-bench idle --storage-nodes 60 --subscription-servers 12 --empty-regions 8000 --preload 1 --duration 15s` runs the fleet's 72 processes
+and 8,214 regions on one machine. One run at `ab3f725`, on 10 cores of a busy one, in percent of a core:
+
+| Load | Storage node, median | Busiest | Server, median | Delivery p99 |
+|---|---|---|---|---|
+| None | 4.0 | **10.3** | 7.5 | |
+| 6 commits a second | 5.5 | 12.5 | 10.0 | 77 ms |
+
+The target for an idle storage node is 5%. The oracle's leader misses it, since it also answers every node's reports and every server's probes.
+Neither cost grew from 15 to 60 nodes ([journal/idle-cost.md](idle-cost.md)). Every node still sends every server 10 frames a second.
+
+### TLS
+
+Scale 0.01 on 8 cores, with 3 storage nodes and 2 servers, at commit `ab3f725`. Three alternating runs each, with
+`dispatch --urls`, and no violation:
+
+| TLS | Cores, both tiers | Claim-to-board p50 | p99 | Bytes per push |
+|---|---|---|---|---|
+| None | 1.39, 1.44, 1.40 | 34-35 ms | 60-76 ms | 228-235 |
+| Between nodes (`--certs-dir`) | 1.63, 1.51, 1.55 | 36-42 ms | 57-76 ms | 229-234 |
+| Also to clients (`--tls-cert-file`) | 1.74, 1.55, 1.46 | 37-38 ms | 70-94 ms | 254-262 |
+
+By the medians, TLS between nodes adds 11% of CPU. What TLS to clients adds is within the spread of the runs.
+
+### Soak
+
+**The disk is flat after 75 minutes, since request records are kept for an hour, and the servers' memory after 20. Storage memory and p99 are not shown to be flat.**
+Each run was `readset-bench soak --duration ...` at scale 0.01, on 4 cores of a machine that ran other benchmarks. Neither had a violation. A cell compares the first and
+last third after the warm-up, and a bold one misses its [bound](../docs/benchmarks.md#soak). Sizes are sums over a tier.
+
+| Commit, duration | `b6ec3a1`, 96 min | `6f0807c`, 135 min |
+|---|---|---|
+| Delivery p99, ms | 82 to 99 | **80 to 109** |
+| Storage memory, MiB | **975 to 1,050** | **901 to 1,023** |
+| Server memory, MiB | 813 to 824 | 804 to 826 |
+| Disk without request records, MiB | 778 to 752 | 774 to 748 |
+| Disk after minute 75, MiB | 1,169 to 1,174 | 1,167 to 1,173 |
+| Cores that the hypervisor stole from the machine | 0.7 to 1.5 | 0.3 to 2.1 |
+| Results checked | 4.4M | 6.2M |
+
+Storage memory rises and falls between 840 and 1,150 MiB in both runs, and had its maximum in minute 12 of the first and minute 67 of the second.

@@ -44,7 +44,8 @@ After its first late period, no fault of `slow-node` had a push over 2 s late, i
 
 ## What remains
 
-- `isolate-zone` has little margin. With builds running on the same cores and a generator lag of 329 ms, one run of three took 2.45 s. One passing run had 1,000 more reconnects than the server had clients, for an unknown reason.
+- `isolate-zone` later took 2.45, 3.19 and 2.19 s on busy cores. A server that reaches no majority of the oracle's voters now adds 1 s to its delay, since that shows before its feed
+  stops: 0.80, 1.42 and 1.07 s. One passing run had 1,000 more reconnects than the server had clients, for an unknown reason.
 - With the cluster on 2 cores at six times the load, no server shed a client, but 1,319 clients reconnected, presumably from a server that seemed [silent](silent-servers.md).
   Ten seconds after that overload the p99 delivery was 138 ms, against a bound of 100. At three times the load on 6 cores, and without a region's majority, nobody moved.
 - A slow storage node is no reason to move, and delayed single mutations by up to 12 s.
