@@ -100,8 +100,12 @@ func (n *Node) Kill() {
 	}
 }
 
-// Pause sends SIGSTOP.
-func (n *Node) Pause() { n.sendSignal(syscall.SIGSTOP) }
+// Pause sends SIGSTOP. On Linux it waits until all threads have stopped, which run on until one of them is scheduled to take the signal.
+func (n *Node) Pause() {
+	if n.sendSignal(syscall.SIGSTOP) && n.IsRunning() {
+		waitUntilStopped(n.process.handle.Pid)
+	}
+}
 
 // Resume sends SIGCONT.
 func (n *Node) Resume() { n.sendSignal(syscall.SIGCONT) }

@@ -63,7 +63,7 @@ func (n *Node) Kill() { n.control(false, n.process.Kill) }
 // Terminate sends SIGTERM and waits for the process to end.
 func (n *Node) Terminate() { n.control(false, n.process.Stop) }
 
-// Pause sends SIGSTOP.
+// Pause sends SIGSTOP and waits for the process to stop.
 func (n *Node) Pause() { n.control(true, n.process.Pause) }
 
 // Resume sends SIGCONT.
