@@ -81,6 +81,18 @@ func TestSlowFlushDelaysNoOtherConnection(t *testing.T) {
 	other.expect(protocol.TypeDrain)
 }
 
+func TestHeartbeatsDoNotWaitBehindAHerd(t *testing.T) {
+	s := startServer(t, newStore(), func(g *Gateway) {
+		g.timeouts.Tick, g.timeouts.Heartbeat = 10*time.Millisecond, 50*time.Millisecond
+		g.lowPriorityFlushes.jobCount = 1 << 20 // as if its jobs never started
+	})
+	socket := s.dial()
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(10*time.Second)))
+	message, err := wsutil.ReadServerText(socket.reader)
+	require.NoError(t, err)
+	require.Contains(t, string(message), `{"type":"heartbeat"}`)
+}
+
 func TestPingsOfOneJobAreAnsweredInOneWrite(t *testing.T) {
 	socket := startServer(t, newStore()).dial()
 	socket.send(`{"type":"ping"}`, `{"type":"ping"}`)

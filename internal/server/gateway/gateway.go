@@ -105,6 +105,7 @@ type Gateway struct {
 	subscriptionRetries, requestRetries retryPacer
 	sockets                             socketTable
 	promptFlushes, lowPriorityFlushes   flushQueue
+	heartbeatFlushes                    flushQueue
 	labelFlushes                        delayedFlushes
 }
 
@@ -117,6 +118,7 @@ func New(config Config) *Gateway {
 		limits:             &limiter{quotas: defaultQuotas, identities: map[identityKey]*usage{}},
 		promptFlushes:      flushQueue{pool: config.Pool, waitSeconds: stage.NewObserver(config.Registerer, "write")},
 		lowPriorityFlushes: flushQueue{pool: config.Pool, flow: &batch.Flow{}, waitSeconds: stage.NewObserver(config.Registerer, "low_priority_write")},
+		heartbeatFlushes:   flushQueue{pool: config.Pool, flow: &batch.Flow{}, waitSeconds: stage.NewObserver(config.Registerer, "heartbeat")},
 		routes:             http.NewServeMux(),
 		draining:           make(chan struct{}),
 		closed:             make(chan struct{}),

@@ -164,7 +164,7 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 	case isRefusing || !isOpen || hasExpired(c.principal):
 		c.flushAndUnlock()
 	case isHeartbeatDue || isPingDue || urls != nil:
-		c.queueFlushAndUnlock(atLowPriority)
+		c.queueFlushAndUnlock(asHeartbeat)
 	default:
 		c.mutex.Unlock()
 	}

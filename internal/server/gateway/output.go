@@ -138,6 +138,8 @@ func (c *connection) queueFlushAndUnlock(when urgency) {
 	case isQueued:
 	case when == promptly:
 		c.gateway.promptFlushes.addConnection(c)
+	case when == asHeartbeat:
+		c.gateway.heartbeatFlushes.addConnection(c)
 	case when == atLowPriority:
 		c.gateway.lowPriorityFlushes.addConnection(c)
 	default:
