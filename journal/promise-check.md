@@ -146,13 +146,14 @@ Fourteen runs from `1a271e9` to `638ba73` had about 130 faults. In one of them a
 | `f0a0bb1` | 7 storage nodes, behind proxies | 12 | 25,728 | 161,948 | 0 |
 | `f0a0bb1` | Upgrade from `a97cea8` | 9 | 8,479 | 60,919 | 0 |
 | `30abd1f` | 5 storage nodes | 21 | 79,499 | 622,789 | 0 |
+| `9c918ed` | 5 storage nodes | 15 | 46,558 | 289,648 | 0 |
 
-Everything shared 4 cores of a busy machine, so the times show only that the bounds were met there. In these four runs:
+Everything shared 4 cores of a busy machine, so the times show only that the bounds were met there. In these five runs:
 
 | Case | Worst push delay |
 |---|---|
 | A storage node or the oracle's leader is killed, paused or loses its disk | 0.60 s |
-| A region has no majority: queries that do not read it | 0.38 s |
+| A region has no majority: queries that do not read it | 0.39 s |
 | The same: those that do, until `stale` | 1.60 s |
 | A server is paused | 3.4 s. All delays above 2 s were of the check's own raw clients, which may choose the paused server again |
 | A server is killed soon after other faults | 2.5 s, for a Go client. Its backoff is the likely cause, and 5 s are allowed |
