@@ -70,6 +70,9 @@ On the whole machine, the claim p50 / p99 was 31.6 / 121, 14.2 / 63.2 and 21 / 6
 13 / 58.1 and 9.5 / 20.2. **The processors waited 1,735 s for their host during these 327 s,** against under 10 s in each round of `355b545`, and the generator's lag p99
 reached 16. These runs neither show nor exclude a regression. The later runs waited under 20 s in each group.
 
+Go at 0.1 again, at `39ab4de` on another machine: 16 / 46.9, 10.7 / 32 and 10.9 / 39.2, on 9.9 to 10.0 + 7.5 to 7.6 cores. These runs waited 28, 15 and 14 s for their host.
+That is a little slower than `355b545`, but the two did not alternate.
+
 Claim p50 / p99 on 8 cores, with 5 s of warm-up and 15 s measured. The service's setting is its commit interval, round interval and processors.
 
 | System | Scale | Runs |
