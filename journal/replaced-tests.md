@@ -74,3 +74,9 @@ The same audit covered the first table of this page.
 | `TestWritesThatInvalidateVeryManyQueriesArePaced` | Stricter |
 | `overload` | It still requires a refusal, and the bounds afterwards, under a heavier load |
 | The other four | As strict: they move an event off a tie, or read the same fact without a race |
+
+## A race in a test of groups
+
+`TestGroupIsStaleWhenItsBarrierIsLate` delays two commits in the feed, and expects `stale`. Under the race detector on busy cores, 137 of 2,400 runs
+got a result at the first commit's timestamp instead, which is correct and in time. Delivering both commits in one update left 85. Now the first member's run
+takes 1 ms of virtual time, so its label covers both commits: 0 of 2,400. The assertion is the same, and it still fails if a group ignores the age of a commit.

@@ -148,11 +148,11 @@ func TestGroupSkipsATimestampAtWhichAMemberReadsALostRegion(t *testing.T) {
 
 // No member is late by itself in these groups.
 func TestGroupIsStaleWhenItsBarrierIsLate(t *testing.T) {
-	// addSlowFunction adds a query that takes 1.2 s for the value "slow", and 4 s for "slower".
+	// addSlowFunction adds a query that takes 1 ms for the value "brief", 1.2 s for "slow", and 4 s for "slower".
 	addSlowFunction := func(f *fixture) {
 		f.program["slow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
 			outcome, err := getValue(call)
-			time.Sleep(map[string]time.Duration{"slow": 1200 * time.Millisecond, "slower": 4 * time.Second}[string(outcome.Value)])
+			time.Sleep(map[string]time.Duration{"brief": time.Millisecond, "slow": 1200 * time.Millisecond, "slower": 4 * time.Second}[string(outcome.Value)])
 			return outcome, err
 		}}
 	}
@@ -172,9 +172,9 @@ func TestGroupIsStaleWhenItsBarrierIsLate(t *testing.T) {
 	t.Run("the feed is late, and then a member is slow", func(t *testing.T) {
 		runFixture(t, func(_ *testing.T, f *fixture) {
 			addSlowFunction(f)
-			_, r := f.subscribeGroup(newRequest("get", "a"), newRequest("slow", "b"))
+			_, r := f.subscribeGroup(newRequest("slow", "a"), newRequest("slow", "b"))
 			f.store.PauseFeed()
-			f.write("a", "1")
+			f.write("a", "brief") // a run that took no time could get a label between the two commits, which is not late
 			sleepFor(time.Second)
 			f.write("b", "slow")
 			f.store.ResumeFeed()
