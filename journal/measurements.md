@@ -138,6 +138,27 @@ Worst push delay / mutation outage. Both runs met every bound, and checked 2.8 a
 | `split-and-move` | 96 / 61 | 55 / 44 |
 | `rolling-restart` | 283 / 114 | 135 / 177 |
 
+## At `9c918ed`
+
+Alternately on 32 cores, on a host that was oversubscribed again: the processors waited 78 to 932 s in each pair of runs, and more for the new code, which wakes them more often.
+So these show the gain on a busy host, and not the target. Claim p50 / p99:
+
+| | `a97cea8` | `9c918ed` |
+|---|---|---|
+| Go, 0.1 | 105 / 2,130, 55 / 109, 54 / 94 | 35 / 194, 23 / 68, 16 / 56 |
+| TypeScript, 0.05 | 57 / 116, 53 / 139, 53 / 110 | 12 / 36, 15 / 44, 11 / 31 |
+
+`GOGC=200` on storage nodes raised their memory at scale 0.1 from 4.5 to 6.4 GiB. It has no measured gain yet, and neither has anything else since `355b545` on one machine.
+
+A third run of `minority` at scale 0.1 met every bound, with a worst push of 1.48 s. On machines of 8 cores each, at scale 0.02, with no violation:
+
+| Run | Result |
+|---|---|
+| `slow-node`, twice | Every bound met. Worst push 3.04 and 3.24 s, both with `slow-cpu-server`; slowest answer 3.9 s |
+| `mobile-clients` for 2 minutes, twice | 3 and 1 reconnects |
+| The default faults | Every bound met |
+| The same with `kill-zone` and `isolate-zone` | **One missed bound:** 10 s after `overload`, the delivery p99 was 213 ms against 100. That machine's steady p99 was 109 ms. Not traced. `isolate-zone` took 1.01 s |
+
 ## Not measured again
 
 These figures left the manual, because their code has changed since `b6ec3a1`. The pages at `a97cea8` have their full tables.

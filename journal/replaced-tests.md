@@ -80,3 +80,5 @@ The same audit covered the first table of this page.
 `TestGroupIsStaleWhenItsBarrierIsLate` delays two commits in the feed, and expects `stale`. Under the race detector on busy cores, 137 of 2,400 runs
 got a result at the first commit's timestamp instead, which is correct and in time. Delivering both commits in one update left 85. Now the first member's run
 takes 1 ms of virtual time, so its label covers both commits: 0 of 2,400. The assertion is the same, and it still fails if a group ignores the age of a commit.
+
+Checked independently: neither member is late by itself, the second commit is still a second younger than the first, and the assertion is unchanged. It is as strict.
