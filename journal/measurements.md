@@ -159,6 +159,17 @@ A third run of `minority` at scale 0.1 met every bound, with a worst push of 1.4
 | The default faults | Every bound met |
 | The same with `kill-zone` and `isolate-zone` | **One missed bound:** 10 s after `overload`, the delivery p99 was 213 ms against 100. That machine's steady p99 was 109 ms. Not traced. `isolate-zone` took 1.01 s |
 
+With the nodes on 4 of those cores, at scale 0.04. I took its 2,000 commits a second as the capacity without measuring that, and it is too high: a steady 1,400 had a claim p99 of
+89 to 136 ms, and a delivery p99 of 161 to 172.
+
+| Run | Result |
+|---|---|
+| 4,000 offered for 60 s | Goodput 3,937, 3,989, 3,572; push p99 279, 191, 586 ms; 0, 0 and 1,022 reconnects |
+| 10,000 offered | Goodput 3,700, 3,757, 3,132; push p99 504, 518, 614 ms; 0, 0 and 8 reconnects |
+| A step to 1,400, six runs | **All failed** the later delivery p99 of 100 ms, with 122 to 204, as the steady load does. Normal after 0, 2, 0, 0, **8** and 0 s |
+| `lose-majority`, on all 8 cores | Unaffected push p99 11, 8, 14 ms |
+| `neighbor`, on all 8 cores | One run met every bound, with at most 119 ms. My time limit ended two others |
+
 ## Not measured again
 
 These figures left the manual, because their code has changed since `b6ec3a1`. The pages at `a97cea8` have their full tables.

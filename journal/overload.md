@@ -19,7 +19,7 @@ own measurement, or says that it has none.
 | Servers traded clients between stalls | 2,303 moves in 30 s | [They report recurring stalls](slow-servers.md) | 0 and 9 |
 | Clients left a server on a slow path | 1.86 reconnects per client and hour | [Timeouts follow the path](slow-paths.md) | 0 |
 | Stalled mutations each held a VM | 1.74 GB after 40 s without a majority | [They wait outside their function](chaos.md) | 0.81 GB |
-| Heartbeats waited behind a herd's pushes, so clients pinged, probed and left | Up to 1,381 reconnects in a minute of overload | They have a flow of their own | Not shown. At scale 0.04 on 3 cores, alternately: 0 and 20 reconnects before, 0 and 0 after |
+| Heartbeats waited behind a herd's pushes, so clients pinged, probed and left | Up to 1,381 reconnects in a minute of overload | They have a flow of their own | Not shown. At scale 0.04 on 3 cores, alternately: 0 and 20 reconnects before, 0 and 0 after. One of six later runs still had 1,022 |
 
 ## Suspected
 
