@@ -69,5 +69,5 @@ in the kernel's run queue.
 | The new commit path with three pools and the gateway's rounds | `8f28b76` | The row above |
 | A mutation's snapshot at or above the server's last commit | `ff123f7` | Some commit is nearly always ahead of the feed: the median run still waited 4 ms |
 | A request record that takes no timestamp | Not built | It would halve the oracle's messages. But during the 400 ms in which a record region's failure is unknown, every other participant would prepare, and keep its locks until that region is back |
-| One processor for a burst, and another each 50 ms | Not kept | On 6 shared cores, one run each: claim p99 338 and 261 ms with it, and 91 ms with `GOMAXPROCS=3` instead. The run without either failed, so this decides nothing |
+| One processor for a burst, and another each 50 ms | Not kept | On 6 shared cores, one run each: claim p99 338 and 261 ms with it, and 91 ms with `GOMAXPROCS=3` instead. The run without either failed, and on five other machines the four runs did not end within 240 s, for a cause that I did not find. So this decides nothing |
 | `GOMAXPROCS=3`, `GOGC=800`, servers at `nice 8` | Settings | At scales 0.12 and 0.14 on 8 cores of a busy machine, all within the spread of 82 to 190 ms |

@@ -192,6 +192,11 @@ The fleet's intents are about 2.5 MB a second, and a server gets one frame per r
 - The kernel's TCP counters showed 99,000 segments a second, and I believed them. They include the tunnel's own connections; the device had 20,000 to 30,000.
 - The benchmark waited for every store to lead half its share, which the oracle's store no longer does. That cost one run.
 
+### A store for the oracle
+
+From 16 stores on, the oracle's store leads nothing else. I first gave the system region a fortieth of all weight, which also moved replicas and left stores 19 to 46% from even in
+the planner's tests. The same share for leaders alone failed the tests of even leaders and of hot regions on 6 and 9 stores. A full weight from 16 stores on, added before replicas were planned, raised the copies from under 13,500 to 14,149.
+
 ### Frames per commit
 
 At scale 1 on 12 servers, by the first message of each frame. Pacing puts several in one packet.
