@@ -24,6 +24,8 @@ type devCommand struct {
 	serverFlags
 	options                     Options
 	appDirectory, dataDirectory string
+
+	goAppRegistered, appDeployed chan struct{} // closed at these steps of the start
 }
 
 func newDevCommand(options Options) *cobra.Command {
@@ -63,6 +65,14 @@ func (d *devCommand) run(command *cobra.Command) (err error) {
 	defer store.Close()
 	// In development, going back to earlier Go code is an ordinary edit, and so is a breaking change.
 	config.Store, config.IsRollbackAllowed = store, true
+	d.goAppRegistered, d.appDeployed = make(chan struct{}), make(chan struct{})
+	config.PrepareApp = func(ctx context.Context) {
+		close(d.goAppRegistered)
+		select {
+		case <-d.appDeployed:
+		case <-ctx.Done():
+		}
+	}
 	running, err := server.New(command.Context(), config)
 	if err != nil {
 		return err
@@ -102,12 +112,18 @@ func (d *devCommand) prepareConfig(command *cobra.Command) (config server.Config
 // serveApp deploys the app, tells the user where it runs, and deploys it again after each edit.
 func (d *devCommand) serveApp(ctx context.Context, command *cobra.Command, running *server.Server) error {
 	report := func(message string) { fmt.Fprintln(command.OutOrStdout(), message) }
-	announcement := fmt.Sprintf("Serving %s\n%s", running.GetURL(), describeDashboard(running.GetURL(), d.adminTokenFile))
-	if d.options.GoApp != nil && running.WaitUntilReady(ctx) != nil {
+	startServing := func() {
+		if close(d.appDeployed); running.WaitUntilReady(ctx) == nil {
+			report(fmt.Sprintf("Serving %s\n%s", running.GetURL(), describeDashboard(running.GetURL(), d.adminTokenFile)))
+		}
+	}
+	select {
+	case <-d.goAppRegistered:
+	case <-ctx.Done():
 		return nil // the server has stopped, and reports why
 	}
 	if d.appDirectory == "" {
-		report(announcement)
+		startServing()
 		return nil
 	}
 	isServing := false
@@ -123,7 +139,7 @@ func (d *devCommand) serveApp(ctx context.Context, command *cobra.Command, runni
 			fmt.Fprintf(command.ErrOrStderr(), "%v\nThe edit was not deployed; the previous version is still serving.\n", err)
 		case !isServing:
 			isServing = true
-			report(announcement)
+			startServing()
 		}
 	}
 	return nil

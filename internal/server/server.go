@@ -50,7 +50,9 @@ type Config struct {
 	GoApp *catalog.GoApp // the compiled-in functions, or nil
 	// IsRollbackAllowed lets GoApp become current although a later version has replaced it.
 	IsRollbackAllowed bool
-	ListenAddress     string
+	// PrepareApp, if set, runs once GoApp is current. The server refuses callers until it returns.
+	PrepareApp    func(context.Context)
+	ListenAddress string
 	// AdvertisedURL is the base URL that clients may learn of this server, or empty.
 	AdvertisedURL     string
 	TLSConfig         *tls.Config // nil serves plain HTTP
@@ -150,7 +152,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	}, s.gateway)
 	config.Registry.MustRegister(metrics)
 	// Until they are registered, the Go functions would look missing.
-	s.gateway.SetAccepting(config.GoApp == nil)
+	s.gateway.SetAccepting(config.GoApp == nil && config.PrepareApp == nil)
 	s.addRoutes()
 	(&bulk.Service{Store: config.Store, Transactor: transactor, Catalog: s.catalog}).AddRoutes(s.gateway)
 	return s, nil
@@ -203,6 +205,9 @@ func (s *Server) maintainGoApp(ctx context.Context) error {
 					return fmt.Errorf("register the Go functions: %w", err)
 				}
 				s.config.Logger.Warn("waiting for storage to register the Go functions", "error", err)
+			}
+			if isRegistered && s.config.PrepareApp != nil {
+				s.config.PrepareApp(ctx)
 			}
 		}
 		if isRegistered {

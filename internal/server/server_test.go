@@ -278,3 +278,19 @@ func TestDashboardPlotsFollowTheMetrics(t *testing.T) {
 	_, metrics := sendRequest(t, http.MethodGet, running.GetURL()+"/metrics", "", nil)
 	require.Contains(t, metrics, "\nreadset_frontier_lag_seconds ")
 }
+
+func TestServerRefusesCallersUntilItsAppIsPrepared(t *testing.T) {
+	t.Parallel()
+	config := servertest.NewConfig()
+	started, prepared := make(chan struct{}), make(chan struct{})
+	config.PrepareApp = func(context.Context) {
+		close(started)
+		<-prepared
+	}
+	running := servertest.Start(t, config)
+	<-started
+	status, body := sendRequest(t, http.MethodGet, running.GetURL()+server.GetFunctionPath("app:version"), servertest.AdminToken, nil)
+	close(prepared)
+	require.Equal(t, http.StatusServiceUnavailable, status, body)
+	waitForReadiness(t, running, http.StatusOK)
+}

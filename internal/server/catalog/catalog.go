@@ -36,7 +36,7 @@ type Config struct {
 	Store      kv.Store
 	Transactor *mutation.Transactor
 	Logger     *slog.Logger
-	// LoadBundle evaluates a TypeScript bundle.
+	// LoadBundle evaluates a TypeScript bundle. Beside an error, it returns the part that loaded, or nil.
 	LoadBundle func(bundle []byte) (Code, error)
 	// GoApp is the code compiled into this server, or nil.
 	GoApp *GoApp
@@ -84,11 +84,28 @@ func (c *Catalog) Close() {
 
 // GetProgram implements function.Catalog.
 func (c *Catalog) GetProgram(at kv.Stamp) (function.Program, error) {
-	loaded, err := c.getProgram(at)
+	loaded, err := c.getBoundProgram(at)
 	if err != nil {
 		return nil, err
 	}
 	return loaded, nil
+}
+
+func (c *Catalog) getBoundProgram(at kv.Stamp) (*program, error) {
+	loaded, err := c.getProgram(at)
+	if err == nil {
+		_, err = loaded.bindBundle(at)
+	}
+	return loaded, err
+}
+
+// CheckLoaded returns an error unless this server has loaded every TypeScript module at the stamp.
+func (c *Catalog) CheckLoaded(at kv.Stamp) error {
+	loaded, err := c.getBoundProgram(at)
+	if err != nil {
+		return err
+	}
+	return loaded.boundBundle.Load().failure
 }
 
 // GetSchema returns the schema in force at the stamp.
@@ -113,7 +130,7 @@ func (c *Catalog) ListFunctions(at kv.Stamp) ([]string, error) {
 // CheckReady returns an error if this server cannot run the cluster's current Go functions, or has
 // Go functions that are not current yet.
 func (c *Catalog) CheckReady() error {
-	loaded, err := c.getProgram(c.Store.GetNewestStamp())
+	loaded, err := c.getBoundProgram(c.Store.GetNewestStamp())
 	if err != nil {
 		return err
 	}
@@ -132,6 +149,7 @@ func (c *Catalog) findProgram(version uint64) *program {
 	return nil
 }
 
+// getProgram runs no TypeScript, so deploys and exports do not depend on the stored code.
 func (c *Catalog) getProgram(at kv.Stamp) (*program, error) {
 	if loaded := c.findProgram(at.CatalogVersion); loaded != nil {
 		return loaded, nil
@@ -146,14 +164,6 @@ func (c *Catalog) getProgram(at kv.Stamp) (*program, error) {
 		return nil, err
 	}
 	return loaded.(*program), nil
-}
-
-func (c *Catalog) getFreshProgram() (*program, error) {
-	at, err := c.Store.GetFreshStamp(storageTimeout)
-	if err != nil {
-		return nil, err
-	}
-	return c.getProgram(at)
 }
 
 func (c *Catalog) loadProgram(at kv.Stamp) (*program, error) {
@@ -171,13 +181,10 @@ func (c *Catalog) loadProgram(at kv.Stamp) (*program, error) {
 			return nil, fmt.Errorf("bind the Go app to catalog version %d: %w", at.CatalogVersion, err)
 		}
 	}
-	if stored.Active.TypeScript.Version != "" {
-		if loaded.bundle, err = c.getBundle(at, stored.Active.TypeScript); err == nil {
-			loaded.bundleFunctions, err = loaded.bundle.Bind(loaded.schema)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("load the bundle of catalog version %d: %w", at.CatalogVersion, err)
-		}
+	loaded.bundle = c.findBundle(stored.Active.TypeScript)
+	if stored.Target != nil && stored.Target.TypeScript.Version != stored.Active.TypeScript.Version {
+		loaded.targetBundle = c.findBundle(stored.Target.TypeScript)
+		go func() { _, _ = loaded.targetBundle.load(at) }() // its next use retries
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -206,19 +213,6 @@ func (c *Catalog) bindGoChecks(loaded *program) {
 	loaded.lacksGoCode = slices.ContainsFunc(loaded.schema.Tables, (*schema.Table).LacksGoCode)
 }
 
-func (c *Catalog) getBundle(at kv.Stamp, stored component) (Code, error) {
-	for _, loaded := range *c.programs.Load() {
-		if loaded.record.Active.TypeScript.Version == stored.Version {
-			return loaded.bundle, nil
-		}
-	}
-	bundle, err := readBundle(c.Store, at, stored)
-	if err != nil {
-		return nil, err
-	}
-	return c.LoadBundle(bundle)
-}
-
 // program implements function.Program for one catalog version.
 type program struct {
 	version         uint64
@@ -226,8 +220,10 @@ type program struct {
 	schema          *schema.Schema
 	goFunctions     function.Program // nil unless this server has the active Go code
 	lacksGoCode     bool             // this server cannot check the values of some column
-	bundle          Code
-	bundleFunctions function.Program
+	bundle          *storedBundle    // nil if there is no TypeScript code
+	targetBundle    *storedBundle    // nil unless the target has other TypeScript code
+	bindMutex       sync.Mutex       // serializes the writers of boundBundle
+	boundBundle     atomic.Pointer[boundBundle]
 	systemFunctions map[string]function.Function
 }
 
@@ -242,8 +238,8 @@ func (p *program) FindFunction(name string) (function.Function, error) {
 			"this server does not have the current version of function %q; use another server", name)
 	case p.systemFunctions[name] != nil:
 		return p.systemFunctions[name], nil
-	case p.bundleFunctions != nil:
-		return p.bundleFunctions.FindFunction(name)
+	case p.record.Active.TypeScript.hasFunction(name):
+		return p.boundBundle.Load().findFunction(name)
 	}
 	return nil, function.NewNotFoundError(name)
 }

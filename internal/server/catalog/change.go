@@ -68,7 +68,7 @@ var (
 )
 
 // advanceChange takes one step toward the target of current, unless another server is doing so.
-func (c *Catalog) advanceChange(current *program) (_ Progress, isOwner bool, err error) {
+func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOwner bool, err error) {
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
 	step := backfillStep{
@@ -95,6 +95,8 @@ func (c *Catalog) advanceChange(current *program) (_ Progress, isOwner bool, err
 		next.Refusal = &refusal{ReleaseID: step.release.ID, Reason: violation.Text}
 	case !errors.Is(err, errBackfillEnded):
 		return Progress{}, false, err
+	case !c.canActivate(current, at):
+		return Progress{}, false, nil
 	case next.IsEnforced:
 		next = next.activateTarget()
 	default:
@@ -102,6 +104,13 @@ func (c *Catalog) advanceChange(current *program) (_ Progress, isOwner bool, err
 	}
 	_, err = c.publish(current, next, nil)
 	return Progress{}, true, err
+}
+
+// canActivate reports whether the servers can be expected to run the target's code at once.
+func (c *Catalog) canActivate(current *program, at kv.Stamp) bool {
+	// All servers start to load the bundle together. Another may take twice as long as this one.
+	result, err := current.targetBundle.load(at)
+	return err == nil && time.Since(result.endTime) >= result.duration
 }
 
 // backfillStep is the transaction that checks and indexes one batch of rows.

@@ -13,6 +13,9 @@ import (
 	"github.com/readset/readset/internal/server/schema"
 )
 
+// maxLoadPause is the longest load of a bundle for which calls wait after a deploy. A slower bundle is loaded in advance.
+const maxLoadPause = 250 * time.Millisecond
+
 // Deployment describes the code that a deploy made current.
 type Deployment struct {
 	ReleaseID   uint64   `json:"releaseId"`
@@ -41,7 +44,9 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		return Deployment{}, function.NewError(errorcode.LimitExceeded,
 			"the bundle of %d bytes exceeds the limit of %d", len(bundle), MaxBundleBytes)
 	}
+	startTime := time.Now()
 	code, err := c.LoadBundle(bundle)
+	needsPreload := time.Since(startTime) > maxLoadPause
 	if err != nil {
 		return Deployment{}, newRefusal("%v", err)
 	}
@@ -62,7 +67,7 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		}
 		return completeRelease(next, current, definition, next.Go.Tables)
 	}
-	deployment, err := (&rollout{Catalog: c, DeployOptions: options, bundle: code, extraWrites: chunks, plan: plan}).run(ctx)
+	deployment, err := (&rollout{Catalog: c, DeployOptions: options, bundle: code, extraWrites: chunks, needsPreload: needsPreload, plan: plan}).run(ctx)
 	deployment.Functions, deployment.Tables = deployed.Functions, deployed.Tables
 	return deployment, err
 }

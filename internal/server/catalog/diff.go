@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -91,29 +90,32 @@ func listSignatures(code Code) ([]signature, error) {
 	return signatures, nil
 }
 
-// listSignatures returns the functions of both languages. bundle is the code of r.TypeScript.
+// listSignatures returns the functions of both languages. bundle is the part of r.TypeScript that loaded.
 func (r *release) listSignatures(bundle Code) ([]signature, error) {
 	signatures, err := listSignatures(bundle)
-	if r.Go.Signatures == nil {
-		for _, name := range r.Go.Functions {
+	signatures = append(signatures, r.Go.Signatures...)
+	isDescribed := map[string]bool{}
+	for _, described := range signatures {
+		isDescribed[described.Name] = true
+	}
+	for _, name := range slices.Concat(r.TypeScript.Functions, r.Go.Functions) {
+		if !isDescribed[name] {
 			signatures = append(signatures, signature{Name: name})
 		}
 	}
-	return append(signatures, r.Go.Signatures...), err
+	return signatures, err
 }
 
-// listChanges compares the active release of current with next, whose TypeScript code is bundle, or
-// that of current if bundle is nil. The first release has nothing to be compared with.
-func listChanges(current *program, next *release, bundle Code) ([]Change, error) {
-	active := &current.record.Active
+// listChanges compares two releases and their TypeScript code. The first release has nothing to be compared with.
+func listChanges(active, next *release, activeBundle, nextBundle Code) ([]Change, error) {
 	if active.ID == 0 {
 		return nil, nil
 	}
-	previousSignatures, err := active.listSignatures(current.bundle)
+	previousSignatures, err := active.listSignatures(activeBundle)
 	if err != nil {
 		return nil, err
 	}
-	signatures, err := next.listSignatures(cmp.Or(bundle, current.bundle))
+	signatures, err := next.listSignatures(nextBundle)
 	if err != nil {
 		return nil, err
 	}

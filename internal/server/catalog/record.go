@@ -172,9 +172,6 @@ func readBundle(store kv.Store, at kv.Stamp, stored component) ([]byte, error) {
 		}
 		bundle = append(bundle, chunk...)
 	}
-	if hashContent(bundle) != stored.Version {
-		return nil, fmt.Errorf("bundle %s does not match its hash", stored.Version)
-	}
 	return bundle, nil
 }
 

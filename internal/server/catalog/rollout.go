@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,6 +32,8 @@ type rollout struct {
 	plan        func(current *record) (release, error)
 	bundle      Code // of the release, or nil if it keeps the current one
 	extraWrites []kv.Pair
+	// needsPreload makes the release a target even if no row needs a check, so that the servers load its bundle meanwhile.
+	needsPreload bool
 
 	releaseID   uint64 // 0 until the release is the target or active
 	changes     []Change
@@ -61,13 +64,17 @@ func (r *rollout) run(ctx context.Context) (Deployment, error) {
 
 // advance takes one step, and returns the delay before the next.
 func (r *rollout) advance() (time.Duration, error) {
-	current, err := r.getFreshProgram()
+	at, err := r.Store.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return 0, err
+	}
+	current, err := r.getProgram(at)
 	if err != nil {
 		return 0, err
 	}
 	switch stored := current.record; {
 	case r.releaseID == 0:
-		return 0, r.propose(current)
+		return 0, r.propose(current, at)
 	case stored.Active.ID == r.releaseID:
 		r.isDone = true
 		return 0, nil
@@ -76,7 +83,7 @@ func (r *rollout) advance() (time.Duration, error) {
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
 		return 0, function.NewError(errorcode.Conflict, "a later deploy replaced this one")
 	}
-	progress, isOwner, err := r.advanceChange(current)
+	progress, isOwner, err := r.advanceChange(current, at)
 	if err == nil && progress.Table != "" && r.Report != nil {
 		r.Report(progress)
 	}
@@ -88,8 +95,12 @@ func (r *rollout) advance() (time.Duration, error) {
 
 // propose publishes the release only as the successor of the version that it was compared with, so
 // it cannot remove what a concurrent deploy added.
-func (r *rollout) propose(current *program) error {
+func (r *rollout) propose(current *program, at kv.Stamp) error {
 	stored := current.record
+	active, err := current.bundle.load(at)
+	if err != nil {
+		return err
+	}
 	next, err := r.plan(stored)
 	switch {
 	case errors.Is(err, errAlreadyActive) || err == nil && stored.Target == nil && next.hasSameCode(&stored.Active):
@@ -98,7 +109,7 @@ func (r *rollout) propose(current *program) error {
 	case err != nil:
 		return err
 	}
-	if r.changes, err = listChanges(current, &next, r.bundle); err != nil {
+	if r.changes, err = listChanges(&stored.Active, &next, active.code, cmp.Or(r.bundle, active.code)); err != nil {
 		return err
 	}
 	isJoining := stored.Target != nil && next.hasSameCode(stored.Target) // a deploy that was allowed
@@ -114,7 +125,7 @@ func (r *rollout) propose(current *program) error {
 	}
 	successor := record{Active: stored.Active, Target: &next, RetiredGoVersions: stored.RetiredGoVersions}
 	successor.Active.Layout.LastIndexID = next.Layout.LastIndexID // even if next is abandoned
-	isPending := len(listChangedTables(successor.compileSchema())) > 0
+	isPending := r.needsPreload || len(listChangedTables(successor.compileSchema())) > 0
 	if !isPending {
 		successor = successor.activateTarget()
 	}

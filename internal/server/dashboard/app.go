@@ -92,7 +92,7 @@ func (d *Dashboard) describeFunctions(at kv.Stamp) (functions []functionDescript
 	for _, name := range names {
 		found, err := program.FindFunction(name)
 		if err != nil {
-			return nil, err
+			continue // this server cannot run it, which must not hide the tables
 		}
 		described := functionDescription{Name: name, Kind: found.Kind().String(), IsInternal: found.IsInternal()}
 		if typed, ok := found.(interface{ GetArgumentValidator() *schema.Validator }); ok {

@@ -48,3 +48,9 @@ func GetMessage(err error) string {
 	}
 	return err.Error()
 }
+
+// NewLoadError returns the error for a deployed function whose code fails to load. It is retryable, so that queued and
+// scheduled mutations wait for the deploy that repairs it.
+func NewLoadError(name string, cause error) *Error {
+	return &Error{Code: errorcode.Unavailable, Message: fmt.Sprintf("the code of function %.200q does not load on this server", name), Detail: cause.Error()}
+}

@@ -66,6 +66,9 @@ func (r *Runner) storeRecurrences() error {
 }
 
 func (r *Runner) listRecurrences(at kv.Stamp) (*recurrences, error) {
+	if err := r.Catalog.CheckLoaded(at); err != nil {
+		return nil, err // a module that did not load may declare some
+	}
 	program, err := r.Catalog.GetProgram(at)
 	if err != nil {
 		return nil, err

@@ -47,6 +47,7 @@ var defaultRetryDelays = []time.Duration{time.Second, 4 * time.Second, 16 * time
 type Catalog interface {
 	function.Catalog
 	ListFunctions(at kv.Stamp) ([]string, error)
+	CheckLoaded(at kv.Stamp) error
 }
 
 // Config holds the dependencies of a Runner. Registerer may be nil.

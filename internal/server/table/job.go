@@ -18,6 +18,9 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 		return "", err
 	}
 	target, err := program.FindFunction(name)
+	if err != nil && function.ToError(err).Code.IsRetryable() {
+		return "", s.Abort(err)
+	}
 	if err != nil || target.Kind() != function.Mutation {
 		return "", function.NewUsageError("cannot schedule %.200q: there is no such mutation", name)
 	}

@@ -1,10 +1,12 @@
 package typescript
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	esbuild "github.com/evanw/esbuild/pkg/api"
@@ -30,6 +32,8 @@ type Code struct {
 	definition  schema.Definition
 	modules     []*module // those that export functions
 	recurrences recurrence.Set
+	// moduleFailures holds the error of each module that did not load, by name.
+	moduleFailures map[string]error
 }
 
 // module is a compiled module and the functions that it exports.
@@ -53,42 +57,40 @@ type declaration struct {
 }
 
 // Load checks a result of Build by evaluating each module, under the limits of a run. The output
-// of console.log goes to logger.
+// of console.log goes to logger. Beside an error, it returns the modules that loaded.
 func Load(encodedBundle []byte, logger *slog.Logger) (*Code, error) {
 	return loadWithLimits(encodedBundle, logger, defaultLimits)
 }
 
 func loadWithLimits(encodedBundle []byte, logger *slog.Logger, limits quickjs.Limits) (*Code, error) {
+	code := &Code{logger: logger, limits: limits, moduleFailures: map[string]error{}}
 	var decoded bundle
 	err := json.Unmarshal(encodedBundle, &decoded)
 	if decoded.Format > bundleFormat {
-		return nil, fmt.Errorf("the bundle has format %d, but this server reads only format %d; upgrade the server", decoded.Format, bundleFormat)
+		return code, fmt.Errorf("the bundle has format %d, but this server reads only format %d; upgrade the server", decoded.Format, bundleFormat)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("decode the bundle: %w", err)
+		return code, fmt.Errorf("decode the bundle: %w", err)
 	}
-	code := &Code{logger: logger, limits: limits}
-	hasSchema := false
-	var recurrences []recurrence.Declaration
+	if !slices.ContainsFunc(decoded.Modules, func(source bundledModule) bool { return source.Name == schemaModule }) {
+		return code, errors.New("the bundle has no schema")
+	}
+	var (
+		recurrences  []recurrence.Declaration
+		firstFailure error
+	)
 	for _, source := range decoded.Modules {
-		hasSchema = hasSchema || source.Name == schemaModule
+		var declarations []recurrence.Declaration
 		jobsText, err := code.addModule(source)
 		if err != nil {
-			return nil, err
+			code.moduleFailures[source.Name] = err
+		} else if declarations, err = parseRecurrences(jobsText); err != nil {
+			declarations, err = nil, fmt.Errorf("module %q: %w", source.Name, err)
 		}
-		declarations, err := parseRecurrences(jobsText)
-		if err != nil {
-			return nil, fmt.Errorf("module %q: %w", source.Name, err)
-		}
-		recurrences = append(recurrences, declarations...)
+		recurrences, firstFailure = append(recurrences, declarations...), cmp.Or(firstFailure, err)
 	}
-	if !hasSchema {
-		return nil, errors.New("the bundle has no schema")
-	}
-	if code.recurrences, err = recurrence.NewSet(recurrences, code.findMutationValidator); err != nil {
-		return nil, err
-	}
-	return code, nil
+	code.recurrences, err = recurrence.NewSet(recurrences, code.findMutationValidator)
+	return code, cmp.Or(firstFailure, err)
 }
 
 // addModule returns the recurring jobs that the module exports, as JSON.

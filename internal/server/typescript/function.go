@@ -3,6 +3,7 @@ package typescript
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,11 @@ type program struct {
 func (p *program) FindFunction(name string) (function.Function, error) {
 	if found, exists := p.functions[name]; exists {
 		return found, nil
+	}
+	for moduleName, failure := range p.code.moduleFailures {
+		if strings.HasPrefix(name, moduleName+":") {
+			return nil, function.NewLoadError(name, failure)
+		}
 	}
 	return nil, function.NewNotFoundError(name)
 }

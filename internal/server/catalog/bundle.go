@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// reloadDelay is how long a failure to load a bundle stands. Its cause may be a lack of time or memory.
+const reloadDelay = 30 * time.Second
+
+// storedBundle loads the TypeScript code of a release on first use. The programs that have the same code share it.
+type storedBundle struct {
+	catalog     *Catalog
+	component   component
+	mutex       sync.Mutex // held during the first load
+	result      atomic.Pointer[loadResult]
+	isReloading atomic.Bool
+}
+
+// loadResult is immutable. A stored bundle may fail to load, because another release of the server accepted it.
+type loadResult struct {
+	code     Code  // nil if nothing loaded
+	failure  error // why code is nil or incomplete
+	endTime  time.Time
+	duration time.Duration
+}
+
+// boundBundle is a loadResult on the schema of one program.
+type boundBundle struct {
+	*loadResult
+	functions function.Program // nil if code is
+}
+
+// findBundle returns nil if stored is no code.
+func (c *Catalog) findBundle(stored component) *storedBundle {
+	if stored.Version == "" {
+		return nil
+	}
+	for _, loaded := range *c.programs.Load() {
+		for _, bundle := range []*storedBundle{loaded.bundle, loaded.targetBundle} {
+			if bundle != nil && bundle.component.Version == stored.Version {
+				return bundle
+			}
+		}
+	}
+	return &storedBundle{catalog: c, component: stored}
+}
+
+// load blocks until the first attempt has ended. Its error is that of storage. A nil bundle has no code.
+func (b *storedBundle) load(at kv.Stamp) (*loadResult, error) {
+	if b == nil {
+		return &loadResult{}, nil
+	}
+	result := b.result.Load()
+	if result == nil {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if result = b.result.Load(); result == nil {
+			return b.readAndEvaluate(at)
+		}
+	}
+	if result.failure != nil && time.Since(result.endTime) > reloadDelay && b.isReloading.CompareAndSwap(false, true) {
+		go func() {
+			defer b.isReloading.Store(false)
+			_, _ = b.readAndEvaluate(at) // the next call of load retries
+		}()
+	}
+	return result, nil
+}
+
+func (b *storedBundle) readAndEvaluate(at kv.Stamp) (*loadResult, error) {
+	encoded, err := readBundle(b.catalog.Store, at, b.component)
+	if err != nil {
+		return nil, err
+	}
+	result, startTime := &loadResult{}, time.Now()
+	if hashContent(encoded) == b.component.Version {
+		result.code, result.failure = b.catalog.LoadBundle(encoded)
+	} else {
+		result.failure = errors.New("the stored bundle does not match its hash")
+	}
+	if result.failure != nil {
+		b.catalog.Logger.Error("deployed TypeScript code does not load; deploy a version that does", "bundle", b.component.Version, "error", result.failure)
+	}
+	result.endTime, result.duration = time.Now(), time.Since(startTime)
+	b.result.Store(result)
+	return result, nil
+}
+
+// bindBundle must precede FindFunction.
+func (p *program) bindBundle(at kv.Stamp) (*boundBundle, error) {
+	if bound := p.boundBundle.Load(); bound != nil && bound.failure == nil {
+		return bound, nil
+	}
+	result, err := p.bundle.load(at)
+	if err != nil {
+		return nil, err
+	}
+	p.bindMutex.Lock()
+	defer p.bindMutex.Unlock()
+	bound := p.boundBundle.Load()
+	if bound == nil || bound.loadResult != result {
+		if bound = (&boundBundle{loadResult: result}); result.code != nil {
+			if bound.functions, err = result.code.Bind(p.schema); err != nil {
+				return nil, err
+			}
+		}
+		p.boundBundle.Store(bound)
+	}
+	return bound, nil
+}
+
+// findFunction requires the name of a deployed TypeScript function.
+func (b *boundBundle) findFunction(name string) (function.Function, error) {
+	if b.functions != nil {
+		if found, err := b.functions.FindFunction(name); err == nil || b.failure == nil {
+			return found, err
+		}
+	}
+	return nil, function.NewLoadError(name, b.failure)
+}

@@ -1,0 +1,111 @@
+package catalog_test
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/typescript"
+)
+
+func TestStoredBundleThatDoesNotLoadBlocksOnlyItsFunctions(t *testing.T) {
+	c := newCluster(t)
+	c.startLoadedNode(10).Close()
+	goApp, err := (&readset.App{Version: "1"}).Build()
+	require.NoError(t, err)
+	node := catalogtest.Start(t, catalog.Config{Store: c.store, GoApp: goApp, LoadBundle: func(bundle []byte) (catalog.Code, error) {
+		if string(bundle) == "plain" {
+			return nil, errors.New("RangeError")
+		}
+		return loadBundle(bundle)
+	}})
+	_, at, err := node.Find("items:version")
+	require.Equal(t, errorcode.Unavailable, function.ToError(err).Code)
+	require.ErrorContains(t, node.CheckLoaded(at), "RangeError")
+	tables, err := node.GetSchema(at)
+	require.NoError(t, err)
+	require.Len(t, tables.Tables, 1)
+	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	c.waitUntil(func() bool { return node.CheckReady() == nil })
+
+	_, err = node.Deploy(t.Context(), []byte("empty"), catalog.DeployOptions{})
+	require.ErrorContains(t, err, "- function items:version")
+	_, err = node.Deploy(t.Context(), []byte("indexed"), catalog.DeployOptions{})
+	require.NoError(t, err)
+	require.Equal(t, `"0"`, node.MustCall(t, "items:compare", ""))
+}
+
+func TestStoredModuleThatThrowsLeavesOtherModulesRunning(t *testing.T) {
+	c := newCluster(t)
+	directory := t.TempDir()
+	for name, source := range map[string]string{
+		"schema.ts": `export default defineSchema({});`,
+		"depots.ts": `const order = "a".localeCompare("b", "en-GB"); export const sort = mutation(() => order);`,
+		"loads.ts":  `export const count = query(() => 7); export const plan = mutation((ctx) => ctx.scheduler.runAfter(0, "depots:sort", {}));`,
+	} {
+		source = `import { defineSchema, mutation, query } from "readset/server";` + source
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(source), 0o600))
+	}
+	bundle, err := typescript.Build(directory)
+	require.NoError(t, err)
+	startNode := func(locale string) *catalogtest.Node {
+		return catalogtest.Start(t, catalog.Config{Store: c.store, LoadBundle: func(bundle []byte) (catalog.Code, error) {
+			return typescript.Load(bytes.ReplaceAll(bundle, []byte("en-GB"), []byte(locale)), slog.Default())
+		}})
+	}
+	require.NoError(t, c.deploy(startNode("en-GB"), string(bundle)))
+
+	node := startNode("es-MX")
+	require.Equal(t, "7", node.MustCall(t, "loads:count", ""))
+	for _, name := range []string{"depots:sort", "loads:plan"} {
+		_, err = node.Call(name, "")
+		require.ErrorContains(t, err, `unavailable: the code of function "depots:sort" does not load`)
+		require.Contains(t, function.ToError(err).Detail, "RangeError")
+	}
+}
+
+func TestPreviousVersionServesWhileASlowBundleLoads(t *testing.T) {
+	c := newCluster(t)
+	c.startLoadedNode(0).Close()
+	var loadCount atomic.Int32
+	unblocked := make(chan struct{})
+	unblockLoad := sync.OnceFunc(func() { close(unblocked) })
+	defer unblockLoad()
+	node := catalogtest.Start(t, catalog.Config{Store: c.store, LoadBundle: func(bundle []byte) (catalog.Code, error) {
+		switch {
+		case string(bundle) == "plain":
+		case loadCount.Add(1) == 1:
+			time.Sleep(300 * time.Millisecond)
+		default:
+			<-unblocked
+		}
+		return loadBundle(bundle)
+	}})
+	deployed, answered := make(chan error, 1), make(chan string, 1)
+	go func() { deployed <- c.deploy(node, "plain2") }()
+	c.waitUntil(func() bool { return loadCount.Load() == 2 || len(deployed) > 0 })
+	require.Empty(t, deployed, "the bundle is current, but no server has loaded it")
+	go func() {
+		version, _ := node.Call("items:version", "")
+		answered <- version
+	}()
+	c.waitUntil(func() bool { return len(answered) > 0 })
+	require.Equal(t, `"plain"`, <-answered)
+	unblockLoad()
+	require.NoError(t, <-deployed)
+	require.Equal(t, `"plain2"`, node.MustCall(t, "items:version", ""))
+	require.EqualValues(t, 2, loadCount.Load())
+}
