@@ -28,33 +28,33 @@ func TestReleaseRetryFindsARecordInItsHomeRegion(t *testing.T) {
 	})
 }
 
-// Until the system region has a leader, servers get the description of the cluster that the release stored.
+// Until the system region has a leader, servers get the description of the cluster that the release stored. Only format
+// version 1 has request records outside their own regions.
 func TestReleaseClusterInfoRulesOutNoRecord(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, f *releaseFixture) {
-		storeDirectory, originalDirectory := filepath.Join(f.directory, "cluster", "storage-1"), t.TempDir()
-		require.NoError(t, os.CopyFS(originalDirectory, os.DirFS(storeDirectory)))
-		f.setClockAfterKill(upgradeDelay)
-		f.openDataDirectory()
-		for _, node := range f.cluster.StorageNodes {
-			node.Kill()
+	f := extractFixture(t, "a97cea8")
+	storeDirectory, originalDirectory := filepath.Join(f.directory, "cluster", "storage-1"), t.TempDir()
+	require.NoError(t, os.CopyFS(originalDirectory, os.DirFS(storeDirectory)))
+	f.setClockAfterKill(upgradeDelay)
+	f.openDataDirectory()
+	for _, node := range f.cluster.StorageNodes {
+		node.Kill()
+	}
+	require.NoError(t, errors.Join(os.RemoveAll(storeDirectory), os.CopyFS(storeDirectory, os.DirFS(originalDirectory))))
+	for range 2 { // the second start finds a store of the current version
+		require.NoError(t, f.cluster.StorageNodes[0].Start())
+		client, err := f.cluster.NewClient()
+		require.NoError(t, err)
+		t.Cleanup(client.Close)
+		var info *wire.ClusterInfo
+		waitUntil(t, "the node has answered", func() bool {
+			info, _ = client.ProbeStores(50 * time.Millisecond)
+			return info != nil
+		})
+		for _, request := range f.Requests {
+			require.GreaterOrEqual(t, info.MaxLegacyRequestMillis, uint64(request.getTime().UnixMilli()))
 		}
-		require.NoError(t, errors.Join(os.RemoveAll(storeDirectory), os.CopyFS(storeDirectory, os.DirFS(originalDirectory))))
-		for range 2 { // the second start finds a store of the current version
-			require.NoError(t, f.cluster.StorageNodes[0].Start())
-			client, err := f.cluster.NewClient()
-			require.NoError(t, err)
-			t.Cleanup(client.Close)
-			var info *wire.ClusterInfo
-			waitUntil(t, "the node has answered", func() bool {
-				info, _ = client.ProbeStores(50 * time.Millisecond)
-				return info != nil
-			})
-			for _, request := range f.Requests {
-				require.GreaterOrEqual(t, info.MaxLegacyRequestMillis, uint64(request.getTime().UnixMilli()))
-			}
-			f.cluster.StorageNodes[0].Kill()
-		}
-	})
+		f.cluster.StorageNodes[0].Kill()
+	}
 }
 
 func (r *releaseRequest) getTime() time.Time {

@@ -45,17 +45,20 @@ func runForEachRelease(t *testing.T, test func(t *testing.T, f *releaseFixture))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".zip"), func(t *testing.T) {
-			f := &releaseFixture{t: t, directory: t.TempDir()}
-			archive, err := zip.OpenReader(path)
-			require.NoError(t, err)
-			require.NoError(t, errors.Join(os.CopyFS(f.directory, archive), archive.Close()))
-			contents, err := os.ReadFile(filepath.Join(f.directory, "history.json"))
-			require.NoError(t, errors.Join(err, json.Unmarshal(contents, &f.releaseHistory)))
-			require.Positive(t, min(f.OpenCommitCount, f.OpenAbortCount, f.UnappliedCommitCount, f.OutcomeCount))
-			test(t, f)
-		})
+		release := strings.TrimSuffix(filepath.Base(path), ".zip")
+		t.Run(release, func(t *testing.T) { test(t, extractFixture(t, release)) })
 	}
+}
+
+func extractFixture(t *testing.T, release string) *releaseFixture {
+	f := &releaseFixture{t: t, directory: t.TempDir()}
+	archive, err := zip.OpenReader(filepath.Join(releaseDirectory, release+".zip"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.CopyFS(f.directory, archive), archive.Close()))
+	contents, err := os.ReadFile(filepath.Join(f.directory, "history.json"))
+	require.NoError(t, errors.Join(err, json.Unmarshal(contents, &f.releaseHistory)))
+	require.Positive(t, min(f.OpenCommitCount, f.OpenAbortCount, f.UnappliedCommitCount, f.OutcomeCount))
+	return f
 }
 
 // setClockAfterKill sets the time of day of the processes that start from now on.

@@ -5,12 +5,13 @@ package integration
 import (
 	"archive/zip"
 	"bytes"
-	"encoding/binary"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -21,13 +22,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/localcluster"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/storage/raftlog"
 	"github.com/readset/readset/internal/storage/region"
-	"github.com/readset/readset/internal/storage/txn"
+	"github.com/readset/readset/internal/storage/wal"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -205,95 +210,142 @@ func (w *fixtureWriter) killUnderLoad() {
 	w.history.KillTime = time.Now()
 }
 
-// loggedTransaction is what the Raft logs of all stores hold of one transaction.
+// loggedTransaction is what all stores hold of one transaction.
 type loggedTransaction struct {
 	participantCount int
-	requestName      string
-	reply            releaseReply
+	timestamp        uint64
+	records          []*format.RequestRecord
 	isAborted        bool
-	// These count stores by region id: those with the prepare in their log, those that have applied it, and
-	// those that have applied the resolve. A resolve that is only in a log gives its region the count 0.
+	// These count stores by region id: those with the prepare, those whose checkpoint includes it, and those with the resolve.
 	logCounts, appliedCounts, resolvedCounts map[uint64]int
 }
 
-// inspectStores reports whether the stores hold every required state, and no request whose outcome depends on
-// an election. It adds the replies of unacknowledged commits to history. It alone knows the stored format.
-func inspectStores(t *testing.T, directory string, history *releaseHistory) bool {
-	transactions, namePattern := map[txn.ID]*loggedTransaction{}, regexp.MustCompile(`request-\d{5}`)
-	getTransaction := func(wireID *wire.TransactionID) *loggedTransaction {
-		id := txn.NewID(wireID)
+// visitReplicas calls visit with the checkpoint of each replica of a store, and the commands that its log has above it.
+func visitReplicas(t *testing.T, storeDirectory string, visit func(state *region.State, commands []*format.Command)) {
+	copyDirectory := t.TempDir() // opening a store changes its files
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(storeDirectory)))
+	store, err := engine.OpenPebble(copyDirectory, engine.PebbleOptions{})
+	require.NoError(t, err)
+	records := map[uint64][]*format.LogRecord{}
+	require.NoError(t, wal.Replay(store.GetLog(), func(frame *format.LogFrame) {
+		for _, record := range frame.Records {
+			records[record.RegionId] = append(records[record.RegionId], record)
+		}
+	}))
+	d := disk.New(store)
+	d.Scan(keys.LogStates, func(key, _ []byte) bool {
+		if regionID := keys.GetRegionID(key); records[regionID] == nil {
+			records[regionID] = []*format.LogRecord{}
+		}
+		return true
+	})
+	for regionID := range records {
+		key, logState := keys.GetLogState(regionID), &format.LogState{}
+		if d.Load(key, logState); logState.TruncatedIndex == 0 { // a split has created the region, and no checkpoint has followed
+			logState.TruncatedIndex, logState.TruncatedTerm = region.InitialIndex, region.InitialTerm
+		}
+		state := cmp.Or(region.Load(d, regionID), region.New(&wire.Region{Id: regionID}, nil))
+		log := raftlog.Open(d, regionID, logState, state.Applied.Index)
+		for _, record := range records[regionID] {
+			log.Replay(record)
+		}
+		entries, err := log.Entries(state.Applied.Index+1, log.GetLastIndex()+1, math.MaxUint64)
+		require.NoError(t, err)
+		var commands []*format.Command
+		for _, entry := range entries {
+			var proposal format.Proposal
+			if entry.GetType() == raftpb.EntryNormal {
+				disk.Decode(key, entry.Data, &proposal)
+			}
+			commands = append(commands, proposal.Commands...)
+		}
+		visit(state, commands)
+	}
+	require.NoError(t, store.Close())
+}
+
+// readTransactions returns the transactions that some store has not ended in a checkpoint.
+func readTransactions(t *testing.T, directory string) map[kv.TransactionID]*loggedTransaction {
+	transactions := map[kv.TransactionID]*loggedTransaction{}
+	getTransaction := func(storedID *format.TransactionID) *loggedTransaction {
+		id := storedID.ToKV()
 		if transactions[id] == nil {
 			transactions[id] = &loggedTransaction{logCounts: map[uint64]int{}, appliedCounts: map[uint64]int{}, resolvedCounts: map[uint64]int{}}
 		}
 		return transactions[id]
 	}
+	addPrepare := func(prepare *format.Prepare) *loggedTransaction {
+		logged := getTransaction(prepare.Id)
+		logged.participantCount, logged.timestamp = max(1, len(prepare.Participants)), max(logged.timestamp, prepare.Timestamp)
+		logged.records = append(logged.records, prepare.Records...)
+		return logged
+	}
+	var states []*region.State
 	for index := range 3 {
-		copyDirectory := t.TempDir() // opening a store changes its files
-		require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(fmt.Sprintf("%s/storage-%d/store", directory, index+1))))
-		store, err := engine.OpenPebble(copyDirectory, engine.PebbleOptions{})
-		require.NoError(t, err)
-		d := disk.New(store)
-		d.Scan(keys.LogStates, func(key, _ []byte) bool {
-			regionID := keys.GetRegionID(key)
-			state := region.Load(d, regionID)
-			d.Scan(keys.GetLogSpan(regionID), func(key, value []byte) bool {
-				var entry wire.LogEntry
-				var command wire.Command
-				if disk.Decode(key, value, &entry); entry.Type == 0 {
-					disk.Decode(key, entry.Data, &command)
-				}
-				appliedCount := 0
-				if binary.BigEndian.Uint64(key[9:]) <= state.Applied.Index {
-					appliedCount = 1
-				}
+		visitReplicas(t, fmt.Sprintf("%s/storage-%d/store", directory, index+1), func(state *region.State, commands []*format.Command) {
+			states = append(states, state)
+			for _, prepared := range state.Prepares {
+				addPrepare(prepared.Parts[0].Prepare)
+			}
+			for _, command := range commands {
 				switch body := command.Body.(type) {
-				case *wire.Command_Prepare:
-					logged := getTransaction(body.Prepare.Prepare.Id)
-					logged.participantCount = max(1, len(body.Prepare.Prepare.Participants))
-					logged.reply.Timestamp = max(logged.reply.Timestamp, body.Prepare.Timestamp)
-					if logged.logCounts[regionID]++; appliedCount > 0 {
-						logged.appliedCounts[regionID]++
-					}
-					if record := body.Prepare.Prepare.Record; record != nil && len(record.Reply) > 0 {
-						logged.requestName, logged.reply.Value = string(namePattern.Find(record.Reply)), record.Reply[18:]
-					}
-				case *wire.Command_Resolve:
+				case *format.Command_Prepare:
+					addPrepare(body.Prepare).logCounts[state.Region.Id]++
+				case *format.Command_Resolve:
 					logged := getTransaction(body.Resolve.Id)
 					logged.isAborted = body.Resolve.CommitTimestamp == 0
-					logged.resolvedCounts[regionID] += appliedCount
-				case *wire.Command_Refuse:
-					getTransaction(body.Refuse.Id).isAborted = true
+					logged.resolvedCounts[state.Region.Id]++
+				case *format.Command_Refuse:
+					getTransaction(body.Refuse).isAborted = true
 				}
-				return true
-			})
-			return true
+			}
 		})
-		require.NoError(t, store.Close())
 	}
-	undecidedCount := 0
-	for _, logged := range transactions {
-		isDurable := true
-		for _, count := range logged.logCounts {
-			isDurable = isDurable && count >= 2
+	for id, logged := range transactions {
+		for _, state := range states {
+			switch state.FindTransaction(id).GetState() {
+			case wire.TransactionState_COMMITTED:
+				logged.resolvedCounts[state.Region.Id]++
+				fallthrough
+			case wire.TransactionState_PREPARED:
+				logged.logCounts[state.Region.Id]++
+				logged.appliedCounts[state.Region.Id]++
+			}
 		}
+	}
+	return transactions
+}
+
+// inspectStores reports whether the stores hold every required state, and no request whose outcome depends on
+// an election. It adds the replies of unacknowledged commits to history.
+func inspectStores(t *testing.T, directory string, history *releaseHistory) bool {
+	undecidedCount, namePattern := 0, regexp.MustCompile(`request-\d{5}`)
+	for _, logged := range readTransactions(t, directory) {
+		isDurable := !slices.Contains(slices.Collect(maps.Values(logged.logCounts)), 1)
+		records := slices.DeleteFunc(logged.records, func(record *format.RequestRecord) bool { return !namePattern.Match(record.Reply) })
 		switch {
-		case logged.isAborted || logged.requestName == "":
+		case logged.isAborted || len(records) == 0:
 		case len(logged.logCounts) < logged.participantCount:
-			if isDurable && len(logged.appliedCounts) > 0 {
+			if isDurable {
 				history.OpenAbortCount++
 			}
 		case !isDurable:
 			undecidedCount++
 		default:
-			index := slices.IndexFunc(history.Requests, func(request *releaseRequest) bool { return request.Arguments.RequestName == logged.requestName })
-			if request := history.Requests[index]; request.Reply == nil {
-				request.Reply = &logged.reply
+			for _, record := range records {
+				name := string(namePattern.Find(record.Reply))
+				index := slices.IndexFunc(history.Requests, func(request *releaseRequest) bool { return request.Arguments.RequestName == name })
+				if request := history.Requests[index]; request.Reply == nil {
+					request.Reply = &releaseReply{Timestamp: logged.timestamp - uint64(record.TimestampOffset), Value: record.Reply[18:]}
+				}
 			}
-			if len(logged.appliedCounts) < logged.participantCount {
+			if len(logged.appliedCounts) == 0 {
 				history.UnappliedCommitCount++
-			} else if logged.participantCount > 1 && len(logged.resolvedCounts) == 0 {
+			}
+			resolvedCounts := slices.Collect(maps.Values(logged.resolvedCounts))
+			if logged.participantCount > 1 && len(resolvedCounts) == 0 {
 				history.OpenCommitCount++
-			} else if len(logged.resolvedCounts) < logged.participantCount && slices.Contains(slices.Collect(maps.Values(logged.resolvedCounts)), 2) {
+			} else if len(resolvedCounts) < logged.participantCount && slices.ContainsFunc(resolvedCounts, func(count int) bool { return count >= 2 }) {
 				history.OutcomeCount++
 			}
 		}
