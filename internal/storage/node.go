@@ -74,6 +74,9 @@ func Start(config Config) (_ *Node, err error) {
 	n.startTask(n.WAL.Run)
 	n.startTask(n.runTicker)
 	n.startTask(n.runCheckpoints)
+	if config.Engine.IsCopy() {
+		n.startTask(n.acceptVerifiedCopy)
+	}
 	return n, nil
 }
 
@@ -123,7 +126,9 @@ func (n *Node) connectComponents() {
 		n.OracleClient.SetClusterInfo(info)
 	}
 	n.regions = actor.NewTable(&n.Environment)
-	n.Peers = peer.NewTable(peer.Config{Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer}, n.info.Load())
+	n.Peers = peer.NewTable(peer.Config{
+		Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer, IsCopy: config.Engine.IsCopy(),
+	}, n.info.Load())
 	n.member = newMember(&n.Environment, config, n.regions, n.outbox, &n.info, n.identity.GetBootID())
 	n.directory = newDirectoryService(&n.Environment, n.outbox)
 	n.AllocateRegionIDs, n.OnPlacementChange = n.member.allocateRegionIDs, n.member.observePlacementChange
@@ -173,7 +178,7 @@ func (n *Node) runTicker() error {
 			n.regions.ResignBlockedReplicas()
 		}
 		isDiskSlow, isLagging := n.WAL.Tick(readTickCount >= slowReadTicks), n.Peers.IsLagging()
-		if isShedding := isDiskSlow || isLagging || n.isDraining.Load(); n.Peers.SetShedding(isShedding) != isShedding {
+		if isShedding := isDiskSlow || isLagging || n.isDraining.Load() || n.Peers.IsUnverifiedCopy(); n.Peers.SetShedding(isShedding) != isShedding {
 			if n.regions.TickAll(); isDiskSlow {
 				n.Logger.Warn("disk is slow; handing over leaderships")
 			} else if isLagging {
@@ -226,6 +231,17 @@ func (n *Node) runCheckpoints() error {
 		disk.Check(d.Flush().Sync())
 		disk.Check(log.RemoveSegments(segment))
 	}
+}
+
+// acceptVerifiedCopy waits until the peers have verified the disk and its replicas have caught up. Later starts need neither.
+func (n *Node) acceptVerifiedCopy() error {
+	for !n.Peers.IsDiskVerified() || n.Peers.RecoveringReplicaCount.Load() > 0 {
+		if n.isStopping.Load() {
+			return nil
+		}
+		host.Sleep(n.Host, peer.TickInterval)
+	}
+	return n.Engine.AcceptCopy()
 }
 
 // SetDiskFull tells placement whether the store lacks the space for more replicas.

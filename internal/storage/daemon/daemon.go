@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/readset/readset/internal/durable"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/mesh"
 	"github.com/readset/readset/internal/storage"
@@ -74,7 +75,7 @@ func Start(options Options) (*Daemon, error) {
 	if err := checkAddresses(options); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
+	if err := durable.CreateDirectories(vfs.Default, options.DataDirectory, 0o700); err != nil {
 		return nil, err
 	}
 	d := &Daemon{options: options, done: make(chan struct{})}

@@ -20,6 +20,10 @@ type Engine interface {
 	NewIngestion(spans []kv.Span) (Ingestion, error)
 	// GetLog returns the write-ahead log, whose durability is independent of that of the batches.
 	GetLog() Log
+	// IsCopy reports whether the engine was opened on a copy of a store's files, which may be outdated. So does each later
+	// engine on those files, until one calls AcceptCopy.
+	IsCopy() bool
+	AcceptCopy() error
 	// TickReads returns how many of its calls in a row some read of the disk has outlasted. One task calls it.
 	TickReads() (stalledTickCount int)
 	Close() error

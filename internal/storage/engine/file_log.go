@@ -14,6 +14,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/readset/readset/internal/durable"
 )
 
 // A segment is a file NUMBER-MARKER.log of frames. The file of a removed segment is reused, since overwriting
@@ -59,7 +61,7 @@ type fileLog struct {
 // openFileLog starts a new segment, since the last one may end in an incomplete frame.
 func openFileLog(fileSystem vfs.FS, parent string) (*fileLog, error) {
 	l := &fileLog{fileSystem: fileSystem, directory: fileSystem.PathJoin(parent, logDirectoryName)}
-	if err := errors.Join(fileSystem.MkdirAll(l.directory, 0o700), syncDirectory(fileSystem, parent)); err != nil {
+	if err := errors.Join(fileSystem.MkdirAll(l.directory, 0o700), durable.SyncDirectory(fileSystem, parent)); err != nil {
 		return nil, err
 	}
 	names, err := fileSystem.List(l.directory)
@@ -82,14 +84,6 @@ func openFileLog(fileSystem vfs.FS, parent string) (*fileLog, error) {
 		return nil, err
 	}
 	return l, l.Append(nil)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (l *fileLog) getPath(s segment) string {
@@ -176,14 +170,17 @@ func (l *fileLog) StartSegment() (uint64, error) {
 	if len(l.segments) > 0 {
 		next.number = l.segments[len(l.segments)-1].number + 1
 	}
-	file, err := l.fileSystem.ReuseForWrite(l.getSparePath(), l.getPath(next), vfs.WriteCategoryUnspecified)
-	if errors.Is(err, os.ErrNotExist) {
+	var file vfs.File
+	_, err := l.fileSystem.Stat(l.getSparePath())
+	if err == nil {
+		file, err = l.fileSystem.ReuseForWrite(l.getSparePath(), l.getPath(next), vfs.WriteCategoryUnspecified)
+	} else if errors.Is(err, os.ErrNotExist) {
 		file, err = l.fileSystem.Create(l.getPath(next), vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {
 		return 0, err
 	}
-	if err := syncDirectory(l.fileSystem, l.directory); err != nil {
+	if err := durable.SyncDirectory(l.fileSystem, l.directory); err != nil {
 		return 0, errors.Join(err, file.Close())
 	}
 	l.segments = append(l.segments, next)
@@ -202,7 +199,7 @@ func (l *fileLog) RemoveSegments(number uint64) error {
 		if err := l.fileSystem.Rename(l.getPath(l.segments[0]), l.getSparePath()); err != nil {
 			return err
 		}
-		if err := syncDirectory(l.fileSystem, l.directory); err != nil {
+		if err := durable.SyncDirectory(l.fileSystem, l.directory); err != nil {
 			return err
 		}
 	}

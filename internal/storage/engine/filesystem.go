@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// fatalFileSystem ends the process when a read, write or sync of any file fails. Pebble retries some of
-// these without end and ignores others, and after a failed sync the kernel may have dropped the unwritten
+// fatalFileSystem ends the process when a creation, read, write or sync of any file fails. Pebble retries some of
+// these without end, and ignores or panics on others. After a failed sync the kernel may have dropped the unwritten
 // pages, so that a retry succeeds without them.
 type fatalFileSystem struct {
 	vfs.FS
@@ -23,11 +23,18 @@ func (s fatalFileSystem) wrapFile(path string, file vfs.File, err error) (vfs.Fi
 	return &fatalFile{File: file, path: path, logger: s.logger, reads: s.reads}, nil
 }
 
+func (s fatalFileSystem) wrapNewFile(path string, file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		s.logger.Fatalf("creation of %s: %v", path, err)
+	}
+	return s.wrapFile(path, file, err)
+}
+
 func (s fatalFileSystem) Unwrap() vfs.FS { return s.FS }
 
 func (s fatalFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := s.FS.Create(path, category)
-	return s.wrapFile(path, file, err)
+	return s.wrapNewFile(path, file, err)
 }
 
 func (s fatalFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -47,7 +54,7 @@ func (s fatalFileSystem) OpenDir(path string) (vfs.File, error) {
 
 func (s fatalFileSystem) ReuseForWrite(oldPath, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := s.FS.ReuseForWrite(oldPath, path, category)
-	return s.wrapFile(path, file, err)
+	return s.wrapNewFile(path, file, err)
 }
 
 // fatalFile leaves out Preallocate and Prefetch, which are hints that a file system may refuse.
@@ -74,6 +81,9 @@ func (f *fatalFile) Read(buffer []byte) (int, error) {
 func (f *fatalFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer f.reads.beginRead().Add(-1)
 	byteCount, err := f.File.ReadAt(buffer, offset)
+	if byteCount < len(buffer) && errors.Is(err, io.EOF) { // Pebble reads only within the size that it has recorded
+		f.logger.Fatalf("%s is corrupt: it ends before offset %d", f.path, offset+int64(len(buffer)))
+	}
 	return byteCount, f.exitOnError("read", err)
 }
 

@@ -76,19 +76,21 @@ func TestIOErrorEndsTheProcess(t *testing.T) {
 		"write":        {errorfs.OpFileWrite, errorfs.OpFileWriteAt},
 		"sync":         {errorfs.OpFileSync, errorfs.OpFileSyncData},
 		"partial_sync": {errorfs.OpFileSyncTo},
-		"create":       {errorfs.OpCreate},
+		"create":       {errorfs.OpCreate, errorfs.OpReuseForWrite},
 	}
 	for _, file := range []struct {
 		kind, pathPattern string
 		operations        []string
 	}{
-		{"log", `store/\d+\.log`, []string{"read", "write", "sync"}},
+		{"log", `store/\d+\.log`, []string{"read", "write", "sync", "create"}},
 		{"raft_log", `raft-log/[\w-]+\.log`, []string{"read", "write", "sync"}},
 		{"raft_log_directory", `/raft-log`, []string{"sync"}},
 		{"table", `store/\d+\.sst`, []string{"read", "write", "sync", "partial_sync", "create"}},
 		{"staged_table", `staging/\w+\.sst`, []string{"read", "write", "sync"}},
 		{"manifest", `/MANIFEST-\d+`, []string{"read", "write", "sync"}},
 		{"options", `(OPTIONS-\d+|\.dbtmp)`, []string{"read", "write", "sync"}},
+		{"inventory", `/INVENTORY(\.tmp)?`, []string{"read", "write", "sync", "create"}},
+		{"inventory_tail", `/INVENTORY-TAIL`, []string{"read", "write"}},
 		{"directory", `/store`, []string{"sync"}},
 	} {
 		for _, operation := range file.operations {
@@ -126,6 +128,27 @@ func TestCorruptTableEndsTheProcess(t *testing.T) {
 		require.NoError(t, errors.Join(err, file.Close()))
 		readContents(t, e)
 	})
+}
+
+func TestTableDamagedBeforeACompactionEndsTheProcess(t *testing.T) {
+	for name, damage := range map[string]func(file *os.File) error{
+		"overwritten": func(file *os.File) error { _, err := file.WriteAt([]byte("garbage"), 4); return err },
+		"truncated":   func(file *os.File) error { return file.Truncate(10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireExit(t, `corrupt`, func(directory string) {
+				e, err := OpenPebble(directory, PebbleOptions{})
+				require.NoError(t, err)
+				db := e.(*pebbleEngine).db
+				require.NoError(t, errors.Join(commitPair(e, "a"), db.Flush(), commitPair(e, "a"), db.Flush()))
+				paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+				require.NoError(t, err)
+				file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+				require.NoError(t, errors.Join(err, damage(file), file.Close()))
+				_ = db.Compact(t.Context(), []byte("a"), []byte("z"), false)
+			})
+		})
+	}
 }
 
 func TestReadThatDoesNotReturnIsCounted(t *testing.T) {

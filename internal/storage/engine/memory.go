@@ -22,6 +22,8 @@ type Image struct {
 	mutex  sync.Mutex // copying a tree modifies its header
 	tree   *tree
 	frames []memoryFrame
+	// IsCopy is the value of Engine.IsCopy for an engine that starts from the image.
+	IsCopy bool
 }
 
 // Memory is a deterministic Engine with injectable faults. It blocks only through its host.
@@ -35,12 +37,13 @@ type Memory struct {
 	frozen  *tree // a copy of current that readers share; nil if current changed since
 	durable *tree // the first durableCount batches
 	// unsynced holds the batches in current that are not in durable, in commit order.
-	unsynced     [][]operation
-	durableCount int
-	log          memoryLog
-	syncDelay    time.Duration
-	isStalled    bool
-	writeError   error
+	unsynced               [][]operation
+	durableCount           int
+	log                    memoryLog
+	syncDelay              time.Duration
+	isStalled              bool
+	isCopy, isCopyAccepted bool
+	writeError             error
 }
 
 // NewMemory returns an engine that holds the contents of image, or nothing if image is nil.
@@ -52,7 +55,7 @@ func NewMemory(h host.Host, image *Image) *Memory {
 		defer image.mutex.Unlock()
 		durable, frames = image.tree.Copy(), slices.Clone(image.frames)
 	}
-	m := &Memory{host: h, current: durable.Copy(), durable: durable}
+	m := &Memory{host: h, current: durable.Copy(), durable: durable, isCopy: image != nil && image.IsCopy}
 	m.log = memoryLog{engine: m, frames: frames}
 	if len(frames) > 0 {
 		m.log.segment = frames[len(frames)-1].segment + 1
@@ -95,7 +98,7 @@ func (m *Memory) FailWrites(err error) {
 func (m *Memory) GetImage() *Image {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &Image{tree: m.current.Copy(), frames: slices.Clone(m.log.frames)}
+	return &Image{tree: m.current.Copy(), frames: slices.Clone(m.log.frames), IsCopy: m.isCopy && !m.isCopyAccepted}
 }
 
 // Crash closes the engine and returns what a power loss leaves: the synced batches and a random
@@ -114,7 +117,18 @@ func (m *Memory) Crash() *Image {
 	if m.log.unsynced != nil && m.host.Uint64()&1 == 1 {
 		frames = append(frames, *m.log.unsynced)
 	}
-	return &Image{tree: contents, frames: frames}
+	return &Image{tree: contents, frames: frames, IsCopy: m.isCopy && !m.isCopyAccepted}
+}
+
+// IsCopy implements Engine.
+func (m *Memory) IsCopy() bool { return m.isCopy }
+
+// AcceptCopy implements Engine.
+func (m *Memory) AcceptCopy() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isCopyAccepted = true
+	return m.writeError
 }
 
 // Close implements Engine. Reads and GetImage still work afterwards.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -38,54 +39,66 @@ type PebbleOptions struct {
 	FileSystem vfs.FS
 }
 
-// OpenPebble opens or creates a database in directory.
+// OpenPebble opens or creates a database in directory. It fails, and leaves the data as it is, if a file lacks
+// anything that was synced.
 //
-// A failed read, write or sync of any file, a failed flush or compaction and a corrupt block are not
+// A failed creation, read, write or sync of any file, a failed flush or compaction and a corrupt block are not
 // returned to a caller. Each logs its cause and ends the process with exit code 1.
 func OpenPebble(directory string, options PebbleOptions) (Engine, error) {
-	pebbleOptions := buildPebbleOptions(directory, options)
-	reads := pebbleOptions.FS.(fatalFileSystem).reads
-	db, err := pebble.Open(directory, pebbleOptions)
-	if errors.Is(err, syscall.EAGAIN) { // from the lock file
+	e := &pebbleEngine{stagingDirectory: filepath.Join(directory, stagingDirectoryName)}
+	if err := e.open(directory, options); errors.Is(err, syscall.EAGAIN) { // from the lock file
 		return nil, fmt.Errorf("the database in %s is in use by another process", directory)
+	} else if err != nil {
+		return nil, errors.Join(fmt.Errorf("open database in %s: %w", directory, err), e.closeFiles())
 	}
-	if err != nil {
-		return nil, fmt.Errorf("open database in %s: %w", directory, err)
-	}
-	e := &pebbleEngine{
-		pebbleReader:     pebbleReader{db},
-		readMonitor:      reads,
-		db:               db,
-		options:          pebbleOptions,
-		collector:        &pebbleCollector{directory: directory, fileSystem: pebbleOptions.FS, spans: options.MeasuredSpans, db: db},
-		stagingDirectory: filepath.Join(directory, stagingDirectoryName),
-	}
-	// The directory lock is held, so staged tables can only be left over from a crash.
-	fileSystem := pebbleOptions.FS
-	err = errors.Join(fileSystem.RemoveAll(e.stagingDirectory), fileSystem.MkdirAll(e.stagingDirectory, 0o700))
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("reset %s: %w", e.stagingDirectory, err), db.Close())
-	}
-	if e.log, err = openFileLog(fileSystem, directory); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the write-ahead log in %s: %w", directory, err), db.Close())
-	}
+	e.collector = &pebbleCollector{directory: directory, fileSystem: e.options.FS, spans: options.MeasuredSpans, db: e.db}
 	if options.Registerer != nil {
 		options.Registerer.MustRegister(e.collector)
 	}
 	return e, nil
 }
 
-func buildPebbleOptions(directory string, options PebbleOptions) *pebble.Options {
-	if options.BlockCacheBytes == 0 {
-		options.BlockCacheBytes = DefaultBlockCacheBytes
+func (e *pebbleEngine) open(directory string, options PebbleOptions) (err error) {
+	logger := pebbleLogger{cmp.Or(options.Logger, slog.Default()).With("directory", directory)}
+	fileSystem := fatalFileSystem{cmp.Or(options.FileSystem, vfs.Default), logger, &e.readMonitor}
+	e.inventory = &inventory{fileSystem: fileSystem, directory: directory}
+	e.options = buildPebbleOptions(inventoryFileSystem{fileSystem, e.inventory, logger}, logger, cmp.Or(options.BlockCacheBytes, DefaultBlockCacheBytes))
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
 	}
-	if options.Logger == nil {
-		options.Logger = slog.Default()
+	if e.options.Lock, err = pebble.LockDirectory(directory, fileSystem); err != nil {
+		return err
 	}
-	logger := pebbleLogger{options.Logger.With("directory", directory)}
+	e.closers = append(e.closers, e.options.Lock.Close)
+	if err := e.inventory.verify(); err != nil {
+		return err
+	}
+	if e.isCopy, err = e.inventory.hasCopyMarker(); err != nil {
+		return err
+	}
+	if err := e.inventory.start(); err != nil {
+		return err
+	}
+	e.closers = append(e.closers, e.inventory.tail.Close)
+	if e.db, err = pebble.Open(directory, e.options); err != nil {
+		return err
+	}
+	e.pebbleReader, e.closers = pebbleReader{e.db}, append(e.closers, e.db.Close)
+	// The directory lock is held, so staged tables can only be left over from a crash.
+	if err := errors.Join(fileSystem.RemoveAll(e.stagingDirectory), fileSystem.MkdirAll(e.stagingDirectory, 0o700)); err != nil {
+		return fmt.Errorf("reset %s: %w", e.stagingDirectory, err)
+	}
+	if e.log, err = openFileLog(e.options.FS, directory); err != nil {
+		return fmt.Errorf("open the write-ahead log: %w", err)
+	}
+	e.closers = append(e.closers, e.log.close)
+	return nil
+}
+
+func buildPebbleOptions(fileSystem vfs.FS, logger pebbleLogger, blockCacheBytes int64) *pebble.Options {
 	result := &pebble.Options{
-		FS:        fatalFileSystem{cmp.Or(options.FileSystem, vfs.Default), logger, &readMonitor{}},
-		CacheSize: options.BlockCacheBytes,
+		FS:        fileSystem,
+		CacheSize: blockCacheBytes,
 		Logger:    logger,
 		// A fixed version, so that a library upgrade never changes the stored format.
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
@@ -104,10 +117,7 @@ func buildPebbleOptions(directory string, options PebbleOptions) *pebble.Options
 		},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry forever, and stall writes once the memtables are full.
-			FlushEnd: func(info pebble.FlushInfo) { logger.exitOnDiskError("flush", info.Err) },
-			CompactionEnd: func(info pebble.CompactionInfo) {
-				logger.exitOnDiskError("compaction", info.Err)
-			},
+			BackgroundError: func(err error) { logger.Fatalf("flush or compaction: %v", err) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				logger.logger.Warn("storage engine stalls writes", "reason", info.Reason)
 			},
@@ -135,27 +145,34 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	os.Exit(1)
 }
 
-// exitOnDiskError ignores errors that are not from a system call, such as a cancelled compaction.
-func (l pebbleLogger) exitOnDiskError(operation string, err error) {
-	if _, isDiskError := errors.AsType[syscall.Errno](err); isDiskError {
-		l.Fatalf("%s: %v", operation, err)
-	}
-}
-
 type pebbleEngine struct {
 	pebbleReader
-	*readMonitor
+	readMonitor
 	db               *pebble.DB
 	options          *pebble.Options
 	log              *fileLog
+	inventory        *inventory
+	isCopy           bool
 	stagingDirectory string
 	collector        *pebbleCollector
+	closers          []func() error // in the order of opening
 }
 
 func (e *pebbleEngine) Close() error {
 	e.collector.detach()
-	return errors.Join(e.log.close(), e.db.Close())
+	return e.closeFiles()
 }
+
+func (e *pebbleEngine) closeFiles() (err error) {
+	for _, closeFile := range slices.Backward(e.closers) {
+		err = errors.Join(err, closeFile())
+	}
+	return err
+}
+
+func (e *pebbleEngine) IsCopy() bool { return e.isCopy }
+
+func (e *pebbleEngine) AcceptCopy() error { return e.inventory.removeCopyMarker() }
 
 func (e *pebbleEngine) GetLog() Log { return e.log }
 

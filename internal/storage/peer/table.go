@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -15,6 +16,8 @@ const (
 	// verificationTicks is how long a starting store waits for every other store to verify its disk,
 	// before it proceeds with those that have.
 	verificationTicks = int(500 * time.Millisecond / TickInterval)
+	// copyWarningTicks is the period of the warning of a copy that waits for longer.
+	copyWarningTicks = int(30 * time.Second / TickInterval)
 	// maxBatchBytes starts a new batch. One entry may exceed it.
 	maxBatchBytes = 256 << 10
 )
@@ -33,10 +36,15 @@ type Config struct {
 	Logger   *slog.Logger
 	Send     func(address string, message *wire.Message)
 	OnChange func(Change)
+	// IsCopy means that the store runs on a copy of its files, so that the wait at startup has no timeout.
+	IsCopy bool
 }
 
 // Table holds the stores that this one has talked to. It is safe for concurrent use.
 type Table struct {
+	// RecoveringReplicaCount is the number of replicas of a copy that have yet to catch up with a leader.
+	RecoveringReplicaCount atomic.Int64
+
 	config Config
 	// isDiskVerified ends the wait at startup, during which the store accepts only headers.
 	isDiskVerified atomic.Bool
@@ -69,6 +77,9 @@ func (t *Table) GetStoreID() uint64 { return t.config.Identity.GetStoreID() }
 // IsDiskVerified reports whether the wait at startup is over. Raft messages pass only between stores that have verified
 // each other's disks, so the wait is for the stores that would not be in the first quorum.
 func (t *Table) IsDiskVerified() bool { return t.isDiskVerified.Load() }
+
+// IsUnverifiedCopy reports whether the store is a copy that still waits at startup.
+func (t *Table) IsUnverifiedCopy() bool { return t.config.IsCopy && !t.IsDiskVerified() }
 
 // SetShedding says whether the local store is giving up its leaderships, and returns the previous value.
 func (t *Table) SetShedding(isShedding bool) bool { return t.isShedding.Swap(isShedding) }
@@ -147,10 +158,43 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 }
 
 func (t *Table) updateDiskVerification() bool {
-	if !t.IsDiskVerified() && (t.tickCount >= verificationTicks || !slices.ContainsFunc(t.all, func(p *Peer) bool { return !p.hasVerifiedDisk })) {
-		t.isDiskVerified.Store(true)
+	switch {
+	case t.IsDiskVerified():
+	case t.config.IsCopy:
+		t.isDiskVerified.Store(len(t.listMissingWitnesses()) == 0)
+	default:
+		t.isDiskVerified.Store(t.tickCount >= verificationTicks || !slices.ContainsFunc(t.all, func(p *Peer) bool { return !p.hasVerifiedDisk }))
 	}
 	return t.IsDiskVerified()
+}
+
+// listMissingWitnesses returns the stores that may have heard of writes that a copy lacks, and have not verified it: those
+// in service, and those that a local replica lists.
+func (t *Table) listMissingWitnesses() (missing []*Peer) {
+	for _, store := range t.info.GetStores() {
+		if store.Id != t.GetStoreID() {
+			t.getPeer(store.Id)
+		}
+	}
+	for _, p := range t.all {
+		store := t.info.FindStore(p.StoreID)
+		isInService := store != nil && (store.State == wire.StoreRecord_ACTIVE || store.State == wire.StoreRecord_DRAINING)
+		if !p.hasVerifiedDisk && (isInService || p.useCount.Load() > 0) {
+			missing = append(missing, p)
+		}
+	}
+	return missing
+}
+
+func (t *Table) contactMissingWitnesses() {
+	var addresses []string
+	for _, p := range t.listMissingWitnesses() {
+		p.usedUntilTick, addresses = t.tickCount+retentionTicks, append(addresses, p.GetAddress())
+	}
+	if t.tickCount%copyWarningTicks == verificationTicks {
+		t.config.Logger.Warn("the store is a copy, which may be outdated, and serves nothing until the other stores have checked it", "missing_nodes", addresses,
+			"remedy", "start those nodes; or, if the original has not run since it was copied, delete store/"+engine.CopyMarkerName+" and restart")
+	}
 }
 
 // Tick declares silent peers down, and queues heartbeats.
@@ -160,6 +204,9 @@ func (t *Table) Tick() {
 	t.tickCount++
 	t.detectLag(t.config.Host.Now())
 	isDiskVerified := t.updateDiskVerification()
+	if t.IsUnverifiedCopy() {
+		t.contactMissingWitnesses()
+	}
 	for _, p := range t.all {
 		if p.useCount.Load() > 0 {
 			p.usedUntilTick = t.tickCount + retentionTicks
@@ -228,6 +275,7 @@ func (t *Table) Flush() {
 		for _, batch := range p.outbox {
 			p.writeHeader(t.config.Identity, batch)
 			t.writeTimes(p, batch, now)
+			batch.IsHearing = batch.IsHearing && !t.IsUnverifiedCopy() // so that no peer counts it as live
 			batch.IsShedding, batch.NeedsHeartbeats, batch.WallClockMicros = t.IsShedding(), t.tickCount < p.usedUntilTick, wallClock
 			t.config.Send(p.GetAddress(), &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: batch}})
 		}

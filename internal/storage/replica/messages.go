@@ -30,7 +30,7 @@ func IsAddressed(message *wire.RaftMessage) bool {
 func (r *Replica) Receive(from *peer.Peer, message *wire.RaftMessage) {
 	r.AddSender(from, message.From)
 	messageType := raftpb.MessageType(message.Type)
-	if messageType == raftpb.MsgPreVote && !r.admitPreVote(message) {
+	if messageType == raftpb.MsgPreVote && !r.admitPreVote(message) || r.isRecovering && !r.admitDuringRecovery(message) {
 		return
 	}
 	if messageType == raftpb.MsgTimeoutNow {
@@ -134,6 +134,9 @@ func (r *Replica) Process() (hasWorked bool) {
 			}
 		}
 	}
+	if r.isRecovering && r.KnowsLeader() && r.GetAppliedTerm() == r.Term {
+		r.setRecovering(false)
+	}
 	if hasWorked && !r.IsLeader() && r.Log.State.Commit > r.GetAppliedIndex() {
 		r.WAL.Append(nil, &durableResponses{machine: r.Machine, isUrgent: true}) // they are applied once they are durable
 	}
@@ -188,6 +191,10 @@ func (r *Replica) toWireMessage(message *raftpb.Message) *wire.RaftMessage {
 	}
 	if isFollowerResponse(message.GetType()) {
 		converted.Commit = r.Log.State.Commit // Raft does not use the field in these
+	}
+	if message.GetType() == raftpb.MsgPreVoteResp { // nor these, which a recovering replica needs
+		position := r.getLogPosition()
+		converted.LogTerm, converted.Index = position.term, position.index
 	}
 	for _, entry := range message.Entries {
 		converted.Entries = append(converted.Entries, &wire.LogEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data})

@@ -88,6 +88,8 @@ type Replica struct {
 	LeaderPeer *peer.Peer
 	isLeading  bool // see Machine.StartLeading
 
+	isRecovering bool // see recovery.go
+
 	election  election
 	following following
 	operation *operation
@@ -102,6 +104,8 @@ type member struct {
 	reportedCommit, offeredCommit uint64
 	// rejectedTerm is the last term in which it refused the local replica its vote.
 	rejectedTerm uint64
+	// logPosition is from its last pre-vote or answer to one while the local replica was recovering, or nil.
+	logPosition *logPosition
 }
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.IsLive() }
@@ -110,6 +114,7 @@ func (m *member) isLive() bool { return m.peer == nil || m.peer.IsLive() }
 func New(config Config, log *raftlog.Log, state *region.State) *Replica {
 	r := &Replica{Config: config, ID: log.State.ReplicaId, senders: map[uint64]*peer.Peer{}}
 	r.SetState(log, state)
+	r.setRecovering(state != nil && r.Peers.IsUnverifiedCopy())
 	return r
 }
 
@@ -141,6 +146,7 @@ func (r *Replica) Start() {
 // Close ends the replica's use of its peers. It must not be called again.
 func (r *Replica) Close() {
 	r.releasePeers(r.members)
+	r.setRecovering(false)
 	r.raft = nil
 }
 

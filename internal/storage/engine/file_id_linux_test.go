@@ -1,0 +1,43 @@
+package engine
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func checkIsCopy(t *testing.T, directory string) bool {
+	e, err := OpenPebble(directory, PebbleOptions{})
+	require.NoError(t, err)
+	require.NoError(t, e.Close())
+	return e.IsCopy()
+}
+
+func TestCopyOfAStoreIsRecognizedUntilItIsAccepted(t *testing.T) {
+	parent := t.TempDir()
+	original, renamed, copied := filepath.Join(parent, "original"), filepath.Join(parent, "renamed"), filepath.Join(parent, "copied")
+	require.False(t, checkIsCopy(t, original))
+	require.NoError(t, errors.Join(os.CopyFS(copied, os.DirFS(original)), os.Rename(original, renamed), os.Chmod(filepath.Join(renamed, inventoryName), 0o600)))
+	require.False(t, checkIsCopy(t, renamed))
+	require.True(t, checkIsCopy(t, copied))
+
+	e, err := OpenPebble(copied, PebbleOptions{})
+	require.NoError(t, err)
+	require.True(t, e.IsCopy())
+	require.NoError(t, errors.Join(e.AcceptCopy(), e.Close()))
+	require.False(t, checkIsCopy(t, copied))
+}
+
+// cp keeps the inodes of the directory and of the files that it overwrites.
+func TestCopyRestoredOverTheOriginalIsRecognized(t *testing.T) {
+	original, copied := t.TempDir(), t.TempDir()
+	e, err := OpenPebble(original, PebbleOptions{})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.CopyFS(copied, os.DirFS(original)), commitPair(e, "a"), e.Close()))
+	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", copied+"/.", original).Run())
+	require.True(t, checkIsCopy(t, original))
+}

@@ -1,0 +1,267 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/kv"
+)
+
+const testStoreDirectory = "store"
+
+func openTestStore(fileSystem vfs.FS) (*pebbleEngine, error) {
+	e, err := OpenPebble(testStoreDirectory, PebbleOptions{FileSystem: fileSystem, BlockCacheBytes: 1 << 20})
+	opened, _ := e.(*pebbleEngine)
+	return opened, err
+}
+
+// cloneAfterKill keeps the unsynced writes too.
+func cloneAfterKill(fileSystem *vfs.MemFS) *vfs.MemFS {
+	return fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+}
+
+// storeFiles holds the contents of a store's files by path.
+type storeFiles map[string][]byte
+
+func readStoreFiles(t *testing.T, fileSystem *vfs.MemFS) storeFiles {
+	files, clone := storeFiles{}, cloneAfterKill(fileSystem)
+	for _, directory := range []string{testStoreDirectory, filepath.Join(testStoreDirectory, logDirectoryName)} {
+		names, err := clone.List(directory)
+		require.NoError(t, err)
+		for _, name := range names {
+			if path := filepath.Join(directory, name); name != logDirectoryName && name != stagingDirectoryName {
+				files[path] = readFile(t, clone, path)
+			}
+		}
+	}
+	return files
+}
+
+func (files storeFiles) buildFileSystem(t *testing.T) *vfs.MemFS {
+	fileSystem := vfs.NewCrashableMem()
+	require.NoError(t, fileSystem.MkdirAll(filepath.Join(testStoreDirectory, logDirectoryName), 0o700))
+	for path, data := range files {
+		file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(bytes.Clone(data))
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	return fileSystem
+}
+
+// storeWriter writes to a store, and remembers what it has synced.
+type storeWriter struct {
+	t          *testing.T
+	random     *rand.Rand
+	fileSystem *vfs.MemFS
+	engine     *pebbleEngine
+	pairs      contents
+	frames     []string
+}
+
+func newStoreWriter(t *testing.T, seed uint64) *storeWriter {
+	w := &storeWriter{t: t, random: rand.New(rand.NewPCG(seed, 0)), fileSystem: vfs.NewCrashableMem(), pairs: contents{}}
+	w.open()
+	return w
+}
+
+func (w *storeWriter) open() {
+	var err error
+	w.engine, err = openTestStore(w.fileSystem)
+	require.NoError(w.t, err)
+}
+
+func (w *storeWriter) writePairs(pairCount, valueBytes int) {
+	for range pairCount {
+		key, batch := fmt.Sprint("a", w.random.Uint64()), w.engine.NewBatch()
+		w.pairs[key], w.frames = strings.Repeat("v", valueBytes+w.random.IntN(100)), append(w.frames, key)
+		batch.Set([]byte(key), []byte(w.pairs[key]))
+		require.NoError(w.t, errors.Join(w.engine.log.Append([]byte(key)), batch.Commit()))
+	}
+	require.NoError(w.t, w.engine.Sync())
+}
+
+func ingestPair(e Engine, key string) error {
+	ingestion, err := e.NewIngestion([]kv.Span{{Start: []byte(key), End: kv.GetSuccessor([]byte(key))}})
+	if err != nil {
+		return err
+	}
+	return errors.Join(ingestion.Set([]byte(key), []byte("ingested")), ingestion.Commit())
+}
+
+func (w *storeWriter) requireSyncedData(e *pebbleEngine, description string) {
+	frames, err := replayFrames(e.log)
+	require.NoError(w.t, err, description)
+	require.Equal(w.t, w.frames, frames, description)
+	require.True(w.t, maps.Equal(w.pairs, readContents(w.t, e)), "%s: the store opened with other pairs than were synced", description)
+	require.NoError(w.t, e.Close())
+}
+
+// listDamages returns damaged versions of a file by description, with nil for a deleted one.
+func listDamages(random *rand.Rand, path string, data, olderData []byte) map[string][]byte {
+	const logNumberOffset, blockBytes = 7, 4096 // the first is in a chunk header of a Pebble log
+	damages := map[string][]byte{"deleted": nil}
+	if len(data) == 0 {
+		return damages
+	}
+	for _, offset := range []int{0, random.IntN(len(data)), len(data) - 1 - random.IntN(min(len(data), 60))} {
+		damages[fmt.Sprint("truncated at ", offset)] = data[:offset]
+		if strings.HasSuffix(path, ".sst") { // a corrupt block ends the process: see TestCorruptTableEndsTheProcess
+			continue
+		}
+		flipped, zeroed := bytes.Clone(data), bytes.Clone(data)
+		flipped[max(offset, logNumberOffset)] ^= 1
+		clear(zeroed[offset:min(len(data), offset+blockBytes)])
+		damages[fmt.Sprint("flipped at ", max(offset, logNumberOffset))], damages[fmt.Sprint("zeroed at ", offset)] = flipped, zeroed
+	}
+	if olderData != nil {
+		damages["older"] = olderData
+	}
+	return damages
+}
+
+func TestStoreWithADamagedFileIsRefusedOrComplete(t *testing.T) {
+	for seed, ending := range []string{"killed", "closed"} {
+		t.Run(ending, func(t *testing.T) {
+			t.Parallel()
+			w := newStoreWriter(t, uint64(seed))
+			w.writePairs(5, 100)
+			require.NoError(t, w.engine.Close())
+			w.open()
+			w.writePairs(5, 100)
+			olderFiles := readStoreFiles(t, w.fileSystem)
+			require.NoError(t, errors.Join(w.engine.db.Flush(), ingestPair(w.engine, "b")))
+			w.pairs["b"] = "ingested"
+			w.writePairs(20, 30_000) // which fills a memtable, so that two logs are unflushed
+			_, err := w.engine.log.StartSegment()
+			require.NoError(t, err)
+			w.writePairs(5, 100)
+			files := readStoreFiles(t, w.fileSystem)
+			if require.NoError(t, w.engine.Close()); ending == "closed" {
+				files = readStoreFiles(t, w.fileSystem)
+			}
+			intact, err := openTestStore(files.buildFileSystem(t))
+			require.NoError(t, err)
+			w.requireSyncedData(intact, "no damage")
+
+			for _, path := range slices.Sorted(maps.Keys(files)) {
+				for description, data := range listDamages(w.random, path, files[path], olderFiles[path]) {
+					damaged := maps.Clone(files)
+					if damaged[path] = data; data == nil {
+						delete(damaged, path)
+					}
+					fileSystem := damaged.buildFileSystem(t)
+					e, err := openTestStore(fileSystem)
+					if err == nil {
+						w.requireSyncedData(e, path+" "+description)
+						continue
+					}
+					if description != "older" { // an older inventory names the files that have gone since
+						require.ErrorContains(t, err, strings.TrimSuffix(filepath.Base(path), ".sst"), description)
+					}
+					for name, expected := range damaged {
+						if !strings.Contains(name, inventoryName) && !strings.Contains(name, "marker.") {
+							require.True(t, bytes.Equal(expected, readFile(t, fileSystem, name)), "%s %s: the refused start changed %s", path, description, name)
+						}
+					}
+				}
+			}
+		})
+	}
+}
+
+// Before each change of the file system, a copy of it loses its power.
+func TestStoreOpensAfterAPowerLossAtEveryPoint(t *testing.T) {
+	type crash struct {
+		fileSystem  *vfs.MemFS
+		operation   errorfs.Op
+		syncedCount int
+	}
+	var crashes []crash
+	var mutex sync.Mutex
+	var syncedCount atomic.Int64
+	random, fileSystem := rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
+	crashing := errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if count := int(syncedCount.Load()); operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			clone := fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+			crashes = append(crashes, crash{clone, operation, count})
+		}
+		return nil
+	}))
+	for range 2 {
+		e, err := openTestStore(crashing)
+		require.NoError(t, err)
+		for range 2 {
+			key := fmt.Sprint(syncedCount.Load())
+			number, err := e.log.StartSegment()
+			require.NoError(t, errors.Join(err, e.log.Append(make([]byte, 10_000)), commitPair(e, key), e.Sync()))
+			syncedCount.Add(1)
+			require.NoError(t, errors.Join(e.log.RemoveSegments(number), ingestPair(e, key), e.db.Flush()))
+		}
+		require.NoError(t, e.Close())
+	}
+	for _, c := range crashes {
+		e, err := openTestStore(c.fileSystem)
+		require.NoError(t, err, "before %+v", c.operation)
+		require.GreaterOrEqual(t, len(readContents(t, e)), c.syncedCount, "before %+v", c.operation)
+		require.NoError(t, e.Close())
+	}
+}
+
+func TestStoreOpensAfterAReleaseWithoutInventoriesHasOpenedIt(t *testing.T) {
+	w := newStoreWriter(t, 1)
+	w.writePairs(5, 100)
+	require.NoError(t, w.engine.Close())
+	db, err := pebble.Open(testStoreDirectory, buildPebbleOptions(w.fileSystem, w.engine.options.Logger.(pebbleLogger), 1<<20))
+	require.NoError(t, err)
+	require.NoError(t, db.Close())
+	w.open()
+	w.requireSyncedData(w.engine, "reopened")
+}
+
+func TestStoreWithoutAnInventoryNeedsItsManifestMarker(t *testing.T) {
+	w := newStoreWriter(t, 1)
+	w.writePairs(5, 100)
+	require.NoError(t, errors.Join(w.engine.db.Flush(), w.engine.Close()))
+	files := readStoreFiles(t, w.fileSystem)
+	maps.DeleteFunc(files, func(path string, _ []byte) bool {
+		return strings.Contains(path, inventoryName) || strings.Contains(path, "marker.manifest")
+	})
+	_, err := openTestStore(files.buildFileSystem(t))
+	require.ErrorContains(t, err, "marker.manifest")
+}
+
+// The record of the open segment's length is not synced, so after a power loss only the peers can detect this.
+func TestKnownIssueSegmentTruncatedAfterAPowerLossOpens(t *testing.T) {
+	w := newStoreWriter(t, 1)
+	w.writePairs(5, 100)
+	path := w.engine.log.getPath(w.engine.log.current)
+	data := readFile(t, w.fileSystem, path)
+	crashed := cloneWithFile(t, w.fileSystem, path, data[:len(data)-1])
+	require.NoError(t, w.engine.Close())
+	var violation error
+	if e, err := openTestStore(crashed); err == nil {
+		frames, err := replayFrames(e.log)
+		if require.NoError(t, errors.Join(err, e.Close())); len(frames) < len(w.frames) {
+			violation = fmt.Errorf("the store opened with %d of %d synced frames", len(frames), len(w.frames))
+		}
+	}
+	knownissue.ExpectFailure(t, violation)
+}

@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/wire"
+)
+
+// A replica on a copy of a store may lack entries that it acknowledged, although every peer has verified the copy: one that
+// crashed forgets what it heard last. Until such a replica has caught up with a leader, it therefore helps to elect only a
+// candidate whose log is as recent as that of every voter.
+
+// logPosition identifies the last entry of a log.
+type logPosition struct {
+	term, index uint64
+}
+
+func (p logPosition) isBefore(other logPosition) bool {
+	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index)) < 0
+}
+
+func (r *Replica) getLogPosition() logPosition {
+	term, err := r.Log.Term(r.Log.GetLastIndex())
+	disk.Check(err)
+	return logPosition{term, r.Log.GetLastIndex()}
+}
+
+// admitDuringRecovery reports whether Raft may have a message.
+func (r *Replica) admitDuringRecovery(message *wire.RaftMessage) bool {
+	messageType, position := raftpb.MessageType(message.Type), logPosition{message.LogTerm, message.Index}
+	if m := r.findMemberByID(message.From); m != nil && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgPreVoteResp) {
+		m.logPosition = &position
+	}
+	switch messageType {
+	case raftpb.MsgPreVoteResp:
+		return message.Reject || r.coversEveryVoter(r.getLogPosition())
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		isAdmitted := r.coversEveryVoter(position)
+		if !isAdmitted && messageType == raftpb.MsgPreVote { // a candidate that is recovering too needs the position in the answer
+			r.send(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), To: &message.From, Term: new(r.Term), Reject: new(true)})
+		}
+		return isAdmitted
+	default:
+		return true
+	}
+}
+
+func (r *Replica) coversEveryVoter(position logPosition) bool {
+	return r.countVoters(func(m *member) bool {
+		return m.peer != nil && (m.logPosition == nil || position.isBefore(*m.logPosition))
+	}) == 0
+}
+
+func (r *Replica) setRecovering(isRecovering bool) {
+	if isRecovering == r.isRecovering {
+		return
+	}
+	if r.isRecovering = isRecovering; isRecovering {
+		r.Peers.RecoveringReplicaCount.Add(1)
+	} else {
+		r.Peers.RecoveringReplicaCount.Add(-1)
+	}
+}
