@@ -32,8 +32,8 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE...",
 		Short: "Load JSON Lines or CSV files into tables",
 		Long: "Load JSON Lines or CSV files into tables. FILE may be - for standard input.\n\n" +
-			"Every row is checked before any is written. Rows that the table already has are skipped, so an\n" +
-			"interrupted import can be repeated.",
+			"Every row is checked before any is written. Repeat an interrupted import to resume it: the\n" +
+			"rows that it has written are skipped.",
 		Example: "  readset import loads.csv\n  readset import --table loads --merge monday.csv",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -73,6 +73,10 @@ func newImportCommand() *cobra.Command {
 			summaries, err := importer.Import(command.Context(), sources)
 			for index, summary := range summaries {
 				printImportSummary(command.OutOrStdout(), sources[index], summary, &importer)
+			}
+			if errors.Is(err, transfer.ErrProgressKept) { // after a failure status, a script would import the rows a second time
+				command.PrintErrln("Warning:", err)
+				return nil
 			}
 			return describeFailure(err)
 		},
@@ -137,6 +141,9 @@ func printImportSummary(output io.Writer, source *transfer.Source, summary trans
 	fmt.Fprintf(output, "%s: %s %s %s: %s new, %s %s, %s unchanged.\n", source.Name,
 		english.Plural(summary.CountRows(), "row", ""), verb, source.TableName,
 		humanize.Comma(int64(summary.InsertedCount)), humanize.Comma(int64(summary.UpdatedCount)), updateVerb, humanize.Comma(int64(summary.UnchangedCount)))
+	if summary.SkippedCount > 0 {
+		fmt.Fprintf(output, "%s: skipped %s that an interrupted import had written.\n", source.Name, english.Plural(summary.SkippedCount, "row", ""))
+	}
 	if summary.TitleLineCount > 0 {
 		fmt.Fprintf(output, "%s: skipped %s above the header.\n", source.Name, english.Plural(summary.TitleLineCount, "line", ""))
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/zeebo/xxh3"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/schema"
@@ -57,10 +59,16 @@ type ImportSummary struct {
 }
 
 // CountRows returns the number of rows in the source.
-func (s *ImportSummary) CountRows() int { return s.InsertedCount + s.UpdatedCount + s.UnchangedCount }
+func (s *ImportSummary) CountRows() int {
+	return s.InsertedCount + s.UpdatedCount + s.UnchangedCount + s.SkippedCount
+}
+
+// ErrProgressKept means that every row is imported, but that the import may still count as interrupted.
+var ErrProgressKept = errors.New("all rows were imported, but the import could not be marked as finished, so the next one of the same files may skip them")
 
 // Import checks every row of every source, against the schema, the other rows and the database,
-// and only then writes them, in batches that each commit on their own.
+// and only then writes them, in batches that each commit on their own. It skips the batches that an
+// interrupted import of the same source has committed. With ErrProgressKept, it also returns the summaries.
 func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSummary, error) {
 	var definition schema.Definition
 	if err := i.call(ctx, http.MethodGet, bulk.SchemaPath, nil, &definition); err != nil {
@@ -79,7 +87,11 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 			check.problems.add(newProblem(0, "the schema has no table %q; name one with --table, or deploy the schema first", source.TableName))
 		} else {
 			source.table, source.mode = compileTable(declared), i.Mode
-			if err := check.run(ctx); err != nil {
+			err := source.describeRun(declared, sources[:index])
+			if err == nil {
+				err = check.run(ctx)
+			}
+			if err != nil {
 				return nil, fmt.Errorf("%s: %w. Nothing was imported", source.Name, err)
 			}
 		}
@@ -88,7 +100,11 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 	if problemCount > 0 {
 		return nil, fmt.Errorf("nothing was imported, because of %s:\n%s", english.Plural(problemCount, "error", ""), strings.Join(report, "\n"))
 	}
-	for index := 0; index < len(sources) && !i.IsDryRun; index++ {
+	if i.IsDryRun {
+		return summaries, nil
+	}
+	runs := make([]bulk.Run, len(sources))
+	for index := range sources {
 		write := importPass{Importer: i, source: sources[index]}
 		err := write.run(ctx)
 		if actual, expected := write.summary.CountRows(), summaries[index].CountRows(); err == nil && actual != expected {
@@ -97,12 +113,26 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 		if write.problems.count > 0 {
 			return nil, fmt.Errorf("the table or the file changed after the check, and only some rows were imported:\n%s",
 				strings.Join(write.listProblems(), "\n"))
+		} else if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == errorcode.RequestExpired {
+			return nil, fmt.Errorf("%s: %s", sources[index].Name, refusal.Message)
 		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w. Some rows may have been imported; the same command adds the others", sources[index].Name, err)
 		}
-		summaries[index] = write.summary
+		summaries[index], runs[index] = write.summary, sources[index].run
+	}
+	if err := i.postRequest(ctx, bulk.FinishPath, runs, nil, &struct{}{}); err != nil {
+		return summaries, fmt.Errorf("%w: %w", ErrProgressKept, err)
 	}
 	return summaries, nil
+}
+
+// postRequest sends parameters as one line of JSON, and then lines.
+func (i *Importer) postRequest(ctx context.Context, path string, parameters any, lines []byte, result any) error {
+	encoded, err := json.Marshal(parameters)
+	if err != nil {
+		return err
+	}
+	return i.call(ctx, http.MethodPost, path, slices.Concat(encoded, []byte("\n"), lines), result)
 }
 
 // call repeats a request that failed in a way that may pass.

@@ -3,14 +3,12 @@ package transfer
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
+	"crypto/rand"
 	"errors"
 	"io"
-	"net/http"
 	"slices"
 	"sync"
 
-	"github.com/go-json-experiment/json"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
@@ -37,7 +35,7 @@ type importPass struct {
 	// writes nothing.
 	firstLines map[xxh3.Uint128]position
 
-	requestLine    []byte
+	request        bulk.ImportRequest // without Part
 	ids            table.IDSequence
 	lastLineNumber int
 	problems       problemLog
@@ -50,6 +48,7 @@ type importPass struct {
 type batch struct {
 	lines       []byte
 	lineNumbers []int // in the file
+	part        bulk.BatchPart
 }
 
 // errProblem ends the pass that writes.
@@ -78,25 +77,22 @@ func (p *importPass) run(ctx context.Context) error {
 	if err != nil {
 		return p.addProblems(newProblem(0, "%v", err))
 	}
-	request := bulk.ImportRequest{Table: p.source.TableName, Mode: p.Mode, IsDryRun: p.isCheck()}
-	if reader, isCSV := rows.(*csvReader); isCSV {
-		p.summary.TitleLineCount, p.lastLineNumber, request.Columns = reader.header.lineNumber-1, reader.header.lineNumber, reader.listColumnNames()
-	}
-	if p.requestLine, err = json.Marshal(request); err != nil {
-		return err
-	}
-	if p.source.table.HasGeneratedKey {
-		digest := sha256.New()
-		if _, err := io.Copy(digest, p.source.openBytes()); err != nil {
+	if run := &p.source.run; run.StartTimestamp == 0 {
+		if err := p.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: *run, IsDryRun: p.isCheck()}, nil, run); err != nil {
 			return err
 		}
-		p.ids = table.NewIDSequence(p.source.ModificationTime, digest.Sum(nil))
 	}
+	p.request = bulk.ImportRequest{Run: p.source.run, Mode: p.Mode, IsDryRun: p.isCheck()}
+	if reader, isCSV := rows.(*csvReader); isCSV {
+		p.summary.TitleLineCount, p.lastLineNumber, p.request.Columns = reader.header.lineNumber-1, reader.header.lineNumber, reader.listColumnNames()
+	}
+	p.ids = table.NewIDSequence(p.source.run.KeyTime, p.source.contentDigest)
 	requests, requestContext := errgroup.WithContext(ctx)
 	requests.SetLimit(maxRequestCount)
 	for err == nil && requestContext.Err() == nil {
 		var next batch
 		if next, err = p.readBatch(requestContext, rows); len(next.lineNumbers) > 0 {
+			next.part = bulk.BatchPart{FirstLine: next.lineNumbers[0], LastLine: slices.Max(next.lineNumbers)}
 			requests.Go(func() error { return p.sendBatch(requestContext, next) })
 		}
 	}
@@ -167,8 +163,11 @@ func (p *importPass) checkKey(current *row) {
 // sendBatch splits rows that are too much for one transaction. Their size does not tell, since the
 // index entries and the stored rows count too.
 func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
+	request := p.request
+	request.Part = rows.part
+	request.Part.RequestID = rand.Text()
 	var result bulk.ImportResult
-	err := p.call(ctx, http.MethodPost, bulk.ImportPath, slices.Concat(p.requestLine, []byte("\n"), rows.lines), &result)
+	err := p.postRequest(ctx, bulk.ImportPath, request, rows.lines, &result)
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == errorcode.LimitExceeded && len(rows.lineNumbers) > 1 {
 		first, second := rows.split()
 		if err := p.sendBatch(ctx, first); err != nil {
@@ -187,6 +186,7 @@ func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
 	total.InsertedCount += result.InsertedCount
 	total.UpdatedCount += result.UpdatedCount
 	total.UnchangedCount += result.UnchangedCount
+	total.SkippedCount += result.SkippedCount
 	progress := Progress{Phase: "Writing", Name: p.source.Name, RowCount: total.CountRows()}
 	if p.isCheck() {
 		progress.Phase = "Checking"
@@ -198,5 +198,7 @@ func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
 func (b batch) split() (first, second batch) {
 	rowCount := len(b.lineNumbers) / 2
 	rest := bytes.SplitN(b.lines, []byte("\n"), rowCount+1)[rowCount]
-	return batch{b.lines[:len(b.lines)-len(rest)], b.lineNumbers[:rowCount]}, batch{rest, b.lineNumbers[rowCount:]}
+	first, second = batch{b.lines[:len(b.lines)-len(rest)], b.lineNumbers[:rowCount], b.part}, batch{rest, b.lineNumbers[rowCount:], b.part}
+	second.part.RowOffset += rowCount
+	return first, second
 }

@@ -5,6 +5,7 @@ package transfer
 import (
 	"bufio"
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +49,8 @@ type Source struct {
 	Name      string // for messages
 	TableName string
 	Content   *io.SectionReader
-	// ModificationTime and Content determine the generated keys, so repeating an import adds no rows.
+	// ModificationTime and Content determine the generated keys, so repeating an import adds no rows. An import
+	// that resumes an interrupted one keeps the time of that one.
 	ModificationTime time.Time
 	Format           Format      // if empty, a file that starts with "{" is JSON Lines
 	Encoding         string      // if empty, UTF-8; a byte order mark takes precedence
@@ -57,8 +59,10 @@ type Source struct {
 	SkippedLineCount int         // of lines above the CSV header that are not checked
 	Accepted         []Ambiguity // records of these kinds are rows
 
-	table *schema.Table
-	mode  bulk.Mode
+	table         *schema.Table
+	mode          bulk.Mode
+	run           bulk.Run
+	contentDigest []byte
 }
 
 // maxLineBytes limits a row in a file, and as JSON. It leaves room for the rest of a request.
@@ -98,6 +102,21 @@ func (s *Source) openText() (*bufio.Reader, error) {
 		}
 	}
 	return bufio.NewReaderSize(transform.NewReader(s.openBytes(), unicode.BOMOverride(decoder)), maxHeaderBytes), nil
+}
+
+// describeRun sets s.run. A source that equals one of earlier gets a digest of its own.
+func (s *Source) describeRun(declared *schema.TableDefinition, earlier []*Source) error {
+	hash := sha256.New()
+	_, err := io.Copy(hash, s.openBytes())
+	s.contentDigest = hash.Sum(nil)
+	fmt.Fprintf(hash, "%x %q %q %q %q %d", s.contentDigest, s.mode, s.Encoding, s.DecimalSeparator, s.IgnoredColumns, s.SkippedLineCount)
+	for _, other := range earlier {
+		if other.TableName == s.TableName && bytes.Equal(other.run.Digest, hash.Sum(nil)) {
+			hash.Write(other.run.Digest)
+		}
+	}
+	s.run = bulk.Run{Table: s.TableName, PrimaryKey: declared.PrimaryKey, Digest: hash.Sum(nil), KeyTime: s.ModificationTime}
+	return err
 }
 
 // checkOptions returns an error that names the first invalid flag.

@@ -23,7 +23,11 @@ const (
 	// ImportPath takes a POST of an ImportRequest and rows, and answers with an ImportResult. A request
 	// is one transaction, and is safe to repeat. The path has a version, since a client of another
 	// would overlook refusals.
-	ImportPath = "/admin/v2/import"
+	ImportPath = "/admin/v3/import"
+	// StartPath takes a POST of a StartRequest, and answers with a Run.
+	StartPath = ImportPath + "/start"
+	// FinishPath takes a POST of an array of runs whose rows are all written.
+	FinishPath = ImportPath + "/finish"
 	// ExportPath answers a GET with the rows of each table parameter, or of all tables, at one
 	// snapshot. Each line is a row, or an array that holds one ExportEvent.
 	ExportPath = "/admin/export"
@@ -43,6 +47,8 @@ func (s *Service) AddRoutes(routes *gateway.Gateway) {
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
 		"GET " + SchemaPath:  s.serveSchema,
 		"POST " + ImportPath: s.serveImport,
+		"POST " + StartPath:  s.serveStart,
+		"POST " + FinishPath: s.serveFinish,
 		"GET " + ExportPath:  s.serveExport,
 	} {
 		routes.HandleAdmin(pattern, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -64,12 +64,9 @@ func TestExportIsOneSnapshotOrFails(t *testing.T) {
 	}
 	writeRows := func(rows string) (isWritten bool) {
 		for _, table := range []string{"first", "second"} {
-			body, err := send(t.Context(), http.MethodPost, bulk.ImportPath, strings.NewReader(`{"mode":"replace","table":"`+table+"\"}\n"+rows))
-			if err != nil {
-				return false
-			}
-			reply, _ := io.ReadAll(body)
-			if body.Close() != nil || !bytes.Contains(reply, []byte("insertedCount")) {
+			importer := transfer.Importer{Send: send, Mode: bulk.Replace, Report: func(transfer.Progress) {}}
+			source := &transfer.Source{TableName: table, Content: io.NewSectionReader(strings.NewReader(rows), 0, int64(len(rows)))}
+			if _, err := importer.Import(t.Context(), []*transfer.Source{source}); err != nil {
 				return false
 			}
 		}

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -40,19 +41,22 @@ const (
 
 // ImportRequest is the first line of a request. Each other line is a row.
 type ImportRequest struct {
-	Table    string `json:"table"`
-	Mode     Mode   `json:"mode,omitzero"`
-	IsDryRun bool   `json:"isDryRun,omitzero"`
+	Run      Run       `json:"run"`
+	Part     BatchPart `json:"part"`
+	Mode     Mode      `json:"mode,omitzero"`
+	IsDryRun bool      `json:"isDryRun,omitzero"`
 	// Columns are the fields of a CSV file. A row that lacks one of them clears it.
 	Columns []string `json:"columns,omitempty"`
 }
 
 // ImportResult counts the rows of one request. If it has Refusals, none was written.
 type ImportResult struct {
-	InsertedCount  int       `json:"insertedCount"`
-	UpdatedCount   int       `json:"updatedCount"`
-	UnchangedCount int       `json:"unchangedCount"`
-	Refusals       []Refusal `json:"refusals,omitempty"`
+	InsertedCount  int `json:"insertedCount"`
+	UpdatedCount   int `json:"updatedCount"`
+	UnchangedCount int `json:"unchangedCount"`
+	// SkippedCount is the number of rows that an earlier command of the run has written.
+	SkippedCount int       `json:"skippedCount"`
+	Refusals     []Refusal `json:"refusals,omitempty"`
 }
 
 // Refusal is a row that cannot be written.
@@ -67,7 +71,7 @@ func IsClearedBy(column *schema.Column, field value.Value) bool {
 	return field.Kind == value.Null && column.IsOptional && !column.Kinds.Has(value.Null)
 }
 
-// errNoCommit ends a transaction that is a dry run, was refused or has no writes.
+// errNoCommit ends a transaction that is a dry run, was refused or has nothing left to do.
 var errNoCommit = errors.New("nothing to commit")
 
 func (s *Service) serveImport(writer http.ResponseWriter, request *http.Request) error {
@@ -77,34 +81,56 @@ func (s *Service) serveImport(writer http.ResponseWriter, request *http.Request)
 	}
 	var parameters ImportRequest
 	firstLine, lines, _ := bytes.Cut(body, []byte("\n"))
-	if err := json.Unmarshal(firstLine, &parameters, json.RejectUnknownMembers(true)); err != nil {
-		return function.NewError(errorcode.InvalidRequest, "the first line must be an import request: %v", err)
+	if err := decodeRequest(firstLine, &parameters); err != nil {
+		return err
 	}
 	if !slices.Contains([]Mode{Add, Merge, Replace, Erase}, parameters.Mode) {
 		return function.NewError(errorcode.InvalidRequest, "unknown import mode %.100q", parameters.Mode)
 	}
 	var result ImportResult
-	_, err = s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-		batch, err := s.openBatch(&parameters, snapshot, at)
-		if err != nil {
-			return nil, err
-		}
-		limitErr := batch.writeRows(lines)
-		outcome, err := batch.session.Finish(nil, nil)
-		switch result = batch.result; {
-		case err != nil:
-		case limitErr != nil:
-			err = limitErr
-		case len(result.Refusals) > 0 || len(outcome.Writes) == 0 || parameters.IsDryRun:
-			err = errNoCommit
-		}
-		return outcome.Writes, err
+	_, err = s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, err error) {
+		result, writes, err = s.importRows(&parameters, slices.Collect(bytes.Lines(lines)), snapshot, at)
+		return writes, err
 	})
 	if err != nil && !errors.Is(err, errNoCommit) {
 		return err
 	}
 	gateway.WriteJSON(writer, result)
 	return nil
+}
+
+// importRows returns the writes of the rows that the run has not committed, and of the record that they have.
+func (s *Service) importRows(parameters *ImportRequest, lines [][]byte, snapshot function.Snapshot, at kv.Stamp) (ImportResult, []kv.Pair, error) {
+	run, part := &parameters.Run, parameters.Part
+	runKey, target, err := s.locateRun(run, at)
+	if err != nil {
+		return ImportResult{}, nil, err
+	}
+	batchKey := run.getBatchKey(runKey, part)
+	stored, runErr := loadRecord[Run](snapshot, runKey)
+	record, err := loadRecord[batchRecord](snapshot, batchKey)
+	switch err = cmp.Or(runErr, err); {
+	case err != nil:
+		return ImportResult{}, nil, err
+	case run.StartTimestamp == 0 && !parameters.IsDryRun:
+		return ImportResult{}, nil, function.NewError(errorcode.InvalidRequest, "a request that writes needs a run from %s", StartPath)
+	case run.StartTimestamp != 0 && run.StartTimestamp != stored.StartTimestamp:
+		return ImportResult{}, nil, function.NewError(errorcode.RequestExpired, "another command has finished the import of this file")
+	case record.RowCount > 0 && record.RequestID == part.RequestID:
+		return record.Result, nil, errNoCommit
+	}
+	batch, err := openBatch(parameters, target, snapshot)
+	if err != nil {
+		return ImportResult{}, nil, err
+	}
+	batch.result.SkippedCount = min(max(record.RowCount-part.RowOffset, 0), len(lines))
+	limitErr := batch.writeRows(lines[batch.result.SkippedCount:])
+	outcome, err := batch.session.Finish(nil, nil)
+	if err = cmp.Or(err, limitErr); err != nil || len(batch.result.Refusals) > 0 || batch.result.SkippedCount == len(lines) || parameters.IsDryRun {
+		return batch.result, nil, cmp.Or(err, errNoCommit)
+	}
+	encoded, err := json.Marshal(batchRecord{RowCount: part.RowOffset + len(lines), RequestID: part.RequestID, Result: batch.result})
+	return batch.result, slices.Insert(outcome.Writes, 0, kv.Pair{Key: batchKey, Value: encoded}), err
 }
 
 // importBatch is one attempt of a request's transaction.
@@ -117,15 +143,7 @@ type importBatch struct {
 	result   ImportResult
 }
 
-func (s *Service) openBatch(parameters *ImportRequest, snapshot function.Snapshot, at kv.Stamp) (*importBatch, error) {
-	current, err := s.Catalog.GetSchema(at)
-	if err != nil {
-		return nil, err
-	}
-	target, err := findTable(current, parameters.Table)
-	if err != nil {
-		return nil, err
-	}
+func openBatch(parameters *ImportRequest, target *schema.Table, snapshot function.Snapshot) (*importBatch, error) {
 	if target.LacksGoCode() {
 		return nil, function.NewError(errorcode.InvalidRequest,
 			"only a server with the current Go app can check the rows of table %q; use another server", target.Name)
@@ -145,9 +163,9 @@ func (s *Service) openBatch(parameters *ImportRequest, snapshot function.Snapsho
 
 // writeRows records a Refusal for each row that cannot be written. It returns an error only if the
 // rows together exceed a limit of a transaction, so that the client can split them.
-func (b *importBatch) writeRows(lines []byte) error {
+func (b *importBatch) writeRows(lines [][]byte) error {
 	var rows [][]value.Value // nil for a refused row
-	for line := range bytes.Lines(lines) {
+	for _, line := range lines {
 		fields, err := b.table.ParseFields(line)
 		if err == nil {
 			err = b.queueKey(fields)
@@ -182,10 +200,10 @@ func (b *importBatch) writeRows(lines []byte) error {
 }
 
 func (b *importBatch) refuse(rowIndex int, cause error) {
-	b.result.Refusals = append(b.result.Refusals, Refusal{RowIndex: rowIndex, Message: function.GetMessage(cause)})
+	b.result.Refusals = append(b.result.Refusals, Refusal{RowIndex: b.result.SkippedCount + rowIndex, Message: function.GetMessage(cause)})
 }
 
-// queueKey requires the whole primary key, even a generated one, which makes a retry safe.
+// queueKey requires the whole primary key, even a generated one.
 func (b *importBatch) queueKey(fields []value.Value) error {
 	for _, column := range b.table.Primary.Columns {
 		if err := column.Check(&fields[column.ID]); err != nil {

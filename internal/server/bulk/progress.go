@@ -1,0 +1,195 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/gateway"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+// Run is the import of one file. It is stored from its start until every row is written, however many commands that
+// takes. A batch commits only while its Run is stored, and together with a batchRecord, so it commits at most once.
+type Run struct {
+	Table string `json:"table"`
+	// PrimaryKey is that of the table when the file was checked.
+	PrimaryKey []string `json:"primaryKey"`
+	// Digest identifies the content of the file, and the options with which it is read.
+	Digest []byte `json:"digest"`
+	// KeyTime is the creation time in the generated keys.
+	KeyTime time.Time `json:"keyTime"`
+	// StartTimestamp distinguishes the runs of one file. It is 0 until the run is stored.
+	StartTimestamp kv.Timestamp `json:"startTimestamp"`
+}
+
+// StartRequest asks for the stored run with the Table and Digest of Run. If there is none, it stores Run, unless IsDryRun.
+type StartRequest struct {
+	Run      Run  `json:"run"`
+	IsDryRun bool `json:"isDryRun"`
+}
+
+// BatchPart locates the rows of a request in their file. The parts of one batch are sent in order.
+type BatchPart struct {
+	FirstLine int `json:"firstLine"` // of the batch
+	LastLine  int `json:"lastLine"`
+	RowOffset int `json:"rowOffset"` // of this part in the batch
+	// RequestID is the same in each retry of the request.
+	RequestID string `json:"requestId"`
+}
+
+// batchRecord is the progress of one batch.
+type batchRecord struct {
+	RowCount int `json:"rowCount"` // of its first rows, which have committed
+	// The request that committed last, and its answer.
+	RequestID string       `json:"requestId"`
+	Result    ImportResult `json:"result"`
+}
+
+// locateRun returns the key of run. It has the id of the primary index, so a table that is declared again starts without runs.
+func (s *Service) locateRun(run *Run, at kv.Stamp) ([]byte, *schema.Table, error) {
+	if len(run.Digest) != sha256.Size {
+		return nil, nil, function.NewError(errorcode.InvalidRequest, "digest must have %d bytes, got %d", sha256.Size, len(run.Digest))
+	}
+	current, err := s.Catalog.GetSchema(at)
+	if err != nil {
+		return nil, nil, err
+	}
+	target, err := findTable(current, run.Table)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !slices.Equal(current.Definition.FindTable(run.Table).PrimaryKey, run.PrimaryKey) {
+		return nil, nil, function.NewError(errorcode.InvalidRequest, "a deploy has changed the primary key of table %q during the import", run.Table)
+	}
+	return slices.Concat([]byte{kv.CatalogPrefix, 'i'}, target.Primary.GetSpan().Start, run.Digest), target, nil
+}
+
+func (r *Run) getBatchPrefix(runKey []byte) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clip(runKey), r.StartTimestamp)
+}
+
+func (r *Run) getBatchKey(runKey []byte, part BatchPart) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(r.getBatchPrefix(runKey), uint64(part.FirstLine)), uint64(part.LastLine))
+}
+
+// loadRecord returns the zero value if key is absent.
+func loadRecord[T any](snapshot function.Snapshot, key []byte) (record T, err error) {
+	encoded, err := snapshot.Get(key)
+	if encoded != nil {
+		err = json.Unmarshal(encoded, &record)
+	}
+	return record, err
+}
+
+func decodeRequest(encoded []byte, parameters any) error {
+	if err := json.Unmarshal(encoded, parameters, json.RejectUnknownMembers(true)); err != nil {
+		return function.NewError(errorcode.InvalidRequest, "malformed import request: %v", err)
+	}
+	return nil
+}
+
+func readRequest(writer http.ResponseWriter, request *http.Request, parameters any) error {
+	body, err := gateway.ReadBody(writer, request, MaxImportBytes)
+	if err != nil {
+		return err
+	}
+	return decodeRequest(body, parameters)
+}
+
+func (s *Service) serveStart(writer http.ResponseWriter, request *http.Request) error {
+	var parameters StartRequest
+	if err := readRequest(writer, request, &parameters); err != nil {
+		return err
+	}
+	var run Run
+	var startTimestamp kv.Timestamp // the same in every attempt, since any may be the one that commits
+	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		key, _, err := s.locateRun(&parameters.Run, at)
+		if err == nil {
+			run, err = loadRecord[Run](snapshot, key)
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case run.StartTimestamp != 0:
+			return nil, errNoCommit
+		case parameters.IsDryRun:
+			run = parameters.Run
+			return nil, errNoCommit
+		}
+		run, startTimestamp = parameters.Run, cmp.Or(startTimestamp, at.Timestamp)
+		run.StartTimestamp = startTimestamp
+		encoded, err := json.Marshal(run)
+		return []kv.Pair{{Key: key, Value: encoded}}, err
+	})
+	if err != nil && !errors.Is(err, errNoCommit) {
+		return err
+	}
+	gateway.WriteJSON(writer, run)
+	return nil
+}
+
+// serveFinish removes the runs of one command together, so that its repetition resumes all of its files or none.
+func (s *Service) serveFinish(writer http.ResponseWriter, request *http.Request) error {
+	var runs []Run
+	if err := readRequest(writer, request, &runs); err != nil {
+		return err
+	}
+	batchPrefixes := make([][]byte, len(runs))
+	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (deletes []kv.Pair, _ error) {
+		for index, run := range runs {
+			key, _, err := s.locateRun(&run, at)
+			if err != nil {
+				return nil, err
+			}
+			stored, err := loadRecord[Run](snapshot, key)
+			if err != nil {
+				return nil, err
+			}
+			if batchPrefixes[index] = run.getBatchPrefix(key); stored.StartTimestamp == run.StartTimestamp {
+				deletes = append(deletes, kv.Pair{Key: key})
+			}
+		}
+		return deletes, nil
+	})
+	for index := 0; err == nil && index < len(runs); index++ {
+		err = s.deletePrefix(batchPrefixes[index])
+	}
+	if err == nil {
+		gateway.WriteJSON(writer, struct{}{})
+	}
+	return err
+}
+
+// deletePrefix takes several transactions, since a file may have more batches than one can delete.
+func (s *Service) deletePrefix(prefix []byte) error {
+	const pageSize = 10_000
+	for {
+		_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, _ kv.Stamp) (deletes []kv.Pair, err error) {
+			err = snapshot.Scan(kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}, false, pageSize, func(key, _ []byte) bool {
+				deletes = append(deletes, kv.Pair{Key: bytes.Clone(key)})
+				return len(deletes) < pageSize
+			})
+			if err == nil && deletes == nil {
+				err = errNoCommit
+			}
+			return deletes, err
+		})
+		if errors.Is(err, errNoCommit) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}

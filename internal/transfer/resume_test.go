@@ -1,0 +1,155 @@
+package transfer_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/bulk"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
+	"github.com/readset/readset/internal/transfer"
+)
+
+// startLoads serves the table loads, with the fields id and status.
+func startLoads(t *testing.T, primaryKey []string, indexCount int) (*database, *schema.Table) {
+	text := &schema.Validator{Type: schema.TypeString}
+	loads := schema.TableDefinition{Name: "loads", PrimaryKey: primaryKey, Fields: []schema.Field{{Name: "id", Validator: text}, {Name: "status", Validator: text}}}
+	for index := range indexCount {
+		loads.Indexes = append(loads.Indexes, schema.IndexDefinition{Name: fmt.Sprint("i", index), Fields: []string{"status"}})
+	}
+	d := startDatabase(t, schemaOnly{schema.Definition{Tables: []schema.TableDefinition{loads}}})
+	return d, d.tables.Tables[0]
+}
+
+func formatLoads(rowCount int, status string) string {
+	var content strings.Builder
+	content.WriteString("id,status\n")
+	for id := range rowCount {
+		fmt.Fprintf(&content, "L%04d,%s\n", id, status)
+	}
+	return content.String()
+}
+
+type sendBatch func() (io.ReadCloser, error)
+
+func deliverBatch(send sendBatch) (io.ReadCloser, error) { return send() }
+
+// importLoads passes each request that writes rows to intercept. The file has a new modification time, as standard input does.
+func (d *database) importLoads(mode bulk.Mode, content string, intercept func(sendBatch) (io.ReadCloser, error)) ([]transfer.ImportSummary, error) {
+	importer := transfer.Importer{Mode: mode, Report: func(transfer.Progress) {}}
+	importer.Send = func(_ context.Context, method, path string, reader io.Reader) (io.ReadCloser, error) {
+		body, _ := io.ReadAll(reader)
+		send := func() (io.ReadCloser, error) { return d.send(d.Context(), method, path, bytes.NewReader(body)) }
+		if path != bulk.ImportPath || bytes.Contains(body, []byte("isDryRun")) {
+			return send()
+		}
+		return intercept(send)
+	}
+	return importer.Import(d.Context(), []*transfer.Source{{
+		Name: "file", TableName: "loads", ModificationTime: time.Now(), Content: io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))),
+	}})
+}
+
+// interruptImport fails each request that writes, after the first requestCount.
+func (d *database) interruptImport(mode bulk.Mode, content string, requestCount int32) {
+	var sentCount atomic.Int32
+	_, err := d.importLoads(mode, content, func(send sendBatch) (io.ReadCloser, error) {
+		if sentCount.Add(1) > requestCount {
+			return nil, errors.New("interrupted")
+		}
+		return send()
+	})
+	require.ErrorContains(d, err, "the same command adds the others")
+}
+
+// claimLoads changes every stored row, and returns the new rows.
+func (d *database) claimLoads(loads *schema.Table) []kv.Pair {
+	for _, pair := range d.readPairs(loads.Primary) {
+		fields := make([]value.Value, len(loads.Columns))
+		require.NoError(d, value.Row(pair.Value).Decode(fields))
+		fields[loads.FindColumn("status").ID] = value.NewString("claimed")
+		d.storeRow(loads, fields)
+	}
+	return d.readPairs(loads.Primary)
+}
+
+func TestRepeatedBatchUndoesNoLaterWrite(t *testing.T) {
+	d, loads := startLoads(t, []string{"id"}, 0)
+	var claimed []kv.Pair
+	var sendCopy sendBatch
+	summaries, err := d.importLoads(bulk.Merge, formatLoads(3, "open"), func(send sendBatch) (io.ReadCloser, error) {
+		body, err := send()
+		if err != nil || claimed != nil {
+			return body, err
+		}
+		claimed, sendCopy = d.claimLoads(loads), send
+		return nil, errors.Join(body.Close(), &protocol.Error{Code: errorcode.Unavailable, IsRetryable: true})
+	})
+	require.NoError(t, err)
+	require.Equal(t, claimed, d.readPairs(loads.Primary))
+	require.Equal(t, bulk.ImportResult{InsertedCount: 3}, summaries[0].ImportResult)
+
+	_, err = sendCopy() // as a server does that was paused until the import had ended
+	require.ErrorContains(t, err, "finished")
+	require.Equal(t, claimed, d.readPairs(loads.Primary))
+}
+
+func TestInterruptedImportResumesWithoutUndoingWrites(t *testing.T) {
+	for name, c := range map[string]struct {
+		mode                 bulk.Mode
+		primaryKey           []string
+		rowCount, indexCount int
+		status               string
+		requestCount         int32
+	}{
+		"add":            {bulk.Add, []string{"id"}, 1100, 0, "open", 1},
+		"merge":          {bulk.Merge, []string{"id"}, 1100, 0, "open", 1},
+		"generated keys": {bulk.Add, nil, 1100, 0, "open", 1},
+		"split batch":    {bulk.Erase, []string{"id"}, 220, schema.MaxIndexCount, strings.Repeat("x", 4000), 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, loads := startLoads(t, c.primaryKey, c.indexCount)
+			content := formatLoads(c.rowCount, c.status)
+			d.interruptImport(c.mode, content, c.requestCount)
+			claimed := d.claimLoads(loads)
+			require.NotEmpty(t, claimed)
+			require.Less(t, len(claimed), c.rowCount)
+			d.store.Write(kv.Pair{Key: claimed[0].Key})
+
+			summaries, err := d.importLoads(c.mode, content, deliverBatch)
+			require.NoError(t, err)
+			rows, claimedCount := d.readPairs(loads.Primary), 0
+			for _, row := range rows {
+				claimedCount += bytes.Count(row.Value, []byte("claimed"))
+			}
+			require.Equal(t, []int{c.rowCount - 1, len(claimed) - 1}, []int{len(rows), claimedCount})
+			require.Equal(t, c.rowCount-len(claimed), summaries[0].InsertedCount)
+		})
+	}
+}
+
+func TestFinishedImportLeavesNoProgress(t *testing.T) {
+	d, loads := startLoads(t, []string{"id"}, 0)
+	for _, expected := range []bulk.ImportResult{{InsertedCount: 3}, {UpdatedCount: 3}} {
+		summaries, err := d.importLoads(bulk.Merge, formatLoads(3, "open"), deliverBatch)
+		require.NoError(t, err)
+		require.Equal(t, expected, summaries[0].ImportResult)
+		d.claimLoads(loads)
+	}
+	progress := kv.Span{Start: []byte{kv.CatalogPrefix, 'i'}, End: []byte{kv.CatalogPrefix, 'j'}}
+	results, err := d.store.Read(d.store.GetNewestStamp(), []kv.ReadRange{{Span: progress}}, time.Minute)
+	require.NoError(t, err)
+	require.Empty(t, results[0].Pairs)
+}
