@@ -22,11 +22,16 @@ const (
 
 var ambiguities = []Ambiguity{Headers, Totals, Multiline}
 
-// totalPattern captures the text after the label of a total, unless that is only a count.
-var totalPattern = regexp.MustCompile(`(?is)^\s*(?:grand |sub[- ]?)?(?:totals?|totale|totaal|sum|summe|gesamt\pL*|somme|suma)(?:\s*$|\s*[:(]|\s+\d|\s+(.))`)
+// totalPattern matches the label of a total. Its only group is not empty if the label has other words, except a count.
+// An identifier such as SUM-001 is no label.
+var totalPattern = regexp.MustCompile(`(?is)^[\s\pZ]*(?:grand[\s\pZ]|sub[-\s\pZ]?)?(?:totals?|totale|totaal|sum|summe|gesamt\pL*|somme|suma)` +
+	`(?:[^\pL\pN]*$|[\s\pZ*.]*[:(]|[\s\pZ=]+\d|[*.,]*[\s\pZ/=]+(.))`)
+
+// subtotalPattern matches the label that a spreadsheet gives the total of a group, such as "Chicago Total".
+var subtotalPattern = regexp.MustCompile(`^[^'].*[\s\pZ](?:Total|TOTAL|Subtotal|SUBTOTAL)[\s\pZ:*]*$`)
 
 // recordShape is what the header of a file says of its records. A cell that starts with textMarker
-// is never ambiguous, so an export can write any row.
+// is no heading or total, so an export can write any row.
 type recordShape struct {
 	delimiter rune
 	cellCount int
@@ -42,26 +47,31 @@ func newRecordShape(delimiter rune, headerCells, fieldNames []string) *recordSha
 	return shape
 }
 
-// findAmbiguity returns the first ambiguity of a record that is not in accepted, or "".
+// findAmbiguity returns Headers or Totals if a record has that ambiguity and accepted lacks it, or else "".
 func (s *recordShape) findAmbiguity(cells []string, accepted []Ambiguity) Ambiguity {
 	switch {
 	case !slices.Contains(accepted, Headers) && s.isHeader(cells):
 		return Headers
 	case !slices.Contains(accepted, Totals) && isTotal(cells):
 		return Totals
-	case !slices.Contains(accepted, Multiline):
-		for position, cell := range cells {
-			if s.holdsRows(cell, position) {
-				return Multiline
-			}
-		}
 	}
 	return ""
 }
 
+// isMultiline reports whether a record has the ambiguity Multiline. A stray quote may precede an apostrophe, so textMarker
+// counts only if every cell is quoted, as in an export.
+func (s *recordShape) isMultiline(cells []string, isFullyQuoted bool) bool {
+	for position, cell := range cells {
+		if s.holdsRows(cell, position) && (!isFullyQuoted || !strings.HasPrefix(cell, textMarker)) {
+			return true
+		}
+	}
+	return false
+}
+
 // isSuspect reports whether a cell can make its record ambiguous.
 func (s *recordShape) isSuspect(cell string, position int) bool {
-	return s.isHeading(cell) || totalPattern.MatchString(cell) || s.holdsRows(cell, position)
+	return s.isHeading(cell) || totalPattern.MatchString(cell) || subtotalPattern.MatchString(cell) || s.holdsRows(cell, position)
 }
 
 // isHeader reports whether all filled cells are headings, or two or more that are at least half.
@@ -86,21 +96,24 @@ func (s *recordShape) isHeading(cell string) bool {
 	return len(cell) <= maxHeadingBytes && !strings.HasPrefix(cell, textMarker) && s.headings[foldName(cell)] && !jsontext.Value(cell).IsValid()
 }
 
-// isTotal reports whether the first filled cell is the label of a total. If other words follow it, as
+// isTotal reports whether the first filled cell is the label of a total. If it has other words, as
 // in the name of a company, the remaining cells must have no text.
 func isTotal(cells []string) bool {
 	position := slices.IndexFunc(cells, hasContent)
 	if position < 0 {
 		return false
 	}
-	match := totalPattern.FindStringSubmatch(cells[position])
-	return match != nil && (match[1] == "" ||
-		!slices.ContainsFunc(cells[position+1:], func(cell string) bool { return strings.ContainsFunc(cell, unicode.IsLetter) }))
+	match, rest := totalPattern.FindStringSubmatch(cells[position]), cells[position+1:]
+	if match != nil && match[1] == "" {
+		return true
+	}
+	return !slices.ContainsFunc(rest, func(cell string) bool { return strings.ContainsFunc(cell, unicode.IsLetter) }) &&
+		(match != nil || slices.ContainsFunc(rest, hasContent) && subtotalPattern.MatchString(cells[position]))
 }
 
 // holdsRows reports whether a record would be several complete rows without the quotes of this cell.
 func (s *recordShape) holdsRows(cell string, position int) bool {
-	if !strings.ContainsAny(cell, "\r\n") || strings.HasPrefix(cell, textMarker) {
+	if !strings.ContainsAny(cell, "\r\n") {
 		return false
 	}
 	var counts []int // of delimiters, by line

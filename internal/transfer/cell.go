@@ -15,8 +15,21 @@ import (
 // something else.
 const textMarker = "'"
 
-// alteredNumberPattern matches text that a spreadsheet turns into a number with other digits.
-var alteredNumberPattern = regexp.MustCompile(`^\s*(0\d+|\d{12,}|\d*\.\d*0|\d+(\.\d*)?[eE][-+]?\d+)\s*$`)
+var (
+	// A spreadsheet turns text that matches decimalPattern into a number. It writes that with the same digits only if
+	// the text matches shortestDecimalPattern, and has at most maxSpreadsheetDigitCount.
+	decimalPattern         = regexp.MustCompile(`^(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
+	shortestDecimalPattern = regexp.MustCompile(`^(0|[1-9]\d*)(\.\d*[1-9])?$`)
+	// separatedNumberPattern excludes the numbers that are more likely codes, such as 007.5, +1.555 and 1 234,5.
+	separatedNumberPattern = regexp.MustCompile(`^-?(0|[1-9]\d*)([.,]\d+)+([eE][-+]?\d+)?$`)
+)
+
+const maxSpreadsheetDigitCount = 11
+
+// isAlteredNumber reports whether a spreadsheet turns text into a number with other digits.
+func isAlteredNumber(text string) bool {
+	return decimalPattern.MatchString(text) && (!shortestDecimalPattern.MatchString(text) || len(text)-strings.Count(text, ".") > maxSpreadsheetDigitCount)
+}
 
 // cellFormat converts between the values of one column and CSV cells. parse inverts format.
 type cellFormat struct {
@@ -62,6 +75,18 @@ func (f cellFormat) parseOtherKind(cell string) (value.Value, bool) {
 	return parsed, err == nil && parsed.Kind != value.String && f.Kinds.Has(parsed.Kind)
 }
 
+func (f cellFormat) allowsText(cell string) bool {
+	text := value.NewString(cell)
+	return f.Kinds.Has(value.String) && f.Check(&text) == nil
+}
+
+// isNumeric reports whether cell is read with the file's decimal separator.
+func (f cellFormat) isNumeric(cell string) bool {
+	trimmed := strings.TrimSpace(cell)
+	return f.isOnly(value.Number) ||
+		f.Kinds.Has(value.Number) && isNumber(trimmed) && (separatedNumberPattern.MatchString(trimmed) || !f.allowsText(cell))
+}
+
 func (f cellFormat) needsMarker(text string) bool {
 	text = strings.TrimLeft(text, textMarker)
 	trimmed := strings.TrimSpace(text)
@@ -70,7 +95,7 @@ func (f cellFormat) needsMarker(text string) bool {
 	}
 	_, isOtherKind := f.parseOtherKind(text)
 	return isOtherKind || strings.ContainsAny(text[:1], "\t\r\n") || strings.ContainsAny(trimmed[:1], "=+-@") ||
-		alteredNumberPattern.MatchString(text)
+		isAlteredNumber(trimmed) || f.isNumeric(text)
 }
 
 // isSuspect reports whether text gets a marker in an ambiguous record.
@@ -104,16 +129,19 @@ func (f cellFormat) parse(cell string, parseNumber func(string) (float64, error)
 		return f.getEmptyValue(), nil
 	case isText && f.hasMarker(cell):
 		return value.NewString(cell[1:]), nil
+	case !isText && f.Kinds.Has(value.Null) && strings.EqualFold(trimmed, "null"):
+		return value.Value{Kind: value.Null}, nil
+	case f.isNumeric(cell):
+		number, err := parseNumber(trimmed)
+		if errors.Is(err, errOtherSeparator) && strings.Contains(cell, ",") && f.allowsText(cell) {
+			return value.NewString(cell), nil // such as the list 1,2
+		}
+		return value.NewNumber(number), err
 	case isText:
 		if parsed, isOtherKind := f.parseOtherKind(cell); isOtherKind {
 			return parsed, nil
 		}
 		return value.NewString(cell), nil
-	case f.Kinds.Has(value.Null) && strings.EqualFold(trimmed, "null"):
-		return value.Value{Kind: value.Null}, nil
-	case f.isOnly(value.Number):
-		number, err := parseNumber(trimmed)
-		return value.NewNumber(number), err
 	case f.isOnly(value.Boolean):
 		return parseBoolean(trimmed)
 	}

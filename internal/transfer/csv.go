@@ -52,7 +52,7 @@ func newCSVReader(source *Source) (*csvReader, error) {
 	}
 	r.shape = newRecordShape(r.header.delimiter, r.header.cells, listFieldNames(source.table))
 	r.formats = newCellFormats(source.table, columns, r.shape)
-	r.input = &lineEndReader{input: input, keepsCRLF: !r.header.isCRLF}
+	r.input = &lineEndReader{input: input, delimiter: r.header.delimiter}
 	r.records = csv.NewReader(r.input)
 	r.records.Comma, r.records.FieldsPerRecord, r.records.ReuseRecord = r.header.delimiter, -1, true
 	r.records.TrimLeadingSpace = r.header.isPadded && r.header.delimiter != '\t'
@@ -72,23 +72,32 @@ func (r *csvReader) checkTitle() (problems []problem) {
 	return problems
 }
 
+// record is the cells of one CSV record.
+type record struct {
+	cells      []string
+	lineNumber int
+	holdsRows  bool // it has the ambiguity Multiline
+}
+
 // readRecord skips blank records and repetitions of the header.
-func (r *csvReader) readRecord() (cells []string, lineNumber int, err error) {
+func (r *csvReader) readRecord() (record, error) {
 	for {
-		r.input.recordBytes = 0
+		r.input.recordBytes, r.input.hasUnquotedText = 0, false
 		cells, err := r.records.Read()
 		if err != nil {
-			return nil, 0, err
+			return record{}, err
 		}
+		// This comes first, since the line breaks between two stray quotes may look like padding or a blank record.
+		holdsRows := !slices.Contains(r.source.Accepted, Multiline) && r.shape.isMultiline(cells, !r.input.hasUnquotedText)
 		if r.header.isPadded {
 			for position, cell := range cells {
 				cells[position] = strings.TrimSpace(cell)
 			}
 		}
 		// An export marks only the rows for which isHeader holds.
-		if isRepetition := r.header.isRepeatedBy(cells) && r.shape.isHeader(cells); !isRepetition && slices.ContainsFunc(cells, hasContent) {
+		if isRepetition := r.header.isRepeatedBy(cells) && r.shape.isHeader(cells); holdsRows || !isRepetition && slices.ContainsFunc(cells, hasContent) {
 			line, _ := r.records.FieldPos(0)
-			return cells, r.header.lineNumber + line, nil
+			return record{cells, r.header.lineNumber + line, holdsRows}, nil
 		}
 	}
 }
@@ -112,21 +121,22 @@ func (r *csvReader) readRow() (row, error) {
 	if r.isEnded {
 		return row{}, io.EOF
 	}
-	cells, lineNumber, err := r.readRecord()
+	next, err := r.readRecord()
 	if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
 		return row{problems: []problem{r.describeMalformed(malformed)}}, nil
 	} else if err != nil {
 		return row{}, err
 	}
 	var refusal problem
-	switch r.shape.findAmbiguity(cells, r.source.Accepted) {
-	case Headers:
+	cells, lineNumber := next.cells, next.lineNumber
+	switch ambiguity := r.shape.findAmbiguity(cells, r.source.Accepted); {
+	case ambiguity == Headers:
 		r.isEnded = true
 		refusal = newProblem(lineNumber, "it looks like another header, so the rest was not checked; split the file here, "+
 			"pass --skip-lines %d if the lines above are a title, or pass --accept headers if it is a row", lineNumber-1)
-	case Totals:
+	case ambiguity == Totals:
 		refusal = newProblem(lineNumber, "it looks like a total; delete it, or pass --accept totals if it is a row")
-	case Multiline:
+	case next.holdsRows:
 		refusal = newProblem(lineNumber, "a quoted cell spans lines that look like rows; close or remove a stray quote, "+
 			"or pass --accept multiline if they are its text")
 	default:
@@ -159,7 +169,7 @@ func (r *csvReader) convertCells(cells []string, lineNumber int) row {
 		var err error
 		switch format := r.formats[position]; {
 		case !utf8.ValidString(cell):
-			err = errNotUTF8
+			err = r.source.newEncodingError()
 		case format.Column != nil:
 			field := &converted.fields[format.ID]
 			if *field, err = format.parse(cell, r.parseNumber); err != nil {
@@ -210,15 +220,19 @@ func (r *csvReader) detectDecimalSeparator() (string, error) {
 	}
 	hasComma := false
 	for {
-		cells, _, err := other.readRecord()
+		next, err := other.readRecord()
 		if _, isMalformed := errors.AsType[*csv.ParseError](err); err != nil && !isMalformed {
 			break // the end, or an error that r reports when it gets there
 		}
-		for position, cell := range cells[:min(len(cells), len(r.formats))] {
-			if format := r.formats[position]; format.Column == nil || !format.isOnly(value.Number) || !strings.ContainsAny(cell, ".,") {
+		for position, cell := range next.cells[:min(len(next.cells), len(r.formats))] {
+			format := r.formats[position]
+			if format.Column == nil || !strings.ContainsAny(cell, ".,") || !format.isNumeric(cell) {
 				continue
 			}
-			if decimal := findDecimalSeparator(strings.TrimSpace(cell)); decimal != "" {
+			decimal := findDecimalSeparator(strings.TrimSpace(cell))
+			if decimal == string(r.header.delimiter) && format.allowsText(cell) {
+				continue // in a comma-separated file, "1,2" is more likely a list
+			} else if decimal != "" {
 				return decimal, nil
 			}
 			hasComma = hasComma || strings.Contains(cell, ",")
@@ -231,19 +245,19 @@ func (r *csvReader) detectDecimalSeparator() (string, error) {
 }
 
 // lineEndReader prepares the line ends of a file for encoding/csv, which does not take a lone CR
-// as one, and drops the CR of a CR LF even inside a quoted cell.
+// as one, and drops the CR of a CR LF even inside a quoted cell. A Read ends with its record.
 type lineEndReader struct {
-	input *bufio.Reader
-	// keepsCRLF is set if the file's lines end otherwise, so a CR LF in a cell is part of its text.
-	keepsCRLF bool
+	input     *bufio.Reader
+	delimiter rune
 	isQuoted  bool
 	isCRDue   bool
-	// recordBytes is reset for each record. Its limit keeps an unclosed quote from loading the whole file.
-	recordBytes int
+	// These are reset for each record. The limit of recordBytes keeps an unclosed quote from loading the whole file.
+	recordBytes     int
+	hasUnquotedText bool
 }
 
 func (r *lineEndReader) Read(buffer []byte) (int, error) {
-	if r.recordBytes += len(buffer); r.recordBytes > maxLineBytes {
+	if r.recordBytes > maxLineBytes {
 		return 0, fmt.Errorf("the next row exceeds the limit of %d bytes; it may have an unclosed quote", maxLineBytes)
 	}
 	for count := range buffer {
@@ -255,18 +269,23 @@ func (r *lineEndReader) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return count, err
 		}
-		switch character {
+		switch r.recordBytes++; rune(character) {
 		case '"':
 			r.isQuoted = !r.isQuoted
 		case '\r':
 			next, _ := r.input.Peek(1) // the next ReadByte repeats an error
 			if isCRLF := string(next) == "\n"; isCRLF {
-				r.isCRDue = r.isQuoted && r.keepsCRLF
+				r.isCRDue = r.isQuoted
 			} else if !r.isQuoted {
 				character = '\n'
 			}
+		case '\n', r.delimiter:
+		default:
+			r.hasUnquotedText = r.hasUnquotedText || !r.isQuoted
 		}
-		buffer[count] = character
+		if buffer[count] = character; character == '\n' && !r.isQuoted || r.recordBytes > maxLineBytes {
+			return count + 1, nil
+		}
 	}
 	return len(buffer), nil
 }

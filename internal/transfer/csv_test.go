@@ -12,7 +12,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
 )
 
 func defineTable(t require.TestingT, fields string) *schema.TableDefinition {
@@ -60,7 +62,7 @@ func TestSpreadsheetFormsLoadLikeCleanFiles(t *testing.T) {
 	for name, content := range map[string]string{
 		"clean":                   cleanCSV,
 		"byte order mark":         "\ufeff" + cleanCSV,
-		"CRLF":                    replace("\n", "\r\n"),
+		"CRLF":                    replace("two\n", "two\n", "\n", "\r\n"),
 		"CR":                      replace("two\n", "two\n", "\n", "\r"),
 		"no final line end":       strings.TrimSuffix(cleanCSV, "\n"),
 		"UTF-16 with tabs":        utf16,
@@ -147,6 +149,14 @@ func TestRecordsThatMayBeNoRowsAreRefusedUnlessAccepted(t *testing.T) {
 		{header + "SUBTOTAL: 1 load,x,1\nb,y,2\n", "line 2: " + `"SUBTOTAL: 1 load,x,1": it looks like a total`, nil, 0},
 		{header + "a,x,1\nTotal miles,,1\n", "it looks like a total", nil, 0},
 		{header + "a,\"x,1\nb,y,2\nc,12\",3\n", "a quoted cell spans lines that look like rows", &Source{Accepted: []Ambiguity{Multiline}}, 1},
+		{header + "Total\u00a0:,,1\n", "it looks like a total", nil, 0},
+		{header + "Total*,x,1\n", "it looks like a total", nil, 0},
+		{header + "TOTAL.,,1\n", "it looks like a total", nil, 0},
+		{header + "Total/day,,1\n", "it looks like a total", nil, 0},
+		{header + "Chicago Total,,1\n", "it looks like a total", &Source{Accepted: []Ambiguity{Totals}}, 1},
+		{"id, miles, city\na, 1, \"\nb, 2, \"\n", "a quoted cell spans lines", nil, 0},
+		{header + "a,\"'98 Volvo,1\nb,y,2\nc,48\",3\n", "a quoted cell spans lines", nil, 0},
+		{"id\tcity\n\t\"\n\t\"\n", "a quoted cell spans lines", nil, 0},
 		{header + "a,x,\"1\r\nb,y,2\"\n", "a quoted cell spans lines", nil, 0},
 		{header + "a,\"x,1\nb,y,2\nc,Gary, IN\",3\n", "a quoted cell spans lines", nil, 0},
 	} {
@@ -159,10 +169,72 @@ func TestRecordsThatMayBeNoRowsAreRefusedUnlessAccepted(t *testing.T) {
 		}
 	}
 	rows, err := readRows(defineTable(t, textFields), Source{},
-		header+"Total Freight,Gary,1\nsummer,total,2\nc,note,3\nd,\"1 Main St\nGary, IN\",4\n'Total,,5\n")
+		header+"Total Freight,Gary,1\nsummer,total,2\nc,note,3\nd,\"1 Main St\nGary, IN\",4\n'Total,,5\nSUM-001,,6\nAcme Total,Gary,7\n")
 	require.NoError(t, err)
-	require.Equal(t, 5, strings.Count(rows, "\n"))
+	require.Equal(t, 7, strings.Count(rows, "\n"))
 	require.Contains(t, rows, `{"id":"Total","miles":5}`)
+}
+
+func TestColumnOfSeveralKindsUsesTheDecimalSeparatorOfTheFile(t *testing.T) {
+	const literal, text, boolean = `{"type":"literal","value":"TBD"}`, `{"type":"string"}`, `{"type":"boolean"}`
+	for _, c := range []struct{ otherKind, decimal, content, expected string }{
+		{literal, ",", "id;rate\na;1.250", `"rate":1250}`},
+		{boolean, ",", "id;rate\na;1 250,5", `"rate":1250.5}`},
+		{text, "", "id;rate\na;12.000\nb;980,5", `"rate":12000}`},
+		{text, "", "id;rate\na;1.250", "pass --decimal"},
+		{text, ",", "id;rate\na;1.5", "this number has the other"},
+		{text, "", "id,rate\na,\"1,250.50\"", `"rate":1250.5}`},
+		{text, "", "id,rate\na,\"1,2\"", `"rate":"1,2"}`},
+		{text, "", "id,rate\na,0901.21", `"rate":"0901.21"}`},
+	} {
+		fields := `,{"name":"rate","validator":{"type":"union","members":[{"type":"number"},` + c.otherKind + `]}}`
+		rows, err := readRows(defineTable(t, fields), Source{DecimalSeparator: c.decimal}, c.content)
+		require.Contains(t, fmt.Sprint(rows, err), c.expected, c.content)
+	}
+}
+
+func TestTextIsStoredAsWrittenOrRefused(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id,note\na,\ufffdx")
+	require.NoError(t, err)
+	for _, c := range []struct{ encoding, content, expected string }{
+		{"", "id,note\r\na,\"dock 4\r\nring\"\r\n", `"note":"dock 4\r\nring"}`},
+		{"windows-1252", "id,note\na,M\x81ller", "the text is not valid windows-1252"},
+		{"windows-1252", "{\"id\":\"\x81\"}", "the text is not valid windows-1252"},
+		{"", utf16[:len(utf16)-1], "the text is not valid utf-16le"},
+		{"", utf16 + "\x00\xd8y\x00", "the text is not valid utf-16le"},
+		{"", utf16, "\"note\":\"\ufffdx\"}"},
+	} {
+		rows, err := readRows(defineTable(t, textFields), Source{Encoding: c.encoding}, c.content)
+		require.Contains(t, fmt.Sprint(rows, err), c.expected, c.content)
+	}
+}
+
+func TestIgnoredColumnDropsNoFieldOfAnotherCase(t *testing.T) {
+	for content, expected := range map[string]string{
+		`{"id":"a","note":"kept","Note":"x"}`: `{"id":"a","note":"kept"}`,
+		"id,Note,note\na,x,kept":              `{"id":"a","note":"kept"}`,
+		"id,note\na,x":                        `pass --ignore-column "note"`,
+	} {
+		rows, err := readRows(defineTable(t, textFields), Source{IgnoredColumns: []string{"Note"}}, content)
+		require.Contains(t, fmt.Sprint(rows, err), expected, content)
+	}
+}
+
+func TestKnownIssueTruncatedCSVIsImported(t *testing.T) {
+	const content = "id,miles\na,1300\nb,990\n"
+	var violation error
+	if rows, err := readRows(defineTable(t, textFields), Source{}, strings.TrimSuffix(content, "90\n")); err == nil {
+		violation = fmt.Errorf("a file that is cut inside its last cell gives the rows %s", rows)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestExportMarksNumbersThatASpreadsheetAlters(t *testing.T) {
+	table := compileTable(defineTable(t, ""))
+	format := newCellFormats(table, listColumns(table), newRecordShape(',', nil, nil))[0]
+	for _, expected := range []string{"'0901.21", "'007", "'1234567890123456.7", "'41.878113612345678", "'.5", "'5.", "'1.50", "0.5", "60601", "192.168.100.200"} {
+		require.Equal(t, expected, format.format(value.NewString(strings.TrimPrefix(expected, "'"))))
+	}
 }
 
 func TestEveryErrorIsReportedAndOneCauseHidesNoOther(t *testing.T) {

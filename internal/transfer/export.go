@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -99,7 +100,7 @@ func (e *Exporter) openTable(definition *schema.TableDefinition) (*tableWriter, 
 	}
 	names := listFieldNames(w.table)
 	shape := newRecordShape(',', names, names)
-	w.csv = &csvWriter{records: csv.NewWriter(w.output), shape: shape, formats: newCellFormats(w.table, listColumns(w.table), shape)}
+	w.csv = &csvWriter{output: w.output, records: csv.NewWriter(w.output), shape: shape, formats: newCellFormats(w.table, listColumns(w.table), shape)}
 	return w, w.csv.records.Write(names)
 }
 
@@ -124,6 +125,7 @@ func (w *tableWriter) flush() error {
 
 // csvWriter writes rows that csvReader reads back exactly.
 type csvWriter struct {
+	output  io.Writer
 	records *csv.Writer
 	shape   *recordShape
 	formats []cellFormat // by column id
@@ -134,12 +136,21 @@ func (w *csvWriter) writeRow(fields []value.Value) error {
 	for id, format := range w.formats {
 		cells[id] = format.format(fields[id])
 	}
-	if w.shape.findAmbiguity(cells, nil) != "" {
+	isMultiline := w.shape.isMultiline(cells, false)
+	if isMultiline || w.shape.findAmbiguity(cells, nil) != "" {
 		for id, format := range w.formats {
 			if fields[id].Kind == value.String && format.isSuspect(fields[id].Text) {
 				cells[id] = textMarker + fields[id].Text
 			}
 		}
 	}
-	return w.records.Write(cells)
+	if !isMultiline {
+		return w.records.Write(cells)
+	}
+	for id, cell := range cells { // csv.Writer cannot be made to quote every cell
+		cells[id] = `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+	}
+	w.records.Flush()
+	_, err := fmt.Fprintln(w.output, strings.Join(cells, ","))
+	return err
 }

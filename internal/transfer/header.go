@@ -30,7 +30,6 @@ type header struct {
 	delimiter  rune
 	cells      []string
 	matchCount int      // of cells that name a field
-	isCRLF     bool     // the line ends with CR LF
 	isPadded   bool     // its cells have white space around them, so the other cells do too
 	linesAbove []string // from the first line of the file
 }
@@ -60,7 +59,7 @@ func findHeader(input *bufio.Reader, source *Source) (header, error) {
 			}
 		}
 		if best.matchCount > 0 && len(linesAbove) >= source.SkippedLineCount {
-			best.lineNumber, best.linesAbove, best.isCRLF = len(linesAbove)+1, linesAbove, isCRLF
+			best.lineNumber, best.linesAbove = len(linesAbove)+1, linesAbove
 			_, err = input.Discard(min(offset, len(start)))
 			return best, err
 		}
@@ -125,8 +124,11 @@ func foldName(name string) string {
 func (h *header) bindColumns(source *Source) (columns []*schema.Column, problems []problem) {
 	columns = make([]*schema.Column, len(h.cells))
 	for position, name := range h.cells {
-		switch column := matchColumn(source.table, name); {
-		case name == "" || source.isIgnored(name):
+		switch column, ignored := matchColumn(source.table, name), source.findIgnored(name); {
+		case name == "" || source.isIgnored(name, column):
+		case ignored != "" && !slices.Contains(h.cells, ignored):
+			problems = append(problems, newProblem(h.lineNumber, "--ignore-column %q differs in case from column %q, which is a field; "+
+				"to leave that out, pass --ignore-column %[2]q", ignored, name))
 		case column == nil:
 			problems = append(problems, newProblem(h.lineNumber, "column %.100q is not a field of table %q, which has %s; "+
 				"rename it, or pass --ignore-column %[1]q", name, source.table.Name, strings.Join(listFieldNames(source.table), ", ")))

@@ -39,7 +39,7 @@ func (r *jsonReader) convertLine(line []byte) row {
 	table := r.source.table
 	members, err := value.ParseRowObject(line, len(table.Columns))
 	if !utf8.Valid(line) {
-		err = errNotUTF8
+		err = r.source.newEncodingError()
 	}
 	if err != nil {
 		return row{problems: []problem{newProblem(r.lineNumber, "%v", err)}}
@@ -47,7 +47,7 @@ func (r *jsonReader) convertLine(line []byte) row {
 	converted := row{lineNumber: r.lineNumber, fields: make([]value.Value, len(table.Columns))}
 	for _, member := range members {
 		switch column := table.FindColumn(member.Name); {
-		case r.source.isIgnored(member.Name):
+		case r.source.isIgnored(member.Name, column):
 		case column == nil:
 			converted.problems = append(converted.problems, newProblem(r.lineNumber,
 				"%.100q is not a field of table %q; rename it, or pass --ignore-column %[1]q", member.Name, table.Name))

@@ -35,13 +35,15 @@ func newNumberFormat(decimal, group string) numberFormat {
 	}
 }
 
+var errOtherSeparator = errors.New("this number has the other")
+
 func (f numberFormat) parse(text string) (float64, error) {
 	if whole, fraction, _ := strings.Cut(text, f.decimal); len(whole) <= maxExactDigitCount && isDigits(whole) && isDigits(fraction) {
 		return strconv.ParseFloat(whole+"."+fraction, 64) // the usual case needs no pattern
 	}
 	if !f.pattern.MatchString(text) {
 		if isNumber(text) {
-			return 0, fmt.Errorf("the decimal separator of the file is %q, but this number has the other", f.decimal)
+			return 0, fmt.Errorf("the decimal separator of the file is %q, but %w", f.decimal, errOtherSeparator)
 		}
 		return 0, fmt.Errorf("expected a number such as 1234%s5, without a unit or currency", f.decimal)
 	}

@@ -14,10 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
@@ -81,33 +77,19 @@ type rowReader interface {
 	readRow() (row, error)
 }
 
-var errNotUTF8 = errors.New("the text is not UTF-8; save the file as UTF-8, or name its encoding, as in --encoding windows-1252")
-
 // compileTable assigns column ids in declaration order, with none unused.
 func compileTable(definition *schema.TableDefinition) *schema.Table {
 	return schema.Compile(schema.Layout{}.Evolve(schema.Definition{Tables: []schema.TableDefinition{*definition}}), nil).Tables[0]
 }
 
-func (s *Source) openBytes() io.Reader { return io.NewSectionReader(s.Content, 0, s.Content.Size()) }
-
-func (s *Source) openText() (*bufio.Reader, error) {
-	var decoder transform.Transformer = transform.Nop // leaves invalid UTF-8 to be reported
-	if s.Encoding != "" {
-		named, err := htmlindex.Get(s.Encoding)
-		if err != nil {
-			return nil, fmt.Errorf("--encoding %q: %w", s.Encoding, err)
-		}
-		if named != unicode.UTF8 {
-			decoder = named.NewDecoder()
-		}
-	}
-	return bufio.NewReaderSize(transform.NewReader(s.openBytes(), unicode.BOMOverride(decoder)), maxHeaderBytes), nil
+func (s *Source) openBytes(offset int64) io.Reader {
+	return io.NewSectionReader(s.Content, offset, s.Content.Size()-offset)
 }
 
 // describeRun sets s.run. A source that equals one of earlier gets a digest of its own.
 func (s *Source) describeRun(declared *schema.TableDefinition, earlier []*Source) error {
 	hash := sha256.New()
-	_, err := io.Copy(hash, s.openBytes())
+	_, err := io.Copy(hash, s.openBytes(0))
 	s.contentDigest = hash.Sum(nil)
 	fmt.Fprintf(hash, "%x %q %q %q %q %d", s.contentDigest, s.mode, s.Encoding, s.DecimalSeparator, s.IgnoredColumns, s.SkippedLineCount)
 	for _, other := range earlier {
@@ -162,8 +144,19 @@ func (s *Source) openRows() (rowReader, error) {
 	return &jsonReader{source: s, lines: lines}, nil
 }
 
-func (s *Source) isIgnored(name string) bool {
-	return slices.ContainsFunc(s.IgnoredColumns, func(ignored string) bool { return strings.EqualFold(ignored, name) })
+// findIgnored returns the entry of IgnoredColumns that is name, or else one that differs from it only in case, or "".
+func (s *Source) findIgnored(name string) (found string) {
+	for _, ignored := range s.IgnoredColumns {
+		if found != name && strings.EqualFold(ignored, name) {
+			found = ignored
+		}
+	}
+	return found
+}
+
+// isIgnored disregards case only if name is that of no column, so that ignoring "Note" does not drop the field "note".
+func (s *Source) isIgnored(name string, column *schema.Column) bool {
+	return slices.Contains(s.IgnoredColumns, name) || column == nil && s.findIgnored(name) != ""
 }
 
 // isRequired reports whether each row of the file needs a value for the column. A merge needs only
