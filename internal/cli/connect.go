@@ -98,6 +98,13 @@ type adminSession struct {
 	*kvclient.Client
 	command *cobra.Command
 	timeout time.Duration
+	// deadline is timeout after the start of the command.
+	deadline time.Time
+}
+
+// getRemainingTimeout returns the timeout for the next step of the command.
+func (s *adminSession) getRemainingTimeout() time.Duration {
+	return max(0, time.Until(s.deadline).Round(10*time.Millisecond))
 }
 
 // makeAdminCommand gives command the flags that reach storage nodes, and makes it call run.
@@ -118,6 +125,7 @@ func makeAdminCommand(command *cobra.Command, defaultTimeout time.Duration, run 
 			return err
 		}
 		defer session.Close()
+		session.deadline = time.Now().Add(session.timeout)
 		defer context.AfterFunc(command.Context(), session.Close)()
 		if err = run(&session, arguments); err != nil && command.Context().Err() != nil {
 			return context.Cause(command.Context())

@@ -28,13 +28,12 @@ func newNodeCommand() *cobra.Command {
 		newNodeStateCommand(nodeStateChange{
 			name: "undrain", summary: "Return a drained or decommissioning node to service",
 			state: wire.StoreRecord_ACTIVE, timeout: statusTimeout,
-			countRemaining: func(health.Node) int { return 0 },
-			outcome:        "is active",
+			outcome: "is active",
 		}),
 		newNodeStateCommand(nodeStateChange{
 			name: "decommission", summary: "Move all replicas off a node, so that it can be removed for good",
 			state: wire.StoreRecord_DECOMMISSIONING, timeout: 24 * time.Hour,
-			remainingNoun: "replicas to move", countRemaining: func(node health.Node) int { return node.ReplicaCount },
+			remainingNoun: "replicas to move", countRemaining: func(node health.Node) int { return max(node.ReplicaCount, node.StoredReplicaCount) },
 			outcome: "is decommissioned; stop it and delete its data directory",
 		}),
 	)
@@ -57,14 +56,18 @@ type nodeStateChange struct {
 	name, summary          string
 	state                  wire.StoreRecord_State
 	timeout                time.Duration
-	countRemaining         func(health.Node) int
+	countRemaining         func(health.Node) int // nil if there is nothing to wait for
 	remainingNoun, outcome string
 }
 
 func newNodeStateCommand(change nodeStateChange) *cobra.Command {
 	command := &cobra.Command{Use: change.name + " ADDRESS|STORE", Short: change.summary, Args: cobra.ExactArgs(1)}
 	return makeAdminCommand(command, change.timeout, func(session *adminSession, arguments []string) error {
-		status, err := session.GetStatus(min(session.timeout, statusTimeout))
+		getStatus := session.GetStatus
+		if change.state == wire.StoreRecord_DECOMMISSIONING { // which is refused unless enough nodes are live
+			getStatus = session.GetFreshStatus
+		}
+		status, err := getStatus(min(session.timeout, statusTimeout))
 		if err != nil {
 			return err
 		}
@@ -72,37 +75,62 @@ func newNodeStateCommand(change nodeStateChange) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := checkRemainingStores(status.Info, store, change.state); err != nil {
+		if err := checkRemainingStores(health.Assess(status), store, change.state); err != nil {
 			return err
 		}
-		if err := session.SetStoreState(store.Id, change.state, session.timeout); err != nil {
+		if err := session.SetStoreState(store.Id, change.state, session.getRemainingTimeout()); err != nil {
 			return err
 		}
-		return change.waitUntilDone(session, store)
+		if change.countRemaining != nil {
+			if err := change.waitUntilDone(session, store); err != nil {
+				return err
+			}
+		}
+		session.printLine("Node %s %s.", store.Address, change.outcome)
+		return nil
 	})
 }
 
 func (c nodeStateChange) waitUntilDone(session *adminSession, store *wire.StoreRecord) error {
-	printedCount := 0
-	for deadline := time.Now().Add(session.timeout); time.Now().Before(deadline); time.Sleep(progressPollInterval) {
-		cluster, err := session.getHealth()
+	printed := "the nodes have not reported"
+	for ; session.getRemainingTimeout() > 0; time.Sleep(min(progressPollInterval, session.getRemainingTimeout())) {
+		status, err := session.GetFreshStatus(session.getRemainingTimeout())
 		if err != nil {
 			return err
 		}
-		count := 0
-		if index := slices.IndexFunc(cluster.Nodes, func(node health.Node) bool { return node.StoreID == health.FormatStoreID(store.Id) }); index >= 0 {
-			count = c.countRemaining(cluster.Nodes[index])
-		}
-		if count == 0 && cluster.HasAllRegions || c.state == wire.StoreRecord_ACTIVE {
-			session.printLine("Node %s %s.", store.Address, c.outcome)
+		remaining := c.describeRemaining(health.Assess(status), store)
+		if remaining == "" {
 			return nil
 		}
-		if count > 0 && count != printedCount {
-			printedCount = count
-			fmt.Fprintf(session.command.ErrOrStderr(), "%s: %d\n", c.remainingNoun, count)
+		if remaining != printed && session.getRemainingTimeout() > 0 { // the deadline cuts the wait for reports short
+			printed = remaining
+			fmt.Fprintln(session.command.ErrOrStderr(), remaining)
 		}
 	}
-	return fmt.Errorf("after --timeout %v, node %s has %d %s; the cluster continues", session.timeout, store.Address, printedCount, c.remainingNoun)
+	return fmt.Errorf("after --timeout %v, node %s is not safe to stop (%s); the cluster continues", session.timeout, store.Address, printed)
+}
+
+// describeRemaining returns why store cannot be stopped yet, or "".
+func (c nodeStateChange) describeRemaining(cluster *health.Cluster, store *wire.StoreRecord) string {
+	if index := slices.IndexFunc(cluster.Nodes, func(node health.Node) bool { return node.StoreID == health.FormatStoreID(store.Id) }); index >= 0 {
+		node := cluster.Nodes[index]
+		if count := c.countRemaining(node); count > 0 {
+			return fmt.Sprintf("%s: %d", c.remainingNoun, count)
+		}
+		if node.StoreState == wire.StoreRecord_ACTIVE {
+			return "another command has returned the node to service"
+		}
+	}
+	if !cluster.HasAllRegions {
+		return "some regions have not reported"
+	}
+	if err := checkRemainingStores(cluster, store, c.state); err != nil {
+		return err.Error()
+	}
+	if c.state == wire.StoreRecord_DECOMMISSIONING && cluster.UnsafeRegionCount > 0 {
+		return fmt.Sprintf("regions without a majority that is live, caught up and not draining: %d", cluster.UnsafeRegionCount)
+	}
+	return ""
 }
 
 // findStore accepts a store id, or the address of a store that has not been replaced.
@@ -120,22 +148,28 @@ func findStore(info *wire.ClusterInfo, name string) (*wire.StoreRecord, error) {
 	return nil, fmt.Errorf("no storage node has the address or store id %q; the nodes are %q", name, addresses)
 }
 
-// checkRemainingStores refuses a change that placement could never complete.
-func checkRemainingStores(info *wire.ClusterInfo, changed *wire.StoreRecord, state wire.StoreRecord_State) error {
+// checkRemainingStores refuses a change after which too few nodes would be in service.
+func checkRemainingStores(cluster *health.Cluster, changed *wire.StoreRecord, state wire.StoreRecord_State) error {
 	activeCount, replicaHolderCount := 0, 0
-	for _, store := range info.Stores {
-		if store != changed && store.State == wire.StoreRecord_ACTIVE {
+	advice := "add a node first"
+	for _, node := range cluster.Nodes {
+		if node.StoreID == health.FormatStoreID(changed.Id) || !node.IsInService() {
+			continue
+		}
+		if node.StoreState == wire.StoreRecord_ACTIVE {
 			activeCount++
 		}
-		if store != changed && (store.State == wire.StoreRecord_ACTIVE || store.State == wire.StoreRecord_DRAINING) {
+		if node.IsLive {
 			replicaHolderCount++
+		} else {
+			advice += fmt.Sprintf(", or bring back %s, which is silent", node.Address)
 		}
 	}
 	switch {
-	case state == wire.StoreRecord_DECOMMISSIONING && replicaHolderCount < int(info.ReplicationFactor):
-		return fmt.Errorf("decommissioning %s would leave %d storage nodes for %d replicas: add a node first",
-			changed.Address, replicaHolderCount, info.ReplicationFactor)
-	case state == wire.StoreRecord_DRAINING && (activeCount == 0 || info.ReplicationFactor == 1):
+	case state == wire.StoreRecord_DECOMMISSIONING && replicaHolderCount < cluster.ReplicationFactor:
+		return fmt.Errorf("decommissioning %s would leave %d storage nodes for %d replicas: %s",
+			changed.Address, replicaHolderCount, cluster.ReplicationFactor, advice)
+	case state == wire.StoreRecord_DRAINING && (activeCount == 0 || cluster.ReplicationFactor == 1):
 		return fmt.Errorf("no other active replica could take over leadership from %s", changed.Address)
 	}
 	return nil

@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/health"
+	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/wire"
 )
 
 const (
@@ -89,9 +91,16 @@ func (s *adminSession) printTable(lines []string) error {
 	return table.Flush()
 }
 
+// freshSource is the health.Source for answers that an operator acts on.
+type freshSource struct{ *kvclient.Client }
+
+func (s freshSource) GetStatus(timeout time.Duration) (*wire.Status, error) {
+	return s.GetFreshStatus(timeout)
+}
+
 // inspectCluster answers also without a majority of the system region.
 func (s *adminSession) inspectCluster() (*health.Cluster, error) {
-	cluster, err := health.Inspect(s.Client, s.timeout)
+	cluster, err := health.Inspect(freshSource{s.Client}, s.timeout)
 	return cluster, cmp.Or(err, s.command.Context().Err())
 }
 

@@ -9,15 +9,12 @@ import (
 	"strings"
 
 	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/storage/placement"
 	"github.com/readset/readset/internal/wire"
 )
 
-const (
-	// maxLiveSilenceMillis is three report intervals.
-	maxLiveSilenceMillis = 1500
-	// maxHealthyLagMillis is the lag above which a hold is a problem, and not a commit in progress.
-	maxHealthyLagMillis = 1000
-)
+// maxHealthyLagMillis is the lag above which a hold is a problem, and not a commit in progress.
+const maxHealthyLagMillis = 1000
 
 // Cluster is the output of "status --json".
 type Cluster struct {
@@ -35,6 +32,10 @@ type Cluster struct {
 	RegionCount                int  `json:"regionCount"`
 	UnavailableRegionCount     int  `json:"unavailableRegionCount"`
 	UnderReplicatedRegionCount int  `json:"underReplicatedRegionCount"`
+	// UnsafeRegionCount counts the regions without a majority of voters that are live, caught up and not draining.
+	UnsafeRegionCount int `json:"-"`
+
+	laggingRegionCount, drainingRegionCount, unspreadRegionCount int
 
 	FrontierHolders []FrontierHolder `json:"frontierHolders"` // the longest lag first
 	Nodes           []Node           `json:"nodes"`
@@ -61,8 +62,12 @@ type Node struct {
 	SilenceMillis uint64 `json:"silenceMs"`
 	ReplicaCount  int    `json:"replicaCount"`
 	LeaderCount   int    `json:"leaderCount"`
-	// CriticalRegionCount is the number of regions that would lose their live majority if the node stopped.
+	// CriticalRegionCount is the number of its regions that would have no live, caught-up majority if the node stopped, along
+	// with all draining nodes.
 	CriticalRegionCount int `json:"criticalRegionCount"`
+	// StoredReplicaCount is a live node's own count. It includes a removed replica while an election may need its vote.
+	StoredReplicaCount int                    `json:"-"`
+	StoreState         wire.StoreRecord_State `json:"-"`
 }
 
 // Region is a region and the addresses of its replicas.
@@ -91,7 +96,14 @@ func newCluster(info *wire.ClusterInfo) *Cluster {
 }
 
 func newNode(record *wire.StoreRecord) Node {
-	return Node{StoreID: FormatStoreID(record.Id), Address: record.Address, Zone: record.Zone, State: strings.ToLower(record.State.String())}
+	return Node{
+		StoreID: FormatStoreID(record.Id), Address: record.Address, Zone: record.Zone, State: strings.ToLower(record.State.String()), StoreState: record.State,
+	}
+}
+
+// IsInService reports whether the node is meant to keep its replicas.
+func (n *Node) IsInService() bool {
+	return n.StoreState == wire.StoreRecord_ACTIVE || n.StoreState == wire.StoreRecord_DRAINING
 }
 
 // Assess finds the problems in status.
@@ -102,15 +114,24 @@ func Assess(status *wire.Status) *Cluster {
 	health.RegionCount, health.HasAllRegions = len(status.Regions), kvclient.HasAllRegions(status)
 	health.Nodes = make([]Node, len(status.Stores))
 	nodesByID := map[uint64]*Node{}
+	var zones []string
 	for index, store := range status.Stores {
 		node := &health.Nodes[index]
 		*node = newNode(store.Record)
-		node.IsLive = store.SilenceMillis <= maxLiveSilenceMillis && store.Record.State != wire.StoreRecord_REPLACED
+		// The silence of a store without a report counts only from the start of the system leader's term.
+		node.IsLive = store.Report != nil && store.SilenceMillis <= uint64(kvclient.MaxLiveSilence.Milliseconds()) && store.Record.State != wire.StoreRecord_REPLACED
+		if node.IsLive {
+			node.StoredReplicaCount = int(store.Report.ReplicaCount)
+		}
+		if node.IsInService() {
+			zones = append(zones, node.Zone)
+		}
 		node.IsDiskSlow, node.IsDiskFull, node.SilenceMillis = store.Report.GetIsShedding(), store.Report.GetIsDiskFull(), store.SilenceMillis
 		nodesByID[store.Record.Id] = node
 	}
+	spread := placement.NewZoneSpread(zones, health.ReplicationFactor)
 	for _, report := range status.Regions {
-		health.addRegion(report, nodesByID)
+		health.addRegion(report, nodesByID, spread)
 	}
 	for index, store := range status.Stores {
 		health.assessNode(&health.Nodes[index], store)
@@ -131,6 +152,15 @@ func Assess(status *wire.Status) *Cluster {
 	if count := health.UnderReplicatedRegionCount; count > 0 {
 		health.addProblem("%d of %d regions have fewer than %d live replicas", count, health.RegionCount, health.ReplicationFactor)
 	}
+	if count := health.laggingRegionCount; count > 0 {
+		health.addProblem("%d of %d regions have a replica that has not caught up", count, health.RegionCount)
+	}
+	if count := health.drainingRegionCount; count > 0 {
+		health.addProblem("%d of %d regions need a draining node for their majority", count, health.RegionCount)
+	}
+	if count := health.unspreadRegionCount; count > 0 {
+		health.addProblem("%d of %d regions have more voters in one zone than necessary", count, health.RegionCount)
+	}
 	health.IsHealthy = len(health.Problems) == 0
 	return health
 }
@@ -139,13 +169,16 @@ func (h *Cluster) addProblem(format string, arguments ...any) {
 	h.Problems = append(h.Problems, fmt.Sprintf(format, arguments...))
 }
 
-func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Node) {
+func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Node, spread placement.ZoneSpread) {
 	region := Region{
 		ID: report.Region.Id, StartKey: hex.EncodeToString(report.Region.Start), EndKey: hex.EncodeToString(report.Region.End),
 		ByteCount: report.ByteCount, WritesPerSecond: report.WritesPerSecond, IsChanging: report.IsChanging,
 		Voters: []string{}, Learners: []string{}, Start: report.Region.Start,
 	}
-	var liveVoters []*Node
+	var liveVoters, caughtUpVoters []*Node
+	var zones []string
+	leader := nodesByID[report.LeaderStoreId]
+	hasLeader := leader != nil && leader.IsLive
 	for _, replica := range report.Region.Replicas {
 		node := cmp.Or(nodesByID[replica.StoreId], &Node{Address: FormatStoreID(replica.StoreId)})
 		node.ReplicaCount++
@@ -153,18 +186,20 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 			region.Learners = append(region.Learners, node.Address)
 			continue
 		}
-		region.Voters = append(region.Voters, node.Address)
+		region.Voters, zones = append(region.Voters, node.Address), append(zones, node.Zone)
+		if node.IsLive && hasLeader && !slices.Contains(report.LaggingStoreIds, replica.StoreId) {
+			caughtUpVoters = append(caughtUpVoters, node)
+		}
 		if node.IsLive {
 			liveVoters = append(liveVoters, node)
 		}
 	}
 	liveVoterCount := len(liveVoters)
-	if liveVoterCount == len(region.Voters)/2+1 {
-		for _, node := range liveVoters {
-			node.CriticalRegionCount++
-		}
+	h.assessMajority(len(region.Voters)/2+1, liveVoters, caughtUpVoters)
+	if spread.CanImprove(zones) {
+		h.unspreadRegionCount++
 	}
-	if leader := nodesByID[report.LeaderStoreId]; leader != nil && leader.IsLive {
+	if hasLeader {
 		leader.LeaderCount++
 		region.Leader = leader.Address
 	} else {
@@ -174,14 +209,31 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 	}
 	if liveVoterCount < h.ReplicationFactor {
 		h.UnderReplicatedRegionCount++
+	} else if hasLeader && len(caughtUpVoters) < len(region.Voters) {
+		h.laggingRegionCount++
 	}
 	h.Regions = append(h.Regions, region)
+}
+
+// assessMajority finds the nodes that one region depends on. A draining node may stop at any time, so it does not count.
+func (h *Cluster) assessMajority(quorumSize int, liveVoters, caughtUpVoters []*Node) {
+	staying := slices.DeleteFunc(slices.Clone(caughtUpVoters), func(node *Node) bool { return node.StoreState == wire.StoreRecord_DRAINING })
+	for _, node := range liveVoters {
+		if len(staying) < quorumSize || len(staying) == quorumSize && slices.Contains(staying, node) {
+			node.CriticalRegionCount++
+		}
+	}
+	if len(staying) < quorumSize {
+		if h.UnsafeRegionCount++; len(caughtUpVoters) >= quorumSize {
+			h.drainingRegionCount++
+		}
+	}
 }
 
 // assessNode runs after the node's replicas have been counted.
 func (h *Cluster) assessNode(node *Node, store *wire.StoreStatus) {
 	switch state := store.Record.State; {
-	case state == wire.StoreRecord_DECOMMISSIONING && node.ReplicaCount == 0 && h.HasAllRegions:
+	case state == wire.StoreRecord_DECOMMISSIONING && node.ReplicaCount == 0 && node.StoredReplicaCount == 0 && h.HasAllRegions:
 		node.State = "decommissioned"
 		return
 	case state == wire.StoreRecord_REPLACED:
@@ -189,6 +241,8 @@ func (h *Cluster) assessNode(node *Node, store *wire.StoreStatus) {
 	case !node.IsLive:
 		h.addProblem("node %s has been silent for %.1f s", node.Address, float64(node.SilenceMillis)/1000)
 		return
+	case store.Report.IsDiskUnverified:
+		h.addProblem("node %s waits for its peers to verify its disk", node.Address)
 	case node.IsDiskSlow:
 		h.addProblem("node %s has a slow disk, CPU or network", node.Address)
 	case node.IsDiskFull:

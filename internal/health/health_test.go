@@ -88,3 +88,40 @@ func TestProbesTellALostMajorityFromAMissingLeader(t *testing.T) {
 	require.Equal(t, []string{"the system region has no majority, so nothing can be read or committed: 1 of its 3 voters answer", "node n3 does not answer"},
 		assessProbes(info, map[string]bool{"n1": true, "n2": true}).Problems)
 }
+
+func TestDrainingNodeIsNoPartOfAMajority(t *testing.T) {
+	status := newStatus()
+	status.Stores[0].Record.State = wire.StoreRecord_DRAINING
+	cluster := Assess(status)
+	require.True(t, cluster.IsHealthy)
+	require.Zero(t, cluster.Nodes[0].CriticalRegionCount)
+
+	status.Stores[1].Record.State = wire.StoreRecord_DRAINING
+	cluster = Assess(status)
+	require.Equal(t, []string{"3 of 3 regions need a draining node for their majority"}, cluster.Problems)
+	require.Equal(t, 3, cluster.Nodes[1].CriticalRegionCount)
+}
+
+// Three live voters of four are no more than a majority.
+func TestRegionIsNotHealthyUntilItsReplacedVoterIsRemoved(t *testing.T) {
+	status := newStatus()
+	status.Stores[3].Record.State = wire.StoreRecord_REPLACED
+	status.Regions[1].Region.Replicas = append(status.Regions[1].Region.Replicas, &wire.Replica{StoreId: 4})
+	require.False(t, Assess(status).IsHealthy)
+}
+
+func TestVotersMustBeSpreadAsFarAsTheZonesAllow(t *testing.T) {
+	for zones, isHealthy := range map[string]bool{"abca": true, "aabb": true, "aabc": false, "aaab": false} {
+		status := newStatus()
+		for index, zone := range zones {
+			status.Stores[index].Record.Zone = string(zone)
+		}
+		require.Equal(t, isHealthy, Assess(status).IsHealthy, zones)
+	}
+}
+
+func TestUnverifiedDiskIsAProblem(t *testing.T) {
+	status := newStatus()
+	status.Stores[0].Report.IsDiskUnverified = true
+	require.Equal(t, []string{"node n1 waits for its peers to verify its disk"}, Assess(status).Problems)
+}

@@ -7,16 +7,21 @@ import (
 )
 
 // ProbeStores asks every storage node directly, and so needs no majority. It returns the newest description
-// of the cluster, which is nil if no node has ever answered, and the addresses that answered within timeout.
+// of the cluster, which is nil if no node has ever answered, and the addresses whose stores answered within timeout.
 func (c *Client) ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, hasAnswered map[string]bool) {
 	operation := c.beginOperation(timeout)
 	defer operation.end()
 	probes, hasAnswered := map[string]*request{}, map[string]bool{}
 	for isWaiting := true; isWaiting; {
 		isWaiting = false
-		for _, address := range c.listStoreAddresses() {
+		for _, store := range c.info.GetStores() {
+			address := store.Address
+			if store.State == wire.StoreRecord_REPLACED {
+				continue
+			}
 			if probes[address] == nil {
 				probes[address] = operation.newRequest(newClusterInfoQuery())
+				probes[address].message.GetClusterInfoRequest().StoreId = store.Id
 			}
 			if hasAnswered[address] = probes[address].answer.GetClusterInfo().GetClusterId() == c.info.ClusterId; !hasAnswered[address] {
 				isWaiting = true

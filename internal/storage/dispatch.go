@@ -21,6 +21,10 @@ func (n *Node) receiveMessage(from string, message *wire.Message) (needsFlush bo
 	}
 	switch message.Body.(type) {
 	case *wire.Message_ClusterInfoRequest:
+		if storeID := message.GetClusterInfoRequest().GetStoreId(); storeID != 0 && storeID != n.Peers.GetStoreID() {
+			n.Reply(to, wire.NewFailure(wire.Failure_NOT_LEADER, "store %016x is not at %s", storeID, n.Address).ToMessage())
+			break
+		}
 		n.Reply(to, &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: info}})
 	case *wire.Message_ClusterInfo, *wire.Message_Bootstrap, *wire.Message_Done:
 		n.member.receive(to, message)

@@ -69,7 +69,7 @@ func (*metrics) registerGauges(registerer prometheus.Registerer, e *actor.Enviro
 	addSum("replicas", "Replicas on this store.", func(*system.ReplicaStatus) int { return 1 })
 	addSum("leaders", "Regions that this store leads.", func(r *system.ReplicaStatus) int { return toCount(r.LiveVoterCount > 0) })
 	addSum("leaderless_replicas", "Replicas that know no leader with a quorum.", func(r *system.ReplicaStatus) int { return toCount(r.IsLeaderless) })
-	addSum("under_replicated_regions", "Regions led here with fewer live voters than the replication factor.", func(r *system.ReplicaStatus) int {
+	addSum("under_replicated_regions", "Regions led here with fewer live, caught-up voters than the replication factor.", func(r *system.ReplicaStatus) int {
 		return toCount(r.LiveVoterCount > 0 && r.LiveVoterCount < int(e.GetClusterInfo().ReplicationFactor))
 	})
 	addSum("transactions", "Transactions in progress.", func(r *system.ReplicaStatus) int { return r.TransactionCount })

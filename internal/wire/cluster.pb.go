@@ -176,6 +176,7 @@ func (x *Bootstrap) GetReplicationFactor() uint32 {
 // that belongs to no cluster.
 type ClusterInfoRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"` // if not 0, any other store fails the request with NOT_LEADER
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +209,13 @@ func (x *ClusterInfoRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClusterInfoRequest.ProtoReflect.Descriptor instead.
 func (*ClusterInfoRequest) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClusterInfoRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
 }
 
 // ClusterInfo is also sent unasked to the watchers of routes when it changes. Keep the one with the highest
@@ -827,6 +835,7 @@ type StoreReport struct {
 	// If base_id is not 0, regions has only the entries that differ from those as of that report.
 	BaseId           uint64   `protobuf:"varint,12,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
 	RemovedRegionIds []uint64 `protobuf:"varint,13,rep,packed,name=removed_region_ids,json=removedRegionIds,proto3" json:"removed_region_ids,omitempty"` // that had an entry as of base_id
+	IsDiskUnverified bool     `protobuf:"varint,14,opt,name=is_disk_unverified,json=isDiskUnverified,proto3" json:"is_disk_unverified,omitempty"`        // its peers have yet to confirm that the disk holds what it acknowledged
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -950,6 +959,13 @@ func (x *StoreReport) GetRemovedRegionIds() []uint64 {
 		return x.RemovedRegionIds
 	}
 	return nil
+}
+
+func (x *StoreReport) GetIsDiskUnverified() bool {
+	if x != nil {
+		return x.IsDiskUnverified
+	}
+	return false
 }
 
 // FrontierHold is something that has kept keys of a region from being read above bound for a while.
@@ -1179,6 +1195,7 @@ type RegionReport struct {
 	WritesPerSecond float32                `protobuf:"fixed32,5,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	IsChanging      bool                   `protobuf:"varint,6,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"` // an Operation is in progress
 	IsPinned        bool                   `protobuf:"varint,7,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	LaggingStoreIds []uint64               `protobuf:"fixed64,8,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"` // of the voters that the leader finds down or behind
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1260,6 +1277,13 @@ func (x *RegionReport) GetIsPinned() bool {
 		return x.IsPinned
 	}
 	return false
+}
+
+func (x *RegionReport) GetLaggingStoreIds() []uint64 {
+	if x != nil {
+		return x.LaggingStoreIds
+	}
+	return nil
 }
 
 // StatusRequest asks the leader of the system region. Answer: Status.
@@ -1434,8 +1458,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\rcluster.proto\x12\areadset\x1a\n" +
 	"data.proto\x1a\foracle.proto\x1a\x11transaction.proto\":\n" +
 	"\tBootstrap\x12-\n" +
-	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"\x14\n" +
-	"\x12ClusterInfoRequest\"\xd6\x03\n" +
+	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"/\n" +
+	"\x12ClusterInfoRequest\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\"\xd6\x03\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1488,7 +1513,7 @@ const file_cluster_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x0fvoter_store_ids\x18\x03 \x03(\x06R\rvoterStoreIds\x12&\n" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12\x1b\n" +
-	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\xf5\x03\n" +
+	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\xa3\x04\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +
@@ -1505,7 +1530,8 @@ const file_cluster_proto_rawDesc = "" +
 	"isDiskFull\x12\x0e\n" +
 	"\x02id\x18\v \x01(\x04R\x02id\x12\x17\n" +
 	"\abase_id\x18\f \x01(\x04R\x06baseId\x12,\n" +
-	"\x12removed_region_ids\x18\r \x03(\x04R\x10removedRegionIds\"\xfc\x01\n" +
+	"\x12removed_region_ids\x18\r \x03(\x04R\x10removedRegionIds\x12,\n" +
+	"\x12is_disk_unverified\x18\x0e \x01(\bR\x10isDiskUnverified\"\xfc\x01\n" +
 	"\fFrontierHold\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\x04R\x05bound\x124\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1c.readset.FrontierHold.ReasonR\x06reason\x12\x1b\n" +
@@ -1524,7 +1550,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\"A\n" +
 	"\rRemovalNotice\x120\n" +
-	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\"\xfc\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\"\xa8\x02\n" +
 	"\fRegionReport\x12'\n" +
 	"\x06region\x18\x01 \x01(\v2\x0f.readset.RegionR\x06region\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x06R\rleaderStoreId\x12\x12\n" +
@@ -1534,7 +1560,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\x05 \x01(\x02R\x0fwritesPerSecond\x12\x1f\n" +
 	"\vis_changing\x18\x06 \x01(\bR\n" +
 	"isChanging\x12\x1b\n" +
-	"\tis_pinned\x18\a \x01(\bR\bisPinned\"\x0f\n" +
+	"\tis_pinned\x18\a \x01(\bR\bisPinned\x12*\n" +
+	"\x11lagging_store_ids\x18\b \x03(\x06R\x0flaggingStoreIds\"\x0f\n" +
 	"\rStatusRequest\"\xaf\x01\n" +
 	"\x06Status\x12(\n" +
 	"\x04info\x18\x01 \x01(\v2\x14.readset.ClusterInfoR\x04info\x12\x1c\n" +

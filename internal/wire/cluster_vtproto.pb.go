@@ -43,6 +43,7 @@ func (m *ClusterInfoRequest) CloneVT() *ClusterInfoRequest {
 		return (*ClusterInfoRequest)(nil)
 	}
 	r := new(ClusterInfoRequest)
+	r.StoreId = m.StoreId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -296,6 +297,7 @@ func (m *StoreReport) CloneVT() *StoreReport {
 	r.IsDiskFull = m.IsDiskFull
 	r.Id = m.Id
 	r.BaseId = m.BaseId
+	r.IsDiskUnverified = m.IsDiskUnverified
 	if rhs := m.Regions; rhs != nil {
 		tmpContainer := make([]*RegionReport, len(rhs))
 		for k, v := range rhs {
@@ -424,6 +426,11 @@ func (m *RegionReport) CloneVT() *RegionReport {
 	r.WritesPerSecond = m.WritesPerSecond
 	r.IsChanging = m.IsChanging
 	r.IsPinned = m.IsPinned
+	if rhs := m.LaggingStoreIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LaggingStoreIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -569,6 +576,12 @@ func (m *ClusterInfoRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreId))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -1153,6 +1166,16 @@ func (m *StoreReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiskUnverified {
+		i--
+		if m.IsDiskUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.RemovedRegionIds) > 0 {
 		var pksize2 int
 		for _, num := range m.RemovedRegionIds {
@@ -1492,6 +1515,15 @@ func (m *RegionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LaggingStoreIds) > 0 {
+		for iNdEx := len(m.LaggingStoreIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LaggingStoreIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LaggingStoreIds)*8))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.IsPinned {
 		i--
 		if m.IsPinned {
@@ -1729,6 +1761,9 @@ func (m *ClusterInfoRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.StoreId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2038,6 +2073,9 @@ func (m *StoreReport) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.IsDiskUnverified {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2141,6 +2179,9 @@ func (m *RegionReport) SizeVT() (n int) {
 	}
 	if m.IsPinned {
 		n += 2
+	}
+	if len(m.LaggingStoreIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LaggingStoreIds)*8)) + len(m.LaggingStoreIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2305,6 +2346,16 @@ func (m *ClusterInfoRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ClusterInfoRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3872,6 +3923,26 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedRegionIds", wireType)
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskUnverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4482,6 +4553,58 @@ func (m *RegionReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPinned = bool(v != 0)
+		case 8:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LaggingStoreIds = append(m.LaggingStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LaggingStoreIds) == 0 {
+					m.LaggingStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LaggingStoreIds = append(m.LaggingStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingStoreIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -176,6 +176,8 @@ func (a *actor) receiveOperation(to wire.Requester, request *wire.Operation) {
 		a.replica.SetOperation(request)
 		if a.isStatusChanged = true; request.IsManual {
 			a.maintenance.pinnedUntil = a.now + pinDuration
+		} else {
+			a.maintenance.pinnedUntil = 0 // repair has replaced the operator's choice
 		}
 	}
 	a.table.Reply(to, wire.NewDone(0, failure))

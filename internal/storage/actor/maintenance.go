@@ -112,7 +112,7 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 	status.IsSmall = a.isSmall()
 	status.Report = &wire.RegionReport{Region: r.State.Region, Term: r.Term, ByteCount: r.State.GetByteCount(), IsPinned: a.now < a.maintenance.pinnedUntil}
 	if l != nil {
-		status.LiveVoterCount, status.TransactionCount = r.CountLiveVoters(), l.transactions.GetTransactionCount()
+		status.LiveVoterCount, status.TransactionCount = len(r.GetVoterPeers())-len(r.ListLaggingVoters()), l.transactions.GetTransactionCount()
 	}
 	if l != nil && l.system == nil {
 		status.Watermark, status.Hold = l.computeWatermark()
@@ -121,6 +121,7 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 		report := status.Report
 		report.LeaderStoreId, report.WritesPerSecond = a.table.Peers.GetStoreID(), float32(r.State.Load.WritesPerSecond)
 		report.IsChanging = r.HasOperation() || l.split != nil || !r.IsRemovalSettled()
+		report.LaggingStoreIds = r.ListLaggingVoters()
 	}
 	if isLeading && l.system == nil {
 		status.Route = &wire.Route{Region: r.State.Region, Term: r.Term, MaxLegacyRequestMillis: r.State.Applied.MaxLegacyRequestMillis}

@@ -50,8 +50,8 @@ func getGain(source, target *copyset) float64 {
 	return difference / float64(copyCount)
 }
 
-// balanceReplicas moves regions between copysets of stable stores, to spread zones, to even out
-// load and to empty redundant copysets.
+// balanceReplicas moves regions between copysets of stable stores, to even out load
+// and to empty redundant copysets.
 func (c *cluster) balanceReplicas() {
 	c.markRedundantCopysets()
 	margin := c.getMargin(c.totalWeight * float64(c.replicationFactor))
@@ -59,16 +59,11 @@ func (c *cluster) balanceReplicas() {
 	for index := range c.regions {
 		r := &c.regions[index]
 		source := r.copyset
-		if !r.isIdle || r.report.IsPinned || r.isFollowing || source.needsRepair || !source.isStable || source.isSettled || r.leader.sendCost >= maxCopyCost {
+		if !r.isBalanceable() || r.history.isHot || r.isFollowing || !source.isWellFormed || !source.isStable || source.isSettled || r.leader.sendCost >= maxCopyCost {
 			continue
 		}
 		requiredGain := margin
-		switch {
-		case !source.isWellFormed:
-			requiredGain = -math.MaxFloat64
-		case !r.isBalanceable() || r.history.isHot:
-			continue
-		case source.isRedundant:
+		if source.isRedundant {
 			requiredGain = -margin
 		}
 		target, gain := c.findBestCopyset(r)
@@ -78,7 +73,7 @@ func (c *cluster) balanceReplicas() {
 		}
 		voters := c.extendVoters(nil, func(s *store) bool { return s.isStable }, compareReplicaLoads)
 		target = c.describeCopyset(voters)
-		if target.isWellFormed && r.canCopy(target) && (!source.isWellFormed || getGain(source, target)-r.weight > newCopysetMargin) {
+		if target.isWellFormed && r.canCopy(target) && getGain(source, target)-r.weight > newCopysetMargin {
 			c.moveReplicas(r, c.getCopyset(voters))
 			continue
 		}

@@ -120,7 +120,7 @@ func (p *Planner) loadStores(c *cluster, stores []Store) {
 		c.storesByID[id] = s
 	}
 	slices.SortFunc(c.stores, compareStoreIDs)
-	c.bestZoneCost = getZoneCost(c.extendVoters(nil, func(s *store) bool { return !s.mustVacate }, compareStoreIDs))
+	c.bestZoneCost = c.computeBestZoneCost()
 }
 
 func (p *Planner) loadRegions(c *cluster, reports []*wire.RegionReport) {

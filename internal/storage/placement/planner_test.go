@@ -136,6 +136,16 @@ func TestSpreadsOverNewZones(t *testing.T) {
 	m.requirePlaced(3)
 }
 
+func TestSpreadReturnsWithAZoneDespiteADrainedVoter(t *testing.T) {
+	m := newSettledModel(t, threeZones, 4, 20)
+	m.view.Stores[2].Silence = DefaultRepairDelay
+	m.settle()
+	m.requirePlaced(2)
+	m.view.Stores[2].Silence, m.view.Stores[1].Record.State = 0, wire.StoreRecord_DRAINING
+	require.Less(t, m.settle(), DefaultRecoveryDelay)
+	m.requirePlaced(3)
+}
+
 func TestDrainsLeadersAndReturnsThem(t *testing.T) {
 	for name, setFault := range map[string]func(*Store, bool){
 		"slow disk": func(s *Store, isFaulty bool) { s.IsShedding = isFaulty },

@@ -9,7 +9,7 @@ import (
 )
 
 // repairRegions restores the replication factor, replaces the voters on stores that must vacate,
-// and removes learners that an interrupted operation left behind. It ignores pins.
+// removes learners that an interrupted operation left behind, and spreads voters over zones. Only the last respects pins.
 func (c *cluster) repairRegions() {
 	for index := range c.regions {
 		r := &c.regions[index]
@@ -22,6 +22,8 @@ func (c *cluster) repairRegions() {
 				continue
 			}
 			target = c.chooseRepairTarget(r)
+		} else if !target.isWellFormed && !r.report.IsPinned && r.leader.sendCost < maxCopyCost {
+			target = c.chooseSpreadTarget(r)
 		}
 		hasLearner := slices.ContainsFunc(r.report.Region.Replicas, func(replica *wire.Replica) bool { return replica.IsLearner })
 		if (target != r.copyset || hasLearner) && r.canCopy(target) {
@@ -46,6 +48,27 @@ func (c *cluster) chooseRepairTarget(r *region) *copyset {
 		})
 		voters = slices.DeleteFunc(voters, func(s *store) bool { return s == worst })
 	}
+	return c.completeVoters(r, voters)
+}
+
+// chooseSpreadTarget replaces one voter of the zone that has the most, if a store of another zone can receive it.
+func (c *cluster) chooseSpreadTarget(r *region) *copyset {
+	voters := r.copyset.stores
+	worst := slices.MaxFunc(voters, func(a, b *store) int {
+		return cmp.Or(countInZone(voters, a.zone)-countInZone(voters, b.zone), compareBools(b.isUsable, a.isUsable),
+			compareBools(b == r.leader, a == r.leader), compareReplicaLoads(a, b))
+	})
+	kept := slices.DeleteFunc(slices.Clone(voters), func(s *store) bool { return s == worst })
+	if !slices.ContainsFunc(c.stores, func(s *store) bool {
+		return s.canReceive() && !r.copyset.contains(s) && countInZone(kept, s.zone) < countInZone(kept, worst.zone)
+	}) {
+		return r.copyset
+	}
+	return c.completeVoters(r, kept)
+}
+
+// completeVoters extends voters to the replication factor, with stores that can receive or else with those that r has.
+func (c *cluster) completeVoters(r *region, voters []*store) *copyset {
 	if set := c.findExtension(voters); set != nil {
 		return set
 	}

@@ -59,6 +59,7 @@ func (r *Replica) forgetResponses(isSelected func(*member) bool) {
 	for index := range r.members {
 		if m := &r.members[index]; isSelected(m) {
 			m.hasResponded, r.following.unconfirmedTime = m.peer == nil, r.Machine.Now()
+			m.lag = followerLag{targetIndex: r.Log.GetLastIndex()}
 			r.sendHeartbeats()
 		}
 	}
@@ -90,6 +91,7 @@ func (r *Replica) tickFollowers() {
 	targetID := r.raft.BasicStatus().LeadTransferee
 	isNeeded, isPending := f.burstHeartbeatsLeft > 0 || targetID != raft.None || f.confirmingTimestamp != 0 && r.HasLiveQuorum(), false
 	r.visitFollowers(func(m *member, progress *tracker.Progress) {
+		r.checkLag(m, progress.Match)
 		isNeeded = isNeeded || m.isLive() && (progress.Match < f.checkIndex || !m.hasResponded)
 		isPending = isPending || m.isLive() && progress.Match < r.Log.GetLastIndex()
 		// Raft tells the target of a transfer to campaign only once, and one that has yet to apply its own promotion

@@ -44,7 +44,7 @@ type Machine interface {
 
 	// Apply executes a committed entry other than a change of membership, and advances the applied index.
 	Apply(*raftpb.Entry)
-	// ObserveMembership follows a change of membership, or of Replica.IsRemovalSettled.
+	// ObserveMembership follows a change of membership, of Replica.IsRemovalSettled, or of a follower's lag.
 	ObserveMembership()
 	// ObserveRole follows a change of the term, the role or the leader, before any message in the new state leaves.
 	// A leader has then stopped leading.
@@ -106,6 +106,7 @@ type member struct {
 	rejectedTerm uint64
 	// logPosition is from its last pre-vote or answer to one while the local replica was recovering, or nil.
 	logPosition *logPosition
+	lag         followerLag
 }
 
 func (m *member) isLive() bool { return m.peer == nil || m.peer.IsLive() }

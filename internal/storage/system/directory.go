@@ -217,7 +217,7 @@ func (d *Directory) getStatus(timestamp kv.Timestamp) *wire.Status {
 		if report := d.reports[store.Id].StoreReport; report != nil {
 			entry.Report = &wire.StoreReport{
 				StoreId: store.Id, IsShedding: report.IsShedding, IsDiskFull: report.IsDiskFull, Holds: report.Holds,
-				ResolvedTimestamp: report.ResolvedTimestamp, ReplicaCount: report.ReplicaCount,
+				ResolvedTimestamp: report.ResolvedTimestamp, ReplicaCount: report.ReplicaCount, IsDiskUnverified: report.IsDiskUnverified,
 			}
 		}
 		status.Stores = append(status.Stores, entry)

@@ -160,7 +160,7 @@ func (r *Reporter) newStoreReport(state StoreState) *wire.StoreReport {
 	count := len(replicas)
 	report := &wire.StoreReport{
 		StoreId: r.Record.Id, InfoTerm: r.info.SystemTerm, InfoVersion: r.info.Version, IsShedding: state.IsShedding, IsDiskFull: state.IsDiskFull,
-		ResolvedTimestamp: state.Timestamp, ReplicaCount: uint32(count), Holds: ListHolds(replicas),
+		ResolvedTimestamp: state.Timestamp, ReplicaCount: uint32(count), Holds: ListHolds(replicas), IsDiskUnverified: !state.IsDiskVerified,
 	}
 	r.startReport(report, r.Random.Uint64()|1)
 	auditSampleSize := min(max(clusterAuditCount/max(r.info.CountActiveStores(), 1), minAuditSampleSize), maxAuditSampleSize)
@@ -211,7 +211,7 @@ func (r *Reporter) finishReport(report *wire.StoreReport) {
 // hasSamePlacement reports whether two entries of one region differ at most in size and load.
 func hasSamePlacement(a, b *wire.RegionReport) bool {
 	return a.Region.GetGeneration() == b.Region.GetGeneration() && a.LeaderStoreId == b.LeaderStoreId && a.Term == b.Term &&
-		a.IsChanging == b.IsChanging && a.IsPinned == b.IsPinned
+		a.IsChanging == b.IsChanging && a.IsPinned == b.IsPinned && slices.Equal(a.LaggingStoreIds, b.LaggingStoreIds)
 }
 
 // HasSamePlacement reports whether two statuses of one region differ at most in their figures.
