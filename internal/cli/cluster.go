@@ -19,8 +19,9 @@ func newClusterInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Bootstrap a new cluster from running storage nodes, once",
 		Long: "Bootstrap a new cluster from running storage nodes, once.\n\n" +
-			"Every node in --join must be running, and belong to no cluster. The other nodes must have\n" +
-			"the first of them, or a node that does, in their own --join.",
+			"Every node in --join must be running, and belong to no cluster. So must most nodes in the\n" +
+			"--join of the first of them. The other nodes must have that first node, or a node that does, in\n" +
+			"their own --join. Commands that run at the same time create one cluster.",
 		Args:        cobra.NoArgs,
 		Annotations: map[string]string{newClusterAnnotation: ""},
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/internal/certs"
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/localcluster"
 	"github.com/readset/readset/internal/transport"
@@ -68,6 +70,23 @@ func (f *storageFlags) connect(command *cobra.Command, registerer prometheus.Reg
 	return kvclient.Dial(kvclient.Options{Seeds: seeds, Logger: GetLogger(command), Registerer: registerer}, network)
 }
 
+// chooseCluster lets an argument among --join, --data-dir and --url override the variables of the others.
+func (f *storageFlags) chooseCluster(command *cobra.Command, dataDirectory, serverURL string) error {
+	names := slices.DeleteFunc([]string{"join", "data-dir", "url"}, func(name string) bool { return !isArgument(command, name) })
+	if len(names) > 1 {
+		return fmt.Errorf("--%s and --%s each name a cluster; pass only one", names[0], names[1])
+	}
+	if len(names) == 1 && names[0] != "join" {
+		if f.joinAddresses = nil; !isArgument(command, "certs-dir") {
+			f.certsDirectory = "" // the variable goes with that of --join
+		}
+		if names[0] == "url" {
+			dataDirectory = ""
+		}
+	}
+	return f.findLocalCluster(dataDirectory, serverURL)
+}
+
 // findLocalCluster fills in an absent --join, if a cluster on this machine matches.
 func (f *storageFlags) findLocalCluster(dataDirectory, serverURL string) (err error) {
 	var found localServer
@@ -118,7 +137,7 @@ func makeAdminCommand(command *cobra.Command, defaultTimeout time.Duration, run 
 		command.Flag("join").Usage += " (default: those of the cluster running on this machine)"
 		command.Flags().StringVar(&dataDirectory, "data-dir", "", "instead of --join: the data directory of \"cluster up\" or \"dev\"")
 		command.Flags().StringVar(&serverURL, "url", "", "instead of --join: the URL of a server on this machine")
-		command.PreRunE = func(*cobra.Command, []string) error { return flags.findLocalCluster(dataDirectory, serverURL) }
+		command.PreRunE = func(*cobra.Command, []string) error { return flags.chooseCluster(command, dataDirectory, serverURL) }
 	}
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		if session.Client, err = flags.connect(command, nil); err != nil {
@@ -133,6 +152,16 @@ func makeAdminCommand(command *cobra.Command, defaultTimeout time.Duration, run 
 		return err
 	}
 	return command
+}
+
+// GetFreshStamp is that of the client, but ends at the command's deadline.
+func (s *adminSession) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
+	return s.Client.GetFreshStamp(min(timeout, s.getRemainingTimeout()))
+}
+
+// Read is that of the client, but ends at the command's deadline.
+func (s *adminSession) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	return s.Client.Read(at, ranges, min(timeout, s.getRemainingTimeout()))
 }
 
 // printLine writes to standard output.

@@ -32,7 +32,7 @@ func printRegions(session *adminSession, cluster *health.Cluster) error {
 	// The list matters most during an outage, when the schema may be unreadable.
 	tables := &schema.Schema{}
 	if cluster.UnavailableRegionCount == 0 {
-		if current, err := catalog.ReadSchema(session.Client); err == nil {
+		if current, err := catalog.ReadSchema(session); err == nil {
 			tables = current
 		}
 	}
@@ -103,7 +103,7 @@ func newRegionMoveCommand() *cobra.Command {
 				return fmt.Errorf("--leader %s must be an active node with a replica of region %d; see --to", leader.Address, region.Id)
 			}
 		}
-		if err := session.MoveRegion(region.Id, voters, leader.GetId(), session.timeout); err != nil {
+		if err := session.MoveRegion(region.Id, voters, leader.GetId(), session.getRemainingTimeout()); err != nil {
 			return err
 		}
 		session.printLine("Region %d has moved.", region.Id)

@@ -39,7 +39,7 @@ func newRegionSplitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := session.SplitRegions(keys, session.timeout); err != nil {
+		if err := session.SplitRegions(keys, session.getRemainingTimeout()); err != nil {
 			return err
 		}
 		for _, key := range keys {
@@ -68,7 +68,7 @@ func (f *splitFlags) listKeys(session *adminSession, arguments []string) ([][]by
 }
 
 func (f *splitFlags) listIndexKeys(session *adminSession) ([][]byte, error) {
-	tables, err := catalog.ReadSchema(session.Client)
+	tables, err := catalog.ReadSchema(session)
 	if err != nil {
 		return nil, err
 	}

@@ -94,6 +94,15 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 	return group
 }
 
+// variableAnnotation marks a flag whose value is from the environment.
+const variableAnnotation = "variable"
+
+// isArgument reports whether the command line, and not the environment, has set a flag.
+func isArgument(command *cobra.Command, name string) bool {
+	flag := command.Flag(name)
+	return flag.Changed && flag.Annotations[variableAnnotation] == nil
+}
+
 // applyEnvironment sets each flag that is absent from the arguments from its READSET_ variable.
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var failures []error
@@ -101,7 +110,7 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 		name := "READSET_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		_, isBuiltIn := flag.Annotations[cobra.FlagSetByCobraAnnotation] // --help and --version
 		if value := os.Getenv(name); value != "" && !flag.Changed && !isBuiltIn {
-			if err := flags.Set(flag.Name, value); err != nil {
+			if err := errors.Join(flags.Set(flag.Name, value), flags.SetAnnotation(flag.Name, variableAnnotation, []string{name})); err != nil {
 				failures = append(failures, fmt.Errorf("environment variable %s: %w", name, err))
 			}
 		}

@@ -18,7 +18,7 @@ type Source interface {
 }
 
 // Inspect assesses the status of the cluster. If the system region gives none within timeout, it asks the
-// nodes themselves, and knows nothing of regions. It fails only if no node of the cluster has ever answered.
+// nodes themselves, and knows nothing of regions. It fails only if the seeds name no single cluster.
 func Inspect(source Source, timeout time.Duration) (*Cluster, error) {
 	status, err := source.GetStatus(timeout)
 	if err == nil {

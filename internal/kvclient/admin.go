@@ -2,7 +2,6 @@ package kvclient
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -20,9 +19,6 @@ const (
 	reportCollectionTime = 1500 * time.Millisecond
 	maxKeysPerSplit      = 1000
 )
-
-// ErrAlreadyInitialized is returned by Bootstrap if a seed belongs to a cluster.
-var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
 
 // callNodes sends message to the addresses that listAddresses returns, again and again, until it gets
 // an answer other than a transient failure.
@@ -96,30 +92,6 @@ func (c *Client) SetSnapshotProtection(protection *wire.SnapshotProtection, time
 // SkipToTimestamp makes all later timestamps exceed timestamp.
 func (c *Client) SkipToTimestamp(timestamp kv.Timestamp, timeout time.Duration) error {
 	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SkipToTimestamp{SkipToTimestamp: timestamp}}, timeout)
-}
-
-// Bootstrap creates a cluster on the first seed, which the other nodes then join. Every seed must
-// answer first: one that is down might belong to a cluster already. The new cluster serves requests
-// once it has replicationFactor nodes.
-func (c *Client) Bootstrap(replicationFactor uint32, timeout time.Duration) error {
-	operation := c.beginOperation(timeout)
-	defer operation.end()
-	for _, seed := range c.seeds {
-		if _, err := operation.callNode(seed, newClusterInfoQuery()); c.info != nil {
-			return ErrAlreadyInitialized
-		} else if err != nil {
-			return fmt.Errorf("storage node %s did not answer: %w", seed, err)
-		}
-	}
-	bootstrap := &wire.Message_Bootstrap{Bootstrap: &wire.Bootstrap{ReplicationFactor: replicationFactor}}
-	_, err := operation.callNode(c.seeds[0], &wire.Message{Body: bootstrap})
-	if errors.Is(err, kv.ErrInvalid) {
-		// The node also refuses a repeated copy of the request that it has carried out.
-		if _, queryErr := operation.callNode(c.seeds[0], newClusterInfoQuery()); queryErr == nil && c.info != nil {
-			return nil
-		}
-	}
-	return err
 }
 
 // GetStatus returns the system leader's view of the cluster, which is up to a second old. It gives a

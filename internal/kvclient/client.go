@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/discovery"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/mesh"
@@ -32,7 +33,7 @@ const (
 
 // Options configures a Client.
 type Options struct {
-	// Seeds are addresses of storage nodes. The client learns the others from any one that answers.
+	// Seeds are addresses of storage nodes. They choose the cluster by a discovery.Vote, and name its other nodes.
 	Seeds []string
 	// MaxPartItemCount is the number of keys and spans in one part of a transaction; 0 selects the default.
 	MaxPartItemCount int
@@ -62,7 +63,8 @@ type Client struct {
 	isClosed bool
 	timer    host.Timer
 
-	info              *wire.ClusterInfo // nil until a member of a cluster has answered
+	info              *wire.ClusterInfo // nil until vote has a winner
+	vote              *discovery.Vote
 	nextDiscoveryTime time.Duration
 	discoveryCount    int
 
@@ -94,6 +96,7 @@ func New(h host.Host, network *mesh.Mesh, options Options) *Client {
 		follower: follower{wake: h.NewSignal()}, fetches: fetchTable{byRequestID: map[uint64]*fetch{}},
 	}
 	c.lastRequestID.Store(h.Uint64() >> 16)
+	c.vote = discovery.NewVote(options.Seeds, c.newRequestID)
 	c.newestStamp.Store(&kv.Stamp{})
 	c.oracle = oracleclient.New(oracleclient.Config{Clock: &c.clock, Send: c.outbox.Queue, NewRequestID: c.newRequestID})
 	c.flusher = batch.NewFlusher(h, func() {
@@ -197,7 +200,7 @@ func (c *Client) receiveMessage(from string, message *wire.Message, now time.Dur
 		c.receiveRoutes(from, body.Routes, now)
 		return
 	case *wire.Message_ClusterInfo:
-		c.adoptClusterInfo(from, body.ClusterInfo, now)
+		c.adoptClusterInfo(from, message.RequestId, body.ClusterInfo, now)
 	case *wire.Message_Failure:
 		if code := body.Failure.GetCode(); code == wire.Failure_NOT_LEADER || code == wire.Failure_WRONG_REGION {
 			c.refusalTime = now

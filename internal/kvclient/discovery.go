@@ -25,7 +25,11 @@ func (c *Client) discoverCluster(now time.Duration) {
 	}
 	addresses := c.seeds
 	c.nextDiscoveryTime = now + seedQueryInterval
-	if c.info.GetIsFormed() {
+	if c.info == nil {
+		c.vote.SendQueries(c.queueMessage)
+		return
+	}
+	if c.info.IsFormed {
 		// The seeds stay in the rotation, since every other node that the client knows may be gone.
 		addresses = slices.Concat(c.listStoreAddresses(), c.seeds)
 		addresses = addresses[c.discoveryCount%len(addresses):][:1]
@@ -39,10 +43,14 @@ func (c *Client) discoverCluster(now time.Duration) {
 	}
 }
 
-// adoptClusterInfo keeps the newest description of the first cluster that answered.
-func (c *Client) adoptClusterInfo(from string, info *wire.ClusterInfo, now time.Duration) {
+// adoptClusterInfo keeps the newest description of the cluster that the seeds have chosen.
+func (c *Client) adoptClusterInfo(from string, requestID uint64, info *wire.ClusterInfo, now time.Duration) {
+	if c.info == nil {
+		c.vote.Receive(requestID, info, now)
+		info = c.vote.FindWinner(now)
+	}
 	switch {
-	case info.ClusterId == 0:
+	case info.GetClusterId() == 0:
 	case c.info != nil && info.ClusterId != c.info.ClusterId:
 		c.logger.Warn("ignored a storage node of another cluster",
 			"address", from, "cluster_id", info.ClusterId, "expected_cluster_id", c.info.ClusterId)
@@ -55,6 +63,18 @@ func (c *Client) adoptClusterInfo(from string, info *wire.ClusterInfo, now time.
 		c.checkFollow(now)
 		c.wakeOperations()
 	}
+}
+
+// getProbableCluster returns the client's cluster, or else the only one that its seeds may choose, or nil. It is for
+// diagnosis: that cluster may have no majority.
+func (c *Client) getProbableCluster() *wire.ClusterInfo {
+	if c.info != nil {
+		return c.info
+	}
+	if candidates := c.vote.ListCandidates(); len(candidates) == 1 {
+		return candidates[0]
+	}
+	return nil
 }
 
 func (c *Client) listStoreAddresses() []string {

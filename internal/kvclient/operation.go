@@ -139,19 +139,24 @@ func (o *operation) forgetRequests() {
 
 func (o *operation) newTimeoutError(cause string) error {
 	c := o.client
-	switch {
+	switch info := c.getProbableCluster(); {
 	case c.isClosed:
 		return fmt.Errorf("%w: the client is closed", kv.ErrUnavailable)
-	case c.info == nil:
+	case info == nil:
 		cause = c.describeMissingCluster()
-	case !c.info.IsFormed:
+	case !info.IsFormed:
 		cause = fmt.Sprintf("the cluster is still forming, and has %d of the %d storage nodes that it needs",
-			len(c.listStoreAddresses()), c.info.ReplicationFactor)
+			info.CountActiveStores(), info.ReplicationFactor)
+	case c.info == nil:
+		cause += "; " + c.vote.DescribeSeeds()
 	}
 	return fmt.Errorf("%w after %v: %s", kv.ErrUnavailable, o.timeout, cause)
 }
 
 func (c *Client) describeMissingCluster() string {
+	if c.vote.HasSeedOutside(0) {
+		return "no cluster has a majority of the nodes in --join: " + c.vote.DescribeSeeds()
+	}
 	description := fmt.Sprintf("no member of an initialized cluster answered at %q", c.seeds)
 	if c.describeSeeds != nil {
 		if err := c.describeSeeds(); err != nil {

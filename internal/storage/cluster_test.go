@@ -47,6 +47,8 @@ type testCluster struct {
 	nodes   []*testNode
 	host    host.Host
 	client  *kvclient.Client
+	// joinAddresses are those of the nodes that start next.
+	joinAddresses []string
 }
 
 // testNode is one run of a storage node.
@@ -77,7 +79,7 @@ func (c *testCluster) addNode() {
 
 // startNode starts a node on image, or on an empty disk if that is nil.
 func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
-	address := getAddress(nodeIndex)
+	address, joinAddresses := getAddress(nodeIndex), c.joinAddresses
 	process := c.driver.NewProcess(address)
 	n := &testNode{Process: process, engine: newTestEngine(process, image), registry: prometheus.NewRegistry(), onFailure: c.driver.Stop}
 	n.Mesh = mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address, CanRelay: true, Logger: logger})
@@ -85,7 +87,7 @@ func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
 	process.Go(func() {
 		var err error
 		n.node, err = storage.Start(storage.Config{
-			Host: process, Mesh: n, Registerer: n.registry, Engine: n.engine, Address: address, JoinAddresses: []string{"node0", "node1"},
+			Host: process, Mesh: n, Registerer: n.registry, Engine: n.engine, Address: address, JoinAddresses: joinAddresses,
 			Logger: logger, Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
 		})
 		require.True(c.t, err == nil || process.IsKilled(), "start %s: %v", address, err)
@@ -93,9 +95,13 @@ func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
 }
 
 func (c *testCluster) newClient(address string) (*kvclient.Client, *machine.Process) {
+	return c.newClientWithSeeds(address, []string{"node0", "node1", "node2"})
+}
+
+func (c *testCluster) newClientWithSeeds(address string, seeds []string) (*kvclient.Client, *machine.Process) {
 	process := c.driver.NewProcess(address)
 	carrier := mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address, Logger: logger})
-	return kvclient.New(process, carrier, kvclient.Options{Seeds: []string{"node0", "node1", "node2"}, Logger: logger}), process
+	return kvclient.New(process, carrier, kvclient.Options{Seeds: seeds, Logger: logger}), process
 }
 
 func runCluster(t *testing.T, nodeCount int, tuning storage.Tuning, test func(*testCluster)) {
@@ -108,7 +114,7 @@ func runSeededCluster(t *testing.T, seed uint64, nodeCount int, tuning storage.T
 	}
 	tuning.WorkerCount = 4 // the default depends on the machine
 	driver := machine.NewDriver(seed)
-	c := &testCluster{t: t, driver: driver, network: network.New(driver), tuning: tuning}
+	c := &testCluster{t: t, driver: driver, network: network.New(driver), tuning: tuning, joinAddresses: []string{"node0", "node1"}}
 	c.client, c.host = c.newClient("client")
 	c.host.Go(func() {
 		for range nodeCount {

@@ -1,6 +1,10 @@
 package storage
 
-import "github.com/readset/readset/internal/wire"
+import (
+	"cmp"
+
+	"github.com/readset/readset/internal/wire"
+)
 
 func (n *Node) receiveMessages(from string, messages []*wire.Message) {
 	needsFlush := false
@@ -19,13 +23,12 @@ func (n *Node) receiveMessage(from string, message *wire.Message) (needsFlush bo
 	if n.isStopping.Load() || n.isSilent.Load() {
 		return false
 	}
+	if n.member.seeds.isUnconfirmed.Load() {
+		info = &wire.ClusterInfo{}
+	}
 	switch message.Body.(type) {
 	case *wire.Message_ClusterInfoRequest:
-		if storeID := message.GetClusterInfoRequest().GetStoreId(); storeID != 0 && storeID != n.Peers.GetStoreID() {
-			n.Reply(to, wire.NewFailure(wire.Failure_NOT_LEADER, "store %016x is not at %s", storeID, n.Address).ToMessage())
-			break
-		}
-		n.Reply(to, &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: info}})
+		n.Reply(to, n.answerClusterInfoRequest(message.GetClusterInfoRequest(), info))
 	case *wire.Message_ClusterInfo, *wire.Message_Bootstrap, *wire.Message_Done:
 		n.member.receive(to, message)
 	case *wire.Message_Failure:
@@ -35,11 +38,24 @@ func (n *Node) receiveMessage(from string, message *wire.Message) (needsFlush bo
 			n.Reply(to, wire.NewFailure(wire.Failure_NOT_LEADER, "store at %s has not joined a cluster yet", n.Address).ToMessage())
 		case message.ClusterId:
 			return n.receiveClusterMessage(to, message)
-		default:
-			n.Reply(to, wire.NewFailure(wire.Failure_INVALID, "store at %s belongs to cluster %016x, not %016x", n.Address, info.ClusterId, message.ClusterId).ToMessage())
+		default: // not a final failure: a store of the sender's cluster may serve the request
+			n.Reply(to, wire.NewFailure(wire.Failure_NOT_LEADER, "store at %s belongs to cluster %016x, not %016x", n.Address, info.ClusterId, message.ClusterId).ToMessage())
 		}
 	}
 	return true
+}
+
+func (n *Node) answerClusterInfoRequest(request *wire.ClusterInfoRequest, info *wire.ClusterInfo) *wire.Message {
+	if storeID := request.GetStoreId(); storeID != 0 && storeID != n.Peers.GetStoreID() {
+		return wire.NewFailure(wire.Failure_NOT_LEADER, "store %016x is not at %s", storeID, n.Address).ToMessage()
+	}
+	if info.ClusterId == 0 {
+		if request.GetFounderAddress() != "" {
+			n.member.founderAddress.CompareAndSwap(nil, &request.FounderAddress)
+		}
+		info = &wire.ClusterInfo{FounderAddress: *cmp.Or(n.member.founderAddress.Load(), new("")), JoinAddresses: n.config.JoinAddresses}
+	}
+	return &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: info}}
 }
 
 func (n *Node) receiveClusterMessage(to wire.Requester, message *wire.Message) (needsFlush bool) {

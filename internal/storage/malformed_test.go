@@ -96,7 +96,7 @@ func TestInvalidRequestsGetAFailure(t *testing.T) {
 		}
 		otherCluster := newMessage(newRead(regionID, "a", ""))
 		otherCluster.ClusterId = 2
-		require.Equal(t, wire.Failure_INVALID, c.call(0, otherCluster).GetFailure().GetCode())
+		require.Equal(t, wire.Failure_NOT_LEADER, c.call(0, otherCluster).GetFailure().GetCode())
 		require.Equal(t, wire.Failure_INVALID, c.call(0, &wire.Message{}).GetFailure().GetCode())
 		require.Nil(t, c.call(0, newMessage(&wire.Failure{})), "two nodes would answer each other's failures for good")
 		require.Equal(t, wire.Failure_NOT_LEADER, c.call(1, newMessage(&wire.StatusRequest{})).GetFailure().GetCode())

@@ -34,6 +34,9 @@ type member struct {
 
 	isDiskFull, hasUnreportedChange, haveRoutesChanged atomic.Bool
 
+	seeds          seedCheck
+	founderAddress atomic.Pointer[string] // see wire.ClusterInfo
+
 	// Only the mailbox's handler uses the fields below.
 	disk        *disk.Disk
 	reporter    system.Reporter
@@ -61,6 +64,7 @@ func newMember(environment *actor.Environment, config Config, regions *actor.Tab
 			},
 		},
 	}
+	m.startSeedCheck(config.JoinAddresses)
 	m.mailbox = batch.NewMailbox(m.Pool, func(calls []func()) {
 		if err := m.processBatch(calls); err != nil {
 			m.Fail(err)
@@ -93,6 +97,9 @@ func (m *member) tick() {
 		now := m.Host.Now()
 		maps.DeleteFunc(m.allocations, func(_ uint64, pending allocation) bool { return pending.expiry < now })
 		m.routes.ExpireWatchers(now)
+		if m.tickSeedCheck(now); m.info.Load().ClusterId == 0 || m.seeds.isUnconfirmed.Load() {
+			return
+		}
 		m.reporter.Tick(system.StoreState{
 			Info: m.info.Load(), OracleAddress: m.OracleClient.GetLeaderAddress(), Timestamp: m.Clock.GetTimestamp(),
 			IsDiskVerified: m.Peers.IsDiskVerified(), IsShedding: m.Peers.IsShedding(), IsDiskFull: m.isDiskFull.Load(),
@@ -105,7 +112,7 @@ func (m *member) receive(to wire.Requester, message *wire.Message) {
 	m.mailbox.PostUnlessFull(func() {
 		switch body := message.Body.(type) {
 		case *wire.Message_ClusterInfo:
-			m.adoptClusterInfo(body.ClusterInfo)
+			m.receiveClusterInfo(to, body.ClusterInfo)
 		case *wire.Message_Bootstrap:
 			m.Reply(to, wire.NewDone(0, m.bootstrap(body.Bootstrap)))
 		case *wire.Message_Done:

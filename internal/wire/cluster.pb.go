@@ -126,7 +126,7 @@ func (FrontierHold_Reason) EnumDescriptor() ([]byte, []int) {
 }
 
 // Bootstrap makes a store that belongs to no cluster the first of a new one, and fails with INVALID
-// on any other. Ask every seed with ClusterInfoRequest first. Answer: Done. The cluster issues no
+// on any other. Agree on the founder with ClusterInfoRequest first. Answer: Done. The cluster issues no
 // timestamp before ClusterInfo.is_formed.
 type Bootstrap struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -175,10 +175,11 @@ func (x *Bootstrap) GetReplicationFactor() uint32 {
 // ClusterInfoRequest asks any store what it knows. Answer: ClusterInfo, with cluster_id 0 from a store
 // that belongs to no cluster.
 type ClusterInfoRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"` // if not 0, any other store fails the request with NOT_LEADER
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StoreId        uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`                    // if not 0, any other store fails the request with NOT_LEADER
+	FounderAddress string                 `protobuf:"bytes,2,opt,name=founder_address,json=founderAddress,proto3" json:"founder_address,omitempty"` // proposes the store that gets Bootstrap
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterInfoRequest) Reset() {
@@ -218,6 +219,13 @@ func (x *ClusterInfoRequest) GetStoreId() uint64 {
 	return 0
 }
 
+func (x *ClusterInfoRequest) GetFounderAddress() string {
+	if x != nil {
+		return x.FounderAddress
+	}
+	return ""
+}
+
 // ClusterInfo is also sent unasked to the watchers of routes when it changes. Keep the one with the highest
 // (system_term, version).
 type ClusterInfo struct {
@@ -233,8 +241,11 @@ type ClusterInfo struct {
 	SnapshotProtections []*SnapshotProtection  `protobuf:"bytes,9,rep,name=snapshot_protections,json=snapshotProtections,proto3" json:"snapshot_protections,omitempty"`
 	// No request that format version 1 recorded has a later time. It is 0 if the cluster never had that version.
 	MaxLegacyRequestMillis uint64 `protobuf:"varint,10,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Only from a store that belongs to no cluster:
+	FounderAddress string   `protobuf:"bytes,11,opt,name=founder_address,json=founderAddress,proto3" json:"founder_address,omitempty"` // the first that was proposed since it started
+	JoinAddresses  []string `protobuf:"bytes,12,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -335,6 +346,20 @@ func (x *ClusterInfo) GetMaxLegacyRequestMillis() uint64 {
 		return x.MaxLegacyRequestMillis
 	}
 	return 0
+}
+
+func (x *ClusterInfo) GetFounderAddress() string {
+	if x != nil {
+		return x.FounderAddress
+	}
+	return ""
+}
+
+func (x *ClusterInfo) GetJoinAddresses() []string {
+	if x != nil {
+		return x.JoinAddresses
+	}
+	return nil
 }
 
 // StoreRecord is one formatted disk. Its id is random.
@@ -1458,9 +1483,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\rcluster.proto\x12\areadset\x1a\n" +
 	"data.proto\x1a\foracle.proto\x1a\x11transaction.proto\":\n" +
 	"\tBootstrap\x12-\n" +
-	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"/\n" +
+	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"X\n" +
 	"\x12ClusterInfoRequest\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x06R\astoreId\"\xd6\x03\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
+	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xa6\x04\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1474,7 +1500,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\tis_formed\x18\b \x01(\bR\bisFormed\x12N\n" +
 	"\x14snapshot_protections\x18\t \x03(\v2\x1b.readset.SnapshotProtectionR\x13snapshotProtections\x129\n" +
 	"\x19max_legacy_request_millis\x18\n" +
-	" \x01(\x04R\x16maxLegacyRequestMillis\"\xc3\x01\n" +
+	" \x01(\x04R\x16maxLegacyRequestMillis\x12'\n" +
+	"\x0ffounder_address\x18\v \x01(\tR\x0efounderAddress\x12%\n" +
+	"\x0ejoin_addresses\x18\f \x03(\tR\rjoinAddresses\"\xc3\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

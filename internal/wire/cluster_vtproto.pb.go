@@ -44,6 +44,7 @@ func (m *ClusterInfoRequest) CloneVT() *ClusterInfoRequest {
 	}
 	r := new(ClusterInfoRequest)
 	r.StoreId = m.StoreId
+	r.FounderAddress = m.FounderAddress
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -68,6 +69,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.ReplicationFactor = m.ReplicationFactor
 	r.IsFormed = m.IsFormed
 	r.MaxLegacyRequestMillis = m.MaxLegacyRequestMillis
+	r.FounderAddress = m.FounderAddress
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -81,6 +83,11 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.SnapshotProtections = tmpContainer
+	}
+	if rhs := m.JoinAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.JoinAddresses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -577,6 +584,13 @@ func (m *ClusterInfoRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FounderAddress) > 0 {
+		i -= len(m.FounderAddress)
+		copy(dAtA[i:], m.FounderAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FounderAddress)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.StoreId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreId))
@@ -615,6 +629,22 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.JoinAddresses) > 0 {
+		for iNdEx := len(m.JoinAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.JoinAddresses[iNdEx])
+			copy(dAtA[i:], m.JoinAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.JoinAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
+	if len(m.FounderAddress) > 0 {
+		i -= len(m.FounderAddress)
+		copy(dAtA[i:], m.FounderAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FounderAddress)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.MaxLegacyRequestMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLegacyRequestMillis))
@@ -1764,6 +1794,10 @@ func (m *ClusterInfoRequest) SizeVT() (n int) {
 	if m.StoreId != 0 {
 		n += 9
 	}
+	l = len(m.FounderAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1811,6 +1845,16 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	}
 	if m.MaxLegacyRequestMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLegacyRequestMillis))
+	}
+	l = len(m.FounderAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.JoinAddresses) > 0 {
+		for _, s := range m.JoinAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2356,6 +2400,38 @@ func (m *ClusterInfoRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FounderAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FounderAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2649,6 +2725,70 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FounderAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FounderAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.JoinAddresses = append(m.JoinAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -100,7 +100,7 @@ type Message struct {
 	// Chosen by the requester and repeated in the answer; 0 asks for none. Start from a random value,
 	// so that an answer to an earlier process is never taken for one's own.
 	RequestId uint64 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// A store fails a request for another cluster with INVALID. Required, but for ClusterInfoRequest and
+	// A store fails a request for another cluster with NOT_LEADER. Required, but for ClusterInfoRequest and
 	// Bootstrap.
 	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Types that are valid to be assigned to Body:

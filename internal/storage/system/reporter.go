@@ -57,7 +57,7 @@ func ListHolds(replicas []*ReplicaStatus) (holds []*wire.FrontierHold) {
 
 // StoreState is what a store reports.
 type StoreState struct {
-	Info *wire.ClusterInfo // empty until the store knows its cluster
+	Info *wire.ClusterInfo
 	// OracleAddress is where the store's timestamp requests go, which may be newer than Info.
 	OracleAddress                          string
 	Timestamp                              kv.Timestamp
@@ -71,7 +71,7 @@ type StoreState struct {
 // concurrent use.
 type Reporter struct {
 	Record *wire.StoreRecord
-	// JoinAddresses are storage nodes from which an empty store learns of its cluster.
+	// JoinAddresses are storage nodes that may know of a newer system leader.
 	JoinAddresses []string
 	Random        rand.Source
 	Send          func(address string, message *wire.Message)

@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/discovery"
+	"github.com/readset/readset/internal/wire"
+)
+
+// seedWarningInterval is how often a store logs why its seeds have not decided on a cluster.
+const seedWarningInterval = 10 * time.Second
+
+// ErrForeignDisk is the failure of a node whose disk belongs to another cluster than its Config.JoinAddresses.
+var ErrForeignDisk = errors.New("the data directory belongs to another cluster than the nodes of --join")
+
+// seedCheck is how an empty store finds its cluster, and how any other checks its disk against the join addresses.
+type seedCheck struct {
+	// isUnconfirmed is set for a disk that starts at a new address, as one does after a mix-up of volumes. The store acts as an
+	// empty one until a seed confirms its cluster.
+	isUnconfirmed atomic.Bool
+	vote          *discovery.Vote // nil once it is decided
+	warningTime   time.Duration
+}
+
+func (m *member) startSeedCheck(seeds []string) {
+	info := m.info.Load()
+	if info.ClusterId != 0 {
+		seeds = append(slices.Clone(seeds), m.Address) // the disk has a vote
+	}
+	m.seeds.vote, m.seeds.warningTime = discovery.NewVote(seeds, m.outbox.newRequestID), m.Host.Now()+seedWarningInterval
+	record := info.FindStore(m.Peers.GetStoreID())
+	m.seeds.isUnconfirmed.Store(record != nil && record.Address != m.Address)
+}
+
+// receiveClusterInfo ignores what a cluster sends unasked to an empty store, which may have the address of a retired member.
+func (m *member) receiveClusterInfo(from wire.Requester, info *wire.ClusterInfo) {
+	own := m.info.Load()
+	if m.seeds.vote != nil {
+		if from.Address == m.Address {
+			info = own // which an unconfirmed store tells nobody
+		} else if info.GetClusterId() == own.ClusterId {
+			m.seeds.isUnconfirmed.Store(false)
+		}
+		m.seeds.vote.Receive(from.RequestID, info, m.Host.Now())
+		m.evaluateVote()
+	}
+	if own.ClusterId != 0 {
+		m.adoptClusterInfo(info)
+	}
+}
+
+func (m *member) evaluateVote() {
+	vote, clusterID := m.seeds.vote, m.info.Load().ClusterId
+	if !vote.HasSilentSeed() && !vote.HasSeedOutside(clusterID) {
+		m.seeds.isUnconfirmed.Store(false)
+	}
+	switch winner := vote.FindWinner(m.Host.Now()); {
+	case winner == nil:
+	case clusterID != 0 && clusterID != winner.ClusterId:
+		m.Fail(fmt.Errorf("%w: %s; start the node with its own data directory, or an empty one", ErrForeignDisk, vote.DescribeSeeds()))
+	case !m.seeds.isUnconfirmed.Load():
+		m.seeds.vote = nil
+		m.adoptClusterInfo(winner)
+	}
+}
+
+func (m *member) tickSeedCheck(now time.Duration) {
+	s := &m.seeds
+	if s.vote == nil {
+		return
+	}
+	if now >= s.warningTime && (s.isUnconfirmed.Load() || s.vote.HasSeedOutside(m.info.Load().ClusterId)) {
+		s.warningTime = now + seedWarningInterval
+		m.Logger.Warn("the nodes of --join do not establish one running cluster", "answers", s.vote.DescribeSeeds())
+	}
+	s.vote.SendQueries(m.Send)
+}

@@ -1,0 +1,109 @@
+package storage_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/wire"
+)
+
+// secondSeeds are the nodes of a second cluster on the same network.
+var secondSeeds = []string{"node3", "node4", "node5"}
+
+// addSecondNodes starts empty nodes whose join addresses are secondSeeds.
+func (c *testCluster) addSecondNodes() {
+	for c.joinAddresses = secondSeeds; len(c.nodes) < 6; {
+		c.addNode()
+	}
+	c.sleep(time.Second)
+}
+
+func (c *testCluster) getClusterID(nodeIndex int) uint64 {
+	return c.nodes[nodeIndex].node.GetClusterInfo().ClusterId
+}
+
+func TestNodeWithTheDiskOfAnotherClusterStopsAndMisleadsNoClient(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.addSecondNodes()
+		second, _ := c.newClientWithSeeds("second", secondSeeds)
+		require.NoError(t, second.Bootstrap(3, timeout))
+		c.sleep(5 * time.Second)
+		c.nodes[3].Kill()
+		stopDropping := c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+			return (packet.From == "node4" || packet.From == "node5") && message.GetClusterInfo() != nil
+		})
+		c.startNode(3, c.nodes[2].kill(false))
+		var failure error
+		c.nodes[3].onFailure = func(err error) { failure = err }
+		client, _ := c.newClientWithSeeds("late", secondSeeds)
+		_, err := client.GetStatus(3 * time.Second)
+		require.Error(t, err, "only the node with the wrong disk answers")
+
+		stopDropping()
+		status, err := client.GetStatus(timeout)
+		require.NoError(t, err)
+		require.Equal(t, c.getClusterID(4), status.Info.ClusterId)
+		c.sleep(time.Second)
+		require.ErrorIs(t, failure, storage.ErrForeignDisk)
+		require.ErrorContains(t, failure, fmt.Sprintf("node3 is in cluster %016x, node4 is in cluster %016x", c.getClusterID(0), c.getClusterID(4)))
+	})
+}
+
+func TestDiskCanMoveToANewAddress(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.sleep(time.Minute) // until a checkpoint holds the store's record
+		storeID := c.getStoreID(2)
+		c.nodes = append(c.nodes, nil)
+		c.startNode(3, c.nodes[2].kill(false))
+		c.waitUntilHealthy()
+		require.Equal(t, storeID, c.getStoreID(3))
+	})
+}
+
+func TestEmptyNodeIgnoresAClusterThatItsSeedsDoNotName(t *testing.T) {
+	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
+		c.waitUntilHealthy()
+		storeID := c.getStoreID(3)
+		c.nodes[3].Kill()
+		c.nodes = c.nodes[:3]
+		c.addSecondNodes()
+		require.NoError(t, c.client.SetStoreState(storeID, wire.StoreRecord_DECOMMISSIONING, timeout))
+		c.sleep(2 * time.Second)
+		require.Zero(t, c.getClusterID(3))
+	})
+}
+
+func TestConcurrentBootstrapsCreateOneCluster(t *testing.T) {
+	for name, seedLists := range map[string][][]string{
+		"other order":    {{"node3", "node4", "node5"}, {"node4", "node3", "node5"}},
+		"no common seed": {{"node3"}, {"node4"}, {"node5"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.addSecondNodes()
+				stopDropping := c.dropMessages(func(_ network.Packet, message *wire.Message) bool { return message.GetBootstrap() != nil })
+				var results []error
+				for index, seeds := range seedLists {
+					client, process := c.newClientWithSeeds(fmt.Sprint("init", index), seeds)
+					process.Go(func() {
+						err := client.Bootstrap(3, timeout)
+						results = append(results, err)
+					})
+				}
+				c.sleep(time.Second)
+				stopDropping()
+				c.sleep(timeout)
+				require.Equal(t, make([]error, len(seedLists)), results)
+				require.Len(t, c.nodes[3].node.GetClusterInfo().Stores, 3)
+				late, _ := c.newClientWithSeeds("late", seedLists[1])
+				require.ErrorIs(t, late.Bootstrap(3, timeout), kvclient.ErrAlreadyInitialized)
+			})
+		})
+	}
+}
