@@ -57,7 +57,7 @@ func (w *chunkWriter) closeChunk(ctx context.Context) error {
 	}
 	chunk, compressed := w.open, zstd.EncodeTo(nil, w.encoded)
 	chunk.Name, chunk.SHA256 = fmt.Sprintf("%s-%04d.chunk", w.namePrefix, len(w.chunks)), computeChecksum(compressed)
-	if err := w.location.writeFile(ctx, chunk.Name, compressed); err != nil {
+	if err := w.location.createFile(ctx, chunk.Name, compressed); err != nil {
 		return fmt.Errorf("write %s to %v: %w", chunk.Name, w.location, err)
 	}
 	w.addBytes(chunk.DataBytes)

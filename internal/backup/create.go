@@ -53,24 +53,34 @@ func Create(ctx context.Context, client *kvclient.Client, location Location, opt
 	}
 	boundaries := append(slices.Clone(manifest.RegionStarts), kv.MaxKey)
 	chunks := make([][]Chunk, len(manifest.RegionStarts))
+	requests := make([]kvclient.RequestRecords, len(chunks))
 	if err := c.runPhase(ctx, "copying regions", len(chunks), func(ctx context.Context, index int, addBytes func(int64)) (err error) {
-		chunks[index], err = c.copySpan(ctx, index, kv.Span{Start: boundaries[index], End: boundaries[index+1]}, addBytes)
+		// The first regions hold the records. They are read early, since a scan also visits those written after the stamp.
+		span := kv.Span{Start: boundaries[index], End: boundaries[index+1]}
+		if requests[index], err = client.ReadRequests(span, c.stamp.Timestamp, manifest.RequestFloorMillis, c.getTimeout()); err != nil {
+			return fmt.Errorf("read the request records: %w", err)
+		}
+		chunks[index], err = c.copySpan(ctx, index, span, addBytes)
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	manifest.Chunks = slices.Concat(chunks...)
-	if err := c.copyRequests(ctx, manifest); err != nil {
+	if err := c.writeRequests(ctx, manifest, requests); err != nil {
 		return nil, err
 	}
 	contents, err := encodeManifest(manifest)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkLocationIsFree(ctx); err != nil { // another backup may have finished meanwhile
-		return nil, err
+	if err = location.createFile(ctx, manifestName, contents); errors.Is(err, fs.ErrExist) { // another backup has finished meanwhile
+		return nil, c.newOccupiedError()
 	}
-	return manifest, location.writeFile(ctx, manifestName, contents)
+	return manifest, err
+}
+
+func (c *creation) newOccupiedError() error {
+	return fmt.Errorf("%v already holds a backup; choose a new location", c.location)
 }
 
 func (c *creation) checkLocationIsFree(ctx context.Context) error {
@@ -80,7 +90,7 @@ func (c *creation) checkLocationIsFree(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("%v: %w", c.location, err)
 	}
-	return errors.Join(fmt.Errorf("%v already holds a backup; choose a new location", c.location), file.Close())
+	return errors.Join(c.newOccupiedError(), file.Close())
 }
 
 // listRegionStarts returns ascending keys, the first of which starts the key space. They only
@@ -120,16 +130,12 @@ func (c *creation) copySpan(ctx context.Context, spanIndex int, span kv.Span, ad
 	return writer.chunks, err
 }
 
-// copyRequests follows the rows, whose reads have waited for every transaction at or below the stamp.
-func (c *creation) copyRequests(ctx context.Context, manifest *Manifest) error {
+func (c *creation) writeRequests(ctx context.Context, manifest *Manifest, spans []kvclient.RequestRecords) error {
 	var requests []kv.CommittedRequest
-	if err := c.retryRequest(ctx, func(timeout time.Duration) (err error) {
-		var floorMillis uint64
-		requests, floorMillis, err = c.client.ReadRequests(c.stamp.Timestamp, manifest.RequestFloorMillis, timeout)
-		manifest.RequestFloorMillis = max(manifest.RequestFloorMillis, floorMillis) // this machine's clock may be far behind
-		return err
-	}); err != nil {
-		return fmt.Errorf("read the request records: %w", err)
+	for _, span := range spans {
+		requests = append(requests, span.Records...)
+		manifest.RequestFloorMillis = max(manifest.RequestFloorMillis, span.ExpiredMillis) // this machine's clock may be far behind
+		manifest.UnrecordedRequestMillis = max(manifest.UnrecordedRequestMillis, span.UnrecordedMillis)
 	}
 	writer := chunkWriter{location: c.location, namePrefix: fmt.Sprintf("%016x-requests", c.id), addBytes: func(int64) {}}
 	for _, request := range keepFirstRecords(requests) {

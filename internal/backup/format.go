@@ -37,6 +37,8 @@ type Manifest struct {
 	// RequestChunks hold the records of all requests with a time of at least RequestFloorMillis, which came from clocks that were ahead.
 	RequestFloorMillis uint64  `json:"requestFloorMillis"`
 	RequestChunks      []Chunk `json:"requestChunks"`
+	// UnrecordedRequestMillis is that of kvclient.RequestFloors.
+	UnrecordedRequestMillis uint64 `json:"unrecordedRequestMillis,omitempty"`
 }
 
 // Chunk describes one file of pairs.
@@ -92,8 +94,8 @@ func decodeManifest(contents []byte) (*Manifest, error) {
 
 func readManifest(ctx context.Context, location Location) (*Manifest, error) {
 	contents, err := readFile(ctx, location, manifestName, maxManifestBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%v has no %s: it is not a backup, or the backup did not finish", location, manifestName)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(contents) == 0 {
+		return nil, fmt.Errorf("%v has no %s, or an empty one: it is not a backup, or the backup did not finish", location, manifestName)
 	} else if err != nil {
 		return nil, fmt.Errorf("read %s from %v: %w", manifestName, location, err)
 	}

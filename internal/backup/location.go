@@ -2,27 +2,34 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/readset/readset/internal/durable"
 )
 
 // Location holds the files of one backup. It is safe for concurrent use.
 type Location interface {
 	fmt.Stringer
-	// writeFile returns once the whole file is durable.
-	writeFile(ctx context.Context, name string, contents []byte) error
+	// createFile returns once the whole file is durable. It fails with fs.ErrExist instead of replacing another.
+	createFile(ctx context.Context, name string, contents []byte) error
 	// openFile returns fs.ErrNotExist for a missing file.
 	openFile(ctx context.Context, name string) (io.ReadCloser, error)
 }
@@ -32,6 +39,8 @@ type Location interface {
 type S3Options struct {
 	Endpoint string // a URL, such as https://s3.eu-west-1.amazonaws.com
 	Region   string // default: asked of the endpoint
+	// Timeout ends a request that has neither sent nor received anything for so long. The default is DefaultTimeout.
+	Timeout time.Duration
 }
 
 // ParseLocation accepts a directory, or s3://BUCKET/PREFIX.
@@ -48,15 +57,55 @@ func ParseLocation(text string, options S3Options) (Location, error) {
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("an s3:// location needs --s3-endpoint as https://HOST[:PORT] or http://HOST[:PORT]")
 	}
+	transport, err := newTransport(endpoint.Scheme == "https", cmp.Or(options.Timeout, DefaultTimeout))
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: endpoint.Scheme == "https",
-		Region: options.Region,
+		Transport: transport,
+		Creds:     credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Secure:    endpoint.Scheme == "https",
+		Region:    options.Region,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("--s3-endpoint: %w", err)
 	}
 	return &bucket{client: client, name: bucketName, prefix: strings.Trim(prefix, "/")}, nil
+}
+
+func newTransport(isSecure bool, timeout time.Duration) (*http.Transport, error) {
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return idleTimeoutConn{connection, timeout}, nil
+	}
+	return transport, nil
+}
+
+// idleTimeoutConn fails after timeout without progress in either direction.
+type idleTimeoutConn struct {
+	net.Conn
+	timeout time.Duration
+}
+
+// extendDeadline fails only on a closed connection, which the next read or write reports.
+func (c idleTimeoutConn) extendDeadline() { _ = c.SetDeadline(time.Now().Add(c.timeout)) }
+
+func (c idleTimeoutConn) Read(buffer []byte) (int, error) {
+	c.extendDeadline()
+	return c.Conn.Read(buffer)
+}
+
+func (c idleTimeoutConn) Write(buffer []byte) (int, error) {
+	c.extendDeadline()
+	return c.Conn.Write(buffer)
 }
 
 // readFile fails for a file of more than maxBytes.
@@ -77,19 +126,20 @@ type directory string
 
 func (d directory) String() string { return string(d) }
 
-func (d directory) writeFile(_ context.Context, name string, contents []byte) error {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+func (d directory) createFile(_ context.Context, name string, contents []byte) error {
+	if err := durable.CreateDirectories(vfs.Default, string(d), 0o700); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(string(d), name), contents, 0o600); err != nil {
-		return err
-	}
-	// renameio syncs the contents, but not the directory entry.
-	parent, err := os.Open(string(d))
+	// An empty file reserves the name. Not every file system has hard links, or a rename that replaces nothing.
+	filePath := filepath.Join(string(d), name)
+	reservation, err := os.OpenFile(filePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	if err := errors.Join(reservation.Close(), renameio.WriteFile(filePath, contents, 0o600)); err != nil {
+		return errors.Join(err, os.Remove(filePath))
+	}
+	return durable.SyncDirectory(vfs.Default, string(d))
 }
 
 func (d directory) openFile(_ context.Context, name string) (io.ReadCloser, error) {
@@ -103,9 +153,18 @@ type bucket struct {
 
 func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }
 
-func (b *bucket) writeFile(ctx context.Context, name string, contents []byte) error {
-	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(contents), int64(len(contents)),
-		minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true})
+func (b *bucket) createFile(ctx context.Context, name string, contents []byte) error {
+	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(contents), int64(len(contents)), options)
+	if minio.ToErrorResponse(err).Code != minio.PreconditionFailed {
+		return err
+	}
+	// The client repeats a request whose response was lost, and then meets its own object.
+	existing, err := readFile(ctx, b, name, maxManifestBytes)
+	if err == nil && !bytes.Equal(existing, contents) {
+		return fs.ErrExist
+	}
 	return err
 }
 

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +65,7 @@ func Restore(ctx context.Context, client *kvclient.Client, location Location, op
 		return nil, err
 	}
 	r := &restoration{Options: options, client: client, version: kv.RestoringFlag | manifest.Timestamp}
-	if err := r.checkClusterIsEmpty(); err != nil {
+	if err := r.checkClusterIsEmpty(manifest); err != nil {
 		return nil, err
 	}
 	if _, err := Verify(ctx, location, options); err != nil {
@@ -84,13 +83,15 @@ func Restore(ctx context.Context, client *kvclient.Client, location Location, op
 }
 
 // checkClusterIsEmpty also accepts an unfinished restore of the same backup.
-func (r *restoration) checkClusterIsEmpty() error {
+func (r *restoration) checkClusterIsEmpty(manifest *Manifest) error {
 	stamp, err := r.client.GetFreshStamp(r.getTimeout())
 	switch {
 	case err != nil || stamp.CatalogVersion == r.version:
 		return err
 	case stamp.CatalogVersion&kv.RestoringFlag != 0:
 		return errors.New("the cluster holds an unfinished restore of another backup")
+	case stamp.CatalogVersion != 0 && stamp.CatalogVersion == manifest.CatalogVersion: // the last step of a restore sets it
+		return fmt.Errorf("%w; if this backup was being restored into it, that restore has finished", errNotEmpty)
 	case stamp.CatalogVersion != 0:
 		return errNotEmpty
 	}
@@ -113,8 +114,12 @@ func (r *restoration) writeBackup(ctx context.Context, location Location, manife
 	}
 	// The backup has no records below its floor, so a retry of such a request could commit a second time. In format version 1 it
 	// has none at all, and a request may have been dated up to maxRequestLead ahead.
-	floorMillis := cmp.Or(manifest.RequestFloorMillis, min(manifest.Timestamp/1000+uint64(maxRequestLead.Milliseconds()), uint64(host.GetWallClock().UnixMilli())))
-	if err := r.client.ExpireRequests(floorMillis, r.getTimeout()); err != nil {
+	floors := kvclient.RequestFloors{ExpiredMillis: manifest.RequestFloorMillis, UnrecordedMillis: manifest.UnrecordedRequestMillis}
+	if floors.ExpiredMillis == 0 {
+		floors.UnrecordedMillis = manifest.Timestamp/1000 + uint64(maxRequestLead.Milliseconds())
+		floors.ExpiredMillis = min(floors.UnrecordedMillis, uint64(host.GetWallClock().UnixMilli())) // a later floor would refuse new requests
+	}
+	if err := r.client.ExpireRequests(floors, r.getTimeout()); err != nil {
 		return err
 	}
 	if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.client.SplitRegions(manifest.RegionStarts, timeout) }); err != nil {

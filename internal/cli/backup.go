@@ -56,6 +56,7 @@ func makeBackupCommand(command *cobra.Command, run func(*adminSession, backup.Lo
 		if *concurrency < 1 || *concurrency > 256 {
 			return fmt.Errorf("--concurrency must be from 1 to 256, got %d", *concurrency)
 		}
+		s3.Timeout = session.timeout
 		location, err := backup.ParseLocation(arguments[0], s3)
 		if err != nil {
 			return err

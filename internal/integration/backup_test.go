@@ -22,6 +22,7 @@ import (
 
 	"github.com/readset/readset/internal/backup"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/localcluster"
 	"github.com/readset/readset/internal/storage"
 )
@@ -218,9 +219,9 @@ func (c *testCluster) interruptRestore(location backup.Location) (recordCount in
 	ctx, cancel := context.WithCancel(c.t.Context())
 	defer cancel()
 	_, err := backup.Restore(checkedContext{ctx, func() {
-		records, _, err := c.client.ReadRequests(c.getFreshStamp().Timestamp, 0, testTimeout)
-		if assert.NoError(c.t, err); len(records) > 0 {
-			recordCount = len(records)
+		requests, err := c.client.ReadRequests(kv.KeySpace, c.getFreshStamp().Timestamp, 0, testTimeout)
+		if assert.NoError(c.t, err); len(requests.Records) > 0 {
+			recordCount = len(requests.Records)
 			cancel()
 		}
 	}}, c.client, location, backup.Options{})
@@ -277,7 +278,7 @@ func TestRestoreOutlastsRequestRetention(t *testing.T) {
 
 	target := startInProcess(t, storage.Tuning{})
 	target.interruptRestore(location)
-	require.NoError(t, target.client.ExpireRequests(expiring[len(expiring)-1].TimeMillis+1, testTimeout)) // as a sweep does in time
+	require.NoError(t, target.client.ExpireRequests(kvclient.RequestFloors{ExpiredMillis: expiring[len(expiring)-1].TimeMillis + 1}, testTimeout)) // as a sweep does in time
 	_, err = backup.Restore(t.Context(), target.client, location, backup.Options{})
 	require.NoError(t, err)
 	for _, record := range lasting {

@@ -63,12 +63,9 @@ func (r *releaseRequest) getTime() time.Time {
 
 func isAnyRequest(*releaseRequest) bool { return true }
 
-// requireNoSecondRun retries the requests whose id has a time before limit. Each may also be refused as expired.
-func (f *releaseFixture) requireNoSecondRun(limit time.Time) {
+// requireNoSecondRun retries every request. Each may also be refused as expired.
+func (f *releaseFixture) requireNoSecondRun() {
 	for _, request := range f.Requests {
-		if !request.getTime().Before(limit) {
-			continue
-		}
 		if reply := f.sendRequest(request); reply.Error == nil || reply.Error.Code != "request_expired" {
 			require.Equal(f.t, request.Reply.Timestamp, reply.Timestamp, "request %s ran again", request.ID)
 			require.Equal(f.t, request.Reply, reply)
@@ -77,13 +74,12 @@ func (f *releaseFixture) requireNoSecondRun(limit time.Time) {
 	f.requireRows()
 }
 
-// A backup of a97cea8 has no request records. An id that is still ahead of the clock at the restore
-// cannot be told from a new one, so only the others are retried.
+// A backup of a97cea8 has no request records. Some of its ids are still ahead of the clock at the restore.
 func TestReleaseRetryDoesNotRunAgainAfterARestore(t *testing.T) {
 	runForEachRelease(t, func(_ *testing.T, f *releaseFixture) {
 		f.setClockAfterKill(upgradeDelay)
 		f.restoreBackup(filepath.Join(f.directory, "backup"), f.BackupTimestamp)
-		f.requireNoSecondRun(f.KillTime.Add(upgradeDelay))
+		f.requireNoSecondRun()
 	})
 }
 

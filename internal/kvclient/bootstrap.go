@@ -24,14 +24,13 @@ var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
 func (c *Client) Bootstrap(replicationFactor uint32, timeout time.Duration) error {
 	operation := c.beginOperation(timeout)
 	defer operation.end()
-	addresses := slices.Clone(c.seeds)
-	var joinAddresses []string
+	var addresses, joinAddresses []string // advertised ones, since a seed such as localhost depends on the caller
 	for _, seed := range c.seeds {
 		info, err := operation.queryEmptyNode(seed, "")
 		if err != nil {
 			return err
 		}
-		if seed == c.seeds[0] {
+		if addresses = append(addresses, cmp.Or(info.AdvertisedAddress, seed)); len(addresses) == 1 {
 			joinAddresses = info.JoinAddresses
 		}
 	}
@@ -39,7 +38,7 @@ func (c *Client) Bootstrap(replicationFactor uint32, timeout time.Duration) erro
 	if err != nil {
 		return err
 	}
-	founder := c.seeds[0]
+	founder := addresses[0]
 	// In one order, so that a later call meets the founder of an earlier one before it has proposed its own.
 	for index, address := range slices.Compact(slices.Sorted(slices.Values(append(addresses, majority...)))) {
 		info, err := operation.queryEmptyNode(address, founder)
@@ -90,8 +89,8 @@ func (o *operation) findAnsweringMajority(joinAddresses []string) ([]string, err
 	for {
 		var answering []string
 		for _, address := range slices.Sorted(maps.Keys(probes)) {
-			if probes[address].answer != nil {
-				answering = append(answering, address)
+			if answer := probes[address].answer; answer != nil {
+				answering = append(answering, cmp.Or(answer.GetClusterInfo().GetAdvertisedAddress(), address))
 			} else {
 				o.client.queueMessage(address, probes[address].message)
 			}

@@ -9,7 +9,10 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+
+	"github.com/readset/readset/internal/durable"
 )
 
 const (
@@ -42,7 +45,7 @@ func openLayout(directory string) (*layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectories(vfs.Default, directory, 0o700); err != nil {
 		return nil, err
 	}
 	l := &layout{Version: layoutVersion, directory: directory}

@@ -53,7 +53,7 @@ func (n *Node) answerClusterInfoRequest(request *wire.ClusterInfoRequest, info *
 		if request.GetFounderAddress() != "" {
 			n.member.founderAddress.CompareAndSwap(nil, &request.FounderAddress)
 		}
-		info = &wire.ClusterInfo{FounderAddress: *cmp.Or(n.member.founderAddress.Load(), new("")), JoinAddresses: n.config.JoinAddresses}
+		info = &wire.ClusterInfo{FounderAddress: *cmp.Or(n.member.founderAddress.Load(), new("")), JoinAddresses: n.config.JoinAddresses, AdvertisedAddress: n.Address}
 	}
 	return &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: info}}
 }

@@ -125,3 +125,17 @@ func TestLeavingLeaderHandsOverDespiteADeadSuccessor(t *testing.T) {
 		require.Nil(t, c.findRegion("z").Region.FindReplica(c.getStoreID(0)))
 	})
 }
+
+func TestPinOutlastsLeadersAndSplitsButNotARepair(t *testing.T) {
+	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
+		c.moveRegion(c.findRegion("a").Region.Id, 1, 0, 2)
+		c.restartAllNodes(true)
+		c.waitUntilHealthy()
+		c.splitAt("m")
+		require.True(t, c.findRegion("a").IsPinned)
+		require.True(t, c.findRegion("z").IsPinned)
+
+		require.NoError(t, c.client.SetStoreState(c.getStoreID(2), wire.StoreRecord_DECOMMISSIONING, timeout))
+		c.waitUntil("repair has ended the pin", timeout, func() bool { return !c.findRegion("z").IsPinned })
+	})
+}

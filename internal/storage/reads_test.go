@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/wire"
@@ -141,14 +142,14 @@ func TestRequestRecordsAreListedAndExpired(t *testing.T) {
 		}
 		stamp := c.getStamp()
 		c.write("later", "a")
-		records, _, err := c.client.ReadRequests(stamp.Timestamp, 0, timeout)
+		requests, err := c.client.ReadRequests(kv.KeySpace, stamp.Timestamp, 0, timeout)
 		require.NoError(t, err)
-		require.Len(t, records, requestCount)
-		for _, record := range records {
+		require.Len(t, requests.Records, requestCount)
+		for _, record := range requests.Records {
 			require.Contains(t, hashes, record.Hash)
 		}
 
-		require.NoError(t, c.client.ExpireRequests(transaction.Requests[0].TimeMillis+1, timeout))
+		require.NoError(t, c.client.ExpireRequests(kvclient.RequestFloors{ExpiredMillis: transaction.Requests[0].TimeMillis + 1}, timeout))
 		transaction.Requests[0].Hash[1]++
 		transaction.Writes = nil
 		_, err = c.client.Commit(transaction, timeout)

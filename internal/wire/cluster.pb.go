@@ -242,10 +242,11 @@ type ClusterInfo struct {
 	// No request that format version 1 recorded has a later time. It is 0 if the cluster never had that version.
 	MaxLegacyRequestMillis uint64 `protobuf:"varint,10,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
 	// Only from a store that belongs to no cluster:
-	FounderAddress string   `protobuf:"bytes,11,opt,name=founder_address,json=founderAddress,proto3" json:"founder_address,omitempty"` // the first that was proposed since it started
-	JoinAddresses  []string `protobuf:"bytes,12,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	FounderAddress    string   `protobuf:"bytes,11,opt,name=founder_address,json=founderAddress,proto3" json:"founder_address,omitempty"` // the first that was proposed since it started
+	JoinAddresses     []string `protobuf:"bytes,12,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
+	AdvertisedAddress string   `protobuf:"bytes,13,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -360,6 +361,13 @@ func (x *ClusterInfo) GetJoinAddresses() []string {
 		return x.JoinAddresses
 	}
 	return nil
+}
+
+func (x *ClusterInfo) GetAdvertisedAddress() string {
+	if x != nil {
+		return x.AdvertisedAddress
+	}
+	return ""
 }
 
 // StoreRecord is one formatted disk. Its id is random.
@@ -1486,7 +1494,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"X\n" +
 	"\x12ClusterInfoRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
-	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xa6\x04\n" +
+	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xd5\x04\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1502,7 +1510,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x19max_legacy_request_millis\x18\n" +
 	" \x01(\x04R\x16maxLegacyRequestMillis\x12'\n" +
 	"\x0ffounder_address\x18\v \x01(\tR\x0efounderAddress\x12%\n" +
-	"\x0ejoin_addresses\x18\f \x03(\tR\rjoinAddresses\"\xc3\x01\n" +
+	"\x0ejoin_addresses\x18\f \x03(\tR\rjoinAddresses\x12-\n" +
+	"\x12advertised_address\x18\r \x01(\tR\x11advertisedAddress\"\xc3\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

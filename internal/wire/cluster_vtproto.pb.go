@@ -70,6 +70,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.IsFormed = m.IsFormed
 	r.MaxLegacyRequestMillis = m.MaxLegacyRequestMillis
 	r.FounderAddress = m.FounderAddress
+	r.AdvertisedAddress = m.AdvertisedAddress
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -629,6 +630,13 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AdvertisedAddress) > 0 {
+		i -= len(m.AdvertisedAddress)
+		copy(dAtA[i:], m.AdvertisedAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AdvertisedAddress)))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if len(m.JoinAddresses) > 0 {
 		for iNdEx := len(m.JoinAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -1856,6 +1864,10 @@ func (m *ClusterInfo) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.AdvertisedAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2788,6 +2800,38 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.JoinAddresses = append(m.JoinAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdvertisedAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdvertisedAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -871,12 +871,13 @@ func (x *Reserve) GetDurationMillis() uint32 {
 // ExpireRequests makes a region refuse requests with a time below time_millis, as if their records had
 // expired. It fails with WRONG_REGION unless the region ends at `end`. Answer: Done.
 type ExpireRequests struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	TimeMillis    uint64                 `protobuf:"varint,3,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	RegionId         uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	End              []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	TimeMillis       uint64                 `protobuf:"varint,3,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
+	UnrecordedMillis uint64                 `protobuf:"varint,4,opt,name=unrecorded_millis,json=unrecordedMillis,proto3" json:"unrecorded_millis,omitempty"` // up to this time, it also refuses the requests that are dated well ahead
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExpireRequests) Reset() {
@@ -926,6 +927,13 @@ func (x *ExpireRequests) GetEnd() []byte {
 func (x *ExpireRequests) GetTimeMillis() uint64 {
 	if x != nil {
 		return x.TimeMillis
+	}
+	return 0
+}
+
+func (x *ExpireRequests) GetUnrecordedMillis() uint64 {
+	if x != nil {
+		return x.UnrecordedMillis
 	}
 	return 0
 }
@@ -1009,12 +1017,13 @@ func (x *ReadRequests) GetCursor() []byte {
 }
 
 type Requests struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*CommittedRequest    `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`                               // empty after the last page
-	FloorMillis   uint64                 `protobuf:"varint,3,opt,name=floor_millis,json=floorMillis,proto3" json:"floor_millis,omitempty"` // the region has dropped the records below this time
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Requests         []*CommittedRequest    `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	Cursor           []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`                                              // empty after the last page
+	FloorMillis      uint64                 `protobuf:"varint,3,opt,name=floor_millis,json=floorMillis,proto3" json:"floor_millis,omitempty"`                // the region has dropped the records below this time
+	UnrecordedMillis uint64                 `protobuf:"varint,4,opt,name=unrecorded_millis,json=unrecordedMillis,proto3" json:"unrecorded_millis,omitempty"` // see ExpireRequests
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Requests) Reset() {
@@ -1064,6 +1073,13 @@ func (x *Requests) GetCursor() []byte {
 func (x *Requests) GetFloorMillis() uint64 {
 	if x != nil {
 		return x.FloorMillis
+	}
+	return 0
+}
+
+func (x *Requests) GetUnrecordedMillis() uint64 {
+	if x != nil {
+		return x.UnrecordedMillis
 	}
 	return 0
 }
@@ -1238,22 +1254,24 @@ const file_transaction_proto_rawDesc = "" +
 	"\bpriority\x18\x02 \x01(\v2\x11.readset.PriorityR\bpriority\x12\x14\n" +
 	"\x05reads\x18\x03 \x01(\fR\x05reads\x12!\n" +
 	"\fwritten_keys\x18\x04 \x01(\fR\vwrittenKeys\x12'\n" +
-	"\x0fduration_millis\x18\x05 \x01(\rR\x0edurationMillis\"`\n" +
+	"\x0fduration_millis\x18\x05 \x01(\rR\x0edurationMillis\"\x8d\x01\n" +
 	"\x0eExpireRequests\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1f\n" +
 	"\vtime_millis\x18\x03 \x01(\x04R\n" +
-	"timeMillis\"\x9b\x01\n" +
+	"timeMillis\x12+\n" +
+	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"\x9b\x01\n" +
 	"\fReadRequests\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12&\n" +
 	"\x0fmin_time_millis\x18\x04 \x01(\x04R\rminTimeMillis\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"|\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"\xa9\x01\n" +
 	"\bRequests\x125\n" +
 	"\brequests\x18\x01 \x03(\v2\x19.readset.CommittedRequestR\brequests\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12!\n" +
-	"\ffloor_millis\x18\x03 \x01(\x04R\vfloorMillis\"\x13\n" +
+	"\ffloor_millis\x18\x03 \x01(\x04R\vfloorMillis\x12+\n" +
+	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"\x13\n" +
 	"\x11WatermarksRequest\"K\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +

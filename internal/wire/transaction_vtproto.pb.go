@@ -308,6 +308,7 @@ func (m *ExpireRequests) CloneVT() *ExpireRequests {
 	r := new(ExpireRequests)
 	r.RegionId = m.RegionId
 	r.TimeMillis = m.TimeMillis
+	r.UnrecordedMillis = m.UnrecordedMillis
 	if rhs := m.End; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -359,6 +360,7 @@ func (m *Requests) CloneVT() *Requests {
 	}
 	r := new(Requests)
 	r.FloorMillis = m.FloorMillis
+	r.UnrecordedMillis = m.UnrecordedMillis
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*CommittedRequest, len(rhs))
 		for k, v := range rhs {
@@ -1131,6 +1133,11 @@ func (m *ExpireRequests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnrecordedMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedMillis))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TimeMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMillis))
 		i--
@@ -1242,6 +1249,11 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnrecordedMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedMillis))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.FloorMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorMillis))
@@ -1658,6 +1670,9 @@ func (m *ExpireRequests) SizeVT() (n int) {
 	if m.TimeMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMillis))
 	}
+	if m.UnrecordedMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnrecordedMillis))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1707,6 +1722,9 @@ func (m *Requests) SizeVT() (n int) {
 	}
 	if m.FloorMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FloorMillis))
+	}
+	if m.UnrecordedMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnrecordedMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3584,6 +3602,25 @@ func (m *ExpireRequests) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedMillis", wireType)
+			}
+			m.UnrecordedMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnrecordedMillis |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3894,6 +3931,25 @@ func (m *Requests) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FloorMillis |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedMillis", wireType)
+			}
+			m.UnrecordedMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnrecordedMillis |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

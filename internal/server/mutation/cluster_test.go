@@ -209,7 +209,7 @@ func TestGroupsWithRetriesAndExpiredIDsOnRealStorage(t *testing.T) {
 				copy(requests[index].ID[:], []byte{1, 0}) // in 2004
 			}
 		}
-		require.NoError(t, servers.getStore(0).ExpireRequests(uint64(time.Now().Add(-time.Hour).UnixMilli()), clusterTimeout))
+		require.NoError(t, servers.getStore(0).ExpireRequests(kvclient.RequestFloors{ExpiredMillis: uint64(time.Now().Add(-time.Hour).UnixMilli())}, clusterTimeout))
 		if iteration > 0 {
 			require.NoError(t, servers.getStore(0).SplitRegions([][]byte{{kv.RequestPrefix, 0x80}, {kv.CatalogPrefix}}, clusterTimeout))
 		}

@@ -42,6 +42,8 @@ type leader struct {
 	collection   collection
 	// recordCountTime is when the count of request records last began.
 	recordCountTime time.Duration
+	// proposedPinCount holds an operation back, since a transfer of the leadership would drop those commands.
+	proposedPinCount int
 
 	// queued are the commands for the next entry, which is due at proposalTime.
 	queued       proposedEntry
@@ -152,7 +154,8 @@ func (l *leader) receiveWithQuorum(to wire.Requester, message *wire.Message) boo
 
 // expireRequests raises the request floor, which later splits inherit.
 func (l *leader) expireRequests(to wire.Requester, request *wire.ExpireRequests) {
-	l.proposeCollect(&format.Collect{Floors: &format.Floors{RequestMillis: request.GetTimeMillis()}}, func(failure *wire.Failure) {
+	floors := &format.Floors{RequestMillis: request.GetTimeMillis(), UnrecordedRequestMillis: request.GetUnrecordedMillis()}
+	l.proposeCollect(&format.Collect{Floors: floors}, func(failure *wire.Failure) {
 		if !bytes.Equal(l.state.Region.End, request.GetEnd()) {
 			failure = wire.NewFailure(wire.Failure_WRONG_REGION, "region %d has split", l.regionID)
 		}
@@ -174,10 +177,8 @@ func (a *actor) receiveOperation(to wire.Requester, request *wire.Operation) {
 		failure = wire.NewFailure(wire.Failure_WRONG_REGION, "region %d no longer has generation %d", a.regionID, request.Generation)
 	default:
 		a.replica.SetOperation(request)
-		if a.isStatusChanged = true; request.IsManual {
-			a.maintenance.pinnedUntil = a.now + pinDuration
-		} else {
-			a.maintenance.pinnedUntil = 0 // repair has replaced the operator's choice
+		if a.isStatusChanged = true; a.leader != nil { // otherwise its predecessor has done so
+			a.leader.proposePin(request.IsManual)
 		}
 	}
 	a.table.Reply(to, wire.NewDone(0, failure))
@@ -199,7 +200,7 @@ func (l *leader) advance() bool {
 	hasResumed := l.transactions.ResumeWaiters()
 	if l.split != nil {
 		l.advanceSplit()
-	} else if l.replica.HasOperation() {
+	} else if l.replica.HasOperation() && l.proposedPinCount == 0 {
 		if successor, remainder := l.replica.AdvanceOperation(); successor != nil {
 			l.table.Send(successor.GetAddress(), &wire.Message{Body: &wire.Message_Operation{Operation: remainder}})
 		}

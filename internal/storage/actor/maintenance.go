@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/system"
 	"github.com/readset/readset/internal/wire"
 )
@@ -26,8 +27,7 @@ type maintenance struct {
 	historyByteCount int           // as counted in Table.historyByteCount
 	needsMeasurement bool          // its size is a share of that before a split
 	auditUntil       time.Duration // it may have been removed
-	pinnedUntil      time.Duration
-	sweep            *sweep // or nil
+	sweep            *sweep        // or nil
 }
 
 // resetMaintenance precedes a change of the replica's state to another.
@@ -36,7 +36,7 @@ func (a *actor) resetMaintenance() {
 	a.table.historyByteCount.Add(int64(-m.historyByteCount))
 	a.endSweep()
 	// Regions start together, and would otherwise always be due together.
-	*m = maintenance{dueTime: a.now + time.Duration(a.Uint64()%uint64(maintenanceInterval)), loadWindowTime: a.now, pinnedUntil: m.pinnedUntil}
+	*m = maintenance{dueTime: a.now + time.Duration(a.Uint64()%uint64(maintenanceInterval)), loadWindowTime: a.now}
 	a.WakeBy(m.dueTime)
 }
 
@@ -87,6 +87,25 @@ func (a *actor) trimHistory() {
 	m.historyByteCount = history.GetByteCount()
 }
 
+func (a *actor) isPinned() bool {
+	return int64(a.replica.State.Floors.GetPinnedUntilMillis()) > max(0, a.table.Host.WallClock().UnixMilli())
+}
+
+// proposePin precedes an operation. One that placement gives a pinned region is a repair, which replaces the operator's choice.
+func (l *leader) proposePin(isManual bool) {
+	var untilMillis uint64
+	if isManual {
+		untilMillis = uint64(l.table.Host.WallClock().Add(pinDuration).UnixMilli())
+	} else if !l.isPinned() {
+		return
+	}
+	l.proposedPinCount++
+	l.proposeCollect(&format.Collect{PinnedUntilMillis: &untilMillis}, func(*wire.Failure) {
+		l.proposedPinCount--
+		l.isStatusChanged = true
+	})
+}
+
 // publishStatus tells the rest of the store about the replica.
 func (a *actor) publishStatus() {
 	var status *system.ReplicaStatus
@@ -110,7 +129,7 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 		return status
 	}
 	status.IsSmall = a.isSmall()
-	status.Report = &wire.RegionReport{Region: r.State.Region, Term: r.Term, ByteCount: r.State.GetByteCount(), IsPinned: a.now < a.maintenance.pinnedUntil}
+	status.Report = &wire.RegionReport{Region: r.State.Region, Term: r.Term, ByteCount: r.State.GetByteCount(), IsPinned: a.isPinned()}
 	if l != nil {
 		status.LiveVoterCount, status.TransactionCount = len(r.GetVoterPeers())-len(r.ListLaggingVoters()), l.transactions.GetTransactionCount()
 	}

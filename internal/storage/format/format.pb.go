@@ -863,12 +863,14 @@ func (x *RegionState) GetMeasuredAtWrittenByteCount() uint64 {
 
 // Floors only rise.
 type Floors struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`                          // transactions with a lower snapshot timestamp are refused
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                                  // reads below it are refused
-	RequestMillis uint64                 `protobuf:"varint,3,opt,name=request_millis,json=requestMillis,proto3" json:"request_millis,omitempty"` // requests with a lower time are refused
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Transaction             uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`                                                          // transactions with a lower snapshot timestamp are refused
+	Version                 uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                                                                  // reads below it are refused
+	RequestMillis           uint64                 `protobuf:"varint,3,opt,name=request_millis,json=requestMillis,proto3" json:"request_millis,omitempty"`                                 // requests with a lower time are refused
+	UnrecordedRequestMillis uint64                 `protobuf:"varint,4,opt,name=unrecorded_request_millis,json=unrecordedRequestMillis,proto3" json:"unrecorded_request_millis,omitempty"` // see wire.ExpireRequests
+	PinnedUntilMillis       uint64                 `protobuf:"varint,5,opt,name=pinned_until_millis,json=pinnedUntilMillis,proto3" json:"pinned_until_millis,omitempty"`                   // the time of day until which balancing leaves the region alone
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Floors) Reset() {
@@ -918,6 +920,20 @@ func (x *Floors) GetVersion() uint64 {
 func (x *Floors) GetRequestMillis() uint64 {
 	if x != nil {
 		return x.RequestMillis
+	}
+	return 0
+}
+
+func (x *Floors) GetUnrecordedRequestMillis() uint64 {
+	if x != nil {
+		return x.UnrecordedRequestMillis
+	}
+	return 0
+}
+
+func (x *Floors) GetPinnedUntilMillis() uint64 {
+	if x != nil {
+		return x.PinnedUntilMillis
 	}
 	return 0
 }
@@ -1780,12 +1796,13 @@ func (x *Split) GetLeaderStoreId() uint64 {
 
 // Collect raises floors.
 type Collect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Floors        *Floors                `protobuf:"bytes,1,opt,name=floors,proto3" json:"floors,omitempty"`
-	Measurement   *Measurement           `protobuf:"bytes,3,opt,name=measurement,proto3" json:"measurement,omitempty"`
-	Sweep         bool                   `protobuf:"varint,4,opt,name=sweep,proto3" json:"sweep,omitempty"` // every replica now deletes the versions and request records below the floors
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Floors            *Floors                `protobuf:"bytes,1,opt,name=floors,proto3" json:"floors,omitempty"`
+	Measurement       *Measurement           `protobuf:"bytes,3,opt,name=measurement,proto3" json:"measurement,omitempty"`
+	Sweep             bool                   `protobuf:"varint,4,opt,name=sweep,proto3" json:"sweep,omitempty"`                                                          // every replica now deletes the versions and request records below the floors
+	PinnedUntilMillis *uint64                `protobuf:"varint,5,opt,name=pinned_until_millis,json=pinnedUntilMillis,proto3,oneof" json:"pinned_until_millis,omitempty"` // replaces that of the floors
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Collect) Reset() {
@@ -1837,6 +1854,13 @@ func (x *Collect) GetSweep() bool {
 		return x.Sweep
 	}
 	return false
+}
+
+func (x *Collect) GetPinnedUntilMillis() uint64 {
+	if x != nil && x.PinnedUntilMillis != nil {
+		return *x.PinnedUntilMillis
+	}
+	return 0
 }
 
 type Measurement struct {
@@ -2865,11 +2889,13 @@ const file_format_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\v2\x16.readset.format.RegionR\x06region\x12.\n" +
 	"\x06floors\x18\x02 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12.\n" +
 	"\x13measured_byte_count\x18\x03 \x01(\x04R\x11measuredByteCount\x12B\n" +
-	"\x1emeasured_at_written_byte_count\x18\x04 \x01(\x04R\x1ameasuredAtWrittenByteCount\"k\n" +
+	"\x1emeasured_at_written_byte_count\x18\x04 \x01(\x04R\x1ameasuredAtWrittenByteCount\"\xd7\x01\n" +
 	"\x06Floors\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
-	"\x0erequest_millis\x18\x03 \x01(\x04R\rrequestMillis\"\xe5\x03\n" +
+	"\x0erequest_millis\x18\x03 \x01(\x04R\rrequestMillis\x12:\n" +
+	"\x19unrecorded_request_millis\x18\x04 \x01(\x04R\x17unrecordedRequestMillis\x12.\n" +
+	"\x13pinned_until_millis\x18\x05 \x01(\x04R\x11pinnedUntilMillis\"\xe5\x03\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x123\n" +
 	"\bcommands\x18\b \x03(\v2\x17.readset.format.CommandR\bcommands\x12P\n" +
@@ -2938,11 +2964,13 @@ const file_format_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12&\n" +
 	"\x0ffirst_region_id\x18\x03 \x01(\x04R\rfirstRegionId\x12&\n" +
-	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\"\x94\x01\n" +
+	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\"\xe1\x01\n" +
 	"\aCollect\x12.\n" +
 	"\x06floors\x18\x01 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12=\n" +
 	"\vmeasurement\x18\x03 \x01(\v2\x1b.readset.format.MeasurementR\vmeasurement\x12\x14\n" +
-	"\x05sweep\x18\x04 \x01(\bR\x05sweepJ\x04\b\x02\x10\x03\"\x7f\n" +
+	"\x05sweep\x18\x04 \x01(\bR\x05sweep\x123\n" +
+	"\x13pinned_until_millis\x18\x05 \x01(\x04H\x00R\x11pinnedUntilMillis\x88\x01\x01B\x16\n" +
+	"\x14_pinned_until_millisJ\x04\b\x02\x10\x03\"\x7f\n" +
 	"\vMeasurement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3145,6 +3173,7 @@ func file_format_proto_init() {
 		(*Command_Collect)(nil),
 		(*Command_System)(nil),
 	}
+	file_format_proto_msgTypes[24].OneofWrappers = []any{}
 	file_format_proto_msgTypes[26].OneofWrappers = []any{
 		(*SystemChange_Join)(nil),
 		(*SystemChange_SetStoreState)(nil),

@@ -312,6 +312,8 @@ func (m *Floors) CloneVT() *Floors {
 	r.Transaction = m.Transaction
 	r.Version = m.Version
 	r.RequestMillis = m.RequestMillis
+	r.UnrecordedRequestMillis = m.UnrecordedRequestMillis
+	r.PinnedUntilMillis = m.PinnedUntilMillis
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -677,6 +679,10 @@ func (m *Collect) CloneVT() *Collect {
 	r.Floors = m.Floors.CloneVT()
 	r.Measurement = m.Measurement.CloneVT()
 	r.Sweep = m.Sweep
+	if rhs := m.PinnedUntilMillis; rhs != nil {
+		tmpVal := *rhs
+		r.PinnedUntilMillis = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1814,6 +1820,16 @@ func (m *Floors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PinnedUntilMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinnedUntilMillis))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.UnrecordedRequestMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedRequestMillis))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RequestMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestMillis))
 		i--
@@ -2702,6 +2718,11 @@ func (m *Collect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PinnedUntilMillis != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PinnedUntilMillis))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Sweep {
 		i--
@@ -3944,6 +3965,12 @@ func (m *Floors) SizeVT() (n int) {
 	if m.RequestMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestMillis))
 	}
+	if m.UnrecordedRequestMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnrecordedRequestMillis))
+	}
+	if m.PinnedUntilMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PinnedUntilMillis))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4321,6 +4348,9 @@ func (m *Collect) SizeVT() (n int) {
 	}
 	if m.Sweep {
 		n += 2
+	}
+	if m.PinnedUntilMillis != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PinnedUntilMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6533,6 +6563,44 @@ func (m *Floors) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestMillis |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedRequestMillis", wireType)
+			}
+			m.UnrecordedRequestMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnrecordedRequestMillis |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedUntilMillis", wireType)
+			}
+			m.PinnedUntilMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinnedUntilMillis |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8767,6 +8835,26 @@ func (m *Collect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Sweep = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedUntilMillis", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PinnedUntilMillis = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

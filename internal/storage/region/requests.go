@@ -22,6 +22,15 @@ func (s *State) FindRequest(record *format.RequestRecord) *wire.CommittedRequest
 	return &wire.CommittedRequest{Hash: record.Hash, TimeMillis: record.TimeMillis, Timestamp: stored.CommitTimestamp, Reply: stored.Reply}
 }
 
+// maxNewRequestLeadMillis is how far a request from a correct clock can be ahead of the snapshot of its transaction.
+const maxNewRequestLeadMillis = 20_000
+
+// mayBeUnrecorded reports whether a request is from a clock that is ahead, and may have committed before a restored backup that has no records.
+func (s *State) mayBeUnrecorded(record *format.RequestRecord, snapshotTimestamp kv.Timestamp) bool {
+	return record.TimeMillis <= s.Floors.GetUnrecordedRequestMillis() && record.TimeMillis > snapshotTimestamp/1000+maxNewRequestLeadMillis &&
+		record.RestoredTimestamp == 0
+}
+
 func (s *State) writeRequest(record *format.RequestRecord, timestamp kv.Timestamp) {
 	key := keys.GetRequest(record.RoutingKey, record.TimeMillis, record.Hash)
 	timestamp = cmp.Or(record.RestoredTimestamp, timestamp-kv.Timestamp(record.TimestampOffset))
@@ -31,7 +40,8 @@ func (s *State) writeRequest(record *format.RequestRecord, timestamp kv.Timestam
 
 // ReadRequests returns a page of the answer to request, of about maxBytes.
 func (s *State) ReadRequests(request *wire.ReadRequests, maxBytes int) *wire.Requests {
-	page, span := &wire.Requests{FloorMillis: s.Floors.GetRequestMillis()}, keys.GetRequestSpan(s.Region.GetSpan())
+	page := &wire.Requests{FloorMillis: s.Floors.GetRequestMillis(), UnrecordedMillis: s.Floors.GetUnrecordedRequestMillis()}
+	span := keys.GetRequestSpan(s.Region.GetSpan())
 	iterator, err := s.disk.Flush().NewIterator(span.Start, span.End)
 	disk.Check(err)
 	for isValid := iterator.SeekGE(request.Cursor); isValid && page.Cursor == nil; {

@@ -194,6 +194,12 @@ func (s *State) ApplyCollect(collect *format.Collect) {
 		Transaction:   max(s.Floors.GetTransaction(), collect.Floors.GetTransaction()),
 		Version:       max(s.Floors.GetVersion(), versionFloor),
 		RequestMillis: max(s.Floors.GetRequestMillis(), collect.Floors.GetRequestMillis()),
+
+		UnrecordedRequestMillis: max(s.Floors.GetUnrecordedRequestMillis(), collect.Floors.GetUnrecordedRequestMillis()),
+		PinnedUntilMillis:       s.Floors.GetPinnedUntilMillis(),
+	}
+	if collect.PinnedUntilMillis != nil {
+		s.Floors.PinnedUntilMillis = *collect.PinnedUntilMillis
 	}
 	if measurement := collect.Measurement; measurement.GetGeneration() == s.Region.Generation {
 		s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = measurement.ByteCount, measurement.AtWrittenByteCount

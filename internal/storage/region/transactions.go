@@ -105,6 +105,9 @@ func (s *State) CheckPrepare(prepare *format.Prepare) *wire.Failure {
 		if floor := s.Floors.GetRequestMillis(); record.TimeMillis < floor && record.RestoredTimestamp == 0 {
 			return wire.NewFailure(wire.Failure_REQUEST_EXPIRED, "request time %d ms is below floor %d ms of region %d", record.TimeMillis, floor, s.Region.Id)
 		}
+		if s.mayBeUnrecorded(record, snapshotTimestamp) {
+			return wire.NewFailure(wire.Failure_REQUEST_EXPIRED, "request time %d ms is ahead of the cluster's, whose backup had no request records", record.TimeMillis)
+		}
 	}
 	return nil
 }
