@@ -107,7 +107,7 @@ func (s *Scheduler) serveBatch(admissions, advances []*Subscription) error {
 	}
 	for _, u := range admissions {
 		if failure != nil {
-			u.deliverError(failure, true)
+			u.closeWithError(failure)
 		} else {
 			s.joinQueryOrEnd(u, program, stamp)
 		}

@@ -32,7 +32,7 @@ func (j pendingJoin) RunJob(*batch.Worker) {
 	if u.isClosed.Load() {
 		u.request.Arguments = nil
 	} else if err := u.scheduler.joinQuery(u, j.program, j.stamp); err != nil {
-		u.deliverError(function.ToError(err), true)
+		u.closeWithError(function.ToError(err))
 	}
 }
 

@@ -58,12 +58,17 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string, wasE
 		s.logger.Debug("query could not read", "function", q.profile.name, "error", err)
 	}
 	for _, u := range recipients {
-		u.deliverError(failure, false)
+		u.deliverFailure(failure, r.stamp.Timestamp)
 	}
 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isRemoved.Load() {
+		return
+	}
+	if r.stamp.Timestamp < q.minBackoffTimestamp {
+		s.pinTarget(q)
+		s.enqueueQuery(q)
 		return
 	}
 	if r.stamp.CatalogVersion != s.store.GetNewestStamp().CatalogVersion {

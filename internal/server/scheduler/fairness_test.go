@@ -290,7 +290,12 @@ func (f *fixture) addLoopingFunction() {
 }
 
 func (f *fixture) subscribeLooping(key, subject string) *recorder {
-	request := newRequest("looping", key)
+	return f.subscribeAs(subject, "looping", key)
+}
+
+// subscribeAs uses one flow for all requests of subject.
+func (f *fixture) subscribeAs(subject, name, key string) *recorder {
+	request := newRequest(name, key)
 	f.flows[subject] = cmp.Or(f.flows[subject], request.Flow)
 	request.Identity, request.Flow = function.Identity{"sub": subject}, f.flows[subject]
 	return f.subscribe(request)
@@ -356,9 +361,8 @@ func TestTimeoutOfOneIdentityDoesNotFailAnother(t *testing.T) {
 		loopers := []*recorder{f.subscribeLooping("a", "looper"), f.subscribeLooping("a", "looper")}
 		other := f.subscribeLooping("a", "other")
 		sleepFor(5 * time.Second)
-		for _, looper := range loopers {
-			looper.requireEvents("function_timeout")
-		}
+		loopers[0].requireEvents("function_timeout")
+		loopers[1].requireEvents("stale", "function_timeout") // of the second run, since the first began before it subscribed
 		other.requireEvents("done")
 	})
 }

@@ -139,6 +139,8 @@ type query struct {
 	firstChangedAt kv.Timestamp
 	// target is the stamp that the label has to reach.
 	target kv.Stamp
+	// minBackoffTimestamp is the target as of the last new member or deploy. A run that fails below it answers neither.
+	minBackoffTimestamp kv.Timestamp
 
 	state        queryState
 	cause        cause

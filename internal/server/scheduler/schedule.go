@@ -130,8 +130,9 @@ func (s *Scheduler) startThrottling(q *query) bool {
 	return true
 }
 
-// skipBackoff retries a failed query now.
+// skipBackoff retries a failed query now, and one that has yet to fail below its target as soon as it does.
 func (s *Scheduler) skipBackoff(q *query) {
+	q.minBackoffTimestamp = q.target.Timestamp
 	if q.state == backingOff && q.retryTimer.Stop() {
 		s.pinTarget(q)
 		s.enqueueQuery(q)

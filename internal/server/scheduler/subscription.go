@@ -155,15 +155,22 @@ func (u *Subscription) deliverStale(q *query, label kv.Timestamp, holder string)
 	u.status.DeliverStale(holder)
 }
 
-func (u *Subscription) deliverError(failure *function.Error, isFinal bool) {
+// deliverFailure reports the failure of a run at timestamp, unless a result with that label would be too old.
+func (u *Subscription) deliverFailure(failure *function.Error, timestamp kv.Timestamp) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.isClosed.Load() || !isFinal && u.failure != nil && u.failure.Message == failure.Message {
+	if timestamp <= u.lastLabel || u.isClosed.Load() || u.failure != nil && u.failure.Message == failure.Message {
 		return
 	}
-	if isFinal {
-		u.Close()
-	}
 	u.failure = failure
-	u.status.DeliverError(failure, isFinal)
+	u.status.DeliverError(failure, false)
+}
+
+func (u *Subscription) closeWithError(failure *function.Error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if !u.isClosed.Load() {
+		u.Close()
+		u.status.DeliverError(failure, true)
+	}
 }

@@ -1,0 +1,94 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+const failingRunTime = time.Second
+
+// startFailingRun returns halfway through a run of "follow" that will time out, because key "a" has the value "cycle".
+func (f *fixture) startFailingRun() *recorder {
+	f.program["follow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+		outcome, err := getValue(call)
+		if string(outcome.Value) == "cycle" {
+			time.Sleep(failingRunTime)
+			return function.Outcome{}, function.NewError(errorcode.FunctionTimeout, "too slow")
+		}
+		return outcome, err
+	}}
+	f.write("a", "cycle")
+	defer sleepFor(failingRunTime / 2)
+	return f.subscribe(newRequest("follow", "a"))
+}
+
+func TestNewSubscriberSkipsTheFailureOfAnOlderRun(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*fixture)
+		expected string
+	}{
+		"a commit repairs the data": {func(f *fixture) { f.write("a", "1") }, "1"},
+		"a deploy repairs the code": {func(f *fixture) {
+			f.catalog.SetProgram(1, functiontest.Program{"follow": {Body: getValue}})
+			require.NoError(f.t, f.store.ActivateCatalog(0, 1, time.Second))
+		}, "cycle"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				first := f.startFailingRun()
+				test.change(f)
+				second := f.subscribe(newRequest("follow", "a"))
+				result, _, err := f.Query(newRequest("follow", "a"), failingRunTime/2+time.Millisecond)
+				require.NoError(t, err)
+				require.Equal(t, test.expected, string(result.Value))
+				sleepFor(0)
+				first.requireEvents("function_timeout", test.expected)
+				second.requireEvents(test.expected)
+			})
+		})
+	}
+}
+
+func TestNewSubscriberGetsTheFailureOfTheNextRun(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.startFailingRun()
+		_, _, err := f.Query(newRequest("follow", "a"), 2*failingRunTime)
+		require.Equal(t, errorcode.FunctionTimeout, function.ToError(err).Code)
+	})
+}
+
+// A run for ann reads no claim any more, which moves her to the query of a run that is about to fail at an older snapshot.
+func TestFailureDoesNotFollowANewerResult(t *testing.T) {
+	runFixtureOn(t, 4, func(t *testing.T, f *fixture) {
+		f.program["personal"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			outcome, err := getValue(call)
+			switch user := call.Identity["sub"]; {
+			case outcome.Value == nil:
+				outcome = function.Outcome{Value: []byte(user), ClaimsRead: []string{"sub"}}
+			case string(outcome.Value) == "shared" && user == "ann":
+				time.Sleep(failingRunTime / 4)
+				outcome.ClaimsRead = []string{"sub"}
+			case string(outcome.Value) == "cycle":
+				time.Sleep(failingRunTime)
+				return function.Outcome{}, function.NewError(errorcode.FunctionTimeout, "too slow")
+			}
+			return outcome, err
+		}}
+		ann := f.subscribeAs("ann", "personal", "a")
+		f.subscribeAs("bob", "personal", "a")
+		f.write("a", "shared")
+		sleepFor(50 * time.Millisecond)
+		f.write("a", "cycle")
+		sleepFor(50 * time.Millisecond)
+		f.write("a", "1")
+		sleepFor(2 * failingRunTime)
+		require.Contains(t, ann.getEvents(), "1")
+		require.NotContains(t, ann.getEvents(), "function_timeout")
+	})
+}
