@@ -373,3 +373,23 @@ func TestBackupToS3(t *testing.T) {
 	require.ErrorContains(t, err, "signature")
 	require.NotContains(t, err.Error(), "incorrect-secret-key")
 }
+
+// A server of the empty cluster records its refusal of a retry.
+func TestRestoreWritesTheOtherRecordsOfABatchWithADuplicate(t *testing.T) {
+	t.Parallel()
+	source, target, location := startInProcess(t, storage.Tuning{}), startInProcess(t, storage.Tuning{}), parseLocation(t, t.TempDir())
+	records := source.commitRequests(3, time.Hour, 1)
+	_, err := backup.Create(t.Context(), source.client, location, backup.Options{})
+	require.NoError(t, err)
+	refused := kv.Request{Hash: records[1].Hash, TimeMillis: records[1].TimeMillis}
+	_, err = target.client.Commit(&kv.Transaction{Snapshot: target.getFreshStamp(), Requests: []kv.Request{refused}}, testTimeout)
+	require.NoError(t, err)
+
+	_, err = backup.Restore(t.Context(), target.client, location, backup.Options{})
+	require.NoError(t, err)
+	for _, record := range records {
+		found, err := target.findRequest(record)
+		require.NoError(t, err)
+		require.NotNil(t, found)
+	}
+}

@@ -133,9 +133,9 @@ func TestContentionOnRealStorage(t *testing.T) {
 		request = newRequest("increment", "retried")
 		_, err = withoutFunctions.Execute(request, clusterTimeout)
 		require.ErrorContains(t, err, string(errorcode.NotFound))
-		second, err := servers[0].Execute(request, clusterTimeout)
-		require.NoError(t, err, "the search for a reply stores none")
-		require.Equal(t, "2", string(second.Value))
+		_, err = servers[0].Execute(request, clusterTimeout)
+		require.ErrorContains(t, err, string(errorcode.NotFound), "the refusal is recorded")
+		require.Equal(t, "2", servers.execute(t, 0, "increment", "retried"))
 	})
 	t.Run("hot counter", func(t *testing.T) {
 		require.Len(t, servers.executeConcurrently(t, "increment", "counter"), 500)

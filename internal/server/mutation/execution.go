@@ -1,7 +1,6 @@
 package mutation
 
 import (
-	"errors"
 	"time"
 
 	"github.com/readset/readset/internal/batch"
@@ -101,7 +100,7 @@ func (e *execution) receiveOutcome(result kv.CommitResult, err error) {
 }
 
 func (e *execution) handleCommit(timestamp kv.Timestamp) {
-	e.finish(Reply{e.record.value, e.record.thrown, timestamp}, nil)
+	e.finish(Reply{e.record.value, e.record.failure, timestamp}, nil)
 }
 
 func (e *execution) handleDuplicate(committed kv.CommittedRequest) {
@@ -109,20 +108,18 @@ func (e *execution) handleDuplicate(committed kv.CommittedRequest) {
 	stored, err := decodeRecord(committed.Reply)
 	if err == nil && stored.fingerprint != e.record.fingerprint {
 		err = function.NewError(errorcode.InvalidRequest, "requestId %s was already used with another function or other arguments", e.request.ID)
+	} else if stored.isRefusal {
+		err = stored.failure
 	}
-	e.finish(Reply{stored.value, stored.thrown, committed.Timestamp}, err)
+	e.finish(Reply{stored.value, stored.failure, committed.Timestamp}, err)
 }
 
 func (e *execution) handleFailure(err error) {
-	refusal, isRefusal := errors.AsType[*function.Error](err)
-	if !isRefusal || refusal.Code.IsRetryable() {
+	if refusal := findRefusal(err); refusal != nil {
+		e.executor.transactor.host.Go(func() { e.commitRefusal(refusal) })
+	} else {
 		e.finish(Reply{}, err)
-		return
 	}
-	h := e.executor.transactor.host
-	h.Go(func() {
-		e.finish(e.executor.findEarlierReply(&e.request, e.member.request, refusal, max(e.member.deadline-h.Now(), minLookupTimeout)))
-	})
 }
 
 func (e *execution) finish(reply Reply, err error) {

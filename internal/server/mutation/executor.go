@@ -15,7 +15,6 @@ import (
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/value"
 )
 
 // Limits of mutations.
@@ -25,9 +24,6 @@ const (
 	// MaxClockSkew is how far the time in a request id may be from the server's clock.
 	MaxClockSkew = 24 * time.Hour
 )
-
-// minLookupTimeout is for the search for an earlier reply, after a run that used up its own timeout.
-const minLookupTimeout = time.Second
 
 // Request is one call of a mutation. Every retry must repeat all its fields but Flow and Identity, in which
 // only the claims "iss" and "sub" must stay the same.
@@ -96,29 +92,6 @@ func (e *Executor) Start(request Request, timeout time.Duration, done func(Reply
 
 func newOverloadError(delay time.Duration) error {
 	return function.NewError(errorcode.Overloaded, "new work waits %v to start; a mutation is refused after %v", delay.Round(time.Millisecond), batch.MaxWaitTime)
-}
-
-// findEarlierReply returns the reply of an attempt that committed, as under code that a deploy has
-// replaced since, or else refusal. A final refusal would tell the caller that nothing was written.
-func (e *Executor) findEarlierReply(request *Request, identified kv.Request, refusal *function.Error, timeout time.Duration) (Reply, error) {
-	identified.Reply = nil
-	found, err := e.transactor.store.FindRequest(identified, timeout)
-	if err != nil {
-		return Reply{}, err
-	}
-	if found == nil {
-		return Reply{}, refusal
-	}
-	stored, err := decodeRecord(found.Reply)
-	if err != nil {
-		return Reply{}, err
-	}
-	arguments, err := value.ParseTree(request.Arguments)
-	if err != nil || stored.fingerprint != hashFields([]byte(request.Function), value.AppendTree(nil, arguments)) {
-		return Reply{}, refusal
-	}
-	e.transactor.metrics.duplicates.Inc()
-	return Reply{Value: stored.value, Thrown: stored.thrown, Timestamp: found.Timestamp}, nil
 }
 
 // identifyRequest scopes the request id to its caller, so that nobody can read another's reply.
@@ -192,7 +165,7 @@ func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair
 	if err != nil {
 		return nil, nil, err
 	}
-	i.record.value, i.record.thrown = outcome.Value, outcome.Thrown
+	i.record.value, i.record.failure = outcome.Value, outcome.Thrown
 	reply := i.record.encode()
 	if len(reply) > MaxReplyBytes {
 		return nil, nil, function.NewError(errorcode.LimitExceeded, "mutation result of %d bytes exceeds the limit of %d bytes", len(reply), MaxReplyBytes)

@@ -42,6 +42,15 @@ type faultyStore struct {
 	onRead          func(at kv.Stamp) // may be nil
 	// findFailure, if set, refuses transactions. With kv.ErrUnavailable, it does so after their timeout.
 	findFailure func(*kv.Transaction) error
+	// frozenStamp, if set, is the newest stamp, as on a server whose feed is late.
+	frozenStamp atomic.Pointer[kv.Stamp]
+}
+
+func (s *faultyStore) GetNewestStamp() kv.Stamp {
+	if frozen := s.frozenStamp.Load(); frozen != nil {
+		return *frozen
+	}
+	return s.Store.GetNewestStamp()
 }
 
 func (s *faultyStore) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
@@ -462,7 +471,7 @@ func TestRetryFindsItsReplyAfterADeployThatRefusesTheCall(t *testing.T) {
 			require.Equal(t, first, f.requireValue(t, request, "1"))
 
 			request.Arguments = []byte(`"b"`)
-			f.requireFailure(t, request, code)
+			f.requireFailure(t, request, errorcode.InvalidRequest)
 			f.requireFailure(t, newRequest("increment", "a"), code)
 		})
 	}
@@ -496,14 +505,19 @@ func TestStaleSnapshotNeverPrecedesItsCatalogVersion(t *testing.T) {
 	})
 }
 
-func TestInvalidRequestsCommitNothing(t *testing.T) {
+func TestInvalidRequestsCommitNoWrite(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		f.requireFailure(t, newRequest("missing", "a"), errorcode.NotFound)
 		f.requireFailure(t, Request{Function: "increment", ID: uuid.New()}, errorcode.InvalidRequest)
 		request := newRequest("increment", "a")
 		request.ID[0] = 0xff
 		f.requireFailure(t, request, errorcode.InvalidRequest)
 		require.Zero(t, f.store.commitCount.Load())
+		f.store.findFailure = func(transaction *kv.Transaction) error {
+			assert.Empty(t, transaction.Writes)
+			return nil
+		}
+		f.requireFailure(t, newRequest("missing", "a"), errorcode.NotFound)
+		require.EqualValues(t, 1, f.store.commitCount.Load(), "of the request record")
 	})
 }
 
@@ -574,7 +588,7 @@ func TestInsertsOfScatteredKeysAreCheckedTogether(t *testing.T) {
 
 func FuzzDecodeRecord(f *testing.F) {
 	f.Add((&record{value: []byte("1")}).encode())
-	f.Add((&record{thrown: function.NewError(errorcode.FunctionError, "thrown")}).encode())
+	f.Add((&record{failure: function.NewError(errorcode.FunctionError, "thrown")}).encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := decodeRecord(encoded)
 		if err != nil {

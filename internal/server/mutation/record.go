@@ -14,13 +14,15 @@ const (
 
 	returnedKind = 0
 	thrownKind   = 1
+	refusedKind  = 2
 )
 
 // record is the reply that is stored with a commit, for retries of its request.
 type record struct {
 	fingerprint [16]byte // of the function name and the canonical arguments
 	value       []byte
-	thrown      *function.Error
+	failure     *function.Error // thrown, unless isRefusal
+	isRefusal   bool
 }
 
 // storedError omits function.Error.Detail, which may be large and is only for the log.
@@ -32,9 +34,11 @@ type storedError struct {
 
 func (r *record) encode() []byte {
 	kind, payload := byte(returnedKind), r.value
-	if r.thrown != nil {
-		kind = thrownKind
-		payload, _ = json.Marshal(storedError{r.thrown.Code, r.thrown.Message, r.thrown.Data}) // cannot fail
+	if r.failure != nil {
+		if kind = thrownKind; r.isRefusal {
+			kind = refusedKind
+		}
+		payload, _ = json.Marshal(storedError{r.failure.Code, r.failure.Message, r.failure.Data}) // cannot fail
 	}
 	encoded := append(make([]byte, 0, recordHeaderBytes+len(payload)), recordFormatVersion)
 	return append(append(append(encoded, r.fingerprint[:]...), kind), payload...)
@@ -51,7 +55,7 @@ func decodeRecord(encoded []byte) (record, error) {
 	if len(encoded) < recordHeaderBytes {
 		return record{}, newFailure("it is truncated")
 	}
-	decoded := record{fingerprint: [16]byte(encoded[1:17])}
+	decoded := record{fingerprint: [16]byte(encoded[1:17]), isRefusal: encoded[recordHeaderBytes-1] == refusedKind}
 	payload := encoded[recordHeaderBytes:]
 	if encoded[recordHeaderBytes-1] == returnedKind {
 		decoded.value = payload
@@ -61,6 +65,6 @@ func decodeRecord(encoded []byte) (record, error) {
 	if err := json.Unmarshal(payload, &stored); err != nil {
 		return record{}, newFailure(err.Error())
 	}
-	decoded.thrown = &function.Error{Code: stored.Code, Message: stored.Message, Data: stored.Data}
+	decoded.failure = &function.Error{Code: stored.Code, Message: stored.Message, Data: stored.Data}
 	return decoded, nil
 }

@@ -174,7 +174,7 @@ func (x *transaction) prepareRetry(reason string) error {
 	}
 	stamp, err := x.store.GetFreshStamp(max(0, x.getTimeout()))
 	if err == nil {
-		x.stamp = stamp
+		x.stamp, x.isStampFresh = stamp, true
 	}
 	return err
 }

@@ -49,6 +49,7 @@ type member struct {
 	isOutcomeUnknown bool // some attempt may have committed it
 	failureCount     int
 	soloAttempt      *kv.Transaction // with which it joined a queue
+	refusedAttempt   *kv.Transaction // see newRefusedAttempt
 }
 
 // fail ends the member. Once the outcome of an attempt is unknown, no error may suggest that nothing was written.
@@ -72,6 +73,8 @@ type transaction struct {
 	isDivided bool
 	// isContended means that other servers want its keys, so that each attempt needs a reservation.
 	isContended bool
+	// isStampFresh means that stamp was issued after the transaction began.
+	isStampFresh bool
 	// hasWrongAssumption means that a key which an attempt assumed to be absent exists.
 	hasWrongAssumption         bool
 	hasStalled, needsAdmission bool            // see stall.go
@@ -111,10 +114,15 @@ func (x *transaction) runAttempt() error {
 }
 
 // prepareAttempt runs the members and sets x.attempt, unless it moves its only member to a queue. blocker may be nil.
-func (x *transaction) prepareAttempt(blocker cache.Blocker) error {
+func (x *transaction) prepareAttempt(blocker cache.Blocker) (err error) {
 	startTime := x.host.Now()
 	snapshot := x.takeSnapshot()
-	defer x.returnSnapshot(snapshot)
+	defer func() {
+		if findRefusal(err) != nil && !x.isGroup {
+			x.members[0].refusedAttempt = x.newRefusedAttempt(snapshot)
+		}
+		x.returnSnapshot(snapshot)
+	}()
 	snapshot.Begin(cache.Options{At: x.stamp, Timeout: x.getTimeout(), Blocker: blocker, CanAssumeAbsence: !x.hasWrongAssumption, IsStalled: x.newStallCheck(startTime)})
 	if x.hasWrongAssumption && x.attempt != nil {
 		// A correct run may stop at the first key that exists, so an error or a limit of this read must not void it.
@@ -157,8 +165,12 @@ func (x *transaction) runMembers(snapshot *cache.Snapshot, startTime time.Durati
 	if err = cmp.Or(snapshot.CheckAssumptions(), err); err != nil {
 		return nil, err
 	}
-	attempt.Reads = kv.NewSpanSet(slices.Collect(slices.Clone(snapshot.GetReadSet()).Spans()))
+	attempt.Reads = collectReads(snapshot)
 	return attempt, nil
+}
+
+func collectReads(snapshot *cache.Snapshot) kv.SpanSet {
+	return kv.NewSpanSet(slices.Collect(slices.Clone(snapshot.GetReadSet()).Spans()))
 }
 
 // appendRun runs the member, adds its request to attempt, and returns its sorted writes.

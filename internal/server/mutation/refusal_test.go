@@ -1,0 +1,83 @@
+package mutation
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+// addFailingMutation adds "follow", which returns the value of key "a". It times out on the value "cycle", and voids its
+// snapshot on "oversized".
+func (f *fixture) addFailingMutation(beforeTimeout func()) {
+	program := newProgram()
+	program["follow"] = &functiontest.Function{IsMutation: true, Body: func(call *function.Call) (function.Outcome, error) {
+		value, err := call.Snapshot.Get([]byte("a"))
+		switch string(value) {
+		case "cycle":
+			beforeTimeout()
+			err = function.NewError(errorcode.FunctionTimeout, "too slow")
+		case "oversized":
+			_, err = call.Snapshot.Get(make([]byte, 2*kv.MaxKeyBytes))
+		}
+		return function.Outcome{Value: value}, err
+	}}
+	f.catalog.SetProgram(0, program)
+}
+
+func (f *fixture) writeValue(key, value string) {
+	f.store.Write(kv.Pair{Key: []byte(key), Value: []byte(value)})
+}
+
+func TestRefusalDoesNotComeFromReplacedData(t *testing.T) {
+	for _, oldValue := range []string{"cycle", "oversized"} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.addFailingMutation(func() {})
+			f.writeValue("a", oldValue)
+			f.store.frozenStamp.Store(new(f.store.GetNewestStamp()))
+			f.writeValue("a", "1")
+			f.requireValue(t, newRequest("follow", ""), "1")
+		})
+	}
+}
+
+func TestTimeoutIsReportedAlthoughItsReadsKeepChanging(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.addFailingMutation(func() {
+			time.Sleep(testTimeout / 2)
+			f.writeValue("a", "cycle")
+		})
+		f.writeValue("a", "cycle")
+		f.requireFailure(t, newRequest("follow", ""), errorcode.FunctionTimeout)
+		require.Zero(t, f.store.reserveCount.Load())
+	})
+}
+
+func TestNoAttemptCommitsAfterARefusal(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		missing, timedOut := newRequest("follow", ""), newRequest("follow", "")
+		f.requireFailure(t, missing, errorcode.NotFound)
+		f.addFailingMutation(func() {})
+		f.writeValue("a", "cycle")
+		f.requireFailure(t, timedOut, errorcode.FunctionTimeout)
+
+		f.writeValue("a", "1")
+		synctest.Wait()
+		f.requireFailure(t, missing, errorcode.NotFound)
+		f.requireFailure(t, timedOut, errorcode.FunctionTimeout)
+		f.requireValue(t, newRequest("follow", ""), "1")
+	})
+}
+
+func TestRefusalThatIsNotRecordedIsRetryable(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.store.findFailure = func(*kv.Transaction) error { return kv.ErrUnavailable }
+		f.requireFailure(t, newRequest("missing", ""), errorcode.Unavailable)
+	})
+}
