@@ -195,14 +195,14 @@ func (c *modelCluster) answerChanges(node *modelNode, request *wire.Changes, can
 	var lockedKeys []kv.Span
 	for _, write := range c.writes {
 		switch {
-		case reply.IsReset || !span.Contains(write.Key):
+		case !span.Contains(write.Key):
 		case write.isLocked && write.lowerBound < request.To:
 			lockedKeys = append(lockedKeys, kv.Span{Start: write.Key})
-		case write.hasCommitted && request.From < write.timestamp && write.timestamp <= request.To:
+		case !reply.IsReset && write.hasCommitted && request.From < write.timestamp && write.timestamp <= request.To:
 			reply.Commits = append(reply.Commits, &wire.Commit{Stamp: wire.NewStamp(c.getStamp(write.timestamp)), Writes: kv.PackPairs([]kv.Pair{write.Pair})})
 		}
 	}
-	if region.isSplitting && !reply.IsReset {
+	if region.isSplitting {
 		lockedKeys = append(lockedKeys, span)
 	}
 	for _, locked := range kv.NewSpanSet(lockedKeys) {

@@ -24,6 +24,8 @@ type fetch struct {
 	lockedKeys kv.SpanSet     // of a range, as of the last answer
 	index      int            // in its list
 	commits    []*wire.Commit // of its answer, that are not in an update yet
+	// isLockSearch means that it asks only for the locks at to, and holds their keys at from. See searchLocks.
+	isLockSearch bool
 
 	requestID uint64 // 0 while no request is in flight
 	route     *route // of the last request
@@ -90,7 +92,7 @@ func (c *Client) FetchValue(key []byte, intent kv.Stamp) {
 func (c *Client) startSpanFetch(whole *fetch, now time.Duration) {
 	first, end := c.table.findSegments(whole.span)
 	for index := first; index < end; index++ {
-		part := &fetch{span: whole.span.Intersect(c.table.getSegmentSpan(index)), from: whole.from, to: whole.to}
+		part := &fetch{span: whole.span.Intersect(c.table.getSegmentSpan(index)), from: whole.from, to: whole.to, isLockSearch: whole.isLockSearch}
 		if part.lockedKeys = whole.lockedKeys.FindOverlap(part.span); whole.lockedKeys != nil && len(part.lockedKeys) == 0 {
 			continue
 		}
@@ -98,6 +100,28 @@ func (c *Client) startSpanFetch(whole *fetch, now time.Duration) {
 		c.sendFetch(part, now)
 	}
 	c.follower.haveHoldsChanged = true
+}
+
+// searchLocks holds the frontier of the keys of region that are locked at timestamp, until their locks end. The feed does not
+// show a lock whose intent came before it began, or whose value nobody has asked for.
+func (c *Client) searchLocks(region kv.Span, timestamp kv.Timestamp, now time.Duration) {
+	isSearching := func(f *fetch) bool { return !f.holdsFrontier() && f.span.Overlaps(region) }
+	if c.follower.observer != nil && !slices.ContainsFunc(c.fetches.spans, isSearching) {
+		c.startSpanFetch(&fetch{span: region, from: timestamp, to: timestamp, isLockSearch: true}, now)
+	}
+}
+
+// holdsFrontier requires that f is of a range.
+func (f *fetch) holdsFrontier() bool { return !f.isLockSearch || f.lockedKeys != nil }
+
+// removeHeldKeys returns the keys that no earlier search holds.
+func (c *Client) removeHeldKeys(keys kv.SpanSet) kv.SpanSet {
+	for _, f := range c.fetches.spans {
+		if f.isLockSearch {
+			keys = slices.DeleteFunc(keys, f.lockedKeys.Overlaps)
+		}
+	}
+	return keys
 }
 
 func (c *Client) sendFetch(f *fetch, now time.Duration) {
@@ -116,7 +140,7 @@ func (c *Client) sendFetch(f *fetch, now time.Duration) {
 	f.resendDelay = min(max(2*f.resendDelay, minFetchResendDelay), maxFetchResendDelay)
 	f.lossCount, f.sendTime = leader.node.lossCount, now+f.resendDelay
 	c.queueMessage(leader.node.address, &wire.Message{RequestId: f.requestID, ClusterId: c.info.ClusterId, Body: &wire.Message_Changes{Changes: &wire.Changes{
-		RegionId: leader.Region.Id, Span: wire.NewSpan(f.span), From: f.from, To: f.to,
+		RegionId: leader.Region.Id, Span: wire.NewSpan(f.span), From: min(f.from, f.to), To: f.to,
 		RequiredConfirmation: c.clock.GetRequiredConfirmation(f.to), CanWait: f.span.IsPoint() || f.lockedKeys != nil,
 	}}})
 }
@@ -158,18 +182,32 @@ func (c *Client) receiveChanges(f *fetch, answer *wire.Message, now time.Duratio
 		update.Values = append(update.Values, newFetchedValue(f, reply))
 		return
 	}
-	if c.follower.haveHoldsChanged = true; reply.IsReset {
-		c.metrics.feedResets.Inc()
-		update.Resets = append(update.Resets, f.span)
-		return
+	c.follower.haveHoldsChanged = true
+	keys := f.selectLockedKeys(reply)
+	switch {
+	case !f.holdsFrontier():
+		f.from, keys = c.follower.position, c.removeHeldKeys(keys) // a frontier never falls
+	case f.isLockSearch:
+	case reply.IsReset:
+		if spans := f.listResetSpans(keys); len(spans) > 0 {
+			c.metrics.feedResets.Inc()
+			update.Resets = append(update.Resets, spans...)
+		}
+	case len(reply.Commits) > 0:
+		f.commits, c.follower.answered = reply.Commits, append(c.follower.answered, f)
 	}
-	if f.commits = reply.Commits; len(f.commits) > 0 {
-		c.follower.answered = append(c.follower.answered, f)
-	}
-	if keys := f.selectLockedKeys(reply); len(keys) > 0 {
+	if len(keys) > 0 {
 		span := kv.Span{Start: keys[0].Start, End: keys[len(keys)-1].GetEnd()}
-		c.startSpanFetch(&fetch{span: span, from: f.from, to: f.to, lockedKeys: keys}, now)
+		c.startSpanFetch(&fetch{span: span, from: f.from, to: f.to, lockedKeys: keys, isLockSearch: f.isLockSearch}, now)
 	}
+}
+
+// listResetSpans leaves out the keys that were locked and still are. They stay held, so they are reset once, when their locks end.
+func (f *fetch) listResetSpans(lockedKeys kv.SpanSet) []kv.Span {
+	if f.lockedKeys == nil {
+		return []kv.Span{f.span}
+	}
+	return slices.DeleteFunc(slices.Clone(f.lockedKeys), func(key kv.Span) bool { return key.IsPoint() && lockedKeys.Contains(key.Start) })
 }
 
 // selectLockedKeys leaves out the keys that an earlier answer has settled, and that a later leader has locked again.

@@ -118,6 +118,9 @@ func (c *Client) listHolds() (holds []frontierHold) {
 		}
 	}
 	for _, f := range slices.Concat(c.fetches.spans, c.follower.answered) {
+		if !f.holdsFrontier() {
+			continue
+		}
 		leader := f.route
 		if !leader.isUsable() {
 			leader = c.table.findRoute(f.span.Start)

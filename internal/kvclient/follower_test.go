@@ -75,6 +75,12 @@ func (h *feedHarness) startFollowing() {
 	})
 }
 
+// startRead starts a read that times out after one resend, since the model answers none.
+func (h *feedHarness) startRead(key []byte) {
+	stamp := h.getStamp(h.clock)
+	go func() { _, _ = h.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: key}}}, 2*minReadResendDelay) }()
+}
+
 func (h *feedHarness) takeUpdate() *kv.FeedUpdate {
 	synctest.Wait()
 	select {
@@ -229,7 +235,7 @@ func (h *feedHarness) runRandomStep(t *rapid.T) {
 	region, lock := h.findRegion(key), h.findLock(key)
 	switch action := rapid.SampledFrom([]string{
 		"deliver", "write", "check", "deliver", "write", "disorder", "deliverAll", "timers", "grant", "moveOracle", "move", "split",
-		"follow", "deploy", "beginSplit", "trimIntents", "depose", "restart", "trimHistory", "write", "check",
+		"follow", "deploy", "beginSplit", "trimIntents", "depose", "restart", "trimHistory", "write", "check", "read",
 	}).Draw(t, "action"); {
 	case action == "deliver":
 		for range 8 {
@@ -270,6 +276,8 @@ func (h *feedHarness) runRandomStep(t *rapid.T) {
 		h.deploys, h.clock = append(h.deploys, h.clock), h.clock+1
 	case action == "restart":
 		h.setDown(node, rapid.Bool().Draw(t, "isDown"))
+	case action == "read":
+		h.startRead(key)
 	case action == "follow":
 		h.startFollowing()
 	case action == "deliverAll":
@@ -399,6 +407,40 @@ func TestFrontierNamesItsHolder(t *testing.T) {
 		require.Contains(t, h.frontier.DescribeHolder(neighbor), "has no leader")
 		require.Greater(t, h.frontier.Get(neighbor), h.frontier.Get(locked), "the lock held back its neighbor")
 		require.Greater(t, h.frontier.Get(other), h.frontier.Get(neighbor))
+	})
+}
+
+func TestSlowReadHoldsTheLockedKeysOfItsRegion(t *testing.T) {
+	runSettled(t, func(t *testing.T, h *feedHarness) {
+		h.lockKey([]byte("a"), 0)
+		h.lockKey([]byte("b"), 0)
+		for range 2 {
+			h.clock++
+			h.startRead([]byte("a"))
+			h.settle()
+		}
+		h.clock++
+		h.settle()
+		for key, isLocked := range map[string]bool{"a": true, "a\x00": false, "b": true} {
+			require.Equal(t, isLocked, h.frontier.Get(kv.Span{Start: []byte(key)}) < h.clock, "key %q", key)
+		}
+		require.Len(t, h.client.fetches.spans, 1)
+	})
+}
+
+func TestLockOlderThanTheHistoryHoldsItsKeyAndIsResetOnce(t *testing.T) {
+	runSettled(t, func(t *testing.T, h *feedHarness) {
+		write := h.lockKey([]byte("b"), 0)
+		h.grant(true, write)
+		h.settle()
+		h.regions[0].historyFloor = h.clock
+		h.settle()
+		require.Less(t, h.frontier.Get(kv.Span{Start: write.Key}), write.timestamp)
+		require.Zero(t, h.resetCount)
+		h.resolve(write, true)
+		h.settle()
+		require.Equal(t, 1, h.resetCount)
+		h.resetCount = 0
 	})
 }
 

@@ -93,7 +93,9 @@ func (r *reader) sendReads() time.Duration {
 	}
 	for _, read := range r.inFlight {
 		if r.now >= read.resendTime {
-			read.sendToLeader(read.route)
+			if read.sendToLeader(read.route); read.resendDelay > 0 {
+				r.client.searchLocks(read.route.Region.GetSpan(), r.stamp.Timestamp, r.now)
+			}
 			read.resendDelay = max(2*read.resendDelay, minReadResendDelay)
 			read.resendTime = r.now + read.resendDelay
 		}

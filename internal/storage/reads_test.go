@@ -82,6 +82,22 @@ func TestChangesListCommitsAndLockedKeys(t *testing.T) {
 	})
 }
 
+func TestChangesListALockThatIsOlderThanTheHistory(t *testing.T) {
+	runOnOneLeader(t, 4, func(c *testCluster) {
+		timestamp, resolve := c.commitInDoubt("locked", "o")
+		defer resolve()
+		later := c.newTransaction("later", "n")
+		later.Requests = nil // so that it has one participant, and needs no resolve
+		_, err := c.client.Commit(later, timeout)
+		require.NoError(t, err)
+		c.sleep(15 * time.Second)
+		for _, span := range []*wire.Span{newSpan("o", ""), newSpan("m", "y")} {
+			reply := c.call(0, newMessage(&wire.Changes{RegionId: c.findRegion("o").Region.Id, Span: span, From: timestamp - 1, To: timestamp})).GetChangesReply()
+			require.Equal(t, `["o"] true`, fmt.Sprint(slices.Collect(kv.PackedSpans(reply.LockedSpans).All()), reply.IsReset))
+		}
+	})
+}
+
 func TestSlowReadExecutesOnceHoweverOftenItIsResent(t *testing.T) {
 	runOnOneLeader(t, 3, func(c *testCluster) {
 		c.write("v", "n")

@@ -239,7 +239,7 @@ func (l *leader) tryChanges(read *pendingRead, request *wire.Changes, awaitedKey
 	commits, isWithinLimit := l.state.History.Find(span, request.From, request.To, maxChangesBytes)
 	// A key has one commit at a timestamp, and that is a fact whoever leads.
 	isCertain := len(commits) > 0 && span.IsPoint() && request.From+1 == request.To
-	if reply.IsReset = !isCertain && (!isWithinLimit || !l.state.History.IsComplete(request.From)); !isCertain && !reply.IsReset {
+	if reply.IsReset = !isCertain && (!isWithinLimit || !l.state.History.IsComplete(request.From)); !isCertain {
 		canWait := request.CanWait && (read.deadline == 0 || l.now < read.deadline)
 		if l.split.blocks(span, request.To) {
 			if canWait {
@@ -251,7 +251,7 @@ func (l *leader) tryChanges(read *pendingRead, request *wire.Changes, awaitedKey
 			return awaitedKey
 		}
 		// This comes last, since the end of a lock usually makes the answer certain.
-		if !l.checkConfirmed(read, request.RequiredConfirmation) {
+		if !reply.IsReset && !l.checkConfirmed(read, request.RequiredConfirmation) {
 			return nil
 		}
 	}
