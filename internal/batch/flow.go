@@ -23,10 +23,13 @@ type Flow struct {
 	// IsCaller means that one caller can cause any number of the jobs. IsNewWork implies it, and subjects them to admission.
 	// Set both before the first job.
 	IsCaller, IsNewWork bool
+	// Backlog is that of the caller whose flow this is.
+	Backlog Backlog
 
 	// admitted is the second flow of a caller, for Pool.AddAdmitted. It has this one as its parent, and uses its share.
 	admitted, parent *Flow
 	share            share
+	nextLevel        *Flow // see Pool.AddToLevel
 
 	jobs         fifo.Queue[queuedJob]
 	dueTime      time.Duration // of the first job
@@ -106,12 +109,15 @@ func (p *Pool) getDueTime(flow *Flow) time.Duration {
 	return used.clock - burstTime + time.Duration(used.runningCount)*shareDivisor*LongJobTime
 }
 
-// GetDebt returns how long flow has to be idle before its jobs are due on arrival again.
-func (p *Pool) GetDebt(flow *Flow) time.Duration {
+// GetDebt returns how long flow has to be idle before its jobs are due on arrival again, summed over its levels.
+func (p *Pool) GetDebt(flow *Flow) (debt time.Duration) {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return max(0, flow.getShare().clock-burstTime-now)
+	for ; flow != nil; flow = flow.nextLevel {
+		debt += max(0, flow.getShare().clock-burstTime-now)
+	}
+	return debt
 }
 
 // GetLength returns the number of jobs that wait in flow.

@@ -43,6 +43,16 @@ func (f *feed) isStalled(span kv.Span) bool {
 	return slices.ContainsFunc(f.stalls, func(s *stall) bool { return s.span.Overlaps(span) })
 }
 
+// clipRange ends a forward scan before the first stalled span after its start.
+func (f *feed) clipRange(readRange kv.ReadRange) kv.ReadRange {
+	for _, stalled := range f.stalls {
+		if start := stalled.span.Start; !readRange.Reverse && readRange.Span.Contains(start) && !slices.Equal(start, readRange.Span.Start) {
+			readRange.Span.End = start
+		}
+	}
+	return readRange
+}
+
 // Follow implements kv.Store. The frontier advances with every stamp.
 func (s *Store) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) {
 	observer := &observer{observe: observe}

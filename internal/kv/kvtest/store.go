@@ -79,7 +79,7 @@ func (s *Store) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) 
 	deadline := s.host.Now() + timeout
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for slices.ContainsFunc(ranges, func(r kv.ReadRange) bool { return s.feed.isStalled(r.Span) }) {
+	for slices.ContainsFunc(ranges, func(r kv.ReadRange) bool { return s.feed.isStalled(s.feed.clipRange(r).Span) }) {
 		if s.host.Now() >= deadline {
 			return nil, kv.ErrUnavailable
 		}
@@ -95,7 +95,10 @@ func (s *Store) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) 
 	s.readCount += len(ranges)
 	results := make([]kv.ReadResult, len(ranges))
 	for index, readRange := range ranges {
-		results[index] = s.readRange(at.Timestamp, readRange)
+		clipped := s.feed.clipRange(readRange)
+		if results[index] = s.readRange(at.Timestamp, clipped); results[index].ResumeKey == nil && !bytes.Equal(clipped.Span.End, readRange.Span.End) {
+			results[index].ResumeKey = clipped.Span.End
+		}
 	}
 	return results, nil
 }

@@ -54,6 +54,9 @@ type Cache struct {
 	points      pointTable
 	segments    *segmentTree
 
+	samplerCloseSignal host.Signal
+	earlierFrontier    atomic.Pointer[kv.Frontier] // nil for the first StallDelay
+
 	// mutex serializes all changes of points and segments, and guards the fields below.
 	mutex        sync.Mutex
 	log          commitLog
@@ -89,6 +92,8 @@ func New(config Config) *Cache {
 	}
 	c.log.floor, c.fetches.hashSeed = beforeFollowing, c.hashSeed
 	c.metrics = newMetrics(config.Registerer, c)
+	c.samplerCloseSignal = c.host.NewSignal()
+	c.host.Go(c.sampleFrontiers)
 	c.host.Go(c.startFollowing)
 	c.host.Go(c.sweepIdleEntries)
 	return c
@@ -98,6 +103,7 @@ func New(config Config) *Cache {
 func (c *Cache) Close() {
 	c.isClosed.Store(true)
 	c.closeSignal.Notify()
+	c.samplerCloseSignal.Notify()
 }
 
 // IsReady reports whether the feed has delivered its first update.

@@ -110,6 +110,23 @@ func TestSerialMissesReadAheadOnlyWhileThatPaysOff(t *testing.T) {
 	}
 }
 
+func TestReadAheadContinuesBesideAStalledSpan(t *testing.T) {
+	const rowCount = 900
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		store.StallSpan(kv.Span{Start: formatKey(rowCount), End: kv.MaxKey})
+		snapshot := c.NewSnapshot()
+		snapshot.Begin(Options{At: writeRows(store, 0, rowCount, "a"), Timeout: time.Minute, IsQuery: true})
+		for index := range rowCount {
+			value, err := snapshot.Get(formatKey(index))
+			require.NoError(t, err)
+			require.Equal(t, "a", string(value))
+		}
+		require.LessOrEqual(t, store.GetReadCount(), 20)
+		_, err := snapshot.Get(formatKey(rowCount))
+		require.ErrorAs(t, err, new(*UnresolvedError))
+	})
+}
+
 func TestRerunLoadsEvictedKeysInOneBatch(t *testing.T) {
 	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
 		at, snapshot := writeRows(store, 0, 100, "a"), c.NewSnapshot()

@@ -45,8 +45,8 @@ func (s *Snapshot) findAhead(key []byte) ([]byte, bool) {
 	ahead := &s.readAhead
 	if ahead.content == nil || !ahead.span.Contains(key) {
 		pairCount := ahead.choosePairCount(s.keyCount)
-		// Below every frontier, the read cannot wait for a lock on a key that the run does not need.
-		if pairCount == 0 || s.cache.GetFrontier().GetMinimum() < s.options.At.Timestamp || !kv.KeySpace.Contains(key) {
+		// Storage ends the range before a lock or another region, so the read waits for no other key.
+		if pairCount == 0 || !s.isResolved(s.cache.GetFrontier(), kv.Span{Start: key}) || !kv.KeySpace.Contains(key) {
 			ahead.keyCount = 0
 			return nil, false
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/fifo"
 	"github.com/readset/readset/internal/kv"
 )
 
@@ -13,7 +14,36 @@ const (
 	// See journal/lost-regions.md.
 	inlineReadTimeout = 400 * time.Millisecond
 	stallCheckPeriod  = 50 * time.Millisecond
+	// StallDelay is three of the periods at which storage advances an idle frontier.
+	StallDelay = 300 * time.Millisecond
 )
+
+// sampleFrontiers keeps c.earlierFrontier StallDelay behind the present.
+func (c *Cache) sampleFrontiers() {
+	var samples fifo.Queue[kv.Frontier]
+	for !c.samplerCloseSignal.Wait(stallCheckPeriod) {
+		if samples.Push(c.GetFrontier()); samples.GetLength() > int(StallDelay/stallCheckPeriod) {
+			c.earlierFrontier.Store(new(samples.Pop()))
+		}
+	}
+}
+
+// IsStalled reports whether the frontier of key has stopped for StallDelay, as behind a lock in doubt or in a region without
+// a majority. It is then below the newest stamp, which a run can wait for. A frontier that lags but advances is not
+// stalled, or its uncached keys would never be read.
+func (c *Cache) IsStalled(key kv.Span) bool {
+	earlier, resolved := c.earlierFrontier.Load(), c.GetFrontier().Get(key)
+	return earlier != nil && resolved <= (*earlier).Get(key) && resolved < c.store.GetNewestStamp().Timestamp
+}
+
+// IsHeld reports whether key is stalled by its own lock or region, and not by a feed that has stopped as a whole.
+func (c *Cache) IsHeld(key kv.Span) bool {
+	if !c.IsStalled(key) {
+		return false
+	}
+	frontier := c.GetFrontier()
+	return frontier.Get(key) < frontier.Get(kv.Span{Start: kv.MaxKey}) // which is in no region
+}
 
 // StalledError means that storage is unlikely to return Span before its frontier advances again.
 type StalledError struct {

@@ -47,7 +47,7 @@ func (e *execution) RunJob(w *batch.Worker) {
 		t.restartMember(&e.member)
 		return
 	}
-	if err = x.prepareAttempt(w); err != nil {
+	if err = e.prepareAttempt(w, x); err != nil {
 		t.host.Go(func() { x.retryUntilDone(err) })
 	} else if len(x.members) > 0 {
 		t.store.StartCommit(x.attempt, x.getTimeout(), e.receiveOutcome)
@@ -65,7 +65,7 @@ func (e *execution) awaitAttempt(x *transaction) (err error) {
 		case e.callee != nil && !w.Enter(e.executor.getClass(e.request.Function)):
 			return
 		default:
-			err = x.prepareAttempt(w)
+			err = e.prepareAttempt(w, x)
 		}
 		done.Notify()
 	})

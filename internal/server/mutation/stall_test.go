@@ -44,3 +44,22 @@ func TestMutationsWaitForAStalledRegionOutsideTheirFunction(t *testing.T) {
 		require.EqualValues(t, 2*mutationCount, startCount.Load())
 	})
 }
+
+func TestMutationLeavesItsFunctionAtOnceAtEachHeldKey(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		var timeInFunction atomic.Int64
+		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+			startTime := time.Now()
+			_, _ = call.Snapshot.Get([]byte("x")) // an error voids the snapshot
+			_, _ = call.Snapshot.Get([]byte("y"))
+			timeInFunction.Add(int64(time.Since(startTime)))
+		}))
+		time.AfterFunc(3*time.Second, f.store.StallSpan(kv.Span{Start: []byte("x")}))
+		time.AfterFunc(6*time.Second, f.store.StallSpan(kv.Span{Start: []byte("y")}))
+		f.writeValue("other", "1")
+		time.Sleep(time.Second)
+		time.AfterFunc(time.Second, func() { assert.Zero(t, f.store.readCount.Load(), "a read waits in storage") })
+		f.requireValue(t, newRequest("slow", "a"), "1")
+		require.Zero(t, timeInFunction.Load())
+	})
+}

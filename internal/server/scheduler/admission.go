@@ -24,25 +24,27 @@ const (
 type stampQueue struct {
 	signal     host.Signal
 	admissions []*Subscription
+	serving    []*Subscription // the admissions whose stamp is being requested
 	advances   []*Subscription // at most one entry per subscription
 	// earlyAdvance is the newest stamp that was required of a subscription before it had a query.
 	earlyAdvance kv.Stamp
 }
 
 func (s *Scheduler) enqueueSubscriptions(subscriptions ...*Subscription) error {
+	now := s.host.Now()
 	for _, u := range subscriptions {
-		u.request.Flow = cmp.Or(u.request.Flow, s.backlog.flow)
+		u.request.Flow, u.startTime = cmp.Or(u.request.Flow, s.backlog.flow), now
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	queue := &s.stampRequests
 	if !subscriptions[0].request.IsResumed {
 		if delay := s.getFirstRunDelay(subscriptions); delay > maxAdmissionDelay {
 			return function.NewError(errorcode.Overloaded, "new work waits %v to start; a subscription is refused above %v", delay.Round(time.Millisecond), maxAdmissionDelay)
 		}
-	}
-	queue := &s.stampRequests
-	if len(queue.admissions) >= maxAdmissionCount {
-		return function.NewError(errorcode.Overloaded, "server has its limit of %d subscriptions waiting to start", maxAdmissionCount)
+		if len(queue.admissions) >= maxAdmissionCount {
+			return function.NewError(errorcode.Overloaded, "server has its limit of %d subscriptions waiting to start", maxAdmissionCount)
+		}
 	}
 	s.subscriptionCount += len(subscriptions)
 	queue.admissions = append(queue.admissions, subscriptions...)
@@ -80,7 +82,7 @@ func (s *Scheduler) serveStampRequests() {
 	for queue.signal.Wait(host.Forever) && !s.isClosed.Load() {
 		s.mutex.Lock()
 		admissions, advances := queue.admissions, queue.advances
-		queue.admissions, queue.advances = nil, nil
+		queue.admissions, queue.serving, queue.advances = nil, admissions, nil
 		for _, u := range advances {
 			u.isAdvancing = false
 		}
@@ -91,6 +93,9 @@ func (s *Scheduler) serveStampRequests() {
 		if err := s.serveBatch(admissions, advances); err != nil {
 			s.retryBatch(admissions, advances, err)
 		}
+		s.mutex.Lock()
+		queue.serving = nil
+		s.mutex.Unlock()
 	}
 }
 
@@ -124,7 +129,7 @@ func (s *Scheduler) serveBatch(admissions, advances []*Subscription) error {
 }
 
 func (s *Scheduler) retryBatch(admissions, advances []*Subscription, err error) {
-	admissions = slices.DeleteFunc(admissions, func(u *Subscription) bool { return u.isClosed.Load() })
+	admissions = slices.DeleteFunc(slices.Clone(admissions), func(u *Subscription) bool { return u.isClosed.Load() })
 	for _, u := range admissions {
 		u.deliverStale(nil, 0, "timestamp or catalog: "+err.Error())
 	}
@@ -163,13 +168,17 @@ func (s *Scheduler) joinQuery(u *Subscription, program function.Program, stamp k
 		if u.member != nil {
 			u.member.invocation = called
 		}
-		reason := s.backlog
-		if !u.request.IsResumed {
-			reason.flow = u.request.Flow
-		}
-		s.addMember(s.findQuery(called, u.request.Identity), u, chooseNewer(stamp, s.stampRequests.earlyAdvance), reason)
+		s.addMember(s.findQuery(called, u.request.Identity), u, chooseNewer(stamp, s.stampRequests.earlyAdvance), s.getFirstRunCause(u))
 	}
 	return nil
+}
+
+func (s *Scheduler) getFirstRunCause(u *Subscription) cause {
+	reason := s.backlog
+	if !u.request.IsResumed {
+		reason.flow = u.request.Flow
+	}
+	return reason
 }
 
 // requireLabel makes the subscription receive a label at or above stamp.

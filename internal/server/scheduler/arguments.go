@@ -13,11 +13,16 @@ const maxSmallArgumentBytes = 1 << 10
 
 // joinQueryOrEnd leaves large arguments to a worker: all new subscriptions wait for the caller.
 func (s *Scheduler) joinQueryOrEnd(u *Subscription, program function.Program, stamp kv.Stamp) {
-	if pending := (pendingJoin{u, program, stamp}); len(u.request.Arguments) <= maxSmallArgumentBytes {
+	pending := pendingJoin{u, program, stamp}
+	if len(u.request.Arguments) <= maxSmallArgumentBytes {
 		pending.RunJob(nil)
-	} else {
-		s.pool.AddTo(u.request.Flow, pending)
+		return
 	}
+	lateTimer := s.host.AfterFunc(max(u.startTime+staleDelay-s.host.Now(), 0), func() { u.deliverStale(nil, 0, "the subscription is waiting for a worker") })
+	s.pool.AddTo(u.request.Flow, batch.JobFunc(func(w *batch.Worker) {
+		pending.RunJob(w)
+		lateTimer.Stop()
+	}))
 }
 
 type pendingJoin struct {

@@ -36,8 +36,8 @@ func TestLargeArgumentsDelayNoOtherSubscription(t *testing.T) {
 		require.Equal(t, []string{"3"}, recorders[3].events)
 
 		sleepFor(10 * time.Second)
-		for index, expected := range []string{"1", "1", "2"} {
-			require.Equal(t, []string{expected}, recorders[index].events)
+		for index, expected := range [][]string{{"stale", "1"}, {"stale", "1"}, {"stale", "2"}} {
+			require.Equal(t, expected, recorders[index].events)
 		}
 		require.Same(t, recorders[0].results[0], recorders[1].results[0])
 	})

@@ -18,11 +18,14 @@ const (
 // the others to their own queries. The query keeps its last result, so its claims may only grow.
 func (s *Scheduler) regroupAfterFailure(r *refresh, claimsRead []string) []*Subscription {
 	q, claimNames := r.query, slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.claimNames, claimsRead))))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	hasNewClaim := len(claimNames) > len(r.claimNames)
+	if hasNewClaim {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isRemoved.Load() || len(claimNames) == len(r.claimNames) {
+	if q.isRemoved.Load() || !hasNewClaim {
 		return q.members
 	}
 	return s.regroupMembers(q, claimNames, r.identity, r.stamp)
@@ -34,10 +37,7 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string, wasE
 	failure, isReported := errors.AsType[*function.Error](err)
 	isReported = isReported && !failure.Code.IsRetryable()
 	delay := storageRetryDelay
-	var recipients []*Subscription
-	if isReported {
-		recipients = s.regroupAfterFailure(r, claimsRead)
-	}
+	recipients := s.regroupAfterFailure(r, claimsRead)
 	q.mutex.Lock()
 	if isReported {
 		delay = min(minFailureDelay<<min(q.failureCount, 16), maxFailureDelay)
@@ -54,11 +54,11 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string, wasE
 		if isFirstFailure {
 			s.logger.Warn("query failed", "function", q.profile.name, "error", failure.Message, "detail", failure.Detail)
 		}
+		for _, u := range recipients {
+			u.deliverFailure(failure, r.stamp.Timestamp)
+		}
 	} else {
 		s.logger.Debug("query could not read", "function", q.profile.name, "error", err)
-	}
-	for _, u := range recipients {
-		u.deliverFailure(failure, r.stamp.Timestamp)
 	}
 
 	q.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
 )
@@ -91,4 +92,21 @@ func TestFailureDoesNotFollowANewerResult(t *testing.T) {
 		require.Contains(t, ann.getEvents(), "1")
 		require.NotContains(t, ann.getEvents(), "function_timeout")
 	})
+}
+
+func TestRetryableErrorOfOneUserIsNotReportedAndBlocksNoOther(t *testing.T) {
+	for _, failure := range []error{kv.ErrUnavailable, function.NewError(errorcode.Overloaded, "no VM is free")} {
+		runFixture(t, func(_ *testing.T, f *fixture) {
+			f.program["mine"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+				if call.Identity["sub"] == "ann" {
+					return function.Outcome{ClaimsRead: []string{"sub"}}, failure
+				}
+				return function.Outcome{Value: []byte("1"), ClaimsRead: []string{"sub"}}, nil
+			}}
+			ann := f.subscribeAs("ann", "mine", "")
+			f.subscribeAs("bob", "mine", "").requireEvents("1")
+			sleepFor(pushDeadline)
+			ann.requireEvents("stale")
+		})
+	}
 }

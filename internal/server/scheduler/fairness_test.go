@@ -435,3 +435,54 @@ func TestWritesThatInvalidateVeryManyQueriesArePaced(t *testing.T) {
 		}
 	})
 }
+
+// Below minHerdSize the re-runs are in the flow of their commit, and otherwise in that of a herd.
+func TestCostlyRerunsOfOneCallerDelayNoOtherReaderOfTheRow(t *testing.T) {
+	for _, queryCount := range []int{minHerdSize / 2, 2 * minHerdSize} {
+		runFixtureOn(t, 4, func(t *testing.T, f *fixture) {
+			f.program["costly"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+				value, err := call.Snapshot.Get([]byte("a"))
+				if value != nil {
+					time.Sleep(slowRunTime / 2)
+				}
+				return function.Outcome{Value: value}, err
+			}}
+			var bystanders []*recorder
+			for index := range queryCount {
+				f.subscribeAs("heavy", "costly", strconv.Itoa(index))
+				if link := "link" + strconv.Itoa(index); index%32 == 0 {
+					f.write(link, "->a")
+					f.subscribeAs("heavy", "get", link)
+					bystanders = append(bystanders, f.subscribeAs("bystander", "get", link))
+				}
+			}
+			for index := range 5 {
+				timestamp := f.write("a", strconv.Itoa(index))
+				sleepFor(250 * time.Millisecond)
+				for _, r := range bystanders {
+					require.GreaterOrEqual(t, r.getLabel(), timestamp)
+				}
+				sleepFor(time.Second)
+			}
+		})
+	}
+}
+
+func TestSlowSharedQueryDoesNotWaitForItsFirstSubscriber(t *testing.T) {
+	runFixtureOn(t, 4, func(t *testing.T, f *fixture) {
+		f.addSlowQuery(2 * slowRunTime)
+		f.addLoopingFunction()
+		f.subscribeAs("looper", "slow", "a")
+		second := f.subscribeAs("other", "slow", "a")
+		sleepFor(time.Second)
+		for index := range 20 {
+			f.subscribeLooping(strconv.Itoa(index), "looper")
+		}
+		for index := range 8 {
+			timestamp := f.write("a", strconv.Itoa(index))
+			sleepFor(250 * time.Millisecond)
+			require.GreaterOrEqual(t, second.getLabel(), timestamp)
+			sleepFor(time.Second)
+		}
+	})
+}

@@ -240,6 +240,35 @@ func TestSubscriberThatMovesIsLateByTheRunsOfBothQueries(t *testing.T) {
 	})
 }
 
+func TestUserOfALostRegionBlocksNoOtherUserOfTheQuery(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.program["mine"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			value, err := call.Snapshot.Get([]byte(call.Identity["sub"]))
+			return function.Outcome{Value: value, ClaimsRead: []string{"sub"}}, err
+		}}
+		f.write("ann", "1")
+		resume := f.store.StallSpan(lostSpan)
+		lost := f.subscribeAs("lost", "mine", "")
+		f.subscribeAs("ann", "mine", "").requireEvents("1")
+		sleepFor(pushDeadline)
+		requireStaleUntilResumed(t, []*recorder{lost}, resume)
+	})
+}
+
+// Each subscription waits for the stamp of an earlier one, then for its own, and then for a lost region.
+func TestSubscriptionWithoutAResultIsStaleWithinTheDeadline(t *testing.T) {
+	for _, stampDelay := range []time.Duration{600 * time.Millisecond, 1400 * time.Millisecond} {
+		runFixture(t, func(_ *testing.T, f *fixture) {
+			f.store.StallSpan(lostSpan)
+			f.store.stampDelay.Store(int64(stampDelay))
+			f.subscribe(newRequest("get", "a"))
+			r := f.subscribe(newRequest("get", "lost"))
+			sleepFor(pushDeadline)
+			r.requireEvents("stale")
+		})
+	}
+}
+
 func TestLagRisesWhileNoTimestampIsIssued(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		sleepFor(10 * time.Second)

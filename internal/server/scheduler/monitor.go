@@ -51,7 +51,6 @@ func (s *Scheduler) monitorParked() {
 	var candidate kv.Stamp
 	var candidateTime time.Duration
 	for ; !s.isClosed.Load(); host.Sleep(s.host, monitorPeriod) {
-		s.stalls.sampleFrontier()
 		now, newest := s.host.Now(), s.store.GetNewestStamp()
 		s.observeCatalog(newest)
 		if s.cache.GetFrontier().GetMinimum() >= candidate.Timestamp || now-candidateTime >= recentStampDelay {
@@ -114,6 +113,10 @@ func (s *Scheduler) monitorStaleness() {
 		s.overdue.Store(overdue)
 		isStalled := s.cache.GetFrontier().GetMinimum() <= overdue
 		s.visitQueries(!isStalled, func(q *query) { s.checkStaleness(q, startTime, s.cache.GetFrontier(), overdue) })
+		s.mutex.Lock()
+		admissions := slices.Concat(s.stampRequests.serving, s.stampRequests.admissions)
+		s.mutex.Unlock()
+		notifyLateStarts(admissions, startTime, "the subscription is waiting for a timestamp or the catalog")
 		// Checking every read set during a stall takes at most half of a core.
 		host.Sleep(s.host, max(staleCheckPeriod, s.host.Now()-startTime))
 	}
@@ -124,7 +127,7 @@ func (s *Scheduler) monitorStaleness() {
 // every subscription in turn.
 func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Frontier, overdue kv.Timestamp) {
 	q.mutex.Lock()
-	label, readSet := q.current.label.Timestamp, q.readSet
+	label, readSet, waiting := q.current.label.Timestamp, q.readSet, q.waiting
 	isLate := q.state != idle && (now-q.pendingSince >= staleDelay || q.firstChangedAt > label && q.firstChangedAt <= overdue)
 	q.mutex.Unlock()
 	unresolved := readSet.SkipResolved(frontier, overdue+1)
@@ -144,11 +147,11 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 		q.cell.isPending.Store(true)
 	}
 	q.mutex.Unlock()
+	holder := "the query is waiting for a worker or for storage"
 	if len(recipients) == 0 {
+		notifyLateStarts(waiting, now, holder)
 		return
 	}
-
-	holder := "the query is waiting for a worker or for storage"
 	switch {
 	case overdue == unknownTimestamp:
 		holder = "the timestamp oracle has not answered"
@@ -160,6 +163,15 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	}
 	for _, u := range recipients {
 		u.deliverStale(q, label, holder)
+	}
+}
+
+// notifyLateStarts tells the subscriptions that have no first result after staleDelay, over all the queues that they have passed.
+func notifyLateStarts(subscriptions []*Subscription, now time.Duration, holder string) {
+	for _, u := range subscriptions {
+		if now-u.startTime >= staleDelay {
+			u.deliverStale(nil, 0, holder)
+		}
 	}
 }
 

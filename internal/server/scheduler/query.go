@@ -144,6 +144,8 @@ type query struct {
 
 	state        queryState
 	cause        cause
+	charged      callerSet     // while it is queued for a run
+	level        int           // at which it was queued last; batch.MaxLevel in a flow without levels
 	herd         *herd         // the last one that the query was part of
 	pendingSince time.Duration // when the query last left the state idle, or got a label
 	// pinned is the lowest stamp of the next label. Unlike target it stays fixed while the query
@@ -221,6 +223,7 @@ func (s *Scheduler) findQueryByClaims(called invocation, claimNames []string, id
 
 func (s *Scheduler) removeQuery(q *query) {
 	q.isRemoved.Store(true)
+	q.charged.endCharge(0)
 	if q.state == backingOff {
 		q.retryTimer.Stop()
 	}
@@ -309,7 +312,11 @@ func (s *Scheduler) regroupMembers(q *query, claimNames []string, identity funct
 		}
 		if destination != q {
 			s.resizeQuery(q, q.memberCount-1, q.intervalCount)
-			s.addMember(destination, u, chooseNewer(label, q.target), q.cause)
+			reason := q.cause
+			if reason.flow.IsNewWork { // and so perhaps the flow of another caller
+				reason = s.getFirstRunCause(u)
+			}
+			s.addMember(destination, u, chooseNewer(label, q.target), reason)
 		}
 		if destination.key != q.key { // u has waited since then for the result that it still lacks
 			destination.mutex.Lock()

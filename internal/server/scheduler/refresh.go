@@ -47,6 +47,8 @@ func (q *query) RunJob(owner *batch.Worker) {
 	if !ok {
 		return
 	}
+	var processorTime time.Duration
+	defer func() { w.charged.endCharge(processorTime) }()
 	if unresolved := r.chooseStamp(s.cache.GetFrontier()); len(unresolved) > 0 {
 		s.awaitFrontier(&r, unresolved)
 		return
@@ -69,13 +71,14 @@ func (q *query) RunJob(owner *batch.Worker) {
 		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: s.isStalled,
 	})
 	runTime := s.host.Now() - startTime
+	processorTime = runTime - w.blockedTime
 	if unresolved, ok := errors.AsType[*cache.UnresolvedError](err); ok {
-		s.abortRun(&r, unresolved.Span)
+		s.abortRun(&r, unresolved.Span, outcome.ClaimsRead)
 	} else if stalled, ok := errors.AsType[*cache.StalledError](err); ok {
 		r.stamp = chooseNewer(r.stamp, s.store.GetNewestStamp())
-		s.abortRun(&r, stalled.Span)
+		s.abortRun(&r, stalled.Span, outcome.ClaimsRead)
 	} else if err != nil {
-		s.failRefresh(&r, err, outcome.ClaimsRead, runTime-w.blockedTime > slowRunTime)
+		s.failRefresh(&r, err, outcome.ClaimsRead, processorTime > slowRunTime)
 	} else {
 		s.publishRun(&r, w, &outcome, runTime)
 	}
@@ -90,6 +93,10 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 	if w.IsOverdue() && q.cause.flow != s.backlog.flow {
 		q.cause.flow = s.backlog.flow
 		s.pool.AddTo(q.cause.flow, q)
+		return refresh{}, false
+	}
+	if q.charged.getLevel() > q.level {
+		s.enqueueQuery(q)
 		return refresh{}, false
 	}
 	if !w.Enter(&q.profile.class) {
@@ -122,6 +129,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		r.stamp, r.newerStamps, r.isProbe = chooseNewer(r.stamp, recent), [2]kv.Stamp{}, true
 	}
 	q.state, q.isProbing, q.cause.urgency = running, false, served
+	w.charged, q.charged = q.charged, callerSet{}
 	return r, true
 }
 
@@ -147,7 +155,9 @@ func (r *refresh) chooseStamp(frontier kv.Frontier) cache.ReadSet {
 	return unresolved
 }
 
-func (s *Scheduler) abortRun(r *refresh, span kv.Span) {
+// abortRun parks only the members whose claims lead to span.
+func (s *Scheduler) abortRun(r *refresh, span kv.Span, claimsRead []string) {
+	s.regroupAfterFailure(r, claimsRead)
 	s.metrics.abortedRuns.Inc()
 	r.wasAborted = true
 	s.awaitFrontier(r, cache.NewReadSet(span))

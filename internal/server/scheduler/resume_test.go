@@ -71,10 +71,10 @@ func TestResumedSubscriptionsWaitWhileRerunsAreLate(t *testing.T) {
 	})
 }
 
-func TestSubscriptionsThatWaitForAStampAreBounded(t *testing.T) {
+func TestOnlyNewSubscriptionsThatWaitForAStampAreBounded(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.store.stampDelay.Store(int64(time.Second))
-		first := f.subscribe(newResumedRequest("get", "a"))
+		first := f.subscribe(newRequest("get", "a"))
 		for range maxAdmissionCount {
 			subscription, err := f.Subscribe(first.request, first)
 			require.NoError(t, err)
@@ -82,9 +82,11 @@ func TestSubscriptionsThatWaitForAStampAreBounded(t *testing.T) {
 		}
 		_, err := f.Subscribe(first.request, first)
 		require.Equal(t, errorcode.Overloaded, function.ToError(err).Code)
+		resumed := f.subscribe(newResumedRequest("get", "a"))
 		f.store.stampDelay.Store(0)
 		sleepFor(time.Second)
-		f.subscribe(newResumedRequest("get", "a")).requireEvents("")
+		resumed.requireEvents("")
+		f.subscribe(newRequest("get", "a")).requireEvents("")
 	})
 }
 

@@ -100,12 +100,30 @@ func (s *Scheduler) enqueueQuery(q *query) {
 	case q.isRemoved.Load():
 	case q.needsThrottling && q.needsRun() && s.startThrottling(q):
 	case q.slowRunCount >= minSlowRunCount && q.needsRun():
-		s.pool.AddAdmitted(q.chooseCaller().request.Flow, q)
-	case q.isProbing:
-		s.pool.AddTo(s.recovery.flow, q)
-	default:
+		q.beginCharge()
+		q.level = batch.MaxLevel
+		for _, flow := range q.charged.getFlows() {
+			s.pool.AddAdmitted(flow, q)
+		}
+	case q.cause.flow.IsNewWork && !q.isProbing:
+		q.level = batch.MaxLevel
 		s.pool.AddTo(q.cause.flow, q)
+	default:
+		s.enqueueAtLevel(q)
 	}
+}
+
+// enqueueAtLevel queues q in a flow that all callers share.
+func (s *Scheduler) enqueueAtLevel(q *query) {
+	flow := q.cause.flow
+	if q.isProbing {
+		flow = s.recovery.flow
+	}
+	if q.needsRun() {
+		q.beginCharge()
+	}
+	q.level = q.charged.getLevel()
+	s.pool.AddToLevel(flow, q.level, q)
 }
 
 // chargeRerun sets how long the next re-run of q is delayed.

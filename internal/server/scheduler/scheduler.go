@@ -59,8 +59,7 @@ type Scheduler struct {
 	// that they get one share together. recovery does the same for what the end of an outage or a parked query needs.
 	backlog, recovery cause
 	registrar         registrar
-	stalls            stallDetector
-	isStalled         func(kv.Span) bool // stalls.isStalled, bound once
+	isStalled         func(kv.Span) bool // cache.IsStalled, bound once
 
 	isClosed  atomic.Bool
 	lastProbe atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
@@ -103,12 +102,11 @@ func New(config Config) *Scheduler {
 		pool:         config.Pool,
 		backlog:      cause{flow: &batch.Flow{IsNewWork: true}, urgency: background},
 		recovery:     cause{flow: &batch.Flow{}, urgency: background},
-		stalls:       stallDetector{store: config.Store, cache: config.Cache},
 		index:        interval.New(),
 		queriesByKey: map[string]*query{},
 		profiles:     map[string]*profile{},
 	}
-	s.isStalled = s.stalls.isStalled
+	s.isStalled = s.cache.IsStalled
 	s.lastProbe.Store(&timestampSample{time: s.startTime})
 	s.recent.Store(&kv.Stamp{})
 	s.deployed.Store(&kv.Stamp{})

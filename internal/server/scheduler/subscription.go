@@ -80,6 +80,7 @@ type Subscription struct {
 	sink      Sink         // nil for a member of a group
 	member    *groupMember // nil otherwise
 	status    StatusSink
+	startTime time.Duration
 	isClosed  atomic.Bool
 
 	// query is nil before admission and after Close. A change holds both Scheduler.mutex and the

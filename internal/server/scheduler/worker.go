@@ -18,6 +18,7 @@ type worker struct {
 	call     function.Call
 
 	// Of the current run:
+	charged     callerSet
 	needsPermit bool // once it reads storage
 	permit      batch.Permit
 	blockedTime time.Duration

@@ -73,17 +73,18 @@ func (f versionedFunction) Run(input *function.Call) (function.Outcome, error) {
 	f.Compute()
 	execution, err := Execute(call, f.catalogVersion, input.Snapshot)
 	f.Compute()
-	if err != nil {
-		return function.Outcome{}, err
+	var outcome function.Outcome
+	if execution.HasReadClaim {
+		outcome.ClaimsRead = []string{UserClaim}
 	}
-	outcome := function.Outcome{Writes: execution.Writes}
+	if err != nil {
+		return outcome, err
+	}
+	outcome.Writes = execution.Writes
 	if encoded := mustMarshal(execution.Result); execution.Result.IsThrown {
 		outcome.Thrown = &function.Error{Code: errorcode.FunctionError, Message: "thrown", Data: encoded}
 	} else {
 		outcome.Value = encoded
-	}
-	if execution.HasReadClaim {
-		outcome.ClaimsRead = []string{UserClaim}
 	}
 	return outcome, nil
 }
