@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"strings"
 
 	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
@@ -67,7 +68,17 @@ func (s *Session) Paginate(query *Query, request PageRequest, accept func(value.
 			acceptedCount++
 		}
 	}
-	return PageEnd{ContinueCursor: base64.RawURLEncoding.EncodeToString(iterator.lastKey)}, nil
+	return PageEnd{ContinueCursor: base64.RawURLEncoding.EncodeToString(iterator.lastKey) + iterator.getCursorSuffix()}, nil
+}
+
+// getCursorSuffix names the direction, since the same key is another position in the opposite one.
+// It is not base64, so a cursor with the other suffix fails to decode. A cursor with no suffix, as
+// rows and jobs from an earlier release may hold, is accepted in both directions.
+func (it *Iterator) getCursorSuffix() string {
+	if it.descending {
+		return ".d"
+	}
+	return ".a"
 }
 
 func (it *Iterator) narrowToPage(request PageRequest) error {
@@ -81,6 +92,10 @@ func (it *Iterator) narrowToPage(request PageRequest) error {
 	}
 	if it.descending {
 		start, end = end, start
+	}
+	if start != nil && end != nil && bytes.Compare(start, end) > 0 {
+		return function.NewError(errorcode.InvalidArguments,
+			"endCursor does not belong to this query: it precedes cursor; start again from the first page")
 	}
 	if start != nil {
 		it.span.Start = start
@@ -102,7 +117,7 @@ func (it *Iterator) parseCursor(name, cursor string) ([]byte, error) {
 	case cursor == rangeEndCursor:
 		return bytes.Clone(it.span.End), nil
 	}
-	key, err := base64.RawURLEncoding.DecodeString(cursor)
+	key, err := base64.RawURLEncoding.DecodeString(strings.TrimSuffix(cursor, it.getCursorSuffix()))
 	if err != nil || len(key) > MaxKeyBytes || !it.span.Contains(key) {
 		return nil, function.NewError(errorcode.InvalidArguments,
 			"%s does not belong to this query; start again from the first page", name)
