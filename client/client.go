@@ -70,6 +70,7 @@ type Client struct {
 	mutex           sync.Mutex
 	connection      *connection // nil while disconnected
 	connectionError error       // why there is no connection
+	identity        *identity   // of the newest token, and so of connection; nil before the first
 	lastID          uint64
 	subscriptions   map[uint64]*Subscription
 	requests        map[uint64]*request

@@ -39,7 +39,6 @@ type connection struct {
 	isWriting     bool
 	drainCause    error         // nil unless draining
 	successor     *dialedSocket // the next connection, set by tryMove
-	identity      identity
 	closeCause    error
 	refreshTimer  *time.Timer
 	failbackTimer *time.Timer

@@ -1,17 +1,22 @@
 package client
 
-import (
-	"errors"
-
-	"github.com/golang-jwt/jwt/v5"
-)
-
-var errIdentityChanged = errors.New("GetToken returned another caller's token before the mutation was answered")
+import "github.com/golang-jwt/jwt/v5"
 
 // identity is what the server scopes request ids to. The zero value is an anonymous caller.
 type identity struct {
 	issuer, subject string
 	opaqueToken     string // a token that is not a JWT, such as the admin's
+}
+
+// setIdentity makes later requests those of the token's caller, and also those that preceded the first token. The caller
+// holds the mutex.
+func (c *Client) setIdentity(token string) {
+	isFirst := c.identity == nil
+	if c.identity = new(parseIdentity(token)); isFirst {
+		for _, pending := range c.requests {
+			pending.identity = c.identity
+		}
+	}
 }
 
 // parseIdentity does not verify the token: the server closes the connection if it is invalid.

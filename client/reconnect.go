@@ -82,6 +82,9 @@ func (c *Client) prepareConnection(probe *dialedSocket, target server) (dialed *
 		probe.discard()
 		return nil, "", err
 	}
+	c.mutex.Lock()
+	c.setIdentity(token)
+	c.mutex.Unlock()
 	if probe != nil {
 		return probe, token, nil
 	}

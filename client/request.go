@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 )
@@ -33,8 +31,8 @@ type request struct {
 	onDone       func(Result, error)
 	stopWatching func() bool
 	isInFlight   bool
-	isInDoubt    bool     // an earlier attempt may have committed
-	identity     identity // of the last attempt
+	isInDoubt    bool      // an earlier attempt may have committed
+	identity     *identity // of the caller, or nil until GetToken has first returned
 	lastError    *Error
 	failureCount int
 }
@@ -93,11 +91,11 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 		return protocol.NewError(errorcode.Overloaded, "the client has %d pending requests, which is the limit", len(c.requests))
 	}
 	if line.Type == protocol.TypeMutation && line.RequestID == "" {
-		line.RequestID = uuid.Must(uuid.NewV7()).String()
+		line.RequestID = protocol.NewRequestID()
 	}
 	c.lastID++
 	line.ID = c.lastID
-	pending := &request{line: line, onDone: onDone}
+	pending := &request{line: line, onDone: onDone, identity: c.identity}
 	pending.stopWatching = context.AfterFunc(ctx, func() { c.abandonRequest(pending, ctx.Err()) })
 	c.requests[line.ID] = pending
 	c.sendRequest(pending)
@@ -109,10 +107,10 @@ func (c *Client) startRequest(ctx context.Context, line protocol.Request, functi
 func (c *Client) sendRequest(pending *request) {
 	switch current := c.connection; {
 	case current == nil || current.drainCause != nil || pending.isInFlight || c.requests[pending.line.ID] != pending:
-	case pending.isInDoubt && pending.line.Type == protocol.TypeMutation && pending.identity != current.identity:
-		go c.abandonRequest(pending, errIdentityChanged) // the server would run it as a new request
+	case *pending.identity != *c.identity:
+		go c.abandonRequest(pending, protocol.NewError(errorcode.Unauthenticated, "GetToken returned another caller's token before the request was answered"))
 	default:
-		pending.isInFlight, pending.identity = true, current.identity
+		pending.isInFlight = true
 		current.send(&pending.line)
 	}
 }

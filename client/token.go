@@ -56,11 +56,13 @@ func (c *connection) refreshToken() {
 	}
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	c.authenticate(token)
+	if c.closeCause == nil {
+		c.client.setIdentity(token)
+		c.authenticate(token)
+	}
 }
 
 // authenticate makes later lines those of the token's caller. The caller holds Client.mutex.
 func (c *connection) authenticate(token string) {
-	c.identity = parseIdentity(token)
 	c.send(&protocol.Request{Type: protocol.TypeAuthenticate, Token: token})
 }

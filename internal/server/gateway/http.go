@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/rs/cors"
 
 	"github.com/readset/readset/internal/errorcode"
@@ -159,7 +158,7 @@ func (g *Gateway) serveMutation(writer http.ResponseWriter, request *http.Reques
 	}
 	g.serveCall(writer, request, principal, &body, func() *protocol.Request {
 		if body.RequestID == nil {
-			body.RequestID = new(uuid.Must(uuid.NewV7()).String())
+			body.RequestID = new(protocol.NewRequestID())
 			writer.Header().Set(requestIDHeader, *body.RequestID)
 		}
 		return &protocol.Request{Type: protocol.TypeMutation, Call: body.Call, RequestID: *body.RequestID}
