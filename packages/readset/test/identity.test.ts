@@ -96,3 +96,33 @@ test("a paginated list never shows the old user's rows after setAuth", async (t)
   client.setAuth(() => ben);
   assert.deepEqual([shownResults.flat(), list.getState().status], [[], "LoadingFirstPage"]);
 });
+
+for (const trigger of ["setAuth", "a refresh"]) {
+  test(`listeners that run when ${trigger} changes the user act as the new user, and see no old result`, async (t) => {
+    const { client, server, connection } = await connectToMock(t, scriptTokens(ada, ben));
+    const seenValues: unknown[] = [];
+    let isChanging = false;
+    function handleChange(functionName: string): void {
+      if (!isChanging || client.getPendingMutations().some((call) => call.functionName === functionName)) return;
+      seenValues.push(...subscriptions.map((subscription) => subscription.getState().value));
+      client.mutate(functionName).catch(() => undefined);
+    }
+    const subscriptions = [client.subscribe("m:a", {}, () => handleChange("m:onResult")), client.subscribe("m:b", {})];
+    client.subscribeConnectionState(() => handleChange("m:onConnection"));
+    await connection.receive();
+    await connection.send({ type: "authenticated" });
+    const lines = await connection.receiveMany(2);
+    await connection.send(...lines.map(({ id }) => ({ type: "result", id, timestamp: 4, value: "of ada" })));
+
+    isChanging = true;
+    if (trigger === "setAuth") client.setAuth(() => ben);
+    else await connection.send({ type: "authenticated", expiresInMs: 20 });
+    const next = await server.accept();
+    assert.equal((await next.receive())["token"], ben);
+    isChanging = false;
+    await next.send({ type: "authenticated" });
+    const mutations = next.unreadLines.filter(({ type }) => type === "mutation").map((line) => line["function"]);
+    assert.deepEqual(mutations.sort(), ["m:onConnection", "m:onResult"]);
+    assert.deepEqual([connection.unreadLines, seenValues], [[], new Array(4).fill(undefined)]);
+  });
+}

@@ -198,3 +198,10 @@ test("the optimistic updates of several mutations in flight each show once", asy
   await replies;
   assert.deepEqual([shown, subscription.getState().isOptimistic], [["1", "1,2", "1,2,3", "1,9,2,3"], false]);
 });
+
+test("a request id has the current time after a clock that was ahead is corrected", (t) => {
+  const clock = t.mock.method(Date, "now", () => 0xffff_0000_0000);
+  createRequestId();
+  clock.mock.mockImplementation(() => 0x0123_4567_89ab);
+  assert.match(createRequestId(), /^01234567-89ab-7/);
+});

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { api } from "./api";
-import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
+import { INSECURE_HOST, launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { startTestApp, type Cluster } from "./support/cluster";
 import { createClient } from "./support/mock-server";
 import { servePage } from "./support/page";
@@ -14,7 +14,7 @@ import { waitUntil } from "./support/wait";
 let cluster: Cluster, browser: Browser;
 
 /** Returns a browser profile whose tabs append to the log `t.name`, and which starts offline. */
-async function startProfile(t: TestContext) {
+async function startProfile(t: TestContext, host = "127.0.0.1") {
   const [proxy, pageUrl, context] = [
     await startProxy(cluster.urls[0]!),
     await servePage(t, "offline.tsx"),
@@ -30,9 +30,11 @@ async function startProfile(t: TestContext) {
   });
   proxy.setDown(true);
   const reader = createClient(t, cluster);
-  async function openTab() {
+  async function openTab(parameters: Record<string, string> = {}) {
     const tab = await context.newPage();
-    await tab.goto(`${pageUrl}/?${new URLSearchParams({ url: proxy.url, log: t.name })}`);
+    await tab.goto(
+      `${pageUrl.replace("127.0.0.1", host)}/?${new URLSearchParams({ url: proxy.url, log: t.name, ...parameters })}`,
+    );
     return tab;
   }
   return { proxy, openTab, readLog: async () => (await reader.query(api.logs.read, { id: t.name })).value };
@@ -89,6 +91,50 @@ describe("offline mutations in a browser", NEEDS_BROWSER, () => {
       await waitForStored(tab);
     }
     assert.deepEqual(await readLog(), [1, 2, 3, 0, 0, 0]);
+  });
+
+  test("on plain HTTP they survive a reload, and run once although two tabs restore them", async (t) => {
+    const { proxy, openTab, readLog } = await startProfile(t, INSECURE_HOST);
+    const tab = await openTab();
+    assert.equal(await tab.evaluate(() => isSecureContext), false);
+    await appendEntries(tab, 1, 2);
+    await waitForStored(tab, 1, 2);
+    await tab.reload();
+    await appendEntries(tab, 3);
+    await waitForStored(tab, 1, 2, 3);
+    const otherTab = await openTab();
+    await waitForStored(otherTab, 1, 2, 3);
+    proxy.setDown(false);
+    await Promise.all([waitForStored(tab), waitForStored(otherTab)]);
+    assert.deepEqual(await readLog(), [1, 2, 3]);
+  });
+
+  test("an open tab does not block the deletion of the database, and stores again afterwards", async (t) => {
+    const { openTab } = await startProfile(t);
+    const [tab, otherTab] = [await openTab(), await openTab()];
+    await appendEntries(tab, 1);
+    await waitForStored(tab, 1);
+    const request = await otherTab.evaluateHandle(() => indexedDB.deleteDatabase("readset"));
+    await waitUntil(() => request.evaluate(({ readyState }) => readyState === "done"));
+    await appendEntries(tab, 2);
+    await waitForStored(tab, 1, 2);
+    await tab.reload();
+    await waitForStored(tab, 2);
+  });
+
+  test("a mutation after a reload without a token is its user's, also once the tab has closed", async (t) => {
+    const { proxy, openTab, readLog } = await startProfile(t);
+    const token = cluster.signToken("ada", 3600);
+    const tab = await openTab({ token });
+    await appendEntries(tab, 1);
+    await waitForStored(tab, 1);
+    await tab.goto(tab.url().replace(token, ""));
+    await appendEntries(tab, 2);
+    await waitForStored(tab, 1, 2);
+    await tab.close();
+    proxy.setDown(false);
+    await openTab({ token });
+    await waitUntil(async () => String(await readLog()) === "1,2");
   });
 
   test("those that were in flight at a reload are not repeated", async (t) => {

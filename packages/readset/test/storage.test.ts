@@ -2,7 +2,13 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { ReadsetError, type ClientOptions, type ReadsetClient } from "readset/client";
 import { makeToken } from "./support/cluster";
-import { createClient, makeErrorLine, makeReplyLine, startMockServer } from "./support/mock-server";
+import {
+  createClient,
+  makeErrorLine,
+  makeReplyLine,
+  startMockServer,
+  type MockConnection,
+} from "./support/mock-server";
 import { MemoryStorage } from "./support/storage";
 import { waitUntil } from "./support/wait";
 
@@ -43,6 +49,13 @@ async function storeMutations(client: ReadsetClient, ...functionNames: string[])
 
 function listPending(client: ReadsetClient): string[] {
   return client.getPendingMutations().map(({ functionName }) => functionName);
+}
+
+/** Waits for `count` lines, and returns the functions of all that have arrived. */
+async function receiveFunctionNames(connection: MockConnection, count: number): Promise<unknown[]> {
+  await waitUntil(() => connection.unreadLines.length >= count);
+  await connection.send({ type: "heartbeat" });
+  return connection.unreadLines.splice(0).map((line) => line["function"]);
 }
 
 function failToken(): never {
@@ -139,26 +152,90 @@ test("a user's mutations wait in storage while another user is signed in", async
   assert.doesNotMatch(JSON.stringify([...storage.items]), /an-admin-token/);
 });
 
-test("while getToken fails, mutations are stored for the last user, and move if the user is another", async (t) => {
-  const { storage, startClient } = await startDevice(t);
-  const online = await startClient();
-  await storeMutations(online.client, "m:a");
-  online.client.close();
-  const offline = await startClient({ getToken: failToken });
+/** Returns a token source that fails while its `token` is undefined. */
+function createTokenSource(token?: string) {
+  const source = { token, getToken: (): string => source.token ?? failToken() };
+  return source;
+}
+
+/** Returns a device on which ada has left the mutation "m:a", and has not signed out. */
+async function startUsedDevice(t: TestContext) {
+  const [device, source] = [await startDevice(t), createTokenSource(ada)];
+  const { client } = await device.startClient(source);
+  await device.server.accept();
+  await storeMutations(client, "m:a");
+  client.close();
+  source.token = undefined;
+  return { ...device, source };
+}
+
+test("while the getToken of the last user fails, mutations are stored as that user's", async (t) => {
+  const { source, startClient } = await startUsedDevice(t);
+  const offline = await startClient(source);
+  await storeMutations(offline.client, "m:b");
+  offline.client.setAuth(source.getToken);
+  await storeMutations(offline.client, "m:c");
+  assert.deepEqual(listPending(offline.client), ["m:a", "m:b", "m:c"]);
+  offline.client.close();
+  assert.deepEqual(await receiveFunctionNames(await (await startClient()).connect(), 3), ["m:a", "m:b", "m:c"]);
+});
+
+test("a mutation of a getToken that never had a token runs once that returns the last user's", async (t) => {
+  const { startClient } = await startUsedDevice(t);
+  const source = createTokenSource();
+  const offline = await startClient(source);
   await storeMutations(offline.client, "m:b");
   assert.deepEqual(listPending(offline.client), ["m:a", "m:b"]);
   offline.client.close();
+  source.token = ada;
+  assert.deepEqual(await receiveFunctionNames(await (await startClient(source)).connect(), 2), ["m:a", "m:b"]);
+});
 
-  let token: string | undefined = undefined;
-  const { client, connect } = await startClient({ getToken: () => token ?? failToken() });
-  await storeMutations(client, "m:c");
-  token = ben;
-  assert.equal((await (await connect()).receive())["function"], "m:c");
-  assert.deepEqual([listPending(client), storage.listRecords().length], [["m:c"], 3]);
-  client.close();
-  const returning = await startClient();
-  await storeMutations(returning.client, "m:d");
-  assert.deepEqual(listPending(returning.client), ["m:a", "m:b", "m:d"]);
+test("a mutation of a getToken that never had a token fails when the last user signs in with another", async (t) => {
+  const { storage, outcomes, startClient } = await startUsedDevice(t);
+  const offline = await startClient(createTokenSource());
+  await storeMutations(offline.client, "m:ofBen");
+  offline.client.close();
+  const connection = await (await startClient()).connect();
+  assert.deepEqual(await receiveFunctionNames(connection, 1), ["m:a"]);
+  await waitUntil(() => outcomes.length);
+  assert.deepEqual([outcomes, storage.listRecords().length], [["m:ofBen unauthenticated"], 1]);
+});
+
+test("after setAuth with a failing getToken, the previous user's mutations are hidden and stay apart", async (t) => {
+  const { source, startClient } = await startUsedDevice(t);
+  const { client, connect } = await startClient(source);
+  await waitUntil(() => listPending(client).length);
+  client.setAuth(createTokenSource().getToken);
+  const rejection = assert.rejects(client.mutate("m:ofBen"), { code: "unauthenticated" });
+  await storeMutations(client);
+  assert.deepEqual(listPending(client), ["m:ofBen"]);
+  client.setAuth(() => ada);
+  await rejection;
+  assert.deepEqual(await receiveFunctionNames(await connect(), 1), ["m:a"]);
+});
+
+test("a mutation that was stored for the last user fails if getToken returns another", async (t) => {
+  const { storage, source, startClient } = await startUsedDevice(t);
+  const { client, connect } = await startClient(source);
+  const rejection = assert.rejects(client.mutate("m:b"), { code: "unauthenticated" });
+  await storeMutations(client);
+  source.token = ben;
+  const connection = await connect();
+  await rejection;
+  assert.deepEqual([await receiveFunctionNames(connection, 0), storage.listRecords().length], [[], 1]);
+});
+
+test("a sign-out is stored although this client has stored one before", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  const { client } = await startClient();
+  const isSignedOut = () => [...storage.items.values()].includes("");
+  client.setAuth(undefined);
+  await waitUntil(isSignedOut);
+  await startClient();
+  await waitUntil(() => !isSignedOut());
+  client.setAuth(undefined);
+  await waitUntil(isSignedOut);
 });
 
 test("after a sign-out, a failing getToken restores nothing and stores nothing", async (t) => {
@@ -173,6 +250,7 @@ test("after a sign-out, a failing getToken restores nothing and stores nothing",
   client.mutate("m:b").catch(() => undefined);
   await waitUntil(() => failureCount > 2);
   assert.deepEqual([listPending(client), storage.listRecords().length], [["m:b"], 1]);
+  assert.match((await waitUntil(() => client.getConnectionState().storageError)).message, /no user is signed in/);
 });
 
 test("a client restores neither the mutations of a running client nor those of another cluster", async (t) => {
@@ -241,6 +319,56 @@ test("a full storage is reported, and a mutation is never sent while its record 
   const lines = await next.receiveMany(2);
   assert.deepEqual([lines[0]!["function"], storage.listRecords()], ["m:stored", []]);
   assert.match(client.getConnectionState().storageError!.message, /quota exceeded/);
+});
+
+test("a mutation whose connection closes during the write of its request id gets a new id later", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  const { client, connect } = await startClient();
+  const connection = await connect();
+  const finishWrites = storage.holdWrites();
+  client.mutate("m:a").catch(() => undefined);
+  const unusedId = await waitUntil(() => client.getPendingMutations()[0]?.requestId);
+  connection.socket.terminate();
+  await waitUntil(() => client.getConnectionState().status === "connecting");
+  finishWrites();
+  await waitUntil(() => storage.listRecords()[0]?.includes('"mayBeSent":false'));
+  assert.notEqual((await (await connect()).receive())["requestId"], unusedId);
+});
+
+test("the next client waits for the writes of a closed one, and sends that queue first", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  const first = await startClient();
+  await storeMutations(first.client, "m:a");
+  const finishWrites = storage.holdWrites();
+  first.client.mutate("m:b").catch(() => undefined);
+  first.client.close();
+  const { client, connect } = await startClient({ storage: new MemoryStorage(storage.items) });
+  client.mutate("m:c").catch(() => undefined);
+  const connection = await connect();
+  finishWrites();
+  assert.deepEqual(await receiveFunctionNames(connection, 3), ["m:a", "m:b", "m:c"]);
+});
+
+test("a stored mutation that can be neither updated nor removed does not block later ones", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  const { client, connect } = await startClient();
+  const rejection = assert.rejects(client.mutate("m:stored"), { code: "outcome_unknown", message: /next client/ });
+  await storeMutations(client);
+  storage.beforeWrite = () => Promise.reject(new Error("disk failure"));
+  client.mutate("m:later").catch(() => undefined);
+  assert.deepEqual(await receiveFunctionNames(await connect(), 1), ["m:later"]);
+  await rejection;
+  assert.equal(storage.listRecords().length, 1);
+});
+
+test("a mutation continues in memory if the storage never answers", async (t) => {
+  const { startClient } = await startDevice(t);
+  const hang = () => new Promise<never>(() => undefined);
+  const storage = { getAllKeys: hang, getItem: hang, setItem: hang, removeItem: hang };
+  const { client, connect } = await startClient({ storage });
+  client.mutate("m:a").catch(() => undefined);
+  assert.deepEqual(await receiveFunctionNames(await connect(), 1), ["m:a"]);
+  assert.match(client.getConnectionState().storageError!.message, /no result/);
 });
 
 test("format version 1 is restored, and a damaged record is reported and kept", async (t) => {

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { createServer, type AddressInfo } from "node:net";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { ReadsetClient } from "readset/client";
 import { applySplices } from "../src/client/protocol";
 import { api } from "./api";
@@ -129,16 +129,67 @@ test("a server with a newer protocol is refused with the cause", async (t) => {
 
 test("equal subscriptions share one until the last closes", async (t) => {
   const { client, connection } = await connectToMock(t);
+  await connection.send({ type: "heartbeat" });
+  const values: unknown[] = [];
   const first = client.subscribe("m:q", { a: 1, b: 2 });
+  const second = client.subscribe("m:q", { b: 2, a: 1 }, (state) => values.push(state.value));
   const { id } = await connection.receive();
   await connection.send({ type: "result", id, timestamp: 1, value: "x" });
-  const values: unknown[] = [];
-  const second = client.subscribe("m:q", { b: 2, a: 1 }, (state) => values.push(state.value));
   first.close();
   await connection.send({ type: "result", id, timestamp: 2, value: "y" });
   assert.deepEqual([values, connection.unreadLines], [["x", "y"], []]);
   second.close();
   assert.deepEqual(await connection.receive(), { type: "unsubscribe", id });
+});
+
+/** Opens a subscription with the result "x" at label 1, and then an equal one. */
+async function joinSubscription(t: TestContext) {
+  const { client, connection } = await connectToMock(t);
+  const first = client.subscribe("m:q", {});
+  const { id } = await connection.receive();
+  await connection.send({ type: "result", id, timestamp: 1, value: "x" });
+  const shown: string[] = [];
+  client.subscribe("m:q", {}, ({ value, timestamp, isStale }) =>
+    shown.push(`${String(value)}@${timestamp}${isStale ? " stale" : ""}`),
+  );
+  return { connection, first, shown, id, renewalId: (await connection.receive()).id };
+}
+
+test("a subscription that joins an open one starts at a fresh label, and they then share one", async (t) => {
+  const { connection, first, shown, id, renewalId } = await joinSubscription(t);
+  await connection.send({ type: "result", id, timestamp: 2, value: "y" });
+  assert.deepEqual([shown, first.getState().value], [[], "y"]);
+  await connection.send({ type: "unchanged", id: renewalId, timestamp: 3 });
+  await connection.send({ type: "delta", id: renewalId, timestamp: 4, splices: [2, 0, "z"] });
+  assert.deepEqual([shown, first.getState().value], [["x@3", "xz@4"], "xz"]);
+  assert.deepEqual(connection.unreadLines, [{ type: "unsubscribe", id }]);
+});
+
+test("the open subscription is kept if it has passed the fresh label", async (t) => {
+  const { connection, shown, id, renewalId } = await joinSubscription(t);
+  await connection.send({ type: "result", id, timestamp: 3, value: "y" });
+  await connection.send({ type: "unchanged", id: renewalId, timestamp: 2 });
+  assert.deepEqual([shown, connection.unreadLines], [["y@3"], [{ type: "unsubscribe", id: renewalId }]]);
+});
+
+test("a joining subscription is stale while its fresh label is refused, and the open one is not", async (t) => {
+  const { connection, first, shown, renewalId } = await joinSubscription(t);
+  await connection.send(makeErrorLine(renewalId, "overloaded", { ended: true }));
+  assert.equal(first.getState().isStale, false);
+  await connection.send({ type: "unchanged", id: (await connection.receive()).id, timestamp: 2 });
+  assert.deepEqual(shown, ["x@1 stale", "x@2"]);
+});
+
+test("no retry of a refused subscription outlives it", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  const timers = t.mock.method(globalThis, "setTimeout");
+  const error = { code: "overloaded", message: "", retryable: true, retryAfterMs: 3_600_000 };
+  const subscription = client.subscribe("m:q", {});
+  await connection.send({ type: "error", id: (await connection.receive()).id, ended: true, error });
+  subscription.close();
+  timers.mock.calls.find((call) => call.arguments[1]! >= error.retryAfterMs)!.arguments[0]();
+  await connection.send({ type: "heartbeat" });
+  assert.deepEqual(connection.unreadLines, []);
 });
 
 test("a retryable refusal is retried, and a final one rejects waiters", async (t) => {

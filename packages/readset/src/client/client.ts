@@ -1,10 +1,10 @@
 import type { PaginationResult } from "../server/pagination.js";
 import type { FunctionReference } from "../server/reference.js";
+import { ClusterStorage } from "./cluster-storage.js";
 import { Connection } from "./connection.js";
 import { callIsolated, createIdentityChangeError, ReadsetError } from "./errors.js";
 import { MutationQueue } from "./mutations.js";
 import { OptimisticLayer, type OptimisticStore } from "./optimistic.js";
-import { ClusterStorage } from "./outbox.js";
 import {
   Paginator,
   type ItemOf,
@@ -81,7 +81,7 @@ export class ReadsetClient {
   readonly #queries: QueryRunner;
   readonly #mutations: MutationQueue;
   readonly #storage: ClusterStorage | undefined;
-  readonly #paginators = new Set<{ forgetPreviousGroup(): void; reset(): void; close(): void }>();
+  readonly #paginators = new Set<{ reset(): void; close(): void }>();
   readonly #stateListeners = new Set<(state: ConnectionState) => void>();
   readonly #pendingListeners = new Set<(mutations: readonly PendingMutation[]) => void>();
   #state: ConnectionState;
@@ -89,7 +89,7 @@ export class ReadsetClient {
   #pendingMutations: readonly PendingMutation[] | undefined;
   #isPendingDeliveryScheduled = false;
   #identity: Identity = {};
-  #hasTokenSource: boolean;
+  #getToken: GetToken | undefined;
   #lastId = 0;
 
   constructor(options: ClientOptions) {
@@ -99,7 +99,7 @@ export class ReadsetClient {
     }
     const urls: readonly string[] = typeof options.urls === "string" ? [options.urls] : options.urls;
     if (storage !== null) checkStorage(storage);
-    this.#hasTokenSource = getToken !== undefined;
+    this.#getToken = getToken;
     this.#connection = new Connection(new ServerList(urls, options), getToken, {
       handleIdentity: (key) => this.#handleIdentity(key),
       handleTokenFailure: () => void this.#presumeLastUser(),
@@ -109,10 +109,12 @@ export class ReadsetClient {
         this.#mutations.handleConnect();
         this.#updateState({ status: "connected", error: undefined });
       },
-      handleDisconnect: (error) => {
+      handleDisconnect: (error, isFailure) => {
+        if (this.#state.status === "closed") return;
         this.#mutations.handleDisconnect();
+        this.#registry.handleDisconnect(isFailure);
         this.#updateState({ status: "connecting", error });
-        this.#registry.handleDisconnect();
+        this.#registry.notifyObservers();
       },
       handleLine: (line, text) => {
         this.#queries.handleLine(line);
@@ -165,12 +167,15 @@ export class ReadsetClient {
   ): PaginatedSubscription<ItemOf<Query>> {
     const call = copyCalls(this.#createCall(query, args));
     const paginator: Paginator<ItemOf<Query>> = new Paginator(
-      (pages, onChange) =>
-        this.#registry.subscribe(
-          pages.map((paginationOpts) => ({ ...call, args: { ...(call.args as object), paginationOpts } })),
-          (values) => values as PaginationResult<ItemOf<Query>>[],
-          onChange,
-        ),
+      {
+        subscribePages: (pages, onChange) =>
+          this.#registry.subscribe(
+            pages.map((paginationOpts) => ({ ...call, args: { ...(call.args as object), paginationOpts } })),
+            (values) => values as PaginationResult<ItemOf<Query>>[],
+            onChange,
+          ),
+        freezePages: (group, onChange) => this.#registry.freezeSubscription(group, onChange),
+      },
       options.initialNumItems,
       listener,
       () => this.#paginators.delete(paginator),
@@ -240,13 +245,13 @@ export class ReadsetClient {
   /** Signs in, or with `undefined` signs out. Subscriptions drop their results and load again. */
   setAuth(getToken: GetToken | undefined): void {
     this.#checkOpen();
-    // Without a known user, this may be a page's first call, for the user of its last visit.
-    if (getToken === undefined || getUserKey(this.#identity)) this.#storage?.setLastUser("");
-    this.#hasTokenSource = getToken !== undefined;
-    // Disconnecting notifies listeners, which must not see the old user's results again.
-    this.#clearResults();
+    if (getToken) this.#storage?.recordSignIn(getToken);
+    else this.#storage?.recordSignOut(this.#getToken);
+    this.#getToken = getToken;
+    // Disconnecting calls listeners, which must neither see the old user's results nor make requests as that user.
+    this.#startIdentity({ isReplacement: this.#identity.isReplacement || Boolean(getUserKey(this.#identity)) });
     this.#connection.setGetToken(getToken);
-    this.#startIdentity();
+    this.#restartSubscriptions();
   }
 
   /** Changes the `affinityKey` option, as after signing in. The client moves if the key's server has room. */
@@ -277,34 +282,45 @@ export class ReadsetClient {
   }
 
   #handleIdentity(key: string): void {
-    if ((this.#identity.key ?? key) !== key) this.#startIdentity();
+    const { key: previousKey, presumedKey = key } = this.#identity;
+    // Either of the two users may have made the mutations that were stored for the presumed one.
+    const isContradicted = previousKey === undefined && presumedKey !== key && key !== "";
+    const hasUserChanged = !isContradicted && (previousKey ?? presumedKey) !== key;
+    if (hasUserChanged) this.#startIdentity({});
     const identity = this.#identity;
     identity.key = key;
-    if (this.#hasTokenSource) this.#storage?.setLastUser(key);
-    this.#mutations.handleIdentity(identity);
+    identity.isUnconfirmed = false;
+    identity.sessionId = this.#getToken && this.#storage?.recordUser(this.#getToken, key).id;
     this.#queries.rejectAll(createIdentityChangeError(), identity);
+    this.#mutations.handleIdentity(identity, isContradicted);
+    if (hasUserChanged) this.#restartSubscriptions();
   }
 
   /** An identity provider often fails offline. Mutations must be stored then too, and the last user's be shown. */
   async #presumeLastUser(): Promise<void> {
-    const identity = this.#identity;
-    const presumedKey = await this.#storage?.getLastUser();
-    const isCurrent = identity === this.#identity && this.#state.status !== "closed";
-    if (!presumedKey || !isCurrent || getUserKey(identity) !== undefined) return;
-    identity.presumedKey = presumedKey;
-    this.#mutations.handleIdentity(identity);
+    const [identity, storage] = [this.#identity, this.#storage];
+    if (!storage || getUserKey(identity) !== undefined) return;
+    const session = storage.openSession(this.#getToken!);
+    const presumedKey = await storage.getLastUser();
+    if (identity !== this.#identity || this.#state.status === "closed" || getUserKey(identity) !== undefined) return;
+    if (presumedKey) {
+      Object.assign(identity, { presumedKey, sessionId: session.id, isUnconfirmed: session.userKey !== presumedKey });
+      this.#mutations.handleIdentity(identity, false);
+    } else if (!this.#state.storageError) {
+      storage.reportError(new Error("mutations are not stored: getToken has failed, and no user is signed in"));
+    }
   }
 
-  #startIdentity(): void {
-    this.#identity = {};
+  /** It calls no listener. `#restartSubscriptions` must follow. */
+  #startIdentity(identity: Identity): void {
+    this.#identity = identity;
     this.#handlePendingChange();
-    this.#clearResults();
-    for (const paginator of this.#paginators) paginator.reset();
+    this.#registry.clearResults();
   }
 
-  #clearResults(): void {
-    for (const paginator of this.#paginators) paginator.forgetPreviousGroup();
-    this.#registry.clearResults();
+  #restartSubscriptions(): void {
+    for (const paginator of this.#paginators) paginator.reset();
+    this.#registry.notifyObservers();
   }
 
   #checkOpen(): void {

@@ -30,8 +30,8 @@ export interface ConnectionListener {
   handleTokenFailure(): void;
   /** The server has accepted the token, and `send` works. */
   handleConnect(): void;
-  /** Reports each lost connection and each failed attempt. */
-  handleDisconnect(cause: Error): void;
+  /** Reports each lost connection and each failed attempt. `isFailure` is false for a change of identity. */
+  handleDisconnect(cause: Error, isFailure: boolean): void;
   /** Throws if the line violates the protocol, which ends the connection. */
   handleLine(line: AddressedLine, text: string): void;
 }
@@ -96,8 +96,7 @@ export class Connection {
   /** Reconnects with another source of tokens. */
   setGetToken(getToken: GetToken | undefined): void {
     this.#getToken = getToken;
-    this.#failureCount = 0;
-    this.#reconnect(new Error("the identity changed"), 0);
+    this.#changeIdentity();
   }
 
   setAffinityKey(affinityKey: string | undefined): void {
@@ -302,8 +301,16 @@ export class Connection {
       attempt.token = token;
       this.send({ type: "authenticate", token });
     } else {
-      this.setGetToken(this.#getToken);
+      this.#changeIdentity(getIdentityKey(token));
     }
+  }
+
+  /** Reports `identityKey` first, so that a request from a listener of the disconnect is the new user's. */
+  #changeIdentity(identityKey?: string): void {
+    this.#failureCount = 0;
+    this.#scheduleConnect(0);
+    if (identityKey !== undefined) this.#listener.handleIdentity(identityKey);
+    this.#listener.handleDisconnect(new Error("the identity changed"), false);
   }
 
   #failOver(attempt: Attempt, cause: Error, retryAfterMs?: number): void {
@@ -314,11 +321,15 @@ export class Connection {
   }
 
   #reconnect(cause: Error, delayMs: number, successor?: DialedSocket): void {
+    this.#scheduleConnect(delayMs, successor);
+    this.#listener.handleDisconnect(cause, true);
+  }
+
+  #scheduleConnect(delayMs: number, successor?: DialedSocket): void {
     this.close();
     this.#successor = successor;
     this.#server = successor?.server ?? this.#server;
     this.#setTimer("reconnect", delayMs, () => void this.#connect());
-    this.#listener.handleDisconnect(cause);
   }
 
   #setTimer(name: TimerName, delayMs: number, callback: () => void): void {

@@ -1,10 +1,15 @@
 /** Releases a lock, and resolves once another client can take it. */
 export type ReleaseLock = () => Promise<void>;
 
-/** The locks of a runtime without Web Locks, such as React Native, whose clients all run in one process. */
+/** The locks of a runtime without Web Locks, such as React Native or a page on plain HTTP. */
 const processLocks = new Set<string>();
 
-export function getWebLocks(): LockManager | undefined {
+/** Reports whether a lock excludes every client that can reach the storage. Node's Web Locks cover one process. */
+export function areLocksExclusive(): boolean {
+  return globalThis.isSecureContext && getWebLocks() !== undefined;
+}
+
+function getWebLocks(): LockManager | undefined {
   return (globalThis.navigator as Partial<Navigator> | undefined)?.locks;
 }
 

@@ -1,7 +1,9 @@
 import { getBackoffMs } from "./backoff.js";
+import type { ClusterStorage } from "./cluster-storage.js";
 import type { Connection } from "./connection.js";
 import { createIdentityChangeError, ReadsetError, toError } from "./errors.js";
-import { Outbox, OutboxEntry, type ClusterStorage, type MutationRecord } from "./outbox.js";
+import { OutboxEntry, type MutationRecord } from "./outbox-entry.js";
+import { Outbox } from "./outbox.js";
 import { createRequestId, decodeError, type AddressedLine } from "./protocol.js";
 import { getUserKey, isSameUser, type Identity } from "./token.js";
 import type { PendingMutation, Reply } from "./types.js";
@@ -11,6 +13,9 @@ const MAX_WINDOW_COUNT = 256;
 const MAX_WINDOW_LENGTH = 1024 * 1024;
 /** How often the queue looks for the mutations of closed tabs, and repeats writes that failed. */
 const STORAGE_INTERVAL_MS = 10_000;
+/** A stored mutation whose request id cannot be stored blocks the queue for this many retries. */
+const MAX_STORAGE_RETRY_COUNT = 5;
+const STORAGE_RETRY_MS = 1000;
 
 export interface MutationRequest {
   record: MutationRecord;
@@ -33,6 +38,8 @@ interface QueuedMutation extends MutationRequest {
   /** Of the arguments' JSON. */
   readonly length: number;
   entry?: OutboxEntry | undefined;
+  /** What `record` was before this client set `mayBeSent`. */
+  unsentRecord?: MutationRecord | undefined;
   /** This client has sent it. */
   isAttempted: boolean;
   /** An attempt that has no answer may have committed. */
@@ -60,7 +67,10 @@ export class MutationQueue {
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
 
   #outbox: Outbox | undefined;
+  #identity: Identity = {};
   #restoreCount = 0;
+  #storageRetryCount = 0;
+  #storageRetryTimer: ReturnType<typeof setTimeout> | undefined;
   readonly #storageTimer: ReturnType<typeof setInterval> | undefined;
 
   constructor(
@@ -81,7 +91,11 @@ export class MutationQueue {
   }
 
   listPending(identity: Identity): PendingMutation[] {
-    return this.#mutations.filter((mutation) => isSameUser(mutation.identity, identity)).map(describeMutation);
+    const mayBeOtherUser = identity.isUnconfirmed && identity.isReplacement;
+    return this.#mutations
+      .filter((mutation) => isSameUser(mutation.identity, identity))
+      .filter((mutation) => !mayBeOtherUser || mutation.identity.sessionId === identity.sessionId)
+      .map(describeMutation);
   }
 
   add(request: MutationRequest): void {
@@ -94,22 +108,26 @@ export class MutationQueue {
     if (!mutation.entry) this.#save(mutation);
   }
 
-  /** Precedes each connection. It drops the mutations of other users, which the server would run as this one. */
-  handleIdentity(identity: Identity): void {
+  /**
+   * Precedes each connection. It drops the mutations of other users, which the server would run as this one. If
+   * `isContradicted`, the user of `identity` is not the presumed one, and its mutations fail.
+   */
+  handleIdentity(identity: Identity, isContradicted: boolean): void {
     const userKey = getUserKey(identity)!;
-    const previousOutbox = this.#outbox;
-    const cause = createIdentityChangeError();
     const foreign = this.#mutations.filter((mutation) => !isSameUser(mutation.identity, identity));
-    if (this.storage && previousOutbox?.identityKey !== userKey) {
-      for (const mutation of this.#mutations) {
-        if (isSameUser(mutation.identity, identity)) this.#removePresumedRecord(mutation, cause);
-      }
-      this.#outbox = new Outbox(this.storage, userKey, previousOutbox?.close());
+    this.#identity = identity;
+    for (const mutation of this.#mutations.filter((mutation) => isContradicted && mutation.identity === identity)) {
+      this.#cancel(mutation, createUnknownUserError(mutation));
+    }
+    if (this.storage && this.#outbox?.identityKey !== userKey) {
+      this.#outbox?.close();
+      this.#outbox = new Outbox(this.storage, userKey);
       this.#restore();
     }
+    this.#resolveUnconfirmed();
     for (const mutation of this.#mutations) if (!mutation.entry) this.#save(mutation);
     this.listener.handleChange();
-    this.#abandon(foreign, cause);
+    this.#abandon(foreign, createIdentityChangeError());
   }
 
   handleConnect(): void {
@@ -120,6 +138,14 @@ export class MutationQueue {
   handleDisconnect(): void {
     for (const mutation of this.#inFlight.values()) mutation.isInDoubt = true;
     this.#inFlight.clear();
+    // The request id of a mutation that was not sent after all would expire while the client is offline.
+    for (const mutation of this.#mutations) {
+      if (!mutation.unsentRecord || mutation.isAttempted) continue;
+      mutation.record = mutation.unsentRecord;
+      mutation.unsentRecord = undefined;
+      this.#save(mutation);
+      this.listener.handleChange();
+    }
   }
 
   handleLine(line: AddressedLine): void {
@@ -140,9 +166,10 @@ export class MutationQueue {
 
   close(cause: Error): void {
     clearTimeout(this.#retryTimer);
+    clearTimeout(this.#storageRetryTimer);
     clearInterval(this.#storageTimer);
     this.handleDisconnect();
-    void this.#outbox?.close();
+    this.#outbox?.close();
     this.#outbox = undefined;
     this.#abandon([...this.#mutations], cause);
   }
@@ -154,7 +181,7 @@ export class MutationQueue {
       length: JSON.stringify(request.record.call.args).length,
       entry,
       isAttempted: false,
-      isInDoubt: request.record.mayBeSent,
+      isInDoubt: request.record.mayBeSent || entry?.isClaimedElsewhere === true,
       isCancelled: false,
       handleAbort: () => {
         this.#cancel(mutation, toError(request.signal?.reason));
@@ -177,13 +204,45 @@ export class MutationQueue {
       if (!mutation.record.mayBeSent) {
         // An id expires by its own age, so it is created now and not when the mutation was queued.
         const requestId = mutation.record.requestId ?? createRequestId();
+        mutation.unsentRecord = mutation.record;
         mutation.record = { ...mutation.record, requestId, mayBeSent: true };
         this.#save(mutation);
       }
       const { entry } = mutation;
-      isBlocked ||= entry !== undefined && (entry.isWriting || entry.record?.mayBeSent === false);
-      if (!isBlocked) this.#send(mutation);
+      if (entry?.needsFirstSave) this.#save(mutation);
+      isBlocked ||= entry?.isWriting === true;
+      if (isBlocked) continue;
+      if (entry) {
+        if (!entry.sendableId) return this.#handleUnsendable(mutation, entry);
+        if (entry.record) this.#storageRetryCount = 0;
+        if (entry.sendableId !== mutation.record.requestId) {
+          mutation.record = { ...mutation.record, requestId: entry.sendableId };
+        }
+        mutation.isInDoubt ||= entry.isClaimedElsewhere;
+      }
+      this.#send(mutation);
     }
+  }
+
+  /** Handles a mutation that would run twice if it were sent, since another client may use another request id. */
+  #handleUnsendable(mutation: QueuedMutation, entry: OutboxEntry): void {
+    if (entry.isRemovedElsewhere && !mutation.onSettled) {
+      this.#remove(mutation); // the other client has reported its outcome
+    } else if (entry.isRemovedElsewhere) {
+      const cause = new Error("another client has removed it from the storage");
+      this.#settle(mutation, createUnknownOutcome(mutation, "may have committed", cause));
+    } else if (this.#storageRetryCount >= MAX_STORAGE_RETRY_COUNT) {
+      const cause = new Error("its request id could not be stored");
+      this.#settle(mutation, createUnknownOutcome(mutation, "is left for the next client of its user", cause));
+    } else {
+      this.#storageRetryTimer ??= setTimeout(() => {
+        this.#storageRetryTimer = undefined;
+        this.#storageRetryCount++;
+        this.#repeatFailedWrites();
+      }, STORAGE_RETRY_MS);
+      return;
+    }
+    queueMicrotask(() => this.#sendWindow());
   }
 
   #send(mutation: QueuedMutation): void {
@@ -230,8 +289,9 @@ export class MutationQueue {
       this.#settle(mutation, cause);
     } else if (!mutation.isCancelled) {
       mutation.isCancelled = true;
-      void entry.remove().then(() => {
-        this.#settle(mutation, entry.record ? createUnknownOutcome(mutation, "is still stored", cause) : cause);
+      void entry.revoke().then((isRevoked) => {
+        const state = "is still stored, or another client has restored it";
+        this.#settle(mutation, isRevoked ? cause : createUnknownOutcome(mutation, state, cause));
         this.#sendWindow();
       });
     }
@@ -242,7 +302,7 @@ export class MutationQueue {
     for (const mutation of mutations) {
       const { entry } = mutation;
       if (mutation.isCancelled) continue;
-      if (!entry?.record && !entry?.isWriting) {
+      if (!entry?.mayBeStored) {
         this.#cancel(mutation, cause);
       } else if (mutation.onSettled) {
         this.#settle(
@@ -274,6 +334,8 @@ export class MutationQueue {
   #save(mutation: QueuedMutation): void {
     const outbox = this.#outbox;
     if (!outbox || outbox.identityKey !== getUserKey(mutation.identity) || mutation.isCancelled) return;
+    const { isUnconfirmed, sessionId } = mutation.identity;
+    if (isUnconfirmed) mutation.record = { ...mutation.record, unconfirmedSessionId: sessionId! };
     mutation.entry ??= new OutboxEntry(outbox);
     void mutation.entry.save(mutation.record).then(() => {
       this.listener.handleChange();
@@ -281,21 +343,24 @@ export class MutationQueue {
     });
   }
 
-  /** Removes a record that was stored for the last user while `getToken` failed, now that the user is another. */
-  #removePresumedRecord(mutation: QueuedMutation, cause: Error): void {
-    const { entry } = mutation;
-    if (mutation.isCancelled) return;
-    mutation.entry = undefined;
-    // The next outbox writes nothing until the last has closed, so the mutation never has two records.
-    void entry?.remove().then(() => {
-      if (entry.record) this.#finish(mutation, createUnknownOutcome(mutation, "is stored for the last user", cause));
-    });
+  /** Once there is a token, the unconfirmed mutations of its session are its user's. Those of other sessions fail. */
+  #resolveUnconfirmed(): void {
+    const identity = this.#identity;
+    if (identity.key === undefined) return;
+    for (const mutation of [...this.#mutations]) {
+      const { unconfirmedSessionId, ...record } = mutation.record;
+      if (unconfirmedSessionId === undefined || !isSameUser(mutation.identity, identity)) continue;
+      if (unconfirmedSessionId === identity.sessionId) this.#save(Object.assign(mutation, { record, identity }));
+      else this.#cancel(mutation, createUnknownUserError(mutation));
+    }
+  }
+
+  #repeatFailedWrites(): void {
+    for (const mutation of this.#mutations) if (mutation.entry?.hasSaveFailed) this.#save(mutation);
   }
 
   #synchronizeStorage(): void {
-    for (const mutation of this.#mutations) {
-      if (!mutation.entry?.isWriting && mutation.entry?.record !== mutation.record) this.#save(mutation);
-    }
+    this.#repeatFailedWrites();
     // While offline, the mutations of a tab that reloads are left for its next page, which shows them and keeps order.
     if (this.connection.isConnected) this.#restore();
   }
@@ -317,12 +382,18 @@ export class MutationQueue {
     const getRank = ({ isAttempted, entry }: QueuedMutation) =>
       isAttempted ? 0 : (entry?.position ?? Number.MAX_SAFE_INTEGER);
     this.#mutations = [...this.#mutations, ...restored].sort((a, b) => getRank(a) - getRank(b));
+    this.#resolveUnconfirmed();
     this.listener.handleChange();
   }
 }
 
 function createUnknownOutcome({ record }: QueuedMutation, state: string, cause: Error): ReadsetError {
   return new ReadsetError("outcome_unknown", `mutation ${record.call.function} ${state}: ${cause.message}`, { cause });
+}
+
+function createUnknownUserError({ record }: QueuedMutation): ReadsetError {
+  const message = `mutation ${record.call.function} was made while getToken failed, and its user is unknown`;
+  return new ReadsetError("unauthenticated", message);
 }
 
 /** Returns the same object for as long as its fields are unchanged. */

@@ -1,73 +1,22 @@
-// The stored form of pending mutations. Format version 1 has these keys, in which USER and SERVERS are hashes:
-//
-//   readset/1/USER/SERVERS/QUEUE/POSITION   a MutationRecord as JSON
-//   readset/1/last-user/SERVERS             the USER who was last signed in
-
 import { v4 as createQueueId } from "uuid";
-import { acquireFreeLocks, type ReleaseLock } from "./locks.js";
-import { hashText, type Call } from "./protocol.js";
-import type { MutationStorage } from "./storage.js";
+import { ClaimTable } from "./claims.js";
+import { KEY_PREFIX, type ClusterStorage } from "./cluster-storage.js";
+import { toError } from "./errors.js";
+import { acquireFreeLocks, areLocksExclusive, type ReleaseLock } from "./locks.js";
+import { OutboxEntry, type MutationRecord } from "./outbox-entry.js";
 
-const KEY_PREFIX = "readset/1";
-
-export interface MutationRecord {
-  call: Call;
-  /** In milliseconds since the epoch. */
-  queuedAt: number;
-  /** The caller's, or one that was generated when `mayBeSent` became true. */
-  requestId?: string;
-  /** Storage has this flag before the first attempt is sent. */
-  mayBeSent: boolean;
-}
-
-/** The part of a storage that belongs to one cluster. Two clients have the same cluster if they share a URL. */
-export class ClusterStorage {
-  readonly serverHashes: readonly string[];
-  readonly #lastUserKey: string;
-  /** Chains the operations on `#lastUserKey`. */
-  #lastUser: Promise<string> | undefined;
-
-  constructor(
-    readonly items: MutationStorage,
-    urls: readonly string[],
-    /** Called with each failure, and with undefined after a mutation was stored. */
-    readonly reportError: (error: Error | undefined) => void,
-  ) {
-    this.serverHashes = urls.map((url) => hashText(url.replace(/\/+$/, "")).slice(0, 12)).sort();
-    this.#lastUserKey = `${KEY_PREFIX}/last-user/${this.serverHashes.join()}`;
-  }
-
-  /** Resolves to the identity key of the user who was last signed in, or to "" after a sign-out. */
-  getLastUser(): Promise<string> {
-    return (this.#lastUser ??= this.items.getItem(this.#lastUserKey).then(
-      (identityKey) => identityKey ?? "",
-      (cause) => (this.reportFailure("read the last user", cause), ""),
-    ));
-  }
-
-  setLastUser(identityKey: string): void {
-    this.#lastUser = this.getLastUser().then(async (previousKey) => {
-      try {
-        if (identityKey !== previousKey) await this.items.setItem(this.#lastUserKey, identityKey);
-      } catch (cause) {
-        this.reportFailure("record the last user", cause);
-      }
-      return identityKey;
-    });
-  }
-
-  reportFailure(action: string, cause: unknown): void {
-    this.reportError(new Error(`the storage failed to ${action}: ${String(cause)}`, { cause }));
-  }
-}
+/** The outboxes of this process that are closed, but hold their locks until their writes are done. */
+const closingOutboxes = new Map<Outbox, Promise<unknown>>();
 
 /**
  * The stored mutations of one user that one client is responsible for.
  *
  * A client writes to a queue of its own, and locks it for as long as it runs. A queue without a lock is an orphan, which
- * another client locks and restores. So each record has one writer, and never gets two request ids.
+ * another client locks and restores. So each record has one writer, and never gets two request ids. Where locks do not
+ * reach other processes, the queue of a running client looks like an orphan too, and clients agree on ids through `claims`.
  */
 export class Outbox {
+  readonly claims: ClaimTable | undefined;
   readonly #userPrefix: string;
   readonly #queueName: string;
   readonly #locks = new Map<string, ReleaseLock>();
@@ -75,22 +24,33 @@ export class Outbox {
   /** Precedes every write, so that new positions follow the restored ones even if the clock has gone back. */
   #lastRestore: Promise<unknown>;
   #lastPosition = 0;
+  #restoreError: Error | undefined;
+  readonly #restoredKeys = new Set<string>();
 
   constructor(
     readonly storage: ClusterStorage,
     readonly identityKey: string,
-    previousClosed: Promise<void> | undefined,
   ) {
+    const queueId = createQueueId();
+    this.claims = areLocksExclusive() ? undefined : new ClaimTable(storage.items, queueId);
     this.#userPrefix = `${KEY_PREFIX}/${identityKey || "anonymous"}/`;
-    this.#queueName = `${this.#userPrefix}${storage.serverHashes.join()}/${createQueueId()}`;
-    this.#lastRestore = this.track(this.#lockOwnQueue(previousClosed));
+    this.#queueName = `${this.#userPrefix}${storage.serverHashes.join()}/${queueId}`;
+    this.#lastRestore = this.track(this.#lockOwnQueue());
   }
 
   /** Takes over the user's orphaned queues, and returns their entries. It reports failures and does not reject. */
   restore(): Promise<OutboxEntry[]> {
-    const entries = this.#lastRestore
-      .then(() => this.#readOrphans())
-      .catch((cause) => (this.storage.reportFailure("restore pending mutations", cause), []));
+    const entries = this.#lastRestore.then(async () => {
+      try {
+        const orphans = await this.#readOrphans();
+        this.#restoreError = undefined;
+        return orphans;
+      } catch (cause) {
+        this.#restoreError = toError(cause);
+        this.storage.reportFailure("restore pending mutations", cause);
+        return [];
+      }
+    });
     this.#lastRestore = entries;
     return this.track(entries);
   }
@@ -99,6 +59,8 @@ export class Outbox {
   async allocateKey(): Promise<string> {
     await this.#lastRestore;
     if (!this.#locks.has(this.#queueName)) throw new Error("the queue could not be locked");
+    // A record cannot be sent until its claims have been read.
+    if (this.claims && this.#restoreError) throw this.#restoreError;
     // The time orders the queues of several tabs.
     this.#lastPosition = Math.max(this.#lastPosition + 1, Date.now());
     return `${this.#queueName}/${this.#lastPosition}`;
@@ -111,13 +73,20 @@ export class Outbox {
   }
 
   /** Leaves the records to other clients, once the operations that have started are done. */
-  async close(): Promise<void> {
-    await Promise.all(this.#operations);
-    await Promise.all([...this.#locks.values()].map((release) => release()));
+  close(): void {
+    const released = Promise.all(this.#operations).then(() =>
+      Promise.all([...this.#locks.values()].map((release) => release())),
+    );
+    closingOutboxes.set(
+      this,
+      released.finally(() => closingOutboxes.delete(this)),
+    );
   }
 
-  async #lockOwnQueue(previousClosed: Promise<void> | undefined): Promise<void> {
-    await previousClosed;
+  async #lockOwnQueue(): Promise<void> {
+    for (const [outbox, released] of [...closingOutboxes]) {
+      if (this.#isRestorable(outbox.#queueName)) await released;
+    }
     try {
       for (const [name, release] of await acquireFreeLocks([this.#queueName])) this.#locks.set(name, release);
     } catch (cause) {
@@ -127,107 +96,52 @@ export class Outbox {
 
   async #readOrphans(): Promise<OutboxEntry[]> {
     const { items } = this.storage;
-    const queueNames = new Set((await this.#listKeys()).map(getQueueName).filter((name) => !this.#locks.has(name)));
+    const allKeys = await items.getAllKeys();
+    await this.claims?.removeExpired(allKeys).catch((cause) => this.storage.reportFailure("remove old claims", cause));
+    const queueNames = new Set(this.#selectNewKeys(allKeys).map(getQueueName));
     if (queueNames.size === 0) return [];
-    const locks = await acquireFreeLocks([...queueNames]);
+    const locks = await acquireFreeLocks([...queueNames].filter((name) => !this.#locks.has(name)));
     try {
       // The previous holder of a lock may have written since the first listing.
-      const keys = (await this.#listKeys()).filter((key) => locks.has(getQueueName(key)));
+      const currentKeys = await items.getAllKeys();
+      const isLocked = (name: string) => locks.has(name) || this.#locks.has(name);
+      const keys = this.#selectNewKeys(currentKeys).filter((key) => isLocked(getQueueName(key)));
       const texts = await Promise.all(keys.map((key) => items.getItem(key)));
       for (const [name, release] of locks) this.#locks.set(name, release);
-      return keys.flatMap((key, index) => this.#decodeEntry(key, texts[index]));
+      for (const key of keys) this.#restoredKeys.add(key);
+      const claimedKeys = this.claims?.selectClaimedKeys(keys, currentKeys);
+      return keys.flatMap((key, index) => this.#decodeEntry(key, texts[index], claimedKeys?.has(key) ?? false));
     } catch (error) {
       await Promise.all([...locks.values()].map((release) => release()));
       throw error;
     }
   }
 
-  async #listKeys(): Promise<string[]> {
-    const { items, serverHashes } = this.storage;
-    return (await items.getAllKeys()).filter(
-      (key) => key.startsWith(this.#userPrefix) && serverHashes.some((hash) => key.split("/")[3]?.includes(hash)),
+  #isRestorable(key: string): boolean {
+    const { serverHashes } = this.storage;
+    return key.startsWith(this.#userPrefix) && serverHashes.some((hash) => key.split("/")[3]?.includes(hash));
+  }
+
+  #selectNewKeys(keys: readonly string[]): string[] {
+    return keys.filter(
+      (key) => this.#isRestorable(key) && getQueueName(key) !== this.#queueName && !this.#restoredKeys.has(key),
     );
   }
 
   /** Reports a damaged record and leaves it in place. */
-  #decodeEntry(key: string, text: string | null | undefined): OutboxEntry[] {
+  #decodeEntry(key: string, text: string | null | undefined, isClaimed: boolean): OutboxEntry[] {
+    if (typeof text !== "string") return []; // it was removed after the listing
     try {
-      const record = JSON.parse(text ?? "") as MutationRecord;
+      const record = JSON.parse(text) as MutationRecord;
       if (typeof record.call.function !== "string") throw new TypeError("it names no function");
       if (record.mayBeSent && typeof record.requestId !== "string") throw new TypeError("it has no requestId");
-      const entry = new OutboxEntry(this, key, record);
+      const entry = new OutboxEntry(this, { key, record, isClaimed });
       this.#lastPosition = Math.max(this.#lastPosition, entry.position);
       return [entry];
     } catch (cause) {
       this.storage.reportFailure(`decode the record ${key}`, cause);
       return [];
     }
-  }
-}
-
-/** The key of one mutation. Its writes run in order, report their failures and do not reject. */
-export class OutboxEntry {
-  #key: string | undefined;
-  #record: MutationRecord | undefined;
-  #lastWrite: Promise<void> = Promise.resolve();
-  #pendingWriteCount = 0;
-
-  constructor(
-    readonly outbox: Outbox,
-    key?: string,
-    record?: MutationRecord,
-  ) {
-    this.#key = key;
-    this.#record = record;
-  }
-
-  /** What storage holds. */
-  get record(): MutationRecord | undefined {
-    return this.#record;
-  }
-
-  get isWriting(): boolean {
-    return this.#pendingWriteCount > 0;
-  }
-
-  get position(): number {
-    return this.#key === undefined ? Number.MAX_SAFE_INTEGER : Number(this.#key.slice(this.#key.lastIndexOf("/") + 1));
-  }
-
-  /** If the write fails, it removes a copy without `mayBeSent`, which a restore would send under a second id. */
-  save(record: MutationRecord): Promise<void> {
-    return this.#enqueueWrite(async () => {
-      const { storage } = this.outbox;
-      try {
-        this.#key ??= await this.outbox.allocateKey();
-        await storage.items.setItem(this.#key, JSON.stringify(record));
-        this.#record = record;
-        storage.reportError(undefined);
-      } catch (cause) {
-        storage.reportFailure(`store the mutation ${record.call.function}`, cause);
-        if (record.mayBeSent && !this.#record?.mayBeSent) await this.#removeNow();
-      }
-    });
-  }
-
-  remove(): Promise<void> {
-    return this.#enqueueWrite(() => this.#removeNow());
-  }
-
-  async #removeNow(): Promise<void> {
-    if (!this.#record) return;
-    try {
-      await this.outbox.storage.items.removeItem(this.#key!);
-      this.#record = undefined;
-    } catch (cause) {
-      this.outbox.storage.reportFailure(`remove the record ${this.#key}`, cause);
-    }
-  }
-
-  #enqueueWrite(write: () => Promise<void>): Promise<void> {
-    this.#pendingWriteCount++;
-    this.#lastWrite = this.#lastWrite.then(write).finally(() => this.#pendingWriteCount--);
-    return this.outbox.track(this.#lastWrite);
   }
 }
 

@@ -33,10 +33,12 @@ export const FIRST_PAGE_STATE: PaginatedState<never> = /* @__PURE__ */ Object.fr
   isOptimistic: false,
 });
 
-type SubscribePages<Item> = (
-  pages: PaginationOptions[],
-  listener: () => void,
-) => ViewObserver<PaginationResult<Item>[]>;
+type PageGroup<Item> = ViewObserver<PaginationResult<Item>[]>;
+
+interface PageSource<Item> {
+  subscribePages(pages: PaginationOptions[], listener: () => void): PageGroup<Item>;
+  freezePages(group: PageGroup<Item>, listener: () => void): PageGroup<Item>;
+}
 
 /**
  * A live list that grows page by page. Every page but the last is pinned between two cursors, so the pages partition a
@@ -45,16 +47,16 @@ type SubscribePages<Item> = (
  */
 export class Paginator<Item> extends Observer<PaginatedState<Item>> implements PaginatedSubscription<Item> {
   #pages: PaginationOptions[] = [];
-  #group: ViewObserver<PaginationResult<Item>[]>;
-  /** The state of the previous group, which is shown until the current one has reached its label. */
-  #previous: QueryState<PaginationResult<Item>[]> = LOADING_STATE;
+  #group: PageGroup<Item>;
+  /** A frozen copy of the previous group, which is shown until the current one has reached its label. */
+  #previous: PageGroup<Item> | undefined;
   #shownPages: PaginationResult<Item>[] | undefined;
   #state: PaginatedState<Item> = FIRST_PAGE_STATE;
   /** The highest timestamp that a caller has waited for. */
   #requestedTimestamp = 0;
 
   constructor(
-    private readonly subscribePages: SubscribePages<Item>,
+    private readonly source: PageSource<Item>,
     private readonly initialNumItems: number,
     listener: (state: PaginatedState<Item>) => void,
     private readonly onClose: () => void,
@@ -67,13 +69,14 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     const current = this.#group.getState();
     // A group that another paginator opened earlier may be at an older label than this one has shown.
     const isLoading = !this.#group.hasOutcomeAt(this.#state.timestamp);
-    const { value: pages, error, timestamp: label, isOptimistic } = isLoading ? this.#previous : current;
+    const shown = isLoading ? (this.#previous?.getState() ?? LOADING_STATE) : current;
+    const { value: pages, error, timestamp: label, isOptimistic } = shown;
     const timestamp = Math.max(label, this.#state.timestamp);
     let status: PaginatedState<Item>["status"] = pages?.at(-1)?.isDone ? "Exhausted" : "CanLoadMore";
     if (isLoading) status = pages ? "LoadingMore" : "LoadingFirstPage";
     if (error) status = "Failed";
     const results = pages === this.#shownPages ? this.#state.results : (pages ?? []).flatMap(({ page }) => page);
-    const state = { results, status, error, timestamp, isStale: current.isStale, isOptimistic };
+    const state = { results, status, error, timestamp, isStale: shown.isStale || current.isStale, isOptimistic };
     this.#shownPages = pages;
     if (!isShallowEqual(state, this.#state)) this.#state = state;
     return this.#state;
@@ -85,17 +88,12 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     const cursor = current.value.at(-1)!.continueCursor;
     const pages = [...this.#pages.slice(0, -1), { ...this.#pages.at(-1)!, endCursor: cursor }];
     if (pages.length === MAX_GROUP_SIZE) mergeSmallestNeighbors(pages, current.value);
-    this.#replaceGroup([...pages, { cursor, numItems }], current);
-  }
-
-  /** Keeps the listener from falling back on earlier pages when the current ones are cleared. */
-  forgetPreviousGroup(): void {
-    this.#previous = LOADING_STATE;
+    this.#replaceGroup([...pages, { cursor, numItems }], true);
   }
 
   /** Starts again from the first page. */
   reset(): void {
-    this.#replaceGroup([{ cursor: null, numItems: this.initialNumItems }], LOADING_STATE);
+    this.#replaceGroup([{ cursor: null, numItems: this.initialNumItems }], false);
   }
 
   requestTimestamp(timestamp: number): void {
@@ -113,29 +111,38 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
 
   protected release(): void {
     this.#group.close();
+    this.#setPrevious(undefined);
     this.onClose();
   }
 
-  #subscribe(pages: PaginationOptions[]): ViewObserver<PaginationResult<Item>[]> {
+  #setPrevious(previous: PageGroup<Item> | undefined): void {
+    this.#previous?.close();
+    this.#previous = previous;
+  }
+
+  #handleChange(): void {
+    if (this.#group.getState().value && this.#group.hasOutcomeAt(this.#state.timestamp)) this.#setPrevious(undefined);
+    // The query reads another range or order than before, as after a deploy, so the server refuses the cursors.
+    if (this.#pages.length > 1 && this.#group.getState().error?.code === "invalid_arguments") this.reset();
+    else this.deliverState(FIRST_PAGE_STATE);
+  }
+
+  #subscribe(pages: PaginationOptions[]): PageGroup<Item> {
     const { numItems } = pages.at(-1)!;
     if (!Number.isInteger(numItems) || numItems < 1) {
       throw new RangeError(`numItems must be a positive integer, got ${numItems}`);
     }
-    const group = this.subscribePages(pages, () => {
-      // The query reads another range than before, as after a deploy, so the server refuses the cursors.
-      if (pages.length > 1 && group.getState().error?.code === "invalid_arguments") this.reset();
-      else this.deliverState(FIRST_PAGE_STATE);
-    });
+    const group = this.source.subscribePages(pages, () => this.#handleChange());
     this.#pages = pages;
     return group;
   }
 
   /** Subscribes before it closes the old group, so that the server keeps the results of the pages that both have. */
-  #replaceGroup(pages: PaginationOptions[], previous: QueryState<PaginationResult<Item>[]>): void {
+  #replaceGroup(pages: PaginationOptions[], keepsResults: boolean): void {
     const oldGroup = this.#group;
     this.#group = this.#subscribe(pages);
     this.#group.requestTimestamp(Math.max(this.#state.timestamp, this.#requestedTimestamp));
-    this.#previous = previous;
+    this.#setPrevious(keepsResults ? this.source.freezePages(oldGroup, () => this.#handleChange()) : undefined);
     oldGroup.close();
     this.deliverState(FIRST_PAGE_STATE);
   }

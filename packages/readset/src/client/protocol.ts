@@ -69,7 +69,8 @@ const decoder = new TextDecoder("utf-8", { fatal: true });
 
 /** Returns a new id for the `requestId` option. The servers accept it for 24 hours. */
 export function createRequestId(): string {
-  return v7();
+  // Without `msecs`, the library never goes below the highest time that it has seen, even that of a wrong clock.
+  return v7({ msecs: Date.now() });
 }
 
 export function checkRequestId(requestId: string): void {

@@ -57,7 +57,9 @@ export class QueryRunner {
   /** Rejects every query, except those of `keptIdentity`. */
   rejectAll(cause: Error, keptIdentity?: Identity): void {
     for (const query of [...this.#queries.values()]) {
-      if (!keptIdentity || !isSameUser(query.identity, keptIdentity)) this.#settle(query, cause);
+      const { identity } = query;
+      const isUserUnknown = identity.isUnconfirmed && identity.sessionId !== keptIdentity?.sessionId;
+      if (!keptIdentity || isUserUnknown || !isSameUser(identity, keptIdentity)) this.#settle(query, cause);
     }
   }
 

@@ -6,13 +6,16 @@ import { Stream } from "./stream.js";
 import type { QueryState } from "./types.js";
 import { View, ViewObserver } from "./view.js";
 
-/** The server promises a push within this time, so a subscription that is pinned for longer is stale. */
-const MAX_PINNED_MS = 2000;
+/** A subscription that is pinned for longer is stale. The server allows one that cannot advance the same time. */
+const MAX_PINNED_MS = 1500;
 
 /** The open subscriptions of a client, and the optimistic layers over them. */
 export class SubscriptionRegistry {
   readonly #viewsByKey = new Map<string, View>();
-  readonly #viewsById = new Map<number, View>();
+  readonly #viewsByStream = new Map<Stream, View>();
+  readonly #streamsById = new Map<number, Stream>();
+  /** A connection or an attempt has failed, and none has succeeded since. */
+  #isOffline = false;
   /** In the order of their mutations. */
   #layers: OptimisticLayer[] = [];
 
@@ -32,45 +35,70 @@ export class SubscriptionRegistry {
     }
     const calls = copyCalls(requestedCalls);
     const key = JSON.stringify(calls);
-    const view = this.#viewsByKey.get(key) ?? new View(new Stream(this.allocateId(), calls, this.connection));
+    const view =
+      this.#viewsByKey.get(key) ?? new View(new Stream(calls, this.connection, this.allocateId, this.#streamsById));
     this.#viewsByKey.set(key, view);
-    this.#viewsById.set(view.stream.id, view);
-    // The function of a refused subscription may have been deployed since.
-    view.stream.isEnded = false;
-    view.stream.sendSubscribe();
-    return new ViewObserver(view, select, listener, () => {
+    this.#addView(view, this.#isOffline);
+    return new ViewObserver(view, view.stream.requestFreshSnapshot(), select, listener, () => {
       this.#viewsByKey.delete(key);
-      this.#viewsById.delete(view.stream.id);
-      view.stream.close();
-      this.#pruneLayers();
+      this.#removeView(view);
+    });
+  }
+
+  /** Returns a subscription that stays at the snapshot of `source`, but follows optimistic updates and becomes stale. */
+  freezeSubscription<Value>(source: ViewObserver<Value>, listener: () => void): ViewObserver<Value> {
+    const { stream, snapshot } = source.view;
+    const view = new View(stream.createFrozenCopy(snapshot!));
+    for (const { pinnedSnapshots } of this.#layers) {
+      if (pinnedSnapshots?.get(stream)) pinnedSnapshots.set(view.stream, snapshot);
+    }
+    this.#addView(view, source.getState().isStale);
+    const staleTimer = setTimeout(() => {
+      view.stream.markStale();
+      this.#refreshViews([view]);
+    }, MAX_PINNED_MS);
+    return new ViewObserver(view, 0, source.select, listener, () => {
+      clearTimeout(staleTimer);
+      this.#removeView(view);
     });
   }
 
   handleLine(line: AddressedLine, text: string): void {
-    const view = this.#viewsById.get(line.id);
-    if (!view) return;
-    view.stream.handleLine(line, text);
-    view.refresh(this.#layers);
-    this.#pruneLayers();
+    const stream = this.#streamsById.get(line.id);
+    if (!stream) return;
+    stream.handleLine(line, text);
+    this.#refreshViews([this.#viewsByStream.get(stream)!]);
   }
 
   handleConnect(): void {
-    for (const { stream } of this.#viewsById.values()) stream.sendSubscribe();
+    this.#isOffline = false;
+    for (const stream of this.#viewsByStream.keys()) stream.sendSubscribe();
   }
 
-  handleDisconnect(): void {
-    for (const { stream } of this.#viewsById.values()) stream.handleDisconnect();
-    this.#refreshViews([...this.#viewsById.values()]);
+  /** It calls no listener, so `notifyObservers` must follow. */
+  handleDisconnect(isFailure: boolean): void {
+    this.#isOffline ||= isFailure;
+    for (const view of this.#viewsByStream.values()) {
+      view.stream.handleDisconnect();
+      view.updateState(this.#layers);
+    }
   }
 
+  /** It calls no listener, so `notifyObservers` must follow. */
   clearResults(): void {
     for (const layer of this.#layers) layer.pinnedSnapshots?.clear();
-    for (const { stream } of this.#viewsById.values()) stream.clearResult();
-    this.#refreshViews([...this.#viewsById.values()]);
+    for (const view of this.#viewsByStream.values()) {
+      view.stream.clearResult();
+      view.updateState(this.#layers);
+    }
+  }
+
+  notifyObservers(views = [...this.#viewsByStream.values()]): void {
+    for (const observer of views.flatMap((view) => [...view.observers])) observer.refresh();
   }
 
   close(): void {
-    for (const view of this.#viewsById.values()) view.observers.forEach((observer) => observer.close());
+    for (const view of this.#viewsByStream.values()) view.observers.forEach((observer) => observer.close());
   }
 
   addLayer(layer: OptimisticLayer): void {
@@ -97,12 +125,25 @@ export class SubscriptionRegistry {
     this.#refreshViews(views);
   }
 
+  #addView(view: View, isStale: boolean): void {
+    this.#viewsByStream.set(view.stream, view);
+    if (isStale) view.stream.markStale();
+    view.updateState(this.#layers);
+  }
+
+  #removeView({ stream }: View): void {
+    this.#viewsByStream.delete(stream);
+    stream.close();
+    this.#pruneLayers();
+  }
+
   #listViews(layer: OptimisticLayer): View[] {
-    return [...this.#viewsById.values()].filter((view) => layer.affects(view.stream));
+    return [...this.#viewsByStream.values()].filter((view) => layer.affects(view.stream));
   }
 
   #refreshViews(views: View[]): void {
-    for (const view of views) view.refresh(this.#layers);
+    for (const view of views) view.updateState(this.#layers);
+    this.notifyObservers(views);
     this.#pruneLayers();
   }
 

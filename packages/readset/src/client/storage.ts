@@ -1,5 +1,4 @@
 import { openDB, type IDBPDatabase } from "idb";
-import { getWebLocks } from "./locks.js";
 
 /**
  * A persistent map of strings that holds pending mutations. React Native's `AsyncStorage` is one. A write must be
@@ -15,9 +14,8 @@ export interface MutationStorage {
 const DATABASE_NAME = "readset";
 const STORE_NAME = "mutations";
 
-/** Returns IndexedDB in a browser's secure context. Elsewhere there are no Web Locks, which tabs need to share it. */
 export function createDefaultStorage(): MutationStorage | null {
-  return typeof indexedDB !== "undefined" && getWebLocks() ? new IndexedDbStorage() : null;
+  return typeof indexedDB === "undefined" ? null : new IndexedDbStorage();
 }
 
 export function checkStorage(storage: MutationStorage): void {
@@ -71,7 +69,14 @@ class IndexedDbStorage implements MutationStorage {
   /** Opens the database again after a failure, since a browser may close it at any time. */
   async #useDatabase<T>(operation: (database: IDBPDatabase) => Promise<T>): Promise<T> {
     try {
-      this.#database ??= openDB(DATABASE_NAME, 1, { upgrade: (database) => database.createObjectStore(STORE_NAME) });
+      this.#database ??= openDB(DATABASE_NAME, 1, {
+        upgrade: (database) => database.createObjectStore(STORE_NAME),
+        // An open connection blocks the deletion of the database, and every later `open` waits for that.
+        blocking: (_currentVersion, _blockedVersion, event) => {
+          (event.target as IDBDatabase).close();
+          this.#database = undefined;
+        },
+      });
       return await operation(await this.#database);
     } catch (error) {
       this.#database = undefined;

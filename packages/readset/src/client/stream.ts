@@ -13,70 +13,189 @@ import {
 } from "./protocol.js";
 
 /** The exact answer of each of a stream's calls at one label, or the first error that one threw. */
-export type Snapshot = { timestamp: number } & (
-  { values: readonly unknown[]; thrown?: undefined } | { values?: undefined; thrown: ReadsetError }
-);
+export type Snapshot = {
+  timestamp: number;
+  /** It includes every commit that was acknowledged before the stream sent its `subscribe` line of this number. */
+  generation: number;
+} & Outcome;
+
+type Outcome = { values: readonly unknown[]; thrown?: undefined } | { values?: undefined; thrown: ReadsetError };
+
+/** A second subscription to a stream's calls, which obtains a fresh label. It resumes from `snapshot`. */
+interface Renewal {
+  id: number;
+  snapshot: Snapshot;
+  valueBytes: Uint8Array | undefined;
+}
 
 /** One subscription of the protocol, carried across connections. With several calls it is a group. */
 export class Stream {
   snapshot: Snapshot | undefined;
   /** An error without a label. The next label clears it. */
   failure: ReadsetError | undefined;
-  isStale = false;
   /** The server refused the subscription for good, with `failure`. */
   isEnded = false;
+  /** The server has refused the renewal, or cannot answer it for now. */
+  isRenewalDelayed = false;
 
+  #id: number;
   /** The newest label, which outlives `snapshot` when the identity changes. */
   #timestamp = 0;
+  /** The newest label at which the stream was stale. */
+  #staleTimestamp = -1;
   /** The exact text of the value of `snapshot`. */
   #valueBytes: Uint8Array | undefined;
   #isSent = false;
+  #isClosed = false;
   #failureCount = 0;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
+  /** Counts the `subscribe` lines. */
+  #generation = 0;
+  #requiredGeneration = 0;
+  /** No event has been handled since the last `subscribe` line, so no acknowledgement is newer than that line. */
+  #isGenerationCurrent = false;
+  #renewal: Renewal | undefined;
 
+  /** The stream keeps its ids in `streamsById`. */
   constructor(
-    readonly id: number,
     readonly calls: readonly Call[],
     private readonly connection: Connection,
-  ) {}
+    private readonly allocateId: () => number,
+    private readonly streamsById: Map<number, Stream>,
+  ) {
+    this.#id = this.#registerId();
+  }
 
+  /** Reports whether the stream has been stale since it had the label `timestamp`. */
+  isStaleAt(timestamp = this.#timestamp): boolean {
+    return timestamp <= this.#staleTimestamp;
+  }
+
+  markStale(): void {
+    this.#staleTimestamp = this.#timestamp;
+  }
+
+  /** Asks for a snapshot that includes every commit acknowledged so far, to any client, and returns its generation. */
+  requestFreshSnapshot(): number {
+    this.#requiredGeneration = this.#generation + (this.#isGenerationCurrent ? 0 : 1);
+    // The function of a refused subscription may have been deployed since.
+    this.isEnded = false;
+    this.sendSubscribe();
+    return this.#requiredGeneration;
+  }
+
+  /** Sends the `subscribe` line that is due, if any. A renewal waits for the answer to the line before it. */
   sendSubscribe(): void {
-    if (!this.connection.isConnected || this.isEnded || this.#isSent) return;
-    this.#isSent = true;
-    const resume = { timestamp: this.#timestamp, ...(this.#valueBytes && { hash: hashValue(this.#valueBytes) }) };
-    this.connection.send({
-      type: "subscribe",
-      id: this.id,
-      ...(this.calls.length === 1 ? this.calls[0]! : { group: [...this.calls] }),
-      ...(this.#timestamp > 0 && { resume }),
-    });
+    if (!this.connection.isConnected || this.isEnded || this.#isClosed) return;
+    if (!this.#isSent) {
+      this.#isSent = true;
+      this.#sendSubscribeLine(this.#id);
+    } else if (this.#requiredGeneration > this.#generation && this.snapshot?.generation === this.#generation) {
+      this.#sendRenewal(this.snapshot);
+    }
   }
 
   /** A stream that is not yet subscribed needs no request: its first label will be a fresh timestamp. */
   requestTimestamp(timestamp: number): void {
-    if (this.#isSent && this.#timestamp < timestamp) this.connection.send({ type: "advance", id: this.id, timestamp });
+    if (!this.#isSent || this.#timestamp >= timestamp) return;
+    this.connection.send({ type: "advance", id: this.#id, timestamp });
+    if (this.#renewal) this.connection.send({ type: "advance", id: this.#renewal.id, timestamp });
+  }
+
+  /** Returns a closed stream that stays at `snapshot`. */
+  createFrozenCopy(snapshot: Snapshot): Stream {
+    const copy = new Stream(this.calls, this.connection, this.allocateId, this.streamsById);
+    copy.snapshot = snapshot;
+    copy.#timestamp = snapshot.timestamp;
+    copy.close();
+    return copy;
   }
 
   close(): void {
-    clearTimeout(this.#retryTimer);
-    if (this.#isSent) this.connection.send({ type: "unsubscribe", id: this.id });
+    this.#isClosed = true;
+    this.#cancelRenewal();
+    this.#unsubscribe(this.#id);
   }
 
   handleDisconnect(): void {
-    clearTimeout(this.#retryTimer);
     this.#isSent = false;
-    this.isStale = true;
+    this.#cancelRenewal();
+    this.markStale();
   }
 
-  /** Drops what the previous identity received. The stream must be disconnected. */
+  /** Drops what the previous identity received. The stream must be disconnected before its next line. */
   clearResult(): void {
     this.snapshot = this.failure = this.#valueBytes = undefined;
     this.isEnded = false;
   }
 
   handleLine(line: AddressedLine, text: string): void {
+    if (line.id === this.#renewal?.id) this.#handleRenewalLine(this.#renewal, line, text);
+    else this.#applyLine(line, text);
+    if (line.timestamp !== undefined) this.sendSubscribe();
+  }
+
+  #registerId(): number {
+    const id = this.allocateId();
+    this.streamsById.set(id, this);
+    return id;
+  }
+
+  #unsubscribe(id: number): void {
+    this.streamsById.delete(id);
+    if (this.#isSent) this.connection.send({ type: "unsubscribe", id });
+  }
+
+  #sendSubscribeLine(id: number): void {
+    this.#generation++;
+    this.#isGenerationCurrent = true;
+    queueMicrotask(() => (this.#isGenerationCurrent = false));
+    const resume = { timestamp: this.#timestamp, ...(this.#valueBytes && { hash: hashValue(this.#valueBytes) }) };
+    this.connection.send({
+      type: "subscribe",
+      id,
+      ...(this.calls.length === 1 ? this.calls[0]! : { group: [...this.calls] }),
+      ...(this.#timestamp > 0 && { resume }),
+    });
+  }
+
+  #sendRenewal(snapshot: Snapshot): void {
+    this.#renewal = { id: this.#registerId(), snapshot, valueBytes: this.#valueBytes };
+    this.#sendSubscribeLine(this.#renewal.id);
+  }
+
+  /** Also cancels a retry. */
+  #cancelRenewal(): void {
+    clearTimeout(this.#retryTimer);
+    if (this.#renewal) this.#unsubscribe(this.#renewal.id);
+    this.#renewal = undefined;
+    this.isRenewalDelayed = false;
+  }
+
+  /** At the renewal's first label, the stream keeps whichever of its two subscriptions is further. */
+  #handleRenewalLine(renewal: Renewal, line: AddressedLine, text: string): void {
+    if (line.timestamp === undefined) {
+      this.isRenewalDelayed = true;
+      if (line.type !== "error" || !line.ended) return;
+      this.#scheduleRetry(line.error, () => {
+        this.streamsById.delete(renewal.id);
+        this.#sendRenewal(this.snapshot!);
+      });
+    } else if (line.timestamp <= this.#timestamp) {
+      this.#cancelRenewal();
+      this.snapshot = { ...this.snapshot!, generation: this.#generation };
+    } else {
+      [this.#id, renewal.id] = [renewal.id, this.#id];
+      this.#cancelRenewal();
+      this.snapshot = renewal.snapshot;
+      this.#valueBytes = renewal.valueBytes;
+      this.#applyLine(line, text);
+    }
+  }
+
+  #applyLine(line: AddressedLine, text: string): void {
     if (line.timestamp !== undefined && line.timestamp <= this.#timestamp) {
-      throw new Error(`label ${line.timestamp} of subscription ${this.id} is not above ${this.#timestamp}`);
+      throw new Error(`label ${line.timestamp} of subscription ${line.id} is not above ${this.#timestamp}`);
     }
     switch (line.type) {
       case "result":
@@ -86,24 +205,24 @@ export class Stream {
         // If the delta is invalid, the next connection must ask for a full result.
         const previous = this.#valueBytes;
         this.#valueBytes = undefined;
-        if (!previous) throw new Error(`subscription ${this.id} got a delta before a result`);
+        if (!previous) throw new Error(`subscription ${line.id} got a delta before a result`);
         const bytes = applySplices(previous, line.splices);
         this.#setValue(line.timestamp, parseValue(bytes), bytes);
         break;
       }
       case "unchanged":
-        if (!this.snapshot) throw new Error(`subscription ${this.id} got "unchanged" before a result`);
-        this.#setSnapshot({ ...this.snapshot, timestamp: line.timestamp });
+        if (!this.snapshot) throw new Error(`subscription ${line.id} got "unchanged" before a result`);
+        this.#setSnapshot(line.timestamp, this.snapshot);
         break;
       case "stale":
-        this.isStale = true;
+        this.markStale();
         break;
       case "error":
         if (line.timestamp === undefined) {
           this.#handleFailure(line.error, line.ended ?? false);
         } else {
           this.#valueBytes = undefined;
-          this.#setSnapshot({ timestamp: line.timestamp, thrown: decodeError(line.error) });
+          this.#setSnapshot(line.timestamp, { thrown: decodeError(line.error) });
         }
     }
   }
@@ -113,26 +232,34 @@ export class Stream {
     const error = members.find((member) => member.error)?.error;
     this.#valueBytes = bytes;
     this.#setSnapshot(
-      error ? { timestamp, thrown: decodeError(error) } : { timestamp, values: members.map((member) => member.value) },
+      timestamp,
+      error ? { thrown: decodeError(error) } : { values: members.map((member) => member.value) },
     );
   }
 
-  #setSnapshot(snapshot: Snapshot): void {
-    this.snapshot = snapshot;
+  #setSnapshot(timestamp: number, outcome: Outcome): void {
+    this.snapshot = { ...outcome, timestamp, generation: this.#renewal?.snapshot.generation ?? this.#generation };
     this.failure = undefined;
-    this.isStale = false;
-    this.#timestamp = snapshot.timestamp;
-    this.#failureCount = 0;
+    this.#timestamp = timestamp;
+    if (!this.#renewal) this.#failureCount = 0;
   }
 
   #handleFailure(error: ErrorBody, isEnded: boolean): void {
-    this.isStale = true;
-    if (isEnded) this.#isSent = false;
+    this.markStale();
+    if (isEnded) {
+      this.#cancelRenewal();
+      this.#isSent = false;
+    }
     if (!error.retryable) {
       this.failure = decodeError(error);
       this.isEnded = isEnded;
     } else if (isEnded) {
-      this.#retryTimer = setTimeout(() => this.sendSubscribe(), getBackoffMs(this.#failureCount++, error.retryAfterMs));
+      this.#scheduleRetry(error, () => this.sendSubscribe());
     }
+  }
+
+  #scheduleRetry({ retryAfterMs }: ErrorBody, retry: () => void): void {
+    clearTimeout(this.#retryTimer);
+    this.#retryTimer = setTimeout(retry, getBackoffMs(this.#failureCount++, retryAfterMs));
   }
 }

@@ -39,6 +39,12 @@ export interface Identity {
   key?: string;
   /** The key of the last user of this storage, for whom mutations are stored while `getToken` fails. */
   presumedKey?: string;
+  /** Of the `Session` of `getToken`. */
+  sessionId?: string | undefined;
+  /** The session has had no token of the user `presumedKey`, so the caller may be someone else. */
+  isUnconfirmed?: boolean;
+  /** `setAuth` has replaced an identity that had a user. */
+  isReplacement?: boolean;
 }
 
 export function getUserKey({ key, presumedKey }: Identity): string | undefined {

@@ -19,28 +19,34 @@ export function isShallowEqual<T extends object>(a: T, b: T): boolean {
 export class View {
   state: QueryState<readonly unknown[]> = LOADING_STATE;
   readonly observers = new Set<{ refresh(): void; close(): void }>();
+  /** What `state` shows. */
+  snapshot: Snapshot | undefined;
+  /** The stream had no snapshot to pin for a mutation in flight, so the mutation's update cannot be applied. */
+  isMissingUpdate = false;
   /** What `state.value` was computed from. */
   #inputs: readonly unknown[] = [];
 
   constructor(readonly stream: Stream) {}
 
   /** Recomputes the state from the stream and all the client's layers, which are in the order of their mutations. */
-  refresh(allLayers: readonly OptimisticLayer[]): void {
+  updateState(allLayers: readonly OptimisticLayer[]): void {
     const { stream } = this;
     const affecting = allLayers.filter((layer) => layer.affects(stream));
     const pinning = affecting.find((layer) => layer.pinnedSnapshots?.get(stream));
-    const snapshot = pinning?.pinnedSnapshots?.get(stream) ?? stream.snapshot;
+    const missing = affecting.filter(({ pinnedSnapshots }) => pinnedSnapshots && !pinnedSnapshots.get(stream));
+    this.isMissingUpdate = missing.length > 0;
+    const isHeldBack = this.isMissingUpdate && !this.snapshot && !missing.some(({ isOverdue }) => isOverdue);
+    const snapshot = isHeldBack ? undefined : (pinning?.pinnedSnapshots?.get(stream) ?? stream.snapshot);
     const timestamp = snapshot?.timestamp ?? this.state.timestamp;
-    // A stream that had no snapshot to pin may already include a mutation in flight.
-    const layers = affecting.filter(
-      ({ commitTimestamp, pinnedSnapshots }) =>
-        timestamp < commitTimestamp && (!pinnedSnapshots || pinnedSnapshots.get(stream)),
-    );
+    const layers = affecting.filter((layer) => timestamp < layer.commitTimestamp && !missing.includes(layer));
     const error = stream.failure ?? snapshot?.thrown;
     const value = this.#computeValue(error ? undefined : snapshot, layers);
-    const isStale = stream.isStale || (snapshot !== stream.snapshot && pinning?.isOverdue === true);
+    const isStale =
+      stream.isStaleAt(snapshot?.timestamp) ||
+      (this.isMissingUpdate && !isHeldBack) ||
+      (snapshot !== stream.snapshot && pinning?.isOverdue === true);
+    this.snapshot = snapshot;
     this.state = { value, error, timestamp, isStale, isOptimistic: value !== undefined && layers.length > 0 };
-    for (const observer of [...this.observers]) observer.refresh();
   }
 
   #computeValue(snapshot: Snapshot | undefined, layers: OptimisticLayer[]): readonly unknown[] | undefined {
@@ -107,14 +113,20 @@ export abstract class Observer<State extends { timestamp: number }> implements S
   }
 }
 
-/** A caller's subscription to a view. `select` builds the caller's value from the values of the view's calls. */
+/**
+ * A caller's subscription to a view. `select` builds the caller's value from the values of the view's calls.
+ *
+ * A snapshot below `requiredGeneration` may lack a commit that was acknowledged before the caller subscribed. It is shown
+ * only if a newer one is delayed, and then as stale.
+ */
 export class ViewObserver<Value> extends Observer<QueryState<Value>> {
   #viewState: View["state"] = LOADING_STATE;
   #state: QueryState<Value> = LOADING_STATE;
 
   constructor(
-    private readonly view: View,
-    private readonly select: (values: readonly unknown[]) => Value,
+    readonly view: View,
+    private readonly requiredGeneration: number,
+    readonly select: (values: readonly unknown[]) => Value,
     listener: (state: QueryState<Value>) => void,
     private readonly closeView: () => void,
   ) {
@@ -125,7 +137,7 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
   }
 
   getState(): QueryState<Value> {
-    const { state } = this.view;
+    const state = this.#getViewState();
     if (!isShallowEqual(state, this.#viewState)) {
       const value = state.value === this.#viewState.value ? this.#state.value : state.value && this.select(state.value);
       this.#state = { ...state, value };
@@ -146,13 +158,25 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
     return this.view.stream.isEnded ? this.view.stream.failure : undefined;
   }
 
-  /** Reports whether the state has a value or a thrown error labeled `timestamp` or later, or an unlabeled error. */
+  /**
+   * Reports whether the state has an unlabeled error, or else every optimistic update and a value or thrown error labeled
+   * `timestamp` or later.
+   */
   hasOutcomeAt(timestamp: number): boolean {
-    return this.view.stream.failure !== undefined || (!this.isLoading() && this.view.state.timestamp >= timestamp);
+    const { stream, state, isMissingUpdate } = this.view;
+    return stream.failure !== undefined || (!this.isLoading() && !isMissingUpdate && state.timestamp >= timestamp);
   }
 
   protected isLoading(): boolean {
-    return this.view.state.value === undefined && this.view.state.error === undefined;
+    const { value, error } = this.getState();
+    return value === undefined && error === undefined;
+  }
+
+  #getViewState(): View["state"] {
+    const { state, snapshot, stream } = this.view;
+    if (!snapshot || snapshot.generation >= this.requiredGeneration) return state;
+    const isDelayed = state.isStale || stream.isRenewalDelayed || this.#viewState.isStale;
+    return isDelayed ? { ...state, isStale: true } : LOADING_STATE;
   }
 
   protected release(): void {

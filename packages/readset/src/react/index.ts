@@ -147,12 +147,23 @@ export function usePendingMutations<Mutation extends MutationReference = string>
 /** The state keeps its identity while only the calls of other functions change. */
 function createPendingStore(client: ReadsetClient, functionName: string | undefined) {
   let selected: readonly PendingMutation<unknown>[] = [];
+  let isDetached = false;
   return {
-    subscribe: (notify: () => void) => client.subscribePendingMutations(notify),
+    subscribe: (notify: () => void) => {
+      const unsubscribe = client.subscribePendingMutations(notify);
+      isDetached = false;
+      notify();
+      // See `createStore` on hidden components.
+      return () => {
+        unsubscribe();
+        isDetached = true;
+        queueMicrotask(notify);
+      };
+    },
     getState: () => {
       const next = client
         .getPendingMutations()
-        .filter((call) => (functionName ?? call.functionName) === call.functionName);
+        .filter((call) => !isDetached && (functionName ?? call.functionName) === call.functionName);
       if (next.length !== selected.length || next.some((call, index) => call !== selected[index])) selected = next;
       return selected;
     },
@@ -174,8 +185,15 @@ function createStore<State, Handle extends Subscription<State>>(
   return {
     subscribe: (notify) => {
       const opened = (subscription = open(notify));
-      // A component that mounts in the same commit may need the same query, and then takes over its result.
-      return () => queueMicrotask(() => opened?.close());
+      return () => {
+        subscription = undefined;
+        // A component that mounts in the same commit may need the same query, and then resumes from its result.
+        queueMicrotask(() => {
+          opened?.close();
+          // A component that is only hidden would reappear with its last output, which may be that of another user.
+          notify();
+        });
+      };
     },
     getState: () => subscription?.getState() ?? initialState,
     getSubscription: () => subscription,

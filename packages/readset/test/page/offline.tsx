@@ -13,6 +13,10 @@ const client = new ReadsetClient({
   },
 });
 
+// An empty token stands for an identity provider that is unreachable.
+const token = parameters.get("token");
+if (token !== null) client.setAuth(() => token || Promise.reject(new Error("offline")));
+
 function Outbox() {
   const pending = usePendingMutations(api.logs.append);
   return pending.map(({ id, args, isStored }) => (

@@ -4,6 +4,9 @@ import { chromium, type Browser, type Locator, type Page } from "playwright-core
 
 const MISSING_BROWSER = "needs chromium on PATH, or its path in CHROMIUM";
 
+/** A name of the loopback address on which a page is not a secure context. */
+export const INSECURE_HOST = "insecure.test";
+
 const executablePath =
   process.env["CHROMIUM"] ??
   (process.env["PATH"] ?? "")
@@ -16,7 +19,10 @@ export const NEEDS_BROWSER = { skip: !executablePath && !process.env["CI"] && MI
 
 export function launchBrowser(): Promise<Browser> {
   if (!executablePath) throw new Error(`this test ${MISSING_BROWSER}`);
-  return chromium.launch({ executablePath, args: ["--disable-quic"] });
+  return chromium.launch({
+    executablePath,
+    args: ["--disable-quic", `--host-resolver-rules=MAP ${INSECURE_HOST} 127.0.0.1`, "--no-proxy-server"],
+  });
 }
 
 /** Double-clicks `button` so slowly that its `row` is gone at the second click, which hits the row that took its place. */

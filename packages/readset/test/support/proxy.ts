@@ -1,5 +1,12 @@
 import { once } from "node:events";
 import { connect, createServer, type AddressInfo, type Socket } from "node:net";
+import { INSECURE_HOST } from "./browser";
+
+/** A local cluster admits only loopback origins. */
+function replaceOrigin(data: Buffer): Buffer {
+  const text = data.toString("latin1").replace(`Origin: http://${INSECURE_HOST}`, "Origin: http://127.0.0.1");
+  return Buffer.from(text, "latin1");
+}
 
 /** Forwards TCP to a server on loopback, with `roundTripMs` of added delay. While down, it answers 503. */
 export async function startProxy(targetUrl: string, roundTripMs = 0) {
@@ -7,7 +14,7 @@ export async function startProxy(targetUrl: string, roundTripMs = 0) {
   let isDown = false;
   function forward(from: Socket, to: Socket) {
     sockets.add(from.setNoDelay());
-    from.on("data", (data) => setTimeout(() => to.write(data), roundTripMs / 2));
+    from.on("data", (data: Buffer) => setTimeout(() => to.write(replaceOrigin(data)), roundTripMs / 2));
     from.on("error", () => undefined); // "close" follows
     from.on("close", () => {
       sockets.delete(from);

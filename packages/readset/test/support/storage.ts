@@ -14,8 +14,16 @@ export class MemoryStorage implements MutationStorage {
     this.#hasCrashed = true;
   }
 
+  /** Delays every write until the returned function is called. */
+  holdWrites(): () => void {
+    let finishWrites: () => void;
+    const finished = new Promise<void>((resolve) => (finishWrites = resolve));
+    this.beforeWrite = () => finished;
+    return () => finishWrites();
+  }
+
   listRecords(): string[] {
-    return [...this.items].filter(([key]) => !key.includes("last-user")).map(([, value]) => value);
+    return [...this.items].filter(([key]) => !/last-user|claim/.test(key)).map(([, value]) => value);
   }
 
   /** In reverse, since a storage promises no order. */

@@ -1,0 +1,117 @@
+// The stored form of pending mutations. Format version 1 has these keys, in which USER and SERVERS are hashes:
+//
+//   readset/1/USER/SERVERS/QUEUE/POSITION   a MutationRecord as JSON
+//   readset/1/last-user/SERVERS             the USER who was last signed in
+//   readset/1/claim/RECORD/QUEUE/REQUEST    a claim (see ClaimTable), in which RECORD is the hash of a record's key
+//   readset/1/session/SERVERS               a Session as JSON, in the tab's sessionStorage
+
+import { v4 as createSessionId } from "uuid";
+import { hashText } from "./protocol.js";
+import type { MutationStorage } from "./storage.js";
+import { TimedStorage } from "./timed-storage.js";
+import type { GetToken } from "./token.js";
+
+export const KEY_PREFIX = "readset/1";
+
+/**
+ * One sign-in, as far as the client can tell without a token: one `getToken` function until a sign-out or a token of
+ * another user, continued after a reload by the first `getToken` of the same tab.
+ */
+export interface Session {
+  readonly id: string;
+  /** The identity key of its tokens, once it has had one. */
+  readonly userKey?: string;
+}
+
+const sessions = new WeakMap<GetToken, Session>();
+/** The keys of `sessionStorage` whose session a `getToken` of this page has continued or ended. */
+const usedSessionKeys = new Set<string>();
+
+/** The part of a storage that belongs to one cluster. Two clients have the same cluster if they share a URL. */
+export class ClusterStorage {
+  readonly items: MutationStorage;
+  readonly serverHashes: readonly string[];
+  readonly #lastUserKey: string;
+  readonly #sessionKey: string;
+  /** Chains the writes of `#lastUserKey`. */
+  #lastUserWrite: Promise<void> = Promise.resolve();
+
+  constructor(
+    items: MutationStorage,
+    urls: readonly string[],
+    /** Called with each failure, and with undefined after a mutation was stored. */
+    readonly reportError: (error: Error | undefined) => void,
+  ) {
+    this.items = new TimedStorage(items);
+    this.serverHashes = urls.map((url) => hashText(url.replace(/\/+$/, "")).slice(0, 12)).sort();
+    this.#lastUserKey = `${KEY_PREFIX}/last-user/${this.serverHashes.join()}`;
+    this.#sessionKey = `${KEY_PREFIX}/session/${this.serverHashes.join()}`;
+  }
+
+  /** Resolves to the identity key of the user who was last signed in, or to "" after a sign-out. */
+  async getLastUser(): Promise<string> {
+    await this.#lastUserWrite;
+    const reportFailure = (cause: unknown) => this.reportFailure("read the last user", cause);
+    return (await this.items.getItem(this.#lastUserKey).catch(reportFailure)) ?? "";
+  }
+
+  openSession(getToken: GetToken): Session {
+    const session = sessions.get(getToken) ?? this.#readTabSession() ?? { id: createSessionId() };
+    this.#saveSession(getToken, session);
+    return session;
+  }
+
+  /** A reload must not continue the session of the previous `getToken`, even if this one has not been called yet. */
+  recordSignIn(getToken: GetToken): void {
+    if (usedSessionKeys.has(this.#sessionKey)) this.openSession(getToken);
+  }
+
+  /** Records that `getToken` has returned a token of `userKey`. */
+  recordUser(getToken: GetToken, userKey: string): Session {
+    const previous = this.openSession(getToken);
+    const session = { id: (previous.userKey ?? userKey) === userKey ? previous.id : createSessionId(), userKey };
+    this.#saveSession(getToken, session);
+    this.#setLastUser(userKey);
+    return session;
+  }
+
+  recordSignOut(previousGetToken: GetToken | undefined): void {
+    this.#saveSession(previousGetToken, { id: createSessionId() });
+    this.#setLastUser("");
+  }
+
+  reportFailure(action: string, cause: unknown): void {
+    this.reportError(new Error(`the storage failed to ${action}: ${String(cause)}`, { cause }));
+  }
+
+  /** Compares with the stored value, which other clients write too. A sign-out does not wait for that read. */
+  #setLastUser(userKey: string): void {
+    this.#lastUserWrite = this.#lastUserWrite
+      .then(async () => {
+        if (userKey !== "" && userKey === (await this.items.getItem(this.#lastUserKey))) return;
+        await this.items.setItem(this.#lastUserKey, userKey);
+      })
+      .catch((cause) => this.reportFailure("record the last user", cause));
+  }
+
+  #readTabSession(): Session | undefined {
+    if (usedSessionKeys.has(this.#sessionKey)) return undefined;
+    return accessTabStorage(
+      (tab) => (JSON.parse(tab.getItem(this.#sessionKey) ?? "null") as Session | null) ?? undefined,
+    );
+  }
+
+  #saveSession(getToken: GetToken | undefined, session: Session): void {
+    if (getToken) sessions.set(getToken, session);
+    usedSessionKeys.add(this.#sessionKey);
+    accessTabStorage((tab) => tab.setItem(this.#sessionKey, JSON.stringify(session)));
+  }
+}
+
+function accessTabStorage<T>(operation: (tab: Storage) => T): T | undefined {
+  try {
+    return operation(sessionStorage);
+  } catch {
+    return undefined; // the runtime has no sessionStorage, or denies it, so a session ends with its process
+  }
+}

@@ -1,0 +1,32 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
+import { startMockServer } from "./support/mock-server";
+import { servePage } from "./support/page";
+import { waitUntil } from "./support/wait";
+
+test("a component that was hidden while the user changed shows nothing of the old user", NEEDS_BROWSER, async (t) => {
+  const [server, browser] = [await startMockServer(t), await launchBrowser()];
+  t.after(() => browser.close());
+  const page = await browser.newPage();
+  async function answerSubscription(value: string, timestamp: number): Promise<void> {
+    const connection = await server.accept();
+    await connection.send({ type: "authenticated" });
+    const { id } = await waitUntil(() => connection.unreadLines.find(({ type }) => type === "subscribe"));
+    await connection.send({ type: "result", id, timestamp, value });
+    await page.getByText(value).waitFor();
+  }
+  await page.goto(`${await servePage(t, "activity.tsx")}/?url=${server.url}`);
+  await answerSubscription("data of ada", 1);
+  await page.getByText("m:ofAda").waitFor();
+  await page.getByText("Toggle").click();
+  await page.locator("p").waitFor({ state: "hidden" });
+  await page.getByText("Switch").click();
+
+  const shown: string[] = [];
+  page.on("console", (message) => shown.push(message.text()));
+  await page.getByText("Toggle").click();
+  await answerSubscription("data of ben", 2);
+  await waitUntil(() => shown.join().includes("data of ben"));
+  assert.doesNotMatch(shown.join(), /of ?ada/i);
+});
