@@ -305,3 +305,40 @@ func TestBuildReportsEveryBadDeclaration(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestKeyStandsForItsComponents(t *testing.T) {
+	f := newFixture(t)
+	f.insertStops(2)
+	f.check(func(ctx *readset.MutationContext) {
+		key := readset.Key{"t", 1}
+		require.NoError(t, f.stops.Patch(ctx, readset.Fields{"state": "done"}, key))
+		row, err := f.stops.Get(ctx, key)
+		require.NoError(t, err)
+		require.Equal(t, state("done"), row.State)
+		require.NoError(t, f.stops.Delete(ctx, key))
+		row, err = f.stops.Query(ctx).Eq(key).First()
+		require.NoError(t, err)
+		require.Nil(t, row)
+	})
+}
+
+func TestScheduledArgumentsAreCheckedAgainstTheirGoTypes(t *testing.T) {
+	app := readset.NewApp()
+	app.Version = "1"
+	var scheduled any
+	readset.Mutation(app, "test:schedule", func(ctx *readset.MutationContext, _ struct {
+		Priority *int8  `json:"priority"`
+		ID       *int64 `json:"id,string"`
+		Note     string `json:"note,omitempty"`
+	},
+	) (string, error) {
+		return ctx.RunAfter(time.Hour, "test:schedule", scheduled)
+	})
+	node := catalogtest.StartApp(t, kvtest.NewStore(host.NewSystem()), app)
+	for expected, arguments := range map[string]readset.Fields{`"priority"`: {"priority": 300}, "Go type": {"id": "x"}, "Unicode": {"note": "\xff"}} {
+		scheduled = arguments
+		_, err := node.Call("test:schedule", "")
+		require.Error(t, err)
+		require.Contains(t, err.Error()+function.ToError(err).Detail, expected)
+	}
+}

@@ -35,7 +35,7 @@ func (a *App) declareRecurrence(declaration recurrence.Declaration, arguments an
 // encodeArguments returns nil for nil.
 func encodeArguments(functionName string, arguments any) (encoded []byte, err error) {
 	if arguments != nil {
-		if encoded, err = codec.Marshal(arguments); err != nil {
+		if encoded, err = codec.MarshalStored(arguments); err != nil {
 			return nil, fmt.Errorf("encode the arguments of %q: %w", functionName, err)
 		}
 	}

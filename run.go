@@ -49,8 +49,13 @@ func (r *run) release() {
 	runPool.Put(r)
 }
 
-// appendKey converts the components of a key.
+// appendKey converts the components of a key, or a single Key.
 func appendKey(dst []value.Value, components []any) ([]value.Value, error) {
+	if len(components) == 1 {
+		if key, isKey := components[0].(Key); isKey {
+			components = key
+		}
+	}
 	for _, component := range components {
 		converted, err := codec.ConvertKey(component)
 		if err != nil {

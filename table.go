@@ -57,7 +57,7 @@ func NewTable[Row any](app *App, name string, primaryKey ...string) *Table[Row] 
 
 func (t *Table[Row]) checkKeyFields(names []string) {
 	for _, name := range names {
-		t.app.recordFailure("table", t.declaration.definition.Name, codec.For[Row]().CheckKeyField(name))
+		t.app.recordFailure("table", t.declaration.definition.Name, codec.For[Row]().DeclareKeyField(name, t.declaration.definition.Fields))
 	}
 }
 
@@ -148,15 +148,11 @@ type joinKeys struct {
 
 // convertJoinKey is convertKey for a single value or a Key.
 func (r *run) convertJoinKey(key any) ([]value.Value, error) {
-	switch typed := key.(type) {
-	case string:
-		r.key = append(r.key[:0], value.NewString(typed))
+	if text, isString := key.(string); isString {
+		r.key = append(r.key[:0], value.NewString(text))
 		return r.key, nil
-	case Key:
-		return r.convertKey(typed)
-	default:
-		return r.convertKey(Key{key})
 	}
+	return r.convertKey([]any{key})
 }
 
 func (r *run) borrowJoinKeys() *joinKeys {

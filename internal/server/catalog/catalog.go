@@ -69,6 +69,7 @@ func New(config Config) *Catalog {
 	if app := config.GoApp; app != nil {
 		// The declarations are part of the version, in case a fixed GoApp.Version was not updated.
 		c.goComponent = newComponent(app.Version, app)
+		c.goComponent.HasExactTypes = true
 		c.goComponent.Signatures, c.goErr = listSignatures(app)
 		c.goComponent.Version += "+" + hashContent(encodeJSON([]any{app.GetDefinition(), c.goComponent.Signatures}))[:8]
 	}
@@ -274,7 +275,7 @@ func (c *Catalog) publish(base *program, next record, extraWrites []kv.Pair) (ve
 		return 0, err
 	}
 	version = at.Timestamp
-	written := kv.Pair{Key: getRecordKey(version), Value: encodeJSON(next.assignIDs(version))}
+	written := kv.Pair{Key: getRecordKey(version), Value: encodeRecord(next.assignIDs(version))}
 	err = c.transact(base, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
 		existing, err := snapshot.Get(written.Key)
 		if existing != nil && !bytes.Equal(existing, written.Value) {

@@ -9,7 +9,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 )
@@ -21,7 +20,7 @@ import (
 //     refuses also writes the violation key. A series of ordinary transactions checks and indexes
 //     the existing rows; each conflicts with a concurrent write to its rows.
 //  2. Enforced. Such a mutation now fails. No write under step 1 can commit any more, so one read of
-//     the violation key decides.
+//     the violation key decides. The values that servers without the target's Go code have queued are checked here too.
 //  3. Active, or abandoned if a violation was found.
 //
 // Step 2 is short, so a schema that the running code violates costs the deploy, not the writers.
@@ -32,6 +31,8 @@ const (
 	// takeoverDelay is how long the progress stands still before another server continues it. Two
 	// servers that both continue only conflict.
 	takeoverDelay = 3 * time.Second
+	// abandonDelay is how long mutations keep queuing values for a Go version whose servers make no progress.
+	abandonDelay = 10 * time.Minute
 )
 
 // Progress is how far a schema change has checked and indexed the existing rows.
@@ -49,6 +50,16 @@ type storedProgress struct {
 	RowCount       int64        `json:"rowCount"`
 	OwnerID        uint64       `json:"ownerId"`
 	UpdateTime     kv.Timestamp `json:"updateTime"`
+	// The scan of a table covers the keys below EndKey that exist at SnapshotTime. Mutations check and index later rows themselves.
+	EndKey       []byte       `json:"endKey,omitempty"`
+	SnapshotTime kv.Timestamp `json:"snapshotTime,omitzero"`
+	// Queue is valid only for one catalog version, during which no value is added.
+	Queue queueProgress `json:"queue,omitzero"`
+}
+
+type queueProgress struct {
+	CatalogVersion uint64 `json:"catalogVersion"`
+	ResumeKey      []byte `json:"resumeKey,omitempty"` // nil at the end
 }
 
 func listChangedTables(compiled *schema.Schema) []*schema.Table {
@@ -72,6 +83,8 @@ func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOw
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
 	step := backfillStep{
+		store:       c.Store,
+		isEnforced:  current.record.IsEnforced,
 		ownerID:     c.ownerID,
 		release:     current.record.Target,
 		tables:      listChangedTables(current.schema),
@@ -80,7 +93,7 @@ func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOw
 	if slices.ContainsFunc(step.tables, func(changed *schema.Table) bool {
 		return changed.Change.Successor != nil && changed.Change.Successor.LacksGoCode()
 	}) {
-		return Progress{}, false, nil // only a server with the target's Go code can check the rows
+		return Progress{}, false, c.relaxStalledChange(current, at) // only a server with the target's Go code can check the rows
 	}
 	err = c.transact(current, step.run)
 	violation, isViolation := errors.AsType[*table.RowViolation](err)
@@ -106,79 +119,40 @@ func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOw
 	return Progress{}, true, err
 }
 
+// relaxStalledChange ends the burden on writers of a change that no server advances, and that this one cannot.
+func (c *Catalog) relaxStalledChange(current *program, at kv.Stamp) error {
+	next := *current.record
+	var progress storedProgress
+	encoded, err := readKey(c.Store, at, getProgressKey(next.Target.ID))
+	if encoded != nil {
+		err = json.Unmarshal(encoded, &progress)
+	}
+	progress.UpdateTime = max(progress.UpdateTime, current.version)
+	switch {
+	case err != nil:
+		return err
+	case next.IsEnforced && progress.isOlderThan(takeoverDelay, at):
+		next.IsEnforced = false
+	case progress.isOlderThan(abandonDelay, at):
+		reason := fmt.Sprintf("no server of the new Go version has checked rows for %v", abandonDelay)
+		next.Target, next.Refusal = nil, &refusal{ReleaseID: next.Target.ID, Reason: reason}
+	default:
+		return nil
+	}
+	_, err = c.publish(current, next, nil)
+	return err
+}
+
+func (p *storedProgress) isOlderThan(age time.Duration, at kv.Stamp) bool {
+	return at.Timestamp >= p.UpdateTime+uint64(age.Microseconds())
+}
+
 // canActivate reports whether the servers can be expected to run the target's code at once.
 func (c *Catalog) canActivate(current *program, at kv.Stamp) bool {
+	if current.record.isUpgradingGo() && current.record.Target.Go.Version != c.goComponent.Version {
+		return false // no server with that version may be left
+	}
 	// All servers start to load the bundle together. Another may take twice as long as this one.
 	result, err := current.targetBundle.load(at)
 	return err == nil && time.Since(result.endTime) >= result.duration
-}
-
-// backfillStep is the transaction that checks and indexes one batch of rows.
-type backfillStep struct {
-	ownerID     uint64
-	release     *release
-	tables      []*schema.Table
-	maxRowCount int
-	progress    storedProgress
-}
-
-func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-	report, err := snapshot.Get(getViolationKey(s.release.ID))
-	if err != nil {
-		return nil, err
-	}
-	if report != nil {
-		return nil, &table.RowViolation{Text: string(report)}
-	}
-	progressKey := getProgressKey(s.release.ID)
-	encoded, err := snapshot.Get(progressKey)
-	if s.progress = (storedProgress{OwnerID: s.ownerID}); encoded != nil {
-		err = json.Unmarshal(encoded, &s.progress)
-	}
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("read the progress of release %d: %w", s.release.ID, err)
-	case s.progress.DoneTableCount == len(s.tables):
-		return nil, errBackfillEnded
-	case s.progress.OwnerID != s.ownerID && at.Timestamp < s.progress.UpdateTime+uint64(takeoverDelay.Microseconds()):
-		return nil, errOtherOwner
-	}
-	writes, err := s.processRows(snapshot, s.tables[s.progress.DoneTableCount])
-	s.maxRowCount = max(1, s.maxRowCount/4) // another attempt means a conflict, which fewer rows make rarer
-	s.progress.OwnerID, s.progress.UpdateTime = s.ownerID, at.Timestamp
-	return append(writes, kv.Pair{Key: progressKey, Value: encodeJSON(s.progress)}), err
-}
-
-func (s *backfillStep) processRows(snapshot function.Snapshot, changed *schema.Table) (entries []kv.Pair, err error) {
-	span := changed.Primary.GetSpan()
-	if s.progress.ResumeKey != nil {
-		span.Start, s.progress.ResumeKey = s.progress.ResumeKey, nil
-	}
-	rowCount, byteCount := 0, 0
-	var rowErr error
-	err = snapshot.Scan(span, false, s.maxRowCount+1, func(key, row []byte) bool {
-		if rowCount == s.maxRowCount || byteCount >= backfillBytes {
-			s.progress.ResumeKey = key
-			return false
-		}
-		entryCount := len(entries)
-		if entries, rowErr = table.BackfillRow(entries, changed, kv.Pair{Key: key, Value: row}); rowErr != nil {
-			return false
-		}
-		rowCount++
-		byteCount += len(row)
-		for _, entry := range entries[entryCount:] {
-			byteCount += len(entry.Key)
-		}
-		return true
-	})
-	if s.progress.RowCount += int64(rowCount); s.progress.ResumeKey == nil {
-		s.progress.DoneTableCount++
-	}
-	return entries, errors.Join(err, rowErr)
-}
-
-func (s *backfillStep) describeProgress() Progress {
-	position := min(s.progress.DoneTableCount, len(s.tables)-1)
-	return Progress{Table: s.tables[position].Name, TableNumber: position + 1, TableCount: len(s.tables), RowCount: s.progress.RowCount}
 }

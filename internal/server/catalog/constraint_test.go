@@ -50,6 +50,7 @@ func TestWriteThatOnlyTheNewGoCodeCanCheckRefusesTheUpgrade(t *testing.T) {
 	require.NoError(t, err)
 	goApp, err := newItemApp[typedItem[netip.Addr]]("2", "id").Build()
 	require.NoError(t, err)
+	goApp.AllowsBreakingChanges = true // the argument of items:put narrows too
 	activationCount := 0
 	upgraded := catalogtest.Start(t, catalog.Config{GoApp: goApp, Store: hookedStore{c.store, func() {
 		if activationCount++; activationCount == 2 { // after the scan

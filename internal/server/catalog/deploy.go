@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -56,7 +54,8 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		chunks = append(chunks, kv.Pair{Key: getChunkKey(deployed.Version, len(chunks)), Value: chunk})
 	}
 	deployed.ChunkCount = len(chunks)
-	plan := func(current *record) (release, error) {
+	plan := func(base *program) (release, error) {
+		current := base.record
 		next := release{Go: current.Active.Go, TypeScript: deployed}
 		if c.GoApp == nil {
 			next.Go = component{} // the cluster has moved to servers without Go code
@@ -72,62 +71,8 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 	return deployment, err
 }
 
-// RegisterGoApp makes this server's Go app and its schema current, and returns when they are.
-// Servers with another version then refuse its functions. A version that has been replaced is
-// refused without allowRollback, or an old server that restarts would undo an upgrade. A
-// rollback removes whatever the upgrade added, so allowRollback also allows breaking changes.
-func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
-	if c.GoApp == nil || c.goErr != nil {
-		return c.goErr
-	}
-	version := c.goComponent.Version
-	var lastReportTime time.Time
-	report := func(progress Progress) {
-		if time.Since(lastReportTime) >= time.Second {
-			lastReportTime = time.Now()
-			c.Logger.Info("changing the schema", "table", progress.Table, "row_count", progress.RowCount)
-		}
-	}
-	plan := func(current *record) (release, error) {
-		if current.Active.Go.Version == version {
-			return release{}, errAlreadyActive // and a pending upgrade must go on
-		}
-		if slices.Contains(current.RetiredGoVersions, version) && !allowRollback {
-			return release{}, newRefusal("Go app version %q has been replaced by %q; start the current binary, "+
-				"or pass --rollback to make this one current again", version, current.Active.Go.Version)
-		}
-		next := release{Go: c.goComponent, TypeScript: current.Active.TypeScript}
-		return completeRelease(next, current, c.GoApp.GetDefinition(), next.TypeScript.Tables)
-	}
-	options := DeployOptions{AllowsBreakingChanges: allowRollback || c.GoApp.AllowsBreakingChanges, Report: report}
-	deployment, err := (&rollout{Catalog: c, DeployOptions: options, plan: plan}).run(ctx)
-	for _, change := range deployment.Changes {
-		c.Logger.Info("registered the Go app", "change", change.String())
-	}
-	return err
-}
-
-var errAlreadyActive = errors.New("the release is already active")
-
 func newRefusal(format string, arguments ...any) error {
 	return function.NewError(errorcode.InvalidRequest, format, arguments...)
-}
-
-// adoptSharedTables lets a bundle use a table of the Go app, but not change it. It returns
-// definition with the Go app's declaration of each such table.
-func adoptSharedTables(definition, active schema.Definition, goCode component) (schema.Definition, error) {
-	definition.Tables = slices.Clone(definition.Tables)
-	for _, name := range goCode.Tables {
-		shared, owned := definition.FindTable(name), active.FindTable(name)
-		if shared == nil {
-			continue
-		}
-		if !bytes.Equal(encodeJSON(shared.RemoveGoConstraints()), encodeJSON(owned.RemoveGoConstraints())) {
-			return definition, newRefusal("table %q belongs to the Go app, which declares it differently", name)
-		}
-		*shared = *owned
-	}
-	return definition, nil
 }
 
 // completeRelease gives next the tables of definition, and those of the other language's code.
@@ -152,5 +97,5 @@ func completeRelease(next release, current *record, definition schema.Definition
 		return release{}, newRefusal("%v", err)
 	}
 	next.Layout = current.Active.Layout.Evolve(merged)
-	return next, nil
+	return next, next.checkSize()
 }

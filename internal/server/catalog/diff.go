@@ -119,12 +119,20 @@ func listChanges(active, next *release, activeBundle, nextBundle Code) ([]Change
 	if err != nil {
 		return nil, err
 	}
+	for position, described := range signatures {
+		if !active.Go.HasExactTypes && active.Go.hasFunction(described.Name) {
+			signatures[position].Arguments = described.Arguments.MakeOpaque().RemoveGoConstraints()
+		}
+	}
 	var changes changeList
 	compareByName(&changes, previousSignatures, signatures,
 		func(described signature) string { return "function " + described.Name }, changes.compareFunctions)
 	compareByName(&changes, active.Layout.Tables, next.Layout.Tables,
 		func(table schema.TableLayout) string { return "table " + table.Definition.Name }, changes.compareTables)
-	return changes, nil
+	if next.TypeScript.Version == active.TypeScript.Version {
+		err = changes.compareSharedTables(active, next, activeBundle)
+	}
+	return changes, err
 }
 
 type changeList []Change

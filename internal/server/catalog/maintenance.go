@@ -145,7 +145,11 @@ func (r *record) listIndexIDs() []uint64 {
 	if r.Target == nil {
 		return r.Active.Layout.ListIndexIDs()
 	}
-	return append(r.Active.Layout.ListIndexIDs(), r.Target.Layout.ListIndexIDs()...)
+	ids := append(r.Active.Layout.ListIndexIDs(), r.Target.Layout.ListIndexIDs()...)
+	if r.Target.GoCheck != nil {
+		ids = append(ids, r.Target.GoCheck.QueueID)
+	}
+	return ids
 }
 
 func getIndexSpan(id uint64) kv.Span {
@@ -158,14 +162,23 @@ func (c *Catalog) readFresh(span kv.Span, limit int) (kv.ReadResult, error) {
 	if err != nil {
 		return kv.ReadResult{}, err
 	}
+	return readFirstPairs(c.Store, at, kv.ReadRange{Span: span, Limit: limit})
+}
+
+// readFirstPairs returns no pairs only if the range has none.
+func readFirstPairs(store kv.Store, at kv.Stamp, request kv.ReadRange) (kv.ReadResult, error) {
 	for {
-		results, err := c.Store.Read(at, []kv.ReadRange{{Span: span, Limit: limit}}, storageTimeout)
+		results, err := store.Read(at, []kv.ReadRange{request}, storageTimeout)
 		if err != nil {
 			return kv.ReadResult{}, err
 		}
 		if result := results[0]; len(result.Pairs) > 0 || result.ResumeKey == nil {
 			return result, nil
 		}
-		span.Start = results[0].ResumeKey // an empty region
+		if request.Reverse { // past an empty region
+			request.Span.End = results[0].ResumeKey
+		} else {
+			request.Span.Start = results[0].ResumeKey
+		}
 	}
 }

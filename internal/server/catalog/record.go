@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
@@ -24,6 +26,9 @@ const (
 	// MaxBundleBytes limits a TypeScript bundle, which is stored in one transaction.
 	MaxBundleBytes   = 24 << 20
 	bundleChunkBytes = 1 << 20
+
+	maxReleaseBytes     = 1900 << 10
+	compressedRecordTag = 'z' // JSON cannot start with it
 )
 
 // record is the content of one catalog version. It is immutable once written.
@@ -38,16 +43,16 @@ type record struct {
 	Refusal *refusal `json:"refusal,omitzero"`
 	// DroppedIndexIDs are unused indexes that may still have entries.
 	DroppedIndexIDs []uint64 `json:"droppedIndexIds,omitempty"`
-	// RetiredGoVersions were active once and have been replaced.
-	RetiredGoVersions []string `json:"retiredGoVersions,omitempty"`
+	goHistory
 }
 
 // release is a schema and the code that runs on it.
 type release struct {
-	ID         uint64        `json:"id"` // the catalog version that proposed it
-	Layout     schema.Layout `json:"layout"`
-	Go         component     `json:"go,omitzero"`
-	TypeScript component     `json:"typescript,omitzero"`
+	ID         uint64          `json:"id"` // the catalog version that proposed it
+	Layout     schema.Layout   `json:"layout"`
+	Go         component       `json:"go,omitzero"`
+	TypeScript component       `json:"typescript,omitzero"`
+	GoCheck    *schema.GoCheck `json:"goCheck,omitzero"` // of a target
 }
 
 // component is the code of one language. Its Version is empty if there is none.
@@ -59,6 +64,9 @@ type component struct {
 	// Signatures is stored for Go, whose code the next version lacks. It is nil if the component was
 	// written in format version 1.
 	Signatures []signature `json:"signatures,omitzero"`
+	// HasExactTypes is false for Go code that a release up to 9c81c87 registered. Its Signatures lack Go constraints, and
+	// some of its validators are opaque; see schema.Validator.OpaqueName.
+	HasExactTypes bool `json:"hasExactTypes,omitzero"`
 }
 
 type refusal struct {
@@ -83,7 +91,7 @@ func (r *record) compileSchema() *schema.Schema {
 	if r.Target == nil {
 		return schema.Compile(r.Active.Layout, nil)
 	}
-	target := &schema.Target{Layout: r.Target.Layout}
+	target := &schema.Target{Layout: r.Target.Layout, GoCheck: r.Target.GoCheck}
 	if r.Active.Go.Version != "" && r.Active.Go.Signatures == nil {
 		// Format version 1 has no Go constraints, so all would count as new. Its rows must open
 		// without a scan that one of them could fail.
@@ -125,7 +133,30 @@ func encodeJSON(source any) []byte {
 	return encoded
 }
 
+// encodeRecord compresses only a record that needs it, which releases up to 9c81c87 could neither store nor read.
+func encodeRecord(source record) []byte {
+	encoded := encodeJSON(source)
+	if len(encoded) <= kv.MaxValueBytes {
+		return encoded
+	}
+	return zstd.EncodeTo([]byte{compressedRecordTag}, encoded)
+}
+
+// checkSize leaves room in a record for two releases and its other fields.
+func (r *release) checkSize() error {
+	if size := len(zstd.EncodeTo(nil, encodeJSON(r))); size > maxReleaseBytes {
+		return function.NewLimitError("the schema and the function signatures have %d bytes when compressed, and the limit is %d", size, maxReleaseBytes)
+	}
+	return nil
+}
+
 func decodeRecord(encoded []byte) (*record, error) {
+	if bytes.HasPrefix(encoded, []byte{compressedRecordTag}) {
+		var err error
+		if encoded, err = zstd.DecodeTo(nil, encoded[1:]); err != nil {
+			return nil, fmt.Errorf("decompress catalog record: %w", err)
+		}
+	}
 	var decoded record
 	err := json.Unmarshal(encoded, &decoded)
 	if decoded.FormatVersion > recordFormatVersion {

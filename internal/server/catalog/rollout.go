@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/errorcode"
@@ -16,8 +15,6 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// maxOutage is how long a deploy waits for storage. A schema change that has begun outlives it.
 	maxOutage = 30 * time.Second
-
-	maxRetiredGoVersionCount = 100
 )
 
 func (r *release) hasSameCode(other *release) bool {
@@ -29,11 +26,12 @@ type rollout struct {
 	*Catalog
 	DeployOptions
 	// plan derives the release from the current record. It is called again if that record is replaced.
-	plan        func(current *record) (release, error)
+	plan        func(current *program) (release, error)
 	bundle      Code // of the release, or nil if it keeps the current one
 	extraWrites []kv.Pair
 	// needsPreload makes the release a target even if no row needs a check, so that the servers load its bundle meanwhile.
 	needsPreload bool
+	isRollback   bool
 
 	releaseID   uint64 // 0 until the release is the target or active
 	changes     []Change
@@ -74,7 +72,11 @@ func (r *rollout) advance() (time.Duration, error) {
 	}
 	switch stored := current.record; {
 	case r.releaseID == 0:
-		return 0, r.propose(current, at)
+		err = r.propose(current, at)
+		if err != nil && r.bundle == nil && function.ToError(err).Code == errorcode.InvalidRequest {
+			err = cmp.Or(r.recordRefusedVersion(current), err)
+		}
+		return 0, err
 	case stored.Active.ID == r.releaseID:
 		r.isDone = true
 		return 0, nil
@@ -101,7 +103,7 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 	if err != nil {
 		return err
 	}
-	next, err := r.plan(stored)
+	next, err := r.plan(current)
 	switch {
 	case errors.Is(err, errAlreadyActive) || err == nil && stored.Target == nil && next.hasSameCode(&stored.Active):
 		r.releaseID, r.isDone = stored.Active.ID, true
@@ -123,7 +125,13 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 		r.releaseID, r.hasProposed = stored.Target.ID, true
 		return nil
 	}
-	successor := record{Active: stored.Active, Target: &next, RetiredGoVersions: stored.RetiredGoVersions}
+	successor := record{Active: stored.Active, Target: &next, goHistory: stored.getGoHistory()}
+	if r.isRollback {
+		successor.goHistory = successor.retireCandidates(next.Go.Version)
+	}
+	if successor.isUpgradingGo() {
+		successor.goHistory = successor.proposeVersion(next.Go.Version)
+	}
 	successor.Active.Layout.LastIndexID = next.Layout.LastIndexID // even if next is abandoned
 	isPending := r.needsPreload || len(listChangedTables(successor.compileSchema())) > 0
 	if !isPending {
@@ -139,11 +147,9 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 
 // activateTarget returns the record in which the target is active.
 func (r *record) activateTarget() record {
-	retired := slices.DeleteFunc(slices.Clone(r.RetiredGoVersions), func(version string) bool { return version == r.Target.Go.Version })
-	if previous := r.Active.Go.Version; previous != "" && previous != r.Target.Go.Version {
-		retired = append(retired, previous)
-	}
-	return record{Active: *r.Target, RetiredGoVersions: retired[max(0, len(retired)-maxRetiredGoVersionCount):]}
+	activated := *r.Target
+	activated.GoCheck = nil
+	return record{Active: activated, goHistory: r.activateVersion(r.Active.Go.Version, r.Target.Go.Version)}
 }
 
 func sleep(ctx context.Context, delay time.Duration) error {

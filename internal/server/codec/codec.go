@@ -10,10 +10,9 @@ import (
 	stdjson "encoding/json"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
 
-	"github.com/readset/readset/internal/server/value"
+	"github.com/go-json-experiment/json"
 )
 
 // Codec is a compiled Go type. It is immutable.
@@ -25,15 +24,10 @@ type Codec struct {
 	size    uintptr
 	element *Codec  // of a pointer, slice, array or map
 	fields  []field // of a struct, with embedded structs flattened
-}
-
-type field struct {
-	name        string
-	label       string // "name":
-	offset      uintptr
-	codec       *Codec
-	isOmitEmpty bool
-	isOmitZero  bool
+	// callsDecoder means that a method decodes the value, or its elements, although kind allows an assignment.
+	callsDecoder bool
+	// declarationErr is why the struct cannot be read or written as encoding/json would.
+	declarationErr error
 }
 
 var codecs sync.Map // reflect.Type to *Codec
@@ -56,78 +50,48 @@ func (c compiler) compile(goType reflect.Type) *Codec {
 	}
 	compiled := &Codec{goType: goType, kind: goType.Kind(), size: goType.Size()}
 	c[goType] = compiled
-	switch {
-	case implements[stdjson.Marshaler](goType) || implements[stdjson.Unmarshaler](goType) ||
-		implements[encoding.TextMarshaler](goType) || isByteSlice(goType) || goType == reflect.TypeFor[stdjson.Number]():
-		compiled.kind = reflect.Invalid
-	case compiled.kind == reflect.Struct:
-		if !c.addFields(compiled, goType, 0) {
-			compiled.kind, compiled.fields = reflect.Invalid, nil
-		}
-	case slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map}, compiled.kind):
+	isFlat := true
+	if compiled.kind == reflect.Struct {
+		isFlat = c.resolveFields(compiled)
+	} else if slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map}, compiled.kind) {
 		compiled.element = c.compile(goType.Elem())
 	}
+	if !isFlat || hasOwnForm(goType) {
+		compiled.kind = reflect.Invalid
+	}
+	compiled.callsDecoder = implements[json.UnmarshalerFrom](goType) || compiled.kind == reflect.String && hasDecoder(goType) ||
+		compiled.element != nil && compiled.element.callsDecoder
 	return compiled
+}
+
+// hasOwnForm reports whether the stored form of the type does not follow from its kind.
+func hasOwnForm(goType reflect.Type) bool {
+	return hasEncoder(goType) || implements[stdjson.Unmarshaler](goType) || isByteSlice(goType) || goType == reflect.TypeFor[stdjson.Number]()
+}
+
+func hasJSONEncoder(goType reflect.Type) bool {
+	return implements[stdjson.Marshaler](goType) || implements[json.MarshalerTo](goType)
+}
+
+func hasJSONDecoder(goType reflect.Type) bool {
+	return implements[stdjson.Unmarshaler](goType) || implements[json.UnmarshalerFrom](goType)
+}
+
+func hasEncoder(goType reflect.Type) bool {
+	return hasJSONEncoder(goType) || implements[encoding.TextMarshaler](goType)
+}
+
+func hasDecoder(goType reflect.Type) bool {
+	return hasJSONDecoder(goType) || implements[encoding.TextUnmarshaler](goType)
 }
 
 func implements[Interface any](goType reflect.Type) bool {
 	return reflect.PointerTo(goType).Implements(reflect.TypeFor[Interface]())
 }
 
+// isByteSlice reports whether the type is written in Base64.
 func isByteSlice(goType reflect.Type) bool {
-	return goType.Kind() == reflect.Slice && goType.Elem().Kind() == reflect.Uint8
-}
-
-// addFields reports false for an embedded pointer, a repeated name or an unknown tag option.
-func (c compiler) addFields(target *Codec, structType reflect.Type, offset uintptr) bool {
-	for member := range structType.Fields() {
-		tag := member.Tag.Get("json")
-		parts := strings.Split(tag, ",")
-		name := parts[0]
-		switch {
-		case tag == "-":
-			continue
-		case member.Anonymous && name == "":
-			if member.Type.Kind() != reflect.Struct || !c.addFields(target, member.Type, offset+member.Offset) {
-				return false
-			}
-			continue
-		case !member.IsExported():
-			continue
-		case name == "":
-			name = member.Name
-		}
-		added := field{
-			name:   name,
-			label:  string(value.AppendString(nil, name)) + ":",
-			offset: offset + member.Offset,
-			codec:  c.compile(member.Type),
-		}
-		for _, option := range parts[1:] {
-			switch option {
-			case "omitempty":
-				added.isOmitEmpty = true
-			case "omitzero":
-				added.isOmitZero = true
-			default:
-				return false
-			}
-		}
-		if target.findField(name) != nil {
-			return false
-		}
-		target.fields = append(target.fields, added)
-	}
-	return true
-}
-
-func (c *Codec) findField(name string) *field {
-	for index := range c.fields {
-		if c.fields[index].name == name {
-			return &c.fields[index]
-		}
-	}
-	return nil
+	return goType.Kind() == reflect.Slice && goType.Elem().Kind() == reflect.Uint8 && !hasEncoder(goType.Elem())
 }
 
 func isInteger(kind reflect.Kind) bool { return reflect.Int <= kind && kind <= reflect.Uint64 }

@@ -80,7 +80,7 @@ func TestTableAcceptsExactlyWhatItsStructReads(t *testing.T) {
 			"2147483647", "2147483648", "-2147483648", "-2147483649", "4294967295", "4294967296", "9007199254740991",
 			"3.4028235e38", "3.4028236e38", "-1e39", "1e-60", "true",
 			`""`, `"soon"`, `"12"`, `"AQI="`, `"AQI"`, `"AQ\nI="`, `"-_-_"`, `"10.0.0.1"`, `"10.0.0.256"`,
-			`"2027-01-07"`, `"2027-01-07 09:30:00Z"`, `"2027-01-07T09:30:00"`, `"2027-01-07T09:30:00Z"`, `"2027-01-07T9:30:00,5Z"`,
+			`"2027-01-07"`, `"2027-01-07 09:30:00Z"`, `"2027-01-07T09:30:00"`, `"2027-01-07T09:30:00Z"`,
 			`"2027-02-30T09:30:00Z"`, `"2027-01-07T09:30:00.123-06:00"`, `"2027-01-07T23:59:60Z"`, `"2027-01-07t09:30:00z"`,
 			`{"count":"1"}`, `{"count":"x"}`, `{"next":{"next":null}}`, `{"next":{"next":1}}`, `{"1":true}`, `{"300":true}`,
 			`["2027-01-07T09:30:00Z"]`, `["soon"]`, `["\"",""]`, `{"a":[1]}`, `{"a":[1e39]}`,
@@ -120,4 +120,18 @@ func TestOnlyANarrowerGoTypeNeedsAScan(t *testing.T) {
 			require.Equal(t, position >= otherPosition, validator.Includes(other), "%d includes %d", position, otherPosition)
 		}
 	}
+}
+
+func TestTimeMustBeRFC3339ThoughEarlierRowsStayReadable(t *testing.T) {
+	table := compileRowTable[constrainedRow](t)
+	rows, err := For[constrainedRow]().BindTable(table)
+	require.NoError(t, err)
+	for _, clock := range []string{"9:30:00Z", "09:30:00,5Z", "9:30:00,5Z", "09:30:00+00:60", "09:30:00+24:00", "09:30:00-24:60"} {
+		fields, err := checkField(t, table, "time", `"2027-01-07T`+clock+`"`)
+		require.ErrorContains(t, err, "expected an RFC 3339 time", clock)
+		require.NoError(t, rows.Decode(value.AppendRow(nil, fields), new(constrainedRow)))
+		require.NoError(t, table.CheckUpdate(fields, fields), "an unchanged field is not checked again")
+	}
+	_, err = checkField(t, table, "time", `"2027-01-07T09:30:00.5-23:59"`)
+	require.NoError(t, err)
 }

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	stdjson "encoding/json"
 	"errors"
 	"fmt"
@@ -25,16 +26,23 @@ const largeBufferBytes = 64 << 10
 // empty, and HTML is not escaped.
 var libraryOptions = json.JoinOptions(
 	jsonv1.DefaultOptionsV1(),
-	jsonv1.ReportErrorsWithLegacySemantics(false),
 	json.MatchCaseInsensitiveNames(false),
 	json.FormatNilSliceAsNull(false),
 	json.FormatNilMapAsNull(false),
 	jsontext.EscapeForHTML(false),
 	jsontext.EscapeForJS(false),
 	// The library knows only its own Number type.
-	json.WithMarshalers(json.MarshalFunc(func(number stdjson.Number) ([]byte, error) { return stdjson.Marshal(number) })),
+	json.WithMarshalers(json.MarshalToFunc(encodeNumber)),
 	json.WithUnmarshalers(json.UnmarshalFunc(func(text []byte, number *stdjson.Number) error { return stdjson.Unmarshal(text, number) })),
 )
+
+func encodeNumber(encoder *jsontext.Encoder, number stdjson.Number) error {
+	literal, err := stdjson.Marshal(number)
+	if err != nil {
+		return err
+	}
+	return jsonv1.Number(literal).MarshalJSONTo(encoder)
+}
 
 // sliceHeader is the memory layout of every slice.
 type sliceHeader struct {
@@ -55,11 +63,16 @@ func (t Typed[T]) AppendJSON(dst []byte, source *T) ([]byte, error) {
 
 // DecodeArguments is Unmarshal for canonical arguments. *target must be zero.
 func (t Typed[T]) DecodeArguments(arguments []byte, target *T) error {
-	if t.kind == reflect.Struct && t.storeFlatObject(string(arguments), unsafe.Pointer(target)) {
+	return t.decodeArguments(arguments, unsafe.Pointer(target))
+}
+
+func (c *Codec) decodeArguments(arguments []byte, target unsafe.Pointer) error {
+	if c.kind == reflect.Struct && !c.callsDecoder && c.storeFlatObject(string(arguments), target) {
 		return nil
 	}
-	*target = *new(T)
-	return Unmarshal(arguments, target)
+	variable := reflect.NewAt(c.goType, target)
+	variable.Elem().SetZero()
+	return Unmarshal(arguments, variable.Interface())
 }
 
 func (c *Codec) storeFlatObject(text string, target unsafe.Pointer) bool {
@@ -76,10 +89,34 @@ func (c *Codec) storeFlatObject(text string, target unsafe.Pointer) bool {
 // Marshal encodes a value whose type is not known in advance.
 func Marshal(source any) ([]byte, error) { return json.Marshal(source, libraryOptions) }
 
+// MarshalStored is Marshal for a value that is stored. It refuses invalid UTF-8, which Marshal replaces.
+func MarshalStored(source any) ([]byte, error) {
+	encoded, err := Marshal(source)
+	if err == nil {
+		err = checkUnicode(source, encoded)
+	}
+	return encoded, err
+}
+
+// checkUnicode returns an error if a replacement character in encoded stands for invalid UTF-8 in source.
+func checkUnicode(source any, encoded []byte) error {
+	if bytes.Contains(encoded, []byte("\uFFFD")) || bytes.Contains(encoded, []byte(`\ufffd`)) {
+		if _, err := json.Marshal(source, libraryOptions, jsontext.AllowInvalidUTF8(false)); err != nil {
+			return errors.New("a string is not valid Unicode")
+		}
+	}
+	return nil
+}
+
 // Unmarshal decodes JSON into the variable that target points to. The error names the field.
 func Unmarshal(text []byte, target any) error {
 	err := json.Unmarshal(text, target, libraryOptions)
-	if semantic, ok := errors.AsType[*json.SemanticError](err); ok && semantic.JSONPointer != "" {
+	if err == nil {
+		return nil
+	}
+	// Only this mode locates the error of an unmarshaler. It also refuses types that encoding/json accepts.
+	located := json.Unmarshal(text, target, libraryOptions, jsonv1.ReportErrorsWithLegacySemantics(false))
+	if semantic, ok := errors.AsType[*json.SemanticError](located); ok && semantic.JSONPointer != "" {
 		return fmt.Errorf("field %.200q: the value does not fit the Go type %v", semantic.JSONPointer[1:], semantic.GoType)
 	}
 	return err
@@ -159,19 +196,34 @@ func (c *Codec) appendStruct(dst []byte, source unsafe.Pointer, depth int) (_ []
 
 // isOmitted applies the field's omitempty or omitzero option, one of which must be set.
 func (f *field) isOmitted(address unsafe.Pointer) bool {
-	switch f.codec.kind {
-	case reflect.String:
+	switch {
+	case f.callsIsZero:
+	case f.codec.kind == reflect.String:
 		return *(*string)(address) == ""
-	case reflect.Pointer:
+	case f.codec.kind == reflect.Pointer:
 		return *(*unsafe.Pointer)(address) == nil
 	}
 	variable := reflect.NewAt(f.codec.goType, address).Elem()
+	return f.isOmitEmpty && isEmpty(variable) || f.isOmitZero && f.isZero(variable)
+}
+
+func isEmpty(variable reflect.Value) bool {
 	switch variable.Kind() {
 	case reflect.Slice, reflect.Map, reflect.Array:
-		return f.isOmitEmpty && variable.Len() == 0 || f.isOmitZero && variable.IsZero()
-	case reflect.Struct:
-		return f.isOmitZero && variable.IsZero()
+		return variable.Len() == 0
 	default:
-		return variable.IsZero()
+		return variable.Kind() != reflect.Struct && variable.IsZero()
 	}
+}
+
+func (f *field) isZero(variable reflect.Value) bool {
+	switch {
+	case !f.callsIsZero:
+		return variable.IsZero()
+	case variable.Kind() == reflect.Interface:
+		variable = variable.Elem()
+	case variable.Kind() != reflect.Pointer:
+		variable = variable.Addr()
+	}
+	return !reflect.Indirect(variable).IsValid() || variable.Interface().(zeroReporter).IsZero()
 }

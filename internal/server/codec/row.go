@@ -8,6 +8,8 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -23,6 +25,8 @@ type target struct {
 	offset uintptr
 	kind   reflect.Kind // of codec, which saves a load per field
 	codec  *Codec
+	// callsDecoder is that of codec, but false for a key field, which is stored as it decodes.
+	callsDecoder bool
 }
 
 type rowColumn struct {
@@ -41,7 +45,12 @@ func (t Typed[T]) BindTable(table *schema.Table) (*RowCodec[T], error) {
 		// An empty generated key asks for a new one.
 		member.isOmitEmpty = member.isOmitEmpty || member.name == schema.GeneratedKeyField
 		bound.columns = append(bound.columns, rowColumn{field: member, id: column.ID})
-		bound.targets[column.ID] = target{member.offset, member.codec.kind, member.codec}
+		bound.targets[column.ID] = target{member.offset, member.codec.kind, member.codec, member.codec.callsDecoder}
+	}
+	for _, index := range append([]*schema.Index{table.Primary}, table.Indexes...) {
+		for _, column := range index.Columns {
+			bound.targets[column.ID].callsDecoder = false
+		}
 	}
 	return bound, nil
 }
@@ -58,7 +67,7 @@ func (r *RowCodec[T]) Decode(row value.Row, decoded *T) error {
 		}
 		column := &r.targets[id]
 		address := unsafe.Add(unsafe.Pointer(decoded), column.offset)
-		if text, next := row.ReadShortString(offset); next != 0 && column.kind == reflect.String {
+		if text, next := row.ReadShortString(offset); next != 0 && column.kind == reflect.String && !column.callsDecoder {
 			*(*string)(address), offset = text, next
 			continue
 		}
@@ -69,7 +78,11 @@ func (r *RowCodec[T]) Decode(row value.Row, decoded *T) error {
 		if column.codec == nil || stored.Kind == value.Absent {
 			continue
 		}
-		if err := column.codec.store(&stored, address); err != nil {
+		// A text that the decoder refuses is assigned: releases up to 9c81c87 stored and read it without the decoder.
+		if column.callsDecoder && column.codec.unmarshal(&stored, address) == nil {
+			continue
+		}
+		if err := column.codec.assign(&stored, address); err != nil {
 			index := slices.IndexFunc(r.columns, func(other rowColumn) bool { return other.id == id })
 			return fmt.Errorf("field %q: %w", r.columns[index].name, err)
 		}
@@ -96,7 +109,7 @@ func (r *RowCodec[T]) Encode(source *T, fields []value.Value) (err error) {
 func (r *RowCodec[T]) SetGeneratedKey(key value.Value, target *T) error {
 	for _, column := range r.columns {
 		if column.name == schema.GeneratedKeyField {
-			return column.codec.store(&key, unsafe.Add(unsafe.Pointer(target), column.offset))
+			return column.codec.assign(&key, unsafe.Add(unsafe.Pointer(target), column.offset))
 		}
 	}
 	return nil
@@ -113,18 +126,51 @@ func (r *RowCodec[T]) CheckAssignable(name string, stored value.Value) error {
 	return nil
 }
 
-// checkReadable decodes stored as a read would. It runs the app's unmarshalers, also outside any
-// function, so it recovers from their panics.
-func (c *Codec) checkReadable(stored value.Value) (err error) {
+// checkReadable decodes stored as a read would.
+func (c *Codec) checkReadable(stored value.Value) error {
+	return c.catchPanic(func() error { return c.store(&stored, reflect.New(c.goType).UnsafePointer()) })
+}
+
+// checkKey also requires that stored decodes to itself, or a query for the decoded value would miss the row.
+func (c *Codec) checkKey(stored value.Value) error {
+	return c.catchPanic(func() error {
+		variable := reflect.New(c.goType).UnsafePointer()
+		if err := c.store(&stored, variable); err != nil {
+			return err
+		}
+		if decoded, err := c.load(variable); err != nil || decoded != stored {
+			return fmt.Errorf("the Go type %v decodes the value to another one, but a key or index field must be stored as it decodes", c.goType)
+		}
+		return nil
+	})
+}
+
+// catchPanic is for the app's unmarshalers, which also run outside any function.
+func (c *Codec) catchPanic(decode func() error) (err error) {
 	defer func() {
 		if recover() != nil {
 			err = fmt.Errorf("decoding the value into the Go type %v panics", c.goType)
 		}
 	}()
-	return c.store(&stored, reflect.New(c.goType).UnsafePointer())
+	return decode()
 }
 
 func (c *Codec) store(stored *value.Value, target unsafe.Pointer) error {
+	if c.callsDecoder {
+		return c.unmarshal(stored, target)
+	}
+	return c.assign(stored, target)
+}
+
+func (c *Codec) unmarshal(stored *value.Value, target unsafe.Pointer) error {
+	if json.Unmarshal(stored.AppendJSON(nil), reflect.NewAt(c.goType, target).Interface(), libraryOptions) != nil {
+		return fmt.Errorf("the value does not fit the Go type %v", c.goType)
+	}
+	return nil
+}
+
+// assign is store, except that it calls no decoder where the kind of the type matches stored.
+func (c *Codec) assign(stored *value.Value, target unsafe.Pointer) error {
 	integer, isInteger := value.ConvertToSafeInteger(stored.Number)
 	isInteger = isInteger && stored.Kind == value.Number
 	switch {
@@ -141,13 +187,11 @@ func (c *Codec) store(stored *value.Value, target unsafe.Pointer) error {
 	case c.kind == reflect.Pointer && stored.Kind != value.Null:
 		element := reflect.New(c.element.goType).UnsafePointer()
 		*(*unsafe.Pointer)(target) = element
-		return c.element.store(stored, element)
+		return c.element.assign(stored, element)
 	case c.kind == reflect.Slice && c.element.kind == reflect.String && stored.Kind == value.Composite &&
 		storePlainStrings(stored.Text, (*[]string)(target)):
 	default:
-		if Unmarshal(stored.AppendJSON(nil), reflect.NewAt(c.goType, target).Interface()) != nil {
-			return fmt.Errorf("the value does not fit the Go type %v", c.goType)
-		}
+		return c.unmarshal(stored, target)
 	}
 	return nil
 }
@@ -181,6 +225,9 @@ func (c *Codec) load(source unsafe.Pointer) (value.Value, error) {
 		return convertScalar(reflect.NewAt(c.goType, source).Elem())
 	}
 	encoded, err := c.appendJSON(nil, source, 0)
+	if err == nil {
+		err = checkUnicode(reflect.NewAt(c.goType, source).Interface(), encoded)
+	}
 	if err != nil {
 		return value.Value{}, err
 	}

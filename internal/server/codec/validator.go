@@ -8,18 +8,25 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
 )
+
+// standardPackages hold the types whose decoders do not change with the app.
+var standardPackages = []string{"encoding/json", "log/slog", "math/big", "net", "net/netip", "regexp", "time"}
 
 // BuildArgumentValidator returns the validator of the arguments that decode into the type.
 func (c *Codec) BuildArgumentValidator() (*schema.Validator, error) {
-	validator, err := c.buildValidator(nil)
+	validator, err := newValidatorBuilder((*Codec).getDecodedKind).build(c)
 	if err == nil && !slices.Contains([]schema.Type{schema.TypeObject, schema.TypeRecord, schema.TypeAny}, validator.Type) {
 		err = fmt.Errorf("the argument type %v must be a struct or a map", c.goType)
 	}
-	return validator.RemoveGoConstraints(), err // decoding checks them before a function runs
+	if validator.NeedsGoCode() {
+		validator.CheckGoArguments = func(arguments []byte) error {
+			return c.catchPanic(func() error { return Unmarshal(arguments, reflect.New(c.goType).Interface()) })
+		}
+	}
+	return validator, err
 }
 
 // BuildRowFields returns the fields of a table whose rows have the type. A nil pointer is stored as
@@ -29,15 +36,29 @@ func (c *Codec) BuildRowFields() ([]schema.Field, error) {
 		return nil, fmt.Errorf("the row type %v must be a struct with no JSON methods, embedded pointers, "+
 			"repeated field names or tag options but omitempty and omitzero", c.goType)
 	}
-	fields, err := c.buildFields(nil, func(member *Codec) *Codec { return member.dereference() })
-	for index := range fields {
-		fields[index].CheckGoValue = c.fields[index].codec.checkReadable
+	fields := make([]schema.Field, len(c.fields))
+	for index, member := range c.fields {
+		builder := newValidatorBuilder((*Codec).getStoredKind)
+		built, err := builder.buildField(&member, member.codec.dereference())
+		if err != nil {
+			return nil, err
+		}
+		built.HasAppDecoder = builder.hasAppDecoder
+		built.CheckGoValue = func(stored value.Value) error {
+			// The stored form of the validator lacks its recursion, and may be opaque.
+			if err := built.Validator.CheckValue(stored); err != nil {
+				return err
+			}
+			return member.codec.checkReadable(stored)
+		}
+		fields[index] = built
 	}
-	return fields, err
+	return fields, c.declarationErr
 }
 
-// CheckKeyField returns an error unless the order of the stored field is the order of its Go values.
-func (c *Codec) CheckKeyField(name string) error {
+// DeclareKeyField returns an error unless the order of the stored field is the order of its Go values. It adds what that
+// requires of each value to fields, a result of BuildRowFields.
+func (c *Codec) DeclareKeyField(name string, fields []schema.Field) error {
 	switch member := c.findField(name); {
 	case member == nil || name == schema.GeneratedKeyField:
 		return nil
@@ -46,6 +67,12 @@ func (c *Codec) CheckKeyField(name string) error {
 	case member.codec.kind != reflect.Pointer && (member.isOmitEmpty || member.isOmitZero):
 		return fmt.Errorf("field %q omits its zero value, so a query for that value would find nothing; "+
 			"make it a pointer or remove the tag option", name)
+	case member.codec.callsDecoder:
+		for index := range fields {
+			if fields[index].Name == name {
+				fields[index].CheckGoValue = member.codec.checkKey
+			}
+		}
 	}
 	return nil
 }
@@ -57,43 +84,86 @@ func (c *Codec) dereference() *Codec {
 	return c
 }
 
-func (c *Codec) buildFields(ancestors []*Codec, getStored func(*Codec) *Codec) ([]schema.Field, error) {
-	fields := make([]schema.Field, len(c.fields))
-	for index, member := range c.fields {
-		validator, err := getStored(member.codec).buildValidator(ancestors)
-		if err != nil {
-			return nil, fmt.Errorf("field %q: %w", member.name, err)
-		}
-		fields[index] = schema.Field{
-			Name:       member.name,
-			Validator:  validator,
-			IsOptional: member.isOmitEmpty || member.isOmitZero || member.codec.kind == reflect.Pointer,
-		}
+// getDecodedKind returns the kind whose JSON form decodes into the type, or reflect.Invalid if a method decides.
+func (c *Codec) getDecodedKind() reflect.Kind {
+	switch {
+	case c.goType == reflect.TypeFor[time.Time]():
+		return reflect.String
+	case hasJSONDecoder(c.goType) || c.goType == reflect.TypeFor[stdjson.Number]():
+		return reflect.Invalid
+	case hasDecoder(c.goType) || isByteSlice(c.goType):
+		return reflect.String
 	}
-	return fields, nil
+	return c.goType.Kind()
 }
 
-func (c *Codec) buildValidator(ancestors []*Codec) (*schema.Validator, error) {
-	if slices.Contains(ancestors, c) {
-		// A validator cannot be recursive.
-		return &schema.Validator{Type: schema.TypeAny, Go: schema.GoConstraint{Decoder: c.goType.String()}}, nil
+// getStoredKind is getDecodedKind for the JSON form that the type is written in.
+func (c *Codec) getStoredKind() reflect.Kind {
+	switch {
+	case !hasOwnForm(c.goType):
+		return c.goType.Kind()
+	case c.goType == reflect.TypeFor[time.Time]() ||
+		!hasJSONEncoder(c.goType) && (implements[encoding.TextMarshaler](c.goType) || isByteSlice(c.goType)):
+		return reflect.String
 	}
-	ancestors = append(ancestors, c)
-	var (
-		validator schema.Validator
-		err       error
-	)
-	if c.element != nil {
-		validator.Element, err = c.element.buildValidator(ancestors)
+	return reflect.Invalid
+}
+
+type validatorBuilder struct {
+	getKind       func(*Codec) reflect.Kind
+	ancestors     map[*Codec]*schema.Validator
+	hasAppDecoder bool // of any type so far
+}
+
+func newValidatorBuilder(getKind func(*Codec) reflect.Kind) *validatorBuilder {
+	return &validatorBuilder{getKind: getKind, ancestors: map[*Codec]*schema.Validator{}}
+}
+
+// buildField describes member, whose values have the type of stored.
+func (b *validatorBuilder) buildField(member *field, stored *Codec) (schema.Field, error) {
+	validator, err := b.build(stored)
+	if err != nil {
+		return schema.Field{}, fmt.Errorf("field %q: %w", member.name, err)
 	}
-	switch kind := c.kind; {
+	if quoted := member.codec.dereference(); member.isQuoted && (isScalar(quoted.goType.Kind()) || quoted.goType.Kind() == reflect.Float32) {
+		validator = &schema.Validator{Type: schema.TypeString, Go: schema.GoConstraint{Decoder: quoted.kind.String() + ",string"}}
+		if quoted.kind == reflect.String && quoted.callsDecoder {
+			return schema.Field{}, fmt.Errorf(`field %q: the decoder of %v cannot read what the tag option "string" writes; remove the option`, member.name, quoted.goType)
+		}
+		if hasOwnForm(quoted.goType) || hasDecoder(quoted.goType) {
+			validator.Type, validator.Go.Decoder = schema.TypeAny, quoted.goType.String()+",string"
+		}
+		if stored != quoted {
+			validator = new(makeNullable(validator))
+		}
+	}
+	isOptional := member.isOmitEmpty || member.isOmitZero || member.mayBeAbsent || member.codec.kind == reflect.Pointer
+	return schema.Field{Name: member.name, Validator: validator, IsOptional: isOptional}, nil
+}
+
+func makeNullable(element *schema.Validator) schema.Validator {
+	return schema.Validator{Type: schema.TypeUnion, Members: []*schema.Validator{element, {Type: schema.TypeNull}}}
+}
+
+func (b *validatorBuilder) build(c *Codec) (_ *schema.Validator, err error) {
+	if ancestor := b.ancestors[c]; ancestor != nil {
+		return &schema.Validator{Type: schema.TypeAny, Go: schema.GoConstraint{Decoder: c.goType.String()}, Recursion: ancestor}, nil
+	}
+	var validator schema.Validator
+	b.ancestors[c] = &validator
+	defer delete(b.ancestors, c)
+	kind := b.getKind(c)
+	if kind == c.goType.Kind() && c.element != nil {
+		validator.Element, err = b.build(c.element)
+	}
+	switch {
 	case kind == reflect.Bool:
 		validator.Type = schema.TypeBoolean
 	case isInteger(kind):
 		validator.Type = schema.TypeInteger
 	case kind == reflect.Float32 || kind == reflect.Float64:
 		validator.Type = schema.TypeNumber
-	case kind == reflect.String || kind == reflect.Invalid && isEncodedAsString(c.goType):
+	case kind == reflect.String:
 		validator.Type = schema.TypeString
 	case kind == reflect.Invalid || kind == reflect.Interface && c.goType.NumMethod() == 0:
 		validator.Type = schema.TypeAny
@@ -102,46 +172,53 @@ func (c *Codec) buildValidator(ancestors []*Codec) (*schema.Validator, error) {
 	case kind == reflect.Map:
 		validator.Type = schema.TypeRecord
 	case kind == reflect.Pointer:
-		validator = schema.Validator{
-			Type:    schema.TypeUnion,
-			Members: []*schema.Validator{validator.Element, {Type: schema.TypeNull}},
-		}
+		validator = makeNullable(validator.Element)
 	case kind == reflect.Struct:
 		validator.Type = schema.TypeObject
-		validator.Fields, err = c.buildFields(ancestors, func(member *Codec) *Codec { return member })
+		validator.Fields, err = b.buildFields(c)
 	default:
 		err = fmt.Errorf("type %v has no JSON form", c.goType)
 	}
-	validator.Go = c.buildConstraint()
+	validator.Go = b.buildConstraint(c.goType, kind)
+	if c.kind == reflect.Invalid && kind != reflect.Invalid && (kind != reflect.String || c.getStoredKind() != reflect.String) {
+		validator.OpaqueName = c.goType.String()
+	}
 	return &validator, err
 }
 
-// buildConstraint returns what the type requires of a value beyond the Type of its validator.
-func (c *Codec) buildConstraint() (constraint schema.GoConstraint) {
-	switch kind := c.kind; {
-	case c.goType == reflect.TypeFor[time.Time]():
+func (b *validatorBuilder) buildFields(c *Codec) (fields []schema.Field, err error) {
+	fields = make([]schema.Field, len(c.fields))
+	for index, member := range c.fields {
+		if fields[index], err = b.buildField(&member, member.codec); err != nil {
+			return nil, err
+		}
+	}
+	return fields, c.declarationErr
+}
+
+// buildConstraint returns what the type requires of a value beyond the JSON form of kind.
+func (b *validatorBuilder) buildConstraint(goType reflect.Type, kind reflect.Kind) (constraint schema.GoConstraint) {
+	switch {
+	case goType == reflect.TypeFor[time.Time]():
 		constraint.Format = schema.FormatTime
-	case hasDecoder(c.goType):
-		constraint.Decoder = c.goType.String()
-	case isByteSlice(c.goType) && isEncodedAsString(c.goType) && reflect.PointerTo(c.goType.Elem()).NumMethod() == 0:
+	case !hasDecoder(goType) && isByteSlice(goType) && kind == reflect.String && reflect.PointerTo(goType.Elem()).NumMethod() == 0:
 		constraint.Format = schema.FormatBase64
-	case kind == reflect.Invalid:
-		constraint.Decoder = c.goType.String()
-	case kind == reflect.Map && (c.goType.Key().Kind() != reflect.String || hasDecoder(c.goType.Key())):
-		constraint.Decoder = c.goType.Key().String()
+	case hasDecoder(goType) || kind != goType.Kind() || kind == reflect.String && hasEncoder(goType):
+		constraint.Decoder = b.registerDecoder(goType)
+	case kind == reflect.Map && hasDecoder(goType.Key()):
+		constraint.Decoder = b.registerDecoder(goType.Key())
+	case kind == reflect.Map && goType.Key().Kind() != reflect.String:
+		constraint.Decoder = goType.Key().String()
+		b.hasAppDecoder = b.hasAppDecoder || goType.Key().PkgPath() != "" // its range may change
 	case kind == reflect.Array:
-		constraint.Length = c.goType.Len()
+		constraint.Length = goType.Len()
 	case kind == reflect.Float32 || isInteger(kind) && kind != reflect.Int && kind != reflect.Int64:
 		constraint.Format = schema.Format(kind.String())
 	}
 	return constraint
 }
 
-func hasDecoder(goType reflect.Type) bool {
-	return implements[stdjson.Unmarshaler](goType) || implements[json.UnmarshalerFrom](goType) || implements[encoding.TextUnmarshaler](goType)
-}
-
-func isEncodedAsString(goType reflect.Type) bool {
-	return goType == reflect.TypeFor[time.Time]() ||
-		!implements[stdjson.Marshaler](goType) && (implements[encoding.TextMarshaler](goType) || isByteSlice(goType))
+func (b *validatorBuilder) registerDecoder(goType reflect.Type) (name string) {
+	b.hasAppDecoder = b.hasAppDecoder || !slices.Contains(standardPackages, goType.PkgPath())
+	return goType.String()
 }

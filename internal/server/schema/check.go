@@ -49,7 +49,7 @@ func newUndeclaredViolation(name string) *Violation {
 
 // CanonicalizeArguments checks a JSON object, and returns it in a form that is equal for equal
 // values. Empty arguments are the empty object. The error is a *function.Error.
-func (v *Validator) CanonicalizeArguments(arguments []byte) ([]byte, error) {
+func (v *Validator) CanonicalizeArguments(arguments []byte) (canonical []byte, err error) {
 	if len(arguments) > MaxArgumentBytes {
 		return nil, function.NewError(errorcode.LimitExceeded,
 			"args: %d bytes exceed the limit of %d", len(arguments), MaxArgumentBytes)
@@ -57,10 +57,15 @@ func (v *Validator) CanonicalizeArguments(arguments []byte) ([]byte, error) {
 	if len(arguments) == 0 {
 		arguments = []byte("{}")
 	}
-	if canonical := v.canonicalizeFlatObject(arguments); canonical != nil {
-		return canonical, nil
+	if canonical = v.canonicalizeFlatObject(arguments); canonical == nil {
+		canonical, err = v.canonicalizeObject(arguments)
 	}
-	return v.canonicalizeObject(arguments)
+	if err == nil && v.CheckGoArguments != nil {
+		if err := v.CheckGoArguments(canonical); err != nil {
+			return nil, function.NewError(errorcode.InvalidArguments, "args: %v", err)
+		}
+	}
+	return canonical, err
 }
 
 // canonicalizeFlatObject returns what canonicalizeObject does, or nil to leave the case to it.
@@ -145,6 +150,14 @@ func (f *Field) check(field *value.Value) *Violation {
 	return f.Validator.checkScalar(*field)
 }
 
+// CheckValue returns nil or a *Violation.
+func (v *Validator) CheckValue(checked value.Value) error {
+	if violation := (&Field{Validator: v}).check(&checked); violation != nil {
+		return violation
+	}
+	return nil
+}
+
 // CheckJSON returns an error that names the first part of text that the validator refuses.
 func (v *Validator) CheckJSON(text []byte) error {
 	tree, err := value.ParseTree(text)
@@ -169,6 +182,8 @@ func (v *Validator) checkScalar(scalar value.Value) *Violation {
 
 func (v *Validator) acceptsScalar(scalar value.Value) bool {
 	switch v.Type {
+	case TypeAny:
+		return v.Recursion == nil || v.Recursion.acceptsScalar(scalar)
 	case TypeInteger:
 		_, isInteger := value.ConvertToSafeInteger(scalar.Number)
 		return scalar.Kind == value.Number && isInteger && v.Go.Format.accepts(scalar)
@@ -185,6 +200,8 @@ func (v *Validator) checkTree(tree value.Tree) *Violation {
 	array, isArray := tree.([]value.Tree)
 	object, isObject := tree.(map[string]value.Tree)
 	switch {
+	case v.Recursion != nil:
+		return v.Recursion.checkTree(tree)
 	case v.Type == TypeAny:
 		return nil
 	case !isArray && !isObject:

@@ -2,8 +2,10 @@ package schema
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"time"
 
@@ -45,6 +47,9 @@ var integerRanges = map[Format]struct{ minimum, maximum float64 }{
 // float32Overflow is the lowest number that rounds to infinity as a float32.
 const float32Overflow = 0x1.ffffffp127
 
+// timePattern refuses what time.Parse accepts beyond RFC 3339: an hour of one digit, a decimal comma, and offsets up to 24:60.
+var timePattern = regexp.MustCompile(`^.{10}T\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)$`)
+
 // accepts requires a scalar that has the validator's type.
 func (f Format) accepts(scalar value.Value) bool {
 	switch f {
@@ -54,7 +59,7 @@ func (f Format) accepts(scalar value.Value) bool {
 		return math.Abs(scalar.Number) < float32Overflow
 	case FormatTime:
 		_, err := time.Parse(time.RFC3339, scalar.Text)
-		return err == nil
+		return err == nil && timePattern.MatchString(scalar.Text)
 	case FormatBase64:
 		_, err := base64.StdEncoding.DecodeString(scalar.Text)
 		return err == nil
@@ -93,27 +98,50 @@ func (v *Validator) NeedsGoCode() bool {
 
 // RemoveGoConstraints returns a copy of the validator as TypeScript would declare it.
 func (v *Validator) RemoveGoConstraints() *Validator {
+	return v.rewrite(func(part *Validator) { part.Go = GoConstraint{} })
+}
+
+// MakeOpaque returns a copy of the validator as releases up to 9c81c87 stored it; see Validator.OpaqueName.
+func (v *Validator) MakeOpaque() *Validator {
+	return v.rewrite(func(part *Validator) {
+		if part.OpaqueName != "" {
+			*part = Validator{Type: TypeAny, Go: GoConstraint{Decoder: part.OpaqueName}}
+		}
+	})
+}
+
+// rewrite copies the validator, and calls edit for each part of the copy.
+func (v *Validator) rewrite(edit func(*Validator)) *Validator {
 	if v == nil {
 		return nil
 	}
-	plain := &Validator{Type: v.Type, Table: v.Table, Value: v.Value, Element: v.Element.RemoveGoConstraints(), Fields: removeGoConstraints(v.Fields)}
+	copied := *v
+	copied.Element, copied.Members = v.Element.rewrite(edit), nil
+	copied.Fields = convertFields(v.Fields, func(field *Validator) *Validator { return field.rewrite(edit) })
 	for _, member := range v.Members {
-		plain.Members = append(plain.Members, member.RemoveGoConstraints())
+		copied.Members = append(copied.Members, member.rewrite(edit))
 	}
-	return plain
+	edit(&copied)
+	return &copied
 }
 
 // RemoveGoConstraints returns a copy of the table as TypeScript would declare it.
 func (t TableDefinition) RemoveGoConstraints() TableDefinition {
-	t.Fields = removeGoConstraints(t.Fields)
+	t.Fields = convertFields(t.Fields, (*Validator).RemoveGoConstraints)
 	return t
 }
 
-func removeGoConstraints(fields []Field) (plain []Field) {
+// MakeOpaque applies Validator.MakeOpaque to a copy of the table.
+func (t TableDefinition) MakeOpaque() TableDefinition {
+	t.Fields = convertFields(t.Fields, (*Validator).MakeOpaque)
+	return t
+}
+
+func convertFields(fields []Field, convert func(*Validator) *Validator) (converted []Field) {
 	for _, field := range fields {
-		plain = append(plain, Field{Name: field.Name, Validator: field.Validator.RemoveGoConstraints(), IsOptional: field.IsOptional})
+		converted = append(converted, Field{Name: field.Name, Validator: convert(field.Validator), IsOptional: field.IsOptional})
 	}
-	return plain
+	return converted
 }
 
 // BindGoChecks lets the table check its values with the Go code that declares it. It must precede
@@ -131,13 +159,20 @@ func (t *Table) LacksGoCode() bool {
 	return slices.ContainsFunc(t.Columns, func(column Column) bool { return column.needsGoCode && column.CheckGoValue == nil })
 }
 
+// IsCheckDeferred reports whether this server must queue the values of a column of a Change.Successor.
+func (c *Column) IsCheckDeferred() bool { return c.isQueued && c.CheckGoValue == nil }
+
 // checkGoValue requires a value that is present and passed Field.check.
 func (c *Column) checkGoValue(field value.Value) *Violation {
+	if c.IsCheckDeferred() {
+		return nil
+	}
 	if c.CheckGoValue == nil {
 		return &Violation{Problem: "only the version of the Go app that declares its type can check a value, and this server has another"}
 	}
-	if err := c.CheckGoValue(field); err != nil {
-		return &Violation{Problem: err.Error()}
+	err := c.CheckGoValue(field)
+	if violation, isViolation := errors.AsType[*Violation](err); isViolation || err == nil {
+		return violation
 	}
-	return nil
+	return &Violation{Problem: err.Error()}
 }

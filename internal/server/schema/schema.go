@@ -46,6 +46,7 @@ type Column struct {
 	Kinds KindSet // includes value.Absent if the field is optional
 
 	needsGoCode bool // a value must pass CheckGoValue
+	isQueued    bool // without CheckGoValue, a value goes to Change.QueuePrefix instead of failing
 }
 
 // Index is the primary index, whose values are the rows, or a secondary index.
@@ -63,6 +64,16 @@ type Target struct {
 	// ViolationKey is where a mutation reports that it wrote a row which Layout refuses; the deploy
 	// then fails. If it is nil, the write fails instead.
 	ViolationKey []byte
+	// GoCheck is nil unless the target's Go code must check values.
+	GoCheck *GoCheck
+}
+
+// GoCheck describes the checks of a Go upgrade that the servers of the previous version cannot make.
+type GoCheck struct {
+	// Fields lists by table those whose decoders may have changed, even if their validators have not.
+	Fields map[string][]string `json:"fields"`
+	// QueueID is the id of an index in which those servers leave the values that they write, for the target's code to check.
+	QueueID uint64 `json:"queueId"`
 }
 
 // Change is the difference between a table and its successor in a Target. While it is pending,
@@ -76,6 +87,8 @@ type Change struct {
 	Successor *Table
 	// NewIndexes are maintained by writes, but not readable until they are backfilled.
 	NewIndexes []*Index
+	// QueuePrefix is that of GoCheck.QueueID, or nil.
+	QueuePrefix []byte
 }
 
 // Compile prepares active. target is nil unless a schema change is in progress.
@@ -94,7 +107,7 @@ func Compile(active Layout, target *Target) *Schema {
 	for _, layout := range active.Tables {
 		table := compileTable(&layout)
 		if target != nil {
-			table.Change = computeChange(&layout, successors[layout.PrimaryID], target.ViolationKey)
+			table.Change = computeChange(&layout, successors[layout.PrimaryID], target)
 		}
 		compiled.Tables = append(compiled.Tables, table)
 		compiled.tablesByName[table.Name] = table
@@ -134,17 +147,26 @@ func compileTable(layout *TableLayout) *Table {
 	return table
 }
 
-func computeChange(current, next *TableLayout, violationKey []byte) *Change {
+func computeChange(current, next *TableLayout, target *Target) *Change {
 	if next == nil {
-		return &Change{ViolationKey: violationKey, IsDropped: true}
+		return &Change{ViolationKey: target.ViolationKey, IsDropped: true}
 	}
-	change, successor := &Change{ViolationKey: violationKey}, compileTable(next)
-	if !includesFields(next.Definition.Fields, current.Definition.Fields) {
+	change, successor := &Change{ViolationKey: target.ViolationKey}, compileTable(next)
+	var recheckedFields []string
+	if target.GoCheck != nil {
+		recheckedFields, change.QueuePrefix = target.GoCheck.Fields[successor.Name], GetIndexPrefix(target.GoCheck.QueueID)
+	}
+	if len(recheckedFields) > 0 || !includesFields(next.Definition.Fields, current.Definition.Fields) {
 		change.Successor = successor
 		for _, field := range current.Definition.Fields {
-			if column := successor.FindColumn(field.Name); column != nil && column.Validator.Includes(field.Validator) {
+			column := successor.FindColumn(field.Name)
+			if column == nil {
+				continue
+			}
+			if column.Validator.Includes(field.Validator) && !slices.Contains(recheckedFields, field.Name) {
 				column.needsGoCode = false // the current code checks it
 			}
+			column.isQueued = column.needsGoCode && change.QueuePrefix != nil
 		}
 	}
 	for position, id := range next.IndexIDs {
@@ -229,10 +251,14 @@ func (c *Column) Check(field *value.Value) error {
 
 // CheckFields checks fields, which are indexed by column id, and makes the text of each Composite
 // canonical. It returns nil or a *Violation.
-func (t *Table) CheckFields(fields []value.Value) error {
+func (t *Table) CheckFields(fields []value.Value) error { return t.CheckUpdate(nil, fields) }
+
+// CheckUpdate is CheckFields for the fields that differ from oldFields. A value that an earlier release accepted
+// must not keep the rest of its row from changing.
+func (t *Table) CheckUpdate(oldFields, fields []value.Value) error {
 	for id := range t.Columns {
 		column := &t.Columns[id]
-		if column.Validator == nil {
+		if column.Validator == nil || id < len(oldFields) && oldFields[id] == fields[id] {
 			continue
 		}
 		field := getField(fields, id)

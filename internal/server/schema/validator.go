@@ -41,6 +41,15 @@ type Validator struct {
 	Fields  []Field      `json:"fields,omitempty"` // of an object
 	Members []*Validator `json:"members,omitempty"`
 	Go      GoConstraint `json:"go,omitzero"`
+
+	// Only the declarations of a Go app have the remaining fields.
+
+	// Recursion is the enclosing validator that the values of a TypeAny must match.
+	Recursion *Validator `json:"-"`
+	// OpaqueName is set for a Go type that releases up to 9c81c87 stored as TypeAny with this Decoder.
+	OpaqueName string `json:"-"`
+	// CheckGoArguments returns an error unless the Go type of a function's arguments can read them.
+	CheckGoArguments func(canonical []byte) error `json:"-"`
 }
 
 // Field is a member of an object or of a row.
@@ -51,6 +60,8 @@ type Field struct {
 	// CheckGoValue returns an error unless the Go type of a row's field can read the value. Only the
 	// definition of a Go app has it.
 	CheckGoValue func(value.Value) error `json:"-"`
+	// HasAppDecoder means that another version of the app may accept other values under an equal Validator.
+	HasAppDecoder bool `json:"-"`
 }
 
 // ParseValidator parses and verifies the JSON form of a validator.

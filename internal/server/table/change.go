@@ -1,8 +1,12 @@
 package table
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"fmt"
+	"slices"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
@@ -15,6 +19,8 @@ type RowViolation struct {
 }
 
 func (v *RowViolation) Error() string { return v.Text }
+
+const runningWritePrefix = "a running mutation wrote a row that violates it: "
 
 // BackfillRow checks an existing row against table.Change, and appends its entries in the new
 // indexes. The error is a *RowViolation, unless the row is corrupt.
@@ -39,8 +45,53 @@ func appendChangeWrites(pairs []kv.Pair, table *schema.Table, oldFields, fields 
 	case table.Change.ViolationKey == nil:
 		return nil, function.NewUsageError("table %q, under the schema that is being deployed: %s", table.Name, function.GetMessage(err))
 	}
-	report := "a running mutation wrote a row that violates it: " + newRowViolation(table, pairs[0].Value, err).Text
+	report := runningWritePrefix + newRowViolation(table, pairs[0].Value, err).Text
 	return append(pairs, kv.Pair{Key: table.Change.ViolationKey, Value: []byte(report)}), nil
+}
+
+// appendQueueWrites queues each new value that only the target's Go code can check. An entry is keyed by the value, so an
+// enumeration needs only a few. It holds the table's prefix, and a row with that value and the primary key.
+func (s *Session) appendQueueWrites(pairs []kv.Pair, table *schema.Table, oldFields, fields []value.Value) ([]kv.Pair, error) {
+	for id, field := range fields {
+		if !table.Change.Successor.Columns[id].IsCheckDeferred() || field.Kind == value.Absent || oldFields != nil && oldFields[id] == field {
+			continue
+		}
+		digest := sha256.Sum256(field.AppendKey(fmt.Appendf(nil, "%s %d ", table.Name, id)))
+		key := slices.Concat(table.Change.QueuePrefix, digest[:])
+		switch existing, err := s.read(key); {
+		case err != nil:
+			return nil, err
+		case existing != nil:
+			continue
+		case table.Change.ViolationKey == nil:
+			return nil, s.Abort(function.NewError(errorcode.Unavailable, "an upgrade of the Go app is checking table %q", table.Name))
+		}
+		example := make([]value.Value, len(fields))
+		for _, column := range append(slices.Clip(table.Primary.Columns), &table.Columns[id]) {
+			example[column.ID] = fields[column.ID]
+		}
+		pairs = append(pairs, kv.Pair{Key: key, Value: value.AppendRow(slices.Clone(table.Primary.Prefix), example)})
+	}
+	return pairs, nil
+}
+
+// CheckQueueEntry checks a value that appendQueueWrites wrote for one of tables. Its errors are those of BackfillRow.
+func CheckQueueEntry(tables []*schema.Table, entry []byte) error {
+	for _, table := range tables {
+		row, isMatch := bytes.CutPrefix(entry, table.Primary.Prefix)
+		if !isMatch {
+			continue
+		}
+		fields, absent := make([]value.Value, len(table.Change.Successor.Columns)), make([]value.Value, len(table.Change.Successor.Columns))
+		if err := value.Row(row).Decode(fields); err != nil {
+			return fmt.Errorf("a queued value of table %q: %w", table.Name, err)
+		}
+		if err := table.Change.Successor.CheckUpdate(absent, fields); err != nil {
+			return &RowViolation{Text: runningWritePrefix + newRowViolation(table, row, err).Text}
+		}
+		return nil
+	}
+	return fmt.Errorf("a queued value belongs to no table: %w", value.ErrCorruptRow)
 }
 
 func applyChange(pairs []kv.Pair, table *schema.Table, rowKey []byte, oldFields, fields []value.Value) ([]kv.Pair, error) {

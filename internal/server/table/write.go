@@ -101,7 +101,7 @@ func (s *Session) update(table *schema.Table, key []value.Value, derive func(old
 			return function.NewUsageError("table %q: field %q is part of the primary key and cannot change", table.Name, column.Name)
 		}
 	}
-	if err := checkFields(table, fields); err != nil {
+	if err := checkFields(table, oldFields, fields); err != nil {
 		return err
 	}
 	return s.writeRow(table, rowKey, oldFields, fields)
@@ -140,15 +140,15 @@ func (s *Session) prepareFields(table *schema.Table, fields []value.Value) (isNe
 	if isNewKey = table.HasGeneratedKey && keyField.Kind == value.Absent; isNewKey {
 		*keyField = s.getIDSequence().GenerateKey()
 	}
-	if err := checkFields(table, fields); err != nil {
+	if err := checkFields(table, nil, fields); err != nil {
 		return false, err
 	}
 	s.key = table.Primary.AppendKey(s.key[:0], fields)
 	return isNewKey, checkKeySize(table.Primary, s.key)
 }
 
-func checkFields(table *schema.Table, fields []value.Value) error {
-	if err := table.CheckFields(fields); err != nil {
+func checkFields(table *schema.Table, oldFields, fields []value.Value) error {
+	if err := table.CheckUpdate(oldFields, fields); err != nil {
 		return function.NewUsageError("table %q: %v", table.Name, err)
 	}
 	return nil
@@ -168,6 +168,9 @@ func (s *Session) writeRow(table *schema.Table, rowKey []byte, oldFields, fields
 	pairs, err := appendIndexWrites(pairs, table.Indexes, rowKey, oldFields, fields)
 	if err == nil && table.Change != nil {
 		pairs, err = appendChangeWrites(pairs, table, oldFields, fields)
+	}
+	if err == nil && table.Change != nil && table.Change.Successor != nil {
+		pairs, err = s.appendQueueWrites(pairs, table, oldFields, fields)
 	}
 	if err != nil {
 		return err

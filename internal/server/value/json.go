@@ -87,11 +87,12 @@ func checkIntegers(text []byte) error {
 	return nil
 }
 
-// IsRoundedInteger reports whether literal is a whole number that would read back as another one.
+// IsRoundedInteger reports whether literal is a whole number that would read back as another one. AppendNumber writes
+// the shortest digits that identify a number, so this includes some integers that a float64 holds exactly.
 func IsRoundedInteger(literal string) bool {
 	number, _ := strconv.ParseFloat(literal, 64)
 	return math.Abs(number) > MaxSafeInteger && !strings.ContainsAny(literal, ".eE") &&
-		strconv.FormatFloat(number, 'f', -1, 64) != literal && strconv.FormatFloat(number, 'f', 0, 64) != literal
+		strconv.FormatFloat(number, 'f', -1, 64) != literal
 }
 
 func describeParseError(err error) error {

@@ -1,0 +1,148 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/table"
+)
+
+// backfillStep is the transaction that checks and indexes one batch of rows.
+type backfillStep struct {
+	store       kv.Store
+	isEnforced  bool
+	ownerID     uint64
+	release     *release
+	tables      []*schema.Table
+	maxRowCount int
+	progress    storedProgress
+}
+
+func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+	report, err := snapshot.Get(getViolationKey(s.release.ID))
+	if err != nil {
+		return nil, err
+	}
+	if report != nil {
+		return nil, &table.RowViolation{Text: string(report)}
+	}
+	progressKey := getProgressKey(s.release.ID)
+	encoded, err := snapshot.Get(progressKey)
+	if s.progress = (storedProgress{OwnerID: s.ownerID}); encoded != nil {
+		err = json.Unmarshal(encoded, &s.progress)
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("read the progress of release %d: %w", s.release.ID, err)
+	case s.progress.DoneTableCount == len(s.tables) && !s.needsQueueCheck(at):
+		return nil, errBackfillEnded
+	case s.progress.OwnerID != s.ownerID && !s.progress.isOlderThan(takeoverDelay, at):
+		return nil, errOtherOwner
+	}
+	var writes []kv.Pair
+	if s.progress.DoneTableCount < len(s.tables) {
+		writes, err = s.processRows(snapshot, at, s.tables[s.progress.DoneTableCount])
+	} else {
+		err = s.processQueue(at)
+	}
+	s.maxRowCount = max(1, s.maxRowCount/4) // another attempt means a conflict, which fewer rows make rarer
+	s.progress.OwnerID, s.progress.UpdateTime = s.ownerID, at.Timestamp
+	return append(writes, kv.Pair{Key: progressKey, Value: encodeJSON(s.progress)}), err
+}
+
+// listRows returns the next rows of span as of progress.SnapshotTime. It reads outside the transaction, which thus
+// conflicts with no insert.
+func (s *backfillStep) listRows(at kv.Stamp, span kv.Span) (kv.ReadResult, error) {
+	progress := &s.progress
+	if progress.ResumeKey != nil {
+		span.Start = progress.ResumeKey
+	}
+	if progress.EndKey == nil {
+		last, err := readFirstPairs(s.store, at, kv.ReadRange{Span: span, Reverse: true, Limit: 1})
+		if err != nil || len(last.Pairs) == 0 {
+			return kv.ReadResult{}, err
+		}
+		progress.EndKey, progress.SnapshotTime = kv.GetSuccessor(last.Pairs[0].Key), at.Timestamp
+	}
+	request := kv.ReadRange{Span: kv.Span{Start: span.Start, End: progress.EndKey}, Limit: s.maxRowCount}
+	rows, err := readFirstPairs(s.store, kv.Stamp{Timestamp: progress.SnapshotTime, CatalogVersion: at.CatalogVersion}, request)
+	if errors.Is(err, kv.ErrSnapshotTooOld) {
+		progress.SnapshotTime = at.Timestamp
+		return readFirstPairs(s.store, at, request)
+	}
+	return rows, err
+}
+
+func (s *backfillStep) processRows(snapshot function.Snapshot, at kv.Stamp, changed *schema.Table) (entries []kv.Pair, err error) {
+	listed, err := s.listRows(at, changed.Primary.GetSpan())
+	if err != nil {
+		return nil, err
+	}
+	keys := make([][]byte, len(listed.Pairs))
+	for position, row := range listed.Pairs {
+		keys[position] = row.Key
+	}
+	if err := snapshot.Prefetch(keys); err != nil {
+		return nil, err
+	}
+	s.progress.ResumeKey = listed.ResumeKey
+	byteCount := 0
+	for _, key := range keys {
+		if byteCount >= backfillBytes {
+			s.progress.ResumeKey = key
+			break
+		}
+		row, err := snapshot.Get(key)
+		entryCount := len(entries)
+		if err == nil && row != nil {
+			entries, err = table.BackfillRow(entries, changed, kv.Pair{Key: key, Value: row})
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.progress.RowCount++
+		byteCount += len(key) + len(row)
+		for _, entry := range entries[entryCount:] {
+			byteCount += len(entry.Key)
+		}
+	}
+	if s.progress.ResumeKey == nil || bytes.Compare(s.progress.ResumeKey, s.progress.EndKey) >= 0 {
+		s.progress.ResumeKey, s.progress.EndKey = nil, nil
+		s.progress.DoneTableCount++
+	}
+	return entries, nil
+}
+
+func (s *backfillStep) needsQueueCheck(at kv.Stamp) bool {
+	queue := &s.progress.Queue
+	return s.isEnforced && s.release.GoCheck != nil && (queue.CatalogVersion != at.CatalogVersion || queue.ResumeKey != nil)
+}
+
+func (s *backfillStep) processQueue(at kv.Stamp) error {
+	span := getIndexSpan(s.release.GoCheck.QueueID)
+	if s.progress.Queue.CatalogVersion == at.CatalogVersion {
+		span.Start = s.progress.Queue.ResumeKey
+	}
+	entries, err := readFirstPairs(s.store, at, kv.ReadRange{Span: span})
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries.Pairs {
+		if err := table.CheckQueueEntry(s.tables, entry.Value); err != nil {
+			return err
+		}
+	}
+	s.progress.Queue = queueProgress{at.CatalogVersion, entries.ResumeKey}
+	return nil
+}
+
+func (s *backfillStep) describeProgress() Progress {
+	position := min(s.progress.DoneTableCount, len(s.tables)-1)
+	return Progress{Table: s.tables[position].Name, TableNumber: position + 1, TableCount: len(s.tables), RowCount: s.progress.RowCount}
+}

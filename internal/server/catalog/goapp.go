@@ -1,0 +1,160 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/server/schema"
+)
+
+// maxGoVersionCount limits each list of a goHistory.
+const maxGoVersionCount = 100
+
+// goHistory keeps a server that restarts from replacing a later version of the Go app. Its methods return copies.
+type goHistory struct {
+	// RetiredGoVersions have been replaced.
+	RetiredGoVersions []string `json:"retiredGoVersions,omitempty"`
+	// CandidateGoVersions have started, in this order, but are neither active nor replaced: they are pending or were refused.
+	CandidateGoVersions []string `json:"candidateGoVersions,omitempty"`
+}
+
+func appendVersions(versions []string, added ...string) []string {
+	for _, version := range added {
+		if version != "" && !slices.Contains(versions, version) {
+			versions = append(slices.Clip(versions), version)
+		}
+	}
+	return versions[max(0, len(versions)-maxGoVersionCount):]
+}
+
+func removeVersion(versions []string, version string) []string {
+	return slices.DeleteFunc(slices.Clone(versions), func(other string) bool { return other == version })
+}
+
+// proposeVersion retires the candidates that started before version.
+func (h goHistory) proposeVersion(version string) goHistory {
+	candidates := appendVersions(h.CandidateGoVersions, version)
+	position := max(0, slices.Index(candidates, version))
+	return goHistory{appendVersions(h.RetiredGoVersions, candidates[:position]...), candidates[position:]}
+}
+
+// retireCandidates retires all but version.
+func (h goHistory) retireCandidates(version string) goHistory {
+	return goHistory{RetiredGoVersions: appendVersions(h.RetiredGoVersions, removeVersion(h.CandidateGoVersions, version)...)}
+}
+
+func (h goHistory) activateVersion(previous, version string) goHistory {
+	return goHistory{removeVersion(appendVersions(h.RetiredGoVersions, previous), version), removeVersion(h.CandidateGoVersions, version)}
+}
+
+// getGoHistory includes the version of the target, which a record of a release up to 9c81c87 does not list.
+func (r *record) getGoHistory() goHistory {
+	if !r.isUpgradingGo() {
+		return r.goHistory
+	}
+	return goHistory{r.RetiredGoVersions, appendVersions(r.CandidateGoVersions, r.Target.Go.Version)}
+}
+
+func (r *record) isUpgradingGo() bool {
+	return r.Target != nil && r.Target.Go.Version != "" && r.Target.Go.Version != r.Active.Go.Version
+}
+
+// RegisterGoApp makes this server's Go app and its schema current, and returns when they are.
+// Servers with another version then refuse its functions. A version that has been replaced is
+// refused without allowRollback, or an old server that restarts would undo an upgrade. A
+// rollback removes whatever the upgrade added, so allowRollback also allows breaking changes.
+func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
+	if c.GoApp == nil || c.goErr != nil {
+		return c.goErr
+	}
+	var lastReportTime time.Time
+	report := func(progress Progress) {
+		if time.Since(lastReportTime) >= time.Second {
+			lastReportTime = time.Now()
+			c.Logger.Info("changing the schema", "table", progress.Table, "row_count", progress.RowCount)
+		}
+	}
+	options := DeployOptions{AllowsBreakingChanges: allowRollback || c.GoApp.AllowsBreakingChanges, Report: report}
+	registration := &rollout{Catalog: c, DeployOptions: options, isRollback: allowRollback}
+	registration.plan = registration.planGoRelease
+	deployment, err := registration.run(ctx)
+	for _, change := range deployment.Changes {
+		c.Logger.Info("registered the Go app", "change", change.String())
+	}
+	return err
+}
+
+var errAlreadyActive = errors.New("the release is already active")
+
+func (r *rollout) planGoRelease(base *program) (release, error) {
+	current, version := base.record, r.goComponent.Version
+	if current.Active.Go.Version == version {
+		if err := r.confirmActiveVersion(base); err != nil {
+			return release{}, err
+		}
+		return release{}, errAlreadyActive
+	}
+	if slices.Contains(current.RetiredGoVersions, version) && !r.isRollback {
+		return release{}, newRefusal("Go app version %q has been replaced, and the cluster runs %q; start the latest binary, "+
+			"or pass --rollback to make this one current", version, current.Active.Go.Version)
+	}
+	definition := r.GoApp.GetDefinition()
+	if previous := &current.Active.Go; !previous.HasExactTypes {
+		// The rows of an unchanged app must open without a scan that one of them could fail. The next upgrade scans them.
+		definition.Tables = slices.Clone(definition.Tables)
+		for position, table := range definition.Tables {
+			if slices.Contains(previous.Tables, table.Name) {
+				definition.Tables[position] = table.MakeOpaque()
+			}
+		}
+	}
+	kept := current.Active.TypeScript
+	next, err := completeRelease(release{Go: r.goComponent, TypeScript: kept}, current, definition, kept.Tables)
+	if err == nil && (current.Active.Go.HasExactTypes || current.Active.Go.Version == "" && kept.Version != "") {
+		next.Layout.LastIndexID++
+		next.GoCheck = &schema.GoCheck{Fields: listAppDecoderFields(r.GoApp.GetDefinition()), QueueID: next.Layout.LastIndexID}
+	}
+	return next, err
+}
+
+func listAppDecoderFields(definition schema.Definition) map[string][]string {
+	fields := map[string][]string{}
+	for _, table := range definition.Tables {
+		for _, field := range table.Fields {
+			if field.HasAppDecoder {
+				fields[table.Name] = append(fields[table.Name], field.Name)
+			}
+		}
+	}
+	return fields
+}
+
+// confirmActiveVersion lets a pending upgrade go on, unless this is a rollback.
+func (r *rollout) confirmActiveVersion(base *program) error {
+	next, history := *base.record, base.record.getGoHistory()
+	if r.isRollback && len(history.CandidateGoVersions) > 0 {
+		next.goHistory = history.retireCandidates(r.goComponent.Version)
+		if next.isUpgradingGo() {
+			next.Target, next.IsEnforced = nil, false
+		}
+	} else if next.Active.Go.HasExactTypes || next.Target != nil {
+		return nil
+	}
+	next.Active.Go.HasExactTypes = true // the version covers the validators
+	_, err := r.publish(base, next, nil)
+	return err
+}
+
+// recordRefusedVersion lets a later version retire this server's. Its restarts would otherwise make it current
+// as soon as the reason for the refusal has gone.
+func (r *rollout) recordRefusedVersion(base *program) error {
+	next, version := *base.record, r.goComponent.Version
+	if next.goHistory = next.getGoHistory(); slices.Contains(next.RetiredGoVersions, version) || slices.Contains(next.CandidateGoVersions, version) {
+		return nil
+	}
+	next.CandidateGoVersions = appendVersions(next.CandidateGoVersions, version)
+	_, err := r.publish(base, next, nil)
+	return err
+}
