@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/readset/readset/internal/durable"
 	"github.com/readset/readset/internal/transfer"
 )
 
@@ -18,7 +20,7 @@ func newExportCommand() *cobra.Command {
 	var (
 		flags                  targetFlags
 		exporter               transfer.Exporter
-		files                  pendingFiles
+		files                  = pendingFiles{directories: vfs.Default}
 		tableNames             []string
 		formatName, outputPath string
 	)
@@ -48,7 +50,7 @@ func newExportCommand() *cobra.Command {
 				case isDirectory:
 					return files.create(filepath.Join(outputPath, tableName+"."+string(exporter.Format)))
 				case outputPath == "" || outputPath == "-":
-					return command.OutOrStdout(), nil
+					return cancelableWriter{command.Context(), command.OutOrStdout()}, nil
 				}
 				return files.create(outputPath)
 			}
@@ -78,18 +80,25 @@ func newExportCommand() *cobra.Command {
 // pendingFiles get their names only when all are complete, so a failed export leaves nothing that
 // could pass for a whole table.
 type pendingFiles struct {
+	directories     vfs.FS // creates and syncs them
 	allowsOverwrite bool
 	files           []*os.File
 	paths           []string
+	// reservedPaths are the empty files that publish has created, and has yet to replace.
+	reservedPaths []string
+}
+
+func newExistsError(path string) error {
+	return fmt.Errorf("%s exists; pass --force to overwrite it", path)
 }
 
 func (p *pendingFiles) create(path string) (io.Writer, error) {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s is not a regular file; to write to it, redirect standard output", path)
 	} else if err == nil && !p.allowsOverwrite {
-		return nil, fmt.Errorf("%s exists; pass --force to overwrite it", path)
+		return nil, newExistsError(path)
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+	if err := durable.CreateDirectories(p.directories, filepath.Dir(path), 0o777); err != nil {
 		return nil, err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".partial-")
@@ -99,9 +108,26 @@ func (p *pendingFiles) create(path string) (io.Writer, error) {
 	return file, err
 }
 
+// reservePath creates an empty file exclusively. A rename alone would replace a file, and not every file system has hard links.
+func (p *pendingFiles) reservePath(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		return newExistsError(path)
+	} else if err != nil {
+		return err
+	}
+	p.reservedPaths = append(p.reservedPaths, path)
+	return file.Close()
+}
+
 func (p *pendingFiles) publish() error {
 	for _, file := range p.files {
 		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	for index := 0; index < len(p.paths) && !p.allowsOverwrite; index++ {
+		if err := p.reservePath(p.paths[index]); err != nil {
 			return err
 		}
 	}
@@ -109,12 +135,21 @@ func (p *pendingFiles) publish() error {
 		if err := os.Rename(file.Name(), p.paths[index]); err != nil {
 			return err
 		}
+		if !p.allowsOverwrite {
+			p.reservedPaths = p.reservedPaths[1:]
+		}
 	}
-	return nil
+	if len(p.paths) == 0 {
+		return nil
+	}
+	return durable.SyncDirectory(p.directories, filepath.Dir(p.paths[0])) // all files are in one directory
 }
 
 // discard closes the files, and removes those that publish has not renamed.
 func (p *pendingFiles) discard() {
+	for _, path := range p.reservedPaths {
+		_ = os.Remove(path)
+	}
 	for _, file := range p.files {
 		_ = file.Close()
 		_ = os.Remove(file.Name())

@@ -62,7 +62,7 @@ func newImportCommand() *cobra.Command {
 				if source.Format, err = transfer.ChooseFormat(formatName, path); err != nil {
 					return err
 				}
-				file, err := openSource(&source, path, command.InOrStdin())
+				file, err := callUntilCanceled(command.Context(), func() (*os.File, error) { return openSource(&source, path, command.InOrStdin()) })
 				if err != nil {
 					return err
 				}
