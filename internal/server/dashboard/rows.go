@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"encoding/json"
+	"errors"
 	"strconv"
 
 	"github.com/readset/readset/internal/errorcode"
@@ -25,15 +26,16 @@ type listRowsQuery struct {
 }
 
 type listRowsArguments struct {
-	Table, Index, Cursor string
-	Equal                []value.Tree
-	Descending           bool
+	Table, Index, Cursor, TargetCursor string
+	Equal                              []value.Tree
+	Descending                         bool
 }
 
 var listRowsValidator = &schema.Validator{Type: schema.TypeObject, Fields: []schema.Field{
 	{Name: "table", Validator: &schema.Validator{Type: schema.TypeString}},
 	{Name: "index", Validator: &schema.Validator{Type: schema.TypeString}},
 	{Name: "cursor", Validator: &schema.Validator{Type: schema.TypeString}},
+	{Name: "targetCursor", Validator: &schema.Validator{Type: schema.TypeString}, IsOptional: true},
 	{Name: "equal", Validator: &schema.Validator{Type: schema.TypeArray, Element: &schema.Validator{Type: schema.TypeAny}}},
 	{Name: "descending", Validator: &schema.Validator{Type: schema.TypeBoolean}},
 }}
@@ -80,6 +82,14 @@ func (q listRowsQuery) encodePage(session *table.Session, arguments listRowsArgu
 	if err != nil {
 		return nil, err
 	}
-	page = value.AppendString(append(value.CloseList(page, ']'), `,"continueCursor":`...), end.ContinueCursor)
+	hasGap := false
+	if arguments.TargetCursor != "" {
+		errFound := errors.New("found a row")
+		gap := table.PageRequest{Cursor: end.ContinueCursor, EndCursor: arguments.TargetCursor}
+		_, err := session.Paginate(&selection, gap, func(value.Row) (bool, error) { return false, errFound })
+		hasGap = errors.Is(err, errFound) // any other error means that the page has passed the target, or voids the session
+	}
+	page = strconv.AppendBool(append(value.CloseList(page, ']'), `,"hasGap":`...), hasGap)
+	page = value.AppendString(append(page, `,"continueCursor":`...), end.ContinueCursor)
 	return append(strconv.AppendBool(append(page, `,"isDone":`...), end.IsDone), '}'), nil
 }

@@ -4,7 +4,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, before, describe, test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import type { Browser, Page } from "playwright-core";
+import type { Browser, Page, Route } from "playwright-core";
 import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, startCluster, startTestApp, type Cluster } from "./support/cluster";
 import { startProxy } from "./support/proxy";
@@ -174,6 +174,18 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     await tab.getByRole("cell", { name: "paged-50" }).waitFor();
   });
 
+  test("the previous page ends just before the current one, also after inserts", async () => {
+    for (let rank = 0; rank <= 50; rank++) await putTask(`grown-${rank}`, "grown", rank + 1);
+    const tab = await openDashboard("data/tasks?index=by_list&equal=grown");
+    await tab.getByRole("button", { name: "Next" }).click();
+    await tab.getByRole("cell", { name: "grown-50" }).waitFor();
+    await putTask("grown-first", "grown", 0);
+    await tab.getByRole("button", { name: "Previous" }).click();
+    await tab.getByRole("cell", { name: "grown-49" }).waitFor();
+    await tab.getByRole("button", { name: "Previous" }).click();
+    await tab.getByRole("cell", { name: "grown-first" }).waitFor();
+  });
+
   test("the rows of one page never show under the number of another", async () => {
     const tab = await openPagedList();
     await tab.route("**/v1/subscribe*", () => undefined); // never answered
@@ -332,6 +344,40 @@ describe("the dashboard", NEEDS_BROWSER, () => {
     await findVisible(tab, "true").waitFor(); // the task is new only to the first commit
     await button.click();
     await findVisible(tab, "false").waitFor();
+  });
+
+  test("a mutation whose reply was lost commits once, also after its retry got a 401", async () => {
+    const tab = await openDashboard("functions/tasks%3Aput");
+    await tab.getByLabel("Arguments").fill(JSON.stringify({ id: "refused-retry", list: "lost", rank: 2 }));
+    await tab.route("**/v1/mutation", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    const button = tab.getByRole("button", { name: "Run mutation" });
+    await button.click();
+    await tab.getByText("may have committed").waitFor();
+    const json = { error: { code: "unauthenticated", message: "invalid token", retryable: false } };
+    await tab.route("**/v1/mutation", (route) => route.fulfill({ status: 401, json }), { times: 1 });
+    await button.click();
+    await tab.getByLabel("Admin token").fill(cluster.adminToken);
+    await tab.getByRole("button", { name: "Sign in" }).click();
+    await button.click();
+    assert.equal(await findVisible(tab, /^(true|false)$/).innerText(), "true");
+  });
+
+  test("a mutation that is answered while another page is open commits once", async () => {
+    const tab = await openDashboard("functions/tasks%3Aput");
+    await tab.getByLabel("Arguments").fill(JSON.stringify({ id: "unseen-reply", list: "lost", rank: 3 }));
+    const button = tab.getByRole("button", { name: "Run mutation" });
+    const routes: Route[] = [];
+    await tab.route("**/v1/mutation", (route) => (routes.push(route) > 1 ? route.continue() : undefined));
+    await button.click();
+    await waitUntil(() => routes.length > 0);
+    await tab.getByRole("link", { name: "overview" }).click();
+    await button.waitFor({ state: "detached" });
+    const [response] = await Promise.all([tab.waitForResponse("**/v1/mutation"), routes[0]!.continue()]);
+    await response.finished();
+    await tab.goBack();
+    await tab.getByText("may have committed").waitFor();
+    await button.click();
+    assert.equal(await findVisible(tab, /^(true|false)$/).innerText(), "true");
   });
 
   test("open pages follow a deploy", async (t) => {

@@ -26,6 +26,8 @@ interface Page {
   rows: Row[];
   continueCursor: string;
   isDone: boolean;
+  /** Whether a row lies between this page and the target cursor. */
+  hasGap: boolean;
 }
 
 /** Matches the strings that cannot be read, or typed in a filter, without the quotes and escapes of JSON. */
@@ -79,8 +81,9 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
   const getSaved = (name: string) => (parameters.get("index") === indexSelect.value ? parameters.getAll(name) : []);
   let cursors = getSaved("cursor"); // of each page after the first, up to the current one
   let page: Page | undefined;
+  let targetCursor = ""; // after Previous, the start of the page that was shown
   const pager = createPager(
-    () => selectPage(cursors.slice(0, -1)),
+    () => selectPage(cursors.slice(0, -1), cursors.at(-1)),
     () => selectPage([...cursors, page?.continueCursor ?? ""]),
   );
 
@@ -111,7 +114,13 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
       ),
     );
     const descending = orderSelect.value === "descending";
-    const fields = { table: table.name, index: indexSelect.value, descending, cursor: cursors.at(-1) ?? "" };
+    const fields = {
+      table: table.name,
+      index: indexSelect.value,
+      descending,
+      cursor: cursors.at(-1) ?? "",
+      targetCursor,
+    };
     return encodeObject(fields, "equal", `[${equal.join()}]`);
   }
 
@@ -121,6 +130,8 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
       rows.setRows([], createBanner(error.message));
     }
     if (value) {
+      const { hasGap, continueCursor } = value as Page;
+      if (hasGap && !page) return selectPage([...cursors, continueCursor], targetCursor);
       const previousRows = page && new Set(page.rows.map((row) => JSON.stringify(row)));
       page = value as Page;
       rows.setRows(page.rows);
@@ -132,8 +143,8 @@ function renderBrowser(table: Table, signal: AbortSignal): HTMLElement {
 
   const showPager = () => pager.setState(`Page ${cursors.length + 1}`, cursors.length > 0, page?.isDone === false);
 
-  function selectPage(pageCursors: string[]): void {
-    [cursors, page] = [pageCursors, undefined];
+  function selectPage(pageCursors: string[], target = ""): void {
+    [cursors, page, targetCursor] = [pageCursors, undefined, target];
     saveParameters([
       ["index", indexSelect.value],
       ["order", orderSelect.value],

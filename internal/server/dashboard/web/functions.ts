@@ -30,12 +30,23 @@ function formatTemplate(callee: AppFunction): string {
   );
 }
 
-function renderReply(callee: AppFunction, { value, timestamp, error }: Reply, seconds: number): HTMLElement {
+/** The errors that every attempt of a request gets. Any other, such as a refused token, says nothing of earlier attempts. */
+const finalCodes = ["not_found", "invalid_arguments", "function_timeout", "limit_exceeded", "request_expired"];
+
+const isFinalReply = ({ timestamp, error }: Reply): boolean =>
+  Boolean(timestamp) || finalCodes.includes(error?.code ?? "");
+
+function renderReply(
+  callee: AppFunction,
+  { value, timestamp, error }: Reply,
+  seconds: number,
+  isOutcomeKnown: boolean,
+): HTMLElement {
   const note = createBox("badges", formatDuration(seconds));
   if (error) {
     note.append(createBadge(error.code, "failure"));
     const parts = [error.message, error.data === undefined ? "" : JSON.stringify(error.data, null, 2), error.detail];
-    if (error.code === "outcome_unknown") parts.push(retryAdvice);
+    if (!isOutcomeKnown) parts.push(retryAdvice);
     return createCard("Error", note, createElement("pre", {}, parts.filter(Boolean).join("\n\n")));
   }
   const verb = callee.kind === "mutation" ? "committed" : "read";
@@ -54,17 +65,26 @@ function renderRunner(callee: AppFunction): HTMLElement {
   const button = createElement("button", { className: "primary" }, `Run ${callee.kind}`);
   const output = createElement("div", { ariaLive: "polite" });
 
-  /** A mutation keeps its request id until its outcome is known, so running it again cannot commit it twice. */
+  const pendingPrefix = `request-id ${callee.name} `;
+
+  /** A mutation keeps its request id until its outcome has been shown, so running it again cannot commit it twice. */
   async function runFunction(): Promise<HTMLElement> {
     const call = { function: callee.name };
-    const pendingKey = `request-id ${callee.name} ${JSON.stringify(JSON.parse(editor.value))}`;
-    const requestId = sessionStorage.getItem(pendingKey) ?? createRequestId();
+    const pendingKey = pendingPrefix + JSON.stringify(JSON.parse(editor.value));
+    const earlierId = sessionStorage.getItem(pendingKey);
+    const requestId = earlierId ?? createRequestId();
     const isMutation = callee.kind === "mutation";
     if (isMutation) sessionStorage.setItem(pendingKey, requestId);
     const startTime = performance.now();
     const reply = await callFunction(callee.kind, isMutation ? { ...call, requestId } : call, editor.value);
-    if (!reply.error?.retryable) sessionStorage.removeItem(pendingKey);
-    return renderReply(callee, reply, (performance.now() - startTime) / 1000);
+    const isOutcomeKnown = !isMutation || (earlierId ? isFinalReply(reply) : !reply.error?.retryable);
+    if (isOutcomeKnown && output.isConnected) sessionStorage.removeItem(pendingKey);
+    return renderReply(callee, reply, (performance.now() - startTime) / 1000, isOutcomeKnown);
+  }
+
+  for (const key of Object.keys(sessionStorage).filter((key) => key.startsWith(pendingPrefix))) {
+    const text = `${key.slice(pendingPrefix.length)}\n\n${retryAdvice}`;
+    output.append(createCard("Unanswered run", "", createElement("pre", {}, text)));
   }
 
   function renderFailure(error: unknown): HTMLElement {
