@@ -153,3 +153,14 @@ func TestFinishedImportLeavesNoProgress(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, results[0].Pairs)
 }
+
+func TestImportIsRefusedAfterThePrimaryKeyChanged(t *testing.T) {
+	before, _ := startLoads(t, []string{"id"}, 0)
+	after, loads := startLoads(t, []string{"status"}, 0)
+	_, err := before.importLoads(bulk.Merge, formatLoads(3, "open"), func(send sendBatch) (io.ReadCloser, error) {
+		before.url = after.url
+		return send()
+	})
+	require.ErrorContains(t, err, "changed the primary key")
+	require.Empty(t, after.readPairs(loads.Primary))
+}

@@ -88,8 +88,11 @@ func (s *Service) serveImport(writer http.ResponseWriter, request *http.Request)
 		return function.NewError(errorcode.InvalidRequest, "unknown import mode %.100q", parameters.Mode)
 	}
 	var result ImportResult
-	_, err = s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, err error) {
-		result, writes, err = s.importRows(&parameters, slices.Collect(bytes.Lines(lines)), snapshot, at)
+	_, err = s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		attemptResult, writes, err := s.importRows(&parameters, slices.Collect(bytes.Lines(lines)), snapshot, at)
+		if err == nil || errors.Is(err, errNoCommit) { // or else an earlier attempt may still prove to have committed
+			result = attemptResult
+		}
 		return writes, err
 	})
 	if err != nil && !errors.Is(err, errNoCommit) {

@@ -112,24 +112,20 @@ func (s *Service) serveStart(writer http.ResponseWriter, request *http.Request) 
 	if err := readRequest(writer, request, &parameters); err != nil {
 		return err
 	}
-	var run Run
-	var startTimestamp kv.Timestamp // the same in every attempt, since any may be the one that commits
+	run := parameters.Run
 	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-		key, _, err := s.locateRun(&parameters.Run, at)
-		if err == nil {
-			run, err = loadRecord[Run](snapshot, key)
-		}
-		switch {
-		case err != nil:
+		key, _, err := s.locateRun(&run, at)
+		if err != nil {
 			return nil, err
-		case run.StartTimestamp != 0:
-			return nil, errNoCommit
-		case parameters.IsDryRun:
-			run = parameters.Run
-			return nil, errNoCommit
 		}
-		run, startTimestamp = parameters.Run, cmp.Or(startTimestamp, at.Timestamp)
-		run.StartTimestamp = startTimestamp
+		stored, err := loadRecord[Run](snapshot, key)
+		if stored.StartTimestamp != 0 {
+			run = stored
+		}
+		if err != nil || stored.StartTimestamp != 0 || parameters.IsDryRun {
+			return nil, cmp.Or(err, errNoCommit)
+		}
+		run.StartTimestamp = cmp.Or(run.StartTimestamp, at.Timestamp) // any attempt may be the one that commits
 		encoded, err := json.Marshal(run)
 		return []kv.Pair{{Key: key, Value: encoded}}, err
 	})

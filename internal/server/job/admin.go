@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,8 +37,8 @@ func (r *Runner) VisitJobs(filter Filter, visit func(*jobstore.Job) bool) error 
 			return true, nil
 		}
 		job, err := jobstore.Decode(pair)
-		if err != nil {
-			return false, err
+		if err != nil { // it may match any filter
+			return visit(jobstore.DescribeUndecodable(pair.Key, err)), nil
 		}
 		isMatch := (filter.State == "" || job.State == filter.State) && (filter.Function == "" || job.Function == filter.Function)
 		return !isMatch || visit(job), nil
@@ -47,7 +48,7 @@ func (r *Runner) VisitJobs(filter Filter, visit func(*jobstore.Job) bool) error 
 // visitPairs reads spans at one fresh snapshot, past the cache, until visit returns false.
 func (r *Runner) visitPairs(spans []kv.Span, visit func(kv.Pair) (bool, error)) error {
 	at, err := r.Watcher.GetFreshStamp(storageTimeout)
-	if err != nil {
+	if err = cmp.Or(err, function.CheckNotRestoring(at)); err != nil {
 		return err
 	}
 	for _, span := range spans {
@@ -88,9 +89,9 @@ func (r *Runner) changeJob(idText string, derive func(jobstore.Job) (*jobstore.J
 	if err != nil {
 		return err
 	}
-	_, err = r.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+	_, err = r.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 		job, err := jobstore.Load(snapshot.Get, id)
-		if err != nil {
+		if err = cmp.Or(function.CheckNotRestoring(at), err); err != nil {
 			return nil, err
 		}
 		if job == nil {

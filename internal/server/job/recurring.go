@@ -58,7 +58,9 @@ func (r *Runner) storeRecurrences() error {
 		}
 		return writes, err
 	})
-	if err != nil && !errors.Is(err, errUnchanged) {
+	if err == nil {
+		return r.storeRecurrences() // the attempt that committed may have had an earlier catalog version than declared
+	} else if !errors.Is(err, errUnchanged) {
 		return err
 	}
 	r.recurrences.Store(declared)

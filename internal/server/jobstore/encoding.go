@@ -93,6 +93,15 @@ func Decode(pair kv.Pair) (*Job, error) {
 	return job, nil
 }
 
+// DescribeUndecodable returns what a list shows for the key at which Decode failed with cause. It must not be stored.
+func DescribeUndecodable(key []byte, cause error) *Job {
+	job := &Job{State: "undecodable", Failure: function.NewError(errorcode.Internal, "%v", cause)}
+	if len(key) >= len(ID{}) {
+		job.ID = getID(key)
+	}
+	return job
+}
+
 func decodePair(pair kv.Pair) (*Job, error) {
 	if version, _ := value.Row(pair.Value).Get(versionColumn); version.Number > recordVersion {
 		return nil, fmt.Errorf("it has format version %v, but this server reads only up to version %d; upgrade it", version.Number, recordVersion)

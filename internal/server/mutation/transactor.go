@@ -10,6 +10,7 @@ package mutation
 
 import (
 	"encoding/binary"
+	"errors"
 	"sync"
 	"time"
 
@@ -56,7 +57,8 @@ func NewTransactor(config Config) *Transactor {
 
 // Transact commits the writes that body returns, and returns the commit timestamp. body runs on the calling task, perhaps
 // several times, each time at a stamp issued after the call began. Its error aborts the transaction
-// and is returned as it is; other errors wrap those of package kv.
+// and is returned as it is; other errors wrap those of package kv. After an attempt with an unknown outcome, the run that
+// commits may be another than the last.
 func (t *Transactor) Transact(timeout time.Duration, body func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error)) (kv.Timestamp, error) {
 	call := &transactCall{body: body}
 	only := &member{operation: call, deadline: t.host.Now() + timeout, isAlone: true}
@@ -69,6 +71,12 @@ func (t *Transactor) Transact(timeout time.Duration, body func(snapshot function
 	binary.LittleEndian.PutUint64(only.request.Hash[8:], t.host.Uint64())
 	x := &transaction{Transactor: t, members: []*member{only}, stamp: stamp}
 	x.retryUntilDone(x.runAttempt())
+	// A run that sees the writes of such an attempt may fail for that reason, without reaching the request's record.
+	if remaining := only.deadline - t.host.Now(); errors.Is(call.err, kv.ErrOutcomeUnknown) && remaining > 0 {
+		if committed, _ := t.store.FindRequest(only.request, remaining); committed != nil {
+			return committed.Timestamp, nil
+		}
+	}
 	return call.timestamp, call.err
 }
 

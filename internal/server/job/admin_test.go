@@ -1,0 +1,74 @@
+package job_test
+
+import (
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/job"
+	"github.com/readset/readset/internal/server/jobstore"
+)
+
+// lossyStore loses the outcome of the first commit that writes to span, after it has called onLoss.
+type lossyStore struct {
+	kv.Store
+	span    kv.Span
+	onLoss  func()
+	hasLost atomic.Bool
+}
+
+func (s *lossyStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+	s.Store.StartCommit(transaction, timeout, func(result kv.CommitResult, err error) {
+		if err == nil && len(transaction.Writes) > 0 && s.span.Contains(transaction.Writes[0].Key) && !s.hasLost.Swap(true) {
+			s.onLoss()
+			result, err = kv.CommitResult{}, kv.ErrOutcomeUnknown
+		}
+		done(result, err)
+	})
+}
+
+// newIdleRunner returns a runner that runs no job until it is started.
+func (c *cluster) newIdleRunner(store kv.Store) *job.Runner {
+	watcher := job.NewWatcher(store)
+	node := c.startNode(watcher)
+	c.runner = job.NewRunner(job.Config{Watcher: watcher, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
+	return c.runner
+}
+
+func (c *cluster) scheduleInAnHour() string {
+	return strings.Trim(c.schedule(`{"name":"later","delayMillis":3600000}`), `"`)
+}
+
+func TestCancelWithALostOutcomeSucceeds(t *testing.T) {
+	c := newCluster(t)
+	store := &lossyStore{Store: c.store, span: jobstore.QueueSpan, onLoss: func() {}}
+	require.NoError(t, c.newIdleRunner(store).CancelJob(c.scheduleInAnHour()))
+	require.True(t, store.hasLost.Load())
+}
+
+func TestJobCommandsAreRefusedDuringARestore(t *testing.T) {
+	c := newCluster(t)
+	runner, id := c.newIdleRunner(c.store), c.scheduleInAnHour()
+	version := c.store.GetNewestStamp().CatalogVersion
+	require.NoError(t, c.store.ActivateCatalog(version, version|kv.RestoringFlag, catalogtest.Timeout))
+	for _, err := range []error{runner.CancelJob(id), runner.RetryJob(id), runner.VisitJobs(job.Filter{}, func(*jobstore.Job) bool { return true })} {
+		require.ErrorContains(t, err, "unfinished restore")
+	}
+}
+
+func TestUndecodableJobHidesNoOther(t *testing.T) {
+	c := newCluster(t)
+	c.newIdleRunner(c.store)
+	ids := []string{c.scheduleInAnHour(), c.scheduleInAnHour()}
+	first := c.waitForJobs(jobstore.Pending, 2)[0]
+	c.store.Write(kv.Pair{Key: jobstore.ListWrites(nil, first)[0].Key, Value: []byte{0xff}})
+	jobs := c.waitForJobs(jobstore.Pending, 2)
+	require.ElementsMatch(t, ids, []string{jobs[0].ID.String(), jobs[1].ID.String()})
+	require.ErrorContains(t, jobs[0].Failure, "undecodable")
+}
