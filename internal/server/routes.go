@@ -55,7 +55,7 @@ func (s *Server) findFunction(name string, isAdmin bool) (function.Function, err
 	}
 	program, err := s.catalog.GetProgram(at)
 	if err != nil {
-		return nil, err
+		return nil, function.ToStorageError(err)
 	}
 	found, err := program.FindFunction(name)
 	if err == nil && found.IsInternal() && !isAdmin {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,16 +24,17 @@ func newProviderKeySet(ctx context.Context, config Config, logger *slog.Logger) 
 		return nil, errors.New("an identity provider needs both --jwt-issuer and --jwt-audience")
 	}
 	keysURL := config.JWKSURL
-	if keysURL == "" {
-		var err error
-		if keysURL, err = discoverKeysURL(ctx, config.Issuer); err != nil {
-			return nil, fmt.Errorf("OpenID Connect discovery of %s: %w", config.Issuer, err)
-		}
-	}
-	if err := checkProviderURL(keysURL); err != nil {
+	if err := checkProviderURL(cmp.Or(keysURL, config.Issuer)); err != nil {
 		return nil, err
 	}
-	return newKeySet(ctx, func(ctx context.Context) ([]json.RawMessage, error) { return fetchKeys(ctx, keysURL) }, logger)
+	return newKeySet(ctx, func(ctx context.Context) (_ []json.RawMessage, err error) {
+		if keysURL == "" {
+			if keysURL, err = discoverKeysURL(ctx, config.Issuer); err != nil {
+				return nil, fmt.Errorf("OpenID Connect discovery of %s: %w", config.Issuer, err)
+			}
+		}
+		return fetchKeys(ctx, keysURL)
+	}, logger)
 }
 
 func fetchKeys(ctx context.Context, keysURL string) ([]json.RawMessage, error) {
@@ -49,9 +51,6 @@ func fetchKeys(ctx context.Context, keysURL string) ([]json.RawMessage, error) {
 }
 
 func discoverKeysURL(ctx context.Context, issuer string) (string, error) {
-	if err := checkProviderURL(issuer); err != nil {
-		return "", err
-	}
 	var document struct {
 		Issuer  string `json:"issuer"`
 		KeysURL string `json:"jwks_uri"`
@@ -70,7 +69,7 @@ func fetchDocument(ctx context.Context, documentURL string, target any) error {
 	if err != nil {
 		return err
 	}
-	response, err := (&http.Client{Timeout: providerTimeout}).Do(request)
+	response, err := (&http.Client{Timeout: providerTimeout, Transport: providerTransport{}}).Do(request)
 	if err != nil {
 		return err
 	}
@@ -79,6 +78,16 @@ func fetchDocument(ctx context.Context, documentURL string, target any) error {
 		return fmt.Errorf("status %s", response.Status)
 	}
 	return json.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(target)
+}
+
+// providerTransport checks the URL of every request, also of one that follows a redirect.
+type providerTransport struct{}
+
+func (providerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := checkProviderURL(request.URL.String()); err != nil {
+		return nil, err
+	}
+	return http.DefaultTransport.RoundTrip(request)
 }
 
 // checkProviderURL refuses a URL on whose path to the server the keys could be replaced.

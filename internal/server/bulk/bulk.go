@@ -3,7 +3,6 @@
 package bulk
 
 import (
-	"errors"
 	"net/http"
 	"time"
 
@@ -53,18 +52,10 @@ func (s *Service) AddRoutes(routes *gateway.Gateway) {
 	} {
 		routes.HandleAdmin(pattern, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if err := serve(writer, request); err != nil {
-				gateway.WriteError(writer, classifyError(err), true)
+				gateway.WriteError(writer, function.ToStorageError(err), true) // every request here is safe to repeat
 			}
 		}))
 	}
-}
-
-// classifyError makes a failure of storage retryable, since every request here is safe to repeat.
-func classifyError(err error) error {
-	if _, ok := errors.AsType[*function.Error](err); ok {
-		return err
-	}
-	return function.NewError(errorcode.Unavailable, "%v", err)
 }
 
 func (s *Service) serveSchema(writer http.ResponseWriter, _ *http.Request) error {

@@ -3,9 +3,7 @@ package dashboard
 import (
 	"net/http"
 
-	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 )
 
@@ -41,7 +39,7 @@ type functionDescription struct {
 func (d *Dashboard) buildAppReport(*http.Request) (any, error) {
 	at, err := d.config.Store.GetFreshStamp(storageTimeout)
 	if err != nil {
-		return nil, function.NewError(errorcode.Unavailable, "%v", err)
+		return nil, err
 	}
 	tables, err := d.config.Catalog.GetSchema(at)
 	if err != nil {

@@ -76,7 +76,7 @@ func New(config Config, routes *gateway.Gateway) *Dashboard {
 	} {
 		routes.HandleAdmin("GET /admin/dashboard/"+name, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if report, err := build(request); err != nil {
-				gateway.WriteError(writer, err, true)
+				gateway.WriteError(writer, function.ToStorageError(err), true)
 			} else {
 				gateway.WriteJSON(writer, report)
 			}

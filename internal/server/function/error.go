@@ -39,6 +39,14 @@ func ToError(err error) *Error {
 	return &Error{Code: errorcode.Internal, Message: "internal error", Detail: err.Error()}
 }
 
+// ToStorageError is ToError for an operation whose other errors are those of storage, and so are retryable.
+func ToStorageError(err error) *Error {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure
+	}
+	return NewError(errorcode.Unavailable, "%v", err)
+}
+
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 
 // GetMessage returns the text of err, without the code if it is an *Error.

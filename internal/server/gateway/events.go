@@ -53,6 +53,10 @@ func (e *eventStream) end(s *subscription, failure *function.Error) {
 }
 
 func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request, principal auth.Principal) {
+	if request.Method == http.MethodHead { // net/http would discard the events, so no write would ever fail
+		writeMethodError(writer, request, http.MethodGet)
+		return
+	}
 	s, hasDeltas, failure := parseEventsRequest(request)
 	if failure != nil {
 		WriteError(writer, failure, principal.IsAdmin)
@@ -146,7 +150,7 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 		case <-e.changed:
 		case <-expired:
 		case <-heartbeat.C:
-			if hasStarted && e.gateway.isRefusing.Load() {
+			if hasStarted && (e.gateway.isRefusing.Load() || e.gateway.isIsolated.Load()) {
 				return
 			}
 			events = []byte(": heartbeat\n\n")

@@ -130,7 +130,6 @@ func New(config Config) *Gateway {
 	g.httpServer = &http.Server{
 		Handler:           g.newHandler(),
 		ReadHeaderTimeout: 10 * time.Second,
-		MaxHeaderBytes:    maxHTTPHeaderBytes,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
@@ -185,7 +184,7 @@ func (g *Gateway) Shutdown(ctx context.Context, drainDuration time.Duration) {
 func (g *Gateway) SetAccepting(isAccepting bool) { g.isRefusing.Store(!isAccepting) }
 
 // SetIsolated with true makes the Gateway refuse WebSockets, and ask their clients to move to another
-// server; it closes those that await a reply. HTTP callers, which know no other server, may still
+// server; it closes those that await a reply, and ends event streams. Other HTTP callers, which know no other server, may still
 // wait for storage to return.
 func (g *Gateway) SetIsolated(isIsolated bool) {
 	if g.isIsolated.Store(isIsolated); isIsolated {

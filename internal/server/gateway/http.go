@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -52,7 +53,10 @@ func (g *Gateway) newHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
-		if err := g.config.OriginPolicy.Check(request); err != nil {
+		if request.ContentLength != 0 { // net/http reads the rest of the body before it answers
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(g.timeouts.Write)) // the read reports a closed socket
+		}
+		if err := cmp.Or(checkHeaderSize(request), g.config.OriginPolicy.Check(request)); err != nil {
 			WriteError(writer, err, false)
 			return
 		}
@@ -89,11 +93,29 @@ func requireMethod(method string, handler http.Handler) http.HandlerFunc {
 			handler.ServeHTTP(writer, request)
 			return
 		}
-		writer.Header().Set("Allow", method)
-		writeBody(writer, http.StatusMethodNotAllowed, &protocol.Response{
-			Error: protocol.NewError(errorcode.InvalidRequest, "%s requires the method %s", request.URL.Path, method),
-		})
+		writeMethodError(writer, request, method)
 	}
+}
+
+func writeMethodError(writer http.ResponseWriter, request *http.Request, allowedMethod string) {
+	writer.Header().Set("Allow", allowedMethod)
+	writeBody(writer, http.StatusMethodNotAllowed, &protocol.Response{
+		Error: protocol.NewError(errorcode.InvalidRequest, "%s requires the method %s", request.URL.Path, allowedMethod),
+	})
+}
+
+// checkHeaderSize enforces the limit here, since net/http reports its own in plain text.
+func checkHeaderSize(request *http.Request) error {
+	byteCount := len(request.RequestURI)
+	for name, values := range request.Header {
+		for _, value := range values {
+			byteCount += len(name) + len(value)
+		}
+	}
+	if byteCount > maxHTTPHeaderBytes {
+		return function.NewLimitError("the HTTP header, with the URL, has %d bytes; the limit is %d", byteCount, maxHTTPHeaderBytes)
+	}
+	return nil
 }
 
 // HandleCaller adds a route for whoever may call functions.

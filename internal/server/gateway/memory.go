@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"strings"
 
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
@@ -27,6 +28,8 @@ const (
 	// maxSmallLineBytes is the size up to which a line is decoded without a charge, and without leaving
 	// the other connections to another worker.
 	maxSmallLineBytes = 32 << 10
+	// maxIdentifierBytes exceeds the length of every valid request id and hash.
+	maxIdentifierBytes = 64
 )
 
 // getCallerKey names an anonymous caller by its IPv4 address or its IPv6 network.
@@ -45,7 +48,23 @@ func getCallerKey(principal auth.Principal, remoteAddress string) budget.CallerK
 }
 
 func estimateCallBytes(call protocol.Call) int {
-	return callBytes + budget.EstimateParsedBytes(call.Arguments)
+	return callBytes + len(call.Function) + budget.EstimateParsedBytes(call.Arguments)
+}
+
+// dropUnchargedFields leaves request no large field but its calls, since a call keeps it for as long as it waits.
+func dropUnchargedFields(request *protocol.Request) {
+	if request.Type != protocol.TypeAuthenticate {
+		request.Token = ""
+	}
+	if request.Type != protocol.TypeSubscribe {
+		request.Group, request.Resume = nil, nil
+	}
+	if request.Resume != nil && len(request.Resume.Hash) > maxIdentifierBytes {
+		request.Resume.Hash = ""
+	}
+	if len(request.RequestID) > maxIdentifierBytes {
+		request.RequestID = strings.Clone(request.RequestID[:maxIdentifierBytes])
+	}
 }
 
 // reserveInput precedes each read into a buffer that holds bufferedBytes. A message is not new work yet: it

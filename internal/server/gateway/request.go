@@ -70,8 +70,12 @@ func decodeRequest(memory *budget.Account, inputCharge *budget.Charge, line []by
 			ID       *uint64  `json:"id"`
 			Sequence **uint64 `json:"sequence"`
 		}{&request.Type, &request.ID, &request.Sequence}
-		_ = json.Unmarshal(line, &header, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)) // failure is reported
+		err := json.Unmarshal(line, &header, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+		if err != nil && request.Type == protocol.TypeMutation && request.Sequence == nil {
+			request.ID = 0 // closes the connection, since the error may hide a sequence whose later mutations must not run
+		}
 	}
+	dropUnchargedFields(request)
 	return request, failure
 }
 

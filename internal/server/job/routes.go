@@ -2,7 +2,6 @@ package job
 
 import (
 	"encoding/json"
-	"errors"
 	"net/http"
 	"sync"
 	"time"
@@ -67,17 +66,15 @@ func (r *Runner) serveList(writer http.ResponseWriter, request *http.Request) {
 		hasWritten, encodeErr = true, encoder.Encode(describeJob(job))
 		return encodeErr == nil
 	})
-	switch _, isRefusal := errors.AsType[*function.Error](err); {
+	switch {
 	case err == nil && encodeErr == nil:
 	case hasWritten:
 		if err != nil {
 			r.Logger.Warn("could not list the scheduled mutations", "error", err)
 		}
 		panic(http.ErrAbortHandler) // the list must not look complete
-	case isRefusal:
-		gateway.WriteError(writer, err, true)
 	default:
-		gateway.WriteError(writer, function.NewError(errorcode.Unavailable, "%v", err), true)
+		gateway.WriteError(writer, function.ToStorageError(err), true)
 	}
 }
 

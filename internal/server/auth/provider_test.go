@@ -1,0 +1,42 @@
+package auth
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestKeysAreNotFetchedOverPlainHTTPAfterARedirect(t *testing.T) {
+	provider := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Host != "provider.example" {
+			http.Redirect(writer, request, "http://provider.example/keys", http.StatusFound)
+		}
+		fmt.Fprintf(writer, `{"keys":[%s]}`, formatKey("a"))
+	}))
+	defer provider.Close()
+	defer func(original http.RoundTripper) { http.DefaultTransport = original }(http.DefaultTransport)
+	http.DefaultTransport = &http.Transport{Proxy: func(*http.Request) (*url.URL, error) { return url.Parse(provider.URL) }}
+	_, err := fetchKeys(t.Context(), provider.URL)
+	require.ErrorContains(t, err, `"http://provider.example/keys" must use https`)
+}
+
+func TestDiscoveryIsRetriedWhileTheProviderIsDown(t *testing.T) {
+	var isUp atomic.Bool
+	provider := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !isUp.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprintf(writer, `{"issuer":"http://%s","jwks_uri":"http://%[1]s/keys","keys":[%s]}`, request.Host, formatKey("a"))
+	}))
+	defer provider.Close()
+	authenticator := newAuthenticator(t, Config{Issuer: provider.URL, Audience: "app"})
+	require.ErrorIs(t, authenticator.CheckReady(), errKeysUnavailable)
+	isUp.Store(true)
+	require.Eventually(t, func() bool { return authenticator.CheckReady() == nil }, time.Minute, 10*time.Millisecond)
+}

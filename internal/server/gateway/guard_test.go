@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/budget"
+)
+
+func TestMalformedMutationStopsTheRestOfItsSequence(t *testing.T) {
+	socket := startServer(t, newStore()).dial()
+	const format = `{"type":"mutation","id":%d,"function":"keys:increment","args":{"key":%s},"requestId":%q,"sequence":1}`
+	socket.send(fmt.Sprintf(format, 1, "NaN", protocol.NewRequestID()), fmt.Sprintf(format, 2, `"a"`, protocol.NewRequestID()))
+	require.Zero(t, socket.expectError(errorcode.InvalidRequest, "args.key is not valid JSON").ID)
+	socket.expectClose(ws.StatusPolicyViolation)
+}
+
+func TestRequestKeepsNoMoreThanItIsChargedFor(t *testing.T) {
+	var memory budget.Account
+	memory.Open(budget.New(1<<30), budget.CallerKey{})
+	large := strings.Repeat("x", 1<<20)
+	for _, fields := range []string{
+		`"subscribe","resume":{"hash":%q}`, `"mutation","requestId":%q`, `"mutation","function":%q`,
+		`"query","token":%q`, `"query","resume":{"hash":%q}`, `"mutation","group":[{"function":%q}]`,
+	} {
+		request, failure := decodeRequest(&memory, new(budget.Charge), fmt.Appendf(nil, `{"id":1,"type":`+fields+"}", large))
+		require.Nil(t, failure)
+		require.Less(t, len(encodeJSON(request)), estimateCallBytes(request.Call), fields)
+	}
+}
+
+func TestHeadOpensNoEventStream(t *testing.T) {
+	response, err := http.Head(startServer(t, newStore()).url + "/v1/subscribe?function=keys:get")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusMethodNotAllowed, response.StatusCode)
+}
+
+func TestRefusedRequestWithAnIncompleteBodyIsAnsweredAndClosed(t *testing.T) {
+	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Write = 50 * time.Millisecond })
+	conn, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
+	require.NoError(t, err)
+	defer conn.Close()
+	fmt.Fprint(conn, "POST /v1/query HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer expired\r\nContent-Length: 100\r\n\r\n{")
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(testTimeout)))
+	response, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	require.Contains(t, string(response), "401 Unauthorized")
+}
+
+func TestHeaderLimitIsReportedAsJSON(t *testing.T) {
+	reply := startServer(t, newStore()).sendHTTP(http.MethodGet, "/v1/subscribe?args="+strings.Repeat("1", 300_000), "")
+	require.Equal(t, http.StatusRequestEntityTooLarge, reply.status)
+	require.Contains(t, reply.Error.Message, "the limit is 262144")
+}
+
+func TestIsolatedServerEndsItsEventStreams(t *testing.T) {
+	s := startServer(t, newStore(), shortenHeartbeat)
+	response, err := (&http.Client{Timeout: testTimeout}).Get(s.url + "/v1/subscribe?function=keys:get")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	s.SetIsolated(true)
+	_, err = io.ReadAll(response.Body)
+	require.NoError(t, err)
+}
