@@ -114,6 +114,14 @@ func (m *Mesh) IsReachable(address string) bool {
 	return known == nil || !known.isDown() || known.relay != nil
 }
 
+// IsReceiving reports whether one envelope from address was arriving at the last tick, for up to maxBusyTicks.
+func (m *Mesh) IsReceiving(address string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	known := m.peersByAddress[address]
+	return known != nil && known.isReceiving
+}
+
 // GetPathVersion returns a number that changes when the path to address fails. Messages that were
 // in flight then are probably lost, even if the peer stays reachable by another path.
 func (m *Mesh) GetPathVersion(address string) uint64 {
@@ -164,6 +172,7 @@ func (m *Mesh) addressEnvelope(recipient, relay *peer, envelope *wire.Envelope) 
 		}
 	}
 	m.sequence++
+	hop.sentSequence = m.sequence
 	m.envelopes.count(envelope)
 	envelope.Sequence, envelope.Echo, envelope.CanRelay = m.sequence, hop.receivedSequence, m.options.CanRelay
 	return transmission{address: hop.address, envelope: envelope}
@@ -184,7 +193,9 @@ func (m *Mesh) receiveEnvelope(from string, envelope *wire.Envelope) {
 // processEnvelope returns the forwarded envelope or the pong that envelope calls for, if any.
 func (m *Mesh) processEnvelope(hop *peer, envelope *wire.Envelope) transmission {
 	hop.receivedSequence, hop.canRelay = envelope.Sequence, envelope.CanRelay
-	if hop.confirmedSequence < envelope.Echo && envelope.Echo <= m.sequence {
+	// Storage nodes do not answer each other's heartbeats, so one may repeat an echo although nothing is unconfirmed.
+	isAllConfirmed := m.options.CanRelay && hop.canRelay && hop.sentSequence != 0 && envelope.Echo == hop.sentSequence
+	if isAllConfirmed || hop.confirmedSequence < envelope.Echo && envelope.Echo <= m.sequence {
 		if hop.isDown() && hop.canRelay {
 			m.options.Logger.Info("link is up", "peer", hop.address)
 		}

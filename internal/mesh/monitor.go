@@ -42,6 +42,8 @@ type peer struct {
 
 	receivedSequence  uint64 // the peer's, to echo
 	confirmedSequence uint64 // the highest own sequence that the peer has echoed
+	sentSequence      uint64 // of the last envelope on the direct link
+	isReceiving       bool
 	unconfirmedTicks  int
 	busyTicks         int // since the last confirmation
 
@@ -101,7 +103,8 @@ func (m *Mesh) runTick() {
 	var pings []transmission
 	var resetAddresses []string
 	for _, monitored := range m.peers {
-		if m.transport.IsReceiving(monitored.address) && monitored.busyTicks < maxBusyTicks {
+		monitored.isReceiving = m.transport.IsReceiving(monitored.address) && monitored.busyTicks < maxBusyTicks
+		if monitored.isReceiving {
 			monitored.busyTicks++
 			pings = append(pings, m.addressEnvelope(monitored, nil, &wire.Envelope{Kind: wire.Envelope_BUSY}))
 			if !monitored.isDown() {

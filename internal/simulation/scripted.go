@@ -79,6 +79,10 @@ var scriptedScenarios = []scenario{
 	{"subscriptions-during-growth", useManyRegions, runSubscriptionsDuringGrowth},
 	{"congested-feed", useBusyNodes, runCongestedFeed},
 	{"storage-overload", useSlowStorage, runStorageOverload},
+	{"old-copy-without-witness", useFixedLayout, runOldCopyWithoutWitness},
+	{"copied-cluster", useFixedLayout, func(w *world) { w.runCopiedCluster(false) }},
+	{"copied-cluster-with-lost-disk", useFixedLayout, func(w *world) { w.runCopiedCluster(true) }},
+	{"stalled-commits", nil, runStalledCommits},
 }
 
 func useFixedLayout(w *world) {

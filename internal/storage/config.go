@@ -22,6 +22,8 @@ type Network interface {
 	Send(address string, messages ...*wire.Message)
 	// SendUnmonitored is Send, but causes no pings.
 	SendUnmonitored(address string, messages ...*wire.Message)
+	// IsReceiving reports whether one envelope from address is arriving, which delays its later ones.
+	IsReceiving(address string) bool
 	Listen(handler func(from string, messages []*wire.Message))
 }
 

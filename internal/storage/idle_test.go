@@ -65,13 +65,16 @@ func TestIdleTrafficOfTheSystemLeaderIsConstant(t *testing.T) {
 		c.sleep(5 * time.Second)
 		require.Zero(t, counts.timestampRequestCount)
 		require.Zero(t, counts.reportEntryCount)
+		pingCount := 0
 		for nodeIndex := range nodeCount {
 			if link := [2]string{getAddress(nodeIndex), leaderAddress}; sharesRegion[link[0]] {
-				require.LessOrEqual(t, counts.pingCounts[link], 20, "an acknowledgement may take the echo of a heartbeat")
+				require.LessOrEqual(t, counts.pingCounts[link], 20, "heartbeats may cross")
+				pingCount += counts.pingCounts[link]
 			} else {
 				require.Zero(t, counts.pingCounts[link]+counts.batchCounts[link], link[0])
 			}
 		}
+		require.Less(t, pingCount, 50)
 		require.Len(t, counts.feedCounts, 1, "only the oracle takes part in an idle feed")
 		require.InDelta(t, 50, counts.feedCounts[leaderAddress], 3)
 	})

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/mvcc"
@@ -64,7 +66,14 @@ func (c *testCluster) runConcurrently(count int, task func(index int)) {
 // requireUndisturbed requires that work takes at least a second, and meanwhile delays no timestamp, no commit or read of
 // bystanderKey, and no heartbeat.
 func (c *testCluster) requireUndisturbed(bystanderKey string, maxLatency time.Duration, work func()) {
-	preVoteCount, startTime, isWorking := c.countPreVotes(), c.host.Now(), true
+	preVoteCount := c.countPreVotes()
+	c.requireUndelayed(bystanderKey, maxLatency, work)
+	require.Zero(c.t, *preVoteCount)
+}
+
+// requireUndelayed is requireUndisturbed, but allows elections.
+func (c *testCluster) requireUndelayed(bystanderKey string, maxLatency time.Duration, work func()) {
+	startTime, isWorking := c.host.Now(), true
 	maxLatencies := map[string]time.Duration{}
 	measure := func(name string, call func()) {
 		callTime := c.host.Now()
@@ -88,7 +97,6 @@ func (c *testCluster) requireUndisturbed(bystanderKey string, maxLatency time.Du
 	require.Less(c.t, maxLatencies["timestamp"], 2*time.Millisecond)
 	require.Less(c.t, maxLatencies["commit"], maxLatency)
 	require.Less(c.t, maxLatencies["read"], maxLatency)
-	require.Zero(c.t, *preVoteCount)
 }
 
 // A step takes 20 µs, so that a scan takes as long as one of two million tombstones at 0.5 µs.
@@ -144,8 +152,25 @@ func TestStalledDiskReadDelaysNoOtherRegion(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runOnOneLeader(t, 3, func(c *testCluster) {
 				c.write("v", listBusyKeys(callerCount)...)
+				expectedElections, elections := map[uint64]bool{}, map[uint64]bool{} // by region id
+				if name == "on the region's actor" {
+					expectedElections[c.findRegion(getBusyKey(0)).Region.Id] = true
+				}
+				c.observeMessages(func(_ network.Packet, message *wire.Message) {
+					for _, raftMessage := range message.GetPeerBatch().GetRaftMessages() {
+						if raftpb.MessageType(raftMessage.Type) == raftpb.MsgPreVote {
+							elections[raftMessage.RegionId] = true
+						}
+					}
+				})
 				c.nodes[0].engine.stallEndTime = c.nodes[0].Now() + 5*time.Second
-				c.requireUndisturbed("z", maxBystanderLatency, func() { c.runConcurrently(callerCount, func(index int) { call(c, getBusyKey(index)) }) })
+				c.requireUndelayed("z", maxBystanderLatency, func() {
+					startTime := c.host.Now()
+					c.runConcurrently(callerCount, func(index int) { call(c, getBusyKey(index)) })
+					require.Equal(t, len(expectedElections) == 0, c.host.Now()-startTime > 2*time.Second, "the calls wait for the disk, unless their leader is replaced")
+					c.sleep(max(0, c.nodes[0].engine.stallEndTime-c.nodes[0].Now()))
+				})
+				require.Equal(t, expectedElections, elections)
 			})
 		})
 	}

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
@@ -31,8 +33,8 @@ func (c *testCluster) limitBandwidth(timePerByte time.Duration) {
 
 // The transaction takes each link far longer than the timeout of a peer, but no message has more than one of its values.
 func TestLargeTransactionOnSlowLinksCausesNoElection(t *testing.T) {
-	for _, valueBytes := range []int{2 << 20, kv.MaxValueBytes} {
-		runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+	for index, valueBytes := range []int{2 << 20, kv.MaxValueBytes, kv.MaxValueBytes, kv.MaxValueBytes} {
+		runSeededCluster(t, uint64(max(1, index)), 3, storage.Tuning{}, func(c *testCluster) {
 			c.write("small", "a")
 			c.sleep(10 * time.Second)
 			c.limitBandwidth(60 * time.Nanosecond)
@@ -48,6 +50,30 @@ func TestLargeTransactionOnSlowLinksCausesNoElection(t *testing.T) {
 			require.Len(t, c.read("f"), valueBytes)
 		})
 	}
+}
+
+// checkCommitOnSlowLinks writes a value of the largest size to each key, at 4 MB/s on every link.
+func (c *testCluster) checkCommitOnSlowLinks(keys ...string) error {
+	c.write("small", "a")
+	c.sleep(10 * time.Second)
+	c.network.TimePerByte = 250 * time.Nanosecond
+	preVoteCount := c.countPreVotes()
+	_, err := c.client.Commit(c.newTransaction(strings.Repeat("v", kv.MaxValueBytes), keys...), timeout)
+	if c.sleep(time.Second); *preVoteCount > 0 {
+		err = errors.Join(err, fmt.Errorf("replicas sent %d pre-votes", *preVoteCount))
+	}
+	return err
+}
+
+func TestValueThatTakesItsLinkASecondCausesNoElection(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) { require.NoError(t, c.checkCommitOnSlowLinks("a")) })
+}
+
+// A backlog that lasts over 3 s counts as that of a slow node.
+func TestKnownIssueSeveralLargeValuesOnSlowLinksCauseElections(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		knownissue.ExpectFailure(t, c.checkCommitOnSlowLinks("a", "b", "c", "d", "e", "f"))
+	})
 }
 
 // An entry above the limit of a frame could never be replicated.

@@ -33,10 +33,10 @@ const (
 	// checkpointBytes is the growth of the write-ahead log that starts a checkpoint early. It bounds the entries in memory,
 	// and the time that a restart takes.
 	checkpointBytes = 64 << 20
-	// A read of the disk that takes slowReadTicks makes the disk count as slow. It may keep a region from its checkpoint, so after
-	// stalledReadTicks the node is silent until the read returns, and its write-ahead log stops growing.
-	slowReadTicks    = int(300 * time.Millisecond / peer.TickInterval)
-	stalledReadTicks = int(10 * time.Second / peer.TickInterval)
+	// A read of the disk that takes slowReadTime makes the disk count as slow.
+	slowReadTime = 300 * time.Millisecond
+	// A blocked region prevents checkpoints, so after stallTime the node is silent, and its write-ahead log stops growing.
+	stallTime = 10 * time.Second
 )
 
 // Node is a running storage node. Its methods are safe for concurrent use.
@@ -127,7 +127,8 @@ func (n *Node) connectComponents() {
 	}
 	n.regions = actor.NewTable(&n.Environment)
 	n.Peers = peer.NewTable(peer.Config{
-		Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer, IsCopy: config.Engine.IsCopy(),
+		Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer,
+		IsReceiving: config.Mesh.IsReceiving, IsCopy: config.Engine.IsCopy(),
 	}, n.info.Load())
 	n.member = newMember(&n.Environment, config, n.regions, n.outbox, &n.info, n.identity.GetBootID())
 	n.directory = newDirectoryService(&n.Environment, n.outbox)
@@ -168,16 +169,19 @@ func (n *Node) startTask(run func() error) {
 
 // runTicker drives every timeout of the node.
 func (n *Node) runTicker() error {
+	blockedTime, isBlocked := time.Duration(0), false
 	for tickCount := 1; !n.tickerSignal.Wait(peer.TickInterval - n.Host.Now()%peer.TickInterval); tickCount++ {
-		now := n.Host.Now()
-		readTickCount := n.Engine.TickReads()
-		if n.isSilent.Store(readTickCount >= stalledReadTicks); readTickCount == stalledReadTicks {
-			n.Logger.Error("a read of the disk does not return; the node is silent until it does")
+		now, readTime := n.Host.Now(), time.Duration(n.Engine.TickReads())*peer.TickInterval
+		if tickCount%int(actor.ProgressCheckInterval/peer.TickInterval) == 0 {
+			blockedTime, isBlocked = n.regions.CheckProgress(readTime >= slowReadTime)
 		}
-		if readTickCount >= slowReadTicks {
-			n.regions.ResignBlockedReplicas()
+		if tickCount%int(actor.LeaderCheckInterval/peer.TickInterval) == 0 {
+			n.regions.CheckLeaders()
 		}
-		isDiskSlow, isLagging := n.WAL.Tick(readTickCount >= slowReadTicks), n.Peers.IsLagging()
+		if isStalled := max(readTime, blockedTime) >= stallTime; !n.isSilent.Swap(isStalled) && isStalled {
+			n.Logger.Error("a region or a read of the disk is blocked; the node is silent until it continues", "region_time", blockedTime, "read_time", readTime)
+		}
+		isDiskSlow, isLagging := n.WAL.Tick(isBlocked), n.Peers.IsLagging()
 		if isShedding := isDiskSlow || isLagging || n.isDraining.Load() || n.Peers.IsUnverifiedCopy(); n.Peers.SetShedding(isShedding) != isShedding {
 			if n.regions.TickAll(); isDiskSlow {
 				n.Logger.Warn("disk is slow; handing over leaderships")

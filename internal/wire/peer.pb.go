@@ -41,11 +41,15 @@ type PeerBatch struct {
 	WallClockMicros uint64                 `protobuf:"varint,12,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
 	// The sender's monotonic time; the recipient's in the last batch that the sender handled, plus the time since; and the
 	// sender's typical round trip to its peers.
-	SendMicros    uint64 `protobuf:"varint,13,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
-	EchoMicros    uint64 `protobuf:"varint,14,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
-	LagMicros     uint64 `protobuf:"varint,15,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SendMicros uint64 `protobuf:"varint,13,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
+	EchoMicros uint64 `protobuf:"varint,14,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
+	LagMicros  uint64 `protobuf:"varint,15,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	// The regions in which the sender follows the recipient, and in answer those of them that the sender does not lead.
+	FollowedRegionIds []uint64 `protobuf:"varint,16,rep,packed,name=followed_region_ids,json=followedRegionIds,proto3" json:"followed_region_ids,omitempty"`
+	UnledRegionIds    []uint64 `protobuf:"varint,17,rep,packed,name=unled_region_ids,json=unledRegionIds,proto3" json:"unled_region_ids,omitempty"`
+	IsCopy            bool     `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"` // the sender runs on a copy of its store, and needs an answer from any store at the recipient's address
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PeerBatch) Reset() {
@@ -181,6 +185,27 @@ func (x *PeerBatch) GetLagMicros() uint64 {
 		return x.LagMicros
 	}
 	return 0
+}
+
+func (x *PeerBatch) GetFollowedRegionIds() []uint64 {
+	if x != nil {
+		return x.FollowedRegionIds
+	}
+	return nil
+}
+
+func (x *PeerBatch) GetUnledRegionIds() []uint64 {
+	if x != nil {
+		return x.UnledRegionIds
+	}
+	return nil
+}
+
+func (x *PeerBatch) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
 }
 
 // Boot is one run of a store, and how far it has made its Raft state durable.
@@ -612,7 +637,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\xf2\x04\n" +
+	"data.proto\"\xe5\x05\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -634,7 +659,10 @@ const file_peer_proto_rawDesc = "" +
 	"\vecho_micros\x18\x0e \x01(\x04R\n" +
 	"echoMicros\x12\x1d\n" +
 	"\n" +
-	"lag_micros\x18\x0f \x01(\x04R\tlagMicros\"M\n" +
+	"lag_micros\x18\x0f \x01(\x04R\tlagMicros\x12.\n" +
+	"\x13followed_region_ids\x18\x10 \x03(\x04R\x11followedRegionIds\x12(\n" +
+	"\x10unled_region_ids\x18\x11 \x03(\x04R\x0eunledRegionIds\x12\x17\n" +
+	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\"M\n" +
 	"\x04Boot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1d\n" +

@@ -43,6 +43,9 @@ type rule struct {
 
 // Network connects endpoints. Without rules, each link delivers every packet once and in order.
 type Network struct {
+	// TimePerByte limits the bandwidth of each link, unless it is 0.
+	TimePerByte time.Duration
+
 	driver *machine.Driver
 	// process carries packets in flight, which outlive their sender and their recipient.
 	process      *machine.Process
@@ -113,6 +116,11 @@ func (n *Network) send(packet Packet) {
 func (n *Network) transmit(packet Packet, data []byte, extraDelay time.Duration) {
 	link, now := [2]string{packet.From, packet.To}, n.driver.Now()
 	arrivalTime := max(n.arrivalTimes[link], now+n.driver.DrawDuration(minLatency, maxLatency))
+	if recipient := n.endpoints[packet.To]; n.TimePerByte > 0 && recipient != nil {
+		startTime := arrivalTime
+		arrivalTime += time.Duration(len(data)) * n.TimePerByte
+		recipient.transfers = append(recipient.transfers, transfer{packet.From, startTime, arrivalTime})
+	}
 	n.arrivalTimes[link] = arrivalTime
 	n.process.Schedule(arrivalTime-now+extraDelay, func() {
 		if recipient := n.endpoints[packet.To]; recipient != nil {
@@ -126,13 +134,20 @@ type receivedPacket struct {
 	data []byte
 }
 
+// transfer is the time that a packet occupies its link.
+type transfer struct {
+	from               string
+	startTime, endTime time.Duration
+}
+
 type endpoint struct {
-	network  *Network
-	process  *machine.Process
-	address  string
-	handler  func(from string, envelope *wire.Envelope)
-	received []receivedPacket // keeps the order of packets across a pause
-	isClosed bool
+	network   *Network
+	process   *machine.Process
+	address   string
+	handler   func(from string, envelope *wire.Envelope)
+	received  []receivedPacket // keeps the order of packets across a pause
+	transfers []transfer
+	isClosed  bool
 }
 
 func (e *endpoint) enqueue(from string, data []byte) {
@@ -166,8 +181,12 @@ func (e *endpoint) Listen(handler func(from string, envelope *wire.Envelope)) {
 	e.network.endpoints[e.address] = e
 }
 
-// IsReceiving is false, since a simulated envelope arrives and is handled in an instant.
-func (*endpoint) IsReceiving(string) bool { return false }
+// IsReceiving is false without Network.TimePerByte, since an envelope then arrives and is handled in an instant.
+func (e *endpoint) IsReceiving(address string) bool {
+	now := e.network.driver.PeekTime()
+	e.transfers = slices.DeleteFunc(e.transfers, func(t transfer) bool { return t.endTime <= now })
+	return slices.ContainsFunc(e.transfers, func(t transfer) bool { return t.from == address && t.startTime < now })
+}
 
 // Reset does nothing, since simulated links have no connection state.
 func (*endpoint) Reset(string) {}

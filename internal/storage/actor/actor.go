@@ -32,9 +32,13 @@ type actor struct {
 	wakeTick atomic.Int64                         // 0 unless the region is in Table.timers
 	// dataVersion rises before rows that a read could have needed leave the engine.
 	dataVersion atomic.Uint64
-	// handlerStepCount is odd while the handler runs. checkedStepCount is its value at the last call of Table.ResignBlockedReplicas.
+	// handlerStepCount is odd while the handler runs. checkedStepCount is its value at the last call of Table.CheckProgress.
 	handlerStepCount atomic.Uint64
 	checkedStepCount uint64
+	blockedTime      time.Duration
+	// The replica's role in Raft, which is published before any message in that role leaves.
+	isLeader   atomic.Bool
+	leaderPeer atomic.Pointer[peer.Peer]
 
 	// Only the mailbox's handler uses the fields below.
 	now, deadline time.Duration
@@ -189,6 +193,7 @@ func (a *actor) observePeer(change peer.Change) {
 
 // ObserveRole implements replica.Machine.
 func (a *actor) ObserveRole() {
+	a.publishRole(a.replica.IsLeader(), a.replica.LeaderPeer)
 	a.stopLeading()
 	if r := a.replica; a.regionID == wire.SystemRegionID {
 		role := oracle.Role{ReplicaID: r.ID}

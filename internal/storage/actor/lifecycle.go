@@ -134,6 +134,7 @@ func (a *actor) observeRemoval(replicaID uint64) {
 // another.
 func (a *actor) destroyReplica() {
 	r := a.replica
+	a.publishRole(false, nil)
 	a.stopLeading()
 	a.closeTransfers()
 	a.resetMaintenance()

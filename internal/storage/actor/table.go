@@ -153,6 +153,7 @@ func (t *Table) ReceivePeerBatch(from *peer.Peer, batch *wire.PeerBatch) {
 		a := t.getActor(ack.RegionId)
 		a.Post(func() { a.receiveSnapshotAck(ack) }, true)
 	}
+	t.receiveLeaderChecks(from, batch)
 }
 
 // ReceiveRemovalNotice destroys the replicas that their regions have removed.
@@ -175,18 +176,6 @@ func (t *Table) ObservePeer(change peer.Change) {
 func (t *Table) TickAll() {
 	for _, a := range t.listActors() {
 		a.Post(func() { a.WakeBy(0) }, true)
-	}
-}
-
-// ResignBlockedReplicas starts an election in each region whose handler has run since the previous call, if the local replica
-// leads. It cannot hand over, and its followers see a live store. One task calls it, while a read of the disk is slow.
-func (t *Table) ResignBlockedReplicas() {
-	for _, a := range t.listActors() {
-		handlerStepCount, status := a.handlerStepCount.Load(), a.status.Load()
-		if handlerStepCount%2 == 1 && handlerStepCount == a.checkedStepCount && status != nil && status.Report != nil {
-			replica.Resign(t.Peers, status.Report.Region, status.ReplicaID, status.Report.Term)
-		}
-		a.checkedStepCount = handlerStepCount
 	}
 }
 

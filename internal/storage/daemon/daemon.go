@@ -124,7 +124,7 @@ func (d *Daemon) Gather() ([]*dto.MetricFamily, error) { return d.registry.Load(
 func (d *Daemon) supervise(ctx context.Context, running *instance) error {
 	for ticks := time.Tick(diskCheckInterval); ; {
 		if usage, err := vfs.Default.GetDiskUsage(d.options.DataDirectory); err == nil {
-			running.node.SetDiskFull(usage.AvailBytes < min(usage.TotalBytes/10, diskReserveBytes))
+			running.node.SetDiskFull(isDiskFull(usage))
 		}
 		select {
 		case <-ticks:
@@ -139,6 +139,8 @@ func (d *Daemon) supervise(ctx context.Context, running *instance) error {
 		}
 	}
 }
+
+func isDiskFull(usage vfs.DiskUsage) bool { return usage.AvailBytes < diskReserveBytes }
 
 // replaceIfBehind passes its arguments through, unless err is storage.ErrDiskBehind.
 func (d *Daemon) replaceIfBehind(running *instance, err error) (*instance, error) {

@@ -124,7 +124,10 @@ func (v *inventory) verify() error {
 	for _, name := range slices.Sorted(maps.Keys(stored.Files)) {
 		err = errors.Join(err, v.verifyFile(name, stored.Files[name]))
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("the files differ from %s: %w", v.getPath(inventoryName), err)
+	}
+	return nil
 }
 
 // findOptionsNumber returns the highest number of an OPTIONS file, or 0. Pebble writes one at each open.

@@ -29,8 +29,8 @@ type Image struct {
 // Memory is a deterministic Engine with injectable faults. It blocks only through its host.
 type Memory struct {
 	readMonitor
-	host            host.Host
-	areReadsStalled atomic.Bool
+	host                               host.Host
+	areReadsStalled, areCommitsStalled atomic.Bool
 
 	mutex   sync.Mutex
 	current *tree // all committed batches
@@ -79,6 +79,9 @@ func (m *Memory) SetStalled(isStalled bool) {
 
 // SetReadsStalled decides whether Get and NewIterator block.
 func (m *Memory) SetReadsStalled(isStalled bool) { m.areReadsStalled.Store(isStalled) }
+
+// SetCommitsStalled decides whether batches and ingestions block, as Pebble's do while it cannot start a memtable.
+func (m *Memory) SetCommitsStalled(isStalled bool) { m.areCommitsStalled.Store(isStalled) }
 
 func (m *Memory) waitForRead() {
 	defer m.beginRead().Add(-1)
@@ -172,6 +175,9 @@ func (m *Memory) makeDurable(batchCount int) {
 }
 
 func (m *Memory) commit(batch []operation, isDurable bool) error {
+	for m.areCommitsStalled.Load() {
+		host.Sleep(m.host, stallPollInterval)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.writeError != nil || len(batch) == 0 {

@@ -30,6 +30,7 @@ type Peer struct {
 	address      atomic.Pointer[string]
 	unheardTicks atomic.Int64 // since a batch that showed the link to work in both directions
 	isShedding   atomic.Bool
+	isReplaced   atomic.Bool
 	// clockOffset is its time of day minus host.Host.Now, as of its last batch.
 	clockOffset atomic.Int64
 	useCount    atomic.Int64
@@ -47,6 +48,9 @@ type Peer struct {
 	roundTrips      roundTrips
 	outbox          []*wire.PeerBatch
 	outboxByteCount int // of the last batch
+	// isBacklogged means that its last batch was too late to be a sign of life.
+	isBacklogged      bool
+	followedRegionIDs []uint64 // for the next batch
 }
 
 // GetAddress returns where the peer was last heard, or is registered.
@@ -66,6 +70,9 @@ func (p *Peer) IsSuspect() bool { return p.unheardTicks.Load() >= suspectTicks }
 
 // IsShedding reports whether the peer is giving up its leaderships.
 func (p *Peer) IsShedding() bool { return p.isShedding.Load() }
+
+// IsReplaced reports whether a new store has taken the peer's address, so that its disk is lost.
+func (p *Peer) IsReplaced() bool { return p.isReplaced.Load() }
 
 // EstimateWallClock returns the peer's time of day at now, in microseconds, or 0 if it is not live.
 func (p *Peer) EstimateWallClock(now time.Duration) uint64 {

@@ -36,6 +36,8 @@ type Config struct {
 	Logger   *slog.Logger
 	Send     func(address string, message *wire.Message)
 	OnChange func(Change)
+	// IsReceiving reports whether one large message from address is arriving. It may be nil.
+	IsReceiving func(address string) bool
 	// IsCopy means that the store runs on a copy of its files, so that the wait at startup has no timeout.
 	IsCopy bool
 }
@@ -93,7 +95,8 @@ func (t *Table) SetClusterInfo(info *wire.ClusterInfo) {
 	defer t.mutex.Unlock()
 	t.info = info
 	for _, p := range t.all {
-		if store := info.FindStore(p.StoreID); store != nil && !p.IsLive() {
+		store := info.FindStore(p.StoreID)
+		if p.isReplaced.Store(store.GetState() == wire.StoreRecord_REPLACED); store != nil && !p.IsLive() {
 			p.setAddress(store.Address)
 		}
 	}
@@ -112,6 +115,7 @@ func (t *Table) getPeer(storeID uint64) *Peer {
 		p = &Peer{StoreID: storeID, heard: t.config.Identity.getHeard(storeID), silentTicks: downTicks, sendTick: -heartbeatTicks}
 		p.setAddress(t.info.FindStore(storeID).GetAddress())
 		p.unheardTicks.Store(downTicks)
+		p.isReplaced.Store(t.info.FindStore(storeID).GetState() == wire.StoreRecord_REPLACED)
 		t.byStoreID[storeID], t.all = p, append(t.all, p)
 	}
 	return p
@@ -120,24 +124,31 @@ func (t *Table) getPeer(storeID uint64) *Peer {
 // Receive checks the header of a batch, and returns its sender if the contents may be used. The error is
 // ErrDiskBehind.
 func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isValid bool, _ error) {
-	if batch.GetToStoreId() != t.GetStoreID() {
-		return nil, false, nil // meant for the store that had this address before
-	}
-	if batch.FromStoreId == t.GetStoreID() {
+	if batch.GetFromStoreId() == t.GetStoreID() {
 		return nil, false, nil // the store would answer its own answers without end
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if batch.GetToStoreId() != t.GetStoreID() { // meant for the store that had this address before
+		if batch.GetIsCopy() {
+			p := t.getPeer(batch.FromStoreId)
+			p.setAddress(from)
+			t.getOutbox(p, 0)
+		}
+		return nil, false, nil
+	}
 	p := t.getPeer(batch.FromStoreId)
 	wasLive := p.IsLive()
 	h, err := p.receiveHeader(t.config.Identity, batch)
 	if err != nil {
 		return nil, false, err
 	}
-	p.setAddress(from)
+	if p.setAddress(from); t.config.IsCopy && t.info.FindStore(p.StoreID) == nil {
+		t.markReplacedBy(p)
+	}
 	now := t.config.Host.Now()
 	if p.clockOffset.Store(int64(batch.WallClockMicros) - now.Microseconds()); h.isValid {
-		if roundTrip := p.roundTrips.observe(batch, now); batch.IsHearing && !t.detector.isOutdated(roundTrip) {
+		if p.isBacklogged = p.roundTrips.observe(batch, now, t.detector.lag); batch.IsHearing && !p.isBacklogged {
 			p.unheardTicks.Store(0)
 		}
 	}
@@ -157,6 +168,14 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	return p, h.isValid && t.updateDiskVerification(), nil
 }
 
+func (t *Table) markReplacedBy(successor *Peer) {
+	for _, p := range t.all {
+		if p != successor && p.GetAddress() == successor.GetAddress() {
+			p.isReplaced.Store(true)
+		}
+	}
+}
+
 func (t *Table) updateDiskVerification() bool {
 	switch {
 	case t.IsDiskVerified():
@@ -169,7 +188,7 @@ func (t *Table) updateDiskVerification() bool {
 }
 
 // listMissingWitnesses returns the stores that may have heard of writes that a copy lacks, and have not verified it: those
-// in service, and those that a local replica lists.
+// in service, and those that a local replica lists, unless their disks are lost.
 func (t *Table) listMissingWitnesses() (missing []*Peer) {
 	for _, store := range t.info.GetStores() {
 		if store.Id != t.GetStoreID() {
@@ -179,7 +198,7 @@ func (t *Table) listMissingWitnesses() (missing []*Peer) {
 	for _, p := range t.all {
 		store := t.info.FindStore(p.StoreID)
 		isInService := store != nil && (store.State == wire.StoreRecord_ACTIVE || store.State == wire.StoreRecord_DRAINING)
-		if !p.hasVerifiedDisk && (isInService || p.useCount.Load() > 0) {
+		if !p.hasVerifiedDisk && !p.IsReplaced() && (isInService || p.useCount.Load() > 0) {
 			missing = append(missing, p)
 		}
 	}
@@ -211,15 +230,23 @@ func (t *Table) Tick() {
 		if p.useCount.Load() > 0 {
 			p.usedUntilTick = t.tickCount + retentionTicks
 		}
-		if p.silentTicks++; p.unheardTicks.Add(1) == downTicks {
-			if t.tickCount < p.usedUntilTick { // otherwise no region is shared, and silence is expected
-				t.config.Logger.Warn("peer is down", "address", p.GetAddress())
-			}
-			t.config.OnChange(Change{Peer: p, HasLostLeaderships: true})
-		}
+		t.countSilentTick(p)
 		if t.tickCount < max(p.usedUntilTick, p.neededUntilTick) && (t.tickCount-p.sendTick >= heartbeatTicks || !isDiskVerified) {
 			t.getOutbox(p, 0)
 		}
+	}
+}
+
+func (t *Table) countSilentTick(p *Peer) {
+	// Heartbeats wait behind a large entry. Its sender would lose the entry with its term, and so would each successor.
+	if p.silentTicks >= heartbeatTicks && p.IsLive() && !p.isBacklogged && t.config.IsReceiving != nil && t.config.IsReceiving(p.GetAddress()) {
+		return
+	}
+	if p.silentTicks++; p.unheardTicks.Add(1) == downTicks {
+		if t.tickCount < p.usedUntilTick { // otherwise no region is shared, and silence is expected
+			t.config.Logger.Warn("peer is down", "address", p.GetAddress())
+		}
+		t.config.OnChange(Change{Peer: p, HasLostLeaderships: true})
 	}
 }
 
@@ -263,6 +290,23 @@ func (t *Table) QueueSnapshotAck(p *Peer, ack *wire.SnapshotAck) {
 	batch.SnapshotAcks = append(batch.SnapshotAcks, ack)
 }
 
+// SetFollowedRegions adds region ids to the next batch to each peer, but causes none.
+func (t *Table) SetFollowedRegions(regionIDs map[*Peer][]uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, p := range t.all {
+		p.followedRegionIDs = regionIDs[p]
+	}
+}
+
+// QueueUnledRegion tells a follower with the next Flush that the local store does not lead a region.
+func (t *Table) QueueUnledRegion(p *Peer, regionID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	batch := t.getOutbox(p, 0)
+	batch.UnledRegionIds = append(batch.UnledRegionIds, regionID)
+}
+
 // Flush sends the queued batches.
 func (t *Table) Flush() {
 	t.mutex.Lock()
@@ -273,8 +317,10 @@ func (t *Table) Flush() {
 	now, wallClock := t.config.Host.Now(), uint64(max(0, t.config.Host.WallClock().UnixMicro()))
 	for _, p := range t.pending {
 		for _, batch := range p.outbox {
+			batch.FollowedRegionIds, p.followedRegionIDs = p.followedRegionIDs, nil
 			p.writeHeader(t.config.Identity, batch)
 			t.writeTimes(p, batch, now)
+			batch.IsCopy = t.config.IsCopy
 			batch.IsHearing = batch.IsHearing && !t.IsUnverifiedCopy() // so that no peer counts it as live
 			batch.IsShedding, batch.NeedsHeartbeats, batch.WallClockMicros = t.IsShedding(), t.tickCount < p.usedUntilTick, wallClock
 			t.config.Send(p.GetAddress(), &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: batch}})

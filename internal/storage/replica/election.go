@@ -25,6 +25,8 @@ const (
 type election struct {
 	campaignTime time.Duration
 	doublings    int
+	// resignedID is that of the last leader if it has resigned. It may be blocked, and then neither campaigns nor votes.
+	resignedID uint64
 }
 
 // scheduleCampaign starts the timer of a replica that has no leader. One of the live voters, chosen
@@ -32,7 +34,7 @@ type election struct {
 func (r *Replica) scheduleCampaign() {
 	r.PostponeCampaign()
 	candidates := slices.DeleteFunc(slices.Clone(r.members), func(m member) bool {
-		return m.IsLearner || m.peer != nil && (m.peer.IsSuspect() || m.peer.IsShedding())
+		return m.IsLearner || m.Id == r.election.resignedID || m.peer != nil && (m.peer.IsSuspect() || m.peer.IsShedding())
 	})
 	// A replica that has just granted a vote, or stepped down for one, waits for its result.
 	isVoting := r.raft.BasicStatus().GetVote() != raft.None && r.Term != r.Log.State.Term
@@ -73,7 +75,7 @@ func (r *Replica) observeRejectedVote(message *wire.RaftMessage) {
 		return
 	}
 	voter.rejectedTerm = r.Term
-	if r.countVoters(func(m *member) bool { return m.isLive() && m.rejectedTerm != r.Term }) < r.quorumSize {
+	if r.countVoters(func(m *member) bool { return m.isLive() && m.Id != r.election.resignedID && m.rejectedTerm != r.Term }) < r.quorumSize {
 		r.scheduleCampaign()
 	}
 }
@@ -112,6 +114,9 @@ func (r *Replica) admitPreVote(message *wire.RaftMessage) bool {
 	case r.IsLeader():
 		r.sendHeartbeats()
 		return false
+	case message.From == r.leaderID && message.Index == 0: // from Resign
+		r.election.resignedID = message.From
+		r.forgetLeader()
 	case message.From == r.leaderID:
 		r.forgetLeader()
 		r.PostponeCampaign()

@@ -11,7 +11,7 @@ import (
 
 // A replica on a copy of a store may lack entries that it acknowledged, although every peer has verified the copy: one that
 // crashed forgets what it heard last. Until such a replica has caught up with a leader, it therefore helps to elect only a
-// candidate whose log is as recent as that of every voter.
+// candidate whose log is as recent as that of every voter whose disk is not lost.
 
 // logPosition identifies the last entry of a log.
 type logPosition struct {
@@ -50,7 +50,7 @@ func (r *Replica) admitDuringRecovery(message *wire.RaftMessage) bool {
 
 func (r *Replica) coversEveryVoter(position logPosition) bool {
 	return r.countVoters(func(m *member) bool {
-		return m.peer != nil && (m.logPosition == nil || position.isBefore(*m.logPosition))
+		return m.peer != nil && !m.peer.IsReplaced() && (m.logPosition == nil || position.isBefore(*m.logPosition))
 	}) == 0
 }
 

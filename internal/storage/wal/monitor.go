@@ -33,8 +33,8 @@ func (m *monitor) finishSync(wasSynced bool) {
 	}
 }
 
-// Tick is called every peer.TickInterval, and reports whether the disk is slow. hasSlowRead makes it so.
-func (w *Writer) Tick(hasSlowRead bool) (isSlow bool) {
+// Tick is called every peer.TickInterval, and reports whether the disk is slow. isBlocked makes it so.
+func (w *Writer) Tick(isBlocked bool) (isSlow bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	m := &w.monitor
@@ -43,7 +43,7 @@ func (w *Writer) Tick(hasSlowRead bool) (isSlow bool) {
 			m.penaltyTickCount = penaltyTicks
 		}
 	}
-	if hasSlowRead {
+	if isBlocked {
 		m.penaltyTickCount = penaltyTicks
 	}
 	return m.penaltyTickCount > 0
