@@ -52,7 +52,7 @@ func (t *Table[Row]) Patch(ctx *MutationContext, fields Fields, key ...any) erro
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		column := access.table.FindColumn(name)
 		if column == nil {
-			return access.describeError(fmt.Errorf("field %.200q: no such field is declared", name))
+			return access.describeError(fmt.Errorf("field %q: no such field is declared", schema.RedactName(name)))
 		}
 		converted, err := codec.ConvertValue(fields[name])
 		if err == nil {

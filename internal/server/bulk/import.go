@@ -203,7 +203,11 @@ func (b *importBatch) writeRows(lines [][]byte) error {
 }
 
 func (b *importBatch) refuse(rowIndex int, cause error) {
-	b.result.Refusals = append(b.result.Refusals, Refusal{RowIndex: b.result.SkippedCount + rowIndex, Message: function.GetMessage(cause)})
+	message := function.GetMessage(cause)
+	if failure, ok := errors.AsType[*function.Error](cause); ok && failure.Detail != "" {
+		message = failure.Detail // without redaction, since only the admin imports
+	}
+	b.result.Refusals = append(b.result.Refusals, Refusal{RowIndex: b.result.SkippedCount + rowIndex, Message: message})
 }
 
 // queueKey requires the whole primary key, even a generated one.

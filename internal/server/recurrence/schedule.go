@@ -57,7 +57,7 @@ func NewCronSchedule(expression, timeZone string) (Schedule, error) {
 		return nil, fmt.Errorf("cron expression %.100q: expected 5 fields (minute, hour, day of month, month, day of week), got %d", expression, len(fields))
 	}
 	schedule := &cronSchedule{fields: fields, location: location}
-	if schedule.matcher, err = cronParser.Parse(fmt.Sprintf("CRON_TZ=%s %s", location, expression)); err != nil {
+	if schedule.matcher, err = cronParser.Parse("CRON_TZ=UTC " + expression); err != nil {
 		return nil, fmt.Errorf("cron expression %.100q: %w", expression, err)
 	}
 	if schedule.GetNextTime(time.Now()).IsZero() {
@@ -69,24 +69,59 @@ func NewCronSchedule(expression, timeZone string) (Schedule, error) {
 type cronSchedule struct {
 	fields   []string
 	location *time.Location
-	matcher  cron.Schedule
+	// matcher gets local clock readings as times in UTC. It loses runs if it has to step through a change of offset itself.
+	matcher cron.Schedule
 }
 
+// GetNextTime searches each period of constant offset in turn. It returns the zero time if no date matches.
 func (s *cronSchedule) GetNextTime(after time.Time) time.Time {
-	next := s.matcher.Next(after)
-	// A job that names its hours runs once on the day that repeats an hour. The matcher gives both.
-	for s.fields[1] != "*" && isRepeatedLocalTime(next.In(s.location)) {
-		next = s.matcher.Next(next)
+	for local := after.In(s.location); ; {
+		next := s.findInPeriod(local, after)
+		_, end := local.ZoneBounds()
+		if next.IsZero() || end.IsZero() || next.Before(end) {
+			return next
+		}
+		if !end.After(local) {
+			end = local.Add(time.Hour) // in a leap year, ZoneBounds ends a period that it derives from a rule a day early
+			if next.Before(end) {
+				return next
+			}
+		}
+		local, after = end, end.Add(-time.Nanosecond)
+	}
+}
+
+// findInPeriod returns the first due time later than after, supposing that the offset of local lasts.
+func (s *cronSchedule) findInPeriod(local, after time.Time) time.Time {
+	start, _ := local.ZoneBounds()
+	offset, previousOffset := getOffset(local), getOffset(start.Add(-time.Second))
+	transitionEnd := start.Add((offset - previousOffset).Abs())
+	next := s.findAtOffset(after, offset)
+	switch {
+	case start.IsZero() || !after.Before(transitionEnd):
+	case offset > previousOffset:
+		// A skipped clock reading is due when it would have been without the change.
+		if skipped := s.findAtOffset(after, previousOffset); skipped.Before(transitionEnd) && skipped.Before(next) {
+			return skipped
+		}
+	case s.fields[1] != "*":
+		// A job that names its hours runs only at the first of two equal clock readings.
+		return s.findAtOffset(transitionEnd.Add(-time.Nanosecond), offset)
 	}
 	return next
 }
 
-// isRepeatedLocalTime reports whether clocks were set back, and have shown this time before.
-func isRepeatedLocalTime(local time.Time) bool {
-	zoneStart, _ := local.ZoneBounds()
-	_, offsetSeconds := local.Zone()
-	_, previousOffsetSeconds := zoneStart.Add(-time.Second).Zone()
-	return !zoneStart.IsZero() && local.Sub(zoneStart) < time.Duration(previousOffsetSeconds-offsetSeconds)*time.Second
+func (s *cronSchedule) findAtOffset(after time.Time, offset time.Duration) time.Time {
+	reading := s.matcher.Next(after.UTC().Add(offset))
+	if reading.IsZero() {
+		return reading
+	}
+	return reading.Add(-offset)
+}
+
+func getOffset(local time.Time) time.Duration {
+	_, seconds := local.Zone()
+	return time.Duration(seconds) * time.Second
 }
 
 func (s *cronSchedule) String() string {

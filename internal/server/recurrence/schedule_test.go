@@ -1,6 +1,8 @@
 package recurrence
 
 import (
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,5 +55,53 @@ func TestIntervalSchedule(t *testing.T) {
 	require.NoError(t, err)
 	for after, expected := range map[int64]int64{0: 420, 419: 420, 420: 840} {
 		assert.Equal(t, expected, schedule.GetNextTime(time.Unix(after, 0)).Unix())
+	}
+}
+
+// listDueTimes applies the documented rules to each quarter of an hour.
+func listDueTimes(start, end time.Time, isHourly bool, matches func(reading time.Time) bool) (dueTimes []time.Time) {
+	const step = 15 * time.Minute
+	isDue, latestReading := map[int64]bool{}, start.UTC().Add(getOffset(start))
+	for now := start.Add(step); now.Before(end); now = now.Add(step) {
+		reading := now.UTC().Add(getOffset(now))
+		for delayed := now; latestReading.Before(reading); delayed = delayed.Add(step) {
+			if latestReading = latestReading.Add(step); latestReading.Equal(reading) {
+				delayed = now
+			}
+			if matches(latestReading) {
+				isDue[delayed.Unix()] = true
+			}
+		}
+		if isDue[now.Unix()] || isHourly && matches(reading) {
+			dueTimes = append(dueTimes, now)
+		}
+	}
+	return dueTimes
+}
+
+func TestCronScheduleAcrossChangesOfOffset(t *testing.T) {
+	// Each pattern matches a clock reading in this layout. The years 2040 and 2041 follow from a zone's rule, not from its table.
+	const layout = "Mon 01-02 15:04"
+	patterns := map[string]string{
+		"0 0 * * *": "00:00", "30 1,2 * * *": "0[12]:30", "*/15 2 * * 0": "Sun.* 02:", "0 6 * * */2": "(Sun|Tue|Thu|Sat).*06:00",
+		"15 * * * 0": "Sun.*:15", "0 6 28,30 3,4 *": "0[34]-(28|30) 06:00", "45 23 * * *": "23:45",
+	}
+	for zone, year := range map[string]int{
+		"America/Chicago": 2040, "America/Santiago": 2027, "Africa/Cairo": 2027, "Asia/Beirut": 2027, "America/Nuuk": 2027, "Australia/Lord_Howe": 2028,
+	} {
+		location, err := time.LoadLocation(zone)
+		require.NoError(t, err)
+		start := time.Date(year, 2, 1, 12, 0, 0, 0, location)
+		for expression, pattern := range patterns {
+			schedule, err := NewCronSchedule(expression, zone)
+			require.NoError(t, err)
+			compiled, previous := regexp.MustCompile(pattern), start
+			matches := func(reading time.Time) bool { return compiled.MatchString(reading.Format(layout)) }
+			for _, expected := range listDueTimes(start, start.AddDate(1, 0, 0), strings.Fields(expression)[1] == "*", matches) {
+				require.Equal(t, expected, schedule.GetNextTime(previous).In(location), "%s in %s", expression, zone)
+				previous = expected
+			}
+			require.NotEqual(t, start, previous)
+		}
 	}
 }

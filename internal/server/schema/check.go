@@ -16,35 +16,8 @@ import (
 // MaxArgumentBytes limits the JSON arguments of one call.
 const MaxArgumentBytes = 16 << 20
 
-// Violation is a value that a validator refuses. It names the field and never quotes the value,
-// so it is safe to show to a caller who may not read the row.
-type Violation struct {
-	Path    string // such as stops[2].city; empty for the value itself
-	Problem string
-}
-
-func (v *Violation) Error() string {
-	if v.Path == "" {
-		return v.Problem
-	}
-	return fmt.Sprintf("field %.200q: %s", v.Path, v.Problem)
-}
-
-// prependPath makes the path relative to the parent of the field or element named step.
-func (v *Violation) prependPath(step string) *Violation {
-	if v.Path != "" && !strings.HasPrefix(v.Path, "[") {
-		step += "."
-	}
-	v.Path = step + v.Path
-	return v
-}
-
 func (v *Validator) newMismatch(actual string) *Violation {
 	return &Violation{Problem: fmt.Sprintf("expected %v, got %s", v, actual)}
-}
-
-func newUndeclaredViolation(name string) *Violation {
-	return &Violation{Path: name, Problem: "no such field is declared"}
 }
 
 // CanonicalizeArguments checks a JSON object, and returns it in a form that is equal for equal
@@ -62,7 +35,7 @@ func (v *Validator) CanonicalizeArguments(arguments []byte) (canonical []byte, e
 	}
 	if err == nil && v.CheckGoArguments != nil {
 		if err := v.CheckGoArguments(canonical); err != nil {
-			return nil, function.NewError(errorcode.InvalidArguments, "args: %v", err)
+			return nil, newArgumentError(&Violation{Problem: err.Error(), redactedProblem: "a value does not fit its Go type"})
 		}
 	}
 	return canonical, err
@@ -95,20 +68,20 @@ func (v *Validator) canonicalizeFlatObject(arguments []byte) []byte {
 }
 
 func (v *Validator) canonicalizeObject(arguments []byte) ([]byte, error) {
-	object, err := parseObject(arguments)
-	if err != nil {
-		return nil, function.NewError(errorcode.InvalidArguments, "args: %v", err)
+	object, violation := parseObject(arguments)
+	if violation == nil {
+		violation = v.checkTree(object)
 	}
-	if violation := v.checkTree(object); violation != nil {
-		return nil, function.NewError(errorcode.InvalidArguments, "args: %v", violation)
+	if violation != nil {
+		return nil, newArgumentError(violation)
 	}
 	return value.AppendTree(make([]byte, 0, len(arguments)), object), nil
 }
 
-func parseObject(text []byte) (map[string]value.Tree, error) {
+func parseObject(text []byte) (map[string]value.Tree, *Violation) {
 	tree, err := value.ParseTree(text)
 	if err != nil {
-		return nil, err
+		return nil, newParseViolation(err)
 	}
 	object, isObject := tree.(map[string]value.Tree)
 	if !isObject {
@@ -138,7 +111,7 @@ func (f *Field) check(field *value.Value) *Violation {
 	case field.Kind == value.Composite:
 		tree, err := value.ParseTree([]byte(field.Text))
 		if err != nil {
-			return &Violation{Problem: err.Error()}
+			return newParseViolation(err)
 		}
 		*field = value.ConvertTree(tree)
 		return f.Validator.checkTree(tree)
@@ -223,7 +196,7 @@ func (v *Validator) checkTree(tree value.Tree) *Violation {
 	case v.Type == TypeRecord && isObject:
 		for _, name := range slices.Sorted(maps.Keys(object)) {
 			if violation := v.Element.checkTree(object[name]); violation != nil {
-				return violation.prependPath(name)
+				return violation.prependSteps(name, redactedName)
 			}
 		}
 		return nil
@@ -250,7 +223,7 @@ func (v *Validator) checkUnion(tree value.Tree) *Violation {
 	case 1:
 		return nested[0]
 	}
-	return &Violation{Problem: fmt.Sprintf("matches no member of the union (first member: %v)", nested[0])}
+	return newUnionViolation(nested[0])
 }
 
 func (v *Validator) checkObject(object map[string]value.Tree) *Violation {

@@ -43,7 +43,7 @@ func appendChangeWrites(pairs []kv.Pair, table *schema.Table, oldFields, fields 
 	case err == nil:
 		return extended, nil
 	case table.Change.ViolationKey == nil:
-		return nil, function.NewUsageError("table %q, under the schema that is being deployed: %s", table.Name, function.GetMessage(err))
+		return nil, schema.NewRedactedError(err, "table %q, under the schema that is being deployed", table.Name)
 	}
 	report := runningWritePrefix + newRowViolation(table, pairs[0].Value, err).Text
 	return append(pairs, kv.Pair{Key: table.Change.ViolationKey, Value: []byte(report)}), nil

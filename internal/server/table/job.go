@@ -6,6 +6,7 @@ import (
 
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
+	"github.com/readset/readset/internal/server/schema"
 )
 
 // maxDueYear keeps due times far from overflow.
@@ -25,7 +26,7 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 		return "", function.NewUsageError("cannot schedule %.200q: there is no such mutation", name)
 	}
 	if arguments, err = target.CanonicalizeArguments(arguments); err != nil {
-		return "", function.NewUsageError("cannot schedule %q: %s", name, function.GetMessage(err))
+		return "", schema.NewRedactedError(err, "cannot schedule %q: args", name)
 	}
 	if len(arguments) > MaxRowBytes {
 		return "", function.NewLimitError("cannot schedule %q: args of %d bytes exceed the limit of %d", name, len(arguments), MaxRowBytes)
@@ -47,7 +48,9 @@ func (s *Session) Cancel(idText string) (bool, error) {
 	}
 	id, err := jobstore.ParseID(idText)
 	if err != nil {
-		return false, err
+		refusal := function.NewUsageError("the argument of cancel is not the id of a scheduled mutation")
+		refusal.Detail = function.GetMessage(err)
+		return false, refusal
 	}
 	job, err := jobstore.Load(s.read, id)
 	if errors.Is(err, jobstore.ErrUndecodable) {

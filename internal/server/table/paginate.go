@@ -40,8 +40,7 @@ func (s *Session) Paginate(query *Query, request PageRequest, accept func(value.
 	if isPinned {
 		request.ItemCount = 0
 	} else if request.ItemCount < 1 || request.ItemCount > MaxReadCount {
-		return PageEnd{}, function.NewError(errorcode.InvalidArguments,
-			"numItems must be between 1 and %d, got %d", MaxReadCount, request.ItemCount)
+		return PageEnd{}, function.NewError(errorcode.InvalidArguments, "numItems must be between 1 and %d", MaxReadCount)
 	}
 	iterator, err := s.Scan(query, request.ItemCount)
 	if err != nil {

@@ -149,7 +149,7 @@ func (s *Session) prepareFields(table *schema.Table, fields []value.Value) (isNe
 
 func checkFields(table *schema.Table, oldFields, fields []value.Value) error {
 	if err := table.CheckUpdate(oldFields, fields); err != nil {
-		return function.NewUsageError("table %q: %v", table.Name, err)
+		return schema.NewRedactedError(err, "table %q", table.Name)
 	}
 	return nil
 }

@@ -175,7 +175,11 @@ func (i *instance) readAssignments(target *schema.Table, object quickjs.Value) (
 		return nil, function.NewUsageError("table %q: the fields of a row must be an object", target.Name)
 	}
 	if !i.vm.IsPlainObject(object) {
-		if object, err = i.callRuntime("copyFields", object); err != nil {
+		names := make([]quickjs.Value, len(target.Columns))
+		for id, column := range target.Columns {
+			names[id] = i.vm.NewString(column.Name)
+		}
+		if object, err = i.callRuntime("copyFields", object, i.vm.NewArray(names)); err != nil {
 			return nil, err
 		}
 		if !i.vm.IsPlainObject(object) {
@@ -191,7 +195,7 @@ func (i *instance) readAssignments(target *schema.Table, object quickjs.Value) (
 			assignments = append(assignments, table.Assignment{ColumnID: column.ID})
 			properties = append(properties, property.Retain())
 		} else if property != quickjs.Undefined {
-			return nil, function.NewUsageError("table %q has no field %.200q", target.Name, text)
+			return nil, function.NewUsageError("table %q has no field %q", target.Name, schema.RedactName(text))
 		}
 	}
 	for position, property := range properties {

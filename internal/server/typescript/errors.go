@@ -27,7 +27,7 @@ const (
 // prefixError adds context to the message of a *function.Error that is about to be thrown.
 func prefixError(err error, format string, arguments ...any) error {
 	if cause, isCatchable := errors.AsType[*function.Error](err); isCatchable {
-		return &function.Error{Code: cause.Code, Message: fmt.Sprintf(format, arguments...) + cause.Message}
+		return &function.Error{Code: cause.Code, Message: fmt.Sprintf(format, arguments...) + cause.Message, Detail: cause.Detail}
 	}
 	return err
 }
@@ -86,6 +86,7 @@ func (i *instance) describeException(exception *quickjs.Exception) *function.Err
 	result.Detail = i.module.stacks.mapStack(text)
 	if cause := i.hostErrors[exception.Value]; cause != nil {
 		result.Code, result.Message = cause.Code, cause.Message
+		result.Detail = strings.TrimSpace(cause.Detail + "\n" + result.Detail)
 	}
 	if message == quickjs.Undefined {
 		return result

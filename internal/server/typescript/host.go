@@ -59,7 +59,7 @@ func (i *instance) scheduleMutation(arguments []quickjs.Value) (quickjs.Value, e
 	const maxDateMilliseconds = 8.64e15
 	milliseconds := arguments[0].GetNumber()
 	if !(math.Abs(milliseconds) <= maxDateMilliseconds) {
-		return quickjs.Undefined, function.NewUsageError("the time of a scheduled mutation must be a valid date, got %v", milliseconds)
+		return quickjs.Undefined, function.NewUsageError("the time of a scheduled mutation must be a valid date")
 	}
 	name, err := i.readString(arguments[1], "the scheduled function")
 	if err != nil {

@@ -225,10 +225,27 @@ func drawComparisonExpression(t *rapid.T) string {
 		rapid.SampledFrom([]string{"", ".toLocaleUpperCase()", ".toLocaleLowerCase()"}).Draw(t, "mapping"), englishLocale.Draw(t, "locale"), options)
 }
 
+func TestTypographicApostropheSortsLikeAPlainOne(t *testing.T) {
+	const expression = `["O'Hare", "O’Fallon", "O'Brien"].sort((a, b) => a.localeCompare(b)).join()`
+	require.Equal(t, evaluation{Value: "O'Brien,O’Fallon,O'Hare"}, newEvaluator(t)(expression))
+}
+
+// drawScriptComparisonExpression normalizes its strings, which Node.js assumes of the order of combining marks.
+func drawScriptComparisonExpression(t *rapid.T) string {
+	text := rapid.StringMatching(rapid.SampledFrom([]string{
+		`[aAlL·'"\x{2010}-\x{2027}]`, `[\x{370}-\x{52f}\x{306}\x{323}]`, `[\x{600}-\x{6ff}1]`, `[\x{900}-\x{fff}]`, `[\x{2e80}-\x{33ff}]`,
+		`[\x{3400}-\x{9fff}\x{ac00}-\x{d7a3}\x{20000}-\x{2a6df}]`, `[\x{1f300}-\x{1faff}\x{200d}\x{fe0f}]`, `[\pL\pN\pP\pS]`,
+	}).Draw(t, "alphabet") + "{1,3}")
+	options := drawOptions(t, map[string]any{}, []any{"numeric", nil, true}, []any{"sensitivity", nil, "base", "accent"})
+	return fmt.Sprintf(`%s.normalize("NFD").localeCompare(%s.normalize("NFD"), "en", %s)`,
+		encodeJSON(t, text.Draw(t, "first")), encodeJSON(t, text.Draw(t, "second")), options)
+}
+
 func TestLocaleMethodsMatchNode(t *testing.T) {
 	evaluateInNode, evaluate := startNode(t), newEvaluator(t)
 	for name, drawExpression := range map[string]func(*rapid.T) string{
 		"dates": drawDateExpression, "numbers": drawNumberExpression, "comparisons": drawComparisonExpression,
+		"scripts": drawScriptComparisonExpression,
 	} {
 		t.Run(name, func(t *testing.T) {
 			const expressionsPerCheck = 30

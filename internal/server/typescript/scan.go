@@ -159,7 +159,7 @@ func (i *instance) scanRows(rows *selection, maxCount int) ([]quickjs.Value, err
 func readCount(v quickjs.Value, name string) (int, error) {
 	count := v.GetNumber()
 	if count < 0 || count != math.Trunc(count) {
-		return 0, function.NewUsageError("%s must be a whole number that is not negative, got %v", name, count)
+		return 0, function.NewUsageError("%s must be a whole number that is not negative", name)
 	}
 	return int(min(count, table.MaxReadCount+1)), nil
 }

@@ -21,6 +21,20 @@ const MaxDepth = 64
 // maxPointerBytes limits the path in an error message.
 const maxPointerBytes = 200
 
+// PointerError is an error whose text has the path of a part of a JSON value.
+type PointerError struct {
+	prefix  string
+	pointer jsontext.Pointer
+	suffix  string
+}
+
+func (e *PointerError) Error() string { return e.Describe(string(e.pointer)) }
+
+// Describe returns the text of the error with another path.
+func (e *PointerError) Describe(path string) string {
+	return fmt.Sprintf("%s%.*q%s", e.prefix, maxPointerBytes, path, e.suffix)
+}
+
 // A Tree is a parsed JSON value: nil, bool, float64, string, []Tree or map[string]Tree.
 type Tree = any
 
@@ -80,8 +94,7 @@ func checkIntegers(text []byte) error {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
 	for token, err := decoder.ReadToken(); err == nil; token, err = decoder.ReadToken() {
 		if token.Kind() == '0' && IsRoundedInteger(token.String()) {
-			return fmt.Errorf("the integer in %.*q has more digits than a number holds; use a string",
-				maxPointerBytes, string(decoder.StackPointer()))
+			return &PointerError{"the integer in ", decoder.StackPointer(), " has more digits than a number holds; use a string"}
 		}
 	}
 	return nil
@@ -100,12 +113,10 @@ func describeParseError(err error) error {
 		if syntax.JSONPointer == "" {
 			return fmt.Errorf("invalid JSON at byte %d: %w", syntax.ByteOffset, syntax.Err)
 		}
-		return fmt.Errorf("invalid JSON at byte %d, in %.*q: %w",
-			syntax.ByteOffset, maxPointerBytes, string(syntax.JSONPointer), syntax.Err)
+		return &PointerError{fmt.Sprintf("invalid JSON at byte %d, in ", syntax.ByteOffset), syntax.JSONPointer, ": " + syntax.Err.Error()}
 	}
 	if semantic, ok := errors.AsType[*json.SemanticError](err); ok {
-		return fmt.Errorf("the number in %.*q is outside the range of a 64-bit float",
-			maxPointerBytes, string(semantic.JSONPointer))
+		return &PointerError{"the number in ", semantic.JSONPointer, " is outside the range of a 64-bit float"}
 	}
 	return err
 }

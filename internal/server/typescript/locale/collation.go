@@ -1,43 +1,95 @@
 package locale
 
 import (
-	"fmt"
-	"regexp"
-	"strings"
+	"slices"
+	"unicode"
 
-	"golang.org/x/text/collate"
-	"golang.org/x/text/language"
+	"golang.org/x/text/unicode/norm"
 )
 
-var collationStrengths = map[string]string{"base": "level1", "accent": "level2", "variant": "level3", "": "level3"}
+var levelCounts = map[string]int{"base": 1, "accent": 2, "variant": 3, "": 3}
 
-var digitRun = regexp.MustCompile(`\d+`)
-
-// Collator is an Intl.Collator. It is not safe for concurrent use.
+// Collator is an Intl.Collator, by the Unicode Collation Algorithm.
 type Collator struct {
-	collator  *collate.Collator
-	isNumeric bool
+	table      *weightTable
+	levelCount int
+	isNumeric  bool
 }
 
 // NewCollator returns an error that names the locale or option that is not supported.
 func NewCollator(request Request) (*Collator, error) {
 	r, _ := newOptionReader(request, englishLocales)
 	r.readString("usage", "sort")
-	strength := collationStrengths[r.readString("sensitivity", "base", "accent", "variant")]
+	levelCount := levelCounts[r.readString("sensitivity", "base", "accent", "variant")]
 	isNumeric, _ := r.readBoolean("numeric")
-	return &Collator{collate.New(language.MustParse("en-u-ks-" + strength)), isNumeric}, r.finish()
+	return &Collator{getWeightTable(), levelCount, isNumeric}, r.finish()
 }
 
 // CompareStrings returns -1, 0 or 1.
-func (c *Collator) CompareStrings(first, second string) int {
-	if c.isNumeric { // collate.Numeric puts "0a" after "1a"
-		first, second = digitRun.ReplaceAllStringFunc(first, prefixLength), digitRun.ReplaceAllStringFunc(second, prefixLength)
+func (c *Collator) CompareStrings(first, second string) (order int) {
+	first, second = norm.NFD.String(first), norm.NFD.String(second)
+	var firstBuffer, secondBuffer [64]uint32
+	for level := 0; level < c.levelCount && order == 0; level++ {
+		order = slices.Compare(c.appendWeights(firstBuffer[:0], first, level), c.appendWeights(secondBuffer[:0], second, level))
 	}
-	return c.collator.CompareString(first, second)
+	return order
 }
 
-// prefixLength returns digits in a form whose order as text is their order as numbers.
-func prefixLength(digits string) string {
-	digits = strings.TrimLeft(digits, "0")
-	return fmt.Sprintf("%08d%s", len(digits), digits)
+// appendWeights appends the weights of one level of decomposed text.
+func (c *Collator) appendWeights(dst []uint32, text string, level int) []uint32 {
+	for rest := []rune(text); len(rest) > 0; {
+		var elements []weights
+		if c.isNumeric && unicode.IsDigit(rest[0]) {
+			elements, rest = c.cutNumber(rest)
+		} else {
+			elements, rest = c.cutSequence(rest)
+		}
+		for _, element := range elements {
+			if element[level] != 0 {
+				dst = append(dst, element[level])
+			}
+		}
+	}
+	return dst
+}
+
+// cutNumber orders the leading digits of text by their count without leading zeros, and then by their values.
+func (c *Collator) cutNumber(text []rune) (elements []weights, rest []rune) {
+	zero := c.table.root.children['0'].elements[0][0]
+	elements = []weights{newWeights(zero - 1), {1}}
+	for ; len(text) > 0 && unicode.IsDigit(text[0]); text = text[1:] {
+		if digit := c.table.root.children[text[0]].elements[0][0]; digit != zero || len(elements) > 2 {
+			elements = append(elements, weights{digit})
+			elements[1][0]++
+		}
+	}
+	return elements, text
+}
+
+// cutSequence removes the longest listed sequence from the start of text, which it may reorder.
+func (c *Collator) cutSequence(text []rune) (elements []weights, rest []rune) {
+	matched, length := c.table.root.children[text[0]], 1
+	if matched == nil {
+		return []weights{c.table.getImplicitWeights(text[0])}, text[1:]
+	}
+	for node, end := matched, 1; end < len(text) && node.children[text[end]] != nil; end++ {
+		if node = node.children[text[end]]; node.elements != nil {
+			matched, length = node, end+1
+		}
+	}
+	// A combining mark also extends the sequence across marks of lower classes.
+	for index, skippedClass := length, uint8(0); index < len(text) && matched.children != nil; index++ {
+		mark := text[index]
+		class := norm.NFD.PropertiesString(string(mark)).CCC()
+		if class == 0 {
+			break
+		}
+		if node := matched.children[mark]; node != nil && node.elements != nil && class > skippedClass {
+			copy(text[length+1:], text[length:index])
+			matched, length = node, length+1
+		} else {
+			skippedClass = class
+		}
+	}
+	return matched.elements, text[length:]
 }

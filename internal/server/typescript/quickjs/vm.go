@@ -122,6 +122,7 @@ func New(limits Limits) (*VM, error) {
 		engine.XJS_SetContextOpaque(vm.tls, vm.context, memory.getBase())
 		vm.promiseShape = fromEngine(engine.XJS_NewObjectClass(vm.tls, vm.context, engine.EJS_CLASS_PROMISE)).getShape()
 		vm.installContinuations()
+		vm.limitNativeClosureDepth()
 		return nil
 	})
 	if err != nil {

@@ -212,6 +212,19 @@ func TestDeepRecursionThrows(t *testing.T) {
 	}
 }
 
+func TestChainOfNativeClosuresStopsAtTheDepthLimit(t *testing.T) {
+	vm, function := loadFunction(t, testLimits, `export default () => {
+		let { proxy, revoke: chain } = Proxy.revocable({ state: "the end of the chain did not run" }, {});
+		const thenable = { then(callback) { chain = callback } };
+		for (let depth = 0; depth < 2000; depth++) Promise.prototype.finally.call(thenable, chain);
+		try { chain() } catch (error) { return error.message + ", " + proxy.state }
+	}`)
+	defer vm.Close()
+	message, err := callToString(vm, function, nil)
+	require.NoError(t, err)
+	require.Equal(t, "stack overflow, the end of the chain did not run", message)
+}
+
 // Objects, strings and promises that Go lays out by hand must behave like the engine's own, also
 // when they grow, serve as keys and are visited by the cycle collector.
 func TestHostValuesAreOrdinary(t *testing.T) {

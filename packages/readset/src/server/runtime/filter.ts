@@ -31,7 +31,7 @@ function createComparison(accepts: (order: number) => boolean) {
 
 function createFilterBuilder(): FilterBuilder<any> {
   return {
-    field: (name) => new RowExpression((row) => row[name]),
+    field: (name) => new RowExpression((row) => (Object.hasOwn(row, name) ? row[name] : undefined)),
     eq: createComparison((order) => order === 0),
     neq: createComparison((order) => order !== 0),
     lt: createComparison((order) => order < 0),

@@ -5,6 +5,7 @@ import { installLocales } from "./locale.js";
 export function installGlobals(host: Host): void {
   const globals = globalThis as Record<string, unknown>;
   for (const name of ["Atomics", "SharedArrayBuffer", "WeakRef", "FinalizationRegistry"]) delete globals[name];
+  limitIteratorDepth(globals["Iterator"]);
   globals["Date"] = createDate(host);
   installLocales(host, host.getTime);
   Math.random = host.getRandom;
@@ -15,6 +16,23 @@ export function installGlobals(host: Host): void {
       (...values: unknown[]) => host.log(level, values.map(formatValue).join(" ")),
     ]),
   );
+}
+
+/**
+ * The engine's iterators that wrap another call its native methods without checking the depth of the stack, so a long
+ * chain of them would end the server. A JavaScript function in between is checked.
+ */
+function limitIteratorDepth(iteratorClass: any): void {
+  const wrapper = iteratorClass.from({ next: () => ({ done: true }) });
+  for (const iterator of [wrapper, wrapper.drop(0), iteratorClass.concat()]) {
+    const prototype = Object.getPrototypeOf(iterator);
+    for (const name of ["next", "return"]) {
+      const nativeMethod = prototype[name];
+      prototype[name] = function () {
+        return nativeMethod.call(this);
+      };
+    }
+  }
 }
 
 function createDate(host: Host): unknown {

@@ -77,10 +77,32 @@ export function createError(message: string, stack?: string): Error {
   return error;
 }
 
-/** Returns the own enumerable properties of an object as data properties, for the server to read. */
-export function copyFields(fields: object): object {
+/** Returns the own enumerable properties of an object, and the declared fields that it inherits, as data properties. */
+export function copyFields(fields: Record<string, unknown>, declaredNames: string[]): object {
   if (Array.isArray(fields)) throw new TypeError("expected an object of fields, got an array");
-  return { ...checkSerializable("", fields, true) };
+  const copy = { ...checkSerializable("", fields, false) };
+  for (const name of listInheritedNames(fields)) {
+    if (declaredNames.includes(name)) copy[name] = fields[name];
+  }
+  if (Object.keys(copy).length === 0) checkSerializable("", fields, true);
+  return copy;
+}
+
+/** Lists what an object's prototypes define as its content: getters, enumerable values and `toJSON`. */
+function listInheritedNames(object: object): string[] {
+  const prototype = Object.getPrototypeOf(object);
+  if (prototype === null || prototype === Object.prototype) return [];
+  return Object.entries(Object.getOwnPropertyDescriptors(prototype))
+    .filter(
+      ([name, { get, enumerable, value }]) => get || name === "toJSON" || (enumerable && typeof value !== "function"),
+    )
+    .map(([name]) => name)
+    .concat(listInheritedNames(prototype));
+}
+
+function hasOnlyInheritedContent(value: unknown): boolean {
+  if (typeof value !== "object" || value === null || Array.isArray(value) || ArrayBuffer.isView(value)) return false;
+  return Object.keys(value).length === 0 && listInheritedNames(value).length > 0;
 }
 
 /** Captured before the app's code runs, since the server relies on its output being JSON. */
@@ -98,6 +120,8 @@ function checkSerializable<T>(field: string, value: T, isStored: boolean): T {
   else if (typeof value === "function") problem = "a function, which JSON cannot represent";
   else if (isStored && typeof value === "number" && !Number.isFinite(value))
     problem = `${value}, which cannot be stored`;
+  else if (isStored && hasOnlyInheritedContent(value))
+    problem = "an object whose properties are all inherited, which JSON omits; copy them to a plain object";
   if (problem !== undefined)
     throw new TypeError(`${field === "" ? "the value" : `the field "${field}"`} is ${problem}`);
   return value;

@@ -1,0 +1,82 @@
+package typescript
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestWriteReadsInheritedFieldsOrFails(t *testing.T) {
+	app := newTestApp(t, `class Change { #truck = "T7"; get truck() { return this.#truck; } get label() { return "derived"; } }
+		const patchLoad = (fields) => mutation(async (ctx) => {
+			await ctx.db.insert("loads", { id: "L1", depot: "A", rate: 1 });
+			await ctx.db.patch("loads", "L1", fields);
+			return ctx.db.get("loads", "L1");
+		});
+		export const misspelled = patchLoad(new (class { get lorry() { return "T7"; } })());
+		export const converted = patchLoad(new (class { toJSON() { return { truck: "T7" }; } })());
+		export const nested = patchLoad({ extra: [new Change()] });
+		export const inherited = patchLoad(Object.setPrototypeOf(new Change(), Object.assign(Object.create(Change.prototype), { rate: 2 })));`)
+	for _, name := range []string{"app:misspelled", "app:converted", "app:nested"} {
+		assert.Contains(t, app.requireThrown(name).Detail, "properties are all inherited")
+	}
+	require.JSONEq(t, `{"id":"L1","depot":"A","rate":2,"truck":"T7"}`, app.requireValue("app:inherited", "{}"))
+}
+
+func newAppWithTable(t *testing.T, fields, source string) *testApp {
+	app, err := loadApp(t, writeApp(t, map[string]string{
+		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";
+			export default defineSchema({ items: defineTable(` + fields + `) });`,
+		"app.ts": testImports + source,
+	}), defaultLimits)
+	require.NoError(t, err)
+	return app
+}
+
+func TestFilterSeesAnAbsentFieldThatObjectsInherit(t *testing.T) {
+	app := newAppWithTable(t, `{ constructor: v.optional(v.string()) }`, `export const count = mutation(async (ctx) => {
+		for (const row of [{}, {}, { constructor: "Mack" }]) await ctx.db.insert("items", row);
+		return (await ctx.db.query("items").filter((q) => q.eq(q.field("constructor"), undefined)).collect()).length;
+	});`)
+	require.Equal(t, "2", app.requireValue("app:count", "{}"))
+}
+
+func TestErrorMessagesQuoteNoData(t *testing.T) {
+	const validator = `v.optional(v.object({
+		record: v.optional(v.record(v.string(), v.number())),
+		union: v.optional(v.union(v.object({ a: v.null() }), v.object({ b: v.null() }))),
+	}))`
+	app := newAppWithTable(t, `{ data: `+validator+` }`, `
+		export const run = mutation({ args: { call: v.string(), data: `+validator+` }, handler: (ctx, { call }) => (0, eval)("(ctx) => " + call)(ctx) });`)
+	calls := []string{
+		`ctx.scheduler.cancel("secret")`, `ctx.scheduler.runAt(4711e20, "app:run", {})`, `ctx.db.query("items").take(-4711)`,
+		`ctx.db.query("items").paginate({ numItems: 4711.5, cursor: null })`, `ctx.db.insert("items", { "secret@example": 1 })`,
+	}
+	for _, data := range []string{`{ record: { secret: null } }`, `{ secret: 1 }`, `{ union: { secret: 1 } }`, `{ record: { secret: "\ud800" } }`} {
+		calls = append(calls, `ctx.db.insert("items", { data: `+data+` })`, `ctx.scheduler.runAfter(0, "app:run", { call: "", data: `+data+` })`)
+	}
+	for position, call := range calls {
+		outcome, err := app.run("app:run", encodeJSON(t, map[string]string{"call": call}))
+		require.NoError(t, err)
+		require.NotNil(t, outcome.Thrown, call)
+		assert.NotRegexp(t, `secret|711|`+opaqueMessage, outcome.Thrown.Message, call)
+		if position >= 5 {
+			assert.Contains(t, outcome.Thrown.Detail, "secret", "the admin gets the path of %s", call)
+		}
+	}
+}
+
+func TestLongIteratorChainThrows(t *testing.T) {
+	evaluate := newEvaluator(t)
+	for _, link := range []string{
+		`chain.drop(0)`, `chain.map((element) => element)`, `Iterator.concat(chain)`,
+		`Iterator.from(Object.setPrototypeOf(chain, { next: chain.next }))`,
+	} {
+		const loop = `{ let chain = [7].values(); for (let count = 0; count < length; count++) chain = `
+		assert.Equal(t, evaluation{Value: 7.0}, evaluate(`var length = 100;`+loop+link+`; chain.next().value }`), link)
+		assert.Contains(t, evaluate(`var length = 5000;`+loop+link+`; chain.next().value }`).Error, "stack overflow", link)
+	}
+	const closed = `Array(5000).fill().reduce((chain) => chain.drop(0), (function* () {})()).return()`
+	assert.Contains(t, evaluate(closed).Error, "stack overflow")
+}

@@ -1,0 +1,12 @@
+# `localeCompare` sorted by Unicode 6.2
+
+- **Found by** a comparison with Node.js; an independent test of functions found that it affects Latin text too.
+- **Symptom.** `O’Fallon` sorted after `O'Hare`. Some Cyrillic, Han and emoji comparisons also differed from Node.js.
+- **Cause.** The tables of `x/text/collate` are from Unicode 6.2.
+- **Fix.** `locale/collation.go` implements the Unicode Collation Algorithm on the CLDR's root table for Unicode 17, with the order of
+  ideographs taken from Node.js. The table is `allkeys_CLDR.txt`, as the npm package `cldr` 8.0.0 ships it.
+- **Rejected.** Mapping the two apostrophes to each other, which leaves the other differences.
+- **Cost.** 470 KiB in the binary, and the parsing of the table at the first comparison.
+- **Not fixed.** Before 1970, 89 time zones have their own history, where Node.js uses that of another city. Both are builds of the IANA
+  database.
+- **Tests.** `TestTypographicApostropheSortsLikeAPlainOne`, `TestLocaleMethodsMatchNode/scripts`.
