@@ -75,12 +75,10 @@ var (
 	votes             = newRaftKind("votes", raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow)
 	confirmations     = newRaftKind("confirmations", raftpb.MsgHeartbeatResp, raftpb.MsgAppResp)
 	snapshotChunks    = messageKind{"snapshot chunks", func(message *wire.Message) bool { return len(message.GetPeerBatch().GetSnapshotChunks()) > 0 }}
-	membershipChanges = newEntryKind("membership changes", func(entry *wire.LogEntry) bool { return raftpb.EntryType(entry.Type) == raftpb.EntryConfChange })
-	removals          = newEntryKind("removals", func(entry *wire.LogEntry) bool {
-		change := &raftpb.ConfChange{}
-		return raftpb.EntryType(entry.Type) == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, change) == nil && change.GetType() == raftpb.ConfChangeRemoveNode
-	})
-	tooOldAnswers = messageKind{"answers of TOO_OLD", func(message *wire.Message) bool {
+	membershipChanges = newEntryKind("membership changes", func(entry *wire.LogEntry) bool { return raftpb.EntryType(entry.Type) != raftpb.EntryNormal })
+	removals          = newEntryKind("removals", func(entry *wire.LogEntry) bool { return isMembershipChange(entry, raftpb.ConfChangeRemoveNode) })
+	promotions        = newEntryKind("promotions", func(entry *wire.LogEntry) bool { return isMembershipChange(entry, raftpb.ConfChangeAddNode) })
+	tooOldAnswers     = messageKind{"answers of TOO_OLD", func(message *wire.Message) bool {
 		return message.GetRecoveryAnswer().GetState().GetState() == wire.TransactionState_TOO_OLD
 	}}
 	splitCommands = newEntryKind("split commands", func(entry *wire.LogEntry) bool {
@@ -235,4 +233,13 @@ func (w *world) degradeNetwork() (heal func()) {
 		}
 		return verdict
 	})
+}
+
+// isMembershipChange takes the start of a joint configuration for a promotion, and its end for a removal.
+func isMembershipChange(entry *wire.LogEntry, changeType raftpb.ConfChangeType) bool {
+	if joint := (&raftpb.ConfChangeV2{}); raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2 {
+		return proto.Unmarshal(entry.Data, joint) == nil && joint.LeaveJoint() == (changeType == raftpb.ConfChangeRemoveNode)
+	}
+	change := &raftpb.ConfChange{}
+	return raftpb.EntryType(entry.Type) == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, change) == nil && change.GetType() == changeType
 }

@@ -41,7 +41,7 @@ func listScenarios() []scenario {
 			w.runServerFault(f, choose(w, w.servers...), singleFaultDuration)
 		}})
 	}
-	return append(scenarios, scriptedScenarios...)
+	return append(append(scenarios, scriptedScenarios...), scenario{"zone-loss-during-move", useThreeZones, runZoneLossDuringMove})
 }
 
 // ListScenarios returns the names that Options.Scenario accepts.

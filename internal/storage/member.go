@@ -103,7 +103,7 @@ func (m *member) tick() {
 		m.reporter.Tick(system.StoreState{
 			Info: m.info.Load(), OracleAddress: m.OracleClient.GetLeaderAddress(), Timestamp: m.Clock.GetTimestamp(),
 			IsDiskVerified: m.Peers.IsDiskVerified(), IsShedding: m.Peers.IsShedding(), IsDiskFull: m.isDiskFull.Load(),
-			IsChanged: m.hasUnreportedChange.Swap(false), ListReplicas: m.regions.ListReplicas,
+			IsChanged: m.hasUnreportedChange.Swap(false), ListReplicas: m.regions.ListReplicas, IsRecovering: m.Peers.RecoveringReplicaCount.Load() > 0,
 		})
 	}, maxControlMailboxLength)
 }

@@ -218,10 +218,13 @@ func (x *Region) GetNextReplicaId() uint64 {
 
 // Replica is one member of a region. Its id is its Raft id, and is never reused in the region.
 type Replica struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	IsLearner     bool                   `protobuf:"varint,3,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	StoreId   uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	IsLearner bool                   `protobuf:"varint,3,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	// During a joint configuration of Raft, one voter is only in the new half, and one only in the old.
+	IsIncoming    bool `protobuf:"varint,4,opt,name=is_incoming,json=isIncoming,proto3" json:"is_incoming,omitempty"`
+	IsOutgoing    bool `protobuf:"varint,5,opt,name=is_outgoing,json=isOutgoing,proto3" json:"is_outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +276,20 @@ func (x *Replica) GetStoreId() uint64 {
 func (x *Replica) GetIsLearner() bool {
 	if x != nil {
 		return x.IsLearner
+	}
+	return false
+}
+
+func (x *Replica) GetIsIncoming() bool {
+	if x != nil {
+		return x.IsIncoming
+	}
+	return false
+}
+
+func (x *Replica) GetIsOutgoing() bool {
+	if x != nil {
+		return x.IsOutgoing
 	}
 	return false
 }
@@ -527,12 +544,16 @@ const file_data_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12,\n" +
 	"\breplicas\x18\x05 \x03(\v2\x10.readset.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"S\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\x95\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x03 \x01(\bR\tisLearner\"\xaa\x01\n" +
+	"is_learner\x18\x03 \x01(\bR\tisLearner\x12\x1f\n" +
+	"\vis_incoming\x18\x04 \x01(\bR\n" +
+	"isIncoming\x12\x1f\n" +
+	"\vis_outgoing\x18\x05 \x01(\bR\n" +
+	"isOutgoing\"\xaa\x01\n" +
 	"\x04Read\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12$\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0e.readset.StampR\x05stamp\x12*\n" +

@@ -26,19 +26,20 @@ const (
 // Its header lets each store prove that its disk is
 // not older than what the other has heard from it.
 type PeerBatch struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	FromStoreId     uint64                 `protobuf:"fixed64,1,opt,name=from_store_id,json=fromStoreId,proto3" json:"from_store_id,omitempty"`
-	ToStoreId       uint64                 `protobuf:"fixed64,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
-	Boot            *Boot                  `protobuf:"bytes,3,opt,name=boot,proto3" json:"boot,omitempty"`                                                  // the sender's; sync_count is 0 until the recipient has verified the sender's disk
-	Heard           *Boot                  `protobuf:"bytes,4,opt,name=heard,proto3" json:"heard,omitempty"`                                                // the newest durable position that the sender has heard from the recipient
-	RecipientBootId uint64                 `protobuf:"fixed64,5,opt,name=recipient_boot_id,json=recipientBootId,proto3" json:"recipient_boot_id,omitempty"` // proves that `heard` is not from before the recipient started
-	IsHearing       bool                   `protobuf:"varint,6,opt,name=is_hearing,json=isHearing,proto3" json:"is_hearing,omitempty"`                      // the sender has heard from the recipient recently
-	IsShedding      bool                   `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"is_shedding,omitempty"`
-	RaftMessages    []*RaftMessage         `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
-	SnapshotChunks  []*SnapshotChunk       `protobuf:"bytes,9,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
-	SnapshotAcks    []*SnapshotAck         `protobuf:"bytes,10,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
-	NeedsHeartbeats bool                   `protobuf:"varint,11,opt,name=needs_heartbeats,json=needsHeartbeats,proto3" json:"needs_heartbeats,omitempty"` // the sender has a replica that depends on the recipient
-	WallClockMicros uint64                 `protobuf:"varint,12,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	FromStoreId       uint64                 `protobuf:"fixed64,1,opt,name=from_store_id,json=fromStoreId,proto3" json:"from_store_id,omitempty"`
+	ToStoreId         uint64                 `protobuf:"fixed64,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
+	Boot              *Boot                  `protobuf:"bytes,3,opt,name=boot,proto3" json:"boot,omitempty"`                                                  // the sender's; sync_count is 0 until the recipient has verified the sender's disk
+	Heard             *Boot                  `protobuf:"bytes,4,opt,name=heard,proto3" json:"heard,omitempty"`                                                // the newest durable position that the sender has heard from the recipient
+	RecipientBootId   uint64                 `protobuf:"fixed64,5,opt,name=recipient_boot_id,json=recipientBootId,proto3" json:"recipient_boot_id,omitempty"` // proves that `heard` is not from before the recipient started
+	IsHearing         bool                   `protobuf:"varint,6,opt,name=is_hearing,json=isHearing,proto3" json:"is_hearing,omitempty"`                      // the sender has heard from the recipient recently
+	IsShedding        bool                   `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"is_shedding,omitempty"`
+	HasJointConsensus bool                   `protobuf:"varint,20,opt,name=has_joint_consensus,json=hasJointConsensus,proto3" json:"has_joint_consensus,omitempty"` // the sender's release can apply Replica.is_incoming and is_outgoing
+	RaftMessages      []*RaftMessage         `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
+	SnapshotChunks    []*SnapshotChunk       `protobuf:"bytes,9,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
+	SnapshotAcks      []*SnapshotAck         `protobuf:"bytes,10,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
+	NeedsHeartbeats   bool                   `protobuf:"varint,11,opt,name=needs_heartbeats,json=needsHeartbeats,proto3" json:"needs_heartbeats,omitempty"` // the sender has a replica that depends on the recipient
+	WallClockMicros   uint64                 `protobuf:"varint,12,opt,name=wall_clock_micros,json=wallClockMicros,proto3" json:"wall_clock_micros,omitempty"`
 	// The sender's monotonic time; the recipient's in the last batch that the sender handled, plus the time since; and the
 	// sender's typical round trip to its peers.
 	SendMicros uint64 `protobuf:"varint,13,opt,name=send_micros,json=sendMicros,proto3" json:"send_micros,omitempty"`
@@ -127,6 +128,13 @@ func (x *PeerBatch) GetIsHearing() bool {
 func (x *PeerBatch) GetIsShedding() bool {
 	if x != nil {
 		return x.IsShedding
+	}
+	return false
+}
+
+func (x *PeerBatch) GetHasJointConsensus() bool {
+	if x != nil {
+		return x.HasJointConsensus
 	}
 	return false
 }
@@ -637,7 +645,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\xe5\x05\n" +
+	"data.proto\"\x95\x06\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -647,7 +655,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"is_hearing\x18\x06 \x01(\bR\tisHearing\x12\x1f\n" +
 	"\vis_shedding\x18\a \x01(\bR\n" +
-	"isShedding\x129\n" +
+	"isShedding\x12.\n" +
+	"\x13has_joint_consensus\x18\x14 \x01(\bR\x11hasJointConsensus\x129\n" +
 	"\rraft_messages\x18\b \x03(\v2\x14.readset.RaftMessageR\fraftMessages\x12?\n" +
 	"\x0fsnapshot_chunks\x18\t \x03(\v2\x16.readset.SnapshotChunkR\x0esnapshotChunks\x129\n" +
 	"\rsnapshot_acks\x18\n" +

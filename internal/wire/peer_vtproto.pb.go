@@ -32,6 +32,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.RecipientBootId = m.RecipientBootId
 	r.IsHearing = m.IsHearing
 	r.IsShedding = m.IsShedding
+	r.HasJointConsensus = m.HasJointConsensus
 	r.NeedsHeartbeats = m.NeedsHeartbeats
 	r.WallClockMicros = m.WallClockMicros
 	r.SendMicros = m.SendMicros
@@ -237,6 +238,18 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasJointConsensus {
+		i--
+		if m.HasJointConsensus {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsCopy {
 		i--
@@ -854,6 +867,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.IsCopy {
+		n += 3
+	}
+	if m.HasJointConsensus {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1549,6 +1565,26 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCopy = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasJointConsensus", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasJointConsensus = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

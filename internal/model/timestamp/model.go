@@ -176,7 +176,7 @@ func (p protocol) addElectionSteps(s state, steps *model.Steps[state]) {
 		next.proposedMembership, next.committedMembership = logged, logged
 		for applied := max(logged, 1) - 1; applied <= s.committedMembership; applied++ {
 			for voters := range model.Set(1 << nodeCount) {
-				if voters&^memberships[applied] != 0 || !isQuorum(voters, memberships[applied]) {
+				if voters&^memberships[applied] != 0 || !canElect(voters, applied) {
 					continue
 				}
 				next.votedTerms = s.votedTerms
@@ -190,6 +190,12 @@ func (p protocol) addElectionSteps(s state, steps *model.Steps[state]) {
 			}
 		}
 	}
+}
+
+// canElect also accepts a joint quorum for membership 1, which may be Raft's joint configuration of its neighbors. Witnesses
+// need a majority of all its voters in either case.
+func canElect(nodes model.Set, membership uint8) bool {
+	return isQuorum(nodes, memberships[membership]) || membership == 1 && isQuorum(nodes, memberships[0]) && isQuorum(nodes, memberships[2])
 }
 
 func isQuorum(nodes, voters model.Set) bool { return 2*(nodes&voters).GetCount() > voters.GetCount() }

@@ -60,7 +60,7 @@ func NewRegion(r *wire.Region) *Region {
 	return &Region{
 		Id: r.GetId(), Start: r.GetStart(), End: r.GetEnd(), Generation: r.GetGeneration(), NextReplicaId: r.GetNextReplicaId(),
 		Replicas: convertAll(r.GetReplicas(), func(r *wire.Replica) *Replica {
-			return &Replica{Id: r.Id, StoreId: r.StoreId, IsLearner: r.IsLearner}
+			return &Replica{Id: r.Id, StoreId: r.StoreId, IsLearner: r.IsLearner, IsIncoming: r.IsIncoming, IsOutgoing: r.IsOutgoing}
 		}),
 	}
 }
@@ -73,7 +73,7 @@ func (r *Region) ToWire() *wire.Region {
 	return &wire.Region{
 		Id: r.GetId(), Start: r.GetStart(), End: r.GetEnd(), Generation: r.GetGeneration(), NextReplicaId: r.GetNextReplicaId(),
 		Replicas: convertAll(r.GetReplicas(), func(r *Replica) *wire.Replica {
-			return &wire.Replica{Id: r.Id, StoreId: r.StoreId, IsLearner: r.IsLearner}
+			return &wire.Replica{Id: r.Id, StoreId: r.StoreId, IsLearner: r.IsLearner, IsIncoming: r.IsIncoming, IsOutgoing: r.IsOutgoing}
 		}),
 	}
 }

@@ -251,6 +251,8 @@ func (m *Replica) CloneVT() *Replica {
 	r.Id = m.Id
 	r.StoreId = m.StoreId
 	r.IsLearner = m.IsLearner
+	r.IsIncoming = m.IsIncoming
+	r.IsOutgoing = m.IsOutgoing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1639,6 +1641,26 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOutgoing {
+		i--
+		if m.IsOutgoing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IsIncoming {
+		i--
+		if m.IsIncoming {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsLearner {
 		i--
@@ -3894,6 +3916,12 @@ func (m *Replica) SizeVT() (n int) {
 	if m.IsLearner {
 		n += 2
 	}
+	if m.IsIncoming {
+		n += 2
+	}
+	if m.IsOutgoing {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6133,6 +6161,46 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLearner = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncoming", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncoming = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutgoing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutgoing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

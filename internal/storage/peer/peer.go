@@ -35,6 +35,8 @@ type Peer struct {
 	clockOffset atomic.Int64
 	useCount    atomic.Int64
 
+	hasJointConsensus atomic.Bool
+
 	// Table.mutex guards the fields below.
 	heard *heardPosition
 	boot  *wire.Boot // its current one, as far as known
@@ -73,6 +75,9 @@ func (p *Peer) IsShedding() bool { return p.isShedding.Load() }
 
 // IsReplaced reports whether a new store has taken the peer's address, so that its disk is lost.
 func (p *Peer) IsReplaced() bool { return p.isReplaced.Load() }
+
+// HasJointConsensus reports whether the peer, when last heard, ran a release that can apply a joint configuration.
+func (p *Peer) HasJointConsensus() bool { return p.hasJointConsensus.Load() }
 
 // EstimateWallClock returns the peer's time of day at now, in microseconds, or 0 if it is not live.
 func (p *Peer) EstimateWallClock(now time.Duration) uint64 {
@@ -126,6 +131,7 @@ func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h heade
 	}
 	identity.recordHeard(p.heard, batch.Boot)
 	p.isShedding.Store(batch.IsShedding)
+	p.hasJointConsensus.Store(batch.HasJointConsensus)
 	h.isValid = true
 	return h, nil
 }
@@ -137,6 +143,7 @@ func (p *Peer) writeHeader(identity *Identity, batch *wire.PeerBatch) {
 		batch.Reset()
 		boot = &wire.Boot{Number: boot.Number, Id: boot.Id}
 	}
+	batch.HasJointConsensus = true
 	batch.FromStoreId, batch.ToStoreId, batch.Boot = identity.GetStoreID(), p.StoreID, boot
 	batch.Heard, batch.RecipientBootId, batch.IsHearing = p.heard.boot, p.boot.GetId(), p.silentTicks < suspectTicks
 }

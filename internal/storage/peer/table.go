@@ -102,6 +102,13 @@ func (t *Table) SetClusterInfo(info *wire.ClusterInfo) {
 	}
 }
 
+// GetZone returns the failure domain of a store, or "" if it has none or is unknown.
+func (t *Table) GetZone(storeID uint64) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.info.FindStore(storeID).GetZone()
+}
+
 // GetPeer returns a store, which counts as down until it is heard.
 func (t *Table) GetPeer(storeID uint64) *Peer {
 	t.mutex.Lock()

@@ -141,10 +141,14 @@ func (s *State) GetByteCount() uint64 {
 // GetConfState returns a region's members in Raft's form. region may be nil.
 func GetConfState(region *wire.Region) *raftpb.ConfState {
 	members := raftpb.EnsureConfState(nil)
+	isJoint := slices.ContainsFunc(region.GetReplicas(), (*wire.Replica).GetIsOutgoing)
 	for _, replica := range region.GetReplicas() {
+		if isJoint && !replica.IsLearner && !replica.IsIncoming {
+			members.VotersOutgoing = append(members.VotersOutgoing, replica.Id)
+		}
 		if replica.IsLearner {
 			members.Learners = append(members.Learners, replica.Id)
-		} else {
+		} else if !replica.IsOutgoing {
 			members.Voters = append(members.Voters, replica.Id)
 		}
 	}

@@ -75,7 +75,7 @@ func (r *Replica) observeRejectedVote(message *wire.RaftMessage) {
 		return
 	}
 	voter.rejectedTerm = r.Term
-	if r.countVoters(func(m *member) bool { return m.isLive() && m.Id != r.election.resignedID && m.rejectedTerm != r.Term }) < r.quorumSize {
+	if !r.hasQuorum(func(m *member) bool { return m.isLive() && m.Id != r.election.resignedID && m.rejectedTerm != r.Term }) {
 		r.scheduleCampaign()
 	}
 }

@@ -33,6 +33,8 @@ type following struct {
 	unsettledIndex uint64
 	// repeatIndex is the applied index at the last call of RepeatCommitIndex.
 	repeatIndex uint64
+	// proposedGeneration is that of the descriptor proposed last in this term.
+	proposedGeneration uint64
 }
 
 func (r *Replica) observeProposal() {
@@ -67,7 +69,7 @@ func (r *Replica) forgetResponses(isSelected func(*member) bool) {
 
 // HasRespondingQuorum reports whether a quorum follows this leader, as far as it knows.
 func (r *Replica) HasRespondingQuorum() bool {
-	return r.countVoters(func(m *member) bool { return m.hasResponded }) >= r.quorumSize
+	return r.hasQuorum(func(m *member) bool { return m.hasResponded })
 }
 
 // ObserveRemoval takes the notice that the region has removed the replica, and reports whether it may be destroyed. A

@@ -35,6 +35,7 @@ type group struct {
 	driver *machine.Driver
 	host   host.Host
 	stores []*store
+	zones  []string // of the stores, in turn
 
 	// isCut drops whole batches, and isDropped single messages.
 	isCut     func(from, to int) bool
@@ -69,10 +70,14 @@ type store struct {
 
 // runGroup starts storeCount stores, the first voterCount of which have a replica, and waits until store 0 leads.
 func runGroup(t *testing.T, seed uint64, storeCount, voterCount int, test func(*group)) {
+	runGroupInZones(t, seed, []string{""}, storeCount, voterCount, test)
+}
+
+func runGroupInZones(t *testing.T, seed uint64, zones []string, storeCount, voterCount int, test func(*group)) {
 	driver := machine.NewDriver(seed)
 	g := &group{
 		t: t, driver: driver, host: driver.NewProcess("test"), stores: make([]*store, storeCount), committed: map[uint64]string{}, leaders: map[uint64]int{},
-		maxDelay: 500 * time.Microsecond,
+		maxDelay: 500 * time.Microsecond, zones: zones,
 	}
 	g.heal()
 	descriptor := &wire.Region{Id: regionID, Start: []byte("a"), End: []byte("z"), Generation: 1, NextReplicaId: uint64(voterCount + 1)}
@@ -125,7 +130,7 @@ func (g *group) startStore(index int, checkpointImage, logImage *engine.Image) {
 	require.NoError(g.t, identity.StartBoot(s.disk))
 	info := &wire.ClusterInfo{}
 	for other := range g.stores {
-		info.Stores = append(info.Stores, &wire.StoreRecord{Id: uint64(other + 1), Address: strconv.Itoa(other)})
+		info.Stores = append(info.Stores, &wire.StoreRecord{Id: uint64(other + 1), Address: strconv.Itoa(other), Zone: g.zones[other%len(g.zones)]})
 	}
 	s.peers = peer.NewTable(peer.Config{Host: process, Identity: identity, Logger: slog.New(slog.DiscardHandler), Send: s.send, OnChange: func(change peer.Change) {
 		s.post(func(r *replica.Replica) { r.ObservePeer(change) })

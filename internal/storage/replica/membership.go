@@ -28,12 +28,10 @@ const (
 // operation is the membership that a region is moving to. Each step changes one replica, and a new
 // voter is a learner until it has caught up, so the region never needs a replica that cannot answer.
 //
-// Between a promotion and the following removal, half of the voters may share a zone, so no step waits there.
+// Between a promotion and the following removal, the region needs more voters than usual, so no step waits there.
 type operation struct {
 	*wire.Operation
 	progressTime time.Duration
-	// proposedGeneration is that of the descriptor proposed last.
-	proposedGeneration uint64
 }
 
 // SetOperation gives the replica a target, which it pursues once it leads.
@@ -41,8 +39,9 @@ func (r *Replica) SetOperation(target *wire.Operation) {
 	r.operation = &operation{Operation: target, progressTime: r.Machine.Now()}
 }
 
-// HasOperation reports whether the replica has a target that it has neither reached nor given up.
-func (r *Replica) HasOperation() bool { return r.operation != nil }
+// HasOperation reports whether the replica has a target that it has neither reached nor given up, or a joint
+// configuration to leave.
+func (r *Replica) HasOperation() bool { return r.operation != nil || r.isJoint() }
 
 // ExtendOperation says that a snapshot is making progress.
 func (r *Replica) ExtendOperation() {
@@ -55,6 +54,13 @@ func (r *Replica) ExtendOperation() {
 // returns the successor and the operation that this one has to finish.
 func (r *Replica) AdvanceOperation() (successor *peer.Peer, remainder *wire.Operation) {
 	op, timeout, storeID := r.operation, operationTimeout, r.Peers.GetStoreID()
+	isProposing := r.following.proposedGeneration > r.State.Region.Generation
+	if r.isJoint() { // also if an earlier leader began it
+		if r.Machine.WakeBy(r.Machine.Now() + peer.TickInterval); !isProposing {
+			r.leaveJoint()
+		}
+		return nil, nil
+	}
 	if op == nil {
 		return nil, nil
 	}
@@ -67,7 +73,7 @@ func (r *Replica) AdvanceOperation() (successor *peer.Peer, remainder *wire.Oper
 	}
 	r.Machine.WakeBy(r.Machine.Now() + peer.TickInterval)
 	isTarget := func(m *member) bool { return slices.Contains(op.VoterStoreIds, m.StoreId) }
-	if op.proposedGeneration > r.State.Region.Generation || r.raft.BasicStatus().LeadTransferee != raft.None || r.changeMembers(isTarget) {
+	if isProposing || r.raft.BasicStatus().LeadTransferee != raft.None || r.changeMembers(isTarget) {
 		return nil, nil
 	}
 	isStaying := slices.Contains(op.VoterStoreIds, storeID)
@@ -80,7 +86,8 @@ func (r *Replica) AdvanceOperation() (successor *peer.Peer, remainder *wire.Oper
 	}
 	target := r.transferLeadership(func(m *member) bool { return m == nextLeader })
 	if target == nil && !isStaying {
-		target = r.transferLeadership(isTarget)
+		hasTargetVoter := r.countVoters(isTarget) > 0
+		target = r.transferLeadership(func(m *member) bool { return isTarget(m) || !hasTargetVoter })
 	}
 	if target == nil {
 		return nil, nil
@@ -102,8 +109,7 @@ func (r *Replica) changeMembers(isTarget func(*member) bool) bool {
 		}
 	}
 	if r.findMemberFunc(func(m member) bool { return m.IsLearner }) != nil {
-		r.promoteLearner()
-		return true
+		return r.promoteLearner(isTarget)
 	}
 	// Without the removed voter, the live ones must still be a quorum.
 	remainingQuorumSize := (len(r.members)-1)/2 + 1
@@ -117,8 +123,9 @@ func (r *Replica) changeMembers(isTarget func(*member) bool) bool {
 }
 
 // promoteLearner promotes a learner that has caught up. Before the first voter that the region does not
-// need, it waits until all remaining steps can follow at once.
-func (r *Replica) promoteLearner() {
+// need, it waits until all remaining steps can follow at once. It reports false if a learner is to replace this leader, which must
+// hand over first.
+func (r *Replica) promoteLearner(isTarget func(*member) bool) bool {
 	var ready *wire.Replica
 	areAllReady := true
 	r.visitFollowers(func(m *member, progress *tracker.Progress) {
@@ -130,35 +137,59 @@ func (r *Replica) promoteLearner() {
 			areAllReady = false
 		}
 	})
-	if ready != nil && (areAllReady || r.countVoters(func(*member) bool { return true }) != len(r.operation.VoterStoreIds)) {
-		r.proposeMembership(raftpb.ConfChangeAddNode, ready)
+	hasAllVoters := r.countVoters(func(*member) bool { return true }) == len(r.operation.VoterStoreIds)
+	if ready == nil || hasAllVoters && !areAllReady {
+		return true
 	}
+	switch incoming, outgoing := r.findReplacement(isTarget); {
+	case !hasAllVoters || incoming == nil:
+		r.proposeMembership(raftpb.ConfChangeAddNode, ready)
+	case outgoing.peer == nil:
+		return false
+	default:
+		r.enterJoint(incoming, outgoing)
+	}
+	return true
 }
 
 func (r *Replica) proposeMembership(changeType raftpb.ConfChangeType, changed *wire.Replica) {
 	next := r.State.Region.CloneVT()
-	next.Generation++
 	next.NextReplicaId = max(next.NextReplicaId, changed.Id+1)
 	next.Replicas = slices.DeleteFunc(next.Replicas, func(other *wire.Replica) bool { return other.Id == changed.Id })
 	if changeType != raftpb.ConfChangeRemoveNode {
 		next.Replicas = append(next.Replicas, changed)
 	}
+	r.proposeDescriptor(next, func(context []byte) raftpb.ConfChangeI {
+		return &raftpb.ConfChange{Type: &changeType, NodeId: new(changed.Id), Context: context}
+	})
+}
+
+// proposeDescriptor proposes a change whose context is next, a changed copy of the applied descriptor.
+func (r *Replica) proposeDescriptor(next *wire.Region, newChange func(context []byte) raftpb.ConfChangeI) {
+	next.Generation++
 	context, err := format.NewRegion(next).MarshalVT()
-	if err == nil {
-		err = r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: new(changed.Id), Context: context})
+	if err == nil && r.raft.ProposeConfChange(newChange(context)) == nil {
+		r.following.proposedGeneration, r.following.hasUrgentProposal = next.Generation, true
+		r.ExtendOperation()
 	}
-	if err == nil {
-		r.operation.proposedGeneration, r.operation.progressTime, r.following.hasUrgentProposal = next.Generation, r.Machine.Now(), true
+}
+
+func decodeConfChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
+	if single := (&raftpb.ConfChange{}); entry.GetType() == raftpb.EntryConfChange {
+		disk.Check(proto.Unmarshal(entry.Data, single))
+		return single.AsV2()
 	}
+	joint := &raftpb.ConfChangeV2{}
+	disk.Check(proto.Unmarshal(entry.Data, joint))
+	return joint
 }
 
 // applyMembership executes a configuration change, whose context is the next descriptor.
 func (r *Replica) applyMembership(entry *raftpb.Entry) {
-	change, next := &raftpb.ConfChange{}, &format.Region{}
-	disk.Check(proto.Unmarshal(entry.Data, change))
+	change, next := decodeConfChange(entry), &format.Region{}
 	disk.Decode(keys.GetLogEntry(r.RegionID, entry.GetIndex()), change.Context, next)
 	if r.State.Applied.Index = entry.GetIndex(); r.State.ApplyMembership(next.ToWire()) {
-		if change.GetType() == raftpb.ConfChangeRemoveNode {
+		if len(next.Replicas) < len(r.members) {
 			r.following.unsettledIndex = r.Log.GetLastIndex()
 		}
 		r.UpdateMembers()

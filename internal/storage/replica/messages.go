@@ -163,7 +163,7 @@ func (r *Replica) processMessage(message *raftpb.Message) {
 }
 
 func (r *Replica) apply(entry *raftpb.Entry) {
-	if entry.GetType() == raftpb.EntryConfChange {
+	if entry.GetType() != raftpb.EntryNormal {
 		r.applyMembership(entry)
 	} else {
 		r.Machine.Apply(entry)

@@ -75,8 +75,7 @@ type Replica struct {
 	State *region.State // nil while the replica is empty
 	raft  *raft.RawNode
 
-	members    []member // of the applied descriptor
-	quorumSize int
+	members []member // of the applied descriptor
 	// senders are the stores of the replicas heard from that the descriptor does not list. They are not retained: a sender
 	// that lists this replica asks for heartbeats itself.
 	senders map[uint64]*peer.Peer
@@ -185,7 +184,7 @@ func (r *Replica) IsMember(replicaID uint64) bool { return r.findMemberByID(repl
 
 // UpdateMembers follows a change of the descriptor.
 func (r *Replica) UpdateMembers() {
-	members, voterCount := make([]member, len(r.State.Region.Replicas)), 0
+	members := make([]member, len(r.State.Region.Replicas))
 	for index, descriptor := range r.State.Region.Replicas {
 		m := &members[index]
 		if old := r.findMemberByID(descriptor.Id); old != nil {
@@ -195,12 +194,9 @@ func (r *Replica) UpdateMembers() {
 			m.peer = r.Peers.GetPeer(descriptor.StoreId)
 			m.peer.Retain()
 		}
-		if !descriptor.IsLearner {
-			voterCount++
-		}
 	}
 	r.releasePeers(r.members)
-	if r.members, r.quorumSize = members, voterCount/2+1; r.IsLeader() {
+	if r.members = members; r.IsLeader() {
 		r.sendHeartbeats()
 	}
 }
@@ -250,7 +246,7 @@ func (r *Replica) countVoters(isCounted func(*member) bool) int {
 func (r *Replica) CountLiveVoters() int { return r.countVoters((*member).isLive) }
 
 // HasLiveQuorum reports whether the stores of a quorum are live.
-func (r *Replica) HasLiveQuorum() bool { return r.State != nil && r.CountLiveVoters() >= r.quorumSize }
+func (r *Replica) HasLiveQuorum() bool { return r.State != nil && r.hasQuorum((*member).isLive) }
 
 // GetVoterPeers returns the stores of the voters, with nil for the local one.
 func (r *Replica) GetVoterPeers() (peers []*peer.Peer) {

@@ -341,11 +341,16 @@ func TestLeaderIsDestroyedOnlyOnceNoQuorumFollowsIt(t *testing.T) {
 }
 
 // The group checks safety throughout. After the faults, it must commit, bring every member up to date, and fall silent.
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runRandomFaults(t, "") }
+
+// Within one zone, every replacement is a joint configuration.
+func TestRandomFaultsInJointConfigurations(t *testing.T) { runRandomFaults(t, "a") }
+
+func runRandomFaults(t *testing.T, zones ...string) {
 	const storeCount, stepCount = 5, 60
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			runGroup(t, seed, storeCount, 3, func(g *group) {
+			runGroupInZones(t, seed, zones, storeCount, 3, func(g *group) {
 				random := g.driver.Random
 				for step := range stepCount {
 					s, leader := g.stores[random.IntN(storeCount)], g.findLeader()

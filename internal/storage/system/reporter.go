@@ -62,6 +62,7 @@ type StoreState struct {
 	OracleAddress                          string
 	Timestamp                              kv.Timestamp
 	IsDiskVerified, IsShedding, IsDiskFull bool
+	IsRecovering                           bool // the disk is a copy, and some replica has yet to catch up
 	// IsChanged means that a replica's placement has changed since the last tick.
 	IsChanged    bool
 	ListReplicas func() []*ReplicaStatus
@@ -160,7 +161,7 @@ func (r *Reporter) newStoreReport(state StoreState) *wire.StoreReport {
 	count := len(replicas)
 	report := &wire.StoreReport{
 		StoreId: r.Record.Id, InfoTerm: r.info.SystemTerm, InfoVersion: r.info.Version, IsShedding: state.IsShedding, IsDiskFull: state.IsDiskFull,
-		ResolvedTimestamp: state.Timestamp, ReplicaCount: uint32(count), Holds: ListHolds(replicas), IsDiskUnverified: !state.IsDiskVerified,
+		ResolvedTimestamp: state.Timestamp, ReplicaCount: uint32(count), Holds: ListHolds(replicas), IsDiskUnverified: !state.IsDiskVerified || state.IsRecovering,
 	}
 	r.startReport(report, r.Random.Uint64()|1)
 	auditSampleSize := min(max(clusterAuditCount/max(r.info.CountActiveStores(), 1), minAuditSampleSize), maxAuditSampleSize)
