@@ -1,0 +1,15 @@
+# A replica that awaited its snapshot counted as a voter
+
+**Found by.** An independent test of the operator's tools.
+
+**How it showed.** After a healthy status and a finished drain, stopping the node halted commits for 8.4 s.
+
+**Cause.** Reports said nothing about followers, so any voter on a live store counted.
+
+**Fix.** A leader measures how long each follower takes to reach an index of its log, and reports those that need over a second, or have not answered
+since they or the term started. `status`, `node drain` and the metric of under-replicated regions use that. The same steps then gave an outage of 0.0
+s.
+
+**Cost.** A region is reported as lagging for a moment after each election. A leader of an older release reports no lag.
+
+**Test.** `TestClusterIsNotHealthyWhileAReplicaLags`.
