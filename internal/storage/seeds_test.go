@@ -44,6 +44,7 @@ func TestNodeWithTheDiskOfAnotherClusterStopsAndMisleadsNoClient(t *testing.T) {
 		client, _ := c.newClientWithSeeds("late", secondSeeds)
 		_, err := client.GetStatus(3 * time.Second)
 		require.Error(t, err, "only the node with the wrong disk answers")
+		require.Zero(t, c.call(3, newMessage(&wire.ClusterInfoRequest{})).GetClusterInfo().ClusterId, "no seed has confirmed the disk")
 
 		stopDropping()
 		status, err := client.GetStatus(timeout)
