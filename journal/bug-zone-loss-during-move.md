@@ -14,6 +14,6 @@ passed 200 seeds.
 **Other options.** Removing first leaves two voters, which survive no failure.
 
 **Cost.** A leader that leaves hands over first, so a move can take two elections. Descriptors and peer batches have new fields. Single steps remain
-while a member runs an older release, or has not been heard since the leader started.
+while a member runs an older release.
 
 **Test.** The simulation's `zone-loss-during-move`, and `TestRandomFaultsInJointConfigurations`.
