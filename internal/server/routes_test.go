@@ -1,22 +1,22 @@
-package server_test
+package server
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/server"
-	"github.com/readset/readset/internal/server/servertest"
+	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/function"
 )
 
 func TestFunctionLookupIsRetryableWhileTheCatalogCannotBeRead(t *testing.T) {
-	config := servertest.NewConfig()
-	url := servertest.Start(t, config).GetURL()
-	require.NoError(t, config.Store.ActivateCatalog(0, 1, time.Minute)) // storage does not return its record
-	response, err := http.Get(url + server.GetFunctionPath("loads:list"))
-	require.NoError(t, err)
-	defer response.Body.Close()
-	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	store := kvtest.NewStore(host.NewSystem())
+	require.NoError(t, store.ActivateCatalog(0, 1, time.Minute)) // storage does not return its record
+	s := &Server{config: Config{Store: store}, catalog: catalog.New(catalog.Config{Store: store})}
+	_, err := s.findFunction("loads:list", false)
+	require.Equal(t, errorcode.Unavailable, function.ToError(err).Code)
 }
