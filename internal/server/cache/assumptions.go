@@ -56,23 +56,24 @@ func (s *Snapshot) CheckAssumptions() error {
 		for _, key := range keys {
 			s.recordSpan(kv.Span{Start: key})
 		}
-		s.loadKeys(slices.Clone(keys), false)
-		// This replaces an error of loadKeys, since a correct run might not have read the key that caused it.
-		if slices.ContainsFunc(keys, func(key []byte) bool { return s.fetched[string(key)] != nil }) {
-			s.err = ErrWrongAssumption
+		for batch := range slices.Chunk(keys, maxBatchKeyCount) {
+			s.loadKeys(slices.Clone(batch), false)
+			// This replaces an error of loadKeys, since a correct run might not have read the key that caused it.
+			if slices.ContainsFunc(batch, func(key []byte) bool { return s.fetched[string(key)] != nil }) {
+				s.err = ErrWrongAssumption
+			}
+			if s.err != nil {
+				break
+			}
 		}
 	}
 	return s.err
 }
 
-// RestartWithoutAssumptions begins the run again with its deadline. It keeps what was read from storage,
-// unless that would leave too little of maxReadBytes for the new run's own reads.
+// RestartWithoutAssumptions begins the run again with its deadline, and keeps what was read from storage.
 func (s *Snapshot) RestartWithoutAssumptions() {
 	previous := s.runState
 	previous.options.CanAssumeAbsence = false
 	s.Begin(previous.options)
-	s.deadline = previous.deadline
-	if previous.fetchedBytes <= maxReadBytes/2 {
-		s.fetched, s.fetchedBytes = previous.fetched, previous.fetchedBytes
-	}
+	s.deadline, s.fetched, s.fetchedBytes = previous.deadline, previous.fetched, previous.fetchedBytes
 }

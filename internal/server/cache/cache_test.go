@@ -342,6 +342,60 @@ func TestReadLimitVoidsTheRun(t *testing.T) {
 	})
 }
 
+func TestPrefetchedRowsDoNotCountAgainstTheReadLimit(t *testing.T) {
+	const batchCount, batchSize, rowBytes = 12, 64, 1 << 20
+	runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+		store.PauseFeed() // keeps the cache from copying the rows
+		at := writeRows(store, 0, 1, "a")
+		c.store = uniformStore{store, make([]byte, rowBytes)}
+		require.NoError(t, c.View(at, time.Minute, func(snapshot function.Snapshot) error {
+			for batchIndex := range batchCount {
+				var keys [][]byte
+				for index := range batchSize {
+					keys = append(keys, formatKey(batchIndex*batchSize+index))
+				}
+				require.NoError(t, snapshot.Prefetch(keys))
+				value, err := snapshot.Get(keys[0])
+				require.NoError(t, err)
+				require.Len(t, value, rowBytes)
+				require.LessOrEqual(t, len(snapshot.(*Snapshot).fetched), maxReadBytes/rowBytes+batchSize)
+			}
+			return nil
+		}))
+	})
+}
+
+// uniformStore has one value at every key.
+type uniformStore struct {
+	*kvtest.Store
+	value []byte
+}
+
+func (s uniformStore) Read(_ kv.Stamp, ranges []kv.ReadRange, _ time.Duration) (results []kv.ReadResult, _ error) {
+	for _, readRange := range ranges {
+		results = append(results, kv.ReadResult{Pairs: []kv.Pair{{Key: readRange.Span.Start, Value: s.value}}})
+	}
+	return results, nil
+}
+
+func TestPrefetchDoesNotFailOnAStalledKey(t *testing.T) {
+	for _, stallAge := range []time.Duration{0, time.Second} {
+		runWithCache(t, func(t *testing.T, store *kvtest.Store, c *Cache) {
+			store.StallSpan(kv.Span{Start: formatKey(1)})
+			at, snapshot := writeRows(store, 0, 1, "a"), c.NewSnapshot()
+			time.Sleep(stallAge)
+			snapshot.Begin(Options{At: at, Timeout: time.Second, IsStalled: c.IsHeld})
+			require.NoError(t, snapshot.Prefetch([][]byte{formatKey(0), formatKey(1)}))
+			value, err := snapshot.Get(formatKey(0))
+			require.NoError(t, err)
+			require.Equal(t, "a", string(value))
+			_, err = snapshot.Get(formatKey(1))
+			require.ErrorAs(t, err, new(*StalledError))
+			time.Sleep(time.Second) // lets an abandoned read end
+		})
+	}
+}
+
 // Transfers keep the sum of the rows constant, which any inexact snapshot would reveal.
 func TestReadersSeeConsistentSnapshotsDuringWritesAndEviction(t *testing.T) {
 	const rowCount = 60

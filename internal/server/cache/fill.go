@@ -124,7 +124,6 @@ func (s *Snapshot) fetchBatch(keys [][]byte, canWait bool) (deferred [][]byte, f
 			entries = append(entries, newEntry(validity{own.timestamp, noLimit}, []version{fetched}))
 		}
 	}
-	s.checkLimits()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.installPoints(entries, own.timestamp, s.level)

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	// of package table first, which do not count index entries or keys.
 	maxReadKeyCount = 4_000_000
 	maxReadBytes    = 512 << 20
+	// maxFetchedBytes bounds what a run retains of its storage reads, which include rows that it never asks for.
+	maxFetchedBytes = 512 << 20
 
 	// maxBoundBytes leaves room for the successor of the longest key.
 	maxBoundBytes = kv.MaxKeyBytes + 1
@@ -95,6 +98,7 @@ type runState struct {
 	// fetched holds what this run read from storage, which the cache may refuse or evict.
 	fetched                           map[string][]byte
 	keyCount, byteCount, fetchedBytes int
+	hasDiscardedFetched               bool
 }
 
 // NewSnapshot returns a snapshot on which Begin has yet to be called.
@@ -257,10 +261,29 @@ func (s *Snapshot) Prefetch(keys [][]byte) error {
 			}
 		}
 	}
-	if len(missing) > 0 {
-		s.loadKeys(missing, false)
+	for batch := range slices.Chunk(missing, maxBatchKeyCount) {
+		s.prefetchBatch(batch)
 	}
 	return s.err
+}
+
+// prefetchBatch leaves out stalled keys, since the run may never ask for them.
+func (s *Snapshot) prefetchBatch(keys [][]byte) {
+	for s.err == nil && s.canPrefetch() {
+		if keys = slices.DeleteFunc(keys, s.isStalled); len(keys) == 0 {
+			return
+		}
+		s.loadKeys(slices.Clone(keys), false)
+		if _, isStalled := errors.AsType[*StalledError](s.err); !isStalled {
+			return
+		}
+		s.err = nil
+	}
+}
+
+// canPrefetch reports false once a run has fetched more than it may read, and so has wasted most of it.
+func (s *Snapshot) canPrefetch() bool {
+	return !s.hasDiscardedFetched && s.fetchedBytes <= maxFetchedBytes
 }
 
 // needsFetch reports whether Get would read key from storage.
@@ -280,10 +303,13 @@ func (s *Snapshot) needsFetch(key []byte, isCached bool) bool {
 // loadKeys fetches keys. At the first miss, and at each miss of a key that the previous run read,
 // it adds the uncached keys that the previous run read next.
 func (s *Snapshot) loadKeys(keys [][]byte, isRepeated bool) {
+	if s.fetchedBytes > maxFetchedBytes {
+		s.fetched, s.fetchedBytes, s.hasDiscardedFetched = nil, 0, true
+	}
 	rest := s.replay.unmatched
-	for count := 1; len(rest) > 0 && count < maxBatchKeyCount && (isRepeated || s.fetched == nil); count++ {
+	for count := 1; len(rest) > 0 && s.canPrefetch() && count < maxBatchKeyCount && (isRepeated || s.fetched == nil); count++ {
 		var span kv.Span
-		if span, rest = rest.SplitFirst(); span.IsPoint() && s.needsFetch(span.Start, s.findPair(span.Start).Key != nil) {
+		if span, rest = rest.SplitFirst(); span.IsPoint() && s.needsFetch(span.Start, s.findPair(span.Start).Key != nil) && !s.isStalled(span.Start) {
 			keys = append(keys, span.Start)
 		}
 	}
@@ -345,7 +371,7 @@ func (s *Snapshot) checkLimits() bool {
 	case s.err != nil:
 	case s.keyCount > maxReadKeyCount:
 		s.err = function.NewError(errorcode.LimitExceeded, "function read more than the limit of %d rows and index entries", maxReadKeyCount)
-	case s.byteCount > maxReadBytes || s.fetchedBytes > maxReadBytes:
+	case s.byteCount > maxReadBytes:
 		s.err = function.NewError(errorcode.LimitExceeded, "function read more than the limit of %d bytes", maxReadBytes)
 	}
 	return s.err == nil

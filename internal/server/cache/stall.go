@@ -88,13 +88,14 @@ func (s *Snapshot) readUnlessStalled(ranges []kv.ReadRange, timeout time.Duratio
 // checkStalls looks only at the leading key of each range, since storage ends a range before a lock or
 // another region.
 func (s *Snapshot) checkStalls(ranges []kv.ReadRange) error {
-	if s.options.IsStalled == nil {
-		return nil
-	}
 	for _, readRange := range ranges {
-		if key := getLeadingKey(readRange.Span, readRange.Reverse); s.options.IsStalled(key) {
+		if key := getLeadingKey(readRange.Span, readRange.Reverse); s.isStalled(key.Start) {
 			return &StalledError{cloneSpan(key)}
 		}
 	}
 	return nil
+}
+
+func (s *Snapshot) isStalled(key []byte) bool {
+	return s.options.IsStalled != nil && s.options.IsStalled(kv.Span{Start: key})
 }
