@@ -24,6 +24,8 @@ func raiseTimestamp(cell *atomic.Uint64, timestamp kv.Timestamp) bool {
 type change struct {
 	stamp kv.Stamp
 	key   []byte
+	// firstTimestamp, if not 0, is that of the oldest of the earlier commits that this one stands for.
+	firstTimestamp kv.Timestamp
 }
 
 // feedListener is the cache.Listener of a Scheduler. Its own fields are scratch space.
@@ -62,7 +64,7 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 			}
 		}
 		if l.recentWrites.add(l.keys[index], stamp.Timestamp, len(ids)); len(l.markedIDs) >= minHerdSize {
-			l.scheduleHerd(change{stamp, l.keys[index]}, l.markedIDs)
+			l.scheduleHerd(change{stamp: stamp, key: l.keys[index]}, l.markedIDs)
 			continue
 		}
 		for _, id := range l.markedIDs {
@@ -70,7 +72,7 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 				reason = newCause()
 			}
 			memory.Prefetch(l.queries[id])
-			l.marked = append(l.marked, markedQuery{l.queries[id], change{stamp, l.keys[index]}, reason})
+			l.marked = append(l.marked, markedQuery{l.queries[id], change{stamp: stamp, key: l.keys[index]}, reason})
 		}
 	}
 	clear(l.keys)

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,7 @@ func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 	marked.key = bytes.Clone(marked.key)
 	// Of many writes to one row, only the first, for the metrics, and the newest are kept.
 	if last := len(h.deferred) - 1; last > 0 && slices.Equal(h.deferred[last].ids, ids) {
+		marked.firstTimestamp = cmp.Or(h.deferred[last].firstTimestamp, h.deferred[last].stamp.Timestamp)
 		h.deferred[last].change = marked
 		return
 	}

@@ -269,6 +269,40 @@ func TestSubscriptionWithoutAResultIsStaleWithinTheDeadline(t *testing.T) {
 	}
 }
 
+func TestDeployRerunsAQueryThatWaitsForALostRegion(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.program["changed"], f.program["removed"] = f.program["get"], f.program["get"]
+		unchanged, changed, removed := f.subscribe(newRequest("get", "lost")), f.subscribe(newRequest("changed", "lost")), f.subscribe(newRequest("removed", "lost"))
+		f.store.StallSpan(lostSpan)
+		sleepFor(pushDeadline)
+		f.deploy(1, functiontest.Program{"get": f.program["get"], "changed": {CodeVersion: 1, Body: func(*function.Call) (function.Outcome, error) {
+			return function.Outcome{Value: []byte("new")}, nil
+		}}})
+		sleepFor(pushDeadline - time.Second)
+		unchanged.requireEvents("", "stale")
+		changed.requireEvents("", "stale", "new")
+		removed.requireEvents("", "stale", "not_found")
+	})
+}
+
+func TestCommitDuringARunIsPushedOrReportedAsStaleWithinTheDeadline(t *testing.T) {
+	const writePeriod = 100 * time.Millisecond
+	for _, runTime := range []time.Duration{950 * time.Millisecond, 1310 * time.Millisecond, 3010 * time.Millisecond} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.addSlowQuery(runTime)
+			r := f.subscribe(newRequest("slow", "a"))
+			var timestamps []kv.Timestamp
+			for index := range 200 {
+				timestamps = append(timestamps, f.write("a", strconv.Itoa(index)))
+				sleepFor(writePeriod)
+				if dueIndex := index + 1 - int(pushDeadline/writePeriod); dueIndex >= 0 && r.getLabel() < timestamps[dueIndex] {
+					require.Equal(t, "stale", r.getEvents()[len(r.getEvents())-1], "commit %d with runs of %v", dueIndex, runTime)
+				}
+			}
+		})
+	}
+}
+
 func TestLagRisesWhileNoTimestampIsIssued(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		sleepFor(10 * time.Second)

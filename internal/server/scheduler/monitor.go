@@ -80,12 +80,12 @@ func (s *Scheduler) checkLongParked(queries []*query, now time.Duration) []*quer
 		}
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		if !isReady && !q.needsRun() {
+		if !isReady && !q.needsRun() && q.target.CatalogVersion == q.current.label.CatalogVersion {
 			q.parkTime = now
 			return false
 		}
 		if !isReady {
-			// The data has changed, so a run might no longer read the stalled span.
+			// The data or the code has changed, so a run might no longer read the stalled span.
 			q.isProbing = true
 		}
 		s.enqueueQuery(q)

@@ -137,6 +137,8 @@ type query struct {
 	lastChange Change // without its Interval
 	// firstChangedAt is the oldest commit that awaits a push, or 0.
 	firstChangedAt kv.Timestamp
+	// changedBeforeRun is cell.changedAt when the last refresh began, and nextChangedAt the first commit above that, or 0.
+	changedBeforeRun, nextChangedAt kv.Timestamp
 	// target is the stamp that the label has to reach.
 	target kv.Stamp
 	// minBackoffTimestamp is the target as of the last new member or deploy. A run that fails below it answers neither.

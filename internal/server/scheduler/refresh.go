@@ -59,7 +59,11 @@ func (q *query) RunJob(owner *batch.Worker) {
 		return
 	}
 	if !r.needsRun && callee.Version() == r.functionVersion {
-		s.relabelResult(&r)
+		if r.isProbe {
+			s.awaitFrontier(&r, nil)
+		} else {
+			s.relabelResult(&r)
+		}
 		return
 	}
 	r.functionVersion = callee.Version()
@@ -129,6 +133,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		r.stamp, r.newerStamps, r.isProbe = chooseNewer(r.stamp, recent), [2]kv.Stamp{}, true
 	}
 	q.state, q.isProbing, q.cause.urgency = running, false, served
+	q.changedBeforeRun, q.nextChangedAt = q.cell.changedAt.Load(), 0
 	w.charged, q.charged = q.charged, callerSet{}
 	return r, true
 }
@@ -299,7 +304,12 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 func (s *Scheduler) recordPush(q *query, label kv.Stamp) {
 	if q.firstChangedAt != 0 && q.firstChangedAt <= label.Timestamp {
 		s.metrics.recordPush(s.host.WallClock(), q.firstChangedAt)
-		q.firstChangedAt = 0
+		switch q.firstChangedAt = 0; {
+		case q.changedBeforeRun > label.Timestamp:
+			q.firstChangedAt = label.Timestamp + 1
+		case q.nextChangedAt != 0 && q.cell.changedAt.Load() > label.Timestamp:
+			q.firstChangedAt = max(q.nextChangedAt, label.Timestamp+1)
+		}
 	}
 }
 
@@ -307,6 +317,10 @@ func (s *Scheduler) recordPush(q *query, label kv.Stamp) {
 // registered for, if any.
 func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	s.observeCatalog(label)
+	if overdue := s.overdue.Load(); label.Timestamp <= overdue && overdue != unknownTimestamp {
+		// The label has ended the staleness of the members, although it is old.
+		defer func() { s.checkStaleness(q, s.host.Now(), s.cache.GetFrontier(), overdue) }()
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isRemoved.Load() {
@@ -316,6 +330,7 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	q.areMembersNotified = false // a notice may have preceded the delivery, which ended it
 	if missed.stamp.Timestamp != 0 {
 		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
+		missed.firstTimestamp = label.Timestamp + 1 // missed is only the newest
 		s.scheduleChange(q, missed, newCause())
 	}
 	if deployed := s.deployed.Load(); label.CatalogVersion != deployed.CatalogVersion {

@@ -87,7 +87,7 @@ func (s *Scheduler) registerBatch(batch []*registration) {
 	for _, pending := range batch {
 		// The other spans were registered all along, so none of their commits was missed.
 		stamp, key := s.cache.FindChange(pending.added, pending.label.Timestamp)
-		s.endRefresh(pending.query, pending.label, change{stamp, key})
+		s.endRefresh(pending.query, pending.label, change{stamp: stamp, key: key})
 		if pending.intervals.Len() <= maxRetainedIntervalCount {
 			pending.query = nil
 			s.registrar.unused.Put(pending)

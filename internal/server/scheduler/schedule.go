@@ -49,7 +49,10 @@ func newCause() cause { return cause{flow: &batch.Flow{}, urgency: prompt} }
 func (s *Scheduler) scheduleChange(q *query, marked change, reason cause) {
 	if timestamp := marked.stamp.Timestamp; timestamp > q.current.label.Timestamp {
 		q.lastChange = Change{Timestamp: timestamp, Key: append(q.lastChange.Key[:0], marked.key...)}
-		q.firstChangedAt = cmp.Or(q.firstChangedAt, timestamp)
+		first := max(cmp.Or(marked.firstTimestamp, timestamp), q.current.label.Timestamp+1)
+		if q.firstChangedAt = cmp.Or(q.firstChangedAt, first); timestamp > q.changedBeforeRun {
+			q.nextChangedAt = cmp.Or(q.nextChangedAt, first)
+		}
 		s.raiseTarget(q, marked.stamp, reason)
 	}
 }

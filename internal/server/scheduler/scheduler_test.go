@@ -81,7 +81,7 @@ func TestLaggingFeedDelaysTheFirstResult(t *testing.T) {
 func TestCommitBetweenSnapshotAndRegistration(t *testing.T) {
 	// The second delay outlasts the log, and ends between two checks of staleness.
 	for _, delay := range []time.Duration{time.Millisecond, 5*time.Second + staleCheckPeriod/2} {
-		runFixture(t, func(t *testing.T, f *fixture) {
+		runFixture(t, func(_ *testing.T, f *fixture) {
 			var once sync.Once
 			f.program["racing"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
 				outcome, err := getValue(call)
@@ -96,7 +96,11 @@ func TestCommitBetweenSnapshotAndRegistration(t *testing.T) {
 			f.write("a", "1")
 			r := f.subscribe(newRequest("racing", "a"))
 			sleepFor(delay + time.Millisecond)
-			require.Equal(t, []string{"1", "2"}, r.getEvents()[len(r.getEvents())-2:])
+			if delay < staleDelay {
+				r.requireEvents("1", "2")
+			} else {
+				r.requireEvents("stale", "1", "stale", "2")
+			}
 		})
 	}
 }
