@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/typescript"
@@ -44,9 +45,26 @@ func registerAllowBreaking(command *cobra.Command, isAllowed *bool) {
 		"allow the app to remove functions, recurring jobs, tables, fields and indexes, and to refuse calls that the current version accepts")
 }
 
+func fetchStartTime(ctx context.Context, target *serverTarget) (fresh kv.Timestamp, err error) {
+	requestTime := time.Now()
+	body, err := target.sendRequest(ctx, http.MethodGet, server.DeployTimestampPath, nil)
+	if err != nil {
+		return 0, describeFailure(err)
+	}
+	defer body.Close()
+	if err := json.NewDecoder(body).Decode(&fresh); err != nil {
+		return 0, fmt.Errorf("read the start time of the deploy: %w", err)
+	}
+	return catalog.BackdateTimestamp(fresh, time.Since(requestTime)), nil
+}
+
 // deployApp returns once the app in appDirectory is live, and writes its progress to output.
 func deployApp(ctx context.Context, appDirectory string, target *serverTarget, options catalog.DeployOptions, output io.Writer) error {
 	bundle, err := typescript.Build(appDirectory)
+	if err != nil {
+		return err
+	}
+	startTime, err := fetchStartTime(ctx, target)
 	if err != nil {
 		return err
 	}
@@ -54,7 +72,7 @@ func deployApp(ctx context.Context, appDirectory string, target *serverTarget, o
 	if options.IsDryRun {
 		path = server.DeployDryRunPath
 	}
-	path += "?allowBreaking=" + strconv.FormatBool(options.AllowsBreakingChanges)
+	path += fmt.Sprintf("?allowBreaking=%t&startTime=%d", options.AllowsBreakingChanges, startTime)
 	body, err := target.sendRequest(ctx, http.MethodPost, path, bytes.NewReader(bundle))
 	if err != nil {
 		return describeFailure(err)

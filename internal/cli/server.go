@@ -111,6 +111,9 @@ func newServerCommand(options Options) *cobra.Command {
 				return err
 			}
 			process.Tune()
+			if config.GoApp != nil {
+				config.GoApp.StartTime = time.Now() // before the wait for storage
+			}
 			store, err := storage.connect(command, config.Registry)
 			if err != nil {
 				return err

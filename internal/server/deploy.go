@@ -1,26 +1,33 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/gateway"
 )
 
 const (
 	// DeployPath takes a POST of a bundle from the admin, and answers with lines of DeployEvent. Its
-	// parameter allowBreaking=true sets catalog.DeployOptions.AllowsBreakingChanges.
+	// parameter allowBreaking=true sets catalog.DeployOptions.AllowsBreakingChanges, and startTime sets StartTime.
 	DeployPath = "/admin/deploy"
 	// DeployDryRunPath is DeployPath for a dry run. A server that does not know a parameter ignores
 	// it, and would deploy.
 	DeployDryRunPath = DeployPath + "/dry-run"
+	// DeployTimestampPath answers a GET with a fresh timestamp. The command must fix its start before it sends the
+	// bundle, which a paused server may read much later.
+	DeployTimestampPath = DeployPath + "/timestamp"
 )
 
 // DeployEvent is a step of a deploy. The last one has IsDone or Error.
@@ -30,7 +37,21 @@ type DeployEvent struct {
 	Error   *protocol.Error `json:"error,omitempty"`
 }
 
+func (s *Server) serveDeployTimestamp(writer http.ResponseWriter, _ *http.Request) {
+	at, err := s.config.Store.GetFreshStamp(catalog.MaxOutage)
+	if err != nil {
+		gateway.WriteError(writer, function.NewError(errorcode.Unavailable, "nothing was deployed: %v", err), true)
+		return
+	}
+	gateway.WriteJSON(writer, at.Timestamp)
+}
+
 func (s *Server) serveDeploy(writer http.ResponseWriter, request *http.Request) {
+	startTime, err := strconv.ParseUint(cmp.Or(request.URL.Query().Get("startTime"), "0"), 10, 64)
+	if err != nil {
+		gateway.WriteError(writer, function.NewError(errorcode.InvalidRequest, "startTime must be a timestamp: %v", err), true)
+		return
+	}
 	bundle, err := gateway.ReadBody(writer, request, catalog.MaxBundleBytes)
 	if err != nil {
 		gateway.WriteError(writer, err, true)
@@ -47,6 +68,7 @@ func (s *Server) serveDeploy(writer http.ResponseWriter, request *http.Request) 
 	options := catalog.DeployOptions{
 		AllowsBreakingChanges: request.URL.Query().Get("allowBreaking") == "true",
 		IsDryRun:              request.URL.Path == DeployDryRunPath,
+		StartTime:             startTime,
 	}
 	err = s.Deploy(request.Context(), bundle, options, func(message string) {
 		hasReported = true

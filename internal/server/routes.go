@@ -31,6 +31,7 @@ func (s *Server) addRoutes() {
 	}
 	s.gateway.HandleCaller(http.MethodGet, "/v1/function", s.serveFunction)
 	s.gateway.HandleAdmin("/admin/", http.NotFoundHandler())
+	s.gateway.HandleAdmin("GET "+DeployTimestampPath, http.HandlerFunc(s.serveDeployTimestamp))
 	s.gateway.HandleAdmin("POST "+DeployPath, http.HandlerFunc(s.serveDeploy))
 	s.gateway.HandleAdmin("POST "+DeployDryRunPath, http.HandlerFunc(s.serveDeploy))
 	s.jobs.AddRoutes(s.gateway)

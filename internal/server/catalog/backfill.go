@@ -16,6 +16,7 @@ import (
 // backfillStep is the transaction that checks and indexes one batch of rows.
 type backfillStep struct {
 	store       kv.Store
+	stall       *stallTimer
 	isEnforced  bool
 	ownerID     uint64
 	release     *release
@@ -42,7 +43,7 @@ func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, 
 		return nil, fmt.Errorf("read the progress of release %d: %w", s.release.ID, err)
 	case s.progress.DoneTableCount == len(s.tables) && !s.needsQueueCheck(at):
 		return nil, errBackfillEnded
-	case s.progress.OwnerID != s.ownerID && !s.progress.isOlderThan(takeoverDelay, at):
+	case s.progress.OwnerID != s.ownerID && s.stall.measure(at, encoded) < takeoverDelay:
 		return nil, errOtherOwner
 	}
 	var writes []kv.Pair

@@ -2,6 +2,8 @@ package catalog_test
 
 import (
 	"bytes"
+	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -85,4 +87,19 @@ func TestSchemaBeyondTheSizeOfAValueDeploysOrNamesItsLimit(t *testing.T) {
 	current, err := catalog.ReadSchema(c.store)
 	require.NoError(t, err)
 	require.Equal(t, "large", current.Tables[0].Name)
+}
+
+func TestBackfillIsTakenOverWhileTimestampsStandStill(t *testing.T) {
+	c := newCluster(t)
+	c.mustRegisterApp(bundles["plain"], false)
+	c.interruptUpgrade(bundles["indexed"], 1)
+	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
+	require.NoError(t, err)
+	c.store.Write(kv.Pair{
+		Key:   append(binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, at.CatalogVersion), 'p'),
+		Value: fmt.Appendf(nil, `{"ownerId":1,"updateTime":%d}`, at.Timestamp+uint64(time.Hour.Microseconds())),
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), catalogtest.Timeout)
+	defer cancel()
+	require.NoError(t, c.startGoNode(bundles["indexed"]).RegisterGoApp(ctx, false))
 }

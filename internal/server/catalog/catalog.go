@@ -57,6 +57,7 @@ type Catalog struct {
 	programs atomic.Pointer[[]*program] // most recently loaded first
 
 	changeMutex sync.Mutex // lets one task at a time advance a schema change
+	stall       stallTimer // guarded by changeMutex
 	stop        context.CancelFunc
 	maintainer  sync.WaitGroup
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
@@ -84,6 +82,7 @@ func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOw
 	defer c.changeMutex.Unlock()
 	step := backfillStep{
 		store:       c.Store,
+		stall:       &c.stall,
 		isEnforced:  current.record.IsEnforced,
 		ownerID:     c.ownerID,
 		release:     current.record.Target,
@@ -122,18 +121,14 @@ func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOw
 // relaxStalledChange ends the burden on writers of a change that no server advances, and that this one cannot.
 func (c *Catalog) relaxStalledChange(current *program, at kv.Stamp) error {
 	next := *current.record
-	var progress storedProgress
 	encoded, err := readKey(c.Store, at, getProgressKey(next.Target.ID))
-	if encoded != nil {
-		err = json.Unmarshal(encoded, &progress)
-	}
-	progress.UpdateTime = max(progress.UpdateTime, current.version)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case next.IsEnforced && progress.isOlderThan(takeoverDelay, at):
+	}
+	switch stallTime := c.stall.measure(at, encoded); {
+	case next.IsEnforced && stallTime >= takeoverDelay:
 		next.IsEnforced = false
-	case progress.isOlderThan(abandonDelay, at):
+	case stallTime >= abandonDelay:
 		reason := fmt.Sprintf("no server of the new Go version has checked rows for %v", abandonDelay)
 		next.Target, next.Refusal = nil, &refusal{ReleaseID: next.Target.ID, Reason: reason}
 	default:
@@ -143,8 +138,19 @@ func (c *Catalog) relaxStalledChange(current *program, at kv.Stamp) error {
 	return err
 }
 
-func (p *storedProgress) isOlderThan(age time.Duration, at kv.Stamp) bool {
-	return at.Timestamp >= p.UpdateTime+uint64(age.Microseconds())
+// stallTimer uses this server's clock, since timestamps stand almost still after the clocks of storage were set back.
+type stallTimer struct {
+	catalogVersion uint64
+	progress       string
+	startTime      time.Time
+}
+
+// measure returns how long this server has seen neither the catalog version nor the stored progress change.
+func (t *stallTimer) measure(at kv.Stamp, progress []byte) time.Duration {
+	if t.catalogVersion != at.CatalogVersion || t.progress != string(progress) {
+		*t = stallTimer{at.CatalogVersion, string(progress), time.Now()}
+	}
+	return time.Since(t.startTime)
 }
 
 // canActivate reports whether the servers can be expected to run the target's code at once.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"time"
+
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 )
@@ -22,4 +24,6 @@ type GoApp struct {
 	Version string
 	// AllowsBreakingChanges is DeployOptions.AllowsBreakingChanges for RegisterGoApp.
 	AllowsBreakingChanges bool
+	// StartTime is when the server started, which orders its version among others. Zero means the call of RegisterGoApp.
+	StartTime time.Time
 }

@@ -30,6 +30,8 @@ type DeployOptions struct {
 	AllowsBreakingChanges bool
 	// IsDryRun stops before anything is stored, and so before the rows are checked.
 	IsDryRun bool
+	// StartTime orders the deploy among others. It is a result of BackdateTimestamp, or 0 for the time of the call.
+	StartTime kv.Timestamp
 	// Report, if set, is called as existing rows are checked and indexed.
 	Report func(Progress)
 }
@@ -66,7 +68,9 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		}
 		return completeRelease(next, current, definition, next.Go.Tables)
 	}
-	deployment, err := (&rollout{Catalog: c, DeployOptions: options, bundle: code, extraWrites: chunks, needsPreload: needsPreload, plan: plan}).run(ctx)
+	deployment, err := (&rollout{
+		Catalog: c, DeployOptions: options, bundle: code, extraWrites: chunks, needsPreload: needsPreload, localStartTime: startTime, plan: plan,
+	}).run(ctx)
 	deployment.Functions, deployment.Tables = deployed.Functions, deployed.Tables
 	return deployment, err
 }

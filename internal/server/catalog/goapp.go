@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -77,7 +78,7 @@ func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
 		}
 	}
 	options := DeployOptions{AllowsBreakingChanges: allowRollback || c.GoApp.AllowsBreakingChanges, Report: report}
-	registration := &rollout{Catalog: c, DeployOptions: options, isRollback: allowRollback}
+	registration := &rollout{Catalog: c, DeployOptions: options, isRollback: allowRollback, localStartTime: cmp.Or(c.GoApp.StartTime, time.Now())}
 	registration.plan = registration.planGoRelease
 	deployment, err := registration.run(ctx)
 	for _, change := range deployment.Changes {
@@ -134,7 +135,7 @@ func listAppDecoderFields(definition schema.Definition) map[string][]string {
 // confirmActiveVersion lets a pending upgrade go on, unless this is a rollback.
 func (r *rollout) confirmActiveVersion(base *program) error {
 	next, history := *base.record, base.record.getGoHistory()
-	if r.isRollback && len(history.CandidateGoVersions) > 0 {
+	if r.isRollback && r.recordStartTime(&next) {
 		next.goHistory = history.retireCandidates(r.goComponent.Version)
 		if next.isUpgradingGo() {
 			next.Target, next.IsEnforced = nil, false
@@ -147,14 +148,18 @@ func (r *rollout) confirmActiveVersion(base *program) error {
 	return err
 }
 
-// recordRefusedVersion lets a later version retire this server's. Its restarts would otherwise make it current
+// recordRefusedVersion retires this server's version, or lets a later one do so. Its restarts would otherwise make it current
 // as soon as the reason for the refusal has gone.
 func (r *rollout) recordRefusedVersion(base *program) error {
 	next, version := *base.record, r.goComponent.Version
 	if next.goHistory = next.getGoHistory(); slices.Contains(next.RetiredGoVersions, version) || slices.Contains(next.CandidateGoVersions, version) {
 		return nil
 	}
-	next.CandidateGoVersions = appendVersions(next.CandidateGoVersions, version)
+	if r.StartTime <= next.GoStartTime {
+		next.RetiredGoVersions = appendVersions(next.RetiredGoVersions, version)
+	} else {
+		next.CandidateGoVersions = appendVersions(next.CandidateGoVersions, version)
+	}
 	_, err := r.publish(base, next, nil)
 	return err
 }

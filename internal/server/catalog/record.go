@@ -44,6 +44,7 @@ type record struct {
 	// DroppedIndexIDs are unused indexes that may still have entries.
 	DroppedIndexIDs []uint64 `json:"droppedIndexIds,omitempty"`
 	goHistory
+	deployOrder
 }
 
 // release is a schema and the code that runs on it.
@@ -181,8 +182,8 @@ func readRecord(store kv.Store, at kv.Stamp) (*record, error) {
 	if at.CatalogVersion == 0 {
 		return &record{}, nil
 	}
-	if at.CatalogVersion&kv.RestoringFlag != 0 {
-		return nil, function.NewError(errorcode.Unavailable, "the cluster holds an unfinished restore")
+	if err := function.CheckNotRestoring(at); err != nil {
+		return nil, err
 	}
 	encoded, err := readKey(store, at, getRecordKey(at.CatalogVersion))
 	if err == nil && encoded == nil {

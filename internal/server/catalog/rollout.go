@@ -13,8 +13,8 @@ import (
 
 const (
 	retryDelay = 100 * time.Millisecond
-	// maxOutage is how long a deploy waits for storage. A schema change that has begun outlives it.
-	maxOutage = 30 * time.Second
+	// MaxOutage is how long a deploy waits for storage. A schema change that has begun outlives it.
+	MaxOutage = 30 * time.Second
 )
 
 func (r *release) hasSameCode(other *release) bool {
@@ -30,8 +30,9 @@ type rollout struct {
 	bundle      Code // of the release, or nil if it keeps the current one
 	extraWrites []kv.Pair
 	// needsPreload makes the release a target even if no row needs a check, so that the servers load its bundle meanwhile.
-	needsPreload bool
-	isRollback   bool
+	needsPreload   bool
+	isRollback     bool
+	localStartTime time.Time
 
 	releaseID   uint64 // 0 until the release is the target or active
 	changes     []Change
@@ -49,7 +50,7 @@ func (r *rollout) run(ctx context.Context) (Deployment, error) {
 			return Deployment{ReleaseID: r.releaseID, IsUnchanged: !r.hasProposed, Changes: r.changes}, nil
 		case err == nil || errors.Is(err, kv.ErrCatalogChanged):
 			lastSuccessTime = time.Now()
-		case isRefusal || errors.Is(err, kv.ErrInvalid) || time.Since(lastSuccessTime) > maxOutage:
+		case isRefusal || errors.Is(err, kv.ErrInvalid) || time.Since(lastSuccessTime) > MaxOutage:
 			return Deployment{}, err
 		default:
 			delay = retryDelay
@@ -66,6 +67,7 @@ func (r *rollout) advance() (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	r.setStartTime(at)
 	current, err := r.getProgram(at)
 	if err != nil {
 		return 0, err
@@ -73,7 +75,7 @@ func (r *rollout) advance() (time.Duration, error) {
 	switch stored := current.record; {
 	case r.releaseID == 0:
 		err = r.propose(current, at)
-		if err != nil && r.bundle == nil && function.ToError(err).Code == errorcode.InvalidRequest {
+		if err != nil && r.bundle == nil && (errors.Is(err, errReplacedDeploy) || function.ToError(err).Code == errorcode.InvalidRequest) {
 			err = cmp.Or(r.recordRefusedVersion(current), err)
 		}
 		return 0, err
@@ -83,7 +85,7 @@ func (r *rollout) advance() (time.Duration, error) {
 	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
 		return 0, newRefusal("the schema is refused: %s", stored.Refusal.Reason)
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
-		return 0, function.NewError(errorcode.Conflict, "a later deploy replaced this one")
+		return 0, errReplacedDeploy
 	}
 	progress, isOwner, err := r.advanceChange(current, at)
 	if err == nil && progress.Table != "" && r.Report != nil {
@@ -105,10 +107,15 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 	}
 	next, err := r.plan(current)
 	switch {
-	case errors.Is(err, errAlreadyActive) || err == nil && stored.Target == nil && next.hasSameCode(&stored.Active):
+	case errors.Is(err, errAlreadyActive):
 		r.releaseID, r.isDone = stored.Active.ID, true
 		return nil
 	case err != nil:
+		return err
+	case stored.Target == nil && next.hasSameCode(&stored.Active):
+		if err = r.confirmRelease(current); err == nil {
+			r.releaseID, r.isDone = stored.Active.ID, true
+		}
 		return err
 	}
 	if r.changes, err = listChanges(&stored.Active, &next, active.code, cmp.Or(r.bundle, active.code)); err != nil {
@@ -122,10 +129,16 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 		r.hasProposed, r.isDone = true, true
 		return nil
 	case isJoining:
-		r.releaseID, r.hasProposed = stored.Target.ID, true
-		return nil
+		if err = r.confirmRelease(current); err == nil {
+			r.releaseID, r.hasProposed = stored.Target.ID, true
+		}
+		return err
 	}
-	successor := record{Active: stored.Active, Target: &next, goHistory: stored.getGoHistory()}
+	ordered := *stored
+	if !r.recordStartTime(&ordered) {
+		return errReplacedDeploy
+	}
+	successor := record{Active: stored.Active, Target: &next, goHistory: stored.getGoHistory(), deployOrder: ordered.deployOrder}
 	if r.isRollback {
 		successor.goHistory = successor.retireCandidates(next.Go.Version)
 	}
@@ -149,7 +162,7 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 func (r *record) activateTarget() record {
 	activated := *r.Target
 	activated.GoCheck = nil
-	return record{Active: activated, goHistory: r.activateVersion(r.Active.Go.Version, r.Target.Go.Version)}
+	return record{Active: activated, deployOrder: r.deployOrder, goHistory: r.activateVersion(r.Active.Go.Version, r.Target.Go.Version)}
 }
 
 func sleep(ctx context.Context, delay time.Duration) error {
