@@ -248,6 +248,24 @@ func TestStoreWithoutAnInventoryNeedsItsManifestMarker(t *testing.T) {
 	require.ErrorContains(t, err, "marker.manifest")
 }
 
+func TestKnownIssueDamagedStoreWithoutAnInventoryOpens(t *testing.T) {
+	w := newStoreWriter(t, 1)
+	w.writePairs(5, 100)
+	require.NoError(t, w.engine.Close())
+	files := readStoreFiles(t, w.fileSystem)
+	maps.DeleteFunc(files, func(path string, _ []byte) bool {
+		return strings.Contains(path, inventoryName) || filepath.Dir(path) == testStoreDirectory && strings.HasSuffix(path, ".log")
+	})
+	var violation error
+	if e, err := openTestStore(files.buildFileSystem(t)); err == nil {
+		if pairs := readContents(t, e); len(pairs) < len(w.pairs) {
+			violation = fmt.Errorf("the store opened with %d of %d synced pairs", len(pairs), len(w.pairs))
+		}
+		require.NoError(t, e.Close())
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 // The record of the open segment's length is not synced, so after a power loss only the peers can detect this.
 func TestKnownIssueSegmentTruncatedAfterAPowerLossOpens(t *testing.T) {
 	w := newStoreWriter(t, 1)

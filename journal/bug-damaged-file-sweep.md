@@ -1,0 +1,9 @@
+# Each kind of damage to each file of a node
+
+**Found by** an independent test of damaged disks. Of 874 cases on real processes, 14 gave wrong data and 6 a panic.
+
+**Cause, fix and cost.** See [bug-manifest-bit-flip.md](bug-manifest-bit-flip.md).
+
+With the same three seeds, 931 of 1,089 cases then exited with the name of the file, 146 were exact, and 12 were rebuilt.
+
+**Test.** `TestStoreWithADamagedFileIsRefusedOrComplete` is a seeded sweep of one store in memory.
