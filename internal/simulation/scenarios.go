@@ -41,7 +41,7 @@ func listScenarios() []scenario {
 			w.runServerFault(f, choose(w, w.servers...), singleFaultDuration)
 		}})
 	}
-	return append(append(scenarios, scriptedScenarios...), scenario{"zone-loss-during-move", useThreeZones, runZoneLossDuringMove})
+	return append(scenarios, scriptedScenarios...)
 }
 
 // ListScenarios returns the names that Options.Scenario accepts.

@@ -83,6 +83,7 @@ var scriptedScenarios = []scenario{
 	{"copied-cluster", useFixedLayout, func(w *world) { w.runCopiedCluster(false) }},
 	{"copied-cluster-with-lost-disk", useFixedLayout, func(w *world) { w.runCopiedCluster(true) }},
 	{"stalled-commits", nil, runStalledCommits},
+	{"zone-loss-during-move", useThreeZones, runZoneLossDuringMove},
 }
 
 func useFixedLayout(w *world) {
