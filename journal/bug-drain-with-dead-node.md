@@ -12,3 +12,7 @@
 **Cost.** None. A new system leader still restarts the repair delay of a dead node.
 
 **Test.** `TestNewSystemLeaderDoesNotTakeADeadNodeForLive`.
+
+**Failed attempt.** The first fix counted critical regions only for live nodes. When `--timeout` cut the wait for reports short, the draining node looked
+dead, and so drained: 2 of 4 repeated runs of the two drain cases showed it. Every voter counts, and such a status is discarded.
+`TestNodeWithoutAFreshReportIsNotDrainedUnlessTheOthersHaveAMajority` shows it.

@@ -22,7 +22,7 @@ func newNodeCommand() *cobra.Command {
 			name: "drain", summary: "Move leadership off a node, and wait until it can be stopped without a pause",
 			state: wire.StoreRecord_DRAINING, timeout: 5 * time.Minute,
 			remainingNoun:  "regions that need it as their leader or for their majority",
-			countRemaining: func(node health.Node) int { return max(node.LeaderCount, node.CriticalRegionCount) },
+			countRemaining: countRegionsThatNeedNode,
 			outcome:        "is drained; run \"readset node undrain\" when it is back",
 		}),
 		newNodeStateCommand(nodeStateChange{
@@ -37,6 +37,10 @@ func newNodeCommand() *cobra.Command {
 			outcome: "is decommissioned; stop it and delete its data directory",
 		}),
 	)
+}
+
+func countRegionsThatNeedNode(node health.Node) int {
+	return max(node.LeaderCount, node.CriticalRegionCount)
 }
 
 func printNodes(session *adminSession, cluster *health.Cluster) error {
@@ -98,11 +102,14 @@ func (c nodeStateChange) waitUntilDone(session *adminSession, store *wire.StoreR
 		if err != nil {
 			return err
 		}
+		if session.getRemainingTimeout() == 0 { // the deadline has cut the wait for reports short
+			break
+		}
 		remaining := c.describeRemaining(health.Assess(status), store)
 		if remaining == "" {
 			return nil
 		}
-		if remaining != printed && session.getRemainingTimeout() > 0 { // the deadline cuts the wait for reports short
+		if remaining != printed {
 			printed = remaining
 			fmt.Fprintln(session.command.ErrOrStderr(), remaining)
 		}

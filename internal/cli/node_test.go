@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/health"
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -22,4 +23,24 @@ func TestDecommissioningCountsOnlyLiveNodesAsRemaining(t *testing.T) {
 	status.Stores[3].SilenceMillis = 5000
 	require.ErrorContains(t, checkDecommissioning(0), "would leave 2 storage nodes for 3 replicas: add a node first, or bring back n4")
 	require.NoError(t, checkDecommissioning(3), "the dead node itself can be retired")
+}
+
+// A wait for fresh reports that reaches its deadline leaves running nodes without one.
+func TestNodeWithoutAFreshReportIsNotDrainedUnlessTheOthersHaveAMajority(t *testing.T) {
+	status, replicas := &wire.Status{Info: &wire.ClusterInfo{ReplicationFactor: 3}}, []*wire.Replica{{StoreId: 1}, {StoreId: 2}, {StoreId: 3}}
+	for _, replica := range replicas {
+		status.Stores = append(status.Stores, &wire.StoreStatus{Record: &wire.StoreRecord{Id: replica.StoreId}})
+	}
+	for _, region := range []*wire.Region{{Id: wire.SystemRegionID}, {Id: 2, Start: kv.KeySpace.Start, End: kv.KeySpace.End}} {
+		region.Replicas = replicas
+		status.Regions = append(status.Regions, &wire.RegionReport{Region: region, LeaderStoreId: 2})
+	}
+	drained := status.Stores[0].Record
+	drained.State = wire.StoreRecord_DRAINING
+	drain := nodeStateChange{state: drained.State, countRemaining: countRegionsThatNeedNode}
+	for _, store := range status.Stores[1:] {
+		require.NotEmpty(t, drain.describeRemaining(health.Assess(status), drained))
+		store.Report = &wire.StoreReport{}
+	}
+	require.Empty(t, drain.describeRemaining(health.Assess(status), drained))
 }

@@ -175,7 +175,8 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 		ByteCount: report.ByteCount, WritesPerSecond: report.WritesPerSecond, IsChanging: report.IsChanging,
 		Voters: []string{}, Learners: []string{}, Start: report.Region.Start,
 	}
-	var liveVoters, caughtUpVoters []*Node
+	var voters, caughtUpVoters []*Node
+	liveVoterCount := 0
 	var zones []string
 	leader := nodesByID[report.LeaderStoreId]
 	hasLeader := leader != nil && leader.IsLive
@@ -190,12 +191,11 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 		if node.IsLive && hasLeader && !slices.Contains(report.LaggingStoreIds, replica.StoreId) {
 			caughtUpVoters = append(caughtUpVoters, node)
 		}
-		if node.IsLive {
-			liveVoters = append(liveVoters, node)
+		if voters = append(voters, node); node.IsLive {
+			liveVoterCount++
 		}
 	}
-	liveVoterCount := len(liveVoters)
-	h.assessMajority(len(region.Voters)/2+1, liveVoters, caughtUpVoters)
+	h.assessMajority(voters, caughtUpVoters)
 	if spread.CanImprove(zones) {
 		h.unspreadRegionCount++
 	}
@@ -216,9 +216,10 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 }
 
 // assessMajority finds the nodes that one region depends on. A draining node may stop at any time, so it does not count.
-func (h *Cluster) assessMajority(quorumSize int, liveVoters, caughtUpVoters []*Node) {
+func (h *Cluster) assessMajority(voters, caughtUpVoters []*Node) {
+	quorumSize := len(voters)/2 + 1
 	staying := slices.DeleteFunc(slices.Clone(caughtUpVoters), func(node *Node) bool { return node.StoreState == wire.StoreRecord_DRAINING })
-	for _, node := range liveVoters {
+	for _, node := range voters { // a silent one may be running
 		if len(staying) < quorumSize || len(staying) == quorumSize && slices.Contains(staying, node) {
 			node.CriticalRegionCount++
 		}

@@ -72,7 +72,7 @@ func TestAssessCountsTheRegionsThatNeedANode(t *testing.T) {
 	for _, node := range Assess(status).Nodes {
 		counts = append(counts, node.CriticalRegionCount)
 	}
-	require.Equal(t, []int{3, 3, 0, 0}, counts)
+	require.Equal(t, []int{3, 3, 1, 0}, counts, "the silent node is needed until its region has another leader")
 }
 
 func TestProbesTellALostMajorityFromAMissingLeader(t *testing.T) {
