@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize/english"
@@ -65,6 +66,10 @@ func newExportCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "Exported %s of %s at timestamp %d.\n",
 				english.Plural(summary.RowCount, "row", ""), english.Plural(summary.TableCount, "table", ""), summary.Timestamp)
+			if len(summary.RowsInDoubt) > 0 {
+				command.PrintErrf("The export leaves out the transactions whose outcome only an unavailable region knows. They write %s:\n%s\n",
+					english.Plural(len(summary.RowsInDoubt), "row", ""), strings.Join(summary.RowsInDoubt, "\n"))
+			}
 			return nil
 		},
 	}

@@ -61,6 +61,9 @@ type ReadRange struct {
 	Span    Span
 	Reverse bool
 	Limit   int // maximum pair count; 0 means as many as fit in one reply
+	// IgnoresLocks reads as if the transactions that still lock keys at the stamp had aborted. The result is exact only if
+	// it has no LockedKeys.
+	IgnoresLocks bool
 }
 
 // ReadResult holds pairs in scan order.
@@ -70,6 +73,8 @@ type ReadResult struct {
 	// size bound or a region boundary, and Pairs is complete for [Span.Start, ResumeKey), or for
 	// [ResumeKey, Span.End) in reverse. That part is never an empty range.
 	ResumeKey []byte
+	// LockedKeys are the keys of that part whose locks were ignored.
+	LockedKeys [][]byte
 }
 
 // Priority orders transactions for wait-die. It stays the same across retries; lower is older.

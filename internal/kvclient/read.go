@@ -123,9 +123,10 @@ func (r *reader) startReads() {
 		body := read.message.GetRead()
 		read.indexes = append(read.indexes, index)
 		body.Ranges = append(body.Ranges, &wire.ReadRange{
-			Span:    wire.NewSpan(readRange.Span.Intersect(leader.Region.GetSpan())),
-			Reverse: readRange.Reverse,
-			Limit:   uint32(min(max(readRange.Limit, 0), 1<<30)),
+			Span:         wire.NewSpan(readRange.Span.Intersect(leader.Region.GetSpan())),
+			Reverse:      readRange.Reverse,
+			IgnoresLocks: readRange.IgnoresLocks,
+			Limit:        uint32(min(max(readRange.Limit, 0), 1<<30)),
 		})
 		return true
 	})
@@ -158,7 +159,7 @@ func (r *reader) collectAnswers() error {
 
 // convertResult sets ResumeKey also if the range continues in another region.
 func convertResult(result *wire.ReadResult, readRange kv.ReadRange, region *wire.Region) kv.ReadResult {
-	converted := kv.ReadResult{Pairs: slices.Collect(kv.PackedPairs(result.Pairs).All())}
+	converted := kv.ReadResult{Pairs: slices.Collect(kv.PackedPairs(result.Pairs).All()), LockedKeys: result.LockedKeys}
 	switch span := readRange.Span.Intersect(kv.KeySpace); {
 	case len(result.ResumeKey) > 0:
 		converted.ResumeKey = result.ResumeKey

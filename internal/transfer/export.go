@@ -35,6 +35,7 @@ type Exporter struct {
 type ExportSummary struct {
 	Timestamp            kv.Timestamp
 	TableCount, RowCount int
+	RowsInDoubt          []string // see bulk.ExportEvent.RowInDoubt
 }
 
 // Export writes the tables, or all tables if none is named. After an error the outputs are partial.
@@ -68,6 +69,8 @@ func (e *Exporter) Export(ctx context.Context, tableNames []string) (summary Exp
 		case event.Table != nil:
 			output, err = e.openTable(event.Table)
 			summary.TableCount++
+		case event.RowInDoubt != "":
+			summary.RowsInDoubt = append(summary.RowsInDoubt, event.RowInDoubt)
 		case event.Timestamp == 0:
 			err = errors.New(event.Error)
 		default:

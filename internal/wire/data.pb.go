@@ -371,6 +371,7 @@ type ReadRange struct {
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	Reverse       bool                   `protobuf:"varint,2,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	IgnoresLocks  bool                   `protobuf:"varint,4,opt,name=ignores_locks,json=ignoresLocks,proto3" json:"ignores_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +427,13 @@ func (x *ReadRange) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ReadRange) GetIgnoresLocks() bool {
+	if x != nil {
+		return x.IgnoresLocks
+	}
+	return false
+}
+
 // ReadReply answers a non-empty prefix of Read.ranges. Ask again for the rest.
 type ReadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -476,6 +484,7 @@ type ReadResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pairs         []byte                 `protobuf:"bytes,1,opt,name=pairs,proto3" json:"pairs,omitempty"` // kv.PackedPairs
 	ResumeKey     []byte                 `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	LockedKeys    [][]byte               `protobuf:"bytes,3,rep,name=locked_keys,json=lockedKeys,proto3" json:"locked_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +533,13 @@ func (x *ReadResult) GetResumeKey() []byte {
 	return nil
 }
 
+func (x *ReadResult) GetLockedKeys() [][]byte {
+	if x != nil {
+		return x.LockedKeys
+	}
+	return nil
+}
+
 var File_data_proto protoreflect.FileDescriptor
 
 const file_data_proto_rawDesc = "" +
@@ -558,18 +574,21 @@ const file_data_proto_rawDesc = "" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12$\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0e.readset.StampR\x05stamp\x12*\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x12.readset.ReadRangeR\x06ranges\x123\n" +
-	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"^\n" +
+	"\x15required_confirmation\x18\x04 \x01(\x04R\x14requiredConfirmation\"\x83\x01\n" +
 	"\tReadRange\x12!\n" +
 	"\x04span\x18\x01 \x01(\v2\r.readset.SpanR\x04span\x12\x18\n" +
 	"\areverse\x18\x02 \x01(\bR\areverse\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\":\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12#\n" +
+	"\rignores_locks\x18\x04 \x01(\bR\fignoresLocks\":\n" +
 	"\tReadReply\x12-\n" +
-	"\aresults\x18\x01 \x03(\v2\x13.readset.ReadResultR\aresults\"A\n" +
+	"\aresults\x18\x01 \x03(\v2\x13.readset.ReadResultR\aresults\"b\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05pairs\x18\x01 \x01(\fR\x05pairs\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x02 \x01(\fR\tresumeKeyB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"resume_key\x18\x02 \x01(\fR\tresumeKey\x12\x1f\n" +
+	"\vlocked_keys\x18\x03 \x03(\fR\n" +
+	"lockedKeysB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_data_proto_rawDescOnce sync.Once

@@ -2,22 +2,29 @@ package bulk
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
 )
 
 // writeTimeout ends the export, and the protection of its snapshot, of a client that stops reading.
 const writeTimeout = 10 * time.Minute
 
+// recoveryTime outlasts the time that the outcome of a transaction takes from one available region to the others.
+const recoveryTime = 2 * time.Second
+
 // ExportEvent has one field set. The last event of a complete export has Timestamp.
 type ExportEvent struct {
-	Table     *schema.TableDefinition `json:"table,omitempty"` // its rows follow
-	Error     string                  `json:"error,omitempty"`
-	Timestamp kv.Timestamp            `json:"timestamp,omitempty"`
+	Table *schema.TableDefinition `json:"table,omitempty"` // its rows follow
+	// RowInDoubt names a row that lacks the write of a transaction whose outcome depends on an unavailable region.
+	RowInDoubt string       `json:"rowInDoubt,omitempty"`
+	Error      string       `json:"error,omitempty"`
+	Timestamp  kv.Timestamp `json:"timestamp,omitempty"`
 }
 
 // snapshotProtector is a kv.Store that collects garbage, and can be asked to wait.
@@ -44,34 +51,95 @@ func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request)
 		defer release()
 	}
 	writer.Header().Set("Content-Type", "application/jsonl")
-	last := ExportEvent{Timestamp: at.Timestamp}
+	reader := snapshotReader{store: s.Store, at: at}
 	for position, exported := range current.Tables {
 		if len(names) > 0 && !slices.Contains(names, exported.Name) {
 			continue
 		}
-		err := json.NewEncoder(writer).Encode([]ExportEvent{{Table: &current.Definition.Tables[position]}})
+		err = json.NewEncoder(writer).Encode([]ExportEvent{{Table: &current.Definition.Tables[position]}})
 		if err == nil {
-			err = s.writeRows(writer, at, exported)
+			err = writeRows(writer, &reader, exported)
 		}
 		if err != nil {
-			last = ExportEvent{Error: err.Error()}
 			break
 		}
 	}
-	_ = json.NewEncoder(writer).Encode([]ExportEvent{last}) // a client that misses it reports the failure
+	if err == nil {
+		err = reader.checkDoubts()
+	}
+	events := []ExportEvent{{Timestamp: at.Timestamp}}
+	if err != nil {
+		events[0] = ExportEvent{Error: err.Error()}
+	} else {
+		events = append(reader.doubtEvents, events...)
+	}
+	for _, event := range events {
+		_ = json.NewEncoder(writer).Encode([]ExportEvent{event}) // a client that misses the last reports the failure
+	}
 	return nil
 }
 
-// writeRows reads past the cache, which an export would only flush.
-func (s *Service) writeRows(writer http.ResponseWriter, at kv.Stamp, exported *schema.Table) error {
+// snapshotReader reads past the cache, which an export would only flush.
+//
+// A lock that outlasts storageTimeout waits for a region without a majority, which may never return. The reader then leaves
+// out the transactions that hold such locks. No available region has applied one of them, or recovery would have ended it,
+// and nothing has read their writes, so the other transactions are a consistent snapshot.
+type snapshotReader struct {
+	store        kv.Store
+	at           kv.Stamp
+	ignoresLocks bool
+	lockedKeys   []kv.ReadRange
+	doubtEvents  []ExportEvent
+}
+
+func (r *snapshotReader) readPage(exported *schema.Table, span kv.Span) (kv.ReadResult, error) {
+	results, err := r.store.Read(r.at, []kv.ReadRange{{Span: span, IgnoresLocks: r.ignoresLocks}}, storageTimeout)
+	if errors.Is(err, kv.ErrUnavailable) && !r.ignoresLocks {
+		r.ignoresLocks = true
+		return r.readPage(exported, span)
+	} else if err != nil {
+		return kv.ReadResult{}, err
+	}
+	for _, key := range results[0].LockedKeys {
+		r.lockedKeys = append(r.lockedKeys, kv.ReadRange{Span: kv.Span{Start: key}, IgnoresLocks: true})
+		r.doubtEvents = append(r.doubtEvents, ExportEvent{RowInDoubt: describeRow(exported, key)})
+	}
+	return results[0], nil
+}
+
+// checkDoubts fails if an ignored lock has ended, since a later page may then have another write of its transaction.
+func (r *snapshotReader) checkDoubts() error {
+	if r.lockedKeys == nil {
+		return nil
+	}
+	time.Sleep(recoveryTime)
+	results, err := r.store.Read(r.at, r.lockedKeys, storageTimeout)
+	if slices.ContainsFunc(results, func(result kv.ReadResult) bool { return len(result.LockedKeys) == 0 }) {
+		return errors.New("a transaction in doubt was decided during the export; run it again")
+	}
+	return err
+}
+
+// describeRow returns text such as loads["L1"].
+func describeRow(exported *schema.Table, key []byte) string {
+	text := append([]byte(exported.Name), '[')
+	for rest, isValid := key[len(exported.Primary.Prefix):], true; isValid && len(rest) > 0; {
+		var component value.Value
+		component, rest, isValid = value.CutKey(rest)
+		text = append(component.AppendJSON(text), ',')
+	}
+	return string(value.CloseList(text, ']'))
+}
+
+func writeRows(writer http.ResponseWriter, reader *snapshotReader, exported *schema.Table) error {
 	var lines []byte
 	for span := exported.Primary.GetSpan(); span.Start != nil; {
-		results, err := s.Store.Read(at, []kv.ReadRange{{Span: span}}, storageTimeout)
+		page, err := reader.readPage(exported, span)
 		if err != nil {
 			return err
 		}
 		lines = lines[:0]
-		for _, row := range results[0].Pairs {
+		for _, row := range page.Pairs {
 			if lines, err = exported.AppendRowJSON(lines, row.Value); err != nil {
 				return err
 			}
@@ -83,7 +151,7 @@ func (s *Service) writeRows(writer http.ResponseWriter, at kv.Stamp, exported *s
 		if _, err := writer.Write(lines); err != nil {
 			return err
 		}
-		span.Start = results[0].ResumeKey
+		span.Start = page.ResumeKey
 	}
 	return nil
 }

@@ -34,7 +34,30 @@ func (s *pagingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Dura
 	return s.Store.Read(at, ranges, timeout)
 }
 
-func TestExportIsOneSnapshotOrFails(t *testing.T) {
+// doubtingStore has a lock on the first row of each table, for as long as isLocked holds.
+type doubtingStore struct {
+	kv.Store
+	isLocked func(kv.ReadRange) bool
+}
+
+func (s *doubtingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	results, err := s.Store.Read(at, ranges, timeout)
+	for index, result := range results {
+		if ranges[index].Span.Start[0] != kv.TablePrefix || len(result.Pairs) == 0 || !s.isLocked(ranges[index]) {
+			continue
+		}
+		if !ranges[index].IgnoresLocks {
+			return nil, kv.ErrUnavailable
+		}
+		results[index].LockedKeys = [][]byte{result.Pairs[0].Key}
+	}
+	return results, err
+}
+
+const original = `{"id":1,"balance":5}` + "\n" + `{"id":2,"balance":5}` + "\n"
+
+// startAccounts serves the tables first and second, each with the rows of original.
+func startAccounts(t *testing.T, store kv.Store) (send transfer.SendRequest, writeRows func(rows string) bool) {
 	type account struct {
 		ID      int `json:"id"`
 		Balance int `json:"balance"`
@@ -44,13 +67,12 @@ func TestExportIsOneSnapshotOrFails(t *testing.T) {
 	readset.NewTable[account](app, "first", "id")
 	readset.NewTable[account](app, "second", "id")
 	config := servertest.NewConfig()
-	store := &pagingStore{Store: config.Store}
 	var err error
 	config.Store = store
 	config.GoApp, err = app.Build()
 	require.NoError(t, err)
 	url := servertest.Start(t, config).GetURL()
-	send := func(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	send = func(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
 		request, err := http.NewRequestWithContext(ctx, method, url+path, body)
 		if err != nil {
 			return nil, err
@@ -62,7 +84,7 @@ func TestExportIsOneSnapshotOrFails(t *testing.T) {
 		}
 		return response.Body, nil
 	}
-	writeRows := func(rows string) (isWritten bool) {
+	writeRows = func(rows string) (isWritten bool) {
 		for _, table := range []string{"first", "second"} {
 			importer := transfer.Importer{Send: send, Mode: bulk.Replace, Report: func(transfer.Progress) {}}
 			source := &transfer.Source{TableName: table, Content: io.NewSectionReader(strings.NewReader(rows), 0, int64(len(rows)))}
@@ -72,9 +94,28 @@ func TestExportIsOneSnapshotOrFails(t *testing.T) {
 		}
 		return true
 	}
-	const original = `{"id":1,"balance":5}` + "\n" + `{"id":2,"balance":5}` + "\n"
 	require.Eventually(t, func() bool { return writeRows(original) }, time.Minute, 10*time.Millisecond)
+	return send, writeRows
+}
 
+func TestExportLeavesOutOnlyTransactionsThatStayInDoubt(t *testing.T) {
+	store := &doubtingStore{Store: servertest.NewConfig().Store, isLocked: func(kv.ReadRange) bool { return true }}
+	send, _ := startAccounts(t, store)
+	var output bytes.Buffer
+	exporter := transfer.Exporter{Send: send, OpenOutput: func(string) (io.Writer, error) { return &output, nil }}
+	summary, err := exporter.Export(t.Context(), nil)
+	require.NoError(t, err)
+	require.Equal(t, original+original, output.String())
+	require.Equal(t, []string{"first[1]", "second[1]"}, summary.RowsInDoubt)
+
+	store.isLocked = func(read kv.ReadRange) bool { return !read.Span.IsPoint() }
+	_, err = exporter.Export(t.Context(), nil)
+	require.ErrorContains(t, err, "was decided during the export")
+}
+
+func TestExportIsOneSnapshotOrFails(t *testing.T) {
+	store := &pagingStore{Store: servertest.NewConfig().Store}
+	send, writeRows := startAccounts(t, store)
 	var output bytes.Buffer
 	exporter := transfer.Exporter{Send: send, OpenOutput: func(string) (io.Writer, error) { return &output, nil }}
 	store.beforeRead = func() error {
@@ -83,7 +124,7 @@ func TestExportIsOneSnapshotOrFails(t *testing.T) {
 		}
 		return nil
 	}
-	_, err = exporter.Export(t.Context(), nil)
+	_, err := exporter.Export(t.Context(), nil)
 	require.NoError(t, err)
 	require.Equal(t, original+original, output.String())
 

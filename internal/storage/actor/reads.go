@@ -168,9 +168,19 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 	}
 	// The reply has the ranges before the first that is blocked, each clipped before its first locked key.
 	ranges := make([]kv.ReadRange, 0, len(request.GetRanges()))
+	var lockedKeys [][]byte
 	for _, requested := range request.GetRanges() {
 		clipped := kv.ReadRange{Span: requested.Span.ToKV(), Reverse: requested.Reverse, Limit: int(requested.Limit)}
-		blocker, isLocked := l.transactions.ClipRead(&clipped, timestamp)
+		var blocker txn.Blocker
+		var isLocked bool
+		if requested.IgnoresLocks {
+			l.transactions.VisitLockedKeys(clipped.Span, timestamp, func(key []byte, _ txn.Blocker) bool {
+				lockedKeys = append(lockedKeys, key)
+				return true
+			})
+		} else {
+			blocker, isLocked = l.transactions.ClipRead(&clipped, timestamp)
+		}
 		isLeaving := !isLocked && l.split.blocks(clipped.Span, timestamp)
 		switch {
 		case !isLocked && !isLeaving:
@@ -187,11 +197,12 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 		break
 	}
 	read.isDone = true
-	l.startReadJob(read.to, request, ranges)
+	slices.SortFunc(lockedKeys, bytes.Compare)
+	l.startReadJob(read.to, request, ranges, slices.CompactFunc(lockedKeys, bytes.Equal))
 }
 
 // startReadJob reads outside the region's actor, since the rows may be on disk, or behind many deleted ones.
-func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv.ReadRange) {
+func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv.ReadRange, lockedKeys [][]byte) {
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
 	t.Metrics.ReadCount.Inc()
 	l.table.ReadPool.AddTo(&l.readFlow, batch.JobFunc(func(*batch.Worker) {
@@ -202,12 +213,12 @@ func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv
 		case l.dataVersion.Load() != dataVersion:
 			t.Reply(to, wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d changed during a read", l.regionID).ToMessage())
 		default:
-			t.Reply(to, &wire.Message{Body: &wire.Message_ReadReply{ReadReply: newReadReply(request, ranges, results)}})
+			t.Reply(to, &wire.Message{Body: &wire.Message_ReadReply{ReadReply: newReadReply(request, ranges, results, lockedKeys)}})
 		}
 	}))
 }
 
-func newReadReply(request *wire.Read, ranges []kv.ReadRange, results []kv.ReadResult) *wire.ReadReply {
+func newReadReply(request *wire.Read, ranges []kv.ReadRange, results []kv.ReadResult, lockedKeys [][]byte) *wire.ReadReply {
 	reply, converted := &wire.ReadReply{Results: make([]*wire.ReadResult, len(results))}, make([]wire.ReadResult, len(results))
 	for index, result := range results {
 		switch clipped, requested := ranges[index].Span, request.Ranges[index].Span; {
@@ -218,6 +229,11 @@ func newReadReply(request *wire.Read, ranges []kv.ReadRange, results []kv.ReadRe
 			result.ResumeKey = clipped.End
 		}
 		converted[index].Pairs, converted[index].ResumeKey = kv.PackPairs(result.Pairs), result.ResumeKey
+		for _, key := range lockedKeys {
+			if ranges[index].Span.Contains(key) && (result.ResumeKey == nil || ranges[index].Reverse == (bytes.Compare(key, result.ResumeKey) >= 0)) {
+				converted[index].LockedKeys = append(converted[index].LockedKeys, key)
+			}
+		}
 		reply.Results[index] = &converted[index]
 	}
 	return reply
