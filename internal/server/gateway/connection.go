@@ -61,6 +61,7 @@ func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 	}
 	c := &connection{gateway: g, principal: principal, account: account{key: getIdentityKey(principal)}, subscriptions: map[uint64]*subscription{}}
 	c.flow.IsCaller = true
+	c.acceptsParts = request.URL.Query().Get("parts") == "true"
 	if failure := g.admit(&c.account, usage{resourceConnections: 1}); failure != nil {
 		WriteError(writer, failure, false)
 		return
@@ -324,7 +325,7 @@ func (c *connection) advance(id, label uint64) {
 	s.awaitLabel(label)
 	handle, isBehind := s.binding.handle, s.latestLabel < label
 	c.notify(s, promptly)
-	if isBehind {
+	if isBehind && handle != nil { // a binding that is still starting gets a fresh label
 		handle.Advance()
 	}
 }

@@ -113,6 +113,7 @@ type testServer struct {
 	*Gateway
 	t            testing.TB
 	store        *kvtest.Store
+	catalog      *functiontest.Catalog
 	url          string
 	isOverloaded atomic.Bool // refuses mutations
 }
@@ -146,7 +147,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	s := &testServer{t: t, store: store, url: "http://" + listener.Addr().String()}
+	s := &testServer{t: t, store: store, catalog: &catalog, url: "http://" + listener.Addr().String()}
 	executor := mutation.NewExecutor(transactor, refusingCatalog{&catalog, &s.isOverloaded}, pool)
 	s.Gateway = New(Config{
 		Pool: pool, Scheduler: queries, Executor: executor, Authenticator: authenticator, OriginPolicy: origins,
@@ -240,9 +241,11 @@ type rawSocket struct {
 	lines  []string
 }
 
-func (s *testServer) dial() *rawSocket {
+func (s *testServer) dial() *rawSocket { return s.dialPath(protocol.SyncPath) }
+
+func (s *testServer) dialPath(path string) *rawSocket {
 	dialer := ws.Dialer{TLSConfig: &tls.Config{InsecureSkipVerify: true}}
-	conn, buffered, _, err := dialer.Dial(s.t.Context(), strings.Replace(s.url, "http", "ws", 1)+protocol.SyncPath)
+	conn, buffered, _, err := dialer.Dial(s.t.Context(), strings.Replace(s.url, "http", "ws", 1)+path)
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = conn.Close() })
 	if buffered == nil {

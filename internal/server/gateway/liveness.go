@@ -135,7 +135,7 @@ func (c *connection) checkLiveness(now, period time.Duration) (remaining time.Du
 	readSilence := now - time.Duration(c.lastReadTime.Load())
 	isRefusing := c.gateway.isRefusing.Load() || c.gateway.isIsolated.Load()
 	c.mutex.Lock()
-	if readSilence >= timeouts.Silence {
+	if min(readSilence, now-c.lastAcceptTime) >= timeouts.Silence { // a ping waits behind the backlog
 		c.queueClose("silent", ws.StatusPolicyViolation)
 	}
 	c.checkWriteTimeout(now)

@@ -37,8 +37,11 @@ type output struct {
 
 	// blockTime is when the client last accepted bytes of the socket's backlog, or when that began.
 	blockTime time.Duration
+	// lastAcceptTime is when the client last accepted such bytes.
+	lastAcceptTime time.Duration
 
 	queuedUrgency urgency // of the flush that the gateway will make, or 0
+	acceptsParts  bool    // see writeLeadingParts
 	isBlocked     bool    // the socket has a backlog, so nothing more is encoded
 	hasRemainder  bool    // there is output that the connection's job must write
 	isClosing     bool    // a close frame is queued or written, and nothing may follow it
@@ -168,6 +171,7 @@ func (c *connection) writeBacklog() {
 	}
 	if c.isBlocked = c.socket.hasBacklog(); count > 0 {
 		c.blockTime = c.gateway.getTime()
+		c.lastAcceptTime = c.blockTime
 	}
 	c.trimOutputCharge()
 }
@@ -191,22 +195,27 @@ func (c *connection) writeBatch() {
 	if !c.isClosing {
 		*buffer = c.appendUpdates(*buffer)
 	}
-	start := maxHeaderBytes
-	if len(*buffer) > maxHeaderBytes {
-		start = putTextHeader(*buffer)
-		c.lastWriteTime = c.gateway.getTime()
-	}
+	messageBytes := len(*buffer)
 	*buffer = append(*buffer, c.controlFrames...)
 	c.controlFrames = nil
-	if frames := (*buffer)[start:]; len(frames) > 0 {
-		if _, err := c.stream.Write(frames); err != nil {
+	lastPart, err := c.writeLeadingParts((*buffer)[:messageBytes])
+	start := maxHeaderBytes
+	if len(lastPart) > maxHeaderBytes {
+		start = putHeader(lastPart, ws.OpText)
+		c.lastWriteTime = c.gateway.getTime()
+	}
+	if byteCount := len(*buffer) - start; byteCount > 0 {
+		if err == nil {
+			_, err = c.stream.Write((*buffer)[messageBytes-len(lastPart)+start:])
+		}
+		if err != nil {
 			c.abort("closed")
 		}
 		if c.isBlocked = c.socket.hasBacklog(); c.isBlocked {
-			c.blockTime, c.backlogBytes = c.gateway.getTime(), len(frames)
+			c.blockTime, c.backlogBytes = c.gateway.getTime(), byteCount
 		}
 		c.gateway.metrics.writes.Inc()
-		c.gateway.metrics.writtenBytes.Add(float64(len(frames)))
+		c.gateway.metrics.writtenBytes.Add(float64(byteCount))
 	}
 	putBuffer(buffer)
 	c.trimOutputCharge()
@@ -241,9 +250,9 @@ func (c *connection) takeDirty() *subscription {
 	return s
 }
 
-// putTextHeader writes the header of a text frame before the payload at maxHeaderBytes, and returns
+// putHeader writes the header of a frame before the payload at maxHeaderBytes, and returns
 // the header's offset. ws.WriteHeader would allocate.
-func putTextHeader(buffer []byte) (start int) {
+func putHeader(buffer []byte, opCode ws.OpCode) (start int) {
 	switch length := len(buffer) - maxHeaderBytes; {
 	case length < 126:
 		start = maxHeaderBytes - 2
@@ -256,7 +265,7 @@ func putTextHeader(buffer []byte) (start int) {
 		buffer[1] = 127
 		binary.BigEndian.PutUint64(buffer[2:], uint64(length))
 	}
-	buffer[start] = 0x80 | byte(ws.OpText) // the final fragment
+	buffer[start] = 0x80 | byte(opCode) // the final fragment
 	return start
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -126,6 +127,15 @@ func (s *socket) send(data []byte) (sentCount int, err error) {
 		return sentCount, nil
 	}
 	return sentCount, err
+}
+
+// growBacklog makes room for byteCount more bytes in a backlog that has begun, so that many writes do not each copy it.
+func (s *socket) growBacklog(byteCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.backlog) > 0 {
+		s.backlog = slices.Grow(s.backlog, byteCount)
+	}
 }
 
 func (s *socket) hasBacklog() bool {

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/protocol"
@@ -11,6 +13,13 @@ import (
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/scheduler"
+)
+
+// A resumed subscription that the deployed code refuses is tried again after restartDelay, and restartDelayPerByte for the
+// arguments that each try validates.
+const (
+	restartDelay        = 500 * time.Millisecond
+	restartDelayPerByte = 10 * time.Microsecond
 )
 
 // subscriber is the transport of subscriptions: a WebSocket or an event stream. Its lock guards
@@ -53,6 +62,10 @@ type binding struct {
 	isAdmin      bool
 	isResumed    bool
 	handle       schedulerHandle // guarded by the subscriber's lock
+	// restart starts another binding for the same caller. It is set if isResumed.
+	restart func(*binding)
+	// refusal is the last one that an earlier binding has reported.
+	refusal *function.Error
 
 	// Only DeliverResults uses these fields.
 	memberIDs  []uint64 // of the values in groupValue
@@ -94,6 +107,9 @@ func (b *binding) start(queries *scheduler.Scheduler, principal auth.Principal) 
 		return
 	}
 	calls := b.subscription.calls
+	if b.isResumed {
+		b.restart = func(next *binding) { next.start(queries, principal) }
+	}
 	b.subscriber.unlock()
 	handle, err := b.subscribe(queries, calls, principal)
 	if err != nil {
@@ -216,10 +232,36 @@ func (b *binding) DeliverStale(string) {
 func (b *binding) DeliverError(failure *function.Error, isFinal bool) {
 	switch {
 	case !b.lockIfCurrent():
+	case isFinal && b.isResumed && (failure.Code == errorcode.NotFound || failure.Code == errorcode.InvalidArguments):
+		b.scheduleRestartAndUnlock(failure)
 	case isFinal:
 		b.subscriber.end(b.subscription, failure)
 	default:
 		b.subscription.failure = failure
 		b.subscriber.notify(b.subscription, promptly)
 	}
+}
+
+// scheduleRestartAndUnlock keeps a subscription open that was valid before a deploy, since the next deploy may restore it.
+func (b *binding) scheduleRestartAndUnlock(refusal *function.Error) {
+	s, delay := b.subscription, restartDelay
+	for _, call := range s.calls {
+		delay += time.Duration(len(call.Arguments)) * restartDelayPerByte
+	}
+	time.AfterFunc(delay, func() {
+		if !b.lockIfCurrent() {
+			return
+		}
+		next := &binding{subscriber: b.subscriber, subscription: s, isAdmin: b.isAdmin, isResumed: true, refusal: refusal}
+		s.binding = next
+		b.subscriber.unlock()
+		closeHandles(b.handle)
+		b.restart(next)
+	})
+	if b.refusal != nil && b.refusal.Message == refusal.Message {
+		b.subscriber.unlock()
+		return
+	}
+	s.failure = refusal
+	b.subscriber.notify(s, promptly)
 }
