@@ -11,7 +11,7 @@ import { setTimeout } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { clickAfterRowsMove, doubleClickSlowly, launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, runCommand } from "./support/cluster";
-import { createClient } from "./support/mock-server";
+import { createClient, makeErrorLine } from "./support/mock-server";
 import { startProxy } from "./support/proxy";
 import { waitUntil } from "./support/wait";
 
@@ -125,6 +125,25 @@ describe("the starter's page", NEEDS_BROWSER, () => {
     proxy.setDown(false);
     await findButton(await openTab(), "Fargo").waitFor();
     assert.equal((await queryLoads("Fargo")).length, 1);
+  });
+
+  test("the error of its query does not hide that the server is down", async (t) => {
+    const tab = await (await startProfile(t)).openTab();
+    let closeSocket: (() => Promise<void>) | undefined;
+    await tab.routeWebSocket(/sync/, (socket) => {
+      if (closeSocket) return void socket.close();
+      socket.send(JSON.stringify({ type: "hello", version: 1, heartbeatIntervalMs: 60_000 }));
+      socket.onMessage((message) => {
+        const id = /"subscribe","id":(\d+)/.exec(String(message))?.[1];
+        if (!id) return;
+        closeSocket = () => socket.close();
+        socket.send(JSON.stringify(makeErrorLine(Number(id), "function_error", { timestamp: 1 })));
+      });
+    });
+    await tab.reload();
+    await waitForStatus(tab, "function_error");
+    await closeSocket!();
+    await waitForStatus(tab, "Reconnecting");
   });
 
   test("eight tabs are live together", async (t) => {

@@ -57,9 +57,9 @@ function getDestination({ args }) {
 }
 
 function renderPage() {
-  const { value: loads, error } = subscription.getState();
+  const { value: loads } = subscription.getState();
   const pending = client.getPendingMutations();
-  setText(document, "#status", error?.message ?? getStatus());
+  setText(document, "#status", getStatus());
   setText(
     document,
     "#pending",
@@ -71,8 +71,9 @@ function renderPage() {
 
 function getStatus() {
   const connection = client.getConnectionState();
-  const { value, isStale } = subscription.getState();
+  const { value, error, isStale } = subscription.getState();
   if (connection.status !== "connected") return connection.error ? "Reconnecting" : "Connecting";
+  if (error) return error.message;
   if (isStale) return "Delayed";
   return value === undefined ? "Loading" : "Live";
 }
