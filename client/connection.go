@@ -137,6 +137,9 @@ func (*connection) HandlePong() {}
 
 // HandleLine implements protocol.LineHandler.
 func (c *connection) HandleLine(line []byte) error {
+	if c.watchdog.recordLine() {
+		defer c.client.advanceDelayed()
+	}
 	response, err := protocol.ParseResponse(line)
 	switch {
 	case err != nil:

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -114,18 +113,18 @@ func (d *dialedSocket) discard() {
 	}
 }
 
-// dialBestServer connects to target, or to a better server that its hello reveals.
+// dialBestServer connects to target, to a successor if target is silent, or to a better server that the hello reveals.
 func (c *Client) dialBestServer(target server) (*dialedSocket, error) {
-	first, err := c.dialServer(c.lifetime, target)
+	first, err := c.dialFirstAvailable(c.servers.listFrom(target), dialHedgeDelay, func(pendingCount int) bool { return pendingCount > 0 })
 	if err != nil {
 		c.path.recordFailedDial()
 		return nil, err
 	}
 	c.path.recordHandshake(first.handshakeTime)
-	if c.servers.adoptURLs(target, first.hello.ServerURLs) {
+	if target = first.server; c.servers.adoptURLs(target, first.hello.ServerURLs) {
 		target = c.servers.getFirst()
 	}
-	candidates := slices.Insert(c.servers.listSuccessors(target), 0, target)
+	candidates := c.servers.listFrom(target)
 	for _, candidate := range candidates[:min(len(candidates), maxCandidateCount)] {
 		if candidate.name == first.server.name {
 			if !first.hello.IsAvoided {

@@ -41,6 +41,7 @@ type mockServer struct {
 	isDown         bool
 	delay          time.Duration // of each answer, besides the round trip
 	handshakeDelay time.Duration
+	pingCount      int
 	sockets        map[net.Conn]bool
 	dialCount      int
 	requests       []protocol.Request // without pings
@@ -130,6 +131,7 @@ func (m *mockCluster) serve(server *mockServer, socket net.Conn) {
 				server.requests = append(server.requests, request)
 				continue
 			}
+			server.pingCount++
 			time.AfterFunc(m.roundTrip+server.delay, func() { writeLine(socket, protocol.Response{Type: protocol.TypeHeartbeat, ID: request.ID}) })
 		}
 	}

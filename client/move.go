@@ -87,11 +87,11 @@ func (c *connection) getNextServer() server {
 }
 
 func (c *connection) probeNextServer() (*dialedSocket, error) {
-	probe, err := c.client.dialServer(c.client.lifetime, c.getNextServer())
-	if err != nil {
-		c.skipCount.Add(1)
+	candidates := c.client.servers.listSuccessors(c.server)
+	if len(candidates) == 0 {
+		candidates = []server{c.server} // it may be a load balancer
 	}
-	return probe, err
+	return c.client.dialFirstAvailable(candidates, probeHedgeDelay, func(int) bool { return c.watchdog.isProbing.Load() })
 }
 
 // tryMove ends the connection once it has another, to a target whose hello satisfies isBetter.

@@ -56,6 +56,12 @@ func (p *path) recordPong(id uint64) {
 	p.roundTrip = min(p.roundTrip, time.Since(p.startTime)-time.Duration(id-1)*time.Microsecond)
 }
 
+func (p *path) getRoundTrip() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.roundTrip
+}
+
 // getAllowance returns how much longer than on a good path the client waits for a server.
 func (p *path) getAllowance() time.Duration {
 	p.mutex.Lock()

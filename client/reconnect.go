@@ -97,7 +97,7 @@ func (c *Client) prepareConnection(probe *dialedSocket, target server) (dialed *
 func (c *Client) runConnection(dialed *dialedSocket, token string) (*dialedSocket, error) {
 	current := &connection{client: c, socket: dialed.socket, server: dialed.server}
 	current.watchdog = watchdog{
-		socket: dialed.socket, path: &c.path, sendPing: current.sendPing,
+		socket: dialed.socket, path: &c.path, sendPing: current.sendPing, markStale: c.markDelayed,
 		heartbeatInterval: time.Duration(dialed.hello.HeartbeatIntervalMillis) * time.Millisecond,
 		probeNextServer:   current.probeNextServer,
 	}

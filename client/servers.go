@@ -111,6 +111,11 @@ func (l *serverList) listSuccessors(current server) []server {
 	return slices.Concat(ordered[index+1:], ordered[:max(index, 0)])
 }
 
+// listFrom returns first and its successors.
+func (l *serverList) listFrom(first server) []server {
+	return slices.Insert(l.listSuccessors(first), 0, first)
+}
+
 // getSuccessor skips skipCount other servers, cyclically. Without any it returns current, which may be a load balancer.
 func (l *serverList) getSuccessor(current server, skipCount int) server {
 	if others := l.listSuccessors(current); len(others) > 0 {

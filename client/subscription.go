@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 	Unchanged
 	// Thrown is an Err that the query threw at the label.
 	Thrown
-	// Stale means that the subscription cannot advance for now: the connection is lost, the server is
+	// Stale means that the subscription cannot advance for now: the connection is lost or late, the server is
 	// overloaded, or storage is behind. Err may hold the cause. The next label ends this state.
 	Stale
 	// Failed is an Err without a label, such as a timeout. The subscription stays open.
@@ -67,6 +68,7 @@ type Subscription struct {
 	handledTimestamp uint64 // the newest label for which onUpdate has returned
 	value            []byte
 	isStale          bool
+	isDelayed        bool // it is stale only because the connection's lines were late
 	isSent           bool // the current connection knows the subscription
 	failureCount     int
 	waiters          []waiter
@@ -182,6 +184,31 @@ func (s *Subscription) WaitForTimestamp(ctx context.Context, timestamp uint64) e
 		defer s.client.mutex.Unlock()
 		s.waiters = slices.DeleteFunc(s.waiters, func(other waiter) bool { return other == waiting })
 		return ctx.Err()
+	}
+}
+
+// markDelayed marks the current results stale, although the connection stays.
+func (c *Client) markDelayed() {
+	c.mutex.Lock()
+	current := slices.DeleteFunc(slices.Collect(maps.Values(c.subscriptions)), func(s *Subscription) bool { return s.isStale || s.timestamp == 0 })
+	c.mutex.Unlock()
+	for _, s := range current {
+		s.markStale()
+		c.mutex.Lock()
+		s.isDelayed = true
+		c.mutex.Unlock()
+	}
+}
+
+// advanceDelayed asks for the labels that end the state of markDelayed, of which the server knows nothing.
+func (c *Client) advanceDelayed() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, s := range c.subscriptions {
+		if s.isDelayed && s.isStale && s.isSent {
+			c.send(&protocol.Request{Type: protocol.TypeAdvance, ID: s.id, Timestamp: s.timestamp + 1})
+		}
+		s.isDelayed = false
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,9 @@ const (
 	// recheckTimeout is the time of a last read before giving up. If this process was the one that
 	// stalled, the server's bytes are waiting.
 	recheckTimeout = 20 * time.Millisecond
+	// keepaliveInterval is the time between pings during a long download. The server's own pings wait behind that, and it
+	// drops a client from which it reads nothing for 40 s.
+	keepaliveInterval = 10 * time.Second
 )
 
 // watchdog reads a socket, and fails when the server has been silent for too long: a black-holed
@@ -28,20 +32,58 @@ type watchdog struct {
 	socket   net.Conn
 	path     *path
 	sendPing func()
+	// markStale is called once no line has been completed for a heartbeat interval, pingDelay and probeDelay, because the
+	// server is silent or a large message is in the way. A slow path adds nothing to that.
+	markStale func()
 	// probeNextServer connects to the server that the client would move to.
 	probeNextServer func() (*dialedSocket, error)
 	// probe is the connection that made Read time out, or nil. The caller of Read must use or close it.
 	probe             *dialedSocket
 	heartbeatInterval time.Duration
+	isProbing         atomic.Bool
+
+	// lineWaitTime is how long reads have waited since the last line, and lastKeepalive its value at the last such ping.
+	lineWaitTime, lastKeepalive time.Duration
+	isStale                     bool
+}
+
+// recordLine reports whether markStale was called since the previous line.
+func (w *watchdog) recordLine() (wasStale bool) {
+	wasStale = w.isStale
+	w.lineWaitTime, w.lastKeepalive, w.isStale = 0, 0, false
+	return wasStale
+}
+
+func (w *watchdog) readWithTimeout(buffer []byte, timeout time.Duration) (count int, err error) {
+	for {
+		step := timeout
+		if remaining := w.heartbeatInterval + pingDelay + probeDelay - w.lineWaitTime; remaining > 0 {
+			step = min(step, remaining)
+		} else if !w.isStale {
+			w.isStale = true
+			w.markStale()
+		}
+		if timeout == 0 {
+			return count, err
+		}
+		startTime := time.Now()
+		_ = w.socket.SetReadDeadline(startTime.Add(step)) // the read reports a closed socket
+		count, err = w.socket.Read(buffer)
+		// Any time beyond step is a stall of this process.
+		w.lineWaitTime += min(time.Since(startTime), step)
+		if timeout -= step; !isTimeout(count, err) {
+			return count, err
+		}
+	}
 }
 
 func (w *watchdog) Read(buffer []byte) (count int, err error) {
 	isSilent := func(timeout time.Duration) bool {
-		_ = w.socket.SetReadDeadline(time.Now().Add(timeout)) // the read reports a closed socket
-		count, err = w.socket.Read(buffer)
+		count, err = w.readWithTimeout(buffer, timeout)
 		return isTimeout(count, err)
 	}
-	if w.path.takeDuePing() {
+	if w.path.takeDuePing() || w.lineWaitTime-w.lastKeepalive >= keepaliveInterval {
+		w.lastKeepalive = w.lineWaitTime
 		w.sendPing()
 	}
 	if !isSilent(w.heartbeatInterval + pingDelay) {
@@ -71,6 +113,8 @@ func (w *watchdog) readWhileProbing(buffer []byte, pingTime time.Time) (int, err
 	getLeaveTime := func() time.Time { return pingTime.Add(probeDelay + w.path.getAllowance()) }
 	var mutex sync.Mutex // keeps the probe from setting the deadline of a later read
 	isReading := true
+	w.isProbing.Store(true)
+	defer w.isProbing.Store(false)
 	setDeadline := func(deadline time.Time, probe *dialedSocket) bool {
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -1,7 +1,13 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type AddressInfo, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
+import { dialBestServer, probeSuccessors } from "../src/client/dial";
+import { Path } from "../src/client/path";
+import { ServerList } from "../src/client/servers";
 import { api } from "./api";
-import { createClient, startMockServer } from "./support/mock-server";
+import { connectToMock, createClient, startMockServer } from "./support/mock-server";
+import { waitUntil } from "./support/wait";
 
 const INTERVAL_MS = 60_000;
 
@@ -33,4 +39,73 @@ test("a busy connection, which gets no heartbeat, returns to the normal silence 
 test("results that each take longer than a heartbeat interval keep the longer silence timeout", async (t) => {
   const sendResultAfter = await connectAfterSilence(t);
   assert.deepEqual([await sendResultAfter(1.5), await sendResultAfter(0.1), await sendResultAfter(1.5)], [2, 2, 2]);
+});
+
+/** Returns a client with the result "x". Its heartbeat interval is so long that only the test fires its timers. */
+async function subscribeWithManualTimers(t: TestContext) {
+  const timers = t.mock.method(globalThis, "setTimeout");
+  const clock = { nowMs: 0 };
+  t.mock.method(performance, "now", () => clock.nowMs);
+  const { client, connection } = await connectToMock(t);
+  const subscription = client.subscribe("m:q", {});
+  const { id } = await connection.receive();
+  await connection.send({ type: "result", id, timestamp: 1, value: "x" });
+  const listTimers = (delayMs: number) => timers.mock.calls.filter((call) => call.arguments[1] === delayMs);
+  async function fireStaleTimer(): Promise<void> {
+    const timer = listTimers(INTERVAL_MS + 250).at(-1)!;
+    clearTimeout(timer.result);
+    timer.arguments[0]();
+    await waitUntil(() => subscription.getState().isStale && connection.pingCount === 1);
+  }
+  return { client, connection, subscription, id, clock, listTimers, fireStaleTimer };
+}
+
+test("results are stale from a silence until a ping is answered in time, on the same connection", async (t) => {
+  const { client, connection, subscription, clock, fireStaleTimer } = await subscribeWithManualTimers(t);
+  await fireStaleTimer();
+  clock.nowMs += 2 * INTERVAL_MS;
+  await connection.send({ type: "heartbeat", id: connection.lastPingId });
+  assert.deepEqual([subscription.getState().isStale, connection.pingCount], [true, 2]);
+  await connection.send({ type: "heartbeat", id: connection.lastPingId });
+  assert.deepEqual([subscription.getState().isStale, client.getConnectionState().status], [false, "connected"]);
+});
+
+test("each part of a message restarts the silence timeout, and the client pings during a long one", async (t) => {
+  const { connection, subscription, id, clock, listTimers, fireStaleTimer } = await subscribeWithManualTimers(t);
+  await fireStaleTimer();
+  const timerCount = listTimers(INTERVAL_MS + 100).length;
+  clock.nowMs += 10_000;
+  connection.socket.send(Buffer.from(`{"type":"result","id":${id},"timestamp":2,"value":"é`));
+  connection.socket.send(Buffer.from("\ufeff"));
+  await waitUntil(() => listTimers(INTERVAL_MS + 100).length === timerCount + 2 && connection.pingCount === 2);
+  connection.socket.send('z"}');
+  await waitUntil(() => subscription.getState().timestamp === 2);
+  assert.equal(subscription.getState().value, "é\ufeffz");
+});
+
+test("a dial and a probe reach a server behind silent ones before those time out", async (t) => {
+  const openSockets = new Set<Socket>();
+  const silent = createServer((socket) => {
+    openSockets.add(socket.resume().on("error", () => undefined));
+  }).listen(0, "127.0.0.1");
+  await once(silent, "listening");
+  t.after(() => {
+    for (const socket of openSockets) socket.destroy();
+    silent.close();
+  });
+  const silentUrls = ["a", "b", "c"].map(
+    (name) => `http://127.0.0.1:${(silent.address() as AddressInfo).port}/${name}`,
+  );
+  const [refusing, healthy] = [await startMockServer(t, { version: 2 }), await startMockServer(t)];
+  const servers = new ServerList([...silentUrls, refusing.url, healthy.url], { shuffle: false });
+  const [path, signal] = [new Path(), AbortSignal.timeout(INTERVAL_MS)];
+  t.mock.getter(path, "allowanceMs", () => 2 * INTERVAL_MS);
+  const sockets = await Promise.all([
+    dialBestServer(servers, servers.first, path, signal),
+    probeSuccessors(servers, servers.first, path, signal, () => true),
+  ]);
+  assert.deepEqual(
+    sockets.map((socket) => socket?.server.url),
+    [healthy.url, healthy.url],
+  );
 });

@@ -116,6 +116,7 @@ export class ReadsetClient {
         this.#updateState({ status: "connecting", error });
         this.#registry.notifyObservers();
       },
+      handleDelayChange: () => this.#registry.handleDelayChange(),
       handleLine: (line, text) => {
         this.#queries.handleLine(line);
         this.#mutations.handleLine(line);

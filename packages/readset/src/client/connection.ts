@@ -1,5 +1,6 @@
 import { getBackoffMs } from "./backoff.js";
-import { dialBestServer, DialedSocket, DIAL_TIMEOUT_MS } from "./dial.js";
+import { DelayMonitor } from "./delay.js";
+import { dialBestServer, DialedSocket, DIAL_TIMEOUT_MS, probeSuccessors } from "./dial.js";
 import { ReadsetError, toError } from "./errors.js";
 import { Path } from "./path.js";
 import { decodeError, type AddressedLine, type ClientLine, type ConnectionLine, type HelloLine } from "./protocol.js";
@@ -32,6 +33,8 @@ export interface ConnectionListener {
   handleConnect(): void;
   /** Reports each lost connection and each failed attempt. `isFailure` is false for a change of identity. */
   handleDisconnect(cause: Error, isFailure: boolean): void;
+  /** `isDelayed` has changed. */
+  handleDelayChange(): void;
   /** Throws if the line violates the protocol, which ends the connection. */
   handleLine(line: AddressedLine, text: string): void;
 }
@@ -45,6 +48,7 @@ interface Attempt {
   dialed?: DialedSocket;
   token: string;
   connectedAt?: number;
+  delayMonitor?: DelayMonitor;
   unsentText: string;
   /** Of the successors that were down or no better. */
   skipCount: number;
@@ -83,6 +87,11 @@ export class Connection {
     return this.#attempt?.connectedAt !== undefined;
   }
 
+  /** The connection is open, but its updates may be late. */
+  get isDelayed(): boolean {
+    return this.#attempt?.delayMonitor?.isDelayed ?? false;
+  }
+
   /** Sends `line` with the others of this microtask. While disconnected it is dropped. */
   send(line: ClientLine): void {
     const attempt = this.#attempt;
@@ -112,6 +121,7 @@ export class Connection {
     const attempt = this.#attempt;
     this.#attempt = undefined;
     attempt?.lifetime.abort();
+    attempt?.delayMonitor?.stop();
     attempt?.dialed?.close();
     this.#successor?.close();
     this.#successor = undefined;
@@ -167,16 +177,26 @@ export class Connection {
         dialed.close(PROTOCOL_ERROR);
         this.#failOver(attempt, new Error(`protocol violation by ${this.url}: ${toError(cause).message}`, { cause }));
       }
+      if (this.#attempt === attempt) attempt.delayMonitor?.recordMessage();
       if (this.#attempt === attempt) this.#watchdog.recordMessage();
     };
-    dialed.listen(handleMessage, () => this.#failOver(attempt, new Error(`lost the connection to ${this.url}`)));
+    const handlePart = (): void => {
+      if (this.#attempt !== attempt) return;
+      attempt.delayMonitor?.recordPart();
+      this.#watchdog.recordMessage();
+    };
+    dialed.listen(handleMessage, handlePart, () =>
+      this.#failOver(attempt, new Error(`lost the connection to ${this.url}`)),
+    );
   }
 
   #handleLine(attempt: Attempt, text: string): void {
     const line = JSON.parse(text) as AddressedLine | ConnectionLine;
     if (line.type === "heartbeat") {
-      if (line.id !== undefined) this.#path.recordPong(line.id);
-      this.#watchdog.recordHeartbeat();
+      // The answer to a ping may precede a large result, and so says nothing about how long messages take.
+      if (line.id === undefined) return this.#watchdog.recordHeartbeat();
+      this.#path.recordPong(line.id);
+      attempt.delayMonitor?.recordPong(line.id);
       return;
     }
     if (line.id !== undefined) {
@@ -217,14 +237,18 @@ export class Connection {
     if (attempt.connectedAt !== undefined) return;
     attempt.connectedAt = Date.now();
     clearTimeout(this.#timers.get("authentication"));
+    const { heartbeatIntervalMs } = attempt.dialed!.hello;
+    attempt.delayMonitor = new DelayMonitor(
+      heartbeatIntervalMs,
+      this.#path,
+      (line) => this.send(line),
+      () => this.#listener.handleDelayChange(),
+    );
     this.#watchdog.start({
-      heartbeatIntervalMs: attempt.dialed!.hello.heartbeatIntervalMs,
+      heartbeatIntervalMs,
       sendPing: () => this.send(this.#path.createPing()),
-      probeNextServer: async () => {
-        const probe = await this.#probeServer(attempt, this.#servers.getSuccessor(this.#server, attempt.skipCount));
-        if (!probe) attempt.skipCount++;
-        return probe;
-      },
+      probeNextServer: (isSilent) =>
+        probeSuccessors(this.#servers, this.#server, this.#path, attempt.lifetime.signal, isSilent),
       leaveServer: (probe) => {
         const cause = new Error(`${this.url} sent nothing, and did not answer a ping`);
         if (probe) this.#reconnect(cause, 0, probe);

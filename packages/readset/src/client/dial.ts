@@ -12,8 +12,16 @@ export const DIAL_TIMEOUT_MS = 3000;
  */
 const MAX_CANDIDATE_COUNT = 4;
 const CANDIDATE_TIMEOUT_MS = 500;
+/**
+ * How long a server may take to answer before the next one is dialed too. Later ones get half as long, since several
+ * servers fail together, as in the loss of a zone. Two round trips add to each.
+ */
+const PROBE_HEDGE_DELAY_MS = 500;
+const DIAL_HEDGE_DELAY_MS = 1000;
 const NORMAL_CLOSURE = 1000;
 const CLOSE_TIMEOUT_MS = 1000;
+
+const partDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
 /** A WebSocket whose hello has arrived. It keeps what the server sends until `listen` is called. */
 export class DialedSocket {
@@ -22,9 +30,12 @@ export class DialedSocket {
 
   readonly #socket: InstanceType<typeof WebSocket> & { terminate?(): void };
   readonly #messages: string[] = [];
+  /** The parts of an incomplete message. */
+  readonly #parts: string[] = [];
 
   private constructor(readonly server: Server) {
-    this.#socket = new WebSocket(`${server.url.replace(/^http/, "ws").replace(/\/+$/, "")}/v1/sync`);
+    this.#socket = new WebSocket(`${server.url.replace(/^http/, "ws").replace(/\/+$/, "")}/v1/sync?parts=true`);
+    this.#socket.binaryType = "arraybuffer";
   }
 
   static async dial(server: Server, timeoutMs: number, signal: AbortSignal): Promise<DialedSocket> {
@@ -55,9 +66,9 @@ export class DialedSocket {
     this.#socket.send(text);
   }
 
-  /** Passes on every message, from the hello on. */
-  listen(onMessage: (data: string) => void, onClose: () => void): void {
-    this.#socket.onmessage = ({ data }: MessageEvent<string>) => onMessage(data);
+  /** Passes on every message, from the hello on. `onPart` reports progress within a large one. */
+  listen(onMessage: (data: string) => void, onPart: () => void, onClose: () => void): void {
+    this.#setMessageHandler(onMessage, onPart);
     this.#socket.onerror = this.#socket.onclose = onClose;
     this.#messages.splice(0).forEach(onMessage);
     if (!this.isOpen) onClose();
@@ -79,12 +90,20 @@ export class DialedSocket {
     if (socket.terminate) AbortSignal.timeout(CLOSE_TIMEOUT_MS).addEventListener("abort", () => socket.terminate?.());
   }
 
+  #setMessageHandler(onMessage: (data: string) => void, onPart?: () => void): void {
+    this.#socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
+      if (typeof data === "string") return onMessage(this.#parts.splice(0).join("") + data);
+      this.#parts.push(partDecoder.decode(data));
+      onPart?.();
+    };
+  }
+
   #receiveLine(timeoutMs: number, isAwaited: (line: ConnectionLine) => boolean): Promise<ConnectionLine> {
     let timer: ReturnType<typeof setTimeout>;
     return new Promise<ConnectionLine>((resolve, reject) => {
       timer = setTimeout(() => reject(new Error(`it sent nothing for ${Math.round(timeoutMs)} ms`)), timeoutMs);
       this.#socket.onerror = this.#socket.onclose = () => reject(new Error("the socket has closed"));
-      this.#socket.onmessage = ({ data }: MessageEvent<string>) => {
+      this.#setMessageHandler((data) => {
         this.#messages.push(data);
         try {
           for (const text of data.split("\n").filter((text) => text !== "")) {
@@ -94,18 +113,83 @@ export class DialedSocket {
         } catch (cause) {
           reject(toError(cause));
         }
-      };
+      });
     }).finally(() => clearTimeout(timer));
   }
 }
 
-/** Connects to `target`, or to a better server that its hello reveals. */
-export async function dialBestServer(servers: ServerList, target: Server, path: Path, signal: AbortSignal) {
-  const first = await DialedSocket.dial(target, DIAL_TIMEOUT_MS + path.allowanceMs, signal).catch((cause: unknown) => {
-    path.recordFailedDial();
-    throw cause;
-  });
+/**
+ * Returns the first of `candidates` to answer, or rejects with the first error. It starts the next dial after
+ * `hedgeDelayMs` or a failure, if `shouldContinue` agrees, which gets the number of dials in progress.
+ */
+function dialFirstAvailable(
+  candidates: readonly Server[],
+  path: Path,
+  signal: AbortSignal,
+  hedgeDelayMs: number,
+  shouldContinue: (pendingCount: number) => boolean,
+): Promise<DialedSocket> {
+  const [remaining, pending] = [[...candidates], new Set<AbortController>()];
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  let firstError: Error | undefined;
+  function stopDialing(): void {
+    remaining.length = 0;
+    clearTimeout(timer);
+    signal.removeEventListener("abort", stopDialing);
+    for (const dial of pending) dial.abort();
+  }
+  return new Promise<DialedSocket>((resolve, reject) => {
+    async function dialNext(delayMs: number): Promise<void> {
+      const dial = new AbortController();
+      pending.add(dial);
+      clearTimeout(timer);
+      timer = setTimeout(continueDialing, delayMs + 2 * path.roundTripMs);
+      try {
+        const dialed = await DialedSocket.dial(remaining.shift()!, DIAL_TIMEOUT_MS + path.allowanceMs, dial.signal);
+        if (dial.signal.aborted) dialed.close();
+        resolve(dialed);
+        stopDialing();
+      } catch (cause) {
+        firstError ??= toError(cause);
+        pending.delete(dial);
+        continueDialing();
+        if (pending.size === 0) reject(firstError);
+      }
+    }
+    function continueDialing(): void {
+      if (remaining.length > 0 && shouldContinue(pending.size)) void dialNext(hedgeDelayMs / 2);
+    }
+    signal.throwIfAborted();
+    signal.addEventListener("abort", stopDialing);
+    void dialNext(hedgeDelayMs);
+  }).finally(stopDialing);
+}
+
+/** Connects to a successor of `silent`, or without any to that URL itself, which may be a load balancer. */
+export function probeSuccessors(
+  servers: ServerList,
+  silent: Server,
+  path: Path,
+  signal: AbortSignal,
+  isSilent: () => boolean,
+): Promise<DialedSocket | undefined> {
+  const successors = servers.listSuccessors(silent);
+  const candidates = successors.length > 0 ? successors : [silent];
+  return dialFirstAvailable(candidates, path, signal, PROBE_HEDGE_DELAY_MS, isSilent).catch(() => undefined);
+}
+
+/** Connects to `preferred`, to a successor if that is silent, or to a better server that the hello reveals. */
+export async function dialBestServer(servers: ServerList, preferred: Server, path: Path, signal: AbortSignal) {
+  const candidates = [preferred, ...servers.listSuccessors(preferred)];
+  const isAnySilent = (pendingCount: number) => pendingCount > 0;
+  const first = await dialFirstAvailable(candidates, path, signal, DIAL_HEDGE_DELAY_MS, isAnySilent).catch(
+    (cause: unknown) => {
+      path.recordFailedDial();
+      throw cause;
+    },
+  );
   path.recordHandshake(first.handshakeMs);
+  const target = first.server;
   let start = target;
   try {
     if (servers.adoptUrls(target, first.hello.servers)) start = servers.first;

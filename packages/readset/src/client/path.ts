@@ -23,6 +23,10 @@ export class Path {
   #pingIntervalMs = 0;
   #nextPingAt = 0;
 
+  get roundTripMs(): number {
+    return this.#roundTripMs;
+  }
+
   /** How much longer than on a good path the client waits for a server. */
   get allowanceMs(): number {
     if (this.#failedDialCount >= MAX_FAILED_DIAL_COUNT) return MAX_ALLOWANCE_MS;

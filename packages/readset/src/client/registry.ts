@@ -70,6 +70,10 @@ export class SubscriptionRegistry {
     this.#refreshViews([this.#viewsByStream.get(stream)!]);
   }
 
+  handleDelayChange(): void {
+    this.#refreshViews([...this.#viewsByStream.values()]);
+  }
+
   handleConnect(): void {
     this.#isOffline = false;
     for (const stream of this.#viewsByStream.keys()) stream.sendSubscribe();

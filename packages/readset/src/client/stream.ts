@@ -68,7 +68,7 @@ export class Stream {
 
   /** Reports whether the stream has been stale since it had the label `timestamp`. */
   isStaleAt(timestamp = this.#timestamp): boolean {
-    return timestamp <= this.#staleTimestamp;
+    return timestamp <= this.#staleTimestamp || this.connection.isDelayed;
   }
 
   markStale(): void {
@@ -238,6 +238,7 @@ export class Stream {
   }
 
   #setSnapshot(timestamp: number, outcome: Outcome): void {
+    if (this.connection.isDelayed) this.markStale(); // a pin may hold the previous snapshot beyond the delay
     this.snapshot = { ...outcome, timestamp, generation: this.#renewal?.snapshot.generation ?? this.#generation };
     this.failure = undefined;
     this.#timestamp = timestamp;

@@ -40,7 +40,7 @@ export interface QueryState<Value> {
    * and never decreases.
    */
   readonly timestamp: number;
-  /** Newer commits may be missing: the connection is lost, or the server cannot advance this subscription. */
+  /** Newer commits may be missing: the connection is lost or late, or the server cannot advance this subscription. */
   readonly isStale: boolean;
   readonly isOptimistic: boolean;
 }

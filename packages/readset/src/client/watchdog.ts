@@ -2,20 +2,20 @@ import type { DialedSocket } from "./dial.js";
 import type { Path } from "./path.js";
 
 /** How long a heartbeat may be overdue before the server is pinged. */
-const PING_DELAY_MS = 100;
+export const PING_DELAY_MS = 100;
 /** How long the ping may be unanswered before the next server is probed. */
-const PROBE_DELAY_MS = 150;
+export const PROBE_DELAY_MS = 150;
 /** If the probe gets no answer either, the socket is dead after this many more heartbeat intervals. */
 const PROBE_INTERVAL_COUNT = 1.5;
 /** If this process was the one that stalled, the server's messages are waiting and need no longer than this. */
-const RECHECK_DELAY_MS = 20;
+export const RECHECK_DELAY_MS = 20;
 const MAX_TIMEOUT_FACTOR = 32;
 
 export interface WatchedConnection {
   readonly heartbeatIntervalMs: number;
   sendPing(): void;
-  /** Connects to the server that the client would move to. */
-  probeNextServer(): Promise<DialedSocket | undefined>;
+  /** Connects to the server that the client would move to. It tries further ones while `isSilent`. */
+  probeNextServer(isSilent: () => boolean): Promise<DialedSocket | undefined>;
   /** The connection must use or close `probe`. */
   leaveServer(probe: DialedSocket | undefined): void;
 }
@@ -32,8 +32,8 @@ export class Watchdog {
   #silenceCount = 0;
   #probe: DialedSocket | undefined;
   /**
-   * A browser shows nothing of a message until all of it has arrived, so a large result on a slow link looks like
-   * silence. The factor grows while connections time out before their first heartbeat.
+   * A browser shows nothing of a message until all of it has arrived, so on a very slow link even one part of a
+   * result looks like silence. The factor grows while connections time out before their first heartbeat.
    */
   #timeoutFactor = 1;
   #hasSeenHeartbeat = false;
@@ -67,7 +67,7 @@ export class Watchdog {
     if (end - start >= intervalMs) this.recordHeartbeat();
   }
 
-  /** Follows the lines of each message. */
+  /** Follows each part of a message, and the lines of the last. */
   recordMessage(): void {
     const connection = this.#connection;
     if (!connection) return;
@@ -86,7 +86,7 @@ export class Watchdog {
     const getRemainingMs = () => pingedAt + PROBE_DELAY_MS + this.path.allowanceMs - performance.now();
     const finalDelayMs = this.#timeoutFactor * PROBE_INTERVAL_COUNT * connection.heartbeatIntervalMs;
     this.#leaveAfter(finalDelayMs, connection);
-    const probe = await connection.probeNextServer();
+    const probe = await connection.probeNextServer(() => this.#silenceCount === silenceCount);
     if (!probe) return;
     this.path.recordHandshake(probe.handshakeMs);
     if (this.#silenceCount !== silenceCount) return probe.close();

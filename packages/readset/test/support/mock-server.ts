@@ -12,13 +12,18 @@ export class MockConnection {
   readonly unreadLines: Line[] = [];
   /** Pings are not among the lines, since a client sends more of them after a slow handshake. */
   pingCount = 0;
+  lastPingId: number | undefined;
 
   constructor(readonly socket: WebSocket) {
     socket.on("message", (data: Buffer) => {
       for (const text of data.toString().split("\n")) {
         const line = JSON.parse(text) as Line;
-        if (line.type === "ping") this.pingCount++;
-        else this.unreadLines.push(line);
+        if (line.type === "ping") {
+          this.pingCount++;
+          this.lastPingId = line.id;
+        } else {
+          this.unreadLines.push(line);
+        }
       }
     });
   }
