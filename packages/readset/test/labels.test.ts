@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { connectToMock, makeErrorLine } from "./support/mock-server";
+import { connectToMock, makeErrorLine, type MockConnection } from "./support/mock-server";
 
 function makePages(...items: string[]) {
   return items.map((item) => ({ value: { page: [item], isDone: false, continueCursor: item } }));
@@ -28,13 +28,23 @@ async function openTwoPaginators(t: TestContext) {
   return { connection, list, shown, sharedId };
 }
 
+/** Expects the renewal of a shared subscription, and an `advance` for both. Returns the renewal's id. */
+async function expectAdvance(connection: MockConnection, sharedId: number | undefined, timestamp: number) {
+  const [renewal, ...advances] = await connection.receiveMany(3);
+  assert.deepEqual(
+    advances,
+    [sharedId, renewal!.id].map((id) => ({ type: "advance", id, timestamp })),
+  );
+  return renewal!.id;
+}
+
 test("loadMore waits until pages that another paginator shares have reached its label", async (t) => {
   const { connection, list, shown, sharedId } = await openTwoPaginators(t);
   list.loadMore(1);
   assert.deepEqual([list.getState().timestamp, list.getState().results], [20, ["a"]]);
-  assert.deepEqual(await connection.receive(), { type: "advance", id: sharedId, timestamp: 20 });
-  await connection.send(makeErrorLine(sharedId, "function_error", { timestamp: 15 }));
-  await connection.send({ type: "result", id: sharedId, timestamp: 20, value: makePages("a", "c") });
+  const renewalId = await expectAdvance(connection, sharedId, 20);
+  await connection.send(makeErrorLine(renewalId, "function_error", { timestamp: 15 }));
+  await connection.send({ type: "result", id: renewalId, timestamp: 20, value: makePages("a", "c") });
   assert.deepEqual(list.getState().results, ["a", "c"]);
   assert.deepEqual(shown, [
     [20, "LoadingMore"],
@@ -47,8 +57,8 @@ test("waitForTimestamp continues across loadMore", async (t) => {
   const waiting = list.waitForTimestamp(30);
   await connection.receive();
   list.loadMore(1);
-  assert.deepEqual(await connection.receive(), { type: "advance", id: sharedId, timestamp: 30 });
-  await connection.send({ type: "unchanged", id: sharedId, timestamp: 30 });
+  const renewalId = await expectAdvance(connection, sharedId, 30);
+  await connection.send({ type: "unchanged", id: renewalId, timestamp: 30 });
   assert.deepEqual((await waiting).results, ["a", "b"]);
 });
 
