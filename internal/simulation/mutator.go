@@ -44,6 +44,10 @@ func (r *request) isAcknowledged() bool { return len(r.record.Replies) > 0 }
 
 func (w *world) startWorkload() {
 	w.startMutators()
+	w.startSubscribers()
+}
+
+func (w *world) startSubscribers() {
 	w.areSubscribersOn = true
 	for range w.config.subscriberCount {
 		w.subscriberCount++

@@ -84,6 +84,7 @@ var scriptedScenarios = []scenario{
 	{"copied-cluster-with-lost-disk", useFixedLayout, func(w *world) { w.runCopiedCluster(true) }},
 	{"stalled-commits", nil, runStalledCommits},
 	{"zone-loss-during-move", useThreeZones, runZoneLossDuringMove},
+	{"long-outage-with-locks", useLongOutage, runLongOutageWithLocks},
 }
 
 func useFixedLayout(w *world) {
