@@ -57,10 +57,10 @@ type Budget struct {
 type CallerKey struct{ Namespace, Name string }
 
 type caller struct {
-	key       CallerKey
-	budget    *Budget
-	usedBytes atomic.Int64
-	flow      batch.Flow
+	key                CallerKey
+	budget             *Budget
+	usedBytes          atomic.Int64
+	flow, identityFlow batch.Flow
 }
 
 // New returns a Budget of limitBytes.
@@ -90,7 +90,7 @@ func (b *Budget) addAccount(key CallerKey) *caller {
 	defer b.mutex.Unlock()
 	found := b.callers[key]
 	if found == nil {
-		found = &caller{key: key, budget: b, flow: batch.Flow{IsNewWork: true}}
+		found = &caller{key: key, budget: b, flow: batch.Flow{IsNewWork: true}, identityFlow: batch.Flow{IsCaller: true}}
 		b.callers[key] = found
 	}
 	found.addBytes(accountBytes)
@@ -135,6 +135,21 @@ func (a *Account) SetCaller(key CallerKey) {
 
 // GetFlow returns the flow that pays for the processor time of the caller's new work.
 func (a *Account) GetFlow() *batch.Flow { return &a.caller.Load().flow }
+
+// GetIdentityFlow returns the flow that pays for moving open subscriptions to the caller. They do not wait behind its new work.
+func (a *Account) GetIdentityFlow() *batch.Flow { return &a.caller.Load().identityFlow }
+
+// CheckCapacity returns an error if updates of byteCount would be refused even if nothing else were charged.
+func (a *Account) CheckCapacity(byteCount int) *function.Error {
+	if int64(byteCount) <= a.limitBytes { // spares a push the caller's memory
+		return nil
+	}
+	// checkRoom counts the bytes for the connection, the caller and the server.
+	if capacity := a.caller.Load().budget.limitBytes / 3; int64(byteCount) > capacity {
+		return function.NewLimitError("the result needs about %s of memory; the limit is %s, a third of --client-memory", formatBytes(int64(byteCount)), formatBytes(capacity))
+	}
+	return nil
+}
 
 // Close ends the Account. Call it once, and not during SetCaller.
 func (a *Account) Close() { a.caller.Load().addBytes(-accountBytes) }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"crypto/tls"
 	"errors"
-	"maps"
 	"math"
 	"net"
 	"net/http"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
@@ -36,6 +34,8 @@ type connection struct {
 	subscriptions map[uint64]*subscription
 	sequences     *sequences // nil until a mutation has a sequence number
 	sentURLs      *[]string  // the Gateway.advertisedURLs that the client has
+	// See suspendSubscriptions and markAwaitingStale.
+	isSuspended, hasIdentityTimer bool
 	// probeDelay is the server's delay when it sent the probe line that has no answer yet, or 0.
 	probeDelay time.Duration
 
@@ -47,10 +47,17 @@ type connection struct {
 	input
 }
 
+// isHandshake recognizes the usual mistakes, which the upgrader would report in plain text.
+func isHandshake(request *http.Request) bool {
+	header := request.Header
+	return strings.EqualFold(header.Get("Upgrade"), "websocket") && strings.Contains(strings.ToLower(header.Get("Connection")), "upgrade") &&
+		header.Get("Sec-WebSocket-Key") != "" && header.Get("Sec-WebSocket-Version") == "13"
+}
+
 func (g *Gateway) serveSync(writer http.ResponseWriter, request *http.Request) {
 	principal, err := g.config.Authenticator.AuthenticateRequest(request)
-	if err == nil && !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
-		err = newInvalidRequest("%s requires a WebSocket upgrade", protocol.SyncPath)
+	if err == nil && !isHandshake(request) {
+		err = newInvalidRequest("%s requires a WebSocket upgrade, with the headers Upgrade, Connection, Sec-WebSocket-Key and Sec-WebSocket-Version: 13", protocol.SyncPath)
 	}
 	if err == nil && g.isIsolated.Load() {
 		err = errIsolated
@@ -241,7 +248,7 @@ func (c *connection) releaseRequest(charge budget.Charge) {
 
 // runRequest does not block. The caller does not hold the mutex.
 func (c *connection) runRequest(request *protocol.Request, principal auth.Principal, charge budget.Charge) {
-	c.gateway.startRequest(request, principal, c.memory.GetFlow(), func(response protocol.Response) {
+	c.gateway.startRequest(request, principal, &c.memory, func(response protocol.Response) {
 		// This may be the goroutine that receives from a storage node, which must not wait for a large flush.
 		if c.mutex.TryLock() {
 			c.replyAndUnlock(request, response, charge)
@@ -280,9 +287,11 @@ func (c *connection) subscribe(request *protocol.Request) *function.Error {
 	c.mutex.Lock()
 	c.subscriptions[s.id] = s
 	s.rebind(c, c.principal)
-	current := s.binding
+	current, isSuspended := s.binding, c.isSuspended
 	c.mutex.Unlock()
-	current.start(c.gateway.config.Scheduler, c.principal)
+	if !isSuspended {
+		current.start(c.gateway.config.Scheduler, c.principal)
+	}
 	return nil
 }
 
@@ -328,56 +337,6 @@ func (c *connection) advance(id, label uint64) {
 	if isBehind && handle != nil { // a binding that is still starting gets a fresh label
 		handle.Advance()
 	}
-}
-
-var errTokenExpired = function.NewError(errorcode.Unauthenticated, "token has expired")
-
-func hasExpired(principal auth.Principal) bool {
-	return !principal.ExpiresAt.IsZero() && !time.Now().Before(principal.ExpiresAt)
-}
-
-// authenticate moves every subscription to the token's identity. A failure closes the connection,
-// so that requests sent behind a bad token never run under another identity.
-func (c *connection) authenticate(token string) error {
-	c.worker.BeginBlocking() // an identity provider may have to be asked for its keys
-	principal, err := c.gateway.config.Authenticator.Authenticate(token)
-	c.worker.EndBlocking()
-	if err != nil {
-		return err
-	}
-	if failure := c.gateway.limits.transfer(&c.account, getIdentityKey(principal)); failure != nil {
-		return failure
-	}
-	c.memory.SetCaller(getCallerKey(principal, c.socket.RemoteAddr().String()))
-	var bindings []*binding
-	var previousHandles []schedulerHandle
-	c.mutex.Lock()
-	if len(c.subscriptions) > 0 {
-		err = c.gateway.config.Authenticator.CheckCaller(principal)
-	}
-	if err != nil {
-		c.mutex.Unlock()
-		return err
-	}
-	if principal.IsAdmin != c.principal.IsAdmin || !maps.Equal(principal.Identity, c.principal.Identity) {
-		for _, s := range c.subscriptions {
-			previousHandles = append(previousHandles, s.rebind(c, principal))
-			bindings = append(bindings, s.binding)
-		}
-	}
-	c.principal = principal
-	response := protocol.Response{Type: protocol.TypeAuthenticated}
-	if !principal.ExpiresAt.IsZero() {
-		response.ExpiresInMillis = max(time.Until(principal.ExpiresAt).Milliseconds(), 1)
-	}
-	c.queueResponse(&response)
-	c.flushAndUnlock()
-	for _, current := range bindings {
-		current.start(c.gateway.config.Scheduler, principal)
-	}
-	// Closing last keeps the shared results alive for the new bindings.
-	closeHandles(previousHandles...)
-	return nil
 }
 
 func (c *connection) lock()   { c.mutex.Lock() }

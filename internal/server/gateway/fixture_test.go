@@ -154,7 +154,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 		Memory:         budget.New(1 << 30),
 		CheckReadiness: func() error { return nil }, Registerer: registry, Logger: logger,
 	})
-	s.timeouts.Tick = 10 * time.Millisecond
+	s.timeouts.Tick, s.timeouts.Identity = 10*time.Millisecond, testTimeout
 	for _, adjust := range adjustments {
 		adjust(s.Gateway)
 	}

@@ -64,6 +64,7 @@ type timeouts struct {
 	Heartbeat  time.Duration // the longest silence toward a client
 	Silence    time.Duration // after which a client that answers no ping is dropped
 	Write      time.Duration // after which a client that accepts no byte is dropped
+	Identity   time.Duration // after a change of identity, until the subscriptions without a new result are stale
 	DrainGrace time.Duration // for the last drained client to leave
 }
 
@@ -73,6 +74,7 @@ var defaultTimeouts = timeouts{
 	Heartbeat:  DefaultHeartbeatInterval,
 	Silence:    40 * time.Second,
 	Write:      20 * time.Second,
+	Identity:   400 * time.Millisecond,
 	DrainGrace: 2 * time.Second,
 }
 

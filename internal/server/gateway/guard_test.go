@@ -73,3 +73,19 @@ func TestIsolatedServerEndsItsEventStreams(t *testing.T) {
 	_, err = io.ReadAll(response.Body)
 	require.NoError(t, err)
 }
+
+func TestIncompleteHandshakeIsReportedAsJSON(t *testing.T) {
+	reply := startServer(t, newStore()).sendHTTP(http.MethodGet, protocol.SyncPath, "", "Upgrade", "websocket")
+	require.NotNil(t, reply.Error)
+	require.Equal(t, errorcode.InvalidRequest, reply.Error.Code)
+}
+
+func TestResultThatCanNeverFitGetsAFinalError(t *testing.T) {
+	s := startSmallServer(t)
+	socket := s.dial()
+	s.write("a", `"`+strings.Repeat("x", testBudgetBytes/5)+`"`)
+	for _, line := range []string{`{"type":"query","id":1,` + formatCopy(0) + "}", formatCopySubscribe(2, 0)} {
+		socket.send(line)
+		socket.expectError(errorcode.LimitExceeded, "a third of --client-memory")
+	}
+}

@@ -204,7 +204,7 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, p
 	} else {
 		defer g.releaseRequest(&holder, &memory, charge)
 		responses := make(chan protocol.Response, 1)
-		g.startRequest(call, principal, memory.GetFlow(), func(finished protocol.Response) { responses <- finished })
+		g.startRequest(call, principal, &memory, func(finished protocol.Response) { responses <- finished })
 		response = <-responses
 	}
 	var outputCharge budget.Charge
@@ -260,7 +260,7 @@ func readJSONBody(writer http.ResponseWriter, request *http.Request, memory *bud
 // writeWithTimeout writes and flushes data, and fails if the client stops accepting it.
 func writeWithTimeout(writer http.ResponseWriter, data []byte, timeout time.Duration) error {
 	controller := http.NewResponseController(writer)
-	for chunk := range slices.Chunk(data, 4*maxBatchBytes) {
+	for chunk := range slices.Chunk(data, maxUnsentBytes) {
 		_ = controller.SetWriteDeadline(time.Now().Add(timeout)) // the write reports a closed socket
 		if _, err := writer.Write(chunk); err != nil {
 			return err

@@ -125,6 +125,11 @@ func reserveOutput(memory *budget.Account, charge *budget.Charge, backlogBytes, 
 	return memory.Resize(charge, byteCount+outputChargeStep, budget.ForUpdate)
 }
 
+// checkOutputFits returns a final error for a payload that reserveOutput would refuse even on an idle server, beside heldBytes.
+func checkOutputFits(memory *budget.Account, payloadBytes, heldBytes int) *function.Error {
+	return memory.CheckCapacity(heldBytes + outputCopyCount*payloadBytes + 2*outputChargeStep)
+}
+
 // retainedValues are the values that a subscription keeps alive. The subscriber's lock guards them.
 type retainedValues struct {
 	slotValues   [2]*encodedValue // the slot's latest and sent, in any order

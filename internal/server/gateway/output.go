@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -25,10 +26,12 @@ const (
 
 // output is what a connection has yet to write. connection.mutex guards it.
 type output struct {
-	lines         *[]byte // responses other than updates, after maxHeaderBytes unused bytes; or nil
-	controlFrames []byte
-	outputCharge  budget.Charge // for lines, the batch that is being written and the socket's backlog
-	backlogBytes  int           // the size of the write that left the backlog
+	lines *[]byte // responses other than updates, after maxHeaderBytes unused bytes; or nil
+	// orderedBytes of lines end with a response that no update may overtake. takenBytes precede lines in its memory.
+	orderedBytes, takenBytes int
+	controlFrames            []byte
+	outputCharge             budget.Charge // for lines, the batch that is being written and the socket's backlog
+	backlogBytes             int           // the size of the write that left the backlog
 	// The dirty subscriptions are linked in the order of their first unsent update.
 	firstDirty, lastDirty *subscription
 	lastWriteTime         time.Duration
@@ -67,6 +70,9 @@ func (c *connection) queueResponse(response *protocol.Response) {
 	}
 	lines := c.lines
 	*lines = c.appendResponse(*lines, response)
+	if response.Type == protocol.TypeAuthenticated || response.IsEnded {
+		c.orderedBytes = len(*lines)
+	}
 }
 
 // appendResponse closes the connection instead, if it has no memory for response. The client then
@@ -115,7 +121,7 @@ func (c *connection) queueControlFrame(frame ws.Frame) {
 	}
 }
 
-func (c *connection) notify(s *subscription, when urgency) {
+func (c *connection) markDirty(s *subscription) {
 	if !s.isDirty {
 		s.isDirty = true
 		if c.lastDirty == nil {
@@ -125,6 +131,10 @@ func (c *connection) notify(s *subscription, when urgency) {
 		}
 		c.lastDirty = s
 	}
+}
+
+func (c *connection) notify(s *subscription, when urgency) {
+	c.markDirty(s)
 	if when == atLowPriority && !s.latest.isLowPriority && s.latest.pushCount.Load() < maxPromptPushCount {
 		s.latest.pushCount.Add(1)
 		when = promptly
@@ -187,11 +197,8 @@ func (c *connection) writeBatch() {
 	if hasExpired(c.principal) {
 		c.queueFailure(errTokenExpired, ws.StatusPolicyViolation)
 	}
-	buffer := c.lines
-	if buffer == nil {
-		buffer = newMessageBuffer()
-	}
-	c.lines, c.hasRemainder = nil, false
+	buffer := c.takeLines()
+	c.hasRemainder = false
 	if !c.isClosing {
 		*buffer = c.appendUpdates(*buffer)
 	}
@@ -224,9 +231,31 @@ func (c *connection) writeBatch() {
 	}
 }
 
+// takeLines returns the first of the queued responses, up to the line that reaches maxBatchBytes. Updates thus alternate
+// with a backlog of replies.
+func (c *connection) takeLines() *[]byte {
+	lines := c.lines
+	if lines == nil {
+		return newMessageBuffer()
+	}
+	end := min(max(c.orderedBytes, maxBatchBytes), len(*lines)) - 1
+	end += bytes.IndexByte((*lines)[end:], '\n') + 1
+	if c.orderedBytes = 0; end == len(*lines) || c.isClosing {
+		c.lines, c.takenBytes = nil, 0
+		return lines
+	}
+	buffer := getBuffer()
+	*buffer, *lines = append(*buffer, (*lines)[:end]...), (*lines)[end-maxHeaderBytes:]
+	if c.takenBytes += end; c.takenBytes > len(*lines) { // the charge covers twice the remaining bytes
+		*lines, c.takenBytes = bytes.Clone(*lines), 0
+	}
+	return buffer
+}
+
 func (c *connection) appendUpdates(buffer []byte) []byte {
 	var response protocol.Response
-	for c.firstDirty != nil && len(buffer) < maxBatchBytes && !c.isClosing {
+	maxBytes := len(buffer) + maxBatchBytes
+	for c.firstDirty != nil && len(buffer) < maxBytes && !c.isClosing {
 		s := c.takeDirty()
 		for s.binding != nil && !c.isClosing && s.takeUpdate(&response, true, c.principal.IsAdmin) {
 			response.ID = s.id
@@ -235,7 +264,9 @@ func (c *connection) appendUpdates(buffer []byte) []byte {
 		}
 		s.dropUnusedValues()
 	}
-	c.hasRemainder = c.firstDirty != nil && !c.isClosing
+	if c.hasRemainder = (c.firstDirty != nil || c.lines != nil) && !c.isClosing; c.isClosing {
+		c.lines = nil // nothing may follow the close frame
+	}
 	return buffer
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/uuid"
 
-	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/protocol"
@@ -149,14 +148,15 @@ func (g *Gateway) releaseRequest(holder *account, memory *budget.Account, charge
 
 // startRequest runs a query or mutation without blocking, and passes done a reply or an error. done
 // must not block.
-func (g *Gateway) startRequest(request *protocol.Request, principal auth.Principal, flow *batch.Flow, done func(protocol.Response)) {
+func (g *Gateway) startRequest(request *protocol.Request, principal auth.Principal, memory *budget.Account, done func(protocol.Response)) {
+	flow := memory.GetFlow()
 	finish := func(reply mutation.Reply, err error) { done(g.makeResponse(request, principal.IsAdmin, reply, err)) }
 	if failure := normalizeCall(&request.Call); failure != nil {
 		finish(mutation.Reply{}, failure)
 		return
 	}
 	if request.Type == protocol.TypeQuery {
-		go func() { finish(g.runQuery(newQueryRequest(request.Call, principal, flow))) }()
+		go func() { finish(g.runQuery(newQueryRequest(request.Call, principal, flow), memory)) }()
 		return
 	}
 	requestID, failure := parseRequestID(request.RequestID)
@@ -174,10 +174,13 @@ func (g *Gateway) startRequest(request *protocol.Request, principal auth.Princip
 	}, g.timeouts.Request, finish)
 }
 
-func (g *Gateway) runQuery(request scheduler.Request) (mutation.Reply, error) {
+func (g *Gateway) runQuery(request scheduler.Request, memory *budget.Account) (mutation.Reply, error) {
 	result, label, err := g.config.Scheduler.Query(request, g.timeouts.Request)
 	if err != nil {
 		return mutation.Reply{}, err
+	}
+	if failure := checkOutputFits(memory, len(result.Value), 0); failure != nil {
+		return mutation.Reply{}, failure
 	}
 	return mutation.Reply{Value: result.Value, Thrown: result.Thrown, Timestamp: label}, nil
 }

@@ -41,6 +41,8 @@ type slot struct {
 	failure     *function.Error // unsent, and newer than latest
 	isStale     bool
 	isStaleSent bool
+	// awaitsIdentity means that the client holds a result from before a change of identity.
+	awaitsIdentity bool
 }
 
 func newSlot(resume *protocol.Resume) slot {
@@ -58,7 +60,7 @@ func (s *slot) setResult(value *encodedValue, label kv.Timestamp) (urgency, *fun
 		return 0, function.NewError(errorcode.InvalidRequest,
 			"resume timestamp %d is not below this cluster's current timestamp %d", s.latestLabel, label)
 	}
-	s.latest, s.latestLabel, s.failure, s.isStale = value, label, nil, false
+	s.latest, s.latestLabel, s.failure, s.isStale, s.awaitsIdentity = value, label, nil, false, false
 	switch {
 	case s.sent == nil || s.sentLabel < s.awaitedLabel:
 		return promptly, nil

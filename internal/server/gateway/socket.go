@@ -43,7 +43,21 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	limitUnsentBytes(conn)
 	return &socket{Conn: conn}, nil
+}
+
+// maxUnsentBytes bounds what the kernel queues beyond the data in flight. Updates coalesce only once it refuses more, and by
+// default it takes megabytes.
+const maxUnsentBytes = 32 << 10
+
+// limitUnsentBytes fails only for a connection that has ended, which its first read reports.
+func limitUnsentBytes(conn net.Conn) {
+	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		})
+	}
 }
 
 // detach replaces Conn with a duplicate of its descriptor, which the runtime does not know.

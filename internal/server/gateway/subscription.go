@@ -62,6 +62,7 @@ type binding struct {
 	isAdmin      bool
 	isResumed    bool
 	handle       schedulerHandle // guarded by the subscriber's lock
+	advanceTimer *time.Timer     // likewise
 	// restart starts another binding for the same caller. It is set if isResumed.
 	restart func(*binding)
 	// refusal is the last one that an earlier binding has reported.
@@ -84,6 +85,7 @@ func (s *subscription) rebind(owner subscriber, principal auth.Principal) schedu
 func (s *subscription) unbind() (handle schedulerHandle) {
 	if s.binding != nil {
 		handle = s.binding.handle
+		s.binding.stopAdvanceTimer()
 	}
 	s.binding = nil
 	s.discardUnsent()
@@ -208,7 +210,10 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 	}
 	s := b.subscription
 	var when urgency
-	failure := s.retainValue(value)
+	failure := checkOutputFits(s.memory, len(value.text), len(value.text))
+	if failure == nil {
+		failure = s.retainValue(value)
+	}
 	if failure == nil {
 		when, failure = s.setResult(value, label)
 	}
@@ -217,7 +222,35 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 		return
 	}
 	s.dropUnusedValues()
+	if label < s.awaitedLabel {
+		b.scheduleAdvance(s.awaitedLabel - label)
+	}
 	b.subscriber.notify(s, when)
+}
+
+// scheduleAdvance asks for another label once the cluster's timestamps have risen by distance. The caller holds the
+// subscriber's lock.
+func (b *binding) scheduleAdvance(distance kv.Timestamp) {
+	const minDelay, maxDistance = 50 * time.Millisecond, kv.Timestamp(time.Minute / time.Microsecond) // timestamps may pause or jump
+	b.stopAdvanceTimer()
+	b.advanceTimer = time.AfterFunc(minDelay+time.Duration(min(distance, maxDistance))*time.Microsecond, func() {
+		if !b.lockIfCurrent() {
+			return
+		}
+		handle := b.handle
+		if handle == nil { // start has yet to store it
+			b.scheduleAdvance(0)
+		}
+		if b.subscriber.unlock(); handle != nil {
+			handle.Advance()
+		}
+	})
+}
+
+func (b *binding) stopAdvanceTimer() {
+	if b.advanceTimer != nil {
+		b.advanceTimer.Stop()
+	}
 }
 
 // DeliverStale implements scheduler.Sink.
@@ -237,7 +270,7 @@ func (b *binding) DeliverError(failure *function.Error, isFinal bool) {
 	case isFinal:
 		b.subscriber.end(b.subscription, failure)
 	default:
-		b.subscription.failure = failure
+		b.subscription.failure, b.subscription.awaitsIdentity = failure, false
 		b.subscriber.notify(b.subscription, promptly)
 	}
 }

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/protocol"
+)
+
+// waitForConnection polls the server's only connection under its mutex.
+func (s *testServer) waitForConnection(condition func(*connection) bool) {
+	s.t.Helper()
+	c := s.registry.listConnections()[0]
+	waitUntil(s.t, func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return condition(c)
+	})
+}
+
+// queueReplies leaves a socket with a subscription to the key "b", and with about replyCount large replies that are not written.
+func queueReplies(s *testServer, replyCount int) *rawSocket {
+	socket := s.dial()
+	require.NoError(s.t, socket.Conn.(*net.TCPConn).SetReadBuffer(128<<10))
+	s.write("a", formatLargeValue(0))
+	socket.send(formatSubscribe(1, "users:getSubject", "b"))
+	socket.expect(protocol.TypeResult)
+	for id := range replyCount {
+		socket.send(fmt.Sprintf(`{"type":"query","id":%d,%s}`, id+2, formatCopy(0)))
+	}
+	s.waitForConnection(func(c *connection) bool { return c.isBlocked })
+	for id := range replyCount {
+		socket.send(fmt.Sprintf(`{"type":"query","id":%d,%s}`, replyCount+id+2, formatCopy(0)))
+	}
+	s.waitForConnection(func(c *connection) bool { return c.lines != nil && len(*c.lines) >= replyCount*testValueBytes })
+	return socket
+}
+
+// countRepliesBefore returns the first line that is no reply.
+func (r *rawSocket) countRepliesBefore() (replyCount int, next protocol.Response) {
+	for ; ; replyCount++ {
+		response, err := r.receive()
+		if require.NoError(r.t, err); response.Type != protocol.TypeReply {
+			return replyCount, response
+		}
+	}
+}
+
+func TestUpdateOvertakesABacklogOfReplies(t *testing.T) {
+	s := startServer(t, newStore())
+	socket := queueReplies(s, 10)
+	s.write("b", "1")
+	s.waitForConnection(func(c *connection) bool { return c.firstDirty != nil })
+	replyCount, update := socket.countRepliesBefore()
+	require.EqualValues(t, 1, update.ID)
+	require.Less(t, replyCount, 10)
+}
+
+func TestUpdateDoesNotOvertakeAChangeOfIdentity(t *testing.T) {
+	s := startServer(t, newStore())
+	socket := queueReplies(s, 10)
+	socket.send(formatAuthenticate(signToken(t, "alice", time.Hour)))
+	s.waitForConnection(func(c *connection) bool { return c.firstDirty != nil })
+	_, next := socket.countRepliesBefore()
+	require.Equal(t, protocol.TypeAuthenticated, next.Type)
+}
+
+func TestKernelQueuesFewOldValuesForASlowReader(t *testing.T) {
+	s := startServer(t, newStore())
+	socket := s.dial()
+	require.NoError(t, socket.Conn.(*net.TCPConn).SetReadBuffer(64<<10))
+	socket.send(formatSubscribe(1, "keys:get", "a"))
+	socket.expect(protocol.TypeResult)
+	for iteration := range 40 {
+		commit := s.write("a", `"`+strings.Repeat(fmt.Sprint(iteration%10), 50_000)+`"`)
+		s.waitForConnection(func(c *connection) bool { return c.isBlocked || c.subscriptions[1].sentLabel >= commit })
+	}
+	require.Less(t, testutil.ToFloat64(s.metrics.writtenBytes), 600e3)
+}
+
+func TestChangesOfIdentityInOneMessageShareTheirWork(t *testing.T) {
+	const subscriptionCount, changeCount = 1000, 1000
+	s := startServer(t, newStore(), func(g *Gateway) { g.config.Pool = batch.NewPool(host.NewSystem(), 1, func() {}) })
+	socket := s.dial()
+	for id := range subscriptionCount {
+		socket.send(formatSubscribe(id+1, "keys:get", "a"))
+		socket.expect(protocol.TypeResult)
+	}
+	startBytes := getAllocatedBytes()
+	socket.send(slices.Repeat([]string{formatAuthenticate(testAdminToken), formatAuthenticate("")}, changeCount/2)...)
+	for answerCount := 0; answerCount < changeCount; {
+		response, err := socket.receive()
+		if require.NoError(t, err); response.Type == protocol.TypeAuthenticated {
+			answerCount++
+		}
+	}
+	require.Less(t, getAllocatedBytes()-startBytes, subscriptionCount*changeCount*100, "each change allocates for each subscription")
+	commit := s.write("a", "1")
+	s.waitForConnection(func(c *connection) bool { return c.subscriptions[subscriptionCount].latestLabel >= commit })
+}
+
+func TestTokenRefreshesDoNotPostponeStale(t *testing.T) {
+	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Identity = defaultTimeouts.Identity })
+	socket := s.dial()
+	socket.send(formatSubscribe(1, "users:getSubject", "a"))
+	socket.expect(protocol.TypeResult)
+	defer s.store.StallSpan(kv.Span{Start: getStorageKey("a"), End: getStorageKey("b")})()
+	// Each identity needs a run of its own, and is replaced before that counts as late.
+	for iteration := 0; ; iteration++ {
+		require.Less(t, iteration, 100, "no stale line")
+		socket.send(formatAuthenticate(signToken(t, fmt.Sprint("user-", iteration), time.Hour)))
+		response, err := socket.receive()
+		if require.NoError(t, err); response.Type == protocol.TypeStale {
+			return
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestAdvanceWaitsForATimestampThatIsNotIssuedYet(t *testing.T) {
+	s := startServer(t, newStore())
+	socket := s.dial()
+	socket.send(formatSubscribe(1, "keys:get", "a"))
+	awaited := socket.expect(protocol.TypeResult).Timestamp + 500_000 // the test store advances by 1,000 with each stamp
+	socket.send(fmt.Sprintf(`{"type":"advance","id":1,"timestamp":%d}`, awaited))
+	label := socket.expect(protocol.TypeUnchanged).Timestamp
+	require.Less(t, label, awaited)
+	for range 1000 {
+		s.write("unread", "1")
+	}
+	for label < awaited {
+		label = socket.expect(protocol.TypeUnchanged).Timestamp
+	}
+}
