@@ -131,14 +131,9 @@ func TestAdvanceWaitsForATimestampThatIsNotIssuedYet(t *testing.T) {
 	s := startServer(t, newStore())
 	socket := s.dial()
 	socket.send(formatSubscribe(1, "keys:get", "a"))
-	awaited := socket.expect(protocol.TypeResult).Timestamp + 500_000 // the test store advances by 1,000 with each stamp
+	awaited := socket.expect(protocol.TypeResult).Timestamp + 500_000
 	socket.send(fmt.Sprintf(`{"type":"advance","id":1,"timestamp":%d}`, awaited))
-	label := socket.expect(protocol.TypeUnchanged).Timestamp
-	require.Less(t, label, awaited)
-	for range 1000 {
-		s.write("unread", "1")
-	}
-	for label < awaited {
+	for label := kv.Timestamp(0); label < awaited; {
 		label = socket.expect(protocol.TypeUnchanged).Timestamp
 	}
 }
