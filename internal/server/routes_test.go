@@ -1,6 +1,7 @@
 package server
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 func TestFunctionLookupIsRetryableWhileTheCatalogCannotBeRead(t *testing.T) {
 	store := kvtest.NewStore(host.NewSystem())
 	require.NoError(t, store.ActivateCatalog(0, 1, time.Minute)) // storage does not return its record
-	s := &Server{config: Config{Store: store}, catalog: catalog.New(catalog.Config{Store: store})}
+	s := &Server{config: Config{Store: store}, catalog: catalog.New(catalog.Config{Store: store, Logger: slog.New(slog.DiscardHandler)})}
+	defer s.catalog.Close()
 	_, err := s.findFunction("loads:list", false)
 	require.Equal(t, errorcode.Unavailable, function.ToError(err).Code)
 }
