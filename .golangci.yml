@@ -1,4 +1,6 @@
 version: "2"
+run:
+  build-tags: [longoutage]
 linters:
   default: standard
   enable:

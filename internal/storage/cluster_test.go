@@ -34,7 +34,7 @@ const timeout = 10 * time.Second
 
 var (
 	logger    = slog.New(slog.DiscardHandler)
-	seedCount = flag.Int("seeds", 4, "the number of runs of each randomized test")
+	seedCount = flag.Int("seeds", 8, "the number of runs of each randomized test")
 	// parallelTests are those that have run a cluster. Each has its own virtual time.
 	parallelTests sync.Map
 )

@@ -27,7 +27,7 @@ func (r *testReporter) exchangeReports() (reports []*wire.StoreReport) {
 // Reports and acknowledgements are lost, repeated and reordered, and the system leader changes.
 func TestDirectoryHasExactlyTheEntriesOfEachReportThatItAccepts(t *testing.T) {
 	const storeID = 2
-	for seed := range uint64(10) {
+	for seed := range uint64(50) {
 		random, info := rand.New(rand.NewPCG(seed, 0)), newInfo(3)
 		r, d, deltaCount := newReporter(info, storeID), newDirectory(info), 0
 		r.replicas = make([]*ReplicaStatus, 10)
