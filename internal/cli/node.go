@@ -105,6 +105,9 @@ func (c nodeStateChange) waitUntilDone(session *adminSession, store *wire.StoreR
 		if session.getRemainingTimeout() == 0 { // the deadline has cut the wait for reports short
 			break
 		}
+		if err := checkStoreIsCurrent(status.Info, store); err != nil {
+			return err
+		}
 		remaining := c.describeRemaining(health.Assess(status), store)
 		if remaining == "" {
 			return nil
@@ -115,6 +118,13 @@ func (c nodeStateChange) waitUntilDone(session *adminSession, store *wire.StoreR
 		}
 	}
 	return fmt.Errorf("after --timeout %v, node %s is not safe to stop (%s); the cluster continues", session.timeout, store.Address, printed)
+}
+
+func checkStoreIsCurrent(info *wire.ClusterInfo, store *wire.StoreRecord) error {
+	if info.FindStore(store.Id).GetState() == wire.StoreRecord_REPLACED {
+		return fmt.Errorf("node %s has rejoined as a new store, which is active; run the command again", store.Address)
+	}
+	return nil
 }
 
 // describeRemaining returns why store cannot be stopped yet, or "".

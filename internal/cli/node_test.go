@@ -44,3 +44,10 @@ func TestNodeWithoutAFreshReportIsNotDrainedUnlessTheOthersHaveAMajority(t *test
 	}
 	require.Empty(t, drain.describeRemaining(health.Assess(status), drained))
 }
+
+func TestNewStoreAtTheAddressEndsTheWaitWithAnError(t *testing.T) {
+	old, successor := &wire.StoreRecord{Id: 1, Address: "n"}, &wire.StoreRecord{Id: 2, Address: "n"}
+	require.NoError(t, checkStoreIsCurrent(&wire.ClusterInfo{Stores: []*wire.StoreRecord{old}}, old))
+	old.State = wire.StoreRecord_REPLACED
+	require.ErrorContains(t, checkStoreIsCurrent(&wire.ClusterInfo{Stores: []*wire.StoreRecord{old, successor}}, old), "has rejoined as a new store")
+}

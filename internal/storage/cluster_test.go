@@ -62,6 +62,8 @@ type testNode struct {
 	receive func(from string, messages []*wire.Message)
 	// onFailure fails the test, unless the test replaces it.
 	onFailure func(error)
+	// addressError is the result of storage.Config.CheckAddress.
+	addressError error
 }
 
 // Listen implements storage.Network.
@@ -88,7 +90,8 @@ func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
 		var err error
 		n.node, err = storage.Start(storage.Config{
 			Host: process, Mesh: n, Registerer: n.registry, Engine: n.engine, Address: address, JoinAddresses: joinAddresses,
-			Logger: logger, Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
+			CheckAddress: func(uint64) error { return n.addressError },
+			Logger:       logger, Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
 		})
 		require.True(c.t, err == nil || process.IsKilled(), "start %s: %v", address, err)
 	})

@@ -41,6 +41,8 @@ type Config struct {
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer // may be nil
 	Tuning        Tuning
+	// CheckAddress fails if Address leads to a store other than storeID. It may block, or be nil.
+	CheckAddress func(storeID uint64) error
 	// OnFailure is called once, on a task of its own, if the node stops by itself.
 	OnFailure func(error)
 }

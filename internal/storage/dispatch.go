@@ -35,6 +35,9 @@ func (n *Node) receiveMessage(from string, message *wire.Message) (needsFlush bo
 	default:
 		switch info.ClusterId {
 		case 0:
+			if message.GetPeerBatch() != nil {
+				n.member.receive(to, message)
+			}
 			n.Reply(to, wire.NewFailure(wire.Failure_NOT_LEADER, "store at %s has not joined a cluster yet", n.Address).ToMessage())
 		case message.ClusterId:
 			return n.receiveClusterMessage(to, message)

@@ -32,6 +32,8 @@ type member struct {
 	info    *atomic.Pointer[wire.ClusterInfo]
 	mailbox *batch.Mailbox[func()]
 
+	checkAddress func(storeID uint64) error // or nil
+
 	isDiskFull, hasUnreportedChange, haveRoutesChanged atomic.Bool
 
 	seeds          seedCheck
@@ -53,7 +55,8 @@ func newMember(environment *actor.Environment, config Config, regions *actor.Tab
 	storeID := environment.Peers.GetStoreID()
 	m := &member{
 		Environment: environment, regions: regions, outbox: o, info: info, disk: disk.New(config.Engine), allocations: map[uint64]allocation{},
-		routes: system.RoutePublisher{Send: o.queue, Routes: &wire.Routes{BootId: bootID, StoreId: storeID}},
+		checkAddress: config.CheckAddress,
+		routes:       system.RoutePublisher{Send: o.queue, Routes: &wire.Routes{BootId: bootID, StoreId: storeID}},
 		reporter: system.Reporter{
 			Record: &wire.StoreRecord{Id: storeID, Address: config.Address, Zone: config.Zone}, JoinAddresses: config.JoinAddresses,
 			Random: config.Host, Send: o.queue, SendUnmonitored: o.sendUnmonitored,
@@ -100,6 +103,10 @@ func (m *member) tick() {
 		if m.tickSeedCheck(now); m.info.Load().ClusterId == 0 || m.seeds.isUnconfirmed.Load() {
 			return
 		}
+		if err := m.checkReplacedStore(); err != nil {
+			m.Fail(err)
+			return
+		}
 		m.reporter.Tick(system.StoreState{
 			Info: m.info.Load(), OracleAddress: m.OracleClient.GetLeaderAddress(), Timestamp: m.Clock.GetTimestamp(),
 			IsDiskVerified: m.Peers.IsDiskVerified(), IsShedding: m.Peers.IsShedding(), IsDiskFull: m.isDiskFull.Load(),
@@ -108,11 +115,21 @@ func (m *member) tick() {
 	}, maxControlMailboxLength)
 }
 
+// checkReplacedStore precedes a replaced store's request to join again, which would replace its successor.
+func (m *member) checkReplacedStore() (err error) {
+	if storeID := m.Peers.GetStoreID(); m.checkAddress != nil && m.info.Load().FindStore(storeID).GetState() == wire.StoreRecord_REPLACED {
+		m.mailbox.RunBlocking(func() { err = m.checkAddress(storeID) })
+	}
+	return err
+}
+
 func (m *member) receive(to wire.Requester, message *wire.Message) {
 	m.mailbox.PostUnlessFull(func() {
 		switch body := message.Body.(type) {
 		case *wire.Message_ClusterInfo:
 			m.receiveClusterInfo(to, body.ClusterInfo)
+		case *wire.Message_PeerBatch:
+			m.observeFormerPeer(to.Address)
 		case *wire.Message_Bootstrap:
 			m.Reply(to, wire.NewDone(0, m.bootstrap(body.Bootstrap)))
 		case *wire.Message_Done:

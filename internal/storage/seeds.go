@@ -24,6 +24,9 @@ type seedCheck struct {
 	isUnconfirmed atomic.Bool
 	vote          *discovery.Vote // nil once it is decided
 	warningTime   time.Duration
+	// isAskingPeer means that vote has a former peer in place of seeds. nextPeerTime is when another may be asked.
+	isAskingPeer bool
+	nextPeerTime time.Duration
 }
 
 func (m *member) startSeedCheck(seeds []string) {
@@ -53,6 +56,25 @@ func (m *member) receiveClusterInfo(from wire.Requester, info *wire.ClusterInfo)
 	}
 }
 
+// observeFormerPeer takes a heartbeat for the store that had an empty store's address. The first node of a cluster often has
+// only itself as a seed, and can then find its cluster in no other way.
+func (m *member) observeFormerPeer(address string) {
+	s, now := &m.seeds, m.Host.Now()
+	hasOtherSeed := slices.ContainsFunc(m.reporter.JoinAddresses, func(seed string) bool { return seed != m.Address })
+	switch {
+	case m.info.Load().ClusterId != 0:
+	case !hasOtherSeed && now >= s.nextPeerTime:
+		s.vote, s.isAskingPeer, s.nextPeerTime = discovery.NewVote([]string{address, m.Address}, m.outbox.newRequestID), true, now+seedWarningInterval
+	case hasOtherSeed && now >= s.warningTime:
+		s.warningTime = now + seedWarningInterval
+		m.Logger.Warn("a node expects a member of its cluster at this address; to join that cluster, name the node in --join", "node", address, "answers", s.vote.DescribeSeeds())
+	}
+}
+
+func (m *member) isInServiceHere(store *wire.StoreRecord) bool {
+	return store.Address == m.Address && (store.State == wire.StoreRecord_ACTIVE || store.State == wire.StoreRecord_DRAINING)
+}
+
 func (m *member) evaluateVote() {
 	vote, clusterID := m.seeds.vote, m.info.Load().ClusterId
 	if !vote.HasSilentSeed() && !vote.HasSeedOutside(clusterID) {
@@ -60,6 +82,7 @@ func (m *member) evaluateVote() {
 	}
 	switch winner := vote.FindWinner(m.Host.Now()); {
 	case winner == nil:
+	case m.seeds.isAskingPeer && !slices.ContainsFunc(winner.Stores, m.isInServiceHere):
 	case clusterID != 0 && clusterID != winner.ClusterId:
 		m.Fail(fmt.Errorf("%w: %s; start the node with its own data directory, or an empty one", ErrForeignDisk, vote.DescribeSeeds()))
 	case !m.seeds.isUnconfirmed.Load():

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -104,6 +105,40 @@ func TestConcurrentBootstrapsCreateOneCluster(t *testing.T) {
 				require.Len(t, c.nodes[3].node.GetClusterInfo().Stores, 3)
 				late, _ := c.newClientWithSeeds("late", seedLists[1])
 				require.ErrorIs(t, late.Bootstrap(3, timeout), kvclient.ErrAlreadyInitialized)
+			})
+		})
+	}
+}
+
+func TestEmptyNodeThatIsItsOnlySeedIsRebuiltUnlessItWasRetired(t *testing.T) {
+	for state, isRebuilt := range map[wire.StoreRecord_State]bool{wire.StoreRecord_ACTIVE: true, wire.StoreRecord_DECOMMISSIONING: false} {
+		t.Run(state.String(), func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				require.NoError(t, c.client.SetStoreState(c.getStoreID(2), state, timeout))
+				c.sleep(5 * time.Second)
+				c.nodes[2].Kill()
+				c.joinAddresses = []string{"node2"}
+				c.startNode(2, nil)
+				c.sleep(5 * time.Second)
+				require.Equal(t, isRebuilt, c.getClusterID(2) != 0)
+				require.Equal(t, isRebuilt, c.getHealth().IsHealthy)
+			})
+		})
+	}
+}
+
+func TestReplacedStoreRejoinsOnlyIfItHasItsAddress(t *testing.T) {
+	for _, addressError := range []error{nil, errors.New("taken")} {
+		t.Run(fmt.Sprint(addressError), func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.waitUntilHealthy()
+				var failure error
+				storeID := c.getStoreID(2)
+				c.nodes[2].addressError, c.nodes[2].onFailure = addressError, func(err error) { failure = err }
+				c.call(0, newMessage(&wire.SystemRequest{Change: &wire.SystemRequest_Join{Join: &wire.StoreRecord{Id: 1, Address: "node2"}}}))
+				c.sleep(3 * time.Second)
+				require.ErrorIs(t, failure, addressError)
+				require.Equal(t, addressError == nil, c.getStoreID(2) == storeID)
 			})
 		})
 	}

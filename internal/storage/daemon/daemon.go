@@ -78,6 +78,9 @@ func Start(options Options) (*Daemon, error) {
 	if err := durable.CreateDirectories(vfs.Default, options.DataDirectory, 0o700); err != nil {
 		return nil, err
 	}
+	if err := checkAdvertisedAddress(options, 0, addressProbeTimeout); err != nil {
+		return nil, err
+	}
 	d := &Daemon{options: options, done: make(chan struct{})}
 	running, err := d.replaceIfBehind(d.startInstance())
 	if err != nil {
@@ -190,6 +193,7 @@ func (d *Daemon) startInstance() (*instance, error) {
 	d.registry.Store(registry)
 	running.node, err = storage.Start(storage.Config{
 		Host: system, Mesh: running.mesh, Engine: running.engine, Address: network.Address, Zone: options.Zone,
+		CheckAddress:  func(storeID uint64) error { return checkAdvertisedAddress(options, storeID, addressProbeTimeout) },
 		JoinAddresses: options.JoinAddresses, Logger: options.Logger, Registerer: registry, Tuning: options.Tuning,
 		OnFailure: func(err error) {
 			select {
