@@ -245,5 +245,8 @@ func (s *Snapshot) readStorage(ranges []kv.ReadRange) (results []kv.ReadResult) 
 	if s.err != nil {
 		return nil
 	}
+	if isAbandoned := s.options.IsAbandoned; isAbandoned != nil && !isAbandoned.Load() {
+		s.deadline = s.cache.host.Now() + s.options.Timeout
+	}
 	return results
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/errorcode"
@@ -32,6 +33,8 @@ const (
 type Options struct {
 	At      kv.Stamp
 	Timeout time.Duration // of all waits for storage, from Begin
+	// IsAbandoned, if set, makes each answer of storage restart Timeout, until it is true.
+	IsAbandoned *atomic.Bool
 	// IsQuery selects what a read does while its span's frontier is below At. A query fails with
 	// *UnresolvedError, so that it holds nothing while it waits. Any other run waits briefly if the span is cached, and
 	// then reads storage.

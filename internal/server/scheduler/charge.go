@@ -21,6 +21,17 @@ func (c *callerSet) getFlows() []*batch.Flow {
 	return c[:]
 }
 
+func (c *callerSet) isFull() bool { return c[len(c)-1] != nil }
+
+// addFlow reports false if the set is full or has flow.
+func (c *callerSet) addFlow(flow *batch.Flow) bool {
+	if c.isFull() || slices.Contains(c[:], flow) {
+		return false
+	}
+	c[len(c.getFlows())] = flow
+	return true
+}
+
 // getLevel returns 0 for the empty set.
 func (c *callerSet) getLevel() int {
 	if c[0] == nil {
@@ -46,11 +57,9 @@ func (q *query) beginCharge() {
 	if q.charged[0] != nil {
 		return
 	}
-	count := 0
 	for _, u := range q.members {
-		if flow := u.request.Flow; u.query == q && !slices.Contains(q.charged[:count], flow) {
-			flow.Backlog.AddJob()
-			if q.charged[count], count = flow, count+1; count == len(q.charged) {
+		if u.query == q && q.charged.addFlow(u.request.Flow) {
+			if u.request.Flow.Backlog.AddJob(); q.charged.isFull() {
 				return
 			}
 		}

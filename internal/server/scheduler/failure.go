@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/server/function"
@@ -17,7 +16,7 @@ const (
 // regroupAfterFailure returns the members that agree on the claims that a failed run read, and moves
 // the others to their own queries. The query keeps its last result, so its claims may only grow.
 func (s *Scheduler) regroupAfterFailure(r *refresh, claimsRead []string) []*Subscription {
-	q, claimNames := r.query, slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.claimNames, claimsRead))))
+	q, claimNames := r.query, mergeClaimNames(r.claimNames, claimsRead)
 	hasNewClaim := len(claimNames) > len(r.claimNames)
 	if hasNewClaim {
 		s.mutex.Lock()

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,4 +111,42 @@ func TestRetryableErrorOfOneUserIsNotReportedAndBlocksNoOther(t *testing.T) {
 			ann.requireEvents("stale")
 		})
 	}
+}
+
+func TestRunContinuesWhileStorageAnswersAndItHasASubscriber(t *testing.T) {
+	const readDelay, readCount = readTimeout / 100, 500
+	runFixture(t, func(t *testing.T, f *fixture) {
+		var startCount, activeCount atomic.Int64
+		f.program["serial"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			startCount.Add(1)
+			activeCount.Add(1)
+			defer activeCount.Add(-1)
+			for index := range readCount {
+				if _, err := call.Snapshot.Get(fmt.Appendf(parseKey(call), "%03d", readCount-index)); err != nil {
+					return function.Outcome{}, err
+				}
+			}
+			if string(parseKey(call)) == "collected" {
+				return function.Outcome{}, kv.ErrSnapshotTooOld
+			}
+			return function.Outcome{Value: []byte("done")}, nil
+		}}
+		for _, prefix := range []string{"open", "closed", "collected"} {
+			for index := range 2 * readCount { // so that no read-ahead covers the keys of another query
+				f.commit(fmt.Sprintf("%s%03d", prefix, index), "1")
+			}
+		}
+		sleepFor(time.Second)
+		f.store.readDelay.Store(int64(readDelay))
+		open, collected := f.subscribe(newRequest("serial", "open")), f.subscribe(newRequest("serial", "collected"))
+		f.subscribe(newRequest("serial", "closed")).Close()
+		startCount.Store(0)
+		sleepFor(readTimeout + time.Second)
+		require.EqualValues(t, 2, activeCount.Load())
+		require.Zero(t, startCount.Load())
+		sleepFor(readCount*readDelay - readTimeout - time.Second)
+		require.Contains(t, open.getEvents(), "done")
+		collected.requireEvents("stale", "limit_exceeded")
+		collected.Close()
+	})
 }

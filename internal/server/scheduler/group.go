@@ -7,11 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -34,7 +32,7 @@ type GroupSink interface {
 // Its members share queries like any subscription. When one of them re-runs, the group starts a
 // barrier at the highest label among them, and asks the others for a label at least as high. A member
 // normally answers with a result that was already exact at the barrier's stamp. One that has changed
-// since then is run again at that stamp, so a barrier ends even under constant writes. If that run fails
+// since then is run again at that stamp, once for all groups, so a barrier ends even under constant writes. If that run fails
 // or reads a stalled key, the group skips the barrier.
 //
 // The waits of a barrier add up, so the group can be stale while no member is.
@@ -75,6 +73,8 @@ type groupMember struct {
 	invocation   invocation // set before the first result
 	latest       labeledResult
 	chosen       labeledResult // the first result with a label at or above the barrier
+	// barrierClaimNames are those that a run at the barrier has read for another identity.
+	barrierClaimNames []string
 	// What the member reported after latest.
 	staleHolder string
 	failure     *function.Error
@@ -221,9 +221,11 @@ func (g *Group) advanceBarriers() {
 			return
 		}
 		if index := slices.IndexFunc(g.members, func(m *groupMember) bool { return m.chosen.since > barrier }); index >= 0 {
-			g.isRunning = true
-			g.scheduler.pool.AddAdmitted(g.members[index].subscription.request.Flow, g.members[index])
-			return
+			finished := g.scheduler.joinBarrierRun(g.members[index])
+			if g.isRunning = finished == nil; finished != nil {
+				g.members[index].adoptRun(finished)
+			}
+			continue
 		}
 		results := make([]*Result, len(g.members))
 		for index, member := range g.members {
@@ -255,28 +257,28 @@ func (g *Group) startBarrier() bool {
 	return true
 }
 
-// RunJob runs the member's query at the stamp of the barrier, for this group alone.
-func (m *groupMember) RunJob(owner *batch.Worker) {
-	g, u := m.group, m.subscription
-	w := g.scheduler.getWorker(owner)
-	s, barrier := g.scheduler, g.barrier // barrier is fixed while isRunning
-	callee, arguments, err := s.resolveFunction(m.invocation, barrier)
-	var outcome function.Outcome
-	if err == nil {
-		startTime := s.host.Now()
-		outcome, err = w.runFunction(callee, arguments, u.request.Identity, cache.Options{At: barrier, IsStalled: s.isStalled})
-		s.metrics.recordRun(s.host.Now()-startTime, false)
-	}
+// resumeGroup continues after the run that m has waited for.
+func (m *groupMember) resumeGroup(finished *barrierRun) {
+	g := m.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isRunning = false; g.isClosed.Load() {
-		s.host.Go(g.releaseMemory)
+		g.scheduler.host.Go(g.releaseMemory)
 	}
-	if err != nil {
-		// The member has a result at a higher label, where the next barrier starts.
-		g.lastLabel = barrier.Timestamp
-	} else {
-		m.chosen = labeledResult{result: &Result{Value: outcome.Value, Thrown: outcome.Thrown}, since: barrier.Timestamp, label: barrier}
-	}
+	m.adoptRun(finished)
 	g.advanceBarriers()
+}
+
+// adoptRun requires the group's mutex.
+func (m *groupMember) adoptRun(finished *barrierRun) {
+	g := m.group
+	switch m.barrierClaimNames = nil; {
+	case !finished.appliesTo(m):
+		m.barrierClaimNames = finished.claimNames
+	case finished.result == nil:
+		// The member has a result at a higher label, where the next barrier starts.
+		g.lastLabel = g.barrier.Timestamp
+	default:
+		m.chosen = labeledResult{result: finished.result, since: g.barrier.Timestamp, label: g.barrier}
+	}
 }

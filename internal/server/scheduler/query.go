@@ -45,6 +45,10 @@ func (p *profile) recordClaimSet(names []string) {
 	p.claimSets = slices.Insert(others[:min(len(others), maxClaimSetCount-1)], 0, names)
 }
 
+func mergeClaimNames(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
 // invocation is the part of a query's key that does not depend on the caller's identity.
 type invocation struct {
 	profile      *profile

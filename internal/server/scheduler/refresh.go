@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/memory"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 )
 
-// readTimeout bounds all the storage waits of one run.
+// readTimeout is how long a run waits without an answer from storage, and in all once its query has no members.
 const readTimeout = 10 * time.Second
 
 // refresh is one attempt to give a query a new label. It holds copies of the query's fields, for
@@ -72,10 +73,13 @@ func (q *query) RunJob(owner *batch.Worker) {
 	}
 	startTime := s.host.Now()
 	outcome, err := w.runFunction(callee, arguments, r.identity, cache.Options{
-		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: s.isStalled,
+		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: s.isStalled, IsAbandoned: &q.isRemoved,
 	})
 	runTime := s.host.Now() - startTime
 	processorTime = runTime - w.blockedTime
+	if errors.Is(err, kv.ErrSnapshotTooOld) && runTime > readTimeout {
+		err = function.NewError(errorcode.LimitExceeded, "%s read from storage for %v, until its snapshot was no longer retained", q.profile.name, runTime.Round(time.Second))
+	}
 	if unresolved, ok := errors.AsType[*cache.UnresolvedError](err); ok {
 		s.abortRun(&r, unresolved.Span, outcome.ClaimsRead)
 	} else if stalled, ok := errors.AsType[*cache.StalledError](err); ok {

@@ -80,6 +80,7 @@ type Scheduler struct {
 	cells                     queryCells
 	freeIDs                   []uint32
 	queriesByKey              map[string]*query
+	barrierRuns               map[barrierRunKey]*barrierRun
 	profiles                  map[string]*profile // by function name
 	subscriptionCount         int
 	subscriptionIntervalCount int // the sum of memberCount times intervalCount over the queries
@@ -104,6 +105,7 @@ func New(config Config) *Scheduler {
 		recovery:     cause{flow: &batch.Flow{}, urgency: background},
 		index:        interval.New(),
 		queriesByKey: map[string]*query{},
+		barrierRuns:  map[barrierRunKey]*barrierRun{},
 		profiles:     map[string]*profile{},
 	}
 	s.isStalled = s.cache.IsStalled
