@@ -37,18 +37,22 @@ type Options struct {
 	Seeds []string
 	// MaxPartItemCount is the number of keys and spans in one part of a transaction; 0 selects the default.
 	MaxPartItemCount int
-	Logger           *slog.Logger          // may be nil
-	Registerer       prometheus.Registerer // may be nil
+	// MaxListedParticipantCount is the number of participants up to which each gets the list of all; 0 selects the default.
+	MaxListedParticipantCount int
+	Logger                    *slog.Logger          // may be nil
+	Registerer                prometheus.Registerer // may be nil
 }
 
 // Client implements kv.Store.
 type Client struct {
-	host             host.Host
-	mesh             *mesh.Mesh
-	seeds            []string
-	maxPartItemCount int
-	logger           *slog.Logger
-	metrics          *metrics
+	host  host.Host
+	mesh  *mesh.Mesh
+	seeds []string
+
+	maxPartItemCount, maxListedParticipantCount int
+
+	logger  *slog.Logger
+	metrics *metrics
 	// describeSeeds explains why no seed has answered; it may be nil.
 	describeSeeds func() error
 
@@ -90,8 +94,9 @@ var _ kv.Store = (*Client)(nil)
 func New(h host.Host, network *mesh.Mesh, options Options) *Client {
 	c := &Client{
 		host: h, mesh: network, seeds: options.Seeds, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		maxPartItemCount: cmp.Or(options.MaxPartItemCount, defaultMaxPartItemCount),
-		metrics:          newMetrics(options.Registerer), outbox: mesh.NewOutbox(network.Send), refusalTime: -watchInterval,
+		maxPartItemCount:          cmp.Or(options.MaxPartItemCount, defaultMaxPartItemCount),
+		maxListedParticipantCount: cmp.Or(options.MaxListedParticipantCount, defaultMaxListedParticipantCount),
+		metrics:                   newMetrics(options.Registerer), outbox: mesh.NewOutbox(network.Send), refusalTime: -watchInterval,
 		nodesByAddress: map[string]*node{}, table: newRouteTable(), requests: map[uint64]*request{},
 		follower: follower{wake: h.NewSignal()}, fetches: fetchTable{byRequestID: map[uint64]*fetch{}},
 	}

@@ -24,6 +24,9 @@ const (
 	queryInterval = 100 * time.Millisecond
 	// partWindow is the number of parts that are in flight to a leader. More would delay the link's other messages.
 	partWindow = 4
+	// Above defaultMaxListedParticipantCount, only the first participant gets the list of all. Memory and the queries of a
+	// recovery would otherwise be quadratic.
+	defaultMaxListedParticipantCount = 16
 )
 
 // errMisrouted is the outcome of an attempt that aborted only because a route was out of date.
@@ -113,10 +116,16 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 	}
 	a.sendTime, a.lockTimeout = a.now, timeout+min(extraTimeout, prepareTimeout)
 	a.doubtTime = a.now + timeout + extraTimeout + doubtMargin
-	for _, member := range a.participants {
+	isWide := len(participants) > a.client.maxListedParticipantCount
+	for index, member := range a.participants {
 		for _, part := range member.parts {
 			part.Id, part.Priority, part.Participants, part.PartCount = a.id, priority, participants, uint32(len(member.parts))
+			if isWide && (index > 0 || part.PartIndex > 0) && member.leader.AcceptsParticipantCount {
+				part.Participants = []*wire.Participant{participants[0], participants[index], {RegionId: wire.UnlistedRegionID}}
+				part.ParticipantCount = uint32(len(participants))
+			}
 			part.CatalogVersion, part.TimestampCount = transaction.Snapshot.CatalogVersion, uint32(len(transaction.Requests))
+			part.WallClockMillis = uint64(a.client.host.WallClock().UnixMilli())
 			part.TimeoutMillis = uint32(a.lockTimeout.Milliseconds())
 		}
 		member.request, member.sentCount = a.newRequest(&wire.Message{Body: &wire.Message_Prepare{Prepare: member.parts[0]}}), 1

@@ -33,7 +33,9 @@ type server struct {
 func (w *world) newClient(process *machine.Process, address string) *kvclient.Client {
 	logger := w.newLogger(address)
 	network := mesh.New(process, w.network.NewTransport(process, address), mesh.Options{Address: address, Logger: logger})
-	return kvclient.New(process, network, kvclient.Options{Seeds: w.listNodeAddresses(), MaxPartItemCount: w.config.maxPartItemCount, Logger: logger})
+	return kvclient.New(process, network, kvclient.Options{
+		Seeds: w.listNodeAddresses(), MaxPartItemCount: w.config.maxPartItemCount, MaxListedParticipantCount: w.config.maxPartItemCount, Logger: logger,
+	})
 }
 
 func (s *server) start() {

@@ -99,6 +99,36 @@ func (c *testCluster) requireUndelayed(bystanderKey string, maxLatency time.Dura
 	require.Less(c.t, maxLatencies["read"], maxLatency)
 }
 
+// writeQueueWithTombstones returns a snapshot with deleted rows before the head of a queue. Many writes of other keys follow it.
+func (c *testCluster) writeQueueWithTombstones(tombstoneCount int) kv.Stamp {
+	c.write("head", getBusyKey(tombstoneCount))
+	d, snapshot := disk.New(c.nodes[0].engine), c.getStamp()
+	for _, key := range listBusyKeys(tombstoneCount) {
+		mvcc.Put(d, kv.Pair{Key: []byte(key)}, snapshot.Timestamp)
+	}
+	d.Flush()
+	for index := range 200 {
+		c.write("v", fmt.Sprint("n", index))
+	}
+	return snapshot
+}
+
+func TestValidationOfARecentSnapshotScansNoTombstones(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		transaction := &kv.Transaction{
+			Snapshot: c.writeQueueWithTombstones(1000), Reads: kv.SpanSet{{Start: []byte("q"), End: []byte("r")}},
+			Writes: []kv.Pair{{Key: []byte("s"), Value: []byte("v")}},
+		}
+		c.nodes[0].engine.stepTime = 2 * time.Millisecond
+		_, err := c.client.Commit(transaction, timeout)
+		require.NoError(t, err)
+		c.write("v", getBusyKey(0))
+		require.Equal(t, "v", c.read(getBusyKey(0)))
+		_, err = c.client.Commit(transaction, timeout)
+		require.ErrorContains(t, err, "changed after snapshot")
+	})
+}
+
 // A step takes 20 µs, so that a scan takes as long as one of two million tombstones at 0.5 µs.
 func TestScansOfTombstonesDelayNoOtherRegion(t *testing.T) {
 	const tombstoneCount = 50_000
@@ -122,15 +152,8 @@ func TestScansOfTombstonesDelayNoOtherRegion(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnOneLeader(t, 3, func(c *testCluster) {
-				c.write("head", getBusyKey(tombstoneCount))
-				d, snapshot := disk.New(c.nodes[0].engine), c.getStamp()
-				for _, key := range listBusyKeys(tombstoneCount) {
-					mvcc.Put(d, kv.Pair{Key: []byte(key)}, snapshot.Timestamp)
-				}
-				d.Flush()
-				for index := range 200 { // too many to validate from the region's history
-					c.write("v", fmt.Sprint("n", index))
-				}
+				snapshot := c.writeQueueWithTombstones(tombstoneCount)
+				c.sleep(12 * time.Second) // until the region's history no longer reaches the snapshot
 				c.nodes[0].engine.stepTime = 20 * time.Microsecond
 				c.requireUndisturbed("z", maxBystanderLatency, func() { c.runConcurrently(callerCount/4, func(index int) { scan(c, snapshot, index) }) })
 			})

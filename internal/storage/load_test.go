@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
 )
 
@@ -126,5 +127,28 @@ func TestSplitsByLoadStopAtMaxSmallReplicaCount(t *testing.T) {
 		getKey := newAscendingStream("q")
 		c.writeStreams(1500, 1, getKey, func(index int) string { return getKey(index + consumerLag) })
 		require.Len(t, c.getStatus().Regions, tuning.MaxSmallReplicaCount)
+	})
+}
+
+// Each commit holds its locks for longer than a split waits at first, and some commit is always in progress.
+func TestRegionSplitsDuringOverlappingSlowCommits(t *testing.T) {
+	const maxRegionBytes, writerCount, commitsPerWriter = 64 << 10, 12, 30
+	runCluster(t, 3, storage.Tuning{MaxRegionBytes: maxRegionBytes}, func(c *testCluster) {
+		c.sleep(3 * time.Second)
+		c.network.AddRule(func(packet network.Packet) (verdict network.Verdict) {
+			if packet.From != "client" && packet.To != "client" {
+				verdict.Delay = 60 * time.Millisecond
+			}
+			return verdict
+		})
+		c.runConcurrently(writerCount, func(writerIndex int) {
+			c.sleep(time.Duration(writerIndex) * 20 * time.Millisecond)
+			for index := range commitsPerWriter {
+				c.writeThroughFaults(model{}, strings.Repeat("v", 2000), fmt.Sprintf("k%04d/%d", index, writerIndex))
+				if writerIndex == 0 && index == commitsPerWriter-5 {
+					require.NotEqual(t, c.findRegion("k").Region.Id, c.findRegion("z").Region.Id)
+				}
+			}
+		})
 	})
 }

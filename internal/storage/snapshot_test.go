@@ -55,3 +55,25 @@ func requireRepairAtSnapshotRate(t *testing.T, regionCount, bytesPerSecond int) 
 		require.Less(t, duration.Seconds(), 2*float64(totalBytes)/float64(senderCount*bytesPerSecond))
 	})
 }
+
+// The writes during the transfer are ten times MaxLogBytes.
+func TestRepairEndsUnderSustainedWrites(t *testing.T) {
+	const valueBytes = 10_000
+	tuning := storage.Tuning{
+		CheckpointInterval: 200 * time.Millisecond, MinLogBytes: 1000, MaxLogBytes: 5 * valueBytes,
+		SnapshotChunkBytes: valueBytes, SnapshotBytesPerSecond: 10 * valueBytes,
+	}
+	runCluster(t, 3, tuning, func(c *testCluster) {
+		c.moveRegion(c.findRegion("a").Region.Id, 0, 1, 2)
+		rows, value := model{}, strings.Repeat("v", valueBytes)
+		c.writeThroughFaults(rows, value, listBusyKeys(50)...)
+		oldStoreID := c.getStoreID(2)
+		c.nodes[2].Kill()
+		c.startNode(2, nil)
+		c.waitUntil("the region is repaired", 30*time.Second, func() bool {
+			c.writeThroughFaults(rows, value, fmt.Sprint("a", len(rows)))
+			return c.findRegion("a").Region.FindReplica(oldStoreID) == nil
+		})
+		c.requireRows(rows)
+	})
+}

@@ -17,14 +17,18 @@ type watermarkTable struct {
 	isNeeded atomic.Bool
 	askTime  time.Duration
 
-	mutex      sync.Mutex
-	byRegionID map[uint64]kv.Timestamp
+	mutex             sync.Mutex
+	byRegionID        map[uint64]kv.Timestamp
+	partialByRegionID map[uint64]*wire.PartialWatermark
 }
 
-func (t *watermarkTable) get(regionID uint64) kv.Timestamp {
+func (t *watermarkTable) get(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp {
 	t.isNeeded.Store(true)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if partial := t.partialByRegionID[regionID]; partial != nil && minSnapshot >= partial.MinSnapshotTimestamp {
+		return max(t.byRegionID[regionID], partial.Timestamp)
+	}
 	return t.byRegionID[regionID]
 }
 
@@ -32,7 +36,12 @@ func (t *watermarkTable) observe(watermarks *wire.Watermarks) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byRegionID == nil {
-		t.byRegionID = map[uint64]kv.Timestamp{}
+		t.byRegionID, t.partialByRegionID = map[uint64]kv.Timestamp{}, map[uint64]*wire.PartialWatermark{}
+	}
+	for _, partial := range watermarks.GetPartialWatermarks() {
+		if partial.GetTimestamp() > t.partialByRegionID[partial.GetRegionId()].GetTimestamp() {
+			t.partialByRegionID[partial.RegionId] = partial
+		}
 	}
 	for index, regionID := range watermarks.GetRegionIds()[:min(len(watermarks.GetRegionIds()), len(watermarks.GetTimestamps()))] {
 		t.byRegionID[regionID] = max(t.byRegionID[regionID], watermarks.Timestamps[index])
@@ -58,6 +67,9 @@ func (t *watermarkTable) tick(e *actor.Environment, send func(address string, me
 func newWatermarksMessage(replicas []*system.ReplicaStatus) *wire.Message {
 	watermarks := &wire.Watermarks{}
 	for _, replica := range replicas {
+		if replica.PartialWatermark != nil {
+			watermarks.PartialWatermarks = append(watermarks.PartialWatermarks, replica.PartialWatermark)
+		}
 		if replica.Watermark != 0 {
 			watermarks.RegionIds, watermarks.Timestamps = append(watermarks.RegionIds, replica.RegionID), append(watermarks.Timestamps, replica.Watermark)
 		}

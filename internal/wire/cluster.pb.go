@@ -512,9 +512,10 @@ type SystemRequest struct {
 	//	*SystemRequest_ProtectSnapshot
 	//	*SystemRequest_SkipToTimestamp
 	//	*SystemRequest_MarkFormed
-	Change        isSystemRequest_Change `protobuf_oneof:"change"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Change                 isSystemRequest_Change `protobuf_oneof:"change"`
+	MaxLegacyRequestMillis *uint64                `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"` // with mark_formed, it lowers that of ClusterInfo
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SystemRequest) Reset() {
@@ -615,6 +616,13 @@ func (x *SystemRequest) GetMarkFormed() bool {
 		}
 	}
 	return false
+}
+
+func (x *SystemRequest) GetMaxLegacyRequestMillis() uint64 {
+	if x != nil && x.MaxLegacyRequestMillis != nil {
+		return *x.MaxLegacyRequestMillis
+	}
+	return 0
 }
 
 type isSystemRequest_Change interface {
@@ -1220,17 +1228,18 @@ func (x *RemovalNotice) GetReplicas() []*ReplicaName {
 }
 
 type RegionReport struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Region          *Region                `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	LeaderStoreId   uint64                 `protobuf:"fixed64,2,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"` // 0 if the region has no leader with a quorum
-	Term            uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	ByteCount       uint64                 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	WritesPerSecond float32                `protobuf:"fixed32,5,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
-	IsChanging      bool                   `protobuf:"varint,6,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"` // an Operation is in progress
-	IsPinned        bool                   `protobuf:"varint,7,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
-	LaggingStoreIds []uint64               `protobuf:"fixed64,8,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"` // of the voters that the leader finds down or behind
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Region                 *Region                `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	LeaderStoreId          uint64                 `protobuf:"fixed64,2,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"` // 0 if the region has no leader with a quorum
+	Term                   uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	ByteCount              uint64                 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	WritesPerSecond        float32                `protobuf:"fixed32,5,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	IsChanging             bool                   `protobuf:"varint,6,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"` // an Operation is in progress
+	IsPinned               bool                   `protobuf:"varint,7,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	LaggingStoreIds        []uint64               `protobuf:"fixed64,8,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`                      // of the voters that the leader finds down or behind
+	MaxLegacyRequestMillis *uint64                `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"` // that of the leader's Route
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RegionReport) Reset() {
@@ -1317,6 +1326,13 @@ func (x *RegionReport) GetLaggingStoreIds() []uint64 {
 		return x.LaggingStoreIds
 	}
 	return nil
+}
+
+func (x *RegionReport) GetMaxLegacyRequestMillis() uint64 {
+	if x != nil && x.MaxLegacyRequestMillis != nil {
+		return *x.MaxLegacyRequestMillis
+	}
+	return 0
 }
 
 // StatusRequest asks the leader of the system region. Answer: Status.
@@ -1526,7 +1542,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\x99\x03\n" +
+	"\x06expiry\x18\x03 \x01(\x04R\x06expiry\"\xf7\x03\n" +
 	"\rSystemRequest\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.readset.StoreRecordH\x00R\x04join\x12>\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x14.readset.StoreRecordH\x00R\rsetStoreState\x120\n" +
@@ -1535,8 +1551,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10protect_snapshot\x18\x05 \x01(\v2\x1b.readset.SnapshotProtectionH\x00R\x0fprotectSnapshot\x12,\n" +
 	"\x11skip_to_timestamp\x18\x06 \x01(\x04H\x00R\x0fskipToTimestamp\x12!\n" +
 	"\vmark_formed\x18\b \x01(\bH\x00R\n" +
-	"markFormedB\b\n" +
-	"\x06change\"V\n" +
+	"markFormed\x12>\n" +
+	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01B\b\n" +
+	"\x06changeB\x1c\n" +
+	"\x1a_max_legacy_request_millis\"V\n" +
 	"\x0fActivateCatalog\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
@@ -1587,7 +1605,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\"A\n" +
 	"\rRemovalNotice\x120\n" +
-	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\"\xa8\x02\n" +
+	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\"\x86\x03\n" +
 	"\fRegionReport\x12'\n" +
 	"\x06region\x18\x01 \x01(\v2\x0f.readset.RegionR\x06region\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x06R\rleaderStoreId\x12\x12\n" +
@@ -1598,7 +1616,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\vis_changing\x18\x06 \x01(\bR\n" +
 	"isChanging\x12\x1b\n" +
 	"\tis_pinned\x18\a \x01(\bR\bisPinned\x12*\n" +
-	"\x11lagging_store_ids\x18\b \x03(\x06R\x0flaggingStoreIds\"\x0f\n" +
+	"\x11lagging_store_ids\x18\b \x03(\x06R\x0flaggingStoreIds\x12>\n" +
+	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x00R\x16maxLegacyRequestMillis\x88\x01\x01B\x1c\n" +
+	"\x1a_max_legacy_request_millis\"\x0f\n" +
 	"\rStatusRequest\"\xaf\x01\n" +
 	"\x06Status\x12(\n" +
 	"\x04info\x18\x01 \x01(\v2\x14.readset.ClusterInfoR\x04info\x12\x1c\n" +
@@ -1695,6 +1715,7 @@ func file_cluster_proto_init() {
 		(*SystemRequest_SkipToTimestamp)(nil),
 		(*SystemRequest_MarkFormed)(nil),
 	}
+	file_cluster_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

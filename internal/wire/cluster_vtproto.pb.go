@@ -148,6 +148,10 @@ func (m *SystemRequest) CloneVT() *SystemRequest {
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isSystemRequest_Change }).CloneVT()
 	}
+	if rhs := m.MaxLegacyRequestMillis; rhs != nil {
+		tmpVal := *rhs
+		r.MaxLegacyRequestMillis = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -438,6 +442,10 @@ func (m *RegionReport) CloneVT() *RegionReport {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.LaggingStoreIds = tmpContainer
+	}
+	if rhs := m.MaxLegacyRequestMillis; rhs != nil {
+		tmpVal := *rhs
+		r.MaxLegacyRequestMillis = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -879,6 +887,11 @@ func (m *SystemRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.MaxLegacyRequestMillis != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxLegacyRequestMillis))
+		i--
+		dAtA[i] = 0x48
 	}
 	return len(dAtA) - i, nil
 }
@@ -1553,6 +1566,11 @@ func (m *RegionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxLegacyRequestMillis != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxLegacyRequestMillis))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.LaggingStoreIds) > 0 {
 		for iNdEx := len(m.LaggingStoreIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1924,6 +1942,9 @@ func (m *SystemRequest) SizeVT() (n int) {
 	if vtmsg, ok := m.Change.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.MaxLegacyRequestMillis != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxLegacyRequestMillis))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2238,6 +2259,9 @@ func (m *RegionReport) SizeVT() (n int) {
 	}
 	if len(m.LaggingStoreIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LaggingStoreIds)*8)) + len(m.LaggingStoreIds)*8
+	}
+	if m.MaxLegacyRequestMillis != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxLegacyRequestMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3352,6 +3376,26 @@ func (m *SystemRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &SystemRequest_MarkFormed{MarkFormed: b}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLegacyRequestMillis", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxLegacyRequestMillis = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4789,6 +4833,26 @@ func (m *RegionReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingStoreIds", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLegacyRequestMillis", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxLegacyRequestMillis = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

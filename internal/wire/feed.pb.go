@@ -457,9 +457,10 @@ type Route struct {
 	Region *Region                `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// No record that format version 1 stored at the region's start key has a later time.
-	MaxLegacyRequestMillis uint64 `protobuf:"varint,3,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	MaxLegacyRequestMillis  uint64 `protobuf:"varint,3,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3" json:"max_legacy_request_millis,omitempty"`
+	AcceptsParticipantCount bool   `protobuf:"varint,4,opt,name=accepts_participant_count,json=acceptsParticipantCount,proto3" json:"accepts_participant_count,omitempty"` // in a Prepare
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -513,6 +514,13 @@ func (x *Route) GetMaxLegacyRequestMillis() uint64 {
 	return 0
 }
 
+func (x *Route) GetAcceptsParticipantCount() bool {
+	if x != nil {
+		return x.AcceptsParticipantCount
+	}
+	return false
+}
+
 var File_feed_proto protoreflect.FileDescriptor
 
 const file_feed_proto_rawDesc = "" +
@@ -547,11 +555,12 @@ const file_feed_proto_rawDesc = "" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12&\n" +
-	"\x06routes\x18\x04 \x03(\v2\x0e.readset.RouteR\x06routes\"\x7f\n" +
+	"\x06routes\x18\x04 \x03(\v2\x0e.readset.RouteR\x06routes\"\xbb\x01\n" +
 	"\x05Route\x12'\n" +
 	"\x06region\x18\x01 \x01(\v2\x0f.readset.RegionR\x06region\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x129\n" +
-	"\x19max_legacy_request_millis\x18\x03 \x01(\x04R\x16maxLegacyRequestMillisB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"\x19max_legacy_request_millis\x18\x03 \x01(\x04R\x16maxLegacyRequestMillis\x12:\n" +
+	"\x19accepts_participant_count\x18\x04 \x01(\bR\x17acceptsParticipantCountB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once

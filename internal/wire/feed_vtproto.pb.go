@@ -185,6 +185,7 @@ func (m *Route) CloneVT() *Route {
 	r.Region = m.Region.CloneVT()
 	r.Term = m.Term
 	r.MaxLegacyRequestMillis = m.MaxLegacyRequestMillis
+	r.AcceptsParticipantCount = m.AcceptsParticipantCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -610,6 +611,16 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsParticipantCount {
+		i--
+		if m.AcceptsParticipantCount {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MaxLegacyRequestMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLegacyRequestMillis))
 		i--
@@ -793,6 +804,9 @@ func (m *Route) SizeVT() (n int) {
 	}
 	if m.MaxLegacyRequestMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLegacyRequestMillis))
+	}
+	if m.AcceptsParticipantCount {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1758,6 +1772,26 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsParticipantCount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsParticipantCount = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -202,13 +202,17 @@ type Prepare struct {
 	Writes         []byte           `protobuf:"bytes,7,opt,name=writes,proto3" json:"writes,omitempty"`                           // kv.PackedPairs, sorted
 	AbsentKeys     []byte           `protobuf:"bytes,8,opt,name=absent_keys,json=absentKeys,proto3" json:"absent_keys,omitempty"` // kv.PackedSpans of written keys that must have no value yet
 	Records        []*RequestRecord `protobuf:"bytes,9,rep,name=records,proto3" json:"records,omitempty"`
-	Participants   []*Participant   `protobuf:"bytes,10,rep,name=participants,proto3" json:"participants,omitempty"` // this one included
-	PartIndex      uint32           `protobuf:"varint,11,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
-	PartCount      uint32           `protobuf:"varint,12,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	TimestampCount uint32           `protobuf:"varint,13,opt,name=timestamp_count,json=timestampCount,proto3" json:"timestamp_count,omitempty"` // as in GrantRequest
-	TimeoutMillis  uint32           `protobuf:"varint,14,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`    // for the locks and the timestamp
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// All of them, or else the first, this one and one with region_id 0, which stands for the rest. Part 0 of the first
+	// always lists all. So a participant lists each one that may ask it, and keeps the outcome for those.
+	Participants     []*Participant `protobuf:"bytes,10,rep,name=participants,proto3" json:"participants,omitempty"`
+	ParticipantCount uint32         `protobuf:"varint,16,opt,name=participant_count,json=participantCount,proto3" json:"participant_count,omitempty"` // 0 if all are listed
+	PartIndex        uint32         `protobuf:"varint,11,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	PartCount        uint32         `protobuf:"varint,12,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	TimestampCount   uint32         `protobuf:"varint,13,opt,name=timestamp_count,json=timestampCount,proto3" json:"timestamp_count,omitempty"`      // as in GrantRequest
+	TimeoutMillis    uint32         `protobuf:"varint,14,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`         // for the locks and the timestamp
+	WallClockMillis  uint64         `protobuf:"varint,15,opt,name=wall_clock_millis,json=wallClockMillis,proto3" json:"wall_clock_millis,omitempty"` // the coordinator's time of day, or 0
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -311,6 +315,13 @@ func (x *Prepare) GetParticipants() []*Participant {
 	return nil
 }
 
+func (x *Prepare) GetParticipantCount() uint32 {
+	if x != nil {
+		return x.ParticipantCount
+	}
+	return 0
+}
+
 func (x *Prepare) GetPartIndex() uint32 {
 	if x != nil {
 		return x.PartIndex
@@ -335,6 +346,13 @@ func (x *Prepare) GetTimestampCount() uint32 {
 func (x *Prepare) GetTimeoutMillis() uint32 {
 	if x != nil {
 		return x.TimeoutMillis
+	}
+	return 0
+}
+
+func (x *Prepare) GetWallClockMillis() uint64 {
+	if x != nil {
+		return x.WallClockMillis
 	}
 	return 0
 }
@@ -1124,11 +1142,12 @@ func (*WatermarksRequest) Descriptor() ([]byte, []int) {
 // Watermarks says that every transaction that committed at or below timestamps[i] has its resolve in the log
 // of region_ids[i].
 type Watermarks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionIds     []uint64               `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
-	Timestamps    []uint64               `protobuf:"fixed64,2,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	RegionIds         []uint64               `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
+	Timestamps        []uint64               `protobuf:"fixed64,2,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	PartialWatermarks []*PartialWatermark    `protobuf:"bytes,3,rep,name=partial_watermarks,json=partialWatermarks,proto3" json:"partial_watermarks,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Watermarks) Reset() {
@@ -1175,6 +1194,75 @@ func (x *Watermarks) GetTimestamps() []uint64 {
 	return nil
 }
 
+func (x *Watermarks) GetPartialWatermarks() []*PartialWatermark {
+	if x != nil {
+		return x.PartialWatermarks
+	}
+	return nil
+}
+
+// PartialWatermark says the same of only the transactions with a snapshot at or above min_snapshot_timestamp. A region
+// reports one while older transactions hold back its watermark.
+type PartialWatermark struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	RegionId             uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Timestamp            uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	MinSnapshotTimestamp uint64                 `protobuf:"fixed64,3,opt,name=min_snapshot_timestamp,json=minSnapshotTimestamp,proto3" json:"min_snapshot_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *PartialWatermark) Reset() {
+	*x = PartialWatermark{}
+	mi := &file_transaction_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialWatermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialWatermark) ProtoMessage() {}
+
+func (x *PartialWatermark) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialWatermark.ProtoReflect.Descriptor instead.
+func (*PartialWatermark) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PartialWatermark) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *PartialWatermark) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *PartialWatermark) GetMinSnapshotTimestamp() uint64 {
+	if x != nil {
+		return x.MinSnapshotTimestamp
+	}
+	return 0
+}
+
 var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
@@ -1185,7 +1273,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\">\n" +
 	"\bPriority\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x83\x04\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xdc\x04\n" +
 	"\aPrepare\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12&\n" +
@@ -1198,13 +1286,15 @@ const file_transaction_proto_rawDesc = "" +
 	"absentKeys\x120\n" +
 	"\arecords\x18\t \x03(\v2\x16.readset.RequestRecordR\arecords\x128\n" +
 	"\fparticipants\x18\n" +
-	" \x03(\v2\x14.readset.ParticipantR\fparticipants\x12\x1d\n" +
+	" \x03(\v2\x14.readset.ParticipantR\fparticipants\x12+\n" +
+	"\x11participant_count\x18\x10 \x01(\rR\x10participantCount\x12\x1d\n" +
 	"\n" +
 	"part_index\x18\v \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\f \x01(\rR\tpartCount\x12'\n" +
 	"\x0ftimestamp_count\x18\r \x01(\rR\x0etimestampCount\x12%\n" +
-	"\x0etimeout_millis\x18\x0e \x01(\rR\rtimeoutMillis\"E\n" +
+	"\x0etimeout_millis\x18\x0e \x01(\rR\rtimeoutMillis\x12*\n" +
+	"\x11wall_clock_millis\x18\x0f \x01(\x04R\x0fwallClockMillis\"E\n" +
 	"\vParticipant\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xd5\x01\n" +
@@ -1272,14 +1362,19 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12!\n" +
 	"\ffloor_millis\x18\x03 \x01(\x04R\vfloorMillis\x12+\n" +
 	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"\x13\n" +
-	"\x11WatermarksRequest\"K\n" +
+	"\x11WatermarksRequest\"\x95\x01\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
 	"region_ids\x18\x01 \x03(\x04R\tregionIds\x12\x1e\n" +
 	"\n" +
 	"timestamps\x18\x02 \x03(\x06R\n" +
-	"timestampsB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"timestamps\x12H\n" +
+	"\x12partial_watermarks\x18\x03 \x03(\v2\x19.readset.PartialWatermarkR\x11partialWatermarks\"\x83\x01\n" +
+	"\x10PartialWatermark\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x124\n" +
+	"\x16min_snapshot_timestamp\x18\x03 \x01(\x06R\x14minSnapshotTimestampB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_transaction_proto_rawDescOnce sync.Once
@@ -1294,7 +1389,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_transaction_proto_goTypes = []any{
 	(TransactionState_State)(0), // 0: readset.TransactionState.State
 	(*TransactionID)(nil),       // 1: readset.TransactionID
@@ -1313,6 +1408,7 @@ var file_transaction_proto_goTypes = []any{
 	(*Requests)(nil),            // 14: readset.Requests
 	(*WatermarksRequest)(nil),   // 15: readset.WatermarksRequest
 	(*Watermarks)(nil),          // 16: readset.Watermarks
+	(*PartialWatermark)(nil),    // 17: readset.PartialWatermark
 }
 var file_transaction_proto_depIdxs = []int32{
 	1,  // 0: readset.Prepare.id:type_name -> readset.TransactionID
@@ -1327,11 +1423,12 @@ var file_transaction_proto_depIdxs = []int32{
 	10, // 9: readset.TransactionState.duplicates:type_name -> readset.CommittedRequest
 	2,  // 10: readset.Reserve.priority:type_name -> readset.Priority
 	10, // 11: readset.Requests.requests:type_name -> readset.CommittedRequest
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 12: readset.Watermarks.partial_watermarks:type_name -> readset.PartialWatermark
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1345,7 +1442,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

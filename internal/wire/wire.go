@@ -110,6 +110,9 @@ func NewDone(value uint64, failure *Failure) *Message {
 	return &Message{Body: &Message_Done{Done: &Done{Value: value}}}
 }
 
+// UnlistedRegionID stands for the participants that a Prepare does not list. No region has it.
+const UnlistedRegionID = 0
+
 // Requester is where the answer to a request goes. The zero value expects none.
 type Requester struct {
 	Address   string

@@ -141,17 +141,18 @@ func (p *protocol) observe(s *state) {
 				if lock.isHeld() && p.footprints[id][regionID]&writes != 0 {
 					readTimestamp = min(readTimestamp, lock.lowerBound)
 				}
+				partialWatermark := watermark
 				if p.holdsWatermark(s, address{regionID, term, uint8(id)}) {
-					watermark = min(watermark, lock.lowerBound)
+					partialWatermark = min(watermark, lock.lowerBound)
+				}
+				if p.budget.floorCount > 0 {
+					r.watermarks[id] = max(r.watermarks[id], partialWatermark)
 				}
 			}
 			for id, lock := range l.locks {
 				if participant := &s.transactions[id].participants[regionID]; lock.version == 0 && p.footprints[id][regionID]&writes != 0 {
 					participant.missedUpTo = max(participant.missedUpTo, readTimestamp)
 				}
-			}
-			if p.budget.floorCount > 0 {
-				r.watermark = max(r.watermark, watermark)
 			}
 		}
 	}

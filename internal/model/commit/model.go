@@ -104,12 +104,13 @@ type record struct {
 }
 
 type region struct {
-	leaders   [maxTermCount]leader
-	entries   [maxEntryCount]entry
-	records   [transactionCount]record
-	term      uint8
-	hasFloor  bool
-	watermark uint8 // the highest that a leader could have reported
+	leaders  [maxTermCount]leader
+	entries  [maxEntryCount]entry
+	records  [transactionCount]record
+	term     uint8
+	hasFloor bool
+	// watermarks has the highest that a leader could have reported for each transaction, by excluding all others.
+	watermarks [transactionCount]uint8
 }
 
 type participant struct {

@@ -136,14 +136,14 @@ func (p *protocol) addOutcomeSteps(s *state, regionID, id uint8, steps *steps) {
 		}
 	case committedRecord, abortedRecord:
 		isResolved := record.status == abortedRecord || p.defect == dropWithoutWatermark ||
-			min(s.regions[0].watermark, s.regions[1].watermark) >= record.version
+			min(s.regions[0].watermarks[id], s.regions[1].watermarks[id]) >= record.version
 		if isResolved && (r.hasFloor || p.defect == dropWithoutFloor) {
 			next.regions[regionID].records[id].status = noRecord
 			if lock := next.getLock(address{regionID, r.term, id}); lock.phase == ended {
 				lock.phase = unknown
 			}
 			p.add(steps, next, "region %d drops the outcome of transaction %d, with watermarks %d and %d",
-				regionID, id, s.regions[0].watermark, s.regions[1].watermark)
+				regionID, id, s.regions[0].watermarks[id], s.regions[1].watermarks[id])
 		}
 	}
 }

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/wire"
 )
@@ -25,22 +28,25 @@ const (
 // collection is a leader's progress in raising its region's floors, and in measuring it.
 type collection struct {
 	transactionFloorTime, sweepTime time.Duration
-	// The region's written byte count one VersionRetention before the next sweep and before the last.
-	agedByteCount, sweptByteCount uint64
-	skippedSweepCount             int
-	wasSweepLimited               bool // the last sweep left versions that a later one must delete
-	nextMeasureTime               time.Duration
-	needsMeasurement              bool
+	nextMeasureTime                 time.Duration
+	needsMeasurement                bool
 	// nextColdScanByteCount is the written byte count from which splitColdRows may scan again.
 	nextColdScanByteCount uint64
 }
 
-// newCollection gives each region its own phase in the period of sweeps. Regions get their leaders
-// together after a split or a failover, and would otherwise be swept in one burst.
+// newCollection continues the period of sweeps that an earlier leader began. A region without unswept writes gets its own phase
+// instead. Regions get their leaders together after a split, and would otherwise be swept in one burst.
 func newCollection(a *actor) collection {
 	const phaseCount = 61 // a prime, since the ids of successive regions may have a stride
-	phase := a.table.Tuning.VersionRetention / phaseCount * time.Duration(a.regionID%phaseCount)
-	return collection{transactionFloorTime: a.now, sweepTime: a.now - phase}
+	state, period := a.replica.State, a.table.Tuning.VersionRetention
+	elapsed := period / phaseCount * time.Duration(a.regionID%phaseCount)
+	switch progress := state.SweepProgress; {
+	case progress.GetAgedByteCount() != progress.GetSweptByteCount():
+		elapsed = min(period, a.table.Host.WallClock().Sub(time.UnixMilli(int64(progress.TimeMillis))).Abs())
+	case progress.GetAgedByteCount() != state.Applied.WrittenByteCount:
+		elapsed = period
+	}
+	return collection{transactionFloorTime: a.now, sweepTime: a.now - elapsed}
 }
 
 func (l *leader) proposeCollect(collect *format.Collect, onApplied func(*wire.Failure)) {
@@ -78,25 +84,49 @@ func (l *leader) collectVersions() {
 	if l.now-c.sweepTime < t.Tuning.VersionRetention {
 		return
 	}
-	agedByteCount := c.agedByteCount
-	c.sweepTime, c.agedByteCount = l.now, l.state.Applied.WrittenByteCount
-	floor, isProtected := l.getVersionFloor()
-	switch writtenByteCount := agedByteCount - c.sweptByteCount; {
-	case c.wasSweepLimited && !isProtected:
-	case writtenByteCount == 0:
-		return
-	case writtenByteCount < l.state.MeasuredByteCount/rescanDivisor && c.skippedSweepCount < maxSkippedSweepCount:
-		c.skippedSweepCount++
-		return
+	c.sweepTime = l.now
+	previous := l.state.SweepProgress
+	next := &format.SweepProgress{
+		TimeMillis: uint64(max(0, t.Host.WallClock().UnixMilli())), AgedByteCount: l.state.Applied.WrittenByteCount, SweptByteCount: previous.GetSweptByteCount(),
 	}
-	c.sweptByteCount, c.skippedSweepCount, c.wasSweepLimited = agedByteCount, 0, isProtected
-	// Clients' clocks must have passed the floor too. Timestamps never come back after the nodes' clocks
-	// ran ahead, and every new request would look expired.
-	requestMillis, retentionMillis := min(t.Clock.GetTimestamp()/1000, l.state.Applied.MaxRequestMillis), uint64(t.Tuning.RequestRetention.Milliseconds())
-	floors := &format.Floors{Version: floor, RequestMillis: requestMillis - min(requestMillis, retentionMillis)}
-	l.proposeCollect(&format.Collect{Floors: floors, Sweep: true}, func(*wire.Failure) {
-		c.wasSweepLimited = c.wasSweepLimited || l.state.Floors.GetVersion() < floor // by a prepare
-	})
+	switch floor, isProtected := l.getVersionFloor(); {
+	case l.isSweepDue(floor):
+		if !isProtected {
+			next.SweptByteCount = previous.GetAgedByteCount()
+		}
+		// The floor of transactions makes a replica that ignores PassesPrepares refuse the same prepares.
+		floors := &format.Floors{Version: floor, Transaction: floor, RequestMillis: l.computeRequestFloor(next.TimeMillis)}
+		l.proposeCollect(&format.Collect{Floors: floors, Sweep: true, PassesPrepares: true, SweepProgress: next}, nil)
+	case next.AgedByteCount != previous.GetAgedByteCount():
+		l.proposeCollect(&format.Collect{SweepProgress: next}, nil)
+	}
+}
+
+// isSweepDue reports whether the writes below floor are enough, or old enough, for a scan of the region.
+func (l *leader) isSweepDue(floor kv.Timestamp) bool {
+	state, previousFloor := l.state, l.state.Floors.GetVersion()
+	byteCount := state.SweepProgress.GetAgedByteCount() - state.SweepProgress.GetSweptByteCount()
+	switch {
+	case floor <= previousFloor:
+		return false
+	case (floor-previousFloor)/maxSkippedSweepCount > kv.Timestamp(l.table.Tuning.VersionRetention.Microseconds()):
+		// The count lacks the writes from before the split that created the region.
+		return byteCount > 0 || previousFloor < state.Applied.MaxCommitTimestamp && state.Applied.MaxCommitTimestamp <= floor
+	}
+	return byteCount > 0 && byteCount >= state.MeasuredByteCount/rescanDivisor
+}
+
+// computeRequestFloor returns the floor of requests for a sweep at the time of day nowMillis. A floor never falls, and one in the
+// future would refuse every request. So it follows the slowest clock: the oracle's, the clients', and the local one at both ends
+// of the period. In case all of them are ahead, it rises only just above the records that expire.
+func (l *leader) computeRequestFloor(nowMillis uint64) uint64 {
+	t := l.table
+	periodEndMillis := l.state.SweepProgress.GetTimeMillis() + uint64(t.Tuning.VersionRetention.Milliseconds())
+	nowMillis = min(nowMillis, periodEndMillis, t.Clock.GetTimestamp()/1000, l.state.Applied.MaxRequestMillis)
+	if expiredMillis := l.state.FindMaxRequestMillis(nowMillis - min(nowMillis, uint64(t.Tuning.RequestRetention.Milliseconds()))); expiredMillis != 0 {
+		return expiredMillis + 1
+	}
+	return 0
 }
 
 // getVersionFloor returns the oldest timestamp that must stay readable, and whether a backup or an
@@ -118,17 +148,44 @@ func (l *leader) measure() {
 	measurement := &format.Measurement{Generation: l.state.Region.Generation, AtWrittenByteCount: l.state.Applied.WrittenByteCount}
 	var size mvcc.Size
 	l.startLongScan(func(reader engine.Reader, span kv.Span) (err error) {
-		size, err = mvcc.Measure(reader, span)
+		size, err = measureSpan(reader, span)
 		return err
 	}, func() {
 		measurement.ByteCount = uint64(size.ByteCount)
 		l.proposeCollect(&format.Collect{Measurement: measurement}, nil)
 		l.collection.needsMeasurement, l.collection.nextMeasureTime = false, l.now+tuning.VersionRetention
-		if measurement.ByteCount > tuning.MaxRegionBytes && size.MiddleKey != nil {
+		switch {
+		case measurement.ByteCount <= tuning.MaxRegionBytes:
+		case size.MiddleKey == nil: // only further writes can change that
+			l.collection.nextMeasureTime = host.Forever
+		default:
 			l.collection.nextMeasureTime = l.now + splitRetryInterval
 			l.startSplit(wire.Requester{}, [][]byte{size.MiddleKey})
 		}
 	})
+}
+
+// measureSpan returns the size of the rows and the request records of span, and the middle key of whichever are larger.
+func measureSpan(reader engine.Reader, span kv.Span) (size mvcc.Size, err error) {
+	defer disk.Recover(&err)
+	rows, err := mvcc.Measure(reader, span)
+	if err != nil {
+		return size, err
+	}
+	var candidates []mvcc.Size
+	var recordBytes int64
+	for _, end := range append(listRecordSplitKeys(span), span.End) {
+		disk.ScanReader(reader, keys.GetRequestSpan(kv.Span{Start: span.Start, End: end}), func(key, value []byte) bool {
+			recordBytes += int64(len(key) + len(value))
+			return true
+		})
+		span.Start, candidates = end, append(candidates, mvcc.Size{ByteCount: recordBytes, MiddleKey: end})
+	}
+	size = mvcc.Size{ByteCount: rows.ByteCount + recordBytes, MiddleKey: rows.MiddleKey}
+	if recordBytes > rows.ByteCount {
+		size.MiddleKey = mvcc.SelectMiddleKey(candidates, recordBytes)
+	}
+	return size, nil
 }
 
 // startLongScan runs scan on the region's span, unless the region is splitting or the store is measuring already. It then

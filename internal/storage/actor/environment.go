@@ -43,8 +43,9 @@ type Environment struct {
 	// Send queues a message for the end of the worker's batch.
 	Send           func(address string, message *wire.Message)
 	GetClusterInfo func() *wire.ClusterInfo
-	// GetWatermark returns the highest timestamp that a leader of a region has reported in wire.Watermarks.
-	GetWatermark func(regionID uint64) kv.Timestamp
+	// GetWatermark returns the highest timestamp that a leader of a region has reported in wire.Watermarks, for the
+	// transactions with a snapshot at or above minSnapshot.
+	GetWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp
 	// AllocateRegionIDs asks the system region once. onDone must not block.
 	AllocateRegionIDs func(count int, onDone func(firstID uint64))
 	// OnPlacementChange follows a change of a replica's status, other than of its figures.
@@ -77,6 +78,8 @@ type Tuning struct {
 	MaxSmallReplicaCount int
 	// MinLogBytes is how much Raft log even the smallest region keeps for a replica that is down.
 	MinLogBytes int
+	// MaxLogBytes is how much Raft log a region keeps for a replica that lags, besides the backlog of a snapshot.
+	MaxLogBytes int
 	// CheckpointInterval is the longest time between two checkpoints. Applied entries stay in the Raft log for one more
 	// while every replica is live.
 	CheckpointInterval time.Duration
@@ -105,6 +108,7 @@ func (t Tuning) WithDefaults() Tuning {
 	t.MaxSmallReplicaCount = cmp.Or(t.MaxSmallReplicaCount, 2000)
 	t.Placement.HotWritesPerSecond = cmp.Or(t.Placement.HotWritesPerSecond, t.MaxRegionWritesPerSecond/4)
 	t.MinLogBytes = cmp.Or(t.MinLogBytes, 1<<20)
+	t.MaxLogBytes = cmp.Or(t.MaxLogBytes, 256<<20)
 	t.CheckpointInterval = cmp.Or(t.CheckpointInterval, 10*time.Second)
 	t.SnapshotChunkBytes = cmp.Or(t.SnapshotChunkBytes, 256<<10)
 	t.SnapshotBytesPerSecond = cmp.Or(t.SnapshotBytesPerSecond, 32<<20)

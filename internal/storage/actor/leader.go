@@ -40,6 +40,8 @@ type leader struct {
 	activeReads  requestSet
 	split        *pendingSplit
 	collection   collection
+	// hasSplitTimedOut describes the last attempt to split.
+	hasSplitTimedOut bool
 	// recordCountTime is when the count of request records last began.
 	recordCountTime time.Duration
 	// proposedPinCount holds an operation back, since a transfer of the leadership would drop those commands.
@@ -70,7 +72,10 @@ func (a *actor) StartLeading() {
 		r.RequestConfirmation(timestamp)
 	})
 	a.leader, a.isStatusChanged = l, true
-	l.transactions = txn.NewManager(txn.Config{Leader: l, State: r.State, Term: r.Term, Metrics: &t.Metrics.Transactions, Retention: t.Tuning.TransactionRetention})
+	l.transactions = txn.NewManager(txn.Config{
+		Leader: l, State: r.State, Term: r.Term, Metrics: &t.Metrics.Transactions,
+		Retention: t.Tuning.TransactionRetention, RequestRetention: t.Tuning.RequestRetention,
+	})
 	if t.Metrics.ElectionCount.Inc(); a.regionID == wire.SystemRegionID {
 		l.system = &system.Leader{
 			Host: t.Host, Oracle: t.OracleServer, State: r.State, Term: r.Term, Address: t.Address, Announce: t.OnSystemChange,

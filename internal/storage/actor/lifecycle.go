@@ -11,9 +11,6 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// maxLogBytes bounds a region's log, however far a replica lags.
-const maxLogBytes = 256 << 20
-
 // checkpoint is how far the replica had come at its last periodic checkpoint.
 type checkpoint struct {
 	appliedIndex, sequence uint64
@@ -168,6 +165,7 @@ func (a *actor) writePeriodicCheckpoint() {
 	} else {
 		r.Log.Truncate(previous.appliedIndex)
 	}
+	a.transfers.backlogBytes = min(a.transfers.backlogBytes, r.Log.GetByteCount())
 	hasOutcomes := r.State != nil && r.State.HasOutcomes()
 	if hasOutcomes {
 		r.State.DropOutcomes(a.table.GetWatermark)
@@ -178,11 +176,14 @@ func (a *actor) writePeriodicCheckpoint() {
 }
 
 // limitLog halves a log that has outgrown its region, since a snapshot is then cheaper.
+//
+// A live follower keeps its entries up to Tuning.MaxLogBytes. The recipient of a snapshot also needs the backlog of its
+// transfer: if it is as fast as the writes, it reaches the middle of the log before that has doubled.
 func (a *actor) limitLog() {
-	r := a.replica
+	r, maxLogBytes := a.replica, a.table.Tuning.MaxLogBytes
 	for r.State != nil && r.Log.GetByteCount() >= min(maxLogBytes, max(2*a.table.Tuning.MinLogBytes, int(r.State.GetByteCount()/8))) {
 		halfIndex := min((r.Log.State.TruncatedIndex+r.Log.GetLastIndex()+1)/2, r.GetAppliedIndex())
-		if _, isNeededNow := r.IsLogNeeded(halfIndex); halfIndex <= r.Log.State.TruncatedIndex || isNeededNow && r.Log.GetByteCount() < maxLogBytes {
+		if _, isNeededNow := r.IsLogNeeded(halfIndex); halfIndex <= r.Log.State.TruncatedIndex || isNeededNow && r.Log.GetByteCount() < maxLogBytes+2*a.transfers.backlogBytes {
 			return
 		}
 		r.Log.Truncate(halfIndex)

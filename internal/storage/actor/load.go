@@ -126,12 +126,7 @@ func (l *leader) splitRecords() {
 	if !span.Overlaps(kv.RequestRecordSpan) {
 		return
 	}
-	var keys [][]byte
-	for index := 1; index < recordKeyCount; index++ {
-		if key := []byte{kv.RequestPrefix, byte(index)}; span.Contains(key) && !bytes.Equal(key, span.Start) {
-			keys = append(keys, key)
-		}
-	}
+	keys := listRecordSplitKeys(span)
 	// Powers of two keep the earlier boundaries useful.
 	stride := recordKeyCount
 	if storeCount := l.table.GetClusterInfo().CountActiveStores(); storeCount >= placement.MinSpreadStoreCount {
@@ -144,4 +139,14 @@ func (l *leader) splitRecords() {
 		}
 	}
 	l.startSplit(wire.Requester{}, slices.DeleteFunc(keys, func(key []byte) bool { return int(key[1])%stride != 0 }))
+}
+
+// listRecordSplitKeys returns the keys at which the request records of span can be divided.
+func listRecordSplitKeys(span kv.Span) (keys [][]byte) {
+	for index := 1; index < recordKeyCount; index++ {
+		if key := []byte{kv.RequestPrefix, byte(index)}; span.Contains(key) && !bytes.Equal(key, span.Start) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }

@@ -134,7 +134,7 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 		status.LiveVoterCount, status.TransactionCount = len(r.GetVoterPeers())-len(r.ListLaggingVoters()), l.transactions.GetTransactionCount()
 	}
 	if l != nil && l.system == nil {
-		status.Watermark, status.Hold = l.computeWatermark()
+		status.Watermark, status.PartialWatermark, status.Hold = l.computeWatermark()
 	}
 	if isLeading {
 		report := status.Report
@@ -143,13 +143,14 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 		report.LaggingStoreIds = r.ListLaggingVoters()
 	}
 	if isLeading && l.system == nil {
-		status.Route = &wire.Route{Region: r.State.Region, Term: r.Term, MaxLegacyRequestMillis: r.State.Applied.MaxLegacyRequestMillis}
+		status.Route = &wire.Route{Region: r.State.Region, Term: r.Term, MaxLegacyRequestMillis: r.State.Applied.MaxLegacyRequestMillis, AcceptsParticipantCount: true}
+		status.Report.MaxLegacyRequestMillis = new(r.State.Applied.MaxLegacyRequestMillis)
 	}
 	return status
 }
 
-// computeWatermark returns the value of wire.Watermarks, and what has kept reads waiting for a while, if anything.
-func (l *leader) computeWatermark() (watermark kv.Timestamp, hold *wire.FrontierHold) {
+// computeWatermark returns the values of wire.Watermarks, and what has kept reads waiting for a while, if anything.
+func (l *leader) computeWatermark() (watermark kv.Timestamp, partial *wire.PartialWatermark, hold *wire.FrontierHold) {
 	clock := l.table.Clock
 	if watermark = clock.GetStamp().GetTimestamp(); !l.closed.IsConfirmed(clock.GetRequiredConfirmation(watermark)) {
 		watermark = l.closed.GetConfirmed()
@@ -163,5 +164,8 @@ func (l *leader) computeWatermark() (watermark kv.Timestamp, hold *wire.Frontier
 	case l.split != nil && l.split.blocks(l.split.leavingSpan, oldBound):
 		hold = &wire.FrontierHold{Reason: wire.FrontierHold_SPLIT, Bound: l.split.lowerBound, RegionId: l.regionID}
 	}
-	return min(watermark, lowerBound), hold
+	if minSnapshot, recentBound := l.transactions.GetRecentLowerBound(); minSnapshot != 0 {
+		partial = &wire.PartialWatermark{RegionId: l.regionID, Timestamp: min(watermark, recentBound), MinSnapshotTimestamp: minSnapshot}
+	}
+	return min(watermark, lowerBound), partial, hold
 }

@@ -19,6 +19,8 @@ type transfers struct {
 	outgoing     []*outgoingTransfer
 	incoming     *snapshot.Receiver // or nil
 	progressTime time.Duration      // of incoming
+	// backlogBytes is the smallest size of the log since a chunk of an accepted snapshot was last sent.
+	backlogBytes int
 }
 
 type outgoingTransfer struct {
@@ -40,6 +42,9 @@ func (a *actor) StartSnapshot(replicaID uint64, to *peer.Peer) {
 		}
 	}
 	transfer.Send = func(chunk *wire.SnapshotChunk) {
+		if chunk.Sequence > 1 {
+			a.transfers.backlogBytes = r.Log.GetByteCount()
+		}
 		t.Metrics.SnapshotBytes.Add(float64(len(chunk.Pairs)))
 		t.Peers.QueueSnapshotChunk(to, chunk)
 	}

@@ -13,8 +13,8 @@ const (
 	maxSplitKeyCount = 1000
 	// splitAllocationTimeout ends the wait for region ids, during which the region works as usual.
 	splitAllocationTimeout = time.Second
-	// splitDrainTimeout ends the wait for the transactions on the keys that leave. New ones wait
-	// meanwhile, so a transaction in doubt must not prolong it.
+	// splitDrainTimeout ends the wait for the transactions on the keys that leave. New ones wait meanwhile, so
+	// only the attempt after a timeout waits longer, and only for transactions that are about to end.
 	splitDrainTimeout = 100 * time.Millisecond
 )
 
@@ -90,6 +90,7 @@ func (l *leader) advanceSplit() {
 		return
 	}
 	split.isProposed, split.lowerBound = true, l.table.Clock.GetTimestamp()
+	l.hasSplitTimedOut = false
 	command := &format.Split{Generation: l.state.Region.Generation, Keys: split.keys, FirstRegionId: split.firstRegionID, LeaderStoreId: l.table.Peers.GetStoreID()}
 	l.Propose(&format.Command{Body: &format.Command_Split{Split: command}}, true, l.endSplit)
 }
@@ -99,7 +100,12 @@ func (l *leader) tickSplit() {
 	case split == nil || split.isProposed:
 	case l.now < split.deadline:
 		l.WakeBy(split.deadline)
+	case l.hasSplitTimedOut && split.firstRegionID != 0 && l.HasLiveQuorum() && !l.transactions.IsSplitStalled():
+		split.deadline = l.now + splitDrainTimeout
+		l.WakeBy(split.deadline)
 	default:
+		l.hasSplitTimedOut = true
+		l.table.Logger.Info("region split timed out", "region", l.regionID, "has_region_ids", split.firstRegionID != 0)
 		l.endSplit(wire.NewFailure(wire.Failure_CONFLICT, "the split of region %d timed out waiting for region ids or transactions", l.regionID))
 	}
 }

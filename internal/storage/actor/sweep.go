@@ -54,8 +54,9 @@ func (a *actor) advanceSweep() {
 	}
 	s.isReading = true
 	reader, span, floor, generation := a.disk.Flush(), kv.Span{Start: s.resumeKey, End: state.Region.End}, state.Floors.GetVersion(), state.Region.Generation
+	retainedKeys := state.GetRetainedKeys()
 	t.Tasks.Go(func() {
-		garbage, err := mvcc.FindGarbage(reader, span, floor, sweepStepCount)
+		garbage, err := mvcc.FindGarbage(reader, span, floor, sweepStepCount, retainedKeys)
 		if err != nil {
 			t.Fail(err)
 			return

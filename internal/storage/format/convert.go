@@ -115,7 +115,7 @@ func (c *ClusterInfo) ToWire() *wire.ClusterInfo {
 
 // NewSystemChange converts a request to its stored form. That of an unknown request has no change.
 func NewSystemChange(request *wire.SystemRequest) *SystemChange {
-	stored := &SystemChange{}
+	stored := &SystemChange{MaxLegacyRequestMillis: request.MaxLegacyRequestMillis}
 	switch change := request.GetChange().(type) {
 	case *wire.SystemRequest_Join:
 		stored.Change = &SystemChange_Join{NewStoreRecord(change.Join)}

@@ -813,8 +813,9 @@ type RegionState struct {
 	Region *Region                `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Floors *Floors                `protobuf:"bytes,2,opt,name=floors,proto3" json:"floors,omitempty"`
 	// The size at the last collection, and AppliedState.written_byte_count then.
-	MeasuredByteCount          uint64 `protobuf:"varint,3,opt,name=measured_byte_count,json=measuredByteCount,proto3" json:"measured_byte_count,omitempty"`
-	MeasuredAtWrittenByteCount uint64 `protobuf:"varint,4,opt,name=measured_at_written_byte_count,json=measuredAtWrittenByteCount,proto3" json:"measured_at_written_byte_count,omitempty"`
+	MeasuredByteCount          uint64         `protobuf:"varint,3,opt,name=measured_byte_count,json=measuredByteCount,proto3" json:"measured_byte_count,omitempty"`
+	MeasuredAtWrittenByteCount uint64         `protobuf:"varint,4,opt,name=measured_at_written_byte_count,json=measuredAtWrittenByteCount,proto3" json:"measured_at_written_byte_count,omitempty"`
+	SweepProgress              *SweepProgress `protobuf:"bytes,5,opt,name=sweep_progress,json=sweepProgress,proto3" json:"sweep_progress,omitempty"`
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -877,6 +878,74 @@ func (x *RegionState) GetMeasuredAtWrittenByteCount() uint64 {
 	return 0
 }
 
+func (x *RegionState) GetSweepProgress() *SweepProgress {
+	if x != nil {
+		return x.SweepProgress
+	}
+	return nil
+}
+
+// SweepProgress tells each leader when the next sweep is due. Its counts are values of AppliedState.written_byte_count.
+type SweepProgress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TimeMillis     uint64                 `protobuf:"varint,1,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`               // the time of day at which the current period began
+	AgedByteCount  uint64                 `protobuf:"varint,2,opt,name=aged_byte_count,json=agedByteCount,proto3" json:"aged_byte_count,omitempty"`    // at that time
+	SweptByteCount uint64                 `protobuf:"varint,3,opt,name=swept_byte_count,json=sweptByteCount,proto3" json:"swept_byte_count,omitempty"` // up to which a sweep has covered the writes
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SweepProgress) Reset() {
+	*x = SweepProgress{}
+	mi := &file_format_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepProgress) ProtoMessage() {}
+
+func (x *SweepProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepProgress.ProtoReflect.Descriptor instead.
+func (*SweepProgress) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SweepProgress) GetTimeMillis() uint64 {
+	if x != nil {
+		return x.TimeMillis
+	}
+	return 0
+}
+
+func (x *SweepProgress) GetAgedByteCount() uint64 {
+	if x != nil {
+		return x.AgedByteCount
+	}
+	return 0
+}
+
+func (x *SweepProgress) GetSweptByteCount() uint64 {
+	if x != nil {
+		return x.SweptByteCount
+	}
+	return 0
+}
+
 // Floors only rise.
 type Floors struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
@@ -891,7 +960,7 @@ type Floors struct {
 
 func (x *Floors) Reset() {
 	*x = Floors{}
-	mi := &file_format_proto_msgTypes[12]
+	mi := &file_format_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +972,7 @@ func (x *Floors) String() string {
 func (*Floors) ProtoMessage() {}
 
 func (x *Floors) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[12]
+	mi := &file_format_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +985,7 @@ func (x *Floors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floors.ProtoReflect.Descriptor instead.
 func (*Floors) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{12}
+	return file_format_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Floors) GetTransaction() uint64 {
@@ -972,7 +1041,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_format_proto_msgTypes[13]
+	mi := &file_format_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1053,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[13]
+	mi := &file_format_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1066,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{13}
+	return file_format_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Proposal) GetTerm() uint64 {
@@ -1073,7 +1142,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_format_proto_msgTypes[14]
+	mi := &file_format_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1154,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[14]
+	mi := &file_format_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1167,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{14}
+	return file_format_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Command) GetBody() isCommand_Body {
@@ -1212,7 +1281,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_format_proto_msgTypes[15]
+	mi := &file_format_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1293,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[15]
+	mi := &file_format_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1306,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{15}
+	return file_format_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransactionID) GetSnapshotTimestamp() uint64 {
@@ -1264,7 +1333,7 @@ type Priority struct {
 
 func (x *Priority) Reset() {
 	*x = Priority{}
-	mi := &file_format_proto_msgTypes[16]
+	mi := &file_format_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1345,7 @@ func (x *Priority) String() string {
 func (*Priority) ProtoMessage() {}
 
 func (x *Priority) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[16]
+	mi := &file_format_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1358,7 @@ func (x *Priority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Priority.ProtoReflect.Descriptor instead.
 func (*Priority) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{16}
+	return file_format_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Priority) GetTimestamp() uint64 {
@@ -1317,7 +1386,7 @@ type Prepare struct {
 	Reads          []byte                 `protobuf:"bytes,5,opt,name=reads,proto3" json:"reads,omitempty"`   // kv.PackedSpans, sorted and disjoint
 	Writes         []byte                 `protobuf:"bytes,6,opt,name=writes,proto3" json:"writes,omitempty"` // kv.PackedPairs, sorted
 	Records        []*RequestRecord       `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
-	Participants   []*Participant         `protobuf:"bytes,8,rep,name=participants,proto3" json:"participants,omitempty"`
+	Participants   []*Participant         `protobuf:"bytes,8,rep,name=participants,proto3" json:"participants,omitempty"` // as in wire.Prepare
 	PartIndex      uint32                 `protobuf:"varint,9,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
 	PartCount      uint32                 `protobuf:"varint,10,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1326,7 +1395,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_format_proto_msgTypes[17]
+	mi := &file_format_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1407,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[17]
+	mi := &file_format_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1420,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{17}
+	return file_format_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Prepare) GetId() *TransactionID {
@@ -1434,7 +1503,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_format_proto_msgTypes[18]
+	mi := &file_format_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1515,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[18]
+	mi := &file_format_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1528,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{18}
+	return file_format_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Participant) GetRegionId() uint64 {
@@ -1490,7 +1559,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_format_proto_msgTypes[19]
+	mi := &file_format_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1571,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[19]
+	mi := &file_format_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1584,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{19}
+	return file_format_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RequestRecord) GetRoutingKey() []byte {
@@ -1572,7 +1641,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_format_proto_msgTypes[20]
+	mi := &file_format_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1653,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[20]
+	mi := &file_format_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1666,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{20}
+	return file_format_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resolve) GetId() *TransactionID {
@@ -1634,7 +1703,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_format_proto_msgTypes[21]
+	mi := &file_format_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1715,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[21]
+	mi := &file_format_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1728,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{21}
+	return file_format_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcomes) GetSnapshotTimestamps() []uint64 {
@@ -1700,7 +1769,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_format_proto_msgTypes[22]
+	mi := &file_format_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1781,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[22]
+	mi := &file_format_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1794,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{22}
+	return file_format_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredRequest) GetCommitTimestamp() uint64 {
@@ -1754,7 +1823,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_format_proto_msgTypes[23]
+	mi := &file_format_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1835,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[23]
+	mi := &file_format_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1848,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{23}
+	return file_format_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -1817,13 +1886,15 @@ type Collect struct {
 	Measurement       *Measurement           `protobuf:"bytes,3,opt,name=measurement,proto3" json:"measurement,omitempty"`
 	Sweep             bool                   `protobuf:"varint,4,opt,name=sweep,proto3" json:"sweep,omitempty"`                                                          // every replica now deletes the versions and request records below the floors
 	PinnedUntilMillis *uint64                `protobuf:"varint,5,opt,name=pinned_until_millis,json=pinnedUntilMillis,proto3,oneof" json:"pinned_until_millis,omitempty"` // replaces that of the floors
+	SweepProgress     *SweepProgress         `protobuf:"bytes,6,opt,name=sweep_progress,json=sweepProgress,proto3" json:"sweep_progress,omitempty"`                      // replaces that of the region
+	PassesPrepares    bool                   `protobuf:"varint,7,opt,name=passes_prepares,json=passesPrepares,proto3" json:"passes_prepares,omitempty"`                  // otherwise the floor of versions stays below every prepare
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_format_proto_msgTypes[24]
+	mi := &file_format_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1906,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[24]
+	mi := &file_format_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1919,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{24}
+	return file_format_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Collect) GetFloors() *Floors {
@@ -1879,6 +1950,20 @@ func (x *Collect) GetPinnedUntilMillis() uint64 {
 	return 0
 }
 
+func (x *Collect) GetSweepProgress() *SweepProgress {
+	if x != nil {
+		return x.SweepProgress
+	}
+	return nil
+}
+
+func (x *Collect) GetPassesPrepares() bool {
+	if x != nil {
+		return x.PassesPrepares
+	}
+	return false
+}
+
 type Measurement struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Generation         uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1890,7 +1975,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1987,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2000,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{25}
+	return file_format_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Measurement) GetGeneration() uint64 {
@@ -1952,14 +2037,15 @@ type SystemChange struct {
 	//	*SystemChange_SkipToTimestamp
 	//	*SystemChange_RaiseCeiling
 	//	*SystemChange_MarkFormed
-	Change        isSystemChange_Change `protobuf_oneof:"change"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Change                 isSystemChange_Change `protobuf_oneof:"change"`
+	MaxLegacyRequestMillis *uint64               `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SystemChange) Reset() {
 	*x = SystemChange{}
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2057,7 @@ func (x *SystemChange) String() string {
 func (*SystemChange) ProtoMessage() {}
 
 func (x *SystemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2070,7 @@ func (x *SystemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemChange.ProtoReflect.Descriptor instead.
 func (*SystemChange) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{26}
+	return file_format_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SystemChange) GetChange() isSystemChange_Change {
@@ -2066,6 +2152,13 @@ func (x *SystemChange) GetMarkFormed() bool {
 	return false
 }
 
+func (x *SystemChange) GetMaxLegacyRequestMillis() uint64 {
+	if x != nil && x.MaxLegacyRequestMillis != nil {
+		return *x.MaxLegacyRequestMillis
+	}
+	return 0
+}
+
 type isSystemChange_Change interface {
 	isSystemChange_Change()
 }
@@ -2128,7 +2221,7 @@ type ActivateCatalog struct {
 
 func (x *ActivateCatalog) Reset() {
 	*x = ActivateCatalog{}
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2233,7 @@ func (x *ActivateCatalog) String() string {
 func (*ActivateCatalog) ProtoMessage() {}
 
 func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2246,7 @@ func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateCatalog.ProtoReflect.Descriptor instead.
 func (*ActivateCatalog) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{27}
+	return file_format_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ActivateCatalog) GetExpectedVersion() uint64 {
@@ -2182,7 +2275,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2287,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2300,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{28}
+	return file_format_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -2249,7 +2342,7 @@ type SnapshotProtection struct {
 
 func (x *SnapshotProtection) Reset() {
 	*x = SnapshotProtection{}
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2354,7 @@ func (x *SnapshotProtection) String() string {
 func (*SnapshotProtection) ProtoMessage() {}
 
 func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2367,7 @@ func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProtection.ProtoReflect.Descriptor instead.
 func (*SnapshotProtection) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{29}
+	return file_format_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SnapshotProtection) GetId() uint64 {
@@ -2317,7 +2410,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2422,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2435,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{30}
+	return file_format_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SystemState) GetClusterId() uint64 {
@@ -2434,7 +2527,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2539,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2552,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{31}
+	return file_format_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClusterInfo) GetClusterId() uint64 {
@@ -2542,7 +2635,7 @@ type LegacyPreparedTransaction struct {
 
 func (x *LegacyPreparedTransaction) Reset() {
 	*x = LegacyPreparedTransaction{}
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2647,7 @@ func (x *LegacyPreparedTransaction) String() string {
 func (*LegacyPreparedTransaction) ProtoMessage() {}
 
 func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2660,7 @@ func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPreparedTransaction.ProtoReflect.Descriptor instead.
 func (*LegacyPreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{32}
+	return file_format_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LegacyPreparedTransaction) GetPrepare() *LegacyPrepare {
@@ -2599,7 +2692,7 @@ type LegacyPrepare struct {
 
 func (x *LegacyPrepare) Reset() {
 	*x = LegacyPrepare{}
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2704,7 @@ func (x *LegacyPrepare) String() string {
 func (*LegacyPrepare) ProtoMessage() {}
 
 func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2717,7 @@ func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPrepare.ProtoReflect.Descriptor instead.
 func (*LegacyPrepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{33}
+	return file_format_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LegacyPrepare) GetId() *TransactionID {
@@ -2686,7 +2779,7 @@ type LegacyPair struct {
 
 func (x *LegacyPair) Reset() {
 	*x = LegacyPair{}
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2791,7 @@ func (x *LegacyPair) String() string {
 func (*LegacyPair) ProtoMessage() {}
 
 func (x *LegacyPair) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2804,7 @@ func (x *LegacyPair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPair.ProtoReflect.Descriptor instead.
 func (*LegacyPair) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{34}
+	return file_format_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LegacyPair) GetFirst() []byte {
@@ -2737,7 +2830,7 @@ type LegacyRefuse struct {
 
 func (x *LegacyRefuse) Reset() {
 	*x = LegacyRefuse{}
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2842,7 @@ func (x *LegacyRefuse) String() string {
 func (*LegacyRefuse) ProtoMessage() {}
 
 func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2855,7 @@ func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyRefuse.ProtoReflect.Descriptor instead.
 func (*LegacyRefuse) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{35}
+	return file_format_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LegacyRefuse) GetId() *TransactionID {
@@ -2783,7 +2876,7 @@ type LegacyOutcome struct {
 
 func (x *LegacyOutcome) Reset() {
 	*x = LegacyOutcome{}
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2888,7 @@ func (x *LegacyOutcome) String() string {
 func (*LegacyOutcome) ProtoMessage() {}
 
 func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2901,7 @@ func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyOutcome.ProtoReflect.Descriptor instead.
 func (*LegacyOutcome) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{36}
+	return file_format_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LegacyOutcome) GetId() *TransactionID {
@@ -2904,12 +2997,18 @@ const file_format_proto_rawDesc = "" +
 	"\x12written_byte_count\x18\x03 \x01(\x04R\x10writtenByteCount\x12,\n" +
 	"\x12max_request_millis\x18\x04 \x01(\x04R\x10maxRequestMillis\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x129\n" +
-	"\x19max_legacy_request_millis\x18\x06 \x01(\x04R\x16maxLegacyRequestMillis\"\xe1\x01\n" +
+	"\x19max_legacy_request_millis\x18\x06 \x01(\x04R\x16maxLegacyRequestMillis\"\xa7\x02\n" +
 	"\vRegionState\x12.\n" +
 	"\x06region\x18\x01 \x01(\v2\x16.readset.format.RegionR\x06region\x12.\n" +
 	"\x06floors\x18\x02 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12.\n" +
 	"\x13measured_byte_count\x18\x03 \x01(\x04R\x11measuredByteCount\x12B\n" +
-	"\x1emeasured_at_written_byte_count\x18\x04 \x01(\x04R\x1ameasuredAtWrittenByteCount\"\xd7\x01\n" +
+	"\x1emeasured_at_written_byte_count\x18\x04 \x01(\x04R\x1ameasuredAtWrittenByteCount\x12D\n" +
+	"\x0esweep_progress\x18\x05 \x01(\v2\x1d.readset.format.SweepProgressR\rsweepProgress\"\x82\x01\n" +
+	"\rSweepProgress\x12\x1f\n" +
+	"\vtime_millis\x18\x01 \x01(\x04R\n" +
+	"timeMillis\x12&\n" +
+	"\x0faged_byte_count\x18\x02 \x01(\x04R\ragedByteCount\x12(\n" +
+	"\x10swept_byte_count\x18\x03 \x01(\x04R\x0esweptByteCount\"\xd7\x01\n" +
 	"\x06Floors\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
@@ -2984,12 +3083,14 @@ const file_format_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12&\n" +
 	"\x0ffirst_region_id\x18\x03 \x01(\x04R\rfirstRegionId\x12&\n" +
-	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\"\xe1\x01\n" +
+	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\"\xd0\x02\n" +
 	"\aCollect\x12.\n" +
 	"\x06floors\x18\x01 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12=\n" +
 	"\vmeasurement\x18\x03 \x01(\v2\x1b.readset.format.MeasurementR\vmeasurement\x12\x14\n" +
 	"\x05sweep\x18\x04 \x01(\bR\x05sweep\x123\n" +
-	"\x13pinned_until_millis\x18\x05 \x01(\x04H\x00R\x11pinnedUntilMillis\x88\x01\x01B\x16\n" +
+	"\x13pinned_until_millis\x18\x05 \x01(\x04H\x00R\x11pinnedUntilMillis\x88\x01\x01\x12D\n" +
+	"\x0esweep_progress\x18\x06 \x01(\v2\x1d.readset.format.SweepProgressR\rsweepProgress\x12'\n" +
+	"\x0fpasses_prepares\x18\a \x01(\bR\x0epassesPreparesB\x16\n" +
 	"\x14_pinned_until_millisJ\x04\b\x02\x10\x03\"\x7f\n" +
 	"\vMeasurement\x12\x1e\n" +
 	"\n" +
@@ -2997,7 +3098,7 @@ const file_format_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x121\n" +
-	"\x15at_written_byte_count\x18\x03 \x01(\x04R\x12atWrittenByteCount\"\xdb\x03\n" +
+	"\x15at_written_byte_count\x18\x03 \x01(\x04R\x12atWrittenByteCount\"\xb9\x04\n" +
 	"\fSystemChange\x121\n" +
 	"\x04join\x18\x01 \x01(\v2\x1b.readset.format.StoreRecordH\x00R\x04join\x12E\n" +
 	"\x0fset_store_state\x18\x02 \x01(\v2\x1b.readset.format.StoreRecordH\x00R\rsetStoreState\x120\n" +
@@ -3007,8 +3108,10 @@ const file_format_proto_rawDesc = "" +
 	"\x11skip_to_timestamp\x18\x06 \x01(\x04H\x00R\x0fskipToTimestamp\x12%\n" +
 	"\rraise_ceiling\x18\a \x01(\x04H\x00R\fraiseCeiling\x12!\n" +
 	"\vmark_formed\x18\b \x01(\bH\x00R\n" +
-	"markFormedB\b\n" +
-	"\x06change\"V\n" +
+	"markFormed\x12>\n" +
+	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01B\b\n" +
+	"\x06changeB\x1c\n" +
+	"\x1a_max_legacy_request_millis\"V\n" +
 	"\x0fActivateCatalog\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"a\n" +
@@ -3083,7 +3186,7 @@ func file_format_proto_rawDescGZIP() []byte {
 	return file_format_proto_rawDescData
 }
 
-var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_format_proto_goTypes = []any{
 	(*StoreIdentity)(nil),             // 0: readset.format.StoreIdentity
 	(*Boot)(nil),                      // 1: readset.format.Boot
@@ -3097,31 +3200,32 @@ var file_format_proto_goTypes = []any{
 	(*Replica)(nil),                   // 9: readset.format.Replica
 	(*AppliedState)(nil),              // 10: readset.format.AppliedState
 	(*RegionState)(nil),               // 11: readset.format.RegionState
-	(*Floors)(nil),                    // 12: readset.format.Floors
-	(*Proposal)(nil),                  // 13: readset.format.Proposal
-	(*Command)(nil),                   // 14: readset.format.Command
-	(*TransactionID)(nil),             // 15: readset.format.TransactionID
-	(*Priority)(nil),                  // 16: readset.format.Priority
-	(*Prepare)(nil),                   // 17: readset.format.Prepare
-	(*Participant)(nil),               // 18: readset.format.Participant
-	(*RequestRecord)(nil),             // 19: readset.format.RequestRecord
-	(*Resolve)(nil),                   // 20: readset.format.Resolve
-	(*Outcomes)(nil),                  // 21: readset.format.Outcomes
-	(*StoredRequest)(nil),             // 22: readset.format.StoredRequest
-	(*Split)(nil),                     // 23: readset.format.Split
-	(*Collect)(nil),                   // 24: readset.format.Collect
-	(*Measurement)(nil),               // 25: readset.format.Measurement
-	(*SystemChange)(nil),              // 26: readset.format.SystemChange
-	(*ActivateCatalog)(nil),           // 27: readset.format.ActivateCatalog
-	(*StoreRecord)(nil),               // 28: readset.format.StoreRecord
-	(*SnapshotProtection)(nil),        // 29: readset.format.SnapshotProtection
-	(*SystemState)(nil),               // 30: readset.format.SystemState
-	(*ClusterInfo)(nil),               // 31: readset.format.ClusterInfo
-	(*LegacyPreparedTransaction)(nil), // 32: readset.format.LegacyPreparedTransaction
-	(*LegacyPrepare)(nil),             // 33: readset.format.LegacyPrepare
-	(*LegacyPair)(nil),                // 34: readset.format.LegacyPair
-	(*LegacyRefuse)(nil),              // 35: readset.format.LegacyRefuse
-	(*LegacyOutcome)(nil),             // 36: readset.format.LegacyOutcome
+	(*SweepProgress)(nil),             // 12: readset.format.SweepProgress
+	(*Floors)(nil),                    // 13: readset.format.Floors
+	(*Proposal)(nil),                  // 14: readset.format.Proposal
+	(*Command)(nil),                   // 15: readset.format.Command
+	(*TransactionID)(nil),             // 16: readset.format.TransactionID
+	(*Priority)(nil),                  // 17: readset.format.Priority
+	(*Prepare)(nil),                   // 18: readset.format.Prepare
+	(*Participant)(nil),               // 19: readset.format.Participant
+	(*RequestRecord)(nil),             // 20: readset.format.RequestRecord
+	(*Resolve)(nil),                   // 21: readset.format.Resolve
+	(*Outcomes)(nil),                  // 22: readset.format.Outcomes
+	(*StoredRequest)(nil),             // 23: readset.format.StoredRequest
+	(*Split)(nil),                     // 24: readset.format.Split
+	(*Collect)(nil),                   // 25: readset.format.Collect
+	(*Measurement)(nil),               // 26: readset.format.Measurement
+	(*SystemChange)(nil),              // 27: readset.format.SystemChange
+	(*ActivateCatalog)(nil),           // 28: readset.format.ActivateCatalog
+	(*StoreRecord)(nil),               // 29: readset.format.StoreRecord
+	(*SnapshotProtection)(nil),        // 30: readset.format.SnapshotProtection
+	(*SystemState)(nil),               // 31: readset.format.SystemState
+	(*ClusterInfo)(nil),               // 32: readset.format.ClusterInfo
+	(*LegacyPreparedTransaction)(nil), // 33: readset.format.LegacyPreparedTransaction
+	(*LegacyPrepare)(nil),             // 34: readset.format.LegacyPrepare
+	(*LegacyPair)(nil),                // 35: readset.format.LegacyPair
+	(*LegacyRefuse)(nil),              // 36: readset.format.LegacyRefuse
+	(*LegacyOutcome)(nil),             // 37: readset.format.LegacyOutcome
 }
 var file_format_proto_depIdxs = []int32{
 	1,  // 0: readset.format.StoreIdentity.boots:type_name -> readset.format.Boot
@@ -3133,51 +3237,53 @@ var file_format_proto_depIdxs = []int32{
 	6,  // 6: readset.format.LogRecord.entries:type_name -> readset.format.LogEntry
 	9,  // 7: readset.format.Region.replicas:type_name -> readset.format.Replica
 	8,  // 8: readset.format.RegionState.region:type_name -> readset.format.Region
-	12, // 9: readset.format.RegionState.floors:type_name -> readset.format.Floors
-	14, // 10: readset.format.Proposal.commands:type_name -> readset.format.Command
-	32, // 11: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
-	20, // 12: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
-	35, // 13: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
-	23, // 14: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
-	24, // 15: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
-	26, // 16: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
-	17, // 17: readset.format.Command.prepare:type_name -> readset.format.Prepare
-	20, // 18: readset.format.Command.resolve:type_name -> readset.format.Resolve
-	15, // 19: readset.format.Command.refuse:type_name -> readset.format.TransactionID
-	23, // 20: readset.format.Command.split:type_name -> readset.format.Split
-	24, // 21: readset.format.Command.collect:type_name -> readset.format.Collect
-	26, // 22: readset.format.Command.system:type_name -> readset.format.SystemChange
-	15, // 23: readset.format.Prepare.id:type_name -> readset.format.TransactionID
-	16, // 24: readset.format.Prepare.priority:type_name -> readset.format.Priority
-	19, // 25: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
-	18, // 26: readset.format.Prepare.participants:type_name -> readset.format.Participant
-	15, // 27: readset.format.Resolve.id:type_name -> readset.format.TransactionID
-	12, // 28: readset.format.Collect.floors:type_name -> readset.format.Floors
-	25, // 29: readset.format.Collect.measurement:type_name -> readset.format.Measurement
-	28, // 30: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
-	28, // 31: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
-	27, // 32: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
-	29, // 33: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
-	28, // 34: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
-	29, // 35: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	8,  // 36: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
-	28, // 37: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
-	29, // 38: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	33, // 39: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
-	15, // 40: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
-	16, // 41: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
-	34, // 42: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
-	34, // 43: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
-	19, // 44: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
-	18, // 45: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
-	15, // 46: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
-	15, // 47: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
-	18, // 48: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	13, // 9: readset.format.RegionState.floors:type_name -> readset.format.Floors
+	12, // 10: readset.format.RegionState.sweep_progress:type_name -> readset.format.SweepProgress
+	15, // 11: readset.format.Proposal.commands:type_name -> readset.format.Command
+	33, // 12: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
+	21, // 13: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
+	36, // 14: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
+	24, // 15: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
+	25, // 16: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
+	27, // 17: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
+	18, // 18: readset.format.Command.prepare:type_name -> readset.format.Prepare
+	21, // 19: readset.format.Command.resolve:type_name -> readset.format.Resolve
+	16, // 20: readset.format.Command.refuse:type_name -> readset.format.TransactionID
+	24, // 21: readset.format.Command.split:type_name -> readset.format.Split
+	25, // 22: readset.format.Command.collect:type_name -> readset.format.Collect
+	27, // 23: readset.format.Command.system:type_name -> readset.format.SystemChange
+	16, // 24: readset.format.Prepare.id:type_name -> readset.format.TransactionID
+	17, // 25: readset.format.Prepare.priority:type_name -> readset.format.Priority
+	20, // 26: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
+	19, // 27: readset.format.Prepare.participants:type_name -> readset.format.Participant
+	16, // 28: readset.format.Resolve.id:type_name -> readset.format.TransactionID
+	13, // 29: readset.format.Collect.floors:type_name -> readset.format.Floors
+	26, // 30: readset.format.Collect.measurement:type_name -> readset.format.Measurement
+	12, // 31: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
+	29, // 32: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
+	29, // 33: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
+	28, // 34: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
+	30, // 35: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
+	29, // 36: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
+	30, // 37: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	8,  // 38: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
+	29, // 39: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
+	30, // 40: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	34, // 41: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
+	16, // 42: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
+	17, // 43: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
+	35, // 44: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
+	35, // 45: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
+	20, // 46: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
+	19, // 47: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
+	16, // 48: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
+	16, // 49: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
+	19, // 50: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_format_proto_init() }
@@ -3185,7 +3291,7 @@ func file_format_proto_init() {
 	if File_format_proto != nil {
 		return
 	}
-	file_format_proto_msgTypes[14].OneofWrappers = []any{
+	file_format_proto_msgTypes[15].OneofWrappers = []any{
 		(*Command_Prepare)(nil),
 		(*Command_Resolve)(nil),
 		(*Command_Refuse)(nil),
@@ -3193,8 +3299,8 @@ func file_format_proto_init() {
 		(*Command_Collect)(nil),
 		(*Command_System)(nil),
 	}
-	file_format_proto_msgTypes[24].OneofWrappers = []any{}
-	file_format_proto_msgTypes[26].OneofWrappers = []any{
+	file_format_proto_msgTypes[25].OneofWrappers = []any{}
+	file_format_proto_msgTypes[27].OneofWrappers = []any{
 		(*SystemChange_Join)(nil),
 		(*SystemChange_SetStoreState)(nil),
 		(*SystemChange_AllocateRegionIds)(nil),
@@ -3210,7 +3316,7 @@ func file_format_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_format_proto_rawDesc), len(file_format_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -295,6 +295,7 @@ func (m *RegionState) CloneVT() *RegionState {
 	r.Floors = m.Floors.CloneVT()
 	r.MeasuredByteCount = m.MeasuredByteCount
 	r.MeasuredAtWrittenByteCount = m.MeasuredAtWrittenByteCount
+	r.SweepProgress = m.SweepProgress.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -303,6 +304,25 @@ func (m *RegionState) CloneVT() *RegionState {
 }
 
 func (m *RegionState) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SweepProgress) CloneVT() *SweepProgress {
+	if m == nil {
+		return (*SweepProgress)(nil)
+	}
+	r := new(SweepProgress)
+	r.TimeMillis = m.TimeMillis
+	r.AgedByteCount = m.AgedByteCount
+	r.SweptByteCount = m.SweptByteCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SweepProgress) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -681,6 +701,8 @@ func (m *Collect) CloneVT() *Collect {
 	r.Floors = m.Floors.CloneVT()
 	r.Measurement = m.Measurement.CloneVT()
 	r.Sweep = m.Sweep
+	r.SweepProgress = m.SweepProgress.CloneVT()
+	r.PassesPrepares = m.PassesPrepares
 	if rhs := m.PinnedUntilMillis; rhs != nil {
 		tmpVal := *rhs
 		r.PinnedUntilMillis = &tmpVal
@@ -722,6 +744,10 @@ func (m *SystemChange) CloneVT() *SystemChange {
 	r := new(SystemChange)
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isSystemChange_Change }).CloneVT()
+	}
+	if rhs := m.MaxLegacyRequestMillis; rhs != nil {
+		tmpVal := *rhs
+		r.MaxLegacyRequestMillis = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1779,6 +1805,16 @@ func (m *RegionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SweepProgress != nil {
+		size, err := m.SweepProgress.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.MeasuredAtWrittenByteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredAtWrittenByteCount))
 		i--
@@ -1808,6 +1844,54 @@ func (m *RegionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SweepProgress) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SweepProgress) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SweepProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SweptByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SweptByteCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.AgedByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgedByteCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.TimeMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMillis))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2741,6 +2825,26 @@ func (m *Collect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassesPrepares {
+		i--
+		if m.PassesPrepares {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SweepProgress != nil {
+		size, err := m.SweepProgress.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.PinnedUntilMillis != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PinnedUntilMillis))
 		i--
@@ -2865,6 +2969,11 @@ func (m *SystemChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.MaxLegacyRequestMillis != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxLegacyRequestMillis))
+		i--
+		dAtA[i] = 0x48
 	}
 	return len(dAtA) - i, nil
 }
@@ -3974,6 +4083,29 @@ func (m *RegionState) SizeVT() (n int) {
 	if m.MeasuredAtWrittenByteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MeasuredAtWrittenByteCount))
 	}
+	if m.SweepProgress != nil {
+		l = m.SweepProgress.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SweepProgress) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TimeMillis != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMillis))
+	}
+	if m.AgedByteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgedByteCount))
+	}
+	if m.SweptByteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SweptByteCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4380,6 +4512,13 @@ func (m *Collect) SizeVT() (n int) {
 	if m.PinnedUntilMillis != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PinnedUntilMillis))
 	}
+	if m.SweepProgress != nil {
+		l = m.SweepProgress.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PassesPrepares {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4411,6 +4550,9 @@ func (m *SystemChange) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Change.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.MaxLegacyRequestMillis != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxLegacyRequestMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6523,6 +6665,150 @@ func (m *RegionState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MeasuredAtWrittenByteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweepProgress", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SweepProgress == nil {
+				m.SweepProgress = &SweepProgress{}
+			}
+			if err := m.SweepProgress.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SweepProgress) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SweepProgress: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SweepProgress: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMillis", wireType)
+			}
+			m.TimeMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMillis |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgedByteCount", wireType)
+			}
+			m.AgedByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgedByteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweptByteCount", wireType)
+			}
+			m.SweptByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SweptByteCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8923,6 +9209,62 @@ func (m *Collect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PinnedUntilMillis = &v
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweepProgress", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SweepProgress == nil {
+				m.SweepProgress = &SweepProgress{}
+			}
+			if err := m.SweepProgress.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassesPrepares", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassesPrepares = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9327,6 +9669,26 @@ func (m *SystemChange) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &SystemChange_MarkFormed{MarkFormed: b}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLegacyRequestMillis", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxLegacyRequestMillis = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

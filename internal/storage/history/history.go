@@ -115,6 +115,15 @@ func (h *History) FindWriteAfter(timestamp kv.Timestamp, spans kv.SpanSet, maxWr
 	return false, h.IsComplete(timestamp)
 }
 
+// CloneAbove returns the history above timestamp, for use by another task.
+func (h *History) CloneAbove(timestamp kv.Timestamp) *History {
+	clone := New(max(h.floor, timestamp))
+	for _, commit := range h.findAbove(timestamp) {
+		clone.Add(commit)
+	}
+	return clone
+}
+
 // Restrict returns the history of a part of the region, for a split.
 func (h *History) Restrict(span kv.Span) *History {
 	part := New(h.floor)

@@ -23,12 +23,16 @@ type Garbage struct {
 }
 
 // FindGarbage returns up to maxCount garbage versions from the start of span. It examines a bounded
-// number of keys, so it may return a ResumeKey and no versions.
-func FindGarbage(reader engine.Reader, span kv.Span, bound kv.Timestamp, maxCount int) (Garbage, error) {
+// number of keys, so it may return a ResumeKey and no versions. It skips retainedKeys.
+func FindGarbage(reader engine.Reader, span kv.Span, bound kv.Timestamp, maxCount int, retainedKeys map[string]bool) (Garbage, error) {
 	var garbage Garbage
 	err := runWithCursor(reader, func(c *cursor) {
 		c.seekFirst(span)
 		for keyCount := 0; c.enterKey(); keyCount++ {
+			if keyCount < maxGarbageScanKeyCount && len(retainedKeys) > 0 && retainedKeys[string(c.copyKey())] {
+				c.skipKey()
+				continue
+			}
 			if keyCount == maxGarbageScanKeyCount || !garbage.addKey(c, bound, maxCount) {
 				garbage.ResumeKey = c.copyKey()
 				return
@@ -97,11 +101,18 @@ func Measure(reader engine.Reader, span kv.Span) (Size, error) {
 	if err != nil {
 		return Size{}, err
 	}
-	smallestHalfBytes := int64(-1)
+	size.MiddleKey = SelectMiddleKey(candidates, size.ByteCount)
+	return size, nil
+}
+
+// SelectMiddleKey returns the key of the candidate that divides totalBytes most evenly, or nil if none divides them. The
+// ByteCount of a candidate is the size below its key.
+func SelectMiddleKey(candidates []Size, totalBytes int64) (middleKey []byte) {
+	var smallestHalfBytes int64
 	for _, candidate := range candidates {
-		if byteCount := min(candidate.ByteCount, size.ByteCount-candidate.ByteCount); byteCount > smallestHalfBytes {
-			smallestHalfBytes, size.MiddleKey = byteCount, candidate.MiddleKey
+		if byteCount := min(candidate.ByteCount, totalBytes-candidate.ByteCount); byteCount > smallestHalfBytes {
+			smallestHalfBytes, middleKey = byteCount, candidate.MiddleKey
 		}
 	}
-	return size, nil
+	return middleKey
 }

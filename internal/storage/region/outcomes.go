@@ -3,12 +3,14 @@ package region
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
+	"github.com/readset/readset/internal/wire"
 )
 
 const maxChunkOutcomeCount = 4096
@@ -27,11 +29,12 @@ type outcomeChunk struct {
 	commitTimestamps map[kv.TransactionID]kv.Timestamp
 	participantIDs   map[uint64]struct{}
 	maxCommit        kv.Timestamp
+	minSnapshot      kv.Timestamp
 	maxSnapshot      kv.Timestamp // of this and all earlier chunks
 }
 
 func (t *outcomeTable) startChunk(number uint64) *outcomeChunk {
-	chunk := &outcomeChunk{number: number, commitTimestamps: map[kv.TransactionID]kv.Timestamp{}, participantIDs: map[uint64]struct{}{}}
+	chunk := &outcomeChunk{number: number, minSnapshot: math.MaxUint64, commitTimestamps: map[kv.TransactionID]kv.Timestamp{}, participantIDs: map[uint64]struct{}{}}
 	if count := len(t.chunks); count > 0 {
 		chunk.maxSnapshot = t.chunks[count-1].maxSnapshot
 	}
@@ -40,7 +43,7 @@ func (t *outcomeTable) startChunk(number uint64) *outcomeChunk {
 }
 
 func (c *outcomeChunk) index(id kv.TransactionID, commitTimestamp kv.Timestamp) {
-	c.commitTimestamps[id] = commitTimestamp
+	c.commitTimestamps[id], c.minSnapshot = commitTimestamp, min(c.minSnapshot, id.SnapshotTimestamp)
 	c.maxCommit, c.maxSnapshot = max(c.maxCommit, commitTimestamp), max(c.maxSnapshot, id.SnapshotTimestamp)
 }
 
@@ -104,13 +107,13 @@ func (s *State) HasOutcomesAboveFloor() bool {
 // DropOutcomes forgets the outcomes that nobody can still need: those below the floor, where a missing record means
 // an abort to a participant in doubt, unless they are commits that some participant has yet to resolve. Those
 // are facts about the whole cluster, so each replica decides by itself. A checkpoint has to follow.
-func (s *State) DropOutcomes(getWatermark func(regionID uint64) kv.Timestamp) {
+func (s *State) DropOutcomes(getWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp) {
 	s.outcomes.chunks = slices.DeleteFunc(s.outcomes.chunks, func(chunk *outcomeChunk) bool {
 		if chunk.maxSnapshot >= s.Floors.GetTransaction() {
 			return false
 		}
 		for regionID := range chunk.participantIDs {
-			if getWatermark(regionID) < chunk.maxCommit {
+			if regionID != wire.UnlistedRegionID && getWatermark(regionID, chunk.minSnapshot) < chunk.maxCommit {
 				return false
 			}
 		}

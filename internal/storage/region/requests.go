@@ -64,6 +64,23 @@ func (s *State) ReadRequests(request *wire.ReadRequests, maxBytes int) *wire.Req
 	return page
 }
 
+// FindMaxRequestMillis returns the latest time below limitMillis of the region's records, or 0, with up to two seeks per routing key.
+func (s *State) FindMaxRequestMillis(limitMillis uint64) (maxMillis uint64) {
+	span := keys.GetRequestSpan(s.Region.GetSpan())
+	iterator, err := s.disk.Flush().NewIterator(span.Start, span.End)
+	disk.Check(err)
+	for bound := span.End; iterator.SeekLT(bound); {
+		bound = bytes.Clone(keys.GetRequestPrefix(iterator.Key()))
+		if timeMillis, _ := keys.DecodeRequest(iterator.Key()); timeMillis < limitMillis {
+			maxMillis = max(maxMillis, timeMillis)
+		} else {
+			bound = keys.AppendRequestTime(bound, limitMillis)
+		}
+	}
+	disk.Check(iterator.Close())
+	return maxMillis
+}
+
 // DeleteExpiredRequests deletes the records below the floor, with one seek per routing key.
 func (s *State) DeleteExpiredRequests() {
 	span := keys.GetRequestSpan(s.Region.GetSpan())

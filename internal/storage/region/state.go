@@ -6,6 +6,7 @@
 package region
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -35,6 +36,7 @@ type State struct {
 	System  *format.SystemState // of the system region only
 	// The size at the last measurement, and Applied.WrittenByteCount then.
 	MeasuredByteCount, MeasuredAtWrittenByteCount uint64
+	SweepProgress                                 *format.SweepProgress // or nil
 
 	Prepares map[kv.TransactionID]*Prepared
 	outcomes outcomeTable
@@ -87,6 +89,7 @@ func Load(d *disk.Disk, regionID uint64) *State {
 	}
 	s.Region, s.Floors, s.History = stored.Region.ToWire(), stored.Floors, history.New(s.Applied.MaxCommitTimestamp)
 	s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = stored.MeasuredByteCount, stored.MeasuredAtWrittenByteCount
+	s.SweepProgress = stored.SweepProgress
 	if s.hasUnsavedRegionState = false; s.Applied.FormatVersion < format.Version {
 		s.upgradeLegacyState()
 	}
@@ -104,7 +107,7 @@ func (s *State) WriteCheckpoint() {
 	if s.hasUnsavedRegionState {
 		s.hasUnsavedRegionState = false
 		s.disk.Put(keys.GetState(id, keys.RegionState), &format.RegionState{
-			Region: format.NewRegion(s.Region), Floors: s.Floors,
+			Region: format.NewRegion(s.Region), Floors: s.Floors, SweepProgress: s.SweepProgress,
 			MeasuredByteCount: s.MeasuredByteCount, MeasuredAtWrittenByteCount: s.MeasuredAtWrittenByteCount,
 		})
 	}
@@ -186,14 +189,32 @@ func (s *State) ApplyMembership(next *wire.Region) bool {
 	return true
 }
 
-// ApplyCollect raises the floors, and records a measurement.
-func (s *State) ApplyCollect(collect *format.Collect) {
-	// A successor may delete a key before the prepare that wrote it is resolved. If that tombstone were
-	// collected, the resolve would bring the key back.
-	versionFloor := collect.Floors.GetVersion()
+// GetRetainedKeys returns the keys that a sweep must skip: those that a prepare at or below the floor of versions writes. A
+// successor may delete such a key before the prepare is resolved. Without that tombstone, the resolve would bring the key back.
+func (s *State) GetRetainedKeys() map[string]bool {
+	retainedKeys := map[string]bool{}
 	for _, prepared := range s.Prepares {
-		versionFloor = min(versionFloor, prepared.Timestamp-1)
+		if prepared.Timestamp > s.Floors.GetVersion() {
+			continue
+		}
+		for _, part := range prepared.Parts {
+			for write := range kv.PackedPairs(part.Writes).All() {
+				retainedKeys[string(write.Key)] = true
+			}
+		}
 	}
+	return retainedKeys
+}
+
+// ApplyCollect raises the floors, and records a measurement and the progress of sweeps.
+func (s *State) ApplyCollect(collect *format.Collect) {
+	versionFloor := collect.Floors.GetVersion()
+	if !collect.PassesPrepares {
+		for _, prepared := range s.Prepares {
+			versionFloor = min(versionFloor, prepared.Timestamp-1)
+		}
+	}
+	s.SweepProgress = cmp.Or(collect.SweepProgress, s.SweepProgress)
 	s.hasUnsavedRegionState, s.Floors = true, &format.Floors{
 		Transaction:   max(s.Floors.GetTransaction(), collect.Floors.GetTransaction()),
 		Version:       max(s.Floors.GetVersion(), versionFloor),

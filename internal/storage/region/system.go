@@ -33,7 +33,9 @@ func (s *State) ApplySystem(request *format.SystemChange) *wire.Failure {
 		if failure := changeClusterInfo(next, request); failure != nil {
 			return failure
 		}
-		next.Version++
+		if next.Version++; request.MaxLegacyRequestMillis != nil {
+			s.Applied.MaxLegacyRequestMillis = min(s.Applied.MaxLegacyRequestMillis, *request.MaxLegacyRequestMillis)
+		}
 	}
 	s.System = next
 	return nil

@@ -59,9 +59,9 @@ func TestLateResolveDoesNotUndoACollectedDelete(t *testing.T) {
 	require.Nil(t, state.ApplyPrepare(put))
 	require.Nil(t, state.ApplyPrepare(deletion))
 
-	collect := &format.Collect{Floors: &format.Floors{Version: floor}}
+	collect := &format.Collect{Floors: &format.Floors{Version: floor}, PassesPrepares: true}
 	state.ApplyCollect(collect)
-	garbage, err := mvcc.FindGarbage(state.disk.Flush(), state.Region.GetSpan(), state.Floors.GetVersion(), 100)
+	garbage, err := mvcc.FindGarbage(state.disk.Flush(), state.Region.GetSpan(), state.Floors.GetVersion(), 100, state.GetRetainedKeys())
 	require.NoError(t, err)
 	for _, engineKey := range garbage.EngineKeys {
 		state.disk.Delete(engineKey)
@@ -84,7 +84,7 @@ func TestOutcomesAreDroppedBelowTheFloorOnceEveryParticipantHasResolved(t *testi
 	requireSnapshotsAfterDrop := func(floor, ownWatermark, otherWatermark kv.Timestamp, expected ...kv.Timestamp) {
 		t.Helper()
 		state.ApplyCollect(&format.Collect{Floors: &format.Floors{Transaction: floor}})
-		state.DropOutcomes(func(id uint64) kv.Timestamp {
+		state.DropOutcomes(func(id uint64, _ kv.Timestamp) kv.Timestamp {
 			return map[uint64]kv.Timestamp{testRegionID: ownWatermark, otherRegionID: otherWatermark}[id]
 		})
 		state.WriteCheckpoint()

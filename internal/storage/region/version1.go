@@ -33,8 +33,8 @@ func (s *State) loadLegacyTransaction(key, value []byte) {
 
 func (s *State) upgradeLegacyState() {
 	s.Applied.FormatVersion = format.Version
-	if s.System == nil {
-		s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, s.findMaxRequestMillis())
+	if s.System == nil { // stores of version 1 exist with and without MaxRequestMillis
+		s.Applied.MaxRequestMillis = max(s.Applied.MaxRequestMillis, s.FindMaxRequestMillis(keys.RequestMillisLimit))
 	}
 	s.ObserveLegacyEntry()
 	for _, prepared := range s.Prepares {
@@ -56,18 +56,4 @@ func (s *State) ObserveLegacyPrepare(prepare *format.Prepare) {
 	for _, record := range prepare.GetRecords() {
 		s.Applied.MaxLegacyRequestMillis = max(s.Applied.MaxLegacyRequestMillis, record.TimeMillis)
 	}
-}
-
-// findMaxRequestMillis returns the latest time of the region's request records, with one seek per routing key. Stores of
-// version 1 exist with and without AppliedState.MaxRequestMillis.
-func (s *State) findMaxRequestMillis() (maxMillis uint64) {
-	span := keys.GetRequestSpan(s.Region.GetSpan())
-	iterator, err := s.disk.Flush().NewIterator(span.Start, span.End)
-	disk.Check(err)
-	for prefix := span.End; iterator.SeekLT(prefix); {
-		timeMillis, _ := keys.DecodeRequest(iterator.Key())
-		prefix, maxMillis = bytes.Clone(keys.GetRequestPrefix(iterator.Key())), max(maxMillis, timeMillis)
-	}
-	disk.Check(iterator.Close())
-	return maxMillis
 }

@@ -82,7 +82,9 @@ func TestStateAndLogOfVersion1GiveTheSameResults(t *testing.T) {
 		require.Equal(t, []*format.Participant{{RegionId: 2, StoreIds: []uint64{11, 12}}, {RegionId: 5, StoreIds: []uint64{13}}}, prepare.Participants)
 		require.Equal(t, kv.Priority{Timestamp: 7, Nonce: 7}, prepare.Priority.ToKV())
 		data.ApplyCollect(&format.Collect{Floors: &format.Floors{Transaction: 1000}})
-		data.DropOutcomes(func(regionID uint64) kv.Timestamp { return map[uint64]kv.Timestamp{2: 1000, 5: 249}[regionID] })
+		data.DropOutcomes(func(regionID uint64, _ kv.Timestamp) kv.Timestamp {
+			return map[uint64]kv.Timestamp{2: 1000, 5: 249}[regionID]
+		})
 		require.EqualValues(t, 250, data.FindTransaction(kv.TransactionID{SnapshotTimestamp: 102, Nonce: 2}).Timestamp)
 	}
 }

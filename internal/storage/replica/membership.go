@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// operationTimeout abandons an operation that has made no progress. A snapshot in flight is progress.
+	// operationTimeout abandons an operation that has made no progress. A snapshot in flight is progress, and so is a
+	// learner that catches up.
 	operationTimeout = 10 * time.Second
 	// deadLearnerTimeout replaces it while a learner's store is down. Repair waits for the operation to end.
 	deadLearnerTimeout = 2 * time.Second
@@ -32,6 +33,8 @@ const (
 type operation struct {
 	*wire.Operation
 	progressTime time.Duration
+	// matchIndexSum is that of the learners that were not ready at the last step.
+	matchIndexSum uint64
 }
 
 // SetOperation gives the replica a target, which it pursues once it leads.
@@ -127,6 +130,7 @@ func (r *Replica) changeMembers(isTarget func(*member) bool) bool {
 // hand over first.
 func (r *Replica) promoteLearner(isTarget func(*member) bool) bool {
 	var ready *wire.Replica
+	var matchIndexSum uint64
 	areAllReady := true
 	r.visitFollowers(func(m *member, progress *tracker.Progress) {
 		switch {
@@ -135,8 +139,13 @@ func (r *Replica) promoteLearner(isTarget func(*member) bool) bool {
 			ready = &wire.Replica{Id: m.Id, StoreId: m.StoreId}
 		default:
 			areAllReady = false
+			matchIndexSum += progress.Match
 		}
 	})
+	if matchIndexSum > r.operation.matchIndexSum {
+		r.ExtendOperation()
+	}
+	r.operation.matchIndexSum = matchIndexSum
 	hasAllVoters := r.countVoters(func(*member) bool { return true }) == len(r.operation.VoterStoreIds)
 	if ready == nil || hasAllVoters && !areAllReady {
 		return true

@@ -194,10 +194,28 @@ func (d *Directory) Tick(now time.Duration) {
 		replicas := entry.Region.Replicas
 		return len(replicas) < view.ReplicationFactor || slices.ContainsFunc(replicas, (*wire.Replica).GetIsLearner)
 	}
-	if !system.IsFormed && len(view.Regions) > 1 && !slices.ContainsFunc(view.Regions, isUnderReplicated) {
-		request := &wire.SystemRequest{Change: &wire.SystemRequest_MarkFormed{MarkFormed: true}}
+	legacyMillis := findMaxLegacyRequestMillis(view.Regions)
+	if !system.IsFormed && len(view.Regions) > 1 && !slices.ContainsFunc(view.Regions, isUnderReplicated) ||
+		system.IsFormed && legacyMillis != nil && *legacyMillis < system.MaxLegacyRequestMillis {
+		request := &wire.SystemRequest{Change: &wire.SystemRequest_MarkFormed{MarkFormed: true}, MaxLegacyRequestMillis: legacyMillis}
 		d.send(system.SystemLeaderAddress, &wire.Message{Body: &wire.Message_SystemRequest{SystemRequest: request}})
 	}
+}
+
+// findMaxLegacyRequestMillis returns the highest of the sorted reports, or nil unless leaders have reported one for every key.
+// With it in wire.ClusterInfo, a server can rule out a record of format version 1 without hearing from each region.
+func findMaxLegacyRequestMillis(reports []*wire.RegionReport) *uint64 {
+	var maxMillis uint64
+	nextKey := kv.KeySpace.Start
+	for _, report := range reports {
+		if report.MaxLegacyRequestMillis != nil && bytes.Equal(report.Region.Start, nextKey) {
+			maxMillis, nextKey = max(maxMillis, *report.MaxLegacyRequestMillis), report.Region.End
+		}
+	}
+	if !bytes.Equal(nextKey, kv.KeySpace.End) {
+		return nil
+	}
+	return &maxMillis
 }
 
 // AnswerStatusRequest returns a Status with the newest timestamp, or a Failure.

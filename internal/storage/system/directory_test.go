@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -147,4 +150,29 @@ func TestStatusesAreLimitedByTheirRegions(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 20, statusCount, 2)
+}
+
+func TestLegacyBoundIsLoweredOnceALeaderHasReportedForEveryKey(t *testing.T) {
+	d := newDirectory(newInfo(3))
+	d.Info.MaxLegacyRequestMillis = 1000
+	bounds := [][]byte{kv.KeySpace.Start, []byte("g"), []byte("m"), kv.KeySpace.End}
+	var entries []*wire.RegionReport
+	for index, millis := range []uint64{10, 30, 0} {
+		region := newRegion(uint64(2+index), 1, 1, 2, 3)
+		region.Start, region.End = bounds[index], bounds[index+1]
+		entries = append(entries, &wire.RegionReport{Region: region, LeaderStoreId: 1, MaxLegacyRequestMillis: &millis})
+	}
+	d.run(4*time.Second, []*wire.RegionReport{entries[0], entries[2]}, 1, 2, 3)
+	requests, _ := take(&d.sent, (*wire.Message).GetSystemRequest)
+	require.Empty(t, requests)
+	d.run(time.Second, entries, 1, 2, 3)
+	requests, _ = take(&d.sent, (*wire.Message).GetSystemRequest)
+	require.NotEmpty(t, requests)
+
+	state := region.New(newRegion(wire.SystemRegionID, 1, 1, 2, 3), &format.SystemState{IsFormed: true})
+	state.Applied.MaxLegacyRequestMillis = d.Info.MaxLegacyRequestMillis
+	previous := state.NewClusterInfo(1, "")
+	require.Nil(t, state.ApplySystem(format.NewSystemChange(requests[0])))
+	require.True(t, state.NewClusterInfo(1, "").IsNewer(previous))
+	require.EqualValues(t, 30, state.NewClusterInfo(1, "").MaxLegacyRequestMillis)
 }

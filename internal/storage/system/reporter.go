@@ -41,6 +41,7 @@ type ReplicaStatus struct {
 	Route                            *wire.Route
 	Hold                             *wire.FrontierHold // its oldest, or nil
 	Watermark                        kv.Timestamp
+	PartialWatermark                 *wire.PartialWatermark // or nil
 	LiveVoterCount, TransactionCount int
 }
 

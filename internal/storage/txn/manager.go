@@ -8,6 +8,7 @@ package txn
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,8 @@ const (
 	maxTimeout = 10 * time.Second
 	// partWindow is how many parts of a transaction await the log at a time. Other transactions pass between them.
 	partWindow = 3
+	// maxSplitDoubtTime is how long a transaction may be prepared before a split stops waiting for its outcome.
+	maxSplitDoubtTime = time.Second
 	// unbounded is the lower bound of a transaction that has yet to ask for its timestamp.
 	unbounded = kv.Timestamp(math.MaxUint64)
 )
@@ -68,6 +71,8 @@ type Config struct {
 	Metrics *Metrics
 	// Retention is the greatest age of a transaction's snapshot.
 	Retention time.Duration
+	// RequestRetention is the greatest age of a request that may still run.
+	RequestRetention time.Duration
 }
 
 // Manager is not safe for concurrent use.
@@ -257,9 +262,26 @@ func (m *Manager) GetTransactionCount() int { return len(m.transactions) }
 // GetOldest returns the transaction with the lowest bound of its commit timestamp, among those whose resolve is not in
 // the log. The bound is math.MaxUint64 if there is none.
 func (m *Manager) GetOldest() (id kv.TransactionID, lowerBound kv.Timestamp, isInDoubt bool) {
+	return m.findOldest(0)
+}
+
+// GetRecentLowerBound returns the bound of GetOldest for the transactions with a snapshot at or above minSnapshot, which
+// excludes just those that have outlasted Retention. minSnapshot is 0 if none has.
+func (m *Manager) GetRecentLowerBound() (minSnapshot, lowerBound kv.Timestamp) {
+	floor := m.getSnapshotFloor()
+	for _, t := range m.transactions {
+		if t.lowerBound != unbounded && t.id.SnapshotTimestamp < floor {
+			minSnapshot = max(minSnapshot, t.id.SnapshotTimestamp+1)
+		}
+	}
+	_, lowerBound, _ = m.findOldest(minSnapshot)
+	return minSnapshot, lowerBound
+}
+
+func (m *Manager) findOldest(minSnapshot kv.Timestamp) (id kv.TransactionID, lowerBound kv.Timestamp, isInDoubt bool) {
 	lowerBound = unbounded
 	for _, t := range m.transactions {
-		if t.lowerBound < lowerBound {
+		if t.id.SnapshotTimestamp >= minSnapshot && t.lowerBound < lowerBound {
 			id, lowerBound, isInDoubt = t.id, t.lowerBound, t.phase < phaseResolving
 		}
 	}
@@ -270,15 +292,22 @@ func (m *Manager) GetOldest() (id kv.TransactionID, lowerBound kv.Timestamp, isI
 func (m *Manager) BeginSplit(stayingSpan kv.Span) { m.stayingSpan = &stayingSpan }
 
 // IsReadyForSplit reports whether no transaction has had a lock outside the span of BeginSplit.
-func (m *Manager) IsReadyForSplit() bool {
-	for _, t := range m.transactions {
-		for _, part := range t.parts {
-			if part != nil && (part.isHeld || t.phase == phaseResolving) && !region.IsInside(part.prepare, *m.stayingSpan) {
-				return false
-			}
-		}
-	}
-	return true
+func (m *Manager) IsReadyForSplit() bool { return !slices.ContainsFunc(m.transactions, m.blocksSplit) }
+
+func (m *Manager) blocksSplit(t *transaction) bool {
+	return slices.ContainsFunc(t.parts, func(part *lock) bool {
+		return part != nil && (part.isHeld || t.phase == phaseResolving) && !region.IsInside(part.prepare, *m.stayingSpan)
+	})
+}
+
+// IsSplitStalled reports whether the split waits for a transaction that is in doubt, or that awaits a lock, whose holder may
+// await the split.
+func (m *Manager) IsSplitStalled() bool {
+	return slices.ContainsFunc(m.transactions, func(t *transaction) bool {
+		isInDoubt := t.phase == phasePrepared && m.Leader.Now()-t.phaseTime >= maxSplitDoubtTime
+		isQueued := slices.ContainsFunc(t.parts, func(part *lock) bool { return part != nil && part.serial != 0 && !part.isHeld })
+		return (isInDoubt || isQueued) && m.blocksSplit(t)
+	})
 }
 
 // EndSplit ends the effect of BeginSplit.

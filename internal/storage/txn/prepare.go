@@ -2,6 +2,8 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/history"
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/storage/region"
@@ -193,6 +196,8 @@ func (m *Manager) tryLock(t *transaction, part *lock) {
 	switch failure := m.State.CheckPrepare(part.prepare); {
 	case failure != nil:
 		m.refuse(t, failure)
+	case m.hasExpiredRequest(t, part):
+		m.refuse(t, wire.NewFailure(wire.Failure_REQUEST_EXPIRED, "the time of a request is more than %v ago", m.RequestRetention))
 	case !m.Leader.HasLiveQuorum():
 		m.refuse(t, wire.NewFailure(wire.Failure_NOT_LEADER, "the leader of region %d has no quorum", regionID))
 	case len(m.transactions) > maxTransactionCount:
@@ -202,12 +207,20 @@ func (m *Manager) tryLock(t *transaction, part *lock) {
 	case holder != nil:
 		m.locks.put(part, false)
 		holder.waiters = append(holder.waiters, m.startWait(t))
-	case m.stayingSpan != nil && !region.IsInside(part.prepare, *m.stayingSpan):
+	case m.stayingSpan != nil && !region.IsInside(part.prepare, *m.stayingSpan) && !m.blocksSplit(t):
 		m.splitWaiters = append(m.splitWaiters, m.startWait(t))
 	default:
 		m.locks.put(part, true)
 		m.validate(t, part)
 	}
+}
+
+// hasExpiredRequest requires that the oracle and the coordinator agree, since either clock may be ahead.
+func (m *Manager) hasExpiredRequest(t *transaction, part *lock) bool {
+	nowMillis := min(t.request.WallClockMillis, m.Leader.GetNewestTimestamp()/1000)
+	return slices.ContainsFunc(part.prepare.Records, func(record *format.RequestRecord) bool {
+		return record.RestoredTimestamp == 0 && record.TimeMillis+uint64(m.RequestRetention.Milliseconds()) < nowMillis
+	})
 }
 
 func (m *Manager) findDuplicates(part *lock) (duplicates []*wire.CommittedRequest) {
@@ -247,8 +260,17 @@ func (m *Manager) validate(t *transaction, part *lock) {
 		finish()
 		return
 	}
+	// A range may hold any number of tombstones, while the history is bounded.
+	var recent *history.History
+	if m.State.History.IsComplete(snapshotTimestamp) && slices.ContainsFunc(part.reads, func(span kv.Span) bool { return !span.IsPoint() }) {
+		recent = m.State.History.CloneAbove(snapshotTimestamp)
+	}
 	resume := m.startWait(t)
 	m.Leader.StartScan(func(reader engine.Reader) (err error) {
+		if recent != nil {
+			isStale, _ = recent.FindWriteAfter(snapshotTimestamp, part.reads, math.MaxInt)
+			return nil
+		}
 		isStale, err = mvcc.HasVersionAfter(reader, part.reads, snapshotTimestamp)
 		return err
 	}, func() {
@@ -277,7 +299,7 @@ func (m *Manager) requestTimestamp(t *transaction) {
 		}
 	}
 	m.Leader.RequestGrant(&wire.GrantRequest{
-		Id: t.request.Id, RegionId: m.State.Region.Id, ParticipantCount: uint32(len(t.request.Participants)),
+		Id: t.request.Id, RegionId: m.State.Region.Id, ParticipantCount: cmp.Or(t.request.ParticipantCount, uint32(len(t.request.Participants))),
 		TimestampCount: t.request.TimestampCount, WrittenSpans: spans, IsNewLeader: !m.hasGrant,
 	}, func(stamp kv.Stamp) { m.receiveGrant(t, stamp) })
 }

@@ -386,3 +386,27 @@ func TestSplitWaitsForTheLeavingKeysAndThenRefusesThem(t *testing.T) {
 	l.resumeAllWaiters()
 	l.requireFailure(leaving, wire.Failure_WRONG_REGION, true)
 }
+
+func TestSplitLetsATransactionThatItAwaitsLockItsOtherParts(t *testing.T) {
+	l, parts := newLeftLeader(t), newParts(1, "hi", withTwoRegions)
+	l.send(parts[0])
+	l.BeginSplit(kv.Span{Start: []byte("a"), End: []byte("g")})
+	l.prepare(200, parts[1])
+	require.False(t, l.IsReadyForSplit())
+	require.False(t, l.IsSplitStalled())
+	l.advanceTime(maxSplitDoubtTime)
+	require.True(t, l.IsSplitStalled())
+	l.resolve(parts[0], 200)
+	l.applyAll()
+	require.True(t, l.IsReadyForSplit())
+}
+
+func TestSplitIsStalledByAWaitCycle(t *testing.T) {
+	l, younger, older := newLeftLeader(t), newParts(2, "bi"), newParts(1, "hb")
+	l.send(younger[0], older[0])
+	l.BeginSplit(kv.Span{Start: []byte("a"), End: []byte("g")})
+	l.send(younger[1])
+	require.False(t, l.IsSplitStalled())
+	l.send(older[1])
+	require.True(t, l.IsSplitStalled())
+}

@@ -14,14 +14,17 @@ const (
 	minRecoveryDelay    = 150 * time.Millisecond
 	maxRecoveryDelay    = 450 * time.Millisecond
 	recoveryDelayFactor = 4
+	// minRecoveryProgress is the number of answers in one period after which the next has no queries.
+	minRecoveryProgress = 16
 )
 
 // recovery decides a prepared transaction without its coordinator. The transaction is committed
 // exactly when every participant has prepared it, so the leader asks each to report its prepare or
-// to refuse it for good.
+// to refuse it for good. One that has wire.UnlistedRegionID among its participants polls the first for the outcome.
 type recovery struct {
 	attemptCount int
 	timestamps   map[uint64]kv.Timestamp // of the prepares known, by region id
+	knownCount   int                     // of timestamps, at the last attempt
 }
 
 func (m *Manager) getRecoveryDelay() time.Duration {
@@ -64,7 +67,7 @@ func (m *Manager) commitParts(t *transaction) {
 		m.State.WritePart(prepared, part, t.commitTimestamp)
 		m.releaseLock(t.parts[t.loggedCount])
 		resolve := &format.Resolve{Id: part.Id, CommitTimestamp: t.commitTimestamp, PartIndex: part.PartIndex}
-		m.Leader.Propose(&format.Command{Body: &format.Command_Resolve{Resolve: resolve}}, len(t.parts) > 1, func(*wire.Failure) {
+		m.Leader.Propose(&format.Command{Body: &format.Command_Resolve{Resolve: resolve}}, len(t.parts) > 1 || t.recovery != nil, func(*wire.Failure) {
 			if t.appliedCount++; t.appliedCount == len(t.parts) {
 				m.endTransaction(t)
 			} else {
@@ -84,7 +87,7 @@ func (m *Manager) abort(t *transaction, isCertain bool) {
 		}
 	}
 	resolve := &format.Resolve{Id: format.NewTransactionID(t.id)}
-	m.Leader.Propose(&format.Command{Body: &format.Command_Resolve{Resolve: resolve}}, !isCertain, func(*wire.Failure) { m.endTransaction(t) })
+	m.Leader.Propose(&format.Command{Body: &format.Command_Resolve{Resolve: resolve}}, t.recovery != nil, func(*wire.Failure) { m.endTransaction(t) })
 }
 
 func (m *Manager) recoverTransaction(t *transaction) {
@@ -99,8 +102,18 @@ func (m *Manager) recoverTransaction(t *transaction) {
 	for _, part := range t.parts {
 		m.wakeWaiters(part)
 	}
-	for _, participant := range t.parts[0].prepare.Participants {
-		if t.recovery.timestamps[participant.RegionId] == 0 {
+	// While answers arrive, repeated queries would only delay the rest.
+	hasProgress := t.recovery.attemptCount > 1 && len(t.recovery.timestamps) >= t.recovery.knownCount+minRecoveryProgress
+	if t.recovery.knownCount = len(t.recovery.timestamps); hasProgress {
+		return
+	}
+	participants := t.parts[0].prepare.Participants
+	isPolling := participants[len(participants)-1].RegionId == wire.UnlistedRegionID
+	if isPolling {
+		participants = participants[:1]
+	}
+	for _, participant := range participants {
+		if isPolling || t.recovery.timestamps[participant.RegionId] == 0 {
 			query := &wire.QueryTransaction{RegionId: participant.RegionId, Id: wire.NewTransactionID(t.id), AskingRegionId: regionID}
 			m.Leader.AskParticipant(participant, query, t.recovery.attemptCount > 1)
 		}

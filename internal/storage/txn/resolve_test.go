@@ -230,3 +230,36 @@ func TestOutcomeThatContradictsTheLogIsIgnored(t *testing.T) {
 		require.Equal(t, "value", successor.read("c", 210))
 	}
 }
+
+func TestParticipantWithAPartialListPollsTheFirstForTheOutcome(t *testing.T) {
+	l, prepare := newLeftLeader(t), newPrepare(1, withWrites("b"))
+	prepare.Participants = []*wire.Participant{{RegionId: rightRegionID}, {RegionId: leftRegionID}, {RegionId: wire.UnlistedRegionID}}
+	prepare.ParticipantCount = 100
+	l.send(prepare)
+	require.EqualValues(t, 100, l.findGrantRequest(prepare).ParticipantCount)
+	l.prepare(200, prepare)
+	l = l.electSuccessor()
+	for range 10 {
+		l.queries = nil
+		l.advanceTime(maxRecoveryDelay)
+		require.Len(t, l.queries, 1)
+		require.EqualValues(t, rightRegionID, l.queries[0].RegionId)
+		l.answerRecovery(prepare, wire.TransactionState_PREPARED, 200)
+		require.Equal(t, lockedValue, l.read("b", 200))
+	}
+	l.answerRecovery(prepare, wire.TransactionState_COMMITTED, 210)
+	require.Equal(t, []string{"", "value"}, []string{l.read("b", 209), l.read("b", 210)})
+}
+
+func TestRecentLowerBoundExcludesOnlyTransactionsBeyondTheRetention(t *testing.T) {
+	l, _ := newLeaderInDoubt(t)
+	requireBounds := func(expected ...kv.Timestamp) {
+		t.Helper()
+		minSnapshot, lowerBound := l.GetRecentLowerBound()
+		require.Equal(t, expected, []kv.Timestamp{minSnapshot, lowerBound})
+	}
+	requireBounds(0, 199)
+	later := kv.Timestamp(2 * testRetention.Microseconds())
+	l.prepare(later+10, newPrepare(2, withWrites("c"), withTwoRegions, withSnapshot(later)))
+	requireBounds(testSnapshot+1, later+9)
+}

@@ -1,0 +1,145 @@
+package storage_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/wire"
+)
+
+func TestCollectionOutlastsLeaders(t *testing.T) {
+	const retention, termCount, writesPerTerm = 10 * time.Second, 12, 20
+	for name, endTerm := range map[string]func(c *testCluster, term int){
+		"transfers": func(c *testCluster, term int) {
+			c.moveRegion(c.findRegion("a").Region.Id, term%3, (term+1)%3, (term+2)%3)
+		},
+		"restarts": func(c *testCluster, _ int) { c.restartAllNodes(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{VersionRetention: retention}, func(c *testCluster) {
+				for term := range termCount {
+					for index := range writesPerTerm {
+						c.write(fmt.Sprint(index), "a")
+					}
+					endTerm(c, term)
+					c.sleep(retention * 7 / 10)
+				}
+				require.LessOrEqual(t, c.countKeys(0, 'd'), 4*writesPerTerm)
+			})
+		})
+	}
+}
+
+func TestVersionsFromBeforeASplitAreCollected(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{VersionRetention: 10 * time.Second}, func(c *testCluster) {
+		for index := range 20 {
+			c.write(fmt.Sprint(index), "z")
+		}
+		c.splitAt("m")
+		c.waitUntil("one version is left", time.Minute, func() bool { return c.countKeys(0, 'd') == 1 })
+	})
+}
+
+func TestLockInDoubtKeepsNoOtherVersionsOrOutcomes(t *testing.T) {
+	const writeCount = 300
+	tuning := storage.Tuning{TransactionRetention: 2 * time.Second, VersionRetention: 3 * time.Second, CheckpointInterval: time.Second}
+	runCluster(t, 6, tuning, func(c *testCluster) {
+		c.splitAt("m")
+		c.sleep(10 * time.Second)
+		for _, report := range c.getStatus().Regions {
+			c.moveRegion(report.Region.Id, 0, 1, 2)
+		}
+		c.moveRegion(c.findRegion("z").Region.Id, 3, 4, 5)
+		c.write("old", "b")
+		c.sleep(3 * time.Second) // until the removed replicas, which could answer, are gone
+		inDoubt := c.newTransaction("new", "b", "z")
+		resolve := c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+			return message.GetResolve().GetId().GetSnapshotTimestamp() == inDoubt.Snapshot.Timestamp || message.GetRecoveryAnswer() != nil
+		})
+		c.commit(inDoubt)
+		for index := range writeCount {
+			c.sleep(200 * time.Millisecond)
+			c.write(fmt.Sprint(index), "a")
+		}
+		_, err := c.client.Read(c.getStamp(), []kv.ReadRange{{Span: kv.Span{Start: []byte("b")}}}, time.Second)
+		require.ErrorIs(t, err, kv.ErrUnavailable, "the key must still be locked")
+		require.Less(t, c.countKeys(0, 'd'), writeCount/4, "versions")
+		require.Less(t, c.countOutcomes(0), writeCount/2, "outcomes")
+		resolve()
+		require.Equal(t, []string{"new", "new"}, []string{c.read("b"), c.read("z")})
+	})
+}
+
+func TestClockStepExpiresNoLaterRequest(t *testing.T) {
+	const retention = 3 * time.Second
+	for name, duration := range map[string]time.Duration{"between sweeps": time.Second, "across sweeps": 5 * retention} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{VersionRetention: retention}, func(c *testCluster) {
+				writeFor := func(duration, clockOffset time.Duration) {
+					for _, node := range c.nodes {
+						node.ClockOffset = clockOffset
+					}
+					c.sleep(time.Second)
+					for deadline := c.host.Now() + duration; c.host.Now() < deadline; c.sleep(100 * time.Millisecond) {
+						internal := c.newTransaction("v", "a")
+						internal.Requests[0].TimeMillis = internal.Snapshot.Timestamp / 1000
+						c.commit(internal)
+						if clockOffset == 0 {
+							c.write("v", "a")
+						}
+					}
+				}
+				writeFor(retention, 0)
+				writeFor(duration, 30*24*time.Hour)
+				require.Greater(t, c.getStamp().Timestamp, kv.Timestamp(c.host.WallClock().Add(29*24*time.Hour).UnixMicro()))
+				writeFor(5*retention, 0)
+			})
+		})
+	}
+}
+
+func TestRequestOlderThanTheRetentionDoesNotRun(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{RequestRetention: time.Minute}, func(c *testCluster) {
+		commitWithAge := func(value string, age time.Duration) error {
+			transaction := c.newTransaction(value, "a")
+			transaction.Requests[0].TimeMillis -= uint64(age.Milliseconds())
+			_, err := c.client.Commit(transaction, timeout)
+			return err
+		}
+		require.NoError(t, commitWithAge("recent", 59*time.Second))
+		c.sleep(time.Second)
+		require.ErrorIs(t, commitWithAge("expired", 61*time.Second), kv.ErrRequestExpired)
+		require.Equal(t, "recent", c.read("a"))
+	})
+}
+
+func TestRegionOfRequestRecordsSplitsBySize(t *testing.T) {
+	const maxRegionBytes, replyBytes, requestCount = 64 << 10, 1000, 400
+	runCluster(t, 3, storage.Tuning{MaxRegionBytes: maxRegionBytes}, func(c *testCluster) {
+		transactions := make([]*kv.Transaction, requestCount)
+		for index := range transactions {
+			transactions[index] = c.newTransaction("")
+			transactions[index].Requests[0].Reply = []byte(strings.Repeat("r", replyBytes))
+			c.commit(transactions[index])
+		}
+		c.sleep(30 * time.Second)
+		var totalBytes uint64
+		for _, report := range c.getStatus().Regions {
+			require.LessOrEqual(t, report.ByteCount, uint64(maxRegionBytes))
+			totalBytes += report.ByteCount
+		}
+		require.InEpsilon(t, requestCount*replyBytes, totalBytes, 0.1)
+		for _, transaction := range transactions {
+			record, err := c.client.FindRequest(transaction.Requests[0], timeout)
+			require.NoError(t, err)
+			require.Len(t, record.Reply, replyBytes)
+		}
+	})
+}

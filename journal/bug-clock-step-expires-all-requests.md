@@ -1,0 +1,16 @@
+# A short step of the clocks expired every request
+
+**Found by.** An independent test of clock faults.
+
+**How it showed.** Two of three storage clocks were 30 days ahead for 2 s. From the next sweep on, every new mutation got `request_expired`, also in a restored backup.
+
+**Cause.** The floor of requests followed the oracle and the newest request. Timestamps never go back, and internal transactions date their requests by
+them, so both stayed ahead. A floor never falls.
+
+**Fix.** The leader's time of day, at both ends of the period, bounds the floor too. The floor also rises only to just above the newest record that it
+deletes, so it stays in the past even if all those clocks are ahead.
+
+**Cost.** Up to 512 seeks in each sweep of a region of records. Clocks that stay ahead across two sweeps still expire the existing records early, and clocks
+that stay ahead for longer than the retention still move the floor into the future.
+
+**Test.** `TestClockStepExpiresNoLaterRequest`.

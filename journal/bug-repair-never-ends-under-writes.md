@@ -1,0 +1,15 @@
+# A repair did not end under sustained writes
+
+**Found by.** An independent test of large data sets.
+
+**How it showed.** A node lost its disk during inserts of 15 MiB/s. After 105 s its replica was still a learner, and the region had 2,058 MiB.
+
+**Cause.** The leader truncated its log at 256 MiB even if a snapshot in transit needed it, so each snapshot was obsolete on arrival.
+An operation also timed out after 10 s of catching up from the log.
+
+**Fix.** The limit grows by twice the log that builds up during a transfer. A recipient that is as fast as the writes then always catches up, and one
+that is stuck still cannot fill the disk. A learner whose match index rises extends its operation.
+
+**Cost.** More log on the leader's disk during a repair. The region still does not split before the repair ends.
+
+**Test.** `TestRepairEndsUnderSustainedWrites`.
