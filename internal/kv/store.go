@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -30,6 +31,7 @@ type Store interface {
 	// Reserve queues at the leaders of the transaction's keys behind older transactions, and then keeps
 	// younger ones out for duration, or until a transaction of this priority arrives. It returns a timestamp
 	// at or above the commits that it waited for. A duration of 0 ends the reservation, without blocking.
+	// It fails with *LockedError instead of queueing behind a transaction in doubt.
 	// Reservations prevent starvation; safety never needs them.
 	Reserve(transaction *Transaction, duration, timeout time.Duration) (Timestamp, error)
 	// ActivateCatalog makes version the catalog version of all later stamps, or returns
@@ -55,6 +57,16 @@ var (
 	ErrOutcomeUnknown = errors.New("commit outcome is unknown")
 	ErrRequestExpired = errors.New("request id is older than the retained request records")
 )
+
+// LockedError means that a transaction in doubt has locked Key, perhaps only against writers. The doubt lasts as long as one of
+// that transaction's regions has no majority.
+type LockedError struct {
+	Key []byte
+}
+
+func (e *LockedError) Error() string {
+	return fmt.Sprintf("a transaction in doubt has locked key %q", e.Key)
+}
 
 // ReadRange asks for the live pairs of Span.
 type ReadRange struct {

@@ -10,7 +10,7 @@ import (
 )
 
 // Reserve implements kv.Store. A reservation that a leader refuses or loses is not repeated.
-func (c *Client) Reserve(transaction *kv.Transaction, duration, timeout time.Duration) (timestamp kv.Timestamp, _ error) {
+func (c *Client) Reserve(transaction *kv.Transaction, duration, timeout time.Duration) (kv.Timestamp, error) {
 	operation := c.beginOperation(timeout)
 	defer operation.end()
 	c.requireRoutes()
@@ -31,16 +31,29 @@ func (c *Client) Reserve(transaction *kv.Transaction, duration, timeout time.Dur
 		}
 		operation.newRequest(&wire.Message{Body: &wire.Message_Reserve{Reserve: reserve}}).sendToLeader(member.leader)
 	}
-	isAwaited := func(sent *request) bool { return duration > 0 && sent.answer == nil && !sent.isProbablyLost() }
-	for endTime := operation.now + prepareTimeout + doubtMargin; operation.now < endTime && slices.ContainsFunc(operation.requests, isAwaited); {
-		if !operation.waitUntil(endTime) {
-			return 0, operation.newTimeoutError("a region did not answer a reservation")
+	if duration == 0 {
+		return 0, nil
+	}
+	return operation.awaitReservations()
+}
+
+// awaitReservations returns the greatest timestamp in the answers to the operation's requests.
+func (o *operation) awaitReservations() (timestamp kv.Timestamp, _ error) {
+	isAwaited := func(sent *request) bool { return sent.answer == nil && !sent.isProbablyLost() }
+	for endTime := o.now + prepareTimeout + doubtMargin; ; {
+		for _, sent := range o.requests {
+			if key := sent.answer.GetFailure().GetLockedKey(); len(key) > 0 {
+				return 0, &kv.LockedError{Key: key}
+			}
+			timestamp = max(timestamp, sent.answer.GetDone().GetValue())
+		}
+		if o.now >= endTime || !slices.ContainsFunc(o.requests, isAwaited) {
+			return timestamp, nil
+		}
+		if !o.waitUntil(endTime) {
+			return 0, o.newTimeoutError("a region did not answer a reservation")
 		}
 	}
-	for _, sent := range operation.requests {
-		timestamp = max(timestamp, sent.answer.GetDone().GetValue())
-	}
-	return timestamp, nil
 }
 
 // summarizeParts returns the keys of a single part. It reserves only the span of each of several, which keeps writers out.

@@ -197,7 +197,7 @@ func (w *world) requireServiceBesideLocks(bystanders []*subscription) {
 	otherTableCall.Table, otherTableCall.OtherTable = 0, 0
 	w.commitCall(otherTableCall) // the history checks the bounds outside table 1
 	startTime := w.Now()
-	reply := w.commitCall(newRowCopy(healthyRow, sharedRow))
+	reply := w.commitCall(newRowCopy(readLockedRow, sharedRow))
 	if delay := w.Now() - startTime; delay > history.MaxMutationDelay {
 		w.fail("a mutation that needs no locked key took %v; the limit is %v", delay, history.MaxMutationDelay)
 	}

@@ -775,6 +775,7 @@ type Failure struct {
 	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	LeaderAddress string                 `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"` // with NOT_LEADER, if known
 	IsFinal       bool                   `protobuf:"varint,4,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`                  // to a Prepare: the region has not accepted this transaction id and never will
+	LockedKey     []byte                 `protobuf:"bytes,5,opt,name=locked_key,json=lockedKey,proto3" json:"locked_key,omitempty"`             // with CONFLICT, to a Reserve: a key of it that a transaction in doubt has locked
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -837,6 +838,13 @@ func (x *Failure) GetIsFinal() bool {
 	return false
 }
 
+func (x *Failure) GetLockedKey() []byte {
+	if x != nil {
+		return x.LockedKey
+	}
+	return nil
+}
+
 var File_message_proto protoreflect.FileDescriptor
 
 const file_message_proto_rawDesc = "" +
@@ -895,12 +903,14 @@ const file_message_proto_rawDesc = "" +
 	"\brequests\x18% \x01(\v2\x11.readset.RequestsH\x00R\brequestsB\x06\n" +
 	"\x04body\"\x1c\n" +
 	"\x04Done\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xdd\x02\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xfc\x02\n" +
 	"\aFailure\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.readset.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x19\n" +
-	"\bis_final\x18\x04 \x01(\bR\aisFinal\"\xca\x01\n" +
+	"\bis_final\x18\x04 \x01(\bR\aisFinal\x12\x1d\n" +
+	"\n" +
+	"locked_key\x18\x05 \x01(\fR\tlockedKey\"\xca\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

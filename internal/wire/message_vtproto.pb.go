@@ -382,6 +382,11 @@ func (m *Failure) CloneVT() *Failure {
 	r.Message = m.Message
 	r.LeaderAddress = m.LeaderAddress
 	r.IsFinal = m.IsFinal
+	if rhs := m.LockedKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LockedKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1407,6 +1412,13 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LockedKey) > 0 {
+		i -= len(m.LockedKey)
+		copy(dAtA[i:], m.LockedKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LockedKey)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.IsFinal {
 		i--
 		if m.IsFinal {
@@ -1980,6 +1992,10 @@ func (m *Failure) SizeVT() (n int) {
 	}
 	if m.IsFinal {
 		n += 2
+	}
+	l = len(m.LockedKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3702,6 +3718,40 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFinal = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockedKey = append(m.LockedKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.LockedKey == nil {
+				m.LockedKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,8 +38,9 @@ type faultyStore struct {
 	*kvtest.Store
 	commitCount, stampCount, reserveCount, readCount atomic.Int64
 	// interceptCommit is given the number of the attempt, from 1.
-	interceptCommit func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error)
-	onRead          func(at kv.Stamp) // may be nil
+	interceptCommit  func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error)
+	onRead           func(at kv.Stamp)                                               // may be nil
+	interceptReserve func(transaction *kv.Transaction, duration time.Duration) error // may be nil
 	// findFailure, if set, refuses transactions. With kv.ErrUnavailable, it does so after their timeout.
 	findFailure func(*kv.Transaction) error
 	// frozenStamp, if set, is the newest stamp, as on a server whose feed is late.
@@ -81,8 +82,10 @@ func (s *faultyStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
 	return s.Store.GetFreshStamp(timeout)
 }
 
-func (s *faultyStore) Reserve(*kv.Transaction, time.Duration, time.Duration) (kv.Timestamp, error) {
-	s.reserveCount.Add(1)
+func (s *faultyStore) Reserve(transaction *kv.Transaction, duration, _ time.Duration) (kv.Timestamp, error) {
+	if s.reserveCount.Add(1); s.interceptReserve != nil {
+		return 0, s.interceptReserve(transaction, duration)
+	}
 	return 0, nil
 }
 

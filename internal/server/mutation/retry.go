@@ -57,7 +57,7 @@ func classifyRetry(err error) string {
 func (x *transaction) retryUntilDone(err error) {
 	for len(x.members) > 0 {
 		x.releaseReservation()
-		if reason := x.applyFailure(x.awaitStalledKey(err)); len(x.members) > 0 {
+		if reason := x.applyFailure(x.awaitBlockedKey(err)); len(x.members) > 0 {
 			if err = x.prepareRetry(reason); err == nil {
 				err = x.runAttempt()
 			}
@@ -164,8 +164,10 @@ func (x *transaction) prepareRetry(reason string) error {
 	if last := cmp.Or(x.attempt, first.soloAttempt); x.isContended && last != nil {
 		x.reservation = new(*last)
 		x.reservation.Priority = first.priority
-		// A failed reservation only leaves the next attempt unprotected.
-		committed, _ := x.store.Reserve(x.reservation, 2*max(x.runTime, maxGroupRunTime)+reserveMargin, max(0, x.getTimeout()))
+		committed, err := x.store.Reserve(x.reservation, 2*max(x.runTime, maxGroupRunTime)+reserveMargin, max(0, x.getTimeout()))
+		if _, isLocked := errors.AsType[*kv.LockedError](err); isLocked {
+			return err // any other error only leaves the next attempt unprotected
+		}
 		lowest = max(lowest, committed)
 	}
 	if newest := x.store.GetNewestStamp(); newest.Timestamp >= lowest {

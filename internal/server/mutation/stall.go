@@ -11,8 +11,13 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 )
 
-// stallPollPeriod is how often an abandoned transaction checks the frontier of its key.
-const stallPollPeriod = 50 * time.Millisecond
+const (
+	// stallPollPeriod is how often an abandoned transaction checks the frontier of its key.
+	stallPollPeriod = 50 * time.Millisecond
+	// maxLockPollPeriod bounds the growing delay between two probes of a lock, each of which is a request to storage.
+	maxLockPollPeriod = 400 * time.Millisecond
+	lockProbeTimeout  = 200 * time.Millisecond
+)
 
 // newStallCheck returns the cache.Options.IsStalled of an attempt. A run that waits for storage holds a worker, and in TypeScript
 // a VM, so it is abandoned at a held key. It is also abandoned after cache.StallDelay at a key whose frontier has not reached its
@@ -27,21 +32,89 @@ func (x *transaction) newStallCheck(startTime time.Duration) func(kv.Span) bool 
 	}
 }
 
-// awaitStalledKey returns err, unless the attempt was abandoned. It then waits until storage serves the key. It sends no read
-// while the key is held, since a region limits its waiting reads.
-func (x *transaction) awaitStalledKey(err error) error {
-	stalled, isStalled := errors.AsType[*cache.StalledError](err)
-	if !isStalled {
-		return err
+// BlockedError names a key that a transaction cannot use until a region or a lock has recovered. It is comparable.
+type BlockedError struct {
+	key string
+	// isReservationRefused means that only storage can tell when the lock ends. A shared lock holds no frontier.
+	isReservationRefused bool
+}
+
+func (e BlockedError) Error() string {
+	return fmt.Sprintf("key %q is in a stalled region, or locked by a transaction in doubt", e.key)
+}
+
+// IsBlocked reports whether cause is known to persist. It waits for at most lockProbeTimeout, and sends no read, since a region
+// limits its waiting reads.
+func (t *Transactor) IsBlocked(cause BlockedError) bool {
+	key := []byte(cause.key)
+	if !cause.isReservationRefused {
+		return t.cache.IsHeld(kv.Span{Start: key})
+	}
+	// With the oldest priority, the probe queues behind no other transaction's reservation.
+	probe := &kv.Transaction{Priority: kv.Priority{Nonce: t.host.Uint64()}, Writes: []kv.Pair{{Key: key}}}
+	_, err := t.store.Reserve(probe, time.Millisecond, lockProbeTimeout)
+	_, isLocked := errors.AsType[*kv.LockedError](err)
+	if !isLocked {
+		_, _ = t.store.Reserve(probe, 0, 0) // or else it expires
+	}
+	return isLocked
+}
+
+// awaitBlockedKey returns err, unless that names a key to wait for. It then waits without the transaction's keys.
+func (x *transaction) awaitBlockedKey(err error) error {
+	if stalled, isStalled := errors.AsType[*cache.StalledError](err); isStalled {
+		return x.awaitStalledKey(stalled)
+	}
+	if locked, isLocked := errors.AsType[*kv.LockedError](err); isLocked {
+		return x.awaitLockedKey(locked)
+	}
+	return err
+}
+
+// awaitStalledKey waits until storage serves the key at which the attempt was abandoned.
+func (x *transaction) awaitStalledKey(stalled *cache.StalledError) error {
+	cause := BlockedError{key: string(stalled.Span.Start)}
+	if x.failsIfBlocked && x.IsBlocked(cause) {
+		return cause
 	}
 	x.hasStalled, x.needsAdmission = true, true
-	for x.transferKeys(); x.cache.IsHeld(stalled.Span) && x.getTimeout() > 0; {
+	for x.transferKeys(); x.IsBlocked(cause) && x.getTimeout() > 0; {
 		host.Sleep(x.host, min(stallPollPeriod, x.getTimeout()))
 	}
 	if timeout := x.getTimeout(); timeout > 0 {
 		_, _ = x.store.Read(x.stamp, []kv.ReadRange{{Span: stalled.Span, Limit: 1}}, timeout) // the next attempt meets any error
 	}
 	return fmt.Errorf("%w: %s", kv.ErrUnavailable, stalled.Error())
+}
+
+// awaitLockedKey waits for the end of the lock at which a reservation was refused. A group is divided instead, since only
+// some members may need the key.
+func (x *transaction) awaitLockedKey(locked *kv.LockedError) error {
+	cause := BlockedError{key: string(locked.Key), isReservationRefused: true}
+	if x.failsIfBlocked {
+		return cause
+	}
+	if !x.isGroup {
+		x.transferKeys()
+		for delay, isBlocked := stallPollPeriod, true; isBlocked; delay = min(2*delay, maxLockPollPeriod) {
+			host.Sleep(x.host, min(delay, max(0, x.getTimeout())))
+			isBlocked = x.getTimeout() > 0 && x.IsBlocked(cause)
+		}
+		// All that waited for the key start anew, so that they form groups instead of reserving it one by one.
+		_, isTransactCall := x.members[0].operation.(*transactCall)
+		x.members[0].isAlone, x.isDivided, x.isContended, x.divisionTime, x.needsAdmission = isTransactCall, false, false, 0, true
+	}
+	return fmt.Errorf("%w: %s", kv.ErrUnavailable, locked.Error())
+}
+
+// checkWrittenKeys returns a BlockedError if the commit of writes would wait for a held key.
+func (t *Transactor) checkWrittenKeys(writes []kv.Pair) error {
+	for _, write := range writes {
+		if cause := (BlockedError{key: string(write.Key)}); t.IsBlocked(cause) {
+			return cause
+		}
+	}
+	return nil
 }
 
 // prepareAttempt is x.prepareAttempt, and releases the permit of an abandoned attempt.

@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
 )
 
 func TestMutationsWaitForAStalledRegionOutsideTheirFunction(t *testing.T) {
@@ -61,5 +63,64 @@ func TestMutationLeavesItsFunctionAtOnceAtEachHeldKey(t *testing.T) {
 		time.AfterFunc(time.Second, func() { assert.Zero(t, f.store.readCount.Load(), "a read waits in storage") })
 		f.requireValue(t, newRequest("slow", "a"), "1")
 		require.Zero(t, timeInFunction.Load())
+	})
+}
+
+func TestMutationsWaitForALockInDoubtWithoutTheirOtherKeys(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const waiterCount = 60
+		var isResolved atomic.Bool
+		var useCount atomic.Int64 // of attempts and reservations that have the locked key and another
+		isRefused := func(transaction *kv.Transaction) bool {
+			needsLock := slices.ContainsFunc(transaction.Writes, func(write kv.Pair) bool { return string(write.Key) == "locked" })
+			if needsLock && len(transaction.Writes) > 1 {
+				useCount.Add(1)
+			}
+			return needsLock && !isResolved.Load()
+		}
+		f.store.findFailure = func(transaction *kv.Transaction) error {
+			if isRefused(transaction) {
+				return kv.ErrConflict
+			}
+			return nil
+		}
+		f.store.interceptReserve = func(transaction *kv.Transaction, _ time.Duration) error {
+			if isRefused(transaction) {
+				return &kv.LockedError{Key: []byte("locked")}
+			}
+			return nil
+		}
+		program := newProgram()
+		program["writeBoth"] = &functiontest.Function{IsMutation: true, Body: func(call *function.Call) (function.Outcome, error) {
+			outcome, err := program["increment"].Body(call)
+			outcome.Writes = append(outcome.Writes, kv.Pair{Key: []byte("locked"), Value: outcome.Value})
+			return outcome, err
+		}}
+		f.catalog.SetProgram(0, program)
+		var group sync.WaitGroup
+		for range waiterCount {
+			group.Go(func() {
+				_, err := f.Execute(newRequest("writeBoth", "depot"), testTimeout)
+				assert.NoError(t, err)
+			})
+		}
+		time.Sleep(time.Second)
+		useCount.Store(0)
+		startTime := time.Now()
+		f.requireValue(t, newRequest("increment", "depot"), "1")
+		assert.Less(t, time.Since(startTime), 10*time.Millisecond)
+		time.Sleep(testTimeout / 2)
+		assert.Zero(t, useCount.Load())
+
+		_, err := f.transactor.TryTransact(testTimeout, func(function.Snapshot, kv.Stamp) ([]kv.Pair, error) {
+			return []kv.Pair{{Key: []byte("locked")}}, nil
+		})
+		var cause BlockedError
+		assert.ErrorAs(t, err, &cause)
+		assert.True(t, f.transactor.IsBlocked(cause))
+		isResolved.Store(true)
+		assert.False(t, f.transactor.IsBlocked(cause))
+		group.Wait()
+		f.requireValue(t, newRequest("increment", "depot"), strconv.Itoa(waiterCount+2))
 	})
 }

@@ -75,6 +75,8 @@ type transaction struct {
 	isContended bool
 	// isStampFresh means that stamp was issued after the transaction began.
 	isStampFresh bool
+	// failsIfBlocked means that it ends with a BlockedError instead of waiting for a key.
+	failsIfBlocked bool
 	// hasWrongAssumption means that a key which an attempt assumed to be absent exists.
 	hasWrongAssumption         bool
 	hasStalled, needsAdmission bool            // see stall.go
@@ -145,6 +147,9 @@ func (x *transaction) prepareAttempt(blocker cache.Blocker) (err error) {
 	}
 	if x.getTimeout() <= 0 {
 		return kv.ErrUnavailable
+	}
+	if x.failsIfBlocked {
+		return x.checkWrittenKeys(attempt.Writes)
 	}
 	x.acquireKeysOrWait()
 	return nil

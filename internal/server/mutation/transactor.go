@@ -59,7 +59,19 @@ func NewTransactor(config Config) *Transactor {
 // several times, each time at a stamp issued after the call began. Its error aborts the transaction
 // and is returned as it is; other errors wrap those of package kv. After an attempt with an unknown outcome, the run that
 // commits may be another than the last.
-func (t *Transactor) Transact(timeout time.Duration, body func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error)) (kv.Timestamp, error) {
+func (t *Transactor) Transact(timeout time.Duration, body Body) (kv.Timestamp, error) {
+	return t.transact(timeout, body, false)
+}
+
+// TryTransact is Transact, but fails with a BlockedError instead of waiting for a stalled region or a lock in doubt.
+func (t *Transactor) TryTransact(timeout time.Duration, body Body) (kv.Timestamp, error) {
+	return t.transact(timeout, body, true)
+}
+
+// Body returns the writes of one attempt of a transaction.
+type Body = func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error)
+
+func (t *Transactor) transact(timeout time.Duration, body Body, failsIfBlocked bool) (kv.Timestamp, error) {
 	call := &transactCall{body: body}
 	only := &member{operation: call, deadline: t.host.Now() + timeout, isAlone: true}
 	stamp, err := t.store.GetFreshStamp(timeout)
@@ -69,7 +81,7 @@ func (t *Transactor) Transact(timeout time.Duration, body func(snapshot function
 	only.request.TimeMillis, only.priority = stamp.Timestamp/1000, t.newPriority()
 	binary.LittleEndian.PutUint64(only.request.Hash[:], t.host.Uint64())
 	binary.LittleEndian.PutUint64(only.request.Hash[8:], t.host.Uint64())
-	x := &transaction{Transactor: t, members: []*member{only}, stamp: stamp}
+	x := &transaction{Transactor: t, members: []*member{only}, stamp: stamp, failsIfBlocked: failsIfBlocked}
 	x.retryUntilDone(x.runAttempt())
 	// A run that sees the writes of such an attempt may fail for that reason, without reaching the request's record.
 	if remaining := only.deadline - t.host.Now(); errors.Is(call.err, kv.ErrOutcomeUnknown) && remaining > 0 {
@@ -82,7 +94,7 @@ func (t *Transactor) Transact(timeout time.Duration, body func(snapshot function
 
 // transactCall is the operation of one call of Transact.
 type transactCall struct {
-	body      func(function.Snapshot, kv.Stamp) ([]kv.Pair, error)
+	body      Body
 	timestamp kv.Timestamp
 	err       error
 }

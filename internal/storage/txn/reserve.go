@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/kv"
@@ -39,21 +40,31 @@ func (m *Manager) ReceiveReserve(to wire.Requester, reserve *wire.Reserve) {
 const maxReservationWait = 500 * time.Millisecond
 
 // tryReserve answers once the conflicting transactions have ended, so that a snapshot taken afterwards stays valid.
+// It does not wait for a transaction in doubt, since it would keep younger ones from its other keys meanwhile.
 func (m *Manager) tryReserve(t *transaction, duration time.Duration) {
 	if t.phase != phaseLocking {
 		return
 	}
 	// Each waits for its predecessor in the queue, so that the end of one wakes only the next.
 	var blocker *lock
+	var lockedKey []byte
 	m.locks.visitConflicts(t.parts[0], func(other *lock) bool {
 		switch priority := other.owner.priority; {
+		case other.isHeld && other.owner.isRecoveryStalled():
+			lockedKey = findConflictingKey(t.parts[0], other)
 		case other.isHeld:
 			blocker = cmp.Or(blocker, other)
 		case priority.IsOlder(t.priority) && (blocker == nil || blocker.isHeld || blocker.owner.priority.IsOlder(priority)):
 			blocker = other
 		}
-		return true
+		return lockedKey == nil
 	})
+	if lockedKey != nil {
+		failure := wire.NewFailure(wire.Failure_CONFLICT, "a transaction in doubt has conflicting locks in region %d", m.State.Region.Id)
+		failure.LockedKey = lockedKey
+		m.refuse(t, failure)
+		return
+	}
 	if blocker != nil {
 		blocker.waiters = append(blocker.waiters, func() { m.tryReserve(t, duration) })
 		return
@@ -61,4 +72,22 @@ func (m *Manager) tryReserve(t *transaction, duration time.Duration) {
 	t.phase = phaseReserved
 	m.setTimeout(t, duration)
 	m.answer(t, wire.NewDone(m.State.Applied.MaxCommitTimestamp, nil))
+}
+
+// isRecoveryStalled reports whether t is still in doubt after an attempt to recover it.
+func (t *transaction) isRecoveryStalled() bool {
+	return t.phase == phasePrepared && t.recovery != nil && t.recovery.attemptCount > 1
+}
+
+// findConflictingKey returns a key that one lock writes and the other reads or writes, or nil.
+func findConflictingKey(claim, other *lock) []byte {
+	for _, key := range claim.writes {
+		if other.reads.Contains(key) || other.isWrittenKey(kv.Span{Start: key}) {
+			return key
+		}
+	}
+	if index := slices.IndexFunc(other.writes, claim.reads.Contains); index >= 0 {
+		return other.writes[index]
+	}
+	return nil
 }

@@ -77,3 +77,39 @@ func TestReservationThatCannotBeGrantedFails(t *testing.T) {
 	require.Equal(t, 1, l.GetTransactionCount())
 	require.Empty(t, l.reservations)
 }
+
+func TestReservationDoesNotQueueBehindALockInDoubt(t *testing.T) {
+	packKeys := func(keys ...string) (packed kv.PackedSpans) {
+		for _, key := range keys {
+			packed = packed.Append(kv.Span{Start: []byte(key)})
+		}
+		return packed
+	}
+	for name, test := range map[string]struct {
+		holder         *wire.Prepare
+		reads, written kv.PackedSpans
+	}{
+		"shared lock":    {newPrepare(1, withRead("c", ""), withTwoRegions), nil, packKeys("b", "c")},
+		"shared range":   {newPrepare(1, withRead("bb", "d"), withTwoRegions), nil, packKeys("b", "c")},
+		"exclusive lock": {newPrepare(1, withWrites("c"), withTwoRegions), nil, packKeys("b", "c")},
+		"reserved read":  {newPrepare(1, withWrites("a", "c"), withTwoRegions), packKeys("c"), packKeys("b")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, early, late, bystander := newLeftLeader(t), newPrepare(2), newPrepare(3), newPrepare(4, withWrites("b"))
+			reserve := func(waiter *wire.Prepare) {
+				l.ReceiveReserve(getRequester(waiter), &wire.Reserve{Priority: waiter.Priority, Reads: test.reads, WrittenKeys: test.written, DurationMillis: 100})
+			}
+			l.prepare(200, test.holder)
+			reserve(early)
+			l.advanceTime(minRecoveryDelay)
+			require.Nil(t, l.takeAnswer(early), "the first attempt of the recovery may end the lock")
+			l.advanceTime(minRecoveryDelay)
+			reserve(late)
+			for _, waiter := range []*wire.Prepare{early, late} {
+				require.Equal(t, "c", string(l.takeAnswer(waiter).GetFailure().GetLockedKey()))
+			}
+			l.send(bystander)
+			require.NotNil(t, l.findGrantRequest(bystander))
+		})
+	}
+}
