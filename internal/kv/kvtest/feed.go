@@ -46,11 +46,31 @@ func (f *feed) isStalled(span kv.Span) bool {
 // clipRange ends a forward scan before the first stalled span after its start.
 func (f *feed) clipRange(readRange kv.ReadRange) kv.ReadRange {
 	for _, stalled := range f.stalls {
-		if start := stalled.span.Start; !readRange.Reverse && readRange.Span.Contains(start) && !slices.Equal(start, readRange.Span.Start) {
+		if start := stalled.span.Start; !stalled.isIgnoredBy(readRange) && !readRange.Reverse && readRange.Span.Contains(start) && !slices.Equal(start, readRange.Span.Start) {
 			readRange.Span.End = start
 		}
 	}
 	return readRange
+}
+
+func (s *stall) isIgnoredBy(readRange kv.ReadRange) bool {
+	return readRange.IgnoresLocks && s.span.IsPoint()
+}
+
+func (f *feed) blocksRead(readRange kv.ReadRange) bool {
+	return slices.ContainsFunc(f.stalls, func(s *stall) bool { return !s.isIgnoredBy(readRange) && s.span.Overlaps(readRange.Span) })
+}
+
+// listIgnoredLocks returns the kv.ReadResult.LockedKeys of a read that has stopped at resumeKey.
+func (f *feed) listIgnoredLocks(readRange kv.ReadRange, resumeKey []byte) (keys [][]byte) {
+	for _, stalled := range f.stalls {
+		key := stalled.span.Start
+		if stalled.isIgnoredBy(readRange) && readRange.Span.Contains(key) && (resumeKey == nil || slices.Compare(key, resumeKey) >= 0 == readRange.Reverse) {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, slices.Compare)
+	return keys
 }
 
 // Follow implements kv.Store. The frontier advances with every stamp.

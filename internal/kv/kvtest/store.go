@@ -74,12 +74,13 @@ func (s *Store) GetNewestStamp() kv.Stamp {
 	return s.newest
 }
 
-// Read implements kv.Store. It fails after timeout if a span stays stalled.
+// Read implements kv.Store. It fails after timeout if a span stays stalled. A stalled point stands for a lock, and a stalled
+// range for a region.
 func (s *Store) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
 	deadline := s.host.Now() + timeout
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for slices.ContainsFunc(ranges, func(r kv.ReadRange) bool { return s.feed.isStalled(s.feed.clipRange(r).Span) }) {
+	for slices.ContainsFunc(ranges, func(r kv.ReadRange) bool { return s.feed.blocksRead(s.feed.clipRange(r)) }) {
 		if s.host.Now() >= deadline {
 			return nil, kv.ErrUnavailable
 		}
@@ -99,6 +100,7 @@ func (s *Store) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) 
 		if results[index] = s.readRange(at.Timestamp, clipped); results[index].ResumeKey == nil && !bytes.Equal(clipped.Span.End, readRange.Span.End) {
 			results[index].ResumeKey = clipped.Span.End
 		}
+		results[index].LockedKeys = s.feed.listIgnoredLocks(clipped, results[index].ResumeKey)
 	}
 	return results, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
+	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/recurrence"
 )
 
@@ -29,28 +30,44 @@ var errJobGone = errors.New("the job has run or was canceled")
 // attempt runs the job at one key of the queue.
 type attempt struct {
 	*Runner
-	key []byte
+	key       []byte
+	slotTimer *time.Timer // releases the attempt's slot; nil before the first run
 
 	job      *jobstore.Job       // as last read
 	schedule recurrence.Schedule // of job, if it is recurring
 }
 
-func (r *Runner) runJob(ctx context.Context, key []byte) outcome {
-	a := attempt{Runner: r, key: key}
+// run returns an error with outcomeRetried.
+func (a *attempt) run(ctx context.Context) (outcome, error) {
 	result, err := outcomeCommitted, a.commitJob(ctx)
 	if failure := findFailure(err); failure != nil {
 		result, err = a.commitFailure(failure)
 	}
 	switch {
 	case err == nil:
-		return result
+		return result, nil
 	case errors.Is(err, errJobGone):
-		return outcomeLost
+		return outcomeLost, nil
 	case ctx.Err() == nil && !errors.Is(err, errRecurrencesOutdated):
-		r.Logger.Warn("a scheduled mutation will be retried", append(a.describeJob(), "error", err)...)
+		a.Logger.Warn("a scheduled mutation will be retried", append(a.describeJob(), "error", err)...)
 	}
-	return outcomeRetried
+	return outcomeRetried, err
 }
+
+// transact holds a slot while body runs, and for at most slotIdleTimeout afterwards.
+func (a *attempt) transact(timeout time.Duration, body mutation.Body) error {
+	_, err := a.Transactor.TryTransact(timeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		if !a.stopSlotTimer() {
+			a.slots <- struct{}{}
+		}
+		defer func() { a.slotTimer = time.AfterFunc(slotIdleTimeout, func() { <-a.slots }) }()
+		return body(snapshot, at)
+	})
+	return err
+}
+
+// stopSlotTimer reports whether the attempt still holds a slot.
+func (a *attempt) stopSlotTimer() bool { return a.slotTimer == nil || a.slotTimer.Stop() }
 
 // findFailure returns nil unless err is due to the job, rather than to storage or to this server.
 func findFailure(err error) *function.Error {
@@ -67,7 +84,7 @@ func findFailure(err error) *function.Error {
 func (a *attempt) commitJob(ctx context.Context) error {
 	for timeout := storageTimeout; ; {
 		pass := a.gate.newPass(ctx, a.key, timeout)
-		_, err := a.Transactor.Transact(timeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		err := a.transact(timeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 			return a.runFunction(pass, snapshot, at)
 		})
 		pass.close()
@@ -143,7 +160,7 @@ func (a *attempt) getTime() time.Time {
 // commitFailure moves the job off its key, so an attempt counts once however many servers made it.
 func (a *attempt) commitFailure(failure *function.Error) (outcome, error) {
 	var failed jobstore.Job
-	_, err := a.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+	err := a.transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 		if err := a.loadJob(snapshot, at); err != nil {
 			return nil, err
 		}

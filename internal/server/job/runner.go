@@ -9,6 +9,7 @@
 //     key, so an idle server reads nothing, and no scan passes the tombstones of earlier jobs.
 //   - A server that loses jobs to another stands by. It runs jobs again only when the oldest due
 //     one stays in place for takeoverDelay.
+//   - A job that needs a stalled region or a lock in doubt is deferred, and holds up neither a slot nor the scan.
 package job
 
 import (
@@ -16,6 +17,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +35,13 @@ const (
 	pageSize           = 512
 	maxLead            = 8
 	storageTimeout     = 10 * time.Second
-	// takeoverDelay is also the delay before an undecided attempt is repeated.
+	// takeoverDelay is also the delay before a failed scan is repeated.
 	takeoverDelay = time.Second
+	// standbyLookInterval bounds how late a standby notices that the oldest due job stays in place.
+	standbyLookInterval = 200 * time.Millisecond
+	// slotIdleTimeout is how long a job keeps its slot while it waits for a commit or a retry. It matters for the jobs
+	// that reach a stalled region before the server knows of the stall.
+	slotIdleTimeout = 500 * time.Millisecond
 	// maxSleep bounds the effect of a step of the wall clock.
 	maxSleep = 10 * time.Second
 	// maintenanceInterval is how often a Runner looks for a deploy, and for changes to the failed jobs.
@@ -74,13 +81,15 @@ type Runner struct {
 	// ±maxLead. Below zero, the server stands by. It is a heuristic, so updates may race.
 	lead atomic.Int64
 
-	mutex     sync.Mutex
-	isClaimed map[string]bool // by key: running here, or waiting for a retry
+	mutex        sync.Mutex
+	isClaimed    map[string]bool // by key: running here, or deferred
+	deferredJobs []deferredJob
 
 	// The task of Run owns these fields.
-	lowestKey  []byte // no unclaimed job is below it; nil if there is none at all
-	watchedKey []byte // the oldest due job at the last look of a standby
-	nextLook   time.Time
+	lowestKey    []byte    // no unclaimed job is below it; nil if there is none at all
+	watchedKey   []byte    // the oldest due job at the last look of a standby
+	takeoverTime time.Time // if watchedKey is still the oldest due job then
+	nextLook     time.Time
 }
 
 // NewRunner returns a Runner on which Run has yet to be called.
@@ -102,6 +111,7 @@ func (r *Runner) Run(ctx context.Context) {
 	defer r.tasks.Wait()
 	r.tasks.Go(func() { r.maintainRecurrences(ctx) })
 	r.tasks.Go(func() { r.maintainFailedCount(ctx) })
+	r.tasks.Go(func() { repeatUntilDone(ctx, func() { r.retryDeferredJobs(ctx) }) })
 	timer := time.NewTimer(maxSleep)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -133,8 +143,8 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	page := kv.ReadRange{Span: kv.Span{Start: r.lowestKey, End: jobstore.QueueSpan.End}, Limit: pageSize}
-	isStandby := r.lead.Load() < 0
+	page := kv.ReadRange{Span: kv.Span{Start: r.lowestKey, End: jobstore.QueueSpan.End}, Limit: pageSize, IgnoresLocks: true}
+	isStandby := r.isStandby()
 	if isStandby {
 		page.Limit = 1
 	}
@@ -142,19 +152,18 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A locked key may be about to get a job. Only its own attempt waits for the lock, which may be in doubt.
+	keys := slices.Clone(results[0].LockedKeys)
 	for _, pair := range results[0].Pairs {
-		if r.lowestKey = pair.Key; time.Until(jobstore.GetDueTime(pair.Key)) > 0 {
+		keys = append(keys, bytes.Clone(pair.Key)) // a deferred job must not retain the page
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
+		if r.lowestKey = key; time.Until(jobstore.GetDueTime(key)) > 0 || isStandby && !r.tryTakeOver(key) {
 			return nil
 		}
-		if isStandby && !bytes.Equal(pair.Key, r.watchedKey) {
-			// The jitter lets one standby take over before the others.
-			r.watchedKey, r.nextLook = pair.Key, time.Now().Add(takeoverDelay+rand.N(takeoverDelay/2))
-			return nil
-		}
-		if isStandby {
-			r.lead.Store(0)
-		}
-		if !r.startJob(ctx, pair.Key) {
+		isStandby = false
+		if _, isLocked := slices.BinarySearchFunc(results[0].LockedKeys, key, bytes.Compare); r.claimJob(key) && !r.startJob(ctx, key, isLocked) {
 			return nil
 		}
 	}
@@ -162,36 +171,60 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	return nil
 }
 
-// startJob waits for a free slot, and reports false if ctx ended first.
-func (r *Runner) startJob(ctx context.Context, key []byte) bool {
+func (r *Runner) isStandby() bool { return r.lead.Load() < 0 }
+
+// tryTakeOver ends the standby if key has been the oldest due job for takeoverDelay, and otherwise sets the next look.
+func (r *Runner) tryTakeOver(key []byte) bool {
+	now := time.Now()
+	if !bytes.Equal(key, r.watchedKey) {
+		// The jitter lets one standby take over before the others.
+		r.watchedKey, r.takeoverTime = key, now.Add(takeoverDelay+rand.N(takeoverDelay/2))
+	}
+	if remaining := r.takeoverTime.Sub(now); remaining > 0 {
+		r.nextLook = now.Add(min(remaining, standbyLookInterval))
+		return false
+	}
+	r.lead.Store(0)
+	return true
+}
+
+// claimJob reports whether key was unclaimed.
+func (r *Runner) claimJob(key []byte) bool {
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	wasClaimed := r.isClaimed[string(key)]
 	r.isClaimed[string(key)] = true
-	r.mutex.Unlock()
-	if wasClaimed {
-		return true
-	}
+	return !wasClaimed
+}
+
+// startJob waits for a free slot, and reports false if ctx ended first. wasLocked means that key may never have had a job,
+// or that this server has just committed it, so that its absence is no sign of another server.
+func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked bool) bool {
 	select {
 	case r.slots <- struct{}{}:
 	case <-ctx.Done():
 		return false
 	}
 	r.tasks.Go(func() {
-		outcome := r.runJob(ctx, key)
-		<-r.slots
-		r.recordOutcome(key, outcome)
+		a := attempt{Runner: r, key: key}
+		result, err := a.run(ctx)
+		if a.stopSlotTimer() {
+			<-r.slots
+		}
+		if result == outcomeLost && wasLocked {
+			r.releaseClaim(key)
+		} else {
+			r.recordOutcome(key, result, err)
+		}
 	})
 	return true
 }
 
-func (r *Runner) recordOutcome(key []byte, result outcome) {
+func (r *Runner) recordOutcome(key []byte, result outcome, err error) {
 	r.outcomes.WithLabelValues(string(result)).Inc()
 	switch result {
 	case outcomeRetried:
-		time.AfterFunc(takeoverDelay, func() {
-			r.releaseClaim(key)
-			r.Watcher.reportKey(key)
-		})
+		r.deferJob(key, err)
 		return
 	case outcomeLost:
 		r.lead.Store(max(r.lead.Load()-1, -maxLead))
