@@ -70,21 +70,21 @@ func (r *Runner) visitPairs(spans []kv.Span, visit func(kv.Pair) (bool, error)) 
 
 // RetryJob makes a failed or retrying job due now, with all its attempts.
 func (r *Runner) RetryJob(id string) error {
-	return r.changeJob(id, func(job jobstore.Job) (*jobstore.Job, error) {
+	return r.changeJob(id, func(job jobstore.Job, now time.Time) (*jobstore.Job, error) {
 		if job.State != jobstore.Failed && job.State != jobstore.Retrying {
 			return nil, fmt.Errorf("the job is %s; only a failed or retrying one can be retried", job.State)
 		}
-		job.State, job.DueTime, job.FailureCount = jobstore.Retrying, time.Now(), 0
+		job.State, job.DueTime, job.FailureCount = jobstore.Retrying, now, 0
 		return &job, nil
 	})
 }
 
 // CancelJob deletes a job, which then never commits.
 func (r *Runner) CancelJob(id string) error {
-	return r.changeJob(id, func(job jobstore.Job) (*jobstore.Job, error) { return nil, job.CheckCancelable() })
+	return r.changeJob(id, func(job jobstore.Job, _ time.Time) (*jobstore.Job, error) { return nil, job.CheckCancelable() })
 }
 
-func (r *Runner) changeJob(idText string, derive func(jobstore.Job) (*jobstore.Job, error)) error {
+func (r *Runner) changeJob(idText string, derive func(job jobstore.Job, now time.Time) (*jobstore.Job, error)) error {
 	id, err := jobstore.ParseID(idText)
 	if err != nil {
 		return err
@@ -97,7 +97,7 @@ func (r *Runner) changeJob(idText string, derive func(jobstore.Job) (*jobstore.J
 		if job == nil {
 			return nil, errors.New("there is no such job; it may have committed or been canceled")
 		}
-		next, err := derive(*job)
+		next, err := derive(*job, newBoundedClock(at).getTime())
 		return jobstore.ListWrites(job, next), err
 	})
 	return err

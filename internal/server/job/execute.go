@@ -33,13 +33,18 @@ type attempt struct {
 	key       []byte
 	slotTimer *time.Timer // releases the attempt's slot; nil before the first run
 
-	job      *jobstore.Job       // as last read
-	schedule recurrence.Schedule // of job, if it is recurring
+	job             *jobstore.Job       // as last read
+	schedule        recurrence.Schedule // of job, if it is recurring
+	usedRecurrences *recurrences        // in which schedule was looked up
+	clock           boundedClock        // as of the snapshot of job
 }
 
 // run returns an error with outcomeRetried.
 func (a *attempt) run(ctx context.Context) (outcome, error) {
 	result, err := outcomeCommitted, a.commitJob(ctx)
+	for errors.Is(err, errRecurrencesOutdated) && a.updateRecurrences() == nil && a.recurrences.Load() != a.usedRecurrences {
+		err = a.commitJob(ctx)
+	}
 	if failure := findFailure(err); failure != nil {
 		result, err = a.commitFailure(failure)
 	}
@@ -103,8 +108,12 @@ func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
 	if job == nil {
 		return errJobGone
 	}
-	if a.job = job; job.State == jobstore.Recurring {
-		a.schedule, err = a.findSchedule(job.ID, at)
+	if a.job, a.clock = job, newBoundedClock(at); job.State != jobstore.Pending && job.DueTime.After(a.clock.getTime()) {
+		return errClockAhead
+	}
+	if job.State == jobstore.Recurring {
+		a.usedRecurrences = a.recurrences.Load()
+		a.schedule, err = a.usedRecurrences.findSchedule(job.ID, at)
 	}
 	return err
 }
@@ -151,7 +160,7 @@ func (a *attempt) listDequeueWrites() []kv.Pair {
 
 // getTime is never before the due time, even if the clock is set back, so a job never returns to its key.
 func (a *attempt) getTime() time.Time {
-	if now := time.Now(); now.After(a.job.DueTime) {
+	if now := a.clock.getTime(); now.After(a.job.DueTime) {
 		return now
 	}
 	return a.job.DueTime

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -22,26 +21,32 @@ var errRecurrencesOutdated = errors.New("the recurring jobs have not been compar
 
 // findSchedule fails after a deploy until storeRecurrences has run, so a job that the deploy has changed
 // or removed does not run in its old form.
-func (r *Runner) findSchedule(id jobstore.ID, at kv.Stamp) (recurrence.Schedule, error) {
-	if stored := r.recurrences.Load(); stored.catalogVersion == at.CatalogVersion && stored.byID[id].Schedule != nil {
-		return stored.byID[id].Schedule, nil
+func (d *recurrences) findSchedule(id jobstore.ID, at kv.Stamp) (recurrence.Schedule, error) {
+	if d.catalogVersion == at.CatalogVersion && d.byID[id].Schedule != nil {
+		return d.byID[id].Schedule, nil
 	}
 	return nil, errRecurrencesOutdated
 }
 
-// maintainRecurrences reads storage only after the catalog version has changed.
 func (r *Runner) maintainRecurrences(ctx context.Context) {
 	var reportedVersion uint64
 	repeatUntilDone(ctx, func() {
 		version := r.Watcher.GetNewestStamp().CatalogVersion
-		if version == r.recurrences.Load().catalogVersion {
-			return
-		}
-		if err := r.storeRecurrences(); err != nil && version != reportedVersion {
+		if err := r.updateRecurrences(); err != nil && version != reportedVersion {
 			reportedVersion = version
 			r.Logger.Warn("could not store the recurring jobs, and will retry", "version", version, "error", err)
 		}
 	})
+}
+
+// updateRecurrences reads storage only after the catalog version has changed.
+func (r *Runner) updateRecurrences() error {
+	r.recurrencesMutex.Lock()
+	defer r.recurrencesMutex.Unlock()
+	if r.Watcher.GetNewestStamp().CatalogVersion == r.recurrences.Load().catalogVersion {
+		return nil
+	}
+	return r.storeRecurrences()
 }
 
 // storeRecurrences makes the stored recurring jobs those of the current code. Every server does this.
@@ -53,7 +58,7 @@ func (r *Runner) storeRecurrences() error {
 		if declared, err = r.listRecurrences(at); err != nil {
 			return nil, err
 		}
-		if writes, err = declared.listWrites(snapshot); err == nil && len(writes) == 0 {
+		if writes, err = declared.listWrites(snapshot, newBoundedClock(at)); err == nil && len(writes) == 0 {
 			err = errUnchanged
 		}
 		return writes, err
@@ -94,7 +99,7 @@ func (r *Runner) listRecurrences(at kv.Stamp) (*recurrences, error) {
 	return declared, nil
 }
 
-func (d *recurrences) listWrites(snapshot function.Snapshot) (writes []kv.Pair, err error) {
+func (d *recurrences) listWrites(snapshot function.Snapshot, clock boundedClock) (writes []kv.Pair, err error) {
 	stored := map[jobstore.ID]*jobstore.Job{}
 	scanErr := snapshot.Scan(jobstore.RecurringSpan, false, 0, func(key, encoded []byte) bool {
 		var job *jobstore.Job
@@ -103,7 +108,7 @@ func (d *recurrences) listWrites(snapshot function.Snapshot) (writes []kv.Pair, 
 		}
 		return err == nil
 	})
-	now := time.Now()
+	now := clock.getTime()
 	for id, declaration := range d.byID {
 		old, next := stored[id], &jobstore.Job{
 			ID: id, State: jobstore.Recurring, Function: declaration.Function, Arguments: declaration.Arguments,

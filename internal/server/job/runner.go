@@ -72,8 +72,9 @@ type Config struct {
 type Runner struct {
 	Config
 	metrics
-	gate        gate
-	recurrences atomic.Pointer[recurrences] // as last stored
+	gate             gate
+	recurrences      atomic.Pointer[recurrences] // as last stored
+	recurrencesMutex sync.Mutex                  // serializes updateRecurrences
 
 	slots chan struct{} // one element per running job
 	tasks sync.WaitGroup

@@ -194,3 +194,51 @@ func TestStandbyTakesOverWithinTwoSeconds(t *testing.T) {
 		})
 	}
 }
+
+func (f *fixture) declareRecurringJob(interval time.Duration) {
+	schedule, err := recurrence.NewIntervalSchedule(interval)
+	require.NoError(f, err)
+	f.app.declarations = []recurrence.Declaration{{Name: "tick", Schedule: schedule, Function: "insert", Arguments: []byte(`"tick"`)}}
+	require.NoError(f, f.store.ActivateCatalog(0, 1, 0))
+}
+
+func TestDeploysSkipNoOccurrence(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.declareRecurringJob(time.Second)
+		time.Sleep(500 * time.Millisecond)
+		f.startRunner(f.store)
+		time.Sleep(1400 * time.Millisecond)
+		for version := uint64(1); version <= 10; version++ {
+			require.NoError(f, f.store.ActivateCatalog(version, version+1, 0))
+			time.Sleep(110 * time.Millisecond)
+			require.EqualValues(f, version, f.countRows("tick"))
+			time.Sleep(890 * time.Millisecond)
+		}
+	})
+}
+
+// laggingHost has a wall clock that is an hour behind that of the runners.
+type laggingHost struct{ host.Host }
+
+func (laggingHost) WallClock() time.Time { return time.Now().Add(-time.Hour) }
+
+func TestServerClockThatIsAheadStoresNoLateDueTime(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		storageHost := laggingHost{host.NewSystem()}
+		f.store = kvtest.NewStore(storageHost)
+		f.declareRecurringJob(2 * time.Second)
+		f.app.Body = func(*function.Call) (function.Outcome, error) {
+			return function.Outcome{Thrown: function.NewUsageError("no truck")}, nil
+		}
+		f.startRunner(f.store)
+		time.Sleep(15 * time.Second)
+		delays := map[jobstore.State]time.Duration{}
+		require.NoError(f, NewRunner(Config{Watcher: NewWatcher(f.store)}).VisitJobs(Filter{}, func(job *jobstore.Job) bool {
+			delays[job.State] = job.DueTime.Sub(storageHost.WallClock())
+			return true
+		}))
+		require.Contains(f, delays, jobstore.Retrying, "the job has run, and has attempts left")
+		require.LessOrEqual(f, delays[jobstore.Recurring], 2*time.Second+maxClockLead)
+		require.LessOrEqual(f, delays[jobstore.Retrying], defaultRetryDelays[2]+maxClockLead)
+	})
+}
