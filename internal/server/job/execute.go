@@ -31,6 +31,7 @@ var errJobGone = errors.New("the job has run or was canceled")
 type attempt struct {
 	*Runner
 	key       []byte
+	seed      [32]byte    // of every run, so that a retry draws the keys that it has reserved
 	slotTimer *time.Timer // releases the attempt's slot; nil before the first run
 
 	job             *jobstore.Job       // as last read
@@ -41,6 +42,7 @@ type attempt struct {
 
 // run returns an error with outcomeRetried.
 func (a *attempt) run(ctx context.Context) (outcome, error) {
+	rand.Read(a.seed[:])
 	result, err := outcomeCommitted, a.commitJob(ctx)
 	for errors.Is(err, errRecurrencesOutdated) && a.updateRecurrences() == nil && a.recurrences.Load() != a.usedRecurrences {
 		err = a.commitJob(ctx)
@@ -131,11 +133,10 @@ func (a *attempt) runFunction(pass *pass, snapshot function.Snapshot, at kv.Stam
 	if err != nil {
 		return nil, err
 	}
-	call := function.Call{Snapshot: snapshot}
+	call := function.Call{Snapshot: snapshot, Seed: a.seed}
 	if call.Arguments, err = callee.CanonicalizeArguments(a.job.Arguments); err != nil {
 		return nil, err
 	}
-	rand.Read(call.Seed[:])
 	result, err := pass.runFunction(callee, &call)
 	if err != nil {
 		return nil, err

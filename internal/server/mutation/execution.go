@@ -1,6 +1,7 @@
 package mutation
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/readset/readset/internal/batch"
@@ -34,6 +35,9 @@ func (e *execution) RunJob(w *batch.Worker) {
 	if e.member.request, err = identifyRequest(&e.request, t.host.WallClock()); err != nil {
 		e.finish(Reply{}, err)
 		return
+	}
+	for offset := 0; offset < len(e.seed); offset += 8 {
+		binary.LittleEndian.PutUint64(e.seed[offset:], t.host.Uint64())
 	}
 	e.member.operation, e.member.priority, e.members[0] = e, t.newPriority(), &e.member
 	x.Transactor, x.members, x.stamp = t, e.members[:], t.cache.GetRecentStamp()

@@ -128,7 +128,8 @@ type invocation struct {
 	catalogVersion uint64
 	callee         function.Function // nil until resolved
 	arguments      []byte
-	record         record // of the last run
+	seed           [32]byte // of every run, so that a retry draws the keys that it has reserved
+	record         record   // of the last run
 }
 
 func (i *invocation) resolveFunction(at kv.Stamp) error {
@@ -157,10 +158,7 @@ func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair
 	if err := i.resolveFunction(at); err != nil {
 		return nil, nil, err
 	}
-	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock()}
-	for offset := 0; offset < len(call.Seed); offset += 8 {
-		binary.LittleEndian.PutUint64(call.Seed[offset:], t.host.Uint64())
-	}
+	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock(), Seed: i.seed}
 	outcome, err := i.callee.Run(&call)
 	if err != nil {
 		return nil, nil, err

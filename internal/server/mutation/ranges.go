@@ -1,0 +1,66 @@
+package mutation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/big"
+	"slices"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+// extrapolationFactor is the number of steps by which a moving bound is reserved ahead.
+const extrapolationFactor = 16
+
+// predictReads returns the spans to reserve after two attempts that read previous and last. A range that depends on the clock
+// moves with each attempt, so the reads of one never cover the next. Giving all attempts one time would avoid that, but a
+// mutation could then see the writes of another with a later time.
+func predictReads(previous, last kv.SpanSet) kv.SpanSet {
+	previousRanges, lastRanges := slices.DeleteFunc(slices.Clone(previous), kv.Span.IsPoint), slices.DeleteFunc(slices.Clone(last), kv.Span.IsPoint)
+	if len(lastRanges) == 0 {
+		return last
+	}
+	predicted := slices.Clone(last)
+	for index, span := range lastRanges {
+		// The ranges correspond by position, or by overlap if their numbers differ.
+		if len(previousRanges) != len(lastRanges) {
+			index, _ = slices.BinarySearchFunc(previousRanges, span.Start, func(other kv.Span, key []byte) int { return bytes.Compare(other.End, key) })
+			if index == len(previousRanges) || !previousRanges[index].Overlaps(span) {
+				continue
+			}
+		}
+		predicted = append(predicted, extendRange(previousRanges[index], span))
+	}
+	return kv.NewSpanSet(predicted)
+}
+
+// extendRange extrapolates each bound of last that has moved outwards since previous, within the index that has both.
+func extendRange(previous, last kv.Span) kv.Span {
+	indexID, _ := binary.Uvarint(last.Start[min(1, len(last.Start)):])
+	prefix := schema.GetIndexPrefix(indexID)
+	index := kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}
+	if !index.Covers(previous) || !index.Covers(last) {
+		return last
+	}
+	if bytes.Compare(last.Start, previous.Start) < 0 {
+		last.Start = extrapolateKey(previous.Start, last.Start, index.Start)
+	}
+	if bytes.Compare(last.End, previous.End) > 0 {
+		last.End = extrapolateKey(previous.End, last.End, index.End)
+	}
+	return last.Intersect(index)
+}
+
+// extrapolateKey treats keys as fractions in base 256. It returns limit on overflow.
+func extrapolateKey(previous, last, limit []byte) []byte {
+	byteCount := max(len(previous), len(last))
+	decodeKey := func(key []byte) *big.Int {
+		return new(big.Int).Lsh(new(big.Int).SetBytes(key), uint(8*(byteCount-len(key))))
+	}
+	next := new(big.Int).Sub(decodeKey(last), decodeKey(previous))
+	if next.Mul(next, big.NewInt(extrapolationFactor)).Add(next, decodeKey(last)); next.Sign() < 0 || next.BitLen() > 8*byteCount {
+		return limit
+	}
+	return next.FillBytes(make([]byte, byteCount))
+}
