@@ -5,5 +5,6 @@
 **Cause, fix and cost.** See [bug-manifest-bit-flip.md](bug-manifest-bit-flip.md).
 
 With the same three seeds, 931 of 1,089 cases then exited with the name of the file, 146 were exact, and 12 were rebuilt.
+With a lagging second replica, and the intact node started last, none of 1,095 cases was wrong, hung or panicked either.
 
 **Test.** `TestStoreWithADamagedFileIsRefusedOrComplete` is a seeded sweep of one store in memory.
