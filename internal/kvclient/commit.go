@@ -116,6 +116,7 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 	}
 	a.sendTime, a.lockTimeout = a.now, timeout+min(extraTimeout, prepareTimeout)
 	a.doubtTime = a.now + timeout + extraTimeout + doubtMargin
+	leaseMillis := uint32(a.startLease().Milliseconds())
 	isWide := len(participants) > a.client.maxListedParticipantCount
 	for index, member := range a.participants {
 		for _, part := range member.parts {
@@ -126,7 +127,7 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 			}
 			part.CatalogVersion, part.TimestampCount = transaction.Snapshot.CatalogVersion, uint32(len(transaction.Requests))
 			part.WallClockMillis = uint64(a.client.host.WallClock().UnixMilli())
-			part.TimeoutMillis = uint32(a.lockTimeout.Milliseconds())
+			part.TimeoutMillis, part.LeaseMillis = uint32(a.lockTimeout.Milliseconds()), leaseMillis
 		}
 		member.request, member.sentCount = a.newRequest(&wire.Message{Body: &wire.Message_Prepare{Prepare: member.parts[0]}}), 1
 		if member.sendToLeader(member.leader); len(member.parts) > 1 {

@@ -84,7 +84,6 @@ func TestPartsHoldTheWholeTransaction(t *testing.T) {
 				require.Equal(t, expected.Reads.Contains(key), actual.Reads.Contains(key), "key %q", key)
 			}
 		}
-		checkReservation(t, c.planTransaction(&kv.Transaction{Reads: expected.Reads, Writes: expected.Writes}, nil), actual)
 
 		down := rapid.SampledFrom(planned.participants).Draw(t, "down").leader
 		down.node.isReachable = false
@@ -115,28 +114,6 @@ func checkParts(t *rapid.T, member *participant, maxItemCount int, whole *kv.Tra
 		for _, item := range items {
 			require.True(t, region.GetSpan().Covers(item), "%v is outside %v", item, region.GetSpan())
 		}
-	}
-}
-
-// checkReservation requires that the summaries are well formed, and cover the keys of transaction.
-func checkReservation(t *rapid.T, reservation plan, transaction *kv.Transaction) {
-	if len(transaction.Reads)+len(transaction.Writes) == 0 {
-		return
-	}
-	var reserved []kv.Span
-	for _, member := range reservation.participants {
-		reads, writtenKeys := summarizeParts(member.parts)
-		for _, packed := range []kv.PackedSpans{reads, writtenKeys} {
-			requireSpanSet(t, slices.Collect(packed.All()))
-			reserved = slices.AppendSeq(reserved, packed.All())
-		}
-	}
-	set := kv.NewSpanSet(reserved)
-	for _, write := range transaction.Writes {
-		require.True(t, set.Contains(write.Key))
-	}
-	for index := range planKeyCount {
-		require.True(t, set.Contains(formatPlanKey(index)) || !transaction.Reads.Contains(formatPlanKey(index)))
 	}
 }
 

@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -11,30 +12,73 @@ import (
 
 // Reserve implements kv.Store. A reservation that a leader refuses or loses is not repeated.
 func (c *Client) Reserve(transaction *kv.Transaction, duration, timeout time.Duration) (kv.Timestamp, error) {
+	keys := extractKeys(transaction)
 	operation := c.beginOperation(timeout)
 	defer operation.end()
 	c.requireRoutes()
-	keys := &kv.Transaction{Reads: transaction.Reads, Writes: make([]kv.Pair, len(transaction.Writes))}
-	for index, write := range transaction.Writes {
-		keys.Writes[index].Key = write.Key
-	}
 	reservation := c.planTransaction(keys, nil)
 	for ; reservation.problem != "" && duration > 0; reservation = c.planTransaction(keys, nil) {
 		if !operation.waitUntil(host.Forever) {
 			return 0, operation.newTimeoutError(reservation.problem)
 		}
 	}
-	for _, member := range reservation.participants {
-		reserve := &wire.Reserve{RegionId: member.leader.Region.Id, Priority: wire.NewPriority(transaction.Priority), DurationMillis: uint32(duration.Milliseconds())}
-		if duration > 0 {
-			reserve.Reads, reserve.WrittenKeys = summarizeParts(member.parts)
-		}
-		operation.newRequest(&wire.Message{Body: &wire.Message_Reserve{Reserve: reserve}}).sendToLeader(member.leader)
-	}
+	header := &wire.Reserve{Priority: wire.NewPriority(transaction.Priority), DurationMillis: uint32(duration.Milliseconds())}
 	if duration == 0 {
+		for _, member := range reservation.participants {
+			operation.sendReserve(member, header.CloneVT())
+		}
 		return 0, nil
 	}
-	return operation.awaitReservations()
+	if duration > leaseDuration {
+		header.LeaseMillis = uint32(leaseDuration.Milliseconds())
+		endTime := host.Forever
+		c.renewLeases(reservation.participants, &wire.RenewLease{ReservationPriority: header.Priority}, func(*participant) bool { return c.host.Now() < endTime })
+		defer func() { endTime = operation.now + duration }()
+	}
+	return operation.reserveParts(reservation.participants, header)
+}
+
+// extractKeys returns transaction without its values, and without the reads of keys that it also writes.
+func extractKeys(transaction *kv.Transaction) *kv.Transaction {
+	keys := &kv.Transaction{Writes: make([]kv.Pair, len(transaction.Writes))}
+	for index, write := range transaction.Writes {
+		keys.Writes[index].Key = write.Key
+	}
+	keys.Reads = slices.DeleteFunc(slices.Clone(transaction.Reads), func(span kv.Span) bool {
+		_, isWritten := slices.BinarySearchFunc(keys.Writes, span.Start, func(write kv.Pair, key []byte) int { return bytes.Compare(write.Key, key) })
+		return isWritten && span.IsPoint()
+	})
+	return keys
+}
+
+// reserveParts sends each region one part at a time. All get their last part together, since the duration starts there.
+func (o *operation) reserveParts(participants []*participant, header *wire.Reserve) (timestamp kv.Timestamp, _ error) {
+	largest := slices.MaxFunc(participants, func(a, b *participant) int { return len(a.parts) - len(b.parts) })
+	for remainingCount := len(largest.parts); remainingCount > 0; remainingCount-- {
+		for _, member := range participants {
+			if index := len(member.parts) - remainingCount; index == 0 || index > 0 && member.answer.GetDone() != nil {
+				part, reserve := member.parts[index], header.CloneVT()
+				reserve.Reads, reserve.IsExtension = part.Reads, index > 0
+				for write := range kv.PackedPairs(part.Writes).All() {
+					reserve.WrittenKeys = kv.PackedSpans(reserve.WrittenKeys).Append(kv.Span{Start: write.Key})
+				}
+				o.sendReserve(member, reserve)
+			}
+		}
+		committed, err := o.awaitReservations()
+		if err != nil {
+			return 0, err
+		}
+		timestamp = max(timestamp, committed)
+		o.forgetRequests()
+	}
+	return timestamp, nil
+}
+
+func (o *operation) sendReserve(member *participant, reserve *wire.Reserve) {
+	reserve.RegionId = member.leader.Region.Id
+	member.request = o.newRequest(&wire.Message{Body: &wire.Message_Reserve{Reserve: reserve}})
+	member.sendToLeader(member.leader)
 }
 
 // awaitReservations returns the greatest timestamp in the answers to the operation's requests.
@@ -54,24 +98,4 @@ func (o *operation) awaitReservations() (timestamp kv.Timestamp, _ error) {
 			return 0, o.newTimeoutError("a region did not answer a reservation")
 		}
 	}
-}
-
-// summarizeParts returns the keys of a single part. It reserves only the span of each of several, which keeps writers out.
-func summarizeParts(parts []*wire.Prepare) (reads, writtenKeys kv.PackedSpans) {
-	var spans []kv.Span
-	for _, part := range parts {
-		partSpans := slices.Collect(kv.PackedSpans(part.Reads).All())
-		for write := range kv.PackedPairs(part.Writes).All() {
-			writtenKeys, partSpans = writtenKeys.Append(kv.Span{Start: write.Key}), append(partSpans, kv.Span{Start: write.Key})
-		}
-		if len(parts) == 1 {
-			return part.Reads, writtenKeys
-		}
-		set := kv.NewSpanSet(partSpans)
-		spans, writtenKeys = append(spans, kv.Span{Start: set[0].Start, End: set[len(set)-1].GetEnd()}), writtenKeys[:0]
-	}
-	for _, span := range kv.NewSpanSet(spans) {
-		reads = reads.Append(span)
-	}
-	return reads, nil
 }

@@ -60,6 +60,7 @@ var (
 	readReplies       = newBodyKind[*wire.Message_ReadReply]("read replies")
 	recoveryAnswers   = newBodyKind[*wire.Message_RecoveryAnswer]("recovery answers")
 	reservations      = newBodyKind[*wire.Message_Reserve]("reservations")
+	leaseRenewals     = newBodyKind[*wire.Message_RenewLease]("lease renewals")
 	watermarks        = newBodyKind[*wire.Message_Watermarks]("watermarks")
 	routes            = newBodyKind[*wire.Message_Routes]("routes")
 	clusterInfos      = newBodyKind[*wire.Message_ClusterInfo]("cluster descriptions")
@@ -87,7 +88,7 @@ var (
 
 	messageKinds = []messageKind{
 		stampRequests, stampReplies, prepares, transactionStates, resolves, recoveryQueries, reads, readReplies,
-		recoveryAnswers, reservations, watermarks, routes, intentPolls, intentFrames, changeRequests, changeReplies,
+		recoveryAnswers, reservations, leaseRenewals, watermarks, routes, intentPolls, intentFrames, changeRequests, changeReplies,
 		peerBatches, appends, appendReplies, votes, confirmations, snapshotChunks, membershipChanges, splitCommands,
 	}
 )

@@ -107,6 +107,8 @@ func getRegionID(message *wire.Message) uint64 {
 		return body.Changes.GetRegionId()
 	case *wire.Message_Read:
 		return body.Read.GetRegionId()
+	case *wire.Message_RenewLease:
+		return body.RenewLease.GetRegionId()
 	case *wire.Message_Reserve:
 		return body.Reserve.GetRegionId()
 	case *wire.Message_QueryTransaction:

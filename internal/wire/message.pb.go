@@ -140,6 +140,7 @@ type Message struct {
 	//	*Message_Watermarks
 	//	*Message_ReadRequests
 	//	*Message_Requests
+	//	*Message_RenewLease
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -511,6 +512,15 @@ func (x *Message) GetRequests() *Requests {
 	return nil
 }
 
+func (x *Message) GetRenewLease() *RenewLease {
+	if x != nil {
+		if x, ok := x.Body.(*Message_RenewLease); ok {
+			return x.RenewLease
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -655,6 +665,10 @@ type Message_Requests struct {
 	Requests *Requests `protobuf:"bytes,37,opt,name=requests,proto3,oneof"`
 }
 
+type Message_RenewLease struct {
+	RenewLease *RenewLease `protobuf:"bytes,38,opt,name=renew_lease,json=renewLease,proto3,oneof"`
+}
+
 func (*Message_Done) isMessage_Body() {}
 
 func (*Message_Failure) isMessage_Body() {}
@@ -724,6 +738,8 @@ func (*Message_Watermarks) isMessage_Body() {}
 func (*Message_ReadRequests) isMessage_Body() {}
 
 func (*Message_Requests) isMessage_Body() {}
+
+func (*Message_RenewLease) isMessage_Body() {}
 
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -852,7 +868,7 @@ const file_message_proto_rawDesc = "" +
 	"\rmessage.proto\x12\areadset\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\n" +
 	"feed.proto\x1a\foracle.proto\x1a\n" +
-	"peer.proto\x1a\x11transaction.proto\"\x96\x10\n" +
+	"peer.proto\x1a\x11transaction.proto\"\xce\x10\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
@@ -900,7 +916,9 @@ const file_message_proto_rawDesc = "" +
 	"watermarks\x18# \x01(\v2\x13.readset.WatermarksH\x00R\n" +
 	"watermarks\x12<\n" +
 	"\rread_requests\x18$ \x01(\v2\x15.readset.ReadRequestsH\x00R\freadRequests\x12/\n" +
-	"\brequests\x18% \x01(\v2\x11.readset.RequestsH\x00R\brequestsB\x06\n" +
+	"\brequests\x18% \x01(\v2\x11.readset.RequestsH\x00R\brequests\x126\n" +
+	"\vrenew_lease\x18& \x01(\v2\x13.readset.RenewLeaseH\x00R\n" +
+	"renewLeaseB\x06\n" +
 	"\x04body\"\x1c\n" +
 	"\x04Done\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"\xfc\x02\n" +
@@ -980,6 +998,7 @@ var file_message_proto_goTypes = []any{
 	(*Watermarks)(nil),         // 34: readset.Watermarks
 	(*ReadRequests)(nil),       // 35: readset.ReadRequests
 	(*Requests)(nil),           // 36: readset.Requests
+	(*RenewLease)(nil),         // 37: readset.RenewLease
 }
 var file_message_proto_depIdxs = []int32{
 	2,  // 0: readset.Message.done:type_name -> readset.Done
@@ -1017,12 +1036,13 @@ var file_message_proto_depIdxs = []int32{
 	34, // 32: readset.Message.watermarks:type_name -> readset.Watermarks
 	35, // 33: readset.Message.read_requests:type_name -> readset.ReadRequests
 	36, // 34: readset.Message.requests:type_name -> readset.Requests
-	0,  // 35: readset.Failure.code:type_name -> readset.Failure.Code
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	37, // 35: readset.Message.renew_lease:type_name -> readset.RenewLease
+	0,  // 36: readset.Failure.code:type_name -> readset.Failure.Code
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -1072,6 +1092,7 @@ func file_message_proto_init() {
 		(*Message_Watermarks)(nil),
 		(*Message_ReadRequests)(nil),
 		(*Message_Requests)(nil),
+		(*Message_RenewLease)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -211,6 +211,7 @@ type Prepare struct {
 	TimestampCount   uint32         `protobuf:"varint,13,opt,name=timestamp_count,json=timestampCount,proto3" json:"timestamp_count,omitempty"`      // as in GrantRequest
 	TimeoutMillis    uint32         `protobuf:"varint,14,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`         // for the locks and the timestamp
 	WallClockMillis  uint64         `protobuf:"varint,15,opt,name=wall_clock_millis,json=wallClockMillis,proto3" json:"wall_clock_millis,omitempty"` // the coordinator's time of day, or 0
+	LeaseMillis      uint32         `protobuf:"varint,17,opt,name=lease_millis,json=leaseMillis,proto3" json:"lease_millis,omitempty"`               // see RenewLease
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -353,6 +354,13 @@ func (x *Prepare) GetTimeoutMillis() uint32 {
 func (x *Prepare) GetWallClockMillis() uint64 {
 	if x != nil {
 		return x.WallClockMillis
+	}
+	return 0
+}
+
+func (x *Prepare) GetLeaseMillis() uint32 {
+	if x != nil {
+		return x.LeaseMillis
 	}
 	return 0
 }
@@ -817,6 +825,8 @@ type Reserve struct {
 	Reads          []byte                 `protobuf:"bytes,3,opt,name=reads,proto3" json:"reads,omitempty"`                                // kv.PackedSpans, sorted and disjoint
 	WrittenKeys    []byte                 `protobuf:"bytes,4,opt,name=written_keys,json=writtenKeys,proto3" json:"written_keys,omitempty"` // kv.PackedSpans, sorted
 	DurationMillis uint32                 `protobuf:"varint,5,opt,name=duration_millis,json=durationMillis,proto3" json:"duration_millis,omitempty"`
+	LeaseMillis    uint32                 `protobuf:"varint,6,opt,name=lease_millis,json=leaseMillis,proto3" json:"lease_millis,omitempty"` // see RenewLease
+	IsExtension    bool                   `protobuf:"varint,7,opt,name=is_extension,json=isExtension,proto3" json:"is_extension,omitempty"` // adds the keys to the granted reservation of this priority, instead of replacing it
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -886,6 +896,82 @@ func (x *Reserve) GetDurationMillis() uint32 {
 	return 0
 }
 
+func (x *Reserve) GetLeaseMillis() uint32 {
+	if x != nil {
+		return x.LeaseMillis
+	}
+	return 0
+}
+
+func (x *Reserve) GetIsExtension() bool {
+	if x != nil {
+		return x.IsExtension
+	}
+	return false
+}
+
+// RenewLease restarts the lease of a transaction or of a reservation. It has no answer. With a lease_millis other than 0,
+// they time out that long after their last renewal, so that a dead coordinator blocks no key for their whole timeout.
+type RenewLease struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	RegionId            uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Id                  *TransactionID         `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	ReservationPriority *Priority              `protobuf:"bytes,3,opt,name=reservation_priority,json=reservationPriority,proto3" json:"reservation_priority,omitempty"` // if there is no id
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RenewLease) Reset() {
+	*x = RenewLease{}
+	mi := &file_transaction_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewLease) ProtoMessage() {}
+
+func (x *RenewLease) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
+func (*RenewLease) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RenewLease) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *RenewLease) GetId() *TransactionID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RenewLease) GetReservationPriority() *Priority {
+	if x != nil {
+		return x.ReservationPriority
+	}
+	return nil
+}
+
 // ExpireRequests makes a region refuse requests with a time below time_millis, as if their records had
 // expired. It fails with WRONG_REGION unless the region ends at `end`. Answer: Done.
 type ExpireRequests struct {
@@ -900,7 +986,7 @@ type ExpireRequests struct {
 
 func (x *ExpireRequests) Reset() {
 	*x = ExpireRequests{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +998,7 @@ func (x *ExpireRequests) String() string {
 func (*ExpireRequests) ProtoMessage() {}
 
 func (x *ExpireRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1011,7 @@ func (x *ExpireRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequests.ProtoReflect.Descriptor instead.
 func (*ExpireRequests) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExpireRequests) GetRegionId() uint64 {
@@ -971,7 +1057,7 @@ type ReadRequests struct {
 
 func (x *ReadRequests) Reset() {
 	*x = ReadRequests{}
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1069,7 @@ func (x *ReadRequests) String() string {
 func (*ReadRequests) ProtoMessage() {}
 
 func (x *ReadRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1082,7 @@ func (x *ReadRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequests.ProtoReflect.Descriptor instead.
 func (*ReadRequests) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{12}
+	return file_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRequests) GetRegionId() uint64 {
@@ -1046,7 +1132,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1144,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1157,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{13}
+	return file_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Requests) GetRequests() []*CommittedRequest {
@@ -1111,7 +1197,7 @@ type WatermarksRequest struct {
 
 func (x *WatermarksRequest) Reset() {
 	*x = WatermarksRequest{}
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1209,7 @@ func (x *WatermarksRequest) String() string {
 func (*WatermarksRequest) ProtoMessage() {}
 
 func (x *WatermarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1222,7 @@ func (x *WatermarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatermarksRequest.ProtoReflect.Descriptor instead.
 func (*WatermarksRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{14}
+	return file_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 // Watermarks says that every transaction that committed at or below timestamps[i] has its resolve in the log
@@ -1152,7 +1238,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1250,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1263,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{15}
+	return file_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Watermarks) GetRegionIds() []uint64 {
@@ -1214,7 +1300,7 @@ type PartialWatermark struct {
 
 func (x *PartialWatermark) Reset() {
 	*x = PartialWatermark{}
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1312,7 @@ func (x *PartialWatermark) String() string {
 func (*PartialWatermark) ProtoMessage() {}
 
 func (x *PartialWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1325,7 @@ func (x *PartialWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialWatermark.ProtoReflect.Descriptor instead.
 func (*PartialWatermark) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{16}
+	return file_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartialWatermark) GetRegionId() uint64 {
@@ -1273,7 +1359,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\">\n" +
 	"\bPriority\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xdc\x04\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xff\x04\n" +
 	"\aPrepare\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12&\n" +
@@ -1294,7 +1380,8 @@ const file_transaction_proto_rawDesc = "" +
 	"part_count\x18\f \x01(\rR\tpartCount\x12'\n" +
 	"\x0ftimestamp_count\x18\r \x01(\rR\x0etimestampCount\x12%\n" +
 	"\x0etimeout_millis\x18\x0e \x01(\rR\rtimeoutMillis\x12*\n" +
-	"\x11wall_clock_millis\x18\x0f \x01(\x04R\x0fwallClockMillis\"E\n" +
+	"\x11wall_clock_millis\x18\x0f \x01(\x04R\x0fwallClockMillis\x12!\n" +
+	"\flease_millis\x18\x11 \x01(\rR\vleaseMillis\"E\n" +
 	"\vParticipant\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xd5\x01\n" +
@@ -1338,13 +1425,20 @@ const file_transaction_proto_rawDesc = "" +
 	"\vtime_millis\x18\x02 \x01(\x04R\n" +
 	"timeMillis\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x14\n" +
-	"\x05reply\x18\x04 \x01(\fR\x05reply\"\xb7\x01\n" +
+	"\x05reply\x18\x04 \x01(\fR\x05reply\"\xfd\x01\n" +
 	"\aReserve\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12-\n" +
 	"\bpriority\x18\x02 \x01(\v2\x11.readset.PriorityR\bpriority\x12\x14\n" +
 	"\x05reads\x18\x03 \x01(\fR\x05reads\x12!\n" +
 	"\fwritten_keys\x18\x04 \x01(\fR\vwrittenKeys\x12'\n" +
-	"\x0fduration_millis\x18\x05 \x01(\rR\x0edurationMillis\"\x8d\x01\n" +
+	"\x0fduration_millis\x18\x05 \x01(\rR\x0edurationMillis\x12!\n" +
+	"\flease_millis\x18\x06 \x01(\rR\vleaseMillis\x12!\n" +
+	"\fis_extension\x18\a \x01(\bR\visExtension\"\x97\x01\n" +
+	"\n" +
+	"RenewLease\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12&\n" +
+	"\x02id\x18\x02 \x01(\v2\x16.readset.TransactionIDR\x02id\x12D\n" +
+	"\x14reservation_priority\x18\x03 \x01(\v2\x11.readset.PriorityR\x13reservationPriority\"\x8d\x01\n" +
 	"\x0eExpireRequests\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1f\n" +
@@ -1389,7 +1483,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_transaction_proto_goTypes = []any{
 	(TransactionState_State)(0), // 0: readset.TransactionState.State
 	(*TransactionID)(nil),       // 1: readset.TransactionID
@@ -1403,12 +1497,13 @@ var file_transaction_proto_goTypes = []any{
 	(*TransactionState)(nil),    // 9: readset.TransactionState
 	(*CommittedRequest)(nil),    // 10: readset.CommittedRequest
 	(*Reserve)(nil),             // 11: readset.Reserve
-	(*ExpireRequests)(nil),      // 12: readset.ExpireRequests
-	(*ReadRequests)(nil),        // 13: readset.ReadRequests
-	(*Requests)(nil),            // 14: readset.Requests
-	(*WatermarksRequest)(nil),   // 15: readset.WatermarksRequest
-	(*Watermarks)(nil),          // 16: readset.Watermarks
-	(*PartialWatermark)(nil),    // 17: readset.PartialWatermark
+	(*RenewLease)(nil),          // 12: readset.RenewLease
+	(*ExpireRequests)(nil),      // 13: readset.ExpireRequests
+	(*ReadRequests)(nil),        // 14: readset.ReadRequests
+	(*Requests)(nil),            // 15: readset.Requests
+	(*WatermarksRequest)(nil),   // 16: readset.WatermarksRequest
+	(*Watermarks)(nil),          // 17: readset.Watermarks
+	(*PartialWatermark)(nil),    // 18: readset.PartialWatermark
 }
 var file_transaction_proto_depIdxs = []int32{
 	1,  // 0: readset.Prepare.id:type_name -> readset.TransactionID
@@ -1422,13 +1517,15 @@ var file_transaction_proto_depIdxs = []int32{
 	0,  // 8: readset.TransactionState.state:type_name -> readset.TransactionState.State
 	10, // 9: readset.TransactionState.duplicates:type_name -> readset.CommittedRequest
 	2,  // 10: readset.Reserve.priority:type_name -> readset.Priority
-	10, // 11: readset.Requests.requests:type_name -> readset.CommittedRequest
-	17, // 12: readset.Watermarks.partial_watermarks:type_name -> readset.PartialWatermark
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	1,  // 11: readset.RenewLease.id:type_name -> readset.TransactionID
+	2,  // 12: readset.RenewLease.reservation_priority:type_name -> readset.Priority
+	10, // 13: readset.Requests.requests:type_name -> readset.CommittedRequest
+	18, // 14: readset.Watermarks.partial_watermarks:type_name -> readset.PartialWatermark
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1442,7 +1539,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -121,6 +121,8 @@ func (l *leader) receiveRequest(to wire.Requester, message *wire.Message) bool {
 	switch body := message.Body.(type) {
 	case *wire.Message_Prepare:
 		l.transactions.ReceivePrepare(to, body.Prepare)
+	case *wire.Message_RenewLease:
+		l.transactions.ReceiveRenewLease(body.RenewLease)
 	case *wire.Message_Resolve:
 		l.table.Clock.ObserveIfPlausible(body.Resolve.GetCommitTimestamp())
 		l.transactions.ReceiveResolve(body.Resolve)

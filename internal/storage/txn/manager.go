@@ -126,6 +126,7 @@ type transaction struct {
 	commitTimestamp     kv.Timestamp // once it is known
 	phaseTime, deadline time.Duration
 	recovery            *recovery
+	lease               lease
 }
 
 // NewManager starts a term, whose leader has applied every entry of the earlier ones. Their prepares get their locks

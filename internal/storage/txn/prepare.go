@@ -96,6 +96,7 @@ func (m *Manager) startTransaction(prepare *wire.Prepare) *transaction {
 	}
 	m.byID[t.id] = t
 	m.addTransaction(t, min(time.Duration(prepare.TimeoutMillis)*time.Millisecond, maxTimeout))
+	m.startLease(t, prepare.LeaseMillis)
 	return t
 }
 

@@ -9,31 +9,53 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// ReceiveReserve starts, replaces or ends a reservation. Reservations of one key are granted from the oldest to the
+// ReceiveReserve starts, replaces, extends or ends a reservation. Reservations of one key are granted from the oldest to the
 // youngest, so servers write a contended row one after another instead of aborting each other.
 func (m *Manager) ReceiveReserve(to wire.Requester, reserve *wire.Reserve) {
-	t := &transaction{priority: reserve.GetPriority().ToKV(), requesters: []wire.Requester{to}, lowerBound: unbounded}
-	if old := m.reservations[t.priority]; old != nil {
-		m.endTransaction(old)
+	priority := reserve.GetPriority().ToKV()
+	t := m.reservations[priority]
+	if t != nil && !reserve.GetIsExtension() {
+		m.endTransaction(t)
 	}
-	switch {
-	case reserve.GetDurationMillis() == 0:
+	if reserve.GetDurationMillis() == 0 {
 		return
-	case len(m.transactions) >= maxTransactionCount:
-		m.answer(t, m.newOverloadedFailure().ToMessage())
+	}
+	if failure := m.checkReserve(reserve, t); failure != nil {
+		m.Leader.Reply(to, failure.ToMessage())
 		return
-	case !isSpanSet(reserve.Reads):
-		m.answer(t, wire.NewFailure(wire.Failure_INVALID, "the read spans of a reservation must ascend, and be neither empty nor overlapping").ToMessage())
-		return
+	}
+	if reserve.IsExtension {
+		t.phase, t.lease = phaseLocking, lease{}
+		m.setTimeout(t, maxReservationWait)
+	} else {
+		t = &transaction{priority: priority, lowerBound: unbounded}
+		m.reservations[priority] = t
+		m.addTransaction(t, maxReservationWait)
 	}
 	claim := newLock(t, nil, reserve.Reads)
 	for span := range kv.PackedSpans(reserve.WrittenKeys).All() {
 		claim.writes = append(claim.writes, span.Start)
 	}
-	t.parts, m.reservations[t.priority] = []*lock{claim}, t
-	m.addTransaction(t, maxReservationWait)
+	t.parts = append(t.parts, claim)
+	t.addRequester(to)
 	m.locks.put(claim, false)
-	m.tryReserve(t, min(time.Duration(reserve.DurationMillis)*time.Millisecond, maxTimeout))
+	m.tryReserve(claim, reserve)
+}
+
+// checkReserve takes the last reservation of the same priority, or nil.
+func (m *Manager) checkReserve(reserve *wire.Reserve, last *transaction) *wire.Failure {
+	switch {
+	case len(m.transactions) >= maxTransactionCount:
+		return m.newOverloadedFailure()
+	case !isSpanSet(reserve.Reads):
+		return wire.NewFailure(wire.Failure_INVALID, "the read spans of a reservation must ascend, and be neither empty nor overlapping")
+	case !reserve.IsExtension:
+	case last == nil || last.phase != phaseReserved:
+		return wire.NewFailure(wire.Failure_CONFLICT, "region %d has no granted reservation to extend", m.State.Region.Id)
+	case len(last.parts) >= maxPartCount:
+		return wire.NewFailure(wire.Failure_INVALID, "a reservation has its limit of %d parts", maxPartCount)
+	}
+	return nil
 }
 
 // maxReservationWait bounds how long a reservation excludes younger transactions before it is granted.
@@ -41,17 +63,18 @@ const maxReservationWait = 500 * time.Millisecond
 
 // tryReserve answers once the conflicting transactions have ended, so that a snapshot taken afterwards stays valid.
 // It does not wait for a transaction in doubt, since it would keep younger ones from its other keys meanwhile.
-func (m *Manager) tryReserve(t *transaction, duration time.Duration) {
+func (m *Manager) tryReserve(claim *lock, reserve *wire.Reserve) {
+	t := claim.owner
 	if t.phase != phaseLocking {
 		return
 	}
 	// Each waits for its predecessor in the queue, so that the end of one wakes only the next.
 	var blocker *lock
 	var lockedKey []byte
-	m.locks.visitConflicts(t.parts[0], func(other *lock) bool {
+	m.locks.visitConflicts(claim, func(other *lock) bool {
 		switch priority := other.owner.priority; {
 		case other.isHeld && other.owner.isRecoveryStalled():
-			lockedKey = findConflictingKey(t.parts[0], other)
+			lockedKey = findConflictingKey(claim, other)
 		case other.isHeld:
 			blocker = cmp.Or(blocker, other)
 		case priority.IsOlder(t.priority) && (blocker == nil || blocker.isHeld || blocker.owner.priority.IsOlder(priority)):
@@ -66,11 +89,12 @@ func (m *Manager) tryReserve(t *transaction, duration time.Duration) {
 		return
 	}
 	if blocker != nil {
-		blocker.waiters = append(blocker.waiters, func() { m.tryReserve(t, duration) })
+		blocker.waiters = append(blocker.waiters, func() { m.tryReserve(claim, reserve) })
 		return
 	}
 	t.phase = phaseReserved
-	m.setTimeout(t, duration)
+	m.setTimeout(t, min(time.Duration(reserve.DurationMillis)*time.Millisecond, maxTimeout))
+	m.startLease(t, reserve.LeaseMillis)
 	m.answer(t, wire.NewDone(m.State.Applied.MaxCommitTimestamp, nil))
 }
 

@@ -113,3 +113,27 @@ func TestReservationDoesNotQueueBehindALockInDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestExtensionAddsKeysToAGrantedReservation(t *testing.T) {
+	l, owner, holder := newLeftLeader(t), newPrepare(1), newPrepare(9, withWrites("d"))
+	extend := func() {
+		l.ReceiveReserve(getRequester(owner), &wire.Reserve{
+			Priority: owner.Priority, Reads: kv.PackedSpans(nil).Append(kv.Span{Start: []byte("d")}), DurationMillis: 100, IsExtension: true,
+		})
+	}
+	extend()
+	l.requireFailure(owner, wire.Failure_CONFLICT, false)
+	l.send(holder)
+	l.reserve(owner, "b", time.Second)
+	require.NotNil(t, l.takeAnswer(owner).GetDone())
+	extend()
+	require.Nil(t, l.takeAnswer(owner))
+	l.grant(holder, 200)
+	l.applyAll()
+	require.EqualValues(t, 200, l.takeAnswer(owner).GetDone().GetValue())
+	first, between, last := newPrepare(2, withWrites("b")), newPrepare(3, withWrites("c")), newPrepare(4, withWrites("d"))
+	l.send(first, between, last)
+	l.requireFailure(first, wire.Failure_CONFLICT, true)
+	l.requireFailure(last, wire.Failure_CONFLICT, true)
+	require.NotNil(t, l.findGrantRequest(between))
+}

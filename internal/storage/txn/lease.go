@@ -1,0 +1,36 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/readset/readset/internal/wire"
+)
+
+// lease shortens the timeout of a reservation, or of a transaction that is not yet proposed, while its coordinator is silent.
+type lease struct {
+	duration    time.Duration // 0 if there is none
+	maxDeadline time.Duration
+}
+
+// startLease requires that the timeout of t has just been set.
+func (m *Manager) startLease(t *transaction, leaseMillis uint32) {
+	t.lease = lease{time.Duration(leaseMillis) * time.Millisecond, t.deadline}
+	m.renewLease(t)
+}
+
+// ReceiveRenewLease ignores a transaction or a reservation that has ended.
+func (m *Manager) ReceiveRenewLease(renewal *wire.RenewLease) {
+	t := m.byID[renewal.GetId().ToKV()]
+	if renewal.GetId() == nil {
+		t = m.reservations[renewal.GetReservationPriority().ToKV()]
+	}
+	if t != nil && (t.phase < phaseProposed || t.phase == phaseReserved) {
+		m.renewLease(t)
+	}
+}
+
+func (m *Manager) renewLease(t *transaction) {
+	if t.lease.duration > 0 {
+		m.setTimeout(t, min(t.lease.duration, t.lease.maxDeadline-m.Leader.Now()))
+	}
+}
