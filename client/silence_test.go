@@ -10,33 +10,61 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
 )
 
-func TestClientPassesAZoneOfSilentServers(t *testing.T) {
-	const zoneSize = 4
-	var urls []string
+const zoneSize = 4
+
+// listZoneURLs returns the servers of three zones, in the order of testKey.
+func listZoneURLs(t *testing.T) (urls []string) {
 	for index := range 3 * zoneSize {
 		urls = append(urls, fmt.Sprintf("http://server-%d:1", index))
 	}
 	list, err := newServerList(Options{URLs: urls, AffinityKey: testKey})
 	require.NoError(t, err)
-	ordered := list.getOrder()
+	for index, ordered := range list.getOrder() {
+		urls[index] = ordered.url
+	}
+	return urls
+}
+
+func (m *mockCluster) silenceServers(urls []string) {
+	for _, serverURL := range urls {
+		m.servers[serverURL].delay = time.Minute
+	}
+}
+
+func TestClientPassesAZoneOfSilentServers(t *testing.T) {
+	urls := listZoneURLs(t)
 	for _, isConnected := range []bool{true, false} {
 		runWithMocks(t, urls, func(m *mockCluster) {
 			if isConnected {
 				m.connect(Options{URLs: urls})
 			}
-			for _, silent := range ordered[:zoneSize] {
-				m.servers[silent.url].delay = time.Minute
-			}
-			if !isConnected {
+			if m.silenceServers(urls[:zoneSize]); !isConnected {
 				m.connect(Options{URLs: urls})
 			}
 			m.advanceTime(1600 * time.Millisecond) // connect has taken a second
-			require.Equal(m.t, ordered[zoneSize].url, m.currentURL)
+			require.Equal(m.t, urls[zoneSize], m.currentURL)
 		})
 	}
+}
+
+func TestKnownIssueResumeAfterSilentServersTakesOverTwoSeconds(t *testing.T) {
+	urls := listZoneURLs(t)
+	runWithMocks(t, urls, func(m *mockCluster) {
+		m.connect(Options{URLs: urls})
+		getLastKind := m.subscribeWithResult()
+		m.silenceServers(urls[:zoneSize])
+		m.advanceTime(2 * time.Second)
+		require.Equal(m.t, Stale, getLastKind())
+		var violation error
+		if m.currentURL != urls[zoneSize] {
+			violation = fmt.Errorf("the client is still on %s after 2 s, so it has no new result", m.currentURL)
+		}
+		knownissue.ExpectFailure(m.t, violation)
+	})
 }
 
 // subscribeWithResult returns the kind of the last update of a subscription that has a result at label 5.

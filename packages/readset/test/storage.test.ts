@@ -371,6 +371,23 @@ test("a mutation continues in memory if the storage never answers", async (t) =>
   assert.match(client.getConnectionState().storageError!.message, /no result/);
 });
 
+test("known issue, expected to fail: in Node, the default queue does not outlive its client", async (t) => {
+  const server = await startMockServer(t);
+  const options = { urls: server.url, getToken: () => ada };
+  const first = createClient(t, options);
+  first.mutate("m:a").catch(() => undefined);
+  await server.accept();
+  first.close();
+  createClient(t, options)
+    .mutate("m:b")
+    .catch(() => undefined);
+  const connection = await server.accept();
+  await connection.receive();
+  await connection.send({ type: "authenticated" });
+  const functionNames = await receiveFunctionNames(connection, 1);
+  assert.throws(() => assert.deepEqual(functionNames, ["m:a", "m:b"]));
+});
+
 test("format version 1 is restored, and a damaged record is reported and kept", async (t) => {
   const storage = new MemoryStorage();
   const queue = "readset/1/anonymous/10d8eb394493/5d3c1f0e-8a47-4b7e-9d55-0c6f1f6b2a10";
