@@ -309,17 +309,16 @@ func TestBuildReportsEveryBadDeclaration(t *testing.T) {
 func TestKeyStandsForItsComponents(t *testing.T) {
 	f := newFixture(t)
 	f.insertStops(2)
-	f.check(func(ctx *readset.MutationContext) {
+	result, err := f.run(func(ctx *readset.MutationContext) (any, error) {
 		key := readset.Key{"t", 1}
-		require.NoError(t, f.stops.Patch(ctx, readset.Fields{"state": "done"}, key))
-		row, err := f.stops.Get(ctx, key)
-		require.NoError(t, err)
-		require.Equal(t, state("done"), row.State)
-		require.NoError(t, f.stops.Delete(ctx, key))
-		row, err = f.stops.Query(ctx).Eq(key).First()
-		require.NoError(t, err)
-		require.Nil(t, row)
+		patchErr := f.stops.Patch(ctx, readset.Fields{"state": "done"}, key)
+		patched, getErr := f.stops.Get(ctx, key)
+		deleteErr := f.stops.Delete(ctx, key)
+		deleted, queryErr := f.stops.Query(ctx).Eq(key).First()
+		return []*stop{patched, deleted}, errors.Join(patchErr, getErr, deleteErr, queryErr)
 	})
+	require.NoError(t, err)
+	require.JSONEq(t, `[{"truck":"t","sequence":1,"state":"done"},null]`, result)
 }
 
 func TestScheduledArgumentsAreCheckedAgainstTheirGoTypes(t *testing.T) {

@@ -6,5 +6,6 @@
 - **Fix.** A batch lists its keys at the snapshot at which the scan of the table began, and reads only those keys in its transaction. If
   that snapshot has been collected, it takes a new one, and still ends at the original last key.
 - **Rejected.** The last key alone: one high key, or keys such as `[truck, sequence]`, put the inserts below it.
-- **Cost.** Each row is read twice.
+- **Cost.** Each row is read twice. An index on 300,000 idle rows took 2.6, 3.5 and 2.6 s, against 2.6, 3.1 and 1.7 s before (alternating
+  runs on four cores). Reading every key by itself took 4.6 to 5.7 s, so a first attempt reads their range instead.
 - **Test.** `TestBackfillSkipsRowsThatAreInsertedAheadOfIt`.

@@ -5,4 +5,4 @@
 - **Cause.** The cron library steps through local midnights that may not exist, and fires at most one skipped time.
 - **Fix.** The library matches clock readings in UTC only. `GetNextTime` searches each period of constant offset, and maps skipped and
   repeated readings itself.
-- **Test.** `TestCronScheduleAcrossChangesOfOffset` compares a year of due times in six zones with a walk over every quarter of an hour.
+- **Test.** `TestCronScheduleAcrossChangesOfOffset` compares the due times around changes in six zones with a walk over every quarter of an hour.

@@ -89,35 +89,61 @@ func (s *backfillStep) processRows(snapshot function.Snapshot, at kv.Stamp, chan
 	for position, row := range listed.Pairs {
 		keys[position] = row.Key
 	}
-	if err := snapshot.Prefetch(keys); err != nil {
-		return nil, err
-	}
 	s.progress.ResumeKey = listed.ResumeKey
 	byteCount := 0
-	for _, key := range keys {
+	var rowErr error
+	err = s.visitRows(snapshot, keys, func(key, row []byte) bool {
 		if byteCount >= backfillBytes {
 			s.progress.ResumeKey = key
-			break
+			return false
 		}
-		row, err := snapshot.Get(key)
 		entryCount := len(entries)
-		if err == nil && row != nil {
-			entries, err = table.BackfillRow(entries, changed, kv.Pair{Key: key, Value: row})
-		}
-		if err != nil {
-			return nil, err
+		if entries, rowErr = table.BackfillRow(entries, changed, kv.Pair{Key: key, Value: row}); rowErr != nil {
+			return false
 		}
 		s.progress.RowCount++
 		byteCount += len(key) + len(row)
 		for _, entry := range entries[entryCount:] {
 			byteCount += len(entry.Key)
 		}
+		return true
+	})
+	if err := errors.Join(err, rowErr); err != nil {
+		return nil, err
 	}
 	if s.progress.ResumeKey == nil || bytes.Compare(s.progress.ResumeKey, s.progress.EndKey) >= 0 {
 		s.progress.ResumeKey, s.progress.EndKey = nil, nil
 		s.progress.DoneTableCount++
 	}
 	return entries, nil
+}
+
+// visitRows calls visit for each of the sorted keys that still has a row, until it returns false. A range is cheaper than its
+// keys, but conflicts with inserts. So only a first attempt reads one, and only as far as no row has come or gone.
+func (s *backfillStep) visitRows(snapshot function.Snapshot, keys [][]byte, visit func(key, row []byte) bool) error {
+	if len(keys) > 0 && s.maxRowCount == backfillRowCount {
+		isStopped := false
+		span := kv.Span{Start: keys[0], End: kv.GetSuccessor(keys[len(keys)-1])}
+		err := snapshot.Scan(span, false, len(keys), func(key, row []byte) bool {
+			if !bytes.Equal(key, keys[0]) {
+				return false
+			}
+			keys, isStopped = keys[1:], !visit(key, row)
+			return !isStopped && len(keys) > 0
+		})
+		if err != nil || isStopped {
+			return err
+		}
+	}
+	if err := snapshot.Prefetch(keys); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if row, err := snapshot.Get(key); err != nil || row != nil && !visit(key, row) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *backfillStep) needsQueueCheck(at kv.Stamp) bool {

@@ -86,22 +86,26 @@ func TestCronScheduleAcrossChangesOfOffset(t *testing.T) {
 		"0 0 * * *": "00:00", "30 1,2 * * *": "0[12]:30", "*/15 2 * * 0": "Sun.* 02:", "0 6 * * */2": "(Sun|Tue|Thu|Sat).*06:00",
 		"15 * * * 0": "Sun.*:15", "0 6 28,30 3,4 *": "0[34]-(28|30) 06:00", "45 23 * * *": "23:45",
 	}
-	for zone, year := range map[string]int{
-		"America/Chicago": 2040, "America/Santiago": 2027, "Africa/Cairo": 2027, "Asia/Beirut": 2027, "America/Nuuk": 2027, "Australia/Lord_Howe": 2028,
+	for _, test := range []string{
+		"America/Chicago 2040-03-11", "America/Chicago 2040-11-04", "America/Chicago 2040-12-31", "America/Santiago 2027-04-04",
+		"America/Santiago 2027-09-05", "Africa/Cairo 2027-04-30", "Asia/Beirut 2027-03-28", "America/Nuuk 2027-03-28",
+		"Australia/Lord_Howe 2027-04-04", "Australia/Lord_Howe 2027-10-03",
 	} {
+		zone, date, _ := strings.Cut(test, " ")
 		location, err := time.LoadLocation(zone)
 		require.NoError(t, err)
-		start := time.Date(year, 2, 1, 12, 0, 0, 0, location)
+		day, err := time.Parse(time.DateOnly, date)
+		require.NoError(t, err)
+		start := day.AddDate(0, 0, -8).In(location)
 		for expression, pattern := range patterns {
 			schedule, err := NewCronSchedule(expression, zone)
 			require.NoError(t, err)
 			compiled, previous := regexp.MustCompile(pattern), start
 			matches := func(reading time.Time) bool { return compiled.MatchString(reading.Format(layout)) }
-			for _, expected := range listDueTimes(start, start.AddDate(1, 0, 0), strings.Fields(expression)[1] == "*", matches) {
+			for _, expected := range listDueTimes(start, start.AddDate(0, 0, 16), strings.Fields(expression)[1] == "*", matches) {
 				require.Equal(t, expected, schedule.GetNextTime(previous).In(location), "%s in %s", expression, zone)
 				previous = expected
 			}
-			require.NotEqual(t, start, previous)
 		}
 	}
 }

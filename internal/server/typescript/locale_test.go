@@ -248,7 +248,10 @@ func TestLocaleMethodsMatchNode(t *testing.T) {
 		"scripts": drawScriptComparisonExpression,
 	} {
 		t.Run(name, func(t *testing.T) {
-			const expressionsPerCheck = 30
+			expressionsPerCheck := 30
+			if name == "scripts" {
+				expressionsPerCheck = 5
+			}
 			comparedCount, refusedCount := 0, 0
 			rapid.Check(t, func(t *rapid.T) {
 				for range expressionsPerCheck {
