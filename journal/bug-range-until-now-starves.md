@@ -14,6 +14,7 @@ index. All runs of a request on one server have one random seed. The calls and t
 `Date.now()` as its cursor could move that cursor back, and count rows twice.
 
 **Cost.** Such a mutation needs three runs, or more if the time is text and a digit carries. A client's call has 10 s for them, so one
-that runs for over 3 s should be a job, whose timeout grows. Writers of the keys just beyond the range wait for the last run too.
+that runs for over 3 s fails once with `unavailable`. The server keeps its reads for 30 s, and the client's retry commits there.
+Writers of the keys just beyond the range wait for the last run too.
 
 **Tests.** `TestReservationCoversReadsThatChangeWithEachAttempt`, `TestPredictReads`.

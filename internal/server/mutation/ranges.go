@@ -5,23 +5,42 @@ import (
 	"encoding/binary"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/schema"
 )
 
-// extrapolationFactor is the number of steps by which a moving bound is reserved ahead.
-const extrapolationFactor = 16
+const (
+	// extrapolationFactor is the number of steps by which a moving bound is reserved ahead.
+	extrapolationFactor = 16
+	// A request that runs for minSlowRunTime may time out before its protected run. Its reads are kept for the client's retry.
+	minSlowRunTime     = time.Second
+	slowReadsRetention = 30 * time.Second
+)
+
+// swapReservedReads returns the argument of the previous call for the transaction, or for the same slow request, or nil.
+func (x *transaction) swapReservedReads(reads kv.SpanSet) (previous kv.SpanSet) {
+	previous, x.reservedReads = x.reservedReads, reads
+	if x.runTime >= minSlowRunTime {
+		slowReads, hash := &x.slowReads, x.members[0].request.Hash
+		if kept, isKept := slowReads.Swap(hash, &reads); isKept {
+			previous = *kept.(*kv.SpanSet)
+		}
+		x.host.AfterFunc(slowReadsRetention, func() { slowReads.CompareAndDelete(hash, &reads) })
+	}
+	return previous
+}
 
 // predictReads returns the spans to reserve after two attempts that read previous and last. A range that depends on the clock
 // moves with each attempt, so the reads of one never cover the next. Giving all attempts one time would avoid that, but a
 // mutation could then see the writes of another with a later time.
 func predictReads(previous, last kv.SpanSet) kv.SpanSet {
-	previousRanges, lastRanges := slices.DeleteFunc(slices.Clone(previous), kv.Span.IsPoint), slices.DeleteFunc(slices.Clone(last), kv.Span.IsPoint)
-	if len(lastRanges) == 0 {
+	previousRanges := slices.DeleteFunc(slices.Clone(previous), kv.Span.IsPoint)
+	if len(previousRanges) == 0 {
 		return last
 	}
-	predicted := slices.Clone(last)
+	predicted, lastRanges := slices.Clone(last), slices.DeleteFunc(slices.Clone(last), kv.Span.IsPoint)
 	for index, span := range lastRanges {
 		// The ranges correspond by position, or by overlap if their numbers differ.
 		if len(previousRanges) != len(lastRanges) {

@@ -36,6 +36,7 @@ func TestReservationCoversReadsThatChangeWithEachAttempt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
+				var runTime time.Duration
 				var read kv.Span
 				var reserved kv.SpanSet
 				f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
@@ -44,10 +45,10 @@ func TestReservationCoversReadsThatChangeWithEachAttempt(t *testing.T) {
 					} else {
 						_ = call.Snapshot.Scan(read, false, 0, func(_, _ []byte) bool { return true })
 					}
-					time.Sleep(300 * time.Millisecond)
+					time.Sleep(runTime)
 				}))
 				f.store.interceptReserve = func(transaction *kv.Transaction, duration time.Duration) error {
-					if duration > 0 {
+					if reserved = nil; duration > 0 {
 						reserved = transaction.Reads
 					}
 					return nil
@@ -60,7 +61,13 @@ func TestReservationCoversReadsThatChangeWithEachAttempt(t *testing.T) {
 					}
 					return kv.ErrConflict
 				}
+				runTime = 300 * time.Millisecond
 				f.requireValue(t, newRequest("slow", "a"), "1")
+
+				runTime = testTimeout * 2 / 5
+				request := newRequest("slow", "b")
+				_, _ = f.Execute(request, testTimeout) // it has time for only two runs
+				f.requireValue(t, request, "1")
 			})
 		})
 	}

@@ -163,11 +163,7 @@ func (x *transaction) prepareRetry(reason string) error {
 	}
 	if last := cmp.Or(x.attempt, first.soloAttempt); x.isContended && last != nil {
 		x.reservation = new(*last)
-		x.reservation.Priority = first.priority
-		if previous := x.reservedAttempt; previous != nil {
-			x.reservation.Reads = predictReads(previous.Reads, last.Reads)
-		}
-		x.reservedAttempt = last
+		x.reservation.Priority, x.reservation.Reads = first.priority, predictReads(x.swapReservedReads(last.Reads), last.Reads)
 		committed, err := x.store.Reserve(x.reservation, 2*max(x.runTime, maxGroupRunTime)+reserveMargin, max(0, x.getTimeout()))
 		if _, isLocked := errors.AsType[*kv.LockedError](err); isLocked {
 			return err // any other error only leaves the next attempt unprotected

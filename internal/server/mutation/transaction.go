@@ -83,8 +83,8 @@ type transaction struct {
 	stamp                      kv.Stamp        // of the next attempt, or of the commit
 	attempt                    *kv.Transaction // the last
 	reservation                *kv.Transaction
-	reservedAttempt            *kv.Transaction // from which the last reservation was derived
-	runTime                    time.Duration   // of the last attempt
+	reservedReads              kv.SpanSet    // of the attempt before the last reservation
+	runTime                    time.Duration // of the last attempt
 	commitStartTime            time.Duration
 	divisionTime               time.Duration // after which a failure divides the group; 0 before its first
 }

@@ -33,11 +33,12 @@ type Config struct {
 // Transactor commits transactions, and retries them across conflicts and failures. It is safe for
 // concurrent use.
 type Transactor struct {
-	host    host.Host
-	store   kv.Store
-	cache   *cache.Cache
-	metrics metrics
-	queues  keyQueues
+	host      host.Host
+	store     kv.Store
+	cache     *cache.Cache
+	metrics   metrics
+	queues    keyQueues
+	slowReads sync.Map // of *kv.SpanSet, by the hash of a request; see swapReservedReads
 
 	mutex     sync.Mutex
 	snapshots []*cache.Snapshot // unused ones
