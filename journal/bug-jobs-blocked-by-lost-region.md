@@ -17,7 +17,11 @@ The scan also stopped at a queue key that a transaction in doubt had locked, whi
 
 The healthy job then ran after 23 ms.
 
-**Cost.** A blocked job resumes up to 1 s after the recovery, and runs its function again every 10 s. While commits are slow, more than
+**Failed attempt.** A blocked job may have been canceled, so each got another attempt every 10 s. Over a two-minute outage with
+1,466 such jobs, the server's heap goal grew from 42 to 115 MiB. With eight such attempts a second, it went from 29 to 30 MiB.
+
+**Cost.** A blocked job resumes up to 1 s after the recovery. While commits are slow, more than
 128 of them can be in flight.
 
-**Tests.** `TestManyJobsOnStalledRegionDelayNoOther`, `TestLockInDoubtOnOneJobDelaysNoOther`.
+**Tests.** `TestManyJobsOnStalledRegionDelayNoOther`, `TestLockInDoubtOnOneJobDelaysNoOther`,
+`TestBlockedJobsAreRecheckedInTurnAtABoundedRate`, `TestLongOutageDelaysOnlyItsOwnKeys`.

@@ -8,28 +8,32 @@ import (
 	"github.com/readset/readset/internal/server/mutation"
 )
 
-// maxDeferralTime is how long a blocked job goes without an attempt. It may have been canceled, or need other keys by then.
-const maxDeferralTime = 10 * time.Second
+const (
+	// A job gets another attempt after recheckDelay even if its cause persists. It may have been canceled, or need other keys.
+	recheckDelay = 10 * time.Second
+	// maxRecheckCount bounds those attempts in one pass, so that their CPU time and VMs do not grow with an outage.
+	maxRecheckCount = 8
+)
 
 // deferredJob is a claimed job whose last attempt was undecided.
 type deferredJob struct {
-	key       []byte
-	cause     mutation.BlockedError
-	retryTime time.Time // even if cause persists; zero if the attempt was not blocked
+	key         []byte
+	cause       mutation.BlockedError
+	recheckTime time.Time // zero if the attempt was not blocked
 }
 
 func (r *Runner) deferJob(key []byte, err error) {
 	deferred := deferredJob{key: key}
 	if errors.As(err, &deferred.cause) {
-		deferred.retryTime = time.Now().Add(maxDeferralTime)
+		deferred.recheckTime = time.Now().Add(recheckDelay)
 	}
-	r.appendDeferredJobs(deferred)
+	r.appendDeferredJob(deferred)
 }
 
-func (r *Runner) appendDeferredJobs(jobs ...deferredJob) {
+func (r *Runner) appendDeferredJob(deferred deferredJob) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.deferredJobs = append(r.deferredJobs, jobs...)
+	r.deferredJobs = append(r.deferredJobs, deferred)
 }
 
 // retryDeferredJobs starts those that are not blocked. It takes turns at the slots with the scan, which it does not move back.
@@ -45,14 +49,23 @@ func (r *Runner) retryDeferredJobs(ctx context.Context) {
 		}
 		return isBlockedByCause[cause]
 	}
+	var readyKeys [][]byte
+	recheckCount := 0
 	for _, deferred := range jobs {
 		switch {
-		case time.Now().Before(deferred.retryTime) && isBlocked(deferred.cause):
-			r.appendDeferredJobs(deferred)
-		case r.isStandby():
-			r.releaseClaim(deferred.key)
-			r.Watcher.reportKey(deferred.key)
-		case !r.startJob(ctx, deferred.key, false):
+		case deferred.recheckTime.IsZero() || !isBlocked(deferred.cause):
+			readyKeys = append(readyKeys, deferred.key)
+		case recheckCount < maxRecheckCount && time.Now().After(deferred.recheckTime):
+			readyKeys, recheckCount = append(readyKeys, deferred.key), recheckCount+1
+		default:
+			r.appendDeferredJob(deferred)
+		}
+	}
+	for _, key := range readyKeys {
+		if r.isStandby() {
+			r.releaseClaim(key)
+			r.Watcher.reportKey(key)
+		} else if !r.startJob(ctx, key, false) {
 			return
 		}
 	}

@@ -154,6 +154,31 @@ func TestManyJobsOnStalledRegionDelayNoOther(t *testing.T) {
 	}
 }
 
+func TestBlockedJobsAreRecheckedInTurnAtABoundedRate(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const passCount, blockedCount = 20, 20 * maxRecheckCount
+		defer f.store.StallSpan(kv.Span{Start: []byte("x"), End: []byte("y")})()
+		var isRedirected atomic.Bool
+		f.app.Body = func(call *function.Call) (function.Outcome, error) {
+			if isRedirected.Load() {
+				call.Arguments = []byte("other")
+			}
+			return insertRow(call)
+		}
+		f.startRunner(f.store)
+		time.Sleep(1500 * time.Millisecond)
+		for range blockedCount {
+			f.store.Write(newJobWrite("xRead"))
+		}
+		time.Sleep(recheckDelay + passCount*maintenanceInterval)
+		isRedirected.Store(true)
+		for index := range passCount {
+			time.Sleep(maintenanceInterval)
+			require.Equal(f, (index+1)*maxRecheckCount, f.countRows("other"))
+		}
+	})
+}
+
 func TestLockInDoubtOnOneJobDelaysNoOther(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		write := newJobWrite("locked")
