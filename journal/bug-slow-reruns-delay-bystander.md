@@ -8,4 +8,6 @@
 - **Not chosen.** A lower threshold for slow queries only moves the problem to more, cheaper ones. A flow for each caller would let a herd take all
   processors. Round-robin by caller would give a caller with many queries one re-run per pass under repeated writes.
 - **Cost.** A re-run may be queued up to three more times. A flow with jobs at all four levels is entitled to a whole processor instead of a quarter.
+  In five alternating runs of `readset-bench hot --subscribers 20000 --herd-sockets 3000` on four cores of a busy machine, the last personalized delivery took
+  1.08 to 1.69 s for single writes, against 0.93 to 1.40 s at 9c81c87, and 1.13 to 1.42 s against 1.16 to 1.86 s for repeated ones. The builds also differ in other fixes.
 - **Tests.** `TestCostlyRerunsOfOneCallerDelayNoOtherReaderOfTheRow` in `internal/server/scheduler`.
