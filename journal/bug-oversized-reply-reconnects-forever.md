@@ -10,4 +10,4 @@
 
 **Cost.** One comparison for each push.
 
-**Test.** `TestResultThatCanNeverFitGetsAFinalError`.
+**Test.** `TestResultThatCanNeverFitGetsAnError`.

@@ -80,7 +80,7 @@ func TestIncompleteHandshakeIsReportedAsJSON(t *testing.T) {
 	require.Equal(t, errorcode.InvalidRequest, reply.Error.Code)
 }
 
-func TestResultThatCanNeverFitGetsAFinalError(t *testing.T) {
+func TestResultThatCanNeverFitGetsAnError(t *testing.T) {
 	s := startSmallServer(t)
 	socket := s.dial()
 	s.write("a", `"`+strings.Repeat("x", testBudgetBytes/5)+`"`)
@@ -88,4 +88,6 @@ func TestResultThatCanNeverFitGetsAFinalError(t *testing.T) {
 		socket.send(line)
 		socket.expectError(errorcode.LimitExceeded, "a third of --client-memory")
 	}
+	s.write("a", "1")
+	require.Equal(t, "1", string(socket.expect(protocol.TypeResult).Value), "the subscription stays open")
 }

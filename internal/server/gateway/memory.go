@@ -132,8 +132,9 @@ func checkOutputFits(memory *budget.Account, payloadBytes, heldBytes int) *funct
 
 // retainedValues are the values that a subscription keeps alive. The subscriber's lock guards them.
 type retainedValues struct {
-	slotValues   [2]*encodedValue // the slot's latest and sent, in any order
-	memberValues []*encodedValue  // the newest of each member of a group, which the scheduler keeps
+	slotValues     [2]*encodedValue // the slot's latest and sent, in any order
+	memberValues   []*encodedValue  // the newest of each member of a group, which the scheduler keeps
+	oversizedValue *encodedValue    // the newest, if it is too large to send; the scheduler keeps it too
 }
 
 // replaceValue holds next in place of *held. Either may be nil, and *held is nil after a refusal.
@@ -195,6 +196,10 @@ func (s *subscription) retainMemberValue(index int, value *encodedValue) *functi
 		return nil
 	}
 	return replaceValue(s.memory, &s.memberValues[index], value, s.getPurpose())
+}
+
+func (s *subscription) dropOversizedValue() {
+	_ = replaceValue(s.memory, &s.oversizedValue, nil, budget.ForUpdate) // only growth is refused
 }
 
 func (s *subscription) dropMemberValues() {

@@ -91,6 +91,7 @@ func (s *subscription) unbind() (handle schedulerHandle) {
 	s.discardUnsent()
 	s.dropUnusedValues()
 	s.dropMemberValues()
+	s.dropOversizedValue()
 	return handle
 }
 
@@ -209,11 +210,13 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 		return
 	}
 	s := b.subscription
-	var when urgency
-	failure := checkOutputFits(s.memory, len(value.text), len(value.text))
-	if failure == nil {
-		failure = s.retainValue(value)
+	if failure := checkOutputFits(s.memory, len(value.text), len(value.text)); failure != nil {
+		b.reportOversizedAndUnlock(value, failure)
+		return
 	}
+	s.dropOversizedValue()
+	var when urgency
+	failure := s.retainValue(value)
 	if failure == nil {
 		when, failure = s.setResult(value, label)
 	}
@@ -226,6 +229,19 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 		b.scheduleAdvance(s.awaitedLabel - label)
 	}
 	b.subscriber.notify(s, when)
+}
+
+// reportOversizedAndUnlock keeps the subscription open, since a later result may fit.
+func (b *binding) reportOversizedAndUnlock(value *encodedValue, failure *function.Error) {
+	s := b.subscription
+	if s.oversizedValue == nil {
+		s.failure, s.awaitsIdentity = failure, false
+	}
+	if replaceValue(s.memory, &s.oversizedValue, value, budget.ForSubscription) != nil {
+		b.subscriber.end(s, failure)
+		return
+	}
+	b.subscriber.notify(s, promptly)
 }
 
 // scheduleAdvance asks for another label once the cluster's timestamps have risen by distance. The caller holds the
