@@ -10,6 +10,6 @@
 
 **Rejected.** Reading every cell that parses as a number: in a field that also holds strings, that alters `007`, `+1555` and the list `1,2`.
 
-**Cost.** In such a field, `1,250.50` is a number where it was text. An export marks that text.
+**Cost.** In such a field, `980,5` between semicolons is a number where it was text. The first version also [took lists for numbers](bug-old-csv-export-changes-text.md).
 
 **Test.** `TestColumnOfSeveralKindsUsesTheDecimalSeparatorOfTheFile`.

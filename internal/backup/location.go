@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
-	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -23,6 +21,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/readset/readset/internal/durable"
+	"github.com/readset/readset/internal/idletimeout"
 )
 
 // Location holds the files of one backup. It is safe for concurrent use.
@@ -57,10 +56,11 @@ func ParseLocation(text string, options S3Options) (Location, error) {
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("an s3:// location needs --s3-endpoint as https://HOST[:PORT] or http://HOST[:PORT]")
 	}
-	transport, err := newTransport(endpoint.Scheme == "https", cmp.Or(options.Timeout, DefaultTimeout))
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
+	idletimeout.Apply(transport, cmp.Or(options.Timeout, DefaultTimeout))
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Transport: transport,
 		Creds:     credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
@@ -71,41 +71,6 @@ func ParseLocation(text string, options S3Options) (Location, error) {
 		return nil, fmt.Errorf("--s3-endpoint: %w", err)
 	}
 	return &bucket{client: client, name: bucketName, prefix: strings.Trim(prefix, "/")}, nil
-}
-
-func newTransport(isSecure bool, timeout time.Duration) (*http.Transport, error) {
-	transport, err := minio.DefaultTransport(isSecure)
-	if err != nil {
-		return nil, err
-	}
-	dial := transport.DialContext
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return idleTimeoutConn{connection, timeout}, nil
-	}
-	return transport, nil
-}
-
-// idleTimeoutConn fails after timeout without progress in either direction.
-type idleTimeoutConn struct {
-	net.Conn
-	timeout time.Duration
-}
-
-// extendDeadline fails only on a closed connection, which the next read or write reports.
-func (c idleTimeoutConn) extendDeadline() { _ = c.SetDeadline(time.Now().Add(c.timeout)) }
-
-func (c idleTimeoutConn) Read(buffer []byte) (int, error) {
-	c.extendDeadline()
-	return c.Conn.Read(buffer)
-}
-
-func (c idleTimeoutConn) Write(buffer []byte) (int, error) {
-	c.extendDeadline()
-	return c.Conn.Write(buffer)
 }
 
 // readFile fails for a file of more than maxBytes.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -71,5 +72,18 @@ func TestImportAndExportStopWhileAPipeBlocks(t *testing.T) {
 		root.SetOut(pipe)
 		require.ErrorIs(t, root.ExecuteContext(ctx), context.Canceled)
 		require.NoError(t, release.Err())
+	}
+}
+
+func TestImportAndExportFailOnASilentServer(t *testing.T) {
+	t.Chdir(t.TempDir())
+	defer func(original time.Duration) { transferIdleTimeout = original }(transferIdleTimeout)
+	transferIdleTimeout = 50 * time.Millisecond
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	defer time.AfterFunc(time.Minute, func() { _ = listener.Close() }).Stop()
+	for _, command := range []string{"import -", "export"} {
+		requireTranscript(t, "", fmt.Sprintf("$ readset %s --table notes --url http://%s\nreadset: …i/o timeout", command, listener.Addr()))
 	}
 }

@@ -40,6 +40,8 @@ func newImportCommand() *cobra.Command {
 			switch {
 			case isMerge && isReplace:
 				return errors.New("pass either --merge or --replace")
+			case importer.ShouldResume && importer.ShouldRestart:
+				return errors.New("pass either --resume or --restart")
 			case erasesOmitted && !isReplace:
 				return errors.New("--erase-omitted needs --replace")
 			case erasesOmitted:
@@ -69,6 +71,7 @@ func newImportCommand() *cobra.Command {
 				defer file.Close()
 				sources = append(sources, &source)
 			}
+			target.idleTimeout = transferIdleTimeout
 			importer.Send, importer.Report = target.sendRequest, newProgressPrinter(command.ErrOrStderr())
 			summaries, err := importer.Import(command.Context(), sources)
 			for index, summary := range summaries {
@@ -92,6 +95,8 @@ func newImportCommand() *cobra.Command {
 	command.Flags().BoolVar(&isMerge, "merge", false, "in rows that exist, set the fields that the file has and keep the others")
 	command.Flags().BoolVar(&isReplace, "replace", false, "overwrite rows that exist, unless they have a value in a field that the file omits")
 	command.Flags().BoolVar(&erasesOmitted, "erase-omitted", false, "let --replace erase the fields that the file omits")
+	command.Flags().BoolVar(&importer.ShouldResume, "resume", false, "skip the rows that an interrupted import has written, although it seems to have been undone")
+	command.Flags().BoolVar(&importer.ShouldRestart, "restart", false, "discard the progress of an interrupted import, and import every row")
 	command.Flags().BoolVar(&importer.IsDryRun, "dry-run", false, "check the files and write nothing")
 	return command
 }
@@ -142,7 +147,8 @@ func printImportSummary(output io.Writer, source *transfer.Source, summary trans
 		english.Plural(summary.CountRows(), "row", ""), verb, source.TableName,
 		humanize.Comma(int64(summary.InsertedCount)), humanize.Comma(int64(summary.UpdatedCount)), updateVerb, humanize.Comma(int64(summary.UnchangedCount)))
 	if summary.SkippedCount > 0 {
-		fmt.Fprintf(output, "%s: skipped %s that an interrupted import had written.\n", source.Name, english.Plural(summary.SkippedCount, "row", ""))
+		fmt.Fprintf(output, "%s: skipped %s that an interrupted import had written; %s changed or deleted since.\n", source.Name,
+			english.Plural(summary.SkippedCount, "row", ""), humanize.Comma(int64(summary.ChangedCount)))
 	}
 	if summary.TitleLineCount > 0 {
 		fmt.Fprintf(output, "%s: skipped %s above the header.\n", source.Name, english.Plural(summary.TitleLineCount, "line", ""))

@@ -11,20 +11,26 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/idletimeout"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 )
 
 // serverTarget is the subscription server that a command calls.
 type serverTarget struct {
-	url       string
-	token     string // the admin token or a JWT; may be empty
-	tlsConfig *tls.Config
+	url         string
+	token       string // the admin token or a JWT; may be empty
+	tlsConfig   *tls.Config
+	idleTimeout time.Duration // of sendRequest; 0 for none
 }
+
+// transferIdleTimeout outlasts the longest wait of a server for storage, in an import or export. Tests shorten it.
+var transferIdleTimeout = 2 * time.Minute
 
 // targetFlags select a serverTarget.
 type targetFlags struct {
@@ -91,6 +97,9 @@ func (t *serverTarget) sendRequest(ctx context.Context, method, path string, bod
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig, transport.DisableKeepAlives = t.tlsConfig, true
+	if t.idleTimeout > 0 {
+		idletimeout.Apply(transport, t.idleTimeout)
+	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", t.url, err)

@@ -58,11 +58,11 @@ func TestReadStopsBeforeALockAndWaitsOnlyAtItsFirstKey(t *testing.T) {
 func TestReadThatIgnoresLocksNamesThem(t *testing.T) {
 	runOnOneLeader(t, 4, func(c *testCluster) {
 		c.write("old", "n", "o", "p")
-		c.commitInDoubt("new", "o")
+		c.commitInDoubt("new", "p")
 		all := newSpan("m", "y").ToKV()
 		results, err := c.client.Read(c.getStamp(), []kv.ReadRange{{Span: all, IgnoresLocks: true}, {Span: all, IgnoresLocks: true, Limit: 1}}, timeout)
 		require.NoError(t, err)
-		require.Equal(t, "[{n old} {o old} {p old}] [o]", fmt.Sprintf("%s %s", results[0].Pairs, results[0].LockedKeys))
+		require.Equal(t, "[{n old} {o old} {p old}] [p]", fmt.Sprintf("%s %s", results[0].Pairs, results[0].LockedKeys))
 		require.Empty(t, results[1].LockedKeys)
 	})
 }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"errors"
 	"fmt"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -84,7 +85,7 @@ func (f cellFormat) allowsText(cell string) bool {
 func (f cellFormat) isNumeric(cell string) bool {
 	trimmed := strings.TrimSpace(cell)
 	return f.isOnly(value.Number) ||
-		f.Kinds.Has(value.Number) && isNumber(trimmed) && (separatedNumberPattern.MatchString(trimmed) || !f.allowsText(cell))
+		f.Kinds.Has(value.Number) && isNumber(trimmed) && (separatedNumberPattern.MatchString(trimmed) && net.ParseIP(trimmed) == nil || !f.allowsText(cell))
 }
 
 func (f cellFormat) needsMarker(text string) bool {
@@ -120,8 +121,8 @@ func (f cellFormat) format(field value.Value) string {
 	return string(field.AppendJSON(nil))
 }
 
-// parse converts a cell. parseNumber applies the file's decimal separator.
-func (f cellFormat) parse(cell string, parseNumber func(string) (float64, error)) (value.Value, error) {
+// parse converts a cell. parseNumeric applies the file's decimal separator.
+func (f cellFormat) parse(cell string, parseNumeric func(cell string, allowsText bool) (value.Value, error)) (value.Value, error) {
 	trimmed := strings.TrimSpace(cell)
 	isText := f.Kinds.Has(value.String)
 	switch {
@@ -132,11 +133,7 @@ func (f cellFormat) parse(cell string, parseNumber func(string) (float64, error)
 	case !isText && f.Kinds.Has(value.Null) && strings.EqualFold(trimmed, "null"):
 		return value.Value{Kind: value.Null}, nil
 	case f.isNumeric(cell):
-		number, err := parseNumber(trimmed)
-		if errors.Is(err, errOtherSeparator) && strings.Contains(cell, ",") && f.allowsText(cell) {
-			return value.NewString(cell), nil // such as the list 1,2
-		}
-		return value.NewNumber(number), err
+		return parseNumeric(cell, f.allowsText(cell))
 	case isText:
 		if parsed, isOtherKind := f.parseOtherKind(cell); isOtherKind {
 			return parsed, nil

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize/english"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
@@ -30,6 +31,7 @@ type csvReader struct {
 	headerProblems []problem // until the first readRow
 	lacksColumn    bool      // so no row is complete
 	isEnded        bool      // the remaining records belong to another header
+	decimal        string    // --decimal, or else the result of detectDecimalSeparator
 	decimalErr     error
 }
 
@@ -38,7 +40,7 @@ func newCSVReader(source *Source) (*csvReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &csvReader{source: source}
+	r := &csvReader{source: source, decimal: source.DecimalSeparator}
 	if r.header, err = findHeader(input, source); err != nil {
 		return nil, err
 	}
@@ -167,12 +169,13 @@ func (r *csvReader) convertCells(cells []string, lineNumber int) row {
 	converted := row{lineNumber: lineNumber, fields: make([]value.Value, len(r.source.table.Columns)), isIncomplete: r.lacksColumn}
 	for position, cell := range cells {
 		var err error
+		converted.byteCount += len(r.header.cells[position]) + len(cell)
 		switch format := r.formats[position]; {
 		case !utf8.ValidString(cell):
 			err = r.source.newEncodingError()
 		case format.Column != nil:
 			field := &converted.fields[format.ID]
-			if *field, err = format.parse(cell, r.parseNumber); err != nil {
+			if *field, err = format.parse(cell, r.parseNumeric); err != nil {
 				*field, err = value.Value{}, fmt.Errorf("field %q: %w", format.Name, err)
 			} else {
 				err = r.source.checkField(format.Column, field)
@@ -196,19 +199,47 @@ func (r *csvReader) listColumnNames() (names []string) {
 	return names
 }
 
-func (r *csvReader) parseNumber(text string) (float64, error) {
+func (r *csvReader) getDecimalSeparator() (string, error) {
+	if r.decimal == "" && r.decimalErr == nil {
+		r.decimal, r.decimalErr = r.detectDecimalSeparator()
+	}
+	return r.decimal, r.decimalErr
+}
+
+// parseNumeric converts a cell for which cellFormat.isNumeric holds.
+func (r *csvReader) parseNumeric(cell string, allowsText bool) (value.Value, error) {
+	text := strings.TrimSpace(cell)
 	if integer, err := strconv.ParseInt(text, 10, 53); err == nil {
-		return float64(integer), nil
+		return value.NewNumber(float64(integer)), nil
 	}
-	if decimal := &r.source.DecimalSeparator; *decimal == "" && strings.ContainsAny(text, ".,") && isNumber(text) {
-		if r.decimalErr == nil {
-			*decimal, r.decimalErr = r.detectDecimalSeparator()
-		}
-		if r.decimalErr != nil {
-			return 0, r.decimalErr
+	if allowsText {
+		return r.parseNumberOrText(cell, text)
+	}
+	if r.decimal == "" && strings.ContainsAny(text, ".,") && isNumber(text) {
+		if _, err := r.getDecimalSeparator(); err != nil {
+			return value.Value{}, err
 		}
 	}
-	return numberFormats[cmp.Or(r.source.DecimalSeparator, ".")].parse(text)
+	number, err := numberFormats[cmp.Or(r.decimal, ".")].parse(text)
+	return value.NewNumber(number), err
+}
+
+// parseNumberOrText takes grouped digits for a number only with --decimal, since they may as well be a list or a code.
+func (r *csvReader) parseNumberOrText(cell, text string) (value.Value, error) {
+	decimal, err := r.getDecimalSeparator()
+	if decimal = cmp.Or(decimal, findDecimalSeparator(text)); decimal == "" {
+		return value.Value{}, err
+	}
+	number, err := numberFormats[decimal].parse(text)
+	isAmbiguous := err == nil && r.source.DecimalSeparator == "" && strings.ContainsAny(strings.Replace(text, decimal, "", 1), ".,")
+	isExportDialect := r.source.DecimalSeparator == "" && r.header.delimiter == ',' && decimal == "."
+	switch {
+	case (isExportDialect || errors.Is(err, errOtherSeparator)) && !jsontext.Value(text).IsValid():
+		return value.NewString(cell), nil
+	case isAmbiguous:
+		return value.Value{}, fmt.Errorf("it may be text, or a number with grouped digits; put %s before text, or pass --decimal %q", textMarker, decimal)
+	}
+	return value.NewNumber(number), err
 }
 
 // detectDecimalSeparator returns the separator of the file's first unambiguous number; a number that
@@ -226,13 +257,10 @@ func (r *csvReader) detectDecimalSeparator() (string, error) {
 		}
 		for position, cell := range next.cells[:min(len(next.cells), len(r.formats))] {
 			format := r.formats[position]
-			if format.Column == nil || !strings.ContainsAny(cell, ".,") || !format.isNumeric(cell) {
+			if format.Column == nil || !strings.ContainsAny(cell, ".,") || !format.isNumeric(cell) || format.allowsText(cell) {
 				continue
 			}
-			decimal := findDecimalSeparator(strings.TrimSpace(cell))
-			if decimal == string(r.header.delimiter) && format.allowsText(cell) {
-				continue // in a comma-separated file, "1,2" is more likely a list
-			} else if decimal != "" {
+			if decimal := findDecimalSeparator(strings.TrimSpace(cell)); decimal != "" {
 				return decimal, nil
 			}
 			hasComma = hasComma || strings.Contains(cell, ",")

@@ -180,10 +180,14 @@ func TestColumnOfSeveralKindsUsesTheDecimalSeparatorOfTheFile(t *testing.T) {
 	for _, c := range []struct{ otherKind, decimal, content, expected string }{
 		{literal, ",", "id;rate\na;1.250", `"rate":1250}`},
 		{boolean, ",", "id;rate\na;1 250,5", `"rate":1250.5}`},
-		{text, "", "id;rate\na;12.000\nb;980,5", `"rate":12000}`},
+		{text, ",", "id;rate\na;12.000", `"rate":12000}`},
+		{text, "", "id;rate\na;980,5", `"rate":980.5}`},
+		{text, "", "id;rate\na;1.250,5", "it may be text"},
+		{text, ",", "id;rate\na;192.168.100.200", `"rate":"192.168.100.200"}`},
 		{text, "", "id;rate\na;1.250", "pass --decimal"},
 		{text, ",", "id;rate\na;1.5", "this number has the other"},
-		{text, "", "id,rate\na,\"1,250.50\"", `"rate":1250.5}`},
+		{text, ".", "id,rate\na,\"1,250.50\"", `"rate":1250.5}`},
+		{text, "", "id,rate\na,\"101,102,103\"", `"rate":"101,102,103"}`},
 		{text, "", "id,rate\na,\"1,2\"", `"rate":"1,2"}`},
 		{text, "", "id,rate\na,0901.21", `"rate":"0901.21"}`},
 	} {
@@ -191,6 +195,11 @@ func TestColumnOfSeveralKindsUsesTheDecimalSeparatorOfTheFile(t *testing.T) {
 		rows, err := readRows(defineTable(t, fields), Source{DecimalSeparator: c.decimal}, c.content)
 		require.Contains(t, fmt.Sprint(rows, err), c.expected, c.content)
 	}
+}
+
+func TestCellThatMayBeTextDoesNotSettleTheDecimalSeparator(t *testing.T) {
+	_, err := readRows(defineTable(t, textFields+`,{"name":"rate","validator":{"type":"number"}}`), Source{}, "id\tmiles\trate\na\t1,2\t1.125")
+	require.ErrorContains(t, err, `"1.125": field "rate": no number in the file shows`)
 }
 
 func TestTextIsStoredAsWrittenOrRefused(t *testing.T) {
@@ -267,4 +276,20 @@ func FuzzReadRows(f *testing.F) {
 			require.Equal(t, rows, repeated)
 		}
 	})
+}
+
+func TestBatchesDoNotDependOnTheSchema(t *testing.T) {
+	content := "id,note\n" + strings.Repeat(strings.Repeat("x", 1100)+",\n", batchRowCount)
+	var rowCounts []int
+	for _, isOptional := range []bool{false, true} {
+		definition := defineTable(t, fmt.Sprintf(`,{"name":"note","validator":{"type":"string"},"optional":%t}`, isOptional))
+		source := Source{table: compileTable(definition), Content: io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))}
+		rows, err := source.openRows()
+		require.NoError(t, err)
+		first, err := (&importPass{source: &source}).readBatch(t.Context(), rows)
+		require.NoError(t, err)
+		rowCounts = append(rowCounts, len(first.lineNumbers))
+	}
+	require.Less(t, rowCounts[0], batchRowCount)
+	require.Equal(t, rowCounts[0], rowCounts[1])
 }

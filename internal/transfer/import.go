@@ -47,6 +47,8 @@ type Importer struct {
 	Mode bulk.Mode
 	// IsDryRun stops after the check.
 	IsDryRun bool
+	// ShouldResume skips the rows of an interrupted import even if it seems undone. ShouldRestart skips none.
+	ShouldResume, ShouldRestart bool
 	// Report is called after each batch, by one goroutine at a time.
 	Report func(Progress)
 }
@@ -89,11 +91,15 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 			source.table, source.mode = compileTable(declared), i.Mode
 			err := source.describeRun(declared, sources[:index])
 			if err == nil {
+				err = i.findRun(ctx, source)
+			}
+			if err == nil {
 				err = check.run(ctx)
 			}
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w. Nothing was imported", source.Name, err)
 			}
+			check.problems.add(i.checkResumption(source, check.summary)...)
 		}
 		summaries[index], problemCount, report = check.summary, problemCount+check.problems.count, append(report, check.listProblems()...)
 	}
@@ -106,7 +112,10 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 	runs := make([]bulk.Run, len(sources))
 	for index := range sources {
 		write := importPass{Importer: i, source: sources[index]}
-		err := write.run(ctx)
+		err := i.startRun(ctx, sources[index], sources[:index])
+		if err == nil {
+			err = write.run(ctx)
+		}
 		if actual, expected := write.summary.CountRows(), summaries[index].CountRows(); err == nil && actual != expected {
 			write.problems.add(newProblem(0, "%d rows were read, but %d were checked", actual, expected))
 		}

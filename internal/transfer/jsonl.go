@@ -44,7 +44,7 @@ func (r *jsonReader) convertLine(line []byte) row {
 	if err != nil {
 		return row{problems: []problem{newProblem(r.lineNumber, "%v", err)}}
 	}
-	converted := row{lineNumber: r.lineNumber, fields: make([]value.Value, len(table.Columns))}
+	converted := row{lineNumber: r.lineNumber, byteCount: len(line), fields: make([]value.Value, len(table.Columns))}
 	for _, member := range members {
 		switch column := table.FindColumn(member.Name); {
 		case r.source.isIgnored(member.Name, column):

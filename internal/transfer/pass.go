@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,7 @@ type importPass struct {
 	request        bulk.ImportRequest // without Part
 	ids            table.IDSequence
 	lastLineNumber int
+	epoch          atomic.Uint64 // the last bulk.ImportResult.RequiredEpoch
 	problems       problemLog
 
 	mutex   sync.Mutex
@@ -77,11 +79,6 @@ func (p *importPass) run(ctx context.Context) error {
 	if err != nil {
 		return p.addProblems(newProblem(0, "%v", err))
 	}
-	if run := &p.source.run; run.StartTimestamp == 0 {
-		if err := p.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: *run, IsDryRun: p.isCheck()}, nil, run); err != nil {
-			return err
-		}
-	}
 	p.request = bulk.ImportRequest{Run: p.source.run, Mode: p.Mode, IsDryRun: p.isCheck()}
 	if reader, isCSV := rows.(*csvReader); isCSV {
 		p.summary.TitleLineCount, p.lastLineNumber, p.request.Columns = reader.header.lineNumber-1, reader.header.lineNumber, reader.listColumnNames()
@@ -109,7 +106,8 @@ func (p *importPass) run(ctx context.Context) error {
 func (p *importPass) readBatch(ctx context.Context, rows rowReader) (next batch, err error) {
 	target := p.source.table
 	var encoded value.Row
-	for len(next.lineNumbers) < batchRowCount && len(next.lines) < batchBytes && ctx.Err() == nil {
+	// The end of a batch depends on the file alone, so that a resumed import has the same batches under any schema.
+	for byteCount := 0; len(next.lineNumbers) < batchRowCount && byteCount < batchBytes && ctx.Err() == nil; {
 		current, err := rows.readRow()
 		if err != nil && !errors.Is(err, io.EOF) {
 			p.problems.add(newProblem(0, "after line %d: %v", p.lastLineNumber, err))
@@ -118,7 +116,7 @@ func (p *importPass) readBatch(ctx context.Context, rows rowReader) (next batch,
 		if err != nil {
 			return next, err
 		}
-		if current.fields != nil {
+		if byteCount += current.byteCount; current.fields != nil {
 			p.lastLineNumber = current.lineNumber
 			p.checkKey(&current)
 		}
@@ -163,11 +161,7 @@ func (p *importPass) checkKey(current *row) {
 // sendBatch splits rows that are too much for one transaction. Their size does not tell, since the
 // index entries and the stored rows count too.
 func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
-	request := p.request
-	request.Part = rows.part
-	request.Part.RequestID = rand.Text()
-	var result bulk.ImportResult
-	err := p.postRequest(ctx, bulk.ImportPath, request, rows.lines, &result)
+	result, err := p.postBatch(ctx, rows)
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == errorcode.LimitExceeded && len(rows.lineNumbers) > 1 {
 		first, second := rows.split()
 		if err := p.sendBatch(ctx, first); err != nil {
@@ -187,12 +181,31 @@ func (p *importPass) sendBatch(ctx context.Context, rows batch) error {
 	total.UpdatedCount += result.UpdatedCount
 	total.UnchangedCount += result.UnchangedCount
 	total.SkippedCount += result.SkippedCount
+	total.ChangedCount += result.ChangedCount
 	progress := Progress{Phase: "Writing", Name: p.source.Name, RowCount: total.CountRows()}
 	if p.isCheck() {
 		progress.Phase = "Checking"
 	}
 	p.Report(progress)
 	return err
+}
+
+func (p *importPass) postBatch(ctx context.Context, rows batch) (bulk.ImportResult, error) {
+	if len(rows.lines) > maxLineBytes+1 {
+		return bulk.ImportResult{}, protocol.NewError(errorcode.LimitExceeded, "the rows exceed %d bytes", maxLineBytes)
+	}
+	request := p.request
+	request.Part = rows.part
+	request.Part.RequestID = rand.Text()
+	for {
+		var result bulk.ImportResult
+		request.Run.Epoch = max(request.Run.Epoch, p.epoch.Load())
+		if err := p.postRequest(ctx, bulk.ImportPath, request, rows.lines, &result); err != nil || result.RequiredEpoch == 0 {
+			return result, err
+		}
+		request.Run.Epoch = result.RequiredEpoch
+		p.epoch.Store(result.RequiredEpoch)
+	}
 }
 
 func (b batch) split() (first, second batch) {

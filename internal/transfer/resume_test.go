@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -48,7 +49,11 @@ func deliverBatch(send sendBatch) (io.ReadCloser, error) { return send() }
 
 // importLoads passes each request that writes rows to intercept. The file has a new modification time, as standard input does.
 func (d *database) importLoads(mode bulk.Mode, content string, intercept func(sendBatch) (io.ReadCloser, error)) ([]transfer.ImportSummary, error) {
-	importer := transfer.Importer{Mode: mode, Report: func(transfer.Progress) {}}
+	return d.runImporter(transfer.Importer{Mode: mode}, content, intercept)
+}
+
+func (d *database) runImporter(importer transfer.Importer, content string, intercept func(sendBatch) (io.ReadCloser, error)) ([]transfer.ImportSummary, error) {
+	importer.Report = func(transfer.Progress) {}
 	importer.Send = func(_ context.Context, method, path string, reader io.Reader) (io.ReadCloser, error) {
 		body, _ := io.ReadAll(reader)
 		send := func() (io.ReadCloser, error) { return d.send(d.Context(), method, path, bytes.NewReader(body)) }
@@ -128,7 +133,9 @@ func TestInterruptedImportResumesWithoutUndoingWrites(t *testing.T) {
 			require.Less(t, len(claimed), c.rowCount)
 			d.store.Write(kv.Pair{Key: claimed[0].Key})
 
-			summaries, err := d.importLoads(c.mode, content, deliverBatch)
+			_, err := d.importLoads(c.mode, content, deliverBatch)
+			require.ErrorContains(t, err, "pass --resume", "every written row has changed")
+			summaries, err := d.runImporter(transfer.Importer{Mode: c.mode, ShouldResume: true}, content, deliverBatch)
 			require.NoError(t, err)
 			rows, claimedCount := d.readPairs(loads.Primary), 0
 			for _, row := range rows {
@@ -151,7 +158,7 @@ func TestFinishedImportLeavesNoProgress(t *testing.T) {
 	progress := kv.Span{Start: []byte{kv.CatalogPrefix, 'i'}, End: []byte{kv.CatalogPrefix, 'j'}}
 	results, err := d.store.Read(d.store.GetNewestStamp(), []kv.ReadRange{{Span: progress}}, time.Minute)
 	require.NoError(t, err)
-	require.Empty(t, results[0].Pairs)
+	require.Len(t, results[0].Pairs, 1, "only the table's epoch remains")
 }
 
 func TestImportIsRefusedAfterThePrimaryKeyChanged(t *testing.T) {
@@ -163,4 +170,49 @@ func TestImportIsRefusedAfterThePrimaryKeyChanged(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "changed the primary key")
 	require.Empty(t, after.readPairs(loads.Primary))
+}
+
+func TestInterruptedImportResumesByItselfUnlessItMayBeUndone(t *testing.T) {
+	content := formatLoads(1100, "open")
+	for _, isSuperseded := range []bool{false, true} {
+		d, loads := startLoads(t, []string{"id"}, 0)
+		d.interruptImport(bulk.Merge, content, 1)
+		d.store.Write(kv.Pair{Key: d.readPairs(loads.Primary)[0].Key})
+		expectedCount := 1099
+		if isSuperseded {
+			_, err := d.importLoads(bulk.Merge, "id,status\nother,open", deliverBatch)
+			require.NoError(t, err)
+			_, err = d.importLoads(bulk.Merge, content, deliverBatch)
+			require.ErrorContains(t, err, "of which 1 were changed or deleted")
+			expectedCount = 1101
+		}
+		_, err := d.runImporter(transfer.Importer{Mode: bulk.Merge, ShouldRestart: isSuperseded}, content, deliverBatch)
+		require.NoError(t, err)
+		require.Len(t, d.readPairs(loads.Primary), expectedCount)
+	}
+}
+
+func TestLaterImportVoidsOnlyTheBatchesOfEndedCommands(t *testing.T) {
+	d, loads := startLoads(t, []string{"id"}, 0)
+	var sendLate sendBatch
+	_, err := d.importLoads(bulk.Merge, formatLoads(3, "open"), func(send sendBatch) (io.ReadCloser, error) {
+		sendLate = send
+		return nil, errors.New("interrupted")
+	})
+	require.Error(t, err)
+	importOther := sync.OnceValues(func() ([]transfer.ImportSummary, error) {
+		return d.importLoads(bulk.Add, "id,status\nother,open", deliverBatch)
+	})
+	_, err = d.importLoads(bulk.Merge, formatLoads(4, "open"), func(send sendBatch) (io.ReadCloser, error) {
+		if _, err := importOther(); err != nil {
+			return nil, err
+		}
+		return send()
+	})
+	require.NoError(t, err)
+	claimed := d.claimLoads(loads)
+	require.Len(t, claimed, 5)
+	body, err := sendLate()
+	require.NoError(t, errors.Join(err, body.Close()))
+	require.Equal(t, claimed, d.readPairs(loads.Primary))
 }

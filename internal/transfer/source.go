@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
@@ -55,10 +56,12 @@ type Source struct {
 	SkippedLineCount int         // of lines above the CSV header that are not checked
 	Accepted         []Ambiguity // records of these kinds are rows
 
-	table         *schema.Table
-	mode          bulk.Mode
-	run           bulk.Run
-	contentDigest []byte
+	table              *schema.Table
+	mode               bulk.Mode
+	run                bulk.Run
+	contentDigest      []byte
+	discardedTimestamp kv.Timestamp // see bulk.StartRequest
+	isSuperseded       bool         // another command has imported into the table since run was interrupted
 }
 
 // maxLineBytes limits a row in a file, and as JSON. It leaves room for the rest of a request.
@@ -67,6 +70,7 @@ const maxLineBytes = bulk.MaxImportBytes - 2*batchBytes
 // row is a record of a file, or only the problems of a part that is none.
 type row struct {
 	lineNumber   int
+	byteCount    int           // in the file, with the names of its fields
 	fields       []value.Value // by column id; one that could not be parsed is Absent
 	problems     []problem
 	isIncomplete bool // for a reason that is reported with the header

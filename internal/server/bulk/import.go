@@ -55,8 +55,12 @@ type ImportResult struct {
 	UpdatedCount   int `json:"updatedCount"`
 	UnchangedCount int `json:"unchangedCount"`
 	// SkippedCount is the number of rows that an earlier command of the run has written.
-	SkippedCount int       `json:"skippedCount"`
-	Refusals     []Refusal `json:"refusals,omitempty"`
+	SkippedCount int `json:"skippedCount"`
+	// ChangedCount is the number of those that are deleted or differ from the file. Only a dry run counts them.
+	ChangedCount int `json:"changedCount"`
+	// RequiredEpoch, if not 0, means that nothing was written, and that the request needs it as its Run.Epoch.
+	RequiredEpoch uint64    `json:"requiredEpoch,omitzero"`
+	Refusals      []Refusal `json:"refusals,omitempty"`
 }
 
 // Refusal is a row that cannot be written.
@@ -112,28 +116,43 @@ func (s *Service) importRows(parameters *ImportRequest, lines [][]byte, snapshot
 	batchKey := run.getBatchKey(runKey, part)
 	stored, runErr := loadRecord[Run](snapshot, runKey)
 	record, err := loadRecord[batchRecord](snapshot, batchKey)
-	switch err = cmp.Or(runErr, err); {
+	epoch, epochErr := loadRecord[uint64](snapshot, getEpochKey(target))
+	switch err = cmp.Or(runErr, epochErr, err); {
 	case err != nil:
 		return ImportResult{}, nil, err
 	case run.StartTimestamp == 0 && !parameters.IsDryRun:
 		return ImportResult{}, nil, function.NewError(errorcode.InvalidRequest, "a request that writes needs a run from %s", StartPath)
 	case run.StartTimestamp != 0 && run.StartTimestamp != stored.StartTimestamp:
-		return ImportResult{}, nil, function.NewError(errorcode.RequestExpired, "another command has finished the import of this file")
+		return ImportResult{}, nil, function.NewError(errorcode.RequestExpired, "another command has finished or restarted the import of this file")
 	case record.RowCount > 0 && record.RequestID == part.RequestID:
 		return record.Result, nil, errNoCommit
+	case run.Epoch != epoch && !parameters.IsDryRun:
+		return ImportResult{RequiredEpoch: epoch}, nil, errNoCommit
 	}
+	skippedCount := min(max(record.RowCount-part.RowOffset, 0), len(lines))
+	result, writes, err := applyRows(parameters, target, snapshot, lines, skippedCount)
+	if err == nil && parameters.IsDryRun && skippedCount > 0 {
+		var skipped ImportResult
+		skipped, _, err = applyRows(parameters, target, snapshot, lines[:skippedCount], 0)
+		result.ChangedCount = skippedCount - skipped.UnchangedCount
+	}
+	if err != nil || len(result.Refusals) > 0 || skippedCount == len(lines) || parameters.IsDryRun {
+		return result, nil, cmp.Or(err, errNoCommit)
+	}
+	encoded, err := json.Marshal(batchRecord{RowCount: part.RowOffset + len(lines), RequestID: part.RequestID, Result: result})
+	return result, slices.Insert(writes, 0, kv.Pair{Key: batchKey, Value: encoded}), err
+}
+
+// applyRows returns the writes of the lines after the first skippedCount.
+func applyRows(parameters *ImportRequest, target *schema.Table, snapshot function.Snapshot, lines [][]byte, skippedCount int) (ImportResult, []kv.Pair, error) {
 	batch, err := openBatch(parameters, target, snapshot)
 	if err != nil {
 		return ImportResult{}, nil, err
 	}
-	batch.result.SkippedCount = min(max(record.RowCount-part.RowOffset, 0), len(lines))
-	limitErr := batch.writeRows(lines[batch.result.SkippedCount:])
+	batch.result.SkippedCount = skippedCount
+	limitErr := batch.writeRows(lines[skippedCount:])
 	outcome, err := batch.session.Finish(nil, nil)
-	if err = cmp.Or(err, limitErr); err != nil || len(batch.result.Refusals) > 0 || batch.result.SkippedCount == len(lines) || parameters.IsDryRun {
-		return batch.result, nil, cmp.Or(err, errNoCommit)
-	}
-	encoded, err := json.Marshal(batchRecord{RowCount: part.RowOffset + len(lines), RequestID: part.RequestID, Result: batch.result})
-	return batch.result, slices.Insert(outcome.Writes, 0, kv.Pair{Key: batchKey, Value: encoded}), err
+	return batch.result, outcome.Writes, cmp.Or(err, limitErr)
 }
 
 // importBatch is one attempt of a request's transaction.

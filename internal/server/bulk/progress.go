@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -31,12 +32,25 @@ type Run struct {
 	KeyTime time.Time `json:"keyTime"`
 	// StartTimestamp distinguishes the runs of one file. It is 0 until the run is stored.
 	StartTimestamp kv.Timestamp `json:"startTimestamp"`
+	// Epoch is that of the table when a command last started or resumed the run. Each command raises the epoch of its tables,
+	// and a batch commits only with the current one. A live command sends its batch again; that of an ended one is void.
+	Epoch uint64 `json:"epoch"`
 }
 
 // StartRequest asks for the stored run with the Table and Digest of Run. If there is none, it stores Run, unless IsDryRun.
 type StartRequest struct {
-	Run      Run  `json:"run"`
-	IsDryRun bool `json:"isDryRun"`
+	Run         Run  `json:"run"`
+	IsDryRun    bool `json:"isDryRun"`
+	RaisesEpoch bool `json:"raisesEpoch"`
+	// DiscardedTimestamp is the StartTimestamp of a stored run that Run replaces, or 0.
+	DiscardedTimestamp kv.Timestamp `json:"discardedTimestamp"`
+}
+
+// StartResult answers a StartRequest.
+type StartResult struct {
+	Run Run `json:"run"`
+	// TableEpoch differs from Run.Epoch if another command has imported into the table since.
+	TableEpoch uint64 `json:"tableEpoch"`
 }
 
 // BatchPart locates the rows of a request in their file. The parts of one batch are sent in order.
@@ -72,7 +86,11 @@ func (s *Service) locateRun(run *Run, at kv.Stamp) ([]byte, *schema.Table, error
 	if !slices.Equal(current.Definition.FindTable(run.Table).PrimaryKey, run.PrimaryKey) {
 		return nil, nil, function.NewError(errorcode.InvalidRequest, "a deploy has changed the primary key of table %q during the import", run.Table)
 	}
-	return slices.Concat([]byte{kv.CatalogPrefix, 'i'}, target.Primary.GetSpan().Start, run.Digest), target, nil
+	return slices.Concat(getEpochKey(target), run.Digest), target, nil
+}
+
+func getEpochKey(target *schema.Table) []byte {
+	return slices.Concat([]byte{kv.CatalogPrefix, 'i'}, target.Primary.GetSpan().Start)
 }
 
 func (r *Run) getBatchPrefix(runKey []byte) []byte {
@@ -112,27 +130,45 @@ func (s *Service) serveStart(writer http.ResponseWriter, request *http.Request) 
 	if err := readRequest(writer, request, &parameters); err != nil {
 		return err
 	}
-	run := parameters.Run
+	var result StartResult
+	var discardedPrefix []byte
+	created := parameters.Run
 	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
-		key, _, err := s.locateRun(&run, at)
+		key, target, err := s.locateRun(&created, at)
 		if err != nil {
 			return nil, err
 		}
-		stored, err := loadRecord[Run](snapshot, key)
-		if stored.StartTimestamp != 0 {
-			run = stored
+		run, runErr := loadRecord[Run](snapshot, key)
+		epoch, err := loadRecord[uint64](snapshot, getEpochKey(target))
+		if err = cmp.Or(runErr, err); err != nil {
+			return nil, err
 		}
-		if err != nil || stored.StartTimestamp != 0 || parameters.IsDryRun {
-			return nil, cmp.Or(err, errNoCommit)
+		if !parameters.IsDryRun {
+			created.StartTimestamp = cmp.Or(created.StartTimestamp, at.Timestamp) // any attempt may be the one that commits
 		}
-		run.StartTimestamp = cmp.Or(run.StartTimestamp, at.Timestamp) // any attempt may be the one that commits
-		encoded, err := json.Marshal(run)
-		return []kv.Pair{{Key: key, Value: encoded}}, err
+		if run.StartTimestamp == 0 || run.StartTimestamp == parameters.DiscardedTimestamp {
+			run = created
+		}
+		if result = (StartResult{run, epoch}); parameters.IsDryRun {
+			return nil, errNoCommit
+		}
+		var writes []kv.Pair
+		if parameters.RaisesEpoch {
+			epoch++
+			writes = append(writes, kv.Pair{Key: getEpochKey(target), Value: strconv.AppendUint(nil, epoch, 10)})
+		}
+		result.Run.Epoch, result.TableEpoch = epoch, epoch
+		discardedPrefix = (&Run{StartTimestamp: parameters.DiscardedTimestamp}).getBatchPrefix(key)
+		encoded, err := json.Marshal(result.Run)
+		return append(writes, kv.Pair{Key: key, Value: encoded}), err
 	})
+	if err == nil && parameters.DiscardedTimestamp != 0 {
+		err = s.deletePrefix(discardedPrefix)
+	}
 	if err != nil && !errors.Is(err, errNoCommit) {
 		return err
 	}
-	gateway.WriteJSON(writer, run)
+	gateway.WriteJSON(writer, result)
 	return nil
 }
 

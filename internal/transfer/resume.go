@@ -1,0 +1,41 @@
+package transfer
+
+import (
+	"context"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/readset/readset/internal/server/bulk"
+)
+
+// findRun sets source.run to the unfinished run that the source resumes, if there is one.
+func (i *Importer) findRun(ctx context.Context, source *Source) error {
+	var found bulk.StartResult
+	if err := i.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: source.run, IsDryRun: true}, nil, &found); err != nil {
+		return err
+	}
+	if source.run, source.isSuperseded = found.Run, found.Run.Epoch != found.TableEpoch; i.ShouldRestart {
+		source.discardedTimestamp, source.run.StartTimestamp = found.Run.StartTimestamp, 0
+	}
+	return nil
+}
+
+// checkResumption refuses to skip rows that an operator may have undone, rather than the app changed: all of them differ
+// from the file, or some do after another import.
+func (i *Importer) checkResumption(source *Source, checked ImportSummary) []problem {
+	if i.ShouldResume || checked.ChangedCount == 0 || checked.ChangedCount < checked.SkippedCount && !source.isSuperseded {
+		return nil
+	}
+	return []problem{newProblem(0, "an interrupted import of this file wrote %s, of which %d were changed or deleted since; "+
+		"pass --resume to leave them as they are, or --restart to import every row", english.Plural(checked.SkippedCount, "row", ""), checked.ChangedCount)}
+}
+
+// startRun stores source.run. The first source of a table voids the batches that ended commands have left in flight.
+func (i *Importer) startRun(ctx context.Context, source *Source, earlier []*Source) error {
+	isFirst := !slices.ContainsFunc(earlier, func(other *Source) bool { return other.TableName == source.TableName })
+	var started bulk.StartResult
+	err := i.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: source.run, RaisesEpoch: isFirst, DiscardedTimestamp: source.discardedTimestamp}, nil, &started)
+	source.run = started.Run
+	return err
+}
