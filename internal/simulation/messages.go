@@ -77,7 +77,7 @@ var (
 	confirmations     = newRaftKind("confirmations", raftpb.MsgHeartbeatResp, raftpb.MsgAppResp)
 	snapshotChunks    = messageKind{"snapshot chunks", func(message *wire.Message) bool { return len(message.GetPeerBatch().GetSnapshotChunks()) > 0 }}
 	membershipChanges = newEntryKind("membership changes", func(entry *wire.LogEntry) bool { return raftpb.EntryType(entry.Type) != raftpb.EntryNormal })
-	removals          = newEntryKind("removals", func(entry *wire.LogEntry) bool { return isMembershipChange(entry, raftpb.ConfChangeRemoveNode) })
+	removals          = newEntryKind("removals", isRemoval)
 	promotions        = newEntryKind("promotions", func(entry *wire.LogEntry) bool { return isMembershipChange(entry, raftpb.ConfChangeAddNode) })
 	tooOldAnswers     = messageKind{"answers of TOO_OLD", func(message *wire.Message) bool {
 		return message.GetRecoveryAnswer().GetState().GetState() == wire.TransactionState_TOO_OLD
@@ -243,4 +243,8 @@ func isMembershipChange(entry *wire.LogEntry, changeType raftpb.ConfChangeType) 
 	}
 	change := &raftpb.ConfChange{}
 	return raftpb.EntryType(entry.Type) == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, change) == nil && change.GetType() == changeType
+}
+
+func isRemoval(entry *wire.LogEntry) bool {
+	return isMembershipChange(entry, raftpb.ConfChangeRemoveNode)
 }

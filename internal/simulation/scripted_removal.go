@@ -13,15 +13,24 @@ import (
 // startRemoval replaces b by d among the idle rows' voters, and returns as a sends the entry that removes b. No other region has
 // a replica on a.
 func (w *world) startRemoval() (l layout, endOutage func()) {
+	l, endOutage = w.prepareRemoval()
+	w.proposeRemoval(l)
+	return l, endOutage
+}
+
+func (w *world) prepareRemoval() (l layout, endOutage func()) {
 	l = w.arrangeRegions()
 	endOutage = w.beginOutage(history.Outage{})
 	w.moveRegion(wire.SystemRegionID, l.e, l.b, l.c)
 	w.moveRegion(w.findRegion([]byte{0}).Region.Id, l.b, l.e, l.c)
 	w.stopMutators()
 	w.sleep(time.Second)
+	return l, endOutage
+}
+
+func (w *world) proposeRemoval(l layout) {
 	w.process.Go(func() { w.logger.Info("move ended", "error", w.tryMove(l.rowRegionID, time.Second, l.a, l.c, l.d)) })
 	w.requireMessage(messageFilter{removals, l.a.address, anyAddress})
-	return l, endOutage
 }
 
 // requireFailover requires that the rows have a leader within the bound on mutation delays.
@@ -34,9 +43,17 @@ func (w *world) requireFailover() {
 
 // runRemovedLeader lets b win an election, commit its own removal and hand over. Its successor fails when only b has heard of its term.
 func runRemovedLeader(w *world) {
-	l, endOutage := w.startRemoval()
+	l, endOutage := w.prepareRemoval()
 	defer endOutage()
+	// This task may resume later than a round trip after the entry is sent, and a must not commit it meanwhile.
+	isRemovalSent := false
+	allowResponses := w.interceptRaftMessages(l.rowRegionID, dropVerdict, func(_, to string, message *wire.RaftMessage) bool {
+		isRemovalSent = isRemovalSent || slices.ContainsFunc(message.Entries, isRemoval)
+		return isRemovalSent && to == l.a.address
+	})
+	w.proposeRemoval(l)
 	l.a.losePower()
+	allowResponses()
 	allowCampaigns := w.preventCampaigns(l.rowRegionID, l.a, l.c, l.d)
 	allowHandover := w.interceptRaftMessages(l.rowRegionID, dropVerdict, func(_, _ string, message *wire.RaftMessage) bool {
 		return raftpb.MessageType(message.Type) == raftpb.MsgTimeoutNow
