@@ -9,7 +9,7 @@
 1. A copy waits until every other store has checked its sync count. That alone lost commits in 6 of 20 simulated runs: a witness that loses power forgets the last 100 ms of what it heard.
 2. So each replica of a copy also votes only for a log as recent as every voter's, until it has caught up with a leader. Answers to pre-votes carry the log's position for that. All of 100 runs passed.
 3. The sweep of damaged files starts all three nodes on copies. One was found outdated and rebuilt, and the other two waited for its old store without end.
-   A store no longer counts once a new one answers at its address. If a second replica of three is old as well, a majority of the disks is lost.
+   The first fix for that was unsafe; see bug-old-copy-with-unmounted-witness.md.
 
 **Cost.** A store that was copied to another disk serves nothing while any other node is down, unless an operator decommissions that node or deletes `UNVERIFIED-COPY`.
 

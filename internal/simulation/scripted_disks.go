@@ -29,20 +29,56 @@ func runOldCopyWithoutWitness(w *world) {
 	w.waitUntilRecovered()
 }
 
-// runCopiedCluster starts every node on a current copy of its disk. Once they have verified each other, they restart without one.
-func (w *world) runCopiedCluster(hasLostDisk bool) {
+// runCopiedCluster starts every node on a copy of its disk, which is current unless the node is c and hasOldCopy is set.
+func (w *world) runCopiedCluster(hasOldCopy bool) {
 	l := w.arrangeRegions()
 	defer w.beginOutage(history.Outage{})()
-	for _, n := range w.nodes {
-		n.losePower()
-		n.image.IsCopy = true
+	oldImage := l.c.engine.GetImage()
+	if hasOldCopy {
+		w.commitOn(w.servers[0], w.newRowRequest())
+		w.sleep(time.Second) // until the peers have saved what they heard
+		l.c.losePower()
+		l.c.image, l.c.mayBeBehind = oldImage, true
 	}
-	if hasLostDisk {
-		l.c.eraseDisk()
+	if w.stopAndCopyNodes(); hasOldCopy {
+		w.sleep(time.Second) // a packet from an original would make the others wait for the disk of c
 	}
 	for _, n := range w.nodes {
 		n.start()
 	}
+	w.waitUntil("no node runs an old copy", func() bool { return !l.c.mayBeBehind })
+	w.requireAcceptedCopies(l)
+}
+
+// runCopiedClusterWithLostDisk starts c empty, and the others on copies. They wait for the disk of c until the operator accepts them.
+func runCopiedClusterWithLostDisk(w *world) {
+	l := w.arrangeRegions()
+	defer w.beginOutage(history.Outage{})()
+	w.stopAndCopyNodes()
+	l.c.eraseDisk()
+	for _, n := range w.nodes {
+		n.start()
+	}
+	if from, _ := w.waitForMessage(messageFilter{appends, anyAddress, anyAddress}, 5*time.Second); from != "" {
+		w.fail("%s leads a region, although a store in service has not verified its copy", from)
+	}
+	for _, n := range w.nodes {
+		n.losePower()
+		n.image.IsCopy = false
+		n.start()
+	}
+	w.requireAcceptedCopies(l)
+}
+
+func (w *world) stopAndCopyNodes() {
+	for _, n := range w.nodes {
+		n.losePower()
+		n.image.IsCopy = true
+	}
+}
+
+// requireAcceptedCopies requires that the cluster recovers, and then restarts without one node.
+func (w *world) requireAcceptedCopies(l layout) {
 	w.waitUntilRecovered()
 	for _, n := range w.nodes {
 		n.losePower()

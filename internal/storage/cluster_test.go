@@ -47,8 +47,9 @@ type testCluster struct {
 	nodes   []*testNode
 	host    host.Host
 	client  *kvclient.Client
-	// joinAddresses are those of the nodes that start next.
+	// joinAddresses and zone are those of the nodes that start next.
 	joinAddresses []string
+	zone          string
 }
 
 // testNode is one run of a storage node.
@@ -81,7 +82,7 @@ func (c *testCluster) addNode() {
 
 // startNode starts a node on image, or on an empty disk if that is nil.
 func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
-	address, joinAddresses := getAddress(nodeIndex), c.joinAddresses
+	address, joinAddresses, zone := getAddress(nodeIndex), c.joinAddresses, c.zone
 	process := c.driver.NewProcess(address)
 	n := &testNode{Process: process, engine: newTestEngine(process, image), registry: prometheus.NewRegistry(), onFailure: c.driver.Stop}
 	n.Mesh = mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address, CanRelay: true, Logger: logger})
@@ -89,7 +90,7 @@ func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
 	process.Go(func() {
 		var err error
 		n.node, err = storage.Start(storage.Config{
-			Host: process, Mesh: n, Registerer: n.registry, Engine: n.engine, Address: address, JoinAddresses: joinAddresses,
+			Host: process, Mesh: n, Registerer: n.registry, Engine: n.engine, Address: address, JoinAddresses: joinAddresses, Zone: zone,
 			CheckAddress: func(uint64) error { return n.addressError },
 			Logger:       logger, Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
 		})
@@ -112,6 +113,10 @@ func runCluster(t *testing.T, nodeCount int, tuning storage.Tuning, test func(*t
 }
 
 func runSeededCluster(t *testing.T, seed uint64, nodeCount int, tuning storage.Tuning, test func(*testCluster)) {
+	runReplicatedCluster(t, seed, nodeCount, 3, tuning, test)
+}
+
+func runReplicatedCluster(t *testing.T, seed uint64, nodeCount int, replicationFactor uint32, tuning storage.Tuning, test func(*testCluster)) {
 	if _, isParallel := parallelTests.LoadOrStore(t, true); !isParallel {
 		t.Parallel()
 	}
@@ -124,7 +129,7 @@ func runSeededCluster(t *testing.T, seed uint64, nodeCount int, tuning storage.T
 			c.addNode()
 			c.sleep(driver.DrawDuration(0, 10*time.Millisecond)) // so that their ticks have different phases
 		}
-		require.NoError(t, c.client.Bootstrap(3, timeout))
+		require.NoError(t, c.client.Bootstrap(replicationFactor, timeout))
 		c.client.Follow(c.getStamp().Timestamp, func(*kv.FeedUpdate) {})
 		test(c)
 		driver.Stop(nil)

@@ -243,6 +243,9 @@ func (n *Node) acceptVerifiedCopy() error {
 		if n.isStopping.Load() {
 			return nil
 		}
+		if err := n.Peers.CheckCopy(); err != nil {
+			return err
+		}
 		host.Sleep(n.Host, peer.TickInterval)
 	}
 	return n.Engine.AcceptCopy()

@@ -46,9 +46,11 @@ type PeerBatch struct {
 	EchoMicros uint64 `protobuf:"varint,14,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
 	LagMicros  uint64 `protobuf:"varint,15,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
 	// The regions in which the sender follows the recipient, and in answer those of them that the sender does not lead.
-	FollowedRegionIds []uint64 `protobuf:"varint,16,rep,packed,name=followed_region_ids,json=followedRegionIds,proto3" json:"followed_region_ids,omitempty"`
-	UnledRegionIds    []uint64 `protobuf:"varint,17,rep,packed,name=unled_region_ids,json=unledRegionIds,proto3" json:"unled_region_ids,omitempty"`
-	IsCopy            bool     `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"` // the sender runs on a copy of its store, and needs an answer from any store at the recipient's address
+	FollowedRegionIds []uint64        `protobuf:"varint,16,rep,packed,name=followed_region_ids,json=followedRegionIds,proto3" json:"followed_region_ids,omitempty"`
+	UnledRegionIds    []uint64        `protobuf:"varint,17,rep,packed,name=unled_region_ids,json=unledRegionIds,proto3" json:"unled_region_ids,omitempty"`
+	IsCopy            bool            `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`               // the sender runs on a copy of its store, which is unverified or has synced no Raft state since its start
+	IsOutdated        bool            `protobuf:"varint,21,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`   // the sender is a copy that has failed the verification, and is about to stop
+	MovedStores       []*StoreAddress `protobuf:"bytes,22,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"` // for a copy: the stores that the sender hears at unregistered addresses
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -216,6 +218,73 @@ func (x *PeerBatch) GetIsCopy() bool {
 	return false
 }
 
+func (x *PeerBatch) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
+}
+
+func (x *PeerBatch) GetMovedStores() []*StoreAddress {
+	if x != nil {
+		return x.MovedStores
+	}
+	return nil
+}
+
+// StoreAddress is where a store was last heard.
+type StoreAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreAddress) Reset() {
+	*x = StoreAddress{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreAddress) ProtoMessage() {}
+
+func (x *StoreAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreAddress.ProtoReflect.Descriptor instead.
+func (*StoreAddress) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoreAddress) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // Boot is one run of a store, and how far it has made its Raft state durable.
 type Boot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +297,7 @@ type Boot struct {
 
 func (x *Boot) Reset() {
 	*x = Boot{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +309,7 @@ func (x *Boot) String() string {
 func (*Boot) ProtoMessage() {}
 
 func (x *Boot) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +322,7 @@ func (x *Boot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boot.ProtoReflect.Descriptor instead.
 func (*Boot) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Boot) GetNumber() uint64 {
@@ -298,7 +367,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +379,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +392,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftMessage) GetRegionId() uint64 {
@@ -421,7 +490,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +502,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +515,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -487,7 +556,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +568,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +581,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotChunk) GetTransferId() uint64 {
@@ -583,7 +652,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +664,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +677,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotAck) GetTransferId() uint64 {
@@ -645,7 +714,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\x95\x06\n" +
+	"data.proto\"\xf0\x06\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -671,7 +740,13 @@ const file_peer_proto_rawDesc = "" +
 	"lag_micros\x18\x0f \x01(\x04R\tlagMicros\x12.\n" +
 	"\x13followed_region_ids\x18\x10 \x03(\x04R\x11followedRegionIds\x12(\n" +
 	"\x10unled_region_ids\x18\x11 \x03(\x04R\x0eunledRegionIds\x12\x17\n" +
-	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\"M\n" +
+	"\ais_copy\x18\x12 \x01(\bR\x06isCopy\x12\x1f\n" +
+	"\vis_outdated\x18\x15 \x01(\bR\n" +
+	"isOutdated\x128\n" +
+	"\fmoved_stores\x18\x16 \x03(\v2\x15.readset.StoreAddressR\vmovedStores\"C\n" +
+	"\fStoreAddress\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"M\n" +
 	"\x04Boot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1d\n" +
@@ -726,30 +801,32 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_peer_proto_goTypes = []any{
 	(*PeerBatch)(nil),     // 0: readset.PeerBatch
-	(*Boot)(nil),          // 1: readset.Boot
-	(*RaftMessage)(nil),   // 2: readset.RaftMessage
-	(*LogEntry)(nil),      // 3: readset.LogEntry
-	(*SnapshotChunk)(nil), // 4: readset.SnapshotChunk
-	(*SnapshotAck)(nil),   // 5: readset.SnapshotAck
-	(*Region)(nil),        // 6: readset.Region
+	(*StoreAddress)(nil),  // 1: readset.StoreAddress
+	(*Boot)(nil),          // 2: readset.Boot
+	(*RaftMessage)(nil),   // 3: readset.RaftMessage
+	(*LogEntry)(nil),      // 4: readset.LogEntry
+	(*SnapshotChunk)(nil), // 5: readset.SnapshotChunk
+	(*SnapshotAck)(nil),   // 6: readset.SnapshotAck
+	(*Region)(nil),        // 7: readset.Region
 }
 var file_peer_proto_depIdxs = []int32{
-	1, // 0: readset.PeerBatch.boot:type_name -> readset.Boot
-	1, // 1: readset.PeerBatch.heard:type_name -> readset.Boot
-	2, // 2: readset.PeerBatch.raft_messages:type_name -> readset.RaftMessage
-	4, // 3: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
-	5, // 4: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
-	3, // 5: readset.RaftMessage.entries:type_name -> readset.LogEntry
-	2, // 6: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
-	6, // 7: readset.SnapshotChunk.region:type_name -> readset.Region
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2, // 0: readset.PeerBatch.boot:type_name -> readset.Boot
+	2, // 1: readset.PeerBatch.heard:type_name -> readset.Boot
+	3, // 2: readset.PeerBatch.raft_messages:type_name -> readset.RaftMessage
+	5, // 3: readset.PeerBatch.snapshot_chunks:type_name -> readset.SnapshotChunk
+	6, // 4: readset.PeerBatch.snapshot_acks:type_name -> readset.SnapshotAck
+	1, // 5: readset.PeerBatch.moved_stores:type_name -> readset.StoreAddress
+	4, // 6: readset.RaftMessage.entries:type_name -> readset.LogEntry
+	3, // 7: readset.SnapshotChunk.message:type_name -> readset.RaftMessage
+	7, // 8: readset.SnapshotChunk.region:type_name -> readset.Region
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -764,7 +841,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -40,4 +42,22 @@ func TestCopyRestoredOverTheOriginalIsRecognized(t *testing.T) {
 	require.NoError(t, errors.Join(os.CopyFS(copied, os.DirFS(original)), commitPair(e, "a"), e.Close()))
 	require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", copied+"/.", original).Run())
 	require.True(t, checkIsCopy(t, original))
+}
+
+func TestCopyOpensAfterAReleaseWithoutInventoriesHasOpenedIt(t *testing.T) {
+	original, copied := t.TempDir(), t.TempDir()
+	e, err := OpenPebble(original, PebbleOptions{})
+	require.NoError(t, err)
+	require.NoError(t, commitPair(e, "a"))
+	expected := readContents(t, e)
+	require.NoError(t, errors.Join(e.Close(), os.CopyFS(copied, os.DirFS(original))))
+	db, err := pebble.Open(copied, buildPebbleOptions(vfs.Default, e.(*pebbleEngine).options.Logger.(pebbleLogger), 1<<20))
+	require.NoError(t, err)
+	require.NoError(t, db.Close())
+
+	e, err = OpenPebble(copied, PebbleOptions{})
+	require.NoError(t, err)
+	require.True(t, e.IsCopy())
+	require.Equal(t, expected, readContents(t, e))
+	require.NoError(t, e.Close())
 }

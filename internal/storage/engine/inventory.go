@@ -109,13 +109,17 @@ func (v *inventory) verify() error {
 	if err := errors.Join(inventoryError, tailError); err != nil {
 		return err
 	}
-	if isOriginal, err := v.hasFileID(stored.FileID); err != nil {
+	isOriginal, err := v.hasFileID(stored.FileID)
+	if err == nil && !isOriginal {
+		err = v.replaceFile(CopyMarkerName, func(string) []byte { return nil })
+	}
+	if err != nil {
 		return err
-	} else if !isOriginal {
-		if err := v.replaceFile(CopyMarkerName, func(string) []byte { return nil }); err != nil {
-			return err
-		}
-	} else if findOptionsNumber(slices.Values(names)) > findOptionsNumber(maps.Keys(stored.Files)) {
+	}
+	// A copy that was restored over its original has a later OPTIONS file too, but Pebble has not removed the listed one.
+	listedNumber := findOptionsNumber(maps.Keys(stored.Files))
+	isRestored := !isOriginal && slices.Contains(names, fmt.Sprintf("OPTIONS-%06d", listedNumber))
+	if !isRestored && findOptionsNumber(slices.Values(names)) > listedNumber {
 		return v.verifyManifestMarker(names) // a release without inventories has opened the store since
 	}
 	if listed, isListed := stored.Files[tail.Name]; isListed && tail.ByteCount > listed.ByteCount {

@@ -30,19 +30,20 @@ type Peer struct {
 	address      atomic.Pointer[string]
 	unheardTicks atomic.Int64 // since a batch that showed the link to work in both directions
 	isShedding   atomic.Bool
-	isReplaced   atomic.Bool
 	// clockOffset is its time of day minus host.Host.Now, as of its last batch.
 	clockOffset atomic.Int64
 	useCount    atomic.Int64
 
 	hasJointConsensus atomic.Bool
+	hasVerifiedDisk   atomic.Bool
+	isOutdated        atomic.Bool // its current boot has sent wire.PeerBatch.IsOutdated
 
 	// Table.mutex guards the fields below.
 	heard *heardPosition
 	boot  *wire.Boot // its current one, as far as known
-	// hasVerifiedDisk means that during this boot the peer reported a position that the disk includes.
-	// Until then the store tells it nothing that it could count as a vote or an acknowledgement.
-	hasVerifiedDisk bool
+	// isCopy means that its current boot has sent wire.PeerBatch.IsCopy, and needsAddresses that its last batch has.
+	isCopy, needsAddresses bool
+
 	silentTicks     int // since any batch
 	sendTick        int
 	usedUntilTick   int // by the replicas of this store
@@ -73,8 +74,9 @@ func (p *Peer) IsSuspect() bool { return p.unheardTicks.Load() >= suspectTicks }
 // IsShedding reports whether the peer is giving up its leaderships.
 func (p *Peer) IsShedding() bool { return p.isShedding.Load() }
 
-// IsReplaced reports whether a new store has taken the peer's address, so that its disk is lost.
-func (p *Peer) IsReplaced() bool { return p.isReplaced.Load() }
+// HasVerifiedDisk reports whether, during this boot, the peer reported a position that the local disk includes.
+// Until then the store tells it nothing that it could count as a vote or an acknowledgement.
+func (p *Peer) HasVerifiedDisk() bool { return p.hasVerifiedDisk.Load() }
 
 // HasJointConsensus reports whether the peer, when last heard, ran a release that can apply a joint configuration.
 func (p *Peer) HasJointConsensus() bool { return p.hasJointConsensus.Load() }
@@ -100,14 +102,11 @@ type header struct {
 	needsAnswer  bool // the peer awaits this store's header
 }
 
-// receiveHeader fails with ErrDiskBehind.
-func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h header, _ error) {
-	if err := identity.checkHeard(batch.Heard, p.StoreID); err != nil {
-		return h, err
-	}
+// receiveHeader takes a batch after Identity.checkHeard.
+func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h header) {
 	// A lower boot is a delayed batch, or an old disk, which the answer exposes if it lacks anything.
 	if batch.Boot.GetId() != p.boot.GetId() && batch.Boot.GetNumber() <= p.boot.GetNumber() && p.silentTicks < downTicks {
-		return header{needsAnswer: true}, nil
+		return header{needsAnswer: true}
 	}
 	if batch.Boot.GetId() != p.boot.GetId() {
 		h.hasRestarted, h.needsAnswer, p.boot = p.boot != nil, true, batch.Boot
@@ -115,35 +114,38 @@ func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h heade
 			outdated.Reset()
 		}
 		p.unheardTicks.Store(downTicks)
-		p.roundTrips = roundTrips{}
+		p.roundTrips, p.isCopy = roundTrips{}, false
+		p.isOutdated.Store(false)
 	}
+	p.isCopy, p.needsAddresses = p.isCopy || batch.IsCopy, batch.IsCopy
+	p.isOutdated.CompareAndSwap(false, batch.IsOutdated)
 	p.silentTicks = 0
 	if batch.RecipientBootId != identity.GetBootID() {
 		h.needsAnswer = true
-		return h, nil
+		return h
 	}
-	if !p.hasVerifiedDisk {
-		p.hasVerifiedDisk, h.needsAnswer = true, true
+	if !p.hasVerifiedDisk.Swap(true) {
+		h.needsAnswer = true
 	}
 	if batch.Boot.GetSyncCount() == 0 {
 		h.needsAnswer = true
-		return h, nil
+		return h
 	}
 	identity.recordHeard(p.heard, batch.Boot)
 	p.isShedding.Store(batch.IsShedding)
 	p.hasJointConsensus.Store(batch.HasJointConsensus)
 	h.isValid = true
-	return h, nil
+	return h
 }
 
-// writeHeader completes a batch. It is only a header until the peer has verified the disk.
-func (p *Peer) writeHeader(identity *Identity, batch *wire.PeerBatch) {
+// writeHeader completes a batch. It is only a header until the peer has verified the disk, or if the disk isOutdated.
+func (p *Peer) writeHeader(identity *Identity, batch *wire.PeerBatch, isOutdated bool) {
 	boot := identity.getDurable()
-	if !p.hasVerifiedDisk {
+	if !p.HasVerifiedDisk() || isOutdated {
 		batch.Reset()
 		boot = &wire.Boot{Number: boot.Number, Id: boot.Id}
 	}
-	batch.HasJointConsensus = true
+	batch.HasJointConsensus, batch.IsOutdated = true, isOutdated
 	batch.FromStoreId, batch.ToStoreId, batch.Boot = identity.GetStoreID(), p.StoreID, boot
 	batch.Heard, batch.RecipientBootId, batch.IsHearing = p.heard.boot, p.boot.GetId(), p.silentTicks < suspectTicks
 }

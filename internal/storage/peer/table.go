@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -16,8 +15,6 @@ const (
 	// verificationTicks is how long a starting store waits for every other store to verify its disk,
 	// before it proceeds with those that have.
 	verificationTicks = int(500 * time.Millisecond / TickInterval)
-	// copyWarningTicks is the period of the warning of a copy that waits for longer.
-	copyWarningTicks = int(30 * time.Second / TickInterval)
 	// maxBatchBytes starts a new batch. One entry may exceed it.
 	maxBatchBytes = 256 << 10
 )
@@ -51,6 +48,8 @@ type Table struct {
 	// isDiskVerified ends the wait at startup, during which the store accepts only headers.
 	isDiskVerified atomic.Bool
 	isShedding     atomic.Bool
+	// isClusterCopy means that the store and all that verified it started on copies.
+	isClusterCopy atomic.Bool
 
 	mutex     sync.Mutex
 	info      *wire.ClusterInfo
@@ -59,6 +58,9 @@ type Table struct {
 	pending   []*Peer // that have an outbox
 	tickCount int
 	detector  lagDetector
+	// outdatedError is the ErrDiskBehind that CheckCopy returns from failureTick on.
+	outdatedError error
+	failureTick   int
 }
 
 // NewTable returns a Table that contacts every store of info. An old disk does not know which stores it has shared
@@ -95,8 +97,7 @@ func (t *Table) SetClusterInfo(info *wire.ClusterInfo) {
 	defer t.mutex.Unlock()
 	t.info = info
 	for _, p := range t.all {
-		store := info.FindStore(p.StoreID)
-		if p.isReplaced.Store(store.GetState() == wire.StoreRecord_REPLACED); store != nil && !p.IsLive() {
+		if store := info.FindStore(p.StoreID); store != nil && !p.IsLive() {
 			p.setAddress(store.Address)
 		}
 	}
@@ -122,7 +123,6 @@ func (t *Table) getPeer(storeID uint64) *Peer {
 		p = &Peer{StoreID: storeID, heard: t.config.Identity.getHeard(storeID), silentTicks: downTicks, sendTick: -heartbeatTicks}
 		p.setAddress(t.info.FindStore(storeID).GetAddress())
 		p.unheardTicks.Store(downTicks)
-		p.isReplaced.Store(t.info.FindStore(storeID).GetState() == wire.StoreRecord_REPLACED)
 		t.byStoreID[storeID], t.all = p, append(t.all, p)
 	}
 	return p
@@ -137,21 +137,20 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if batch.GetToStoreId() != t.GetStoreID() { // meant for the store that had this address before
-		if batch.GetIsCopy() {
-			p := t.getPeer(batch.FromStoreId)
-			p.setAddress(from)
-			t.getOutbox(p, 0)
-		}
 		return nil, false, nil
 	}
 	p := t.getPeer(batch.FromStoreId)
 	wasLive := p.IsLive()
-	h, err := p.receiveHeader(t.config.Identity, batch)
-	if err != nil {
-		return nil, false, err
+	if err := t.config.Identity.checkHeard(batch.Heard, p.StoreID); err != nil && t.outdatedError == nil {
+		if !t.IsUnverifiedCopy() || !batch.IsCopy {
+			return nil, false, err
+		}
+		t.outdatedError, t.failureTick = err, t.tickCount+outdatedTicks
 	}
-	if p.setAddress(from); t.config.IsCopy && t.info.FindStore(p.StoreID) == nil {
-		t.markReplacedBy(p)
+	h := p.receiveHeader(t.config.Identity, batch)
+	p.setAddress(from)
+	if t.receiveMovedStores(batch.MovedStores); t.outdatedError != nil {
+		return nil, false, nil // Tick sends the headers, since two outdated copies would answer each other without end
 	}
 	now := t.config.Host.Now()
 	if p.clockOffset.Store(int64(batch.WallClockMicros) - now.Microseconds()); h.isValid {
@@ -175,52 +174,15 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	return p, h.isValid && t.updateDiskVerification(), nil
 }
 
-func (t *Table) markReplacedBy(successor *Peer) {
-	for _, p := range t.all {
-		if p != successor && p.GetAddress() == successor.GetAddress() {
-			p.isReplaced.Store(true)
-		}
-	}
-}
-
 func (t *Table) updateDiskVerification() bool {
 	switch {
 	case t.IsDiskVerified():
 	case t.config.IsCopy:
-		t.isDiskVerified.Store(len(t.listMissingWitnesses()) == 0)
+		t.updateCopyVerification()
 	default:
-		t.isDiskVerified.Store(t.tickCount >= verificationTicks || !slices.ContainsFunc(t.all, func(p *Peer) bool { return !p.hasVerifiedDisk }))
+		t.isDiskVerified.Store(t.tickCount >= verificationTicks || !slices.ContainsFunc(t.all, func(p *Peer) bool { return !p.HasVerifiedDisk() }))
 	}
 	return t.IsDiskVerified()
-}
-
-// listMissingWitnesses returns the stores that may have heard of writes that a copy lacks, and have not verified it: those
-// in service, and those that a local replica lists, unless their disks are lost.
-func (t *Table) listMissingWitnesses() (missing []*Peer) {
-	for _, store := range t.info.GetStores() {
-		if store.Id != t.GetStoreID() {
-			t.getPeer(store.Id)
-		}
-	}
-	for _, p := range t.all {
-		store := t.info.FindStore(p.StoreID)
-		isInService := store != nil && (store.State == wire.StoreRecord_ACTIVE || store.State == wire.StoreRecord_DRAINING)
-		if !p.hasVerifiedDisk && !p.IsReplaced() && (isInService || p.useCount.Load() > 0) {
-			missing = append(missing, p)
-		}
-	}
-	return missing
-}
-
-func (t *Table) contactMissingWitnesses() {
-	var addresses []string
-	for _, p := range t.listMissingWitnesses() {
-		p.usedUntilTick, addresses = t.tickCount+retentionTicks, append(addresses, p.GetAddress())
-	}
-	if t.tickCount%copyWarningTicks == verificationTicks {
-		t.config.Logger.Warn("the store is a copy, which may be outdated, and serves nothing until the other stores have checked it", "missing_nodes", addresses,
-			"remedy", "start those nodes; or, if the original has not run since it was copied, delete store/"+engine.CopyMarkerName+" and restart")
-	}
 }
 
 // Tick declares silent peers down, and queues heartbeats.
@@ -230,7 +192,7 @@ func (t *Table) Tick() {
 	t.tickCount++
 	t.detectLag(t.config.Host.Now())
 	isDiskVerified := t.updateDiskVerification()
-	if t.IsUnverifiedCopy() {
+	if t.IsUnverifiedCopy() || t.RecoveringReplicaCount.Load() > 0 {
 		t.contactMissingWitnesses()
 	}
 	for _, p := range t.all {
@@ -325,9 +287,11 @@ func (t *Table) Flush() {
 	for _, p := range t.pending {
 		for _, batch := range p.outbox {
 			batch.FollowedRegionIds, p.followedRegionIDs = p.followedRegionIDs, nil
-			p.writeHeader(t.config.Identity, batch)
+			p.writeHeader(t.config.Identity, batch, t.outdatedError != nil)
 			t.writeTimes(p, batch, now)
-			batch.IsCopy = t.config.IsCopy
+			if batch.IsCopy = t.isUnusedCopy(); p.needsAddresses {
+				batch.MovedStores = t.listMovedStores()
+			}
 			batch.IsHearing = batch.IsHearing && !t.IsUnverifiedCopy() // so that no peer counts it as live
 			batch.IsShedding, batch.NeedsHeartbeats, batch.WallClockMicros = t.IsShedding(), t.tickCount < p.usedUntilTick, wallClock
 			t.config.Send(p.GetAddress(), &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: batch}})

@@ -134,7 +134,7 @@ func (r *Replica) Process() (hasWorked bool) {
 			}
 		}
 	}
-	if r.isRecovering && r.KnowsLeader() && r.GetAppliedTerm() == r.Term {
+	if r.isRecovering && r.KnowsLeader() && r.GetAppliedTerm() == r.Term && r.isVerifiedByVoters() {
 		r.setRecovering(false)
 	}
 	if hasWorked && !r.IsLeader() && r.Log.State.Commit > r.GetAppliedIndex() {

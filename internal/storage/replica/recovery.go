@@ -11,7 +11,8 @@ import (
 
 // A replica on a copy of a store may lack entries that it acknowledged, although every peer has verified the copy: one that
 // crashed forgets what it heard last. Until such a replica has caught up with a leader, it therefore helps to elect only a
-// candidate whose log is as recent as that of every voter whose disk is not lost.
+// candidate whose log is as recent as that of every voter. That includes a replaced or decommissioned voter, which may be
+// the only other one that has those entries.
 
 // logPosition identifies the last entry of a log.
 type logPosition struct {
@@ -30,8 +31,11 @@ func (r *Replica) getLogPosition() logPosition {
 
 // admitDuringRecovery reports whether Raft may have a message.
 func (r *Replica) admitDuringRecovery(message *wire.RaftMessage) bool {
+	if !r.isVerifiedByVoters() {
+		return false
+	}
 	messageType, position := raftpb.MessageType(message.Type), logPosition{message.LogTerm, message.Index}
-	if m := r.findMemberByID(message.From); m != nil && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgPreVoteResp) {
+	if m := r.findMemberByID(message.From); m != nil && (messageType == raftpb.MsgPreVote && message.Index > 0 || messageType == raftpb.MsgPreVoteResp) { // Resign sends index 0
 		m.logPosition = &position
 	}
 	switch messageType {
@@ -41,6 +45,7 @@ func (r *Replica) admitDuringRecovery(message *wire.RaftMessage) bool {
 		isAdmitted := r.coversEveryVoter(position)
 		if !isAdmitted && messageType == raftpb.MsgPreVote { // a candidate that is recovering too needs the position in the answer
 			r.send(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), To: &message.From, Term: new(r.Term), Reject: new(true)})
+			r.requestLogPositions()
 		}
 		return isAdmitted
 	default:
@@ -48,9 +53,27 @@ func (r *Replica) admitDuringRecovery(message *wire.RaftMessage) bool {
 	}
 }
 
+// requestLogPositions sends a pre-vote to each voter whose position is unknown. A replica that has not applied its own promotion
+// never campaigns, but its vote may be needed. Raft ignores the grants unless it is a pre-candidate.
+func (r *Replica) requestLogPositions() {
+	own := r.getLogPosition()
+	for _, m := range r.members {
+		if m.peer != nil && !m.IsLearner && m.logPosition == nil {
+			r.send(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), To: &m.Id, Term: new(r.Term + 1), LogTerm: &own.term, Index: &own.index})
+		}
+	}
+}
+
+// isVerifiedByVoters reports whether every quorum has another voter whose store has verified the copy. Otherwise the
+// replica could follow a leader that such a quorum has deposed.
+func (r *Replica) isVerifiedByVoters() bool {
+	return r.countVoters(func(m *member) bool { return m.peer != nil && !m.peer.HasVerifiedDisk() }) == 0 ||
+		r.hasQuorum(func(m *member) bool { return m.peer != nil && m.peer.HasVerifiedDisk() })
+}
+
 func (r *Replica) coversEveryVoter(position logPosition) bool {
 	return r.countVoters(func(m *member) bool {
-		return m.peer != nil && !m.peer.IsReplaced() && (m.logPosition == nil || position.isBefore(*m.logPosition))
+		return m.peer != nil && !r.Peers.IsDiscardedCopy(m.peer) && (m.logPosition == nil || position.isBefore(*m.logPosition))
 	}) == 0
 }
 

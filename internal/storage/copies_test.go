@@ -1,0 +1,173 @@
+package storage_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/wire"
+)
+
+func (c *testCluster) copyDisk(nodeIndex int) *engine.Image {
+	image := c.nodes[nodeIndex].engine.GetImage()
+	image.IsCopy = true
+	return image
+}
+
+// startOutdatedNode starts a node on image, and on an empty disk after ErrDiskBehind.
+func (c *testCluster) startOutdatedNode(nodeIndex int, image *engine.Image) {
+	c.startNode(nodeIndex, image)
+	c.nodes[nodeIndex].onFailure = func(err error) {
+		require.ErrorIs(c.t, err, storage.ErrDiskBehind)
+		c.host.Go(func() {
+			c.nodes[nodeIndex].Kill()
+			c.startNode(nodeIndex, nil)
+		})
+	}
+}
+
+func (c *testCluster) requireUnavailable(key string) {
+	if stamp, err := c.client.GetFreshStamp(timeout); err == nil {
+		results, err := c.client.Read(stamp, []kv.ReadRange{{Span: kv.Span{Start: []byte(key)}}}, timeout)
+		require.Error(c.t, err, "the read returned %v", results)
+	}
+}
+
+// Nodes 0 and 1 acknowledge a write. Node 0 returns on a copy from before it, and node 1 at first on a wrong disk.
+func TestOldCopyWaitsForTheCurrentDiskOfItsWitness(t *testing.T) {
+	for _, isWitnessEmpty := range []bool{true, false} {
+		runOnOneLeader(t, 3, func(c *testCluster) {
+			var wrongImage *engine.Image
+			if !isWitnessEmpty {
+				wrongImage = c.copyDisk(1)
+			}
+			c.write("old", "a")
+			c.sleep(time.Second)
+			c.nodes[2].Kill()
+			c.sleep(time.Second)
+			oldCopy := c.copyDisk(0)
+			c.write("acknowledged", "a")
+			c.sleep(time.Second)
+			c.nodes[0].Kill()
+			c.nodes[1].Kill()
+			currentImage := c.nodes[1].engine.GetImage()
+			c.startOutdatedNode(0, oldCopy)
+			c.startOutdatedNode(1, wrongImage)
+			c.sleep(time.Second)
+			c.startNode(2, c.nodes[2].engine.GetImage())
+			c.requireUnavailable("a")
+
+			c.nodes[1].Kill()
+			c.startNode(1, currentImage)
+			require.Equal(t, "acknowledged", c.read("a"))
+		})
+	}
+}
+
+// The system region has its own nodes, so it replaces the store of node 1. Node 2 either has restarted, or still leads an old term.
+func TestOldCopyFormsNoMajorityWithoutAReplacedVoter(t *testing.T) {
+	for _, isRestarted := range []bool{true, false} {
+		runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
+			c.moveRegion(wire.SystemRegionID, 3, 4, 5)
+			c.sleep(2 * time.Second) // until the initial splits are done
+			for _, report := range c.getStatus().Regions[1:] {
+				c.moveRegion(report.Region.Id, 2, 0, 1)
+			}
+			c.write("old", "a")
+			c.sleep(30 * time.Second) // until the two groups exchange no heartbeats
+			heal := c.dropMessages(func(packet network.Packet, _ *wire.Message) bool {
+				return packet.From == getAddress(2) || packet.To == getAddress(2)
+			})
+			oldCopy := c.copyDisk(0)
+			c.sleep(2 * time.Second)
+			c.write("acknowledged", "a")
+			c.nodes[0].Kill()
+			c.nodes[1].Kill()
+			if isRestarted {
+				c.nodes[2].Kill()
+				c.startNode(2, c.nodes[2].engine.GetImage())
+			}
+			c.sleep(time.Second)
+			heal()
+			c.startNode(0, oldCopy)
+			c.startNode(1, nil)
+			c.waitUntil("the stores in service have verified the copy", timeout, func() bool { return c.nodes[0].node != nil && c.nodes[0].node.Peers.IsDiskVerified() })
+			c.requireUnavailable("a")
+		})
+	}
+}
+
+func TestCopyCatchesUpWithoutADecommissionedVoter(t *testing.T) {
+	runReplicatedCluster(t, 1, 5, 5, storage.Tuning{}, func(c *testCluster) {
+		c.sleep(timeout)
+		deadStoreID := c.getStoreID(1)
+		c.nodes[0].Kill()
+		c.nodes[1].Kill()
+		c.startNode(0, c.copyDisk(0))
+		c.sleep(2 * time.Second)
+		require.True(t, c.nodes[0].node.Peers.IsUnverifiedCopy())
+		require.NoError(t, c.client.SetStoreState(deadStoreID, wire.StoreRecord_DECOMMISSIONING, timeout))
+		c.waitUntil("the copy is accepted", timeout, func() bool { return !c.nodes[0].engine.GetImage().IsCopy })
+	})
+}
+
+// The copies are a majority, so neither can register its address before they have verified each other.
+func TestCopiesAtNewAddressesVerifyEachOther(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		c.write("acknowledged", "a")
+		c.nodes = append(c.nodes, nil, nil)
+		for _, nodeIndex := range []int{1, 2} {
+			c.nodes[nodeIndex].Kill()
+			c.startNode(nodeIndex+2, c.copyDisk(nodeIndex))
+		}
+		c.sleep(5 * time.Second)
+		require.Equal(t, "acknowledged", c.read("a"))
+	})
+}
+
+// The region is in joint consensus, but node 3 lacks the entry that promotes it, and gets no pre-vote from node 1.
+func TestCopyVotesBeforeItHasAppliedItsPromotion(t *testing.T) {
+	runOnOneLeader(t, 4, func(c *testCluster) {
+		c.zone = "shared" // only a move within a zone uses joint consensus
+		for _, nodeIndex := range []int{2, 3} {
+			c.nodes[nodeIndex].Kill()
+			c.startNode(nodeIndex, c.nodes[nodeIndex].engine.GetImage())
+		}
+		c.sleep(2 * time.Second)
+		c.write("acknowledged", "a")
+		regionID, storeIDs, jointIndex := c.findRegion("a").Region.Id, c.getStoreIDs(0, 1, 3), uint64(0)
+		dropRaftMessages := func(isSelected func(network.Packet, *wire.RaftMessage) bool) (stop func()) {
+			return c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+				return slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(message *wire.RaftMessage) bool {
+					return message.RegionId == regionID && isSelected(packet, message)
+				})
+			})
+		}
+		heal := dropRaftMessages(func(packet network.Packet, message *wire.RaftMessage) bool {
+			offset := slices.IndexFunc(message.Entries, func(entry *wire.LogEntry) bool { return raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2 })
+			if offset >= 0 && jointIndex == 0 {
+				jointIndex = message.Index + 1 + uint64(offset)
+			}
+			return jointIndex != 0 && (packet.To == getAddress(3) || message.Index+uint64(len(message.Entries)) > jointIndex)
+		})
+		require.Error(t, c.client.MoveRegion(regionID, storeIDs, storeIDs[0], time.Second))
+		require.NotZero(t, jointIndex)
+		for nodeIndex, n := range c.nodes {
+			n.Kill()
+			c.startNode(nodeIndex, c.copyDisk(nodeIndex))
+		}
+		heal()
+		dropRaftMessages(func(packet network.Packet, message *wire.RaftMessage) bool {
+			messageType := raftpb.MessageType(message.Type)
+			return packet.From == getAddress(1) && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVoteResp)
+		})
+		require.Equal(t, "acknowledged", c.read("a"))
+	})
+}

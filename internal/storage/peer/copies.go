@@ -1,0 +1,99 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/wire"
+)
+
+const (
+	// copyWarningTicks is the period of the warning of a copy that waits for longer than verificationTicks.
+	copyWarningTicks = int(30 * time.Second / TickInterval)
+	// outdatedTicks is how long an outdated copy sends headers before it stops, so that it verifies the other copies.
+	outdatedTicks = int(2 * time.Second / TickInterval)
+)
+
+// CheckCopy returns ErrDiskBehind once an outdated copy has sent its headers for outdatedTicks.
+func (t *Table) CheckCopy() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.tickCount < t.failureTick {
+		return nil
+	}
+	return t.outdatedError
+}
+
+// IsDiscardedCopy reports whether every store started on a copy, and p has reported its own to be outdated. Such a cluster
+// resumes from the time of the other copies, as it would if that of p were as recent.
+func (t *Table) IsDiscardedCopy(p *Peer) bool { return t.isClusterCopy.Load() && p.isOutdated.Load() }
+
+func (t *Table) isUnusedCopy() bool {
+	return t.config.IsCopy && (!t.IsDiskVerified() || t.config.Identity.getDurable().SyncCount == 1)
+}
+
+func (t *Table) updateCopyVerification() {
+	mayBeInService := func(p *Peer) bool { return t.isInService(p) || t.info.FindStore(p.StoreID) == nil }
+	if t.outdatedError == nil && !slices.ContainsFunc(t.listMissingWitnesses(), mayBeInService) {
+		t.isClusterCopy.Store(!slices.ContainsFunc(t.all, func(p *Peer) bool { return p.HasVerifiedDisk() && !p.isCopy }))
+		t.isDiskVerified.Store(true)
+	}
+}
+
+func (t *Table) isInService(p *Peer) bool {
+	store := t.info.FindStore(p.StoreID)
+	return store != nil && (store.State == wire.StoreRecord_ACTIVE || store.State == wire.StoreRecord_DRAINING)
+}
+
+// listMissingWitnesses returns the stores that may have heard of writes that a copy lacks, and have not verified it. The whole
+// store waits for those in service. For any other, only the replicas that list it may have to.
+func (t *Table) listMissingWitnesses() (missing []*Peer) {
+	for _, store := range t.info.GetStores() {
+		if store.Id != t.GetStoreID() {
+			t.getPeer(store.Id)
+		}
+	}
+	for _, p := range t.all {
+		if !p.HasVerifiedDisk() && (t.isInService(p) || p.useCount.Load() > 0) {
+			missing = append(missing, p)
+		}
+	}
+	return missing
+}
+
+func (t *Table) contactMissingWitnesses() {
+	var addresses []string
+	for _, p := range t.listMissingWitnesses() {
+		p.usedUntilTick, addresses = t.tickCount+retentionTicks, append(addresses, p.GetAddress())
+	}
+	if t.IsUnverifiedCopy() { // any store may report the address of a missing one
+		for _, p := range t.all {
+			if t.isInService(p) {
+				p.usedUntilTick = t.tickCount + retentionTicks
+			}
+		}
+	}
+	if len(addresses) > 0 && t.tickCount%copyWarningTicks == verificationTicks {
+		t.config.Logger.Warn("the store is a copy, which may be outdated, and counts toward no majority until the other stores have checked it", "missing_nodes", addresses,
+			"remedy", "start those nodes with their data; or, if the original has not run since it was copied, delete store/"+engine.CopyMarkerName+" and restart")
+	}
+}
+
+// listMovedStores lets copies at new addresses find each other. A store registers its address only once it is verified.
+func (t *Table) listMovedStores() (moved []*wire.StoreAddress) {
+	for _, p := range t.all {
+		if p.silentTicks < downTicks && p.GetAddress() != t.info.FindStore(p.StoreID).GetAddress() {
+			moved = append(moved, &wire.StoreAddress{StoreId: p.StoreID, Address: p.GetAddress()})
+		}
+	}
+	return moved
+}
+
+func (t *Table) receiveMovedStores(moved []*wire.StoreAddress) {
+	for _, store := range moved {
+		if p := t.byStoreID[store.GetStoreId()]; p != nil && p.silentTicks >= downTicks {
+			p.setAddress(store.GetAddress())
+		}
+	}
+}
