@@ -8,8 +8,8 @@
   token, its mutations are that user's. Otherwise their records carry the session's id, and run only if that session gets the
   user's token. In any other case they fail with `unauthenticated`, and the app gets their arguments.
 - **Rejected:** Storing nothing without a token loses the queue of a driver who reloads offline.
-- **Cost:** A user who mutates in a new tab without any token, and closes it before getting one, has those mutations refused: the
-  client sees the same calls as from another person. An app avoids that by returning the expired token. Someone who takes over the
-  previous user's tab without a sign-out still counts as that user until a token says otherwise.
+- **Cost:** A user whose app replaces `getToken` offline, and who closes the tab before getting a token, has the later mutations
+  refused. An app avoids that by returning the expired token. Someone who takes over the previous user's tab, or restarts the app,
+  without a sign-out still counts as that user until a token says otherwise: see bug-offline-queue-deleted-after-restart.md.
 - **Test:** storage.test.ts, the five tests from "while the getToken of the last user fails"; offline.test.ts, "a mutation after a
   reload without a token".

@@ -1,28 +1,27 @@
 // Processes that share a storage, but no locks.
 
-import { build } from "esbuild";
 import assert from "node:assert/strict";
-import { createRequire } from "node:module";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
-import { compileFunction } from "node:vm";
 import type * as ClientPackage from "readset/client";
-import { makeReplyLine, startMockServer } from "./support/mock-server";
+import { makeErrorLine, makeReplyLine, startMockServer } from "./support/mock-server";
+import { loadPackageCopy } from "./support/package-copy";
 import { MemoryStorage } from "./support/storage";
 import { waitUntil } from "./support/wait";
 
-const entryPoints = [fileURLToPath(new URL("../src/client/index.ts", import.meta.url))];
-const { outputFiles } = await build({ entryPoints, bundle: true, platform: "node", write: false });
-const runBundle = compileFunction(outputFiles[0]!.text, ["module", "require"]) as (...args: unknown[]) => void;
+const HOUR_MS = 3600_000;
 
 /** Each client has its own copy of the package, and so its own locks. It is offline until `connect` is called. */
 async function startMachine(t: TestContext) {
   const [server, storage] = [await startMockServer(t), new MemoryStorage()];
-  async function startProcess() {
-    const module = {} as { exports: typeof ClientPackage };
-    runBundle(module, createRequire(import.meta.url));
-    const client = new module.exports.ReadsetClient({ urls: server.url, storage, getToken: () => "token" });
+  async function startProcess(clockOffsetMs = 0) {
+    const { ReadsetClient } = loadPackageCopy(clockOffsetMs);
+    const client = new ReadsetClient({
+      urls: server.url,
+      storage,
+      getToken: () => "token",
+      onRestoredOutcome: () => undefined,
+    });
     t.after(() => client.close());
     const connection = await server.accept();
     await connection.receive();
@@ -42,7 +41,8 @@ for (const seed of [1, 2, 3]) {
     const creator = await startProcess();
     for (const functionName of functionNames) creator.client.mutate(functionName).catch(() => undefined);
     await waitForStored(creator.client, functionNames.length);
-    const processes = [creator, await startProcess(), await startProcess()];
+    // With these clocks, each process derives another request id.
+    const processes = [creator, await startProcess(HOUR_MS), await startProcess(2 * HOUR_MS)];
     for (const { client } of processes) await waitForStored(client, functionNames.length);
     let randomState = seed;
     storage.beforeWrite = async () => {
@@ -99,4 +99,107 @@ test("an abort is certain unless another process has sent the mutation", async (
   assert.equal((await other.connection.receive())["function"], "m:late");
   late.abort();
   await lateRejection;
+});
+
+for (const isCreatorClosed of [false, true]) {
+  test(`with a full storage, a mutation is sent with one request id (isCreatorClosed: ${isCreatorClosed})`, async (t) => {
+    const { storage, startProcess } = await startMachine(t);
+    const creator = await startProcess();
+    creator.client.mutate("m:a").catch(() => undefined);
+    await waitForStored(creator.client, 1);
+    if (isCreatorClosed) creator.client.close();
+    const processes = [isCreatorClosed ? await startProcess() : creator, await startProcess()];
+    for (const { client } of processes) await waitForStored(client, 1);
+    let writeCount = 0;
+    storage.beforeWrite = async (value) => {
+      if (value === undefined) return;
+      writeCount++;
+      await waitUntil(() => writeCount >= processes.length);
+      throw new Error("quota exceeded");
+    };
+    await Promise.all(processes.map(({ connect }) => connect()));
+    const [first, second] = await Promise.all(processes.map(({ connection }) => connection.receive()));
+    assert.equal(first!["requestId"], second!["requestId"]);
+  });
+}
+
+test("after the storage is cleared, a mutation is sent with the request id that another process used", async (t) => {
+  const { storage, startProcess } = await startMachine(t);
+  const creator = await startProcess();
+  creator.client.mutate("m:a").catch(() => undefined);
+  await waitForStored(creator.client, 1);
+  const other = await startProcess();
+  await other.connect();
+  const { requestId } = await other.connection.receive();
+  storage.items.clear();
+  await creator.connect();
+  assert.equal((await creator.connection.receive())["requestId"], requestId);
+});
+
+test("known issue, expected to fail: a cleared storage ends a mutation that has waited an hour", async (t) => {
+  const { storage, startProcess } = await startMachine(t);
+  const { client, connection, connect } = await startProcess();
+  client.mutate("m:a").catch(() => undefined);
+  await waitForStored(client, 1);
+  storage.items.clear();
+  const getRealTime = Date.now;
+  t.mock.method(Date, "now", () => getRealTime() + HOUR_MS);
+  await connect();
+  await waitUntil(() => connection.unreadLines.length > 0 || client.getPendingMutations().length === 0);
+  assert.throws(() => assert.equal(connection.unreadLines.length, 1));
+});
+
+test("known issue, expected to fail: a cleared storage drops a restored mutation", async (t) => {
+  const { storage, startProcess } = await startMachine(t);
+  const creator = await startProcess();
+  creator.client.mutate("m:a").catch(() => undefined);
+  await waitForStored(creator.client, 1);
+  creator.client.close();
+  const { client, connection, connect } = await startProcess();
+  await waitForStored(client, 1);
+  storage.items.clear();
+  await connect();
+  await waitUntil(() => connection.unreadLines.length > 0 || client.getPendingMutations().length === 0);
+  assert.throws(() => assert.equal(connection.unreadLines.length, 1));
+});
+
+for (const isSentElsewhere of [false, true]) {
+  test(`an expired derived id is replaced only if no other process sent it (isSentElsewhere: ${isSentElsewhere})`, async (t) => {
+    const { startProcess } = await startMachine(t);
+    const { client, connection, connect } = await startProcess();
+    const rejection = assert.rejects(client.mutate("m:a"), { code: "outcome_unknown" });
+    await waitForStored(client, 1);
+    await connect();
+    const first = await connection.receive();
+    if (isSentElsewhere) {
+      const other = await startProcess();
+      await other.connect();
+      await other.connection.receive();
+    }
+    await connection.send(makeErrorLine(first.id, "request_expired"));
+    const second = await connection.receive();
+    assert.equal(second["requestId"] === first["requestId"], isSentElsewhere);
+    await connection.send(makeErrorLine(second.id, "request_expired"));
+    await rejection;
+  });
+}
+
+test("an optimistic update is not applied to a result that arrives before its stored mutation is sent", async (t) => {
+  const { storage, startProcess } = await startMachine(t);
+  const { client, connection, connect } = await startProcess();
+  const shownValues = new Set<unknown>();
+  client.subscribe("m:count", {}, ({ value }) => value === undefined || shownValues.add(value));
+  const reply = client.mutate(
+    "m:increment",
+    {},
+    { optimisticUpdate: (store) => store.updateQuery("m:count", (count) => Number(count) + 1) },
+  );
+  await waitForStored(client, 1);
+  const finishWrites = storage.holdWrites();
+  await connect();
+  await connection.send({ type: "result", id: (await connection.receive()).id, timestamp: 7, value: 1 });
+  finishWrites();
+  await connection.send(makeReplyLine((await connection.receive()).id, 7));
+  await reply;
+  assert.deepEqual([...shownValues], [1]);
 });

@@ -86,3 +86,13 @@ test("a subscription that opens while a mutation is in flight is never current w
   await connection.send(makeReplyLine(mutation!.id, 3));
   assert.deepEqual(currentValues, [makePage("b")]);
 });
+
+test("a list that opens while a reply is overdue shows its first page as stale", async (t) => {
+  const { client, connection, removeRow } = await openList(t);
+  void removeRow("a");
+  const list = client.subscribePaginated("m:page", {}, { initialNumItems: 1 });
+  const [, subscribe] = await connection.receiveMany(2);
+  await connection.send({ type: "result", id: subscribe!.id, timestamp: 2, value: makePage("a") });
+  await waitUntil(() => list.getState().status === "CanLoadMore");
+  assert.deepEqual([list.getState().results, list.getState().isStale], [["a"], true]);
+});

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { ReadsetError, type ClientOptions, type ReadsetClient } from "readset/client";
+import { setTimeout } from "node:timers/promises";
+import { ReadsetClient, type ClientOptions } from "readset/client";
 import { makeToken } from "./support/cluster";
 import {
   createClient,
@@ -9,6 +10,7 @@ import {
   startMockServer,
   type MockConnection,
 } from "./support/mock-server";
+import { loadPackageCopy } from "./support/package-copy";
 import { MemoryStorage } from "./support/storage";
 import { waitUntil } from "./support/wait";
 
@@ -20,15 +22,16 @@ async function startDevice(t: TestContext) {
   const server = await startMockServer(t);
   const storage = new MemoryStorage();
   const outcomes: string[] = [];
-  async function startClient(options: Partial<ClientOptions> = {}) {
-    const client = createClient(t, {
+  async function startClient(options: Partial<ClientOptions> = {}, Client = ReadsetClient) {
+    const client = new Client({
       urls: server.url,
       storage,
       getToken: () => ada,
       onRestoredOutcome: ({ functionName }, outcome) =>
-        outcomes.push(`${functionName} ${outcome instanceof ReadsetError ? outcome.code : "committed"}`),
+        outcomes.push(`${functionName} ${"code" in outcome ? String(outcome.code) : "committed"}`),
       ...options,
     });
+    t.after(() => client.close());
     let accepted = options.getToken ? undefined : await server.accept();
     async function connect() {
       const connection = accepted ?? (await server.accept());
@@ -39,7 +42,8 @@ async function startDevice(t: TestContext) {
     }
     return { client, connect };
   }
-  return { server, storage, outcomes, startClient };
+  const startProcess = (options: Partial<ClientOptions> = {}) => startClient(options, loadPackageCopy().ReadsetClient);
+  return { server, storage, outcomes, startClient, startProcess };
 }
 
 async function storeMutations(client: ReadsetClient, ...functionNames: string[]): Promise<void> {
@@ -224,6 +228,101 @@ test("a mutation that was stored for the last user fails if getToken returns ano
   const connection = await connect();
   await rejection;
   assert.deepEqual([await receiveFunctionNames(connection, 0), storage.listRecords().length], [[], 1]);
+});
+
+test("after a restart with a failing getToken, mutations are stored for the last user, and run when that user returns", async (t) => {
+  const { storage, outcomes, startProcess } = await startUsedDevice(t);
+  const offline = await startProcess({ getToken: failToken });
+  await storeMutations(offline.client, "m:b");
+  assert.deepEqual(listPending(offline.client), ["m:a", "m:b"]);
+  offline.client.close();
+
+  const source = createTokenSource();
+  const { client, connect } = await startProcess(source);
+  const rejection = assert.rejects(client.mutate("m:c"), { code: "unauthenticated" });
+  await storeMutations(client);
+  source.token = ben;
+  const connection = await connect();
+  await rejection;
+  assert.deepEqual(
+    [await receiveFunctionNames(connection, 0), listPending(client), storage.listRecords().length],
+    [[], [], 2],
+  );
+  client.close();
+  const returning = await startProcess();
+  await storeMutations(returning.client, "m:d");
+  assert.deepEqual(listPending(returning.client), ["m:a", "m:b", "m:d"]);
+  assert.deepEqual([await receiveFunctionNames(await returning.connect(), 3), outcomes], [["m:a", "m:b", "m:d"], []]);
+});
+
+test("a restored mutation fails if the first token of its getToken is another user's", async (t) => {
+  const { storage, outcomes, startClient } = await startUsedDevice(t);
+  const [source, Client] = [createTokenSource(), loadPackageCopy().ReadsetClient];
+  const offline = await startClient(source, Client);
+  await storeMutations(offline.client, "m:ofBen");
+  offline.client.close();
+  const { client } = await startClient(source, Client);
+  await waitUntil(() => listPending(client).length === 2);
+  source.token = ben;
+  await waitUntil(() => outcomes.length);
+  assert.deepEqual([outcomes, storage.listRecords().length], [["m:ofBen unauthenticated"], 1]);
+});
+
+test("known issue, expected to fail: without a sign-out or a token, the next person counts as the last user", async (t) => {
+  const { startProcess } = await startUsedDevice(t);
+  const offline = await startProcess({ getToken: failToken });
+  await storeMutations(offline.client, "m:ofBen");
+  offline.client.close();
+  const { client, connect } = await startProcess();
+  await storeMutations(client, "m:ofAda");
+  const [, second] = await receiveFunctionNames(await connect(), 2);
+  assert.throws(() => assert.equal(second, "m:ofAda"));
+});
+
+test("the confirmation of a restored mutation's user is stored", async (t) => {
+  const { server, startClient } = await startUsedDevice(t);
+  const source = createTokenSource();
+  const offline = await startClient(source);
+  await storeMutations(offline.client, "m:b");
+  offline.client.close();
+  source.token = ada;
+  const { client } = await startClient(source);
+  await server.accept();
+  await waitUntil(() => listPending(client).length === 2);
+  client.close();
+  assert.deepEqual(await receiveFunctionNames(await (await startClient()).connect(), 2), ["m:a", "m:b"]);
+});
+
+test("an unconfirmed mutation that its creator has sent is reported elsewhere as outcome_unknown", async (t) => {
+  const { outcomes, startClient, startProcess } = await startUsedDevice(t);
+  const [creatorSource, otherSource] = [createTokenSource(), createTokenSource()];
+  const creator = await startClient(creatorSource);
+  await storeMutations(creator.client, "m:b");
+  const other = await startProcess(otherSource);
+  await waitUntil(() => listPending(other.client).length === 2);
+  creatorSource.token = ada;
+  await receiveFunctionNames(await creator.connect(), 2);
+  otherSource.token = ada;
+  assert.equal(await waitUntil(() => outcomes[0]), "m:b outcome_unknown");
+});
+
+/** Returns the first function that a client sends if its storage holds "m:a", and its first two listings await `openStorage`. */
+async function receiveFirstAfterOpen(t: TestContext, openStorage: () => Promise<void>): Promise<unknown> {
+  const { storage, startClient } = await startUsedDevice(t);
+  t.mock.method(storage, "getAllKeys", () => openStorage().then(() => [...storage.items.keys()]), { times: 2 });
+  const { client, connect } = await startClient();
+  client.mutate("m:b").catch(() => undefined);
+  return (await receiveFunctionNames(await connect(), 1))[0];
+}
+
+test("the stored queue is sent first if the storage takes 6 s to open", async (t) => {
+  let opened: Promise<void> | undefined;
+  assert.equal(await receiveFirstAfterOpen(t, () => (opened ??= setTimeout(6000))), "m:a");
+});
+
+test("known issue, expected to fail: a new mutation overtakes a stored queue that cannot be read", async (t) => {
+  const functionName = await receiveFirstAfterOpen(t, () => Promise.reject(new Error("disk failure")));
+  assert.throws(() => assert.equal(functionName, "m:a"));
 });
 
 test("a sign-out is stored although this client has stored one before", async (t) => {

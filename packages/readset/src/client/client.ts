@@ -1,6 +1,6 @@
 import type { PaginationResult } from "../server/pagination.js";
 import type { FunctionReference } from "../server/reference.js";
-import { ClusterStorage } from "./cluster-storage.js";
+import { ClusterStorage, isInitialSession } from "./cluster-storage.js";
 import { Connection } from "./connection.js";
 import { callIsolated, createIdentityChangeError, ReadsetError } from "./errors.js";
 import { MutationQueue } from "./mutations.js";
@@ -218,7 +218,7 @@ export class ReadsetClient {
         record: { call, queuedAt: Date.now(), mayBeSent: false, ...(requestId && { requestId }) },
         identity: this.#identity,
         signal,
-        onFirstSend: () => layer && this.#registry.pinLayer(layer),
+        onPossibleCommit: () => layer && this.#registry.pinLayer(layer),
         onSettled: (outcome) => {
           if (layer) this.#registry.settleLayer(layer, outcome instanceof Error ? 0 : outcome.timestamp);
           this.#updateState({});
@@ -305,7 +305,8 @@ export class ReadsetClient {
     const presumedKey = await storage.getLastUser();
     if (identity !== this.#identity || this.#state.status === "closed" || getUserKey(identity) !== undefined) return;
     if (presumedKey) {
-      Object.assign(identity, { presumedKey, sessionId: session.id, isUnconfirmed: session.userKey !== presumedKey });
+      const isUnconfirmed = session.userKey !== presumedKey && !isInitialSession(session);
+      Object.assign(identity, { presumedKey, sessionId: session.id, isUnconfirmed });
       this.#mutations.handleIdentity(identity, false);
     } else if (!this.#state.storageError) {
       storage.reportError(new Error("mutations are not stored: getToken has failed, and no user is signed in"));

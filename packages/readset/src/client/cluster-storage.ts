@@ -3,6 +3,7 @@
 //   readset/1/USER/SERVERS/QUEUE/POSITION   a MutationRecord as JSON
 //   readset/1/last-user/SERVERS             the USER who was last signed in
 //   readset/1/claim/RECORD/QUEUE/REQUEST    a claim (see ClaimTable), in which RECORD is the hash of a record's key
+//   readset/1/claim/RECORD/MARKER/UUID      a Marker, with a UUIDv7 for its age
 //   readset/1/session/SERVERS               a Session as JSON, in the tab's sessionStorage
 
 import { v4 as createSessionId } from "uuid";
@@ -21,11 +22,18 @@ export interface Session {
   readonly id: string;
   /** The identity key of its tokens, once it has had one. */
   readonly userKey?: string;
+  /** It follows a sign-out, or a session that had a token, in the same tab or process. */
+  readonly isReplacement?: boolean;
 }
 
 const sessions = new WeakMap<GetToken, Session>();
-/** The keys of `sessionStorage` whose session a `getToken` of this page has continued or ended. */
-const usedSessionKeys = new Set<string>();
+/** The last session of this page for each key of `sessionStorage`. */
+const lastSessions = new Map<string, Session>();
+
+/** Reports whether the tab or process of `session` has had neither a token nor a sign-out, as after an offline restart. */
+export function isInitialSession({ userKey, isReplacement }: Session): boolean {
+  return userKey === undefined && !isReplacement;
+}
 
 /** The part of a storage that belongs to one cluster. Two clients have the same cluster if they share a URL. */
 export class ClusterStorage {
@@ -56,14 +64,16 @@ export class ClusterStorage {
   }
 
   openSession(getToken: GetToken): Session {
-    const session = sessions.get(getToken) ?? this.#readTabSession() ?? { id: createSessionId() };
+    const previous = lastSessions.get(this.#sessionKey);
+    const isReplacement = previous !== undefined && !isInitialSession(previous);
+    const session = sessions.get(getToken) ?? this.#readTabSession() ?? { id: createSessionId(), isReplacement };
     this.#saveSession(getToken, session);
     return session;
   }
 
   /** A reload must not continue the session of the previous `getToken`, even if this one has not been called yet. */
   recordSignIn(getToken: GetToken): void {
-    if (usedSessionKeys.has(this.#sessionKey)) this.openSession(getToken);
+    if (lastSessions.has(this.#sessionKey)) this.openSession(getToken);
   }
 
   /** Records that `getToken` has returned a token of `userKey`. */
@@ -76,7 +86,7 @@ export class ClusterStorage {
   }
 
   recordSignOut(previousGetToken: GetToken | undefined): void {
-    this.#saveSession(previousGetToken, { id: createSessionId() });
+    this.#saveSession(previousGetToken, { id: createSessionId(), isReplacement: true });
     this.#setLastUser("");
   }
 
@@ -95,7 +105,7 @@ export class ClusterStorage {
   }
 
   #readTabSession(): Session | undefined {
-    if (usedSessionKeys.has(this.#sessionKey)) return undefined;
+    if (lastSessions.has(this.#sessionKey)) return undefined;
     return accessTabStorage(
       (tab) => (JSON.parse(tab.getItem(this.#sessionKey) ?? "null") as Session | null) ?? undefined,
     );
@@ -103,7 +113,7 @@ export class ClusterStorage {
 
   #saveSession(getToken: GetToken | undefined, session: Session): void {
     if (getToken) sessions.set(getToken, session);
-    usedSessionKeys.add(this.#sessionKey);
+    lastSessions.set(this.#sessionKey, session);
     accessTabStorage((tab) => tab.setItem(this.#sessionKey, JSON.stringify(session)));
   }
 }

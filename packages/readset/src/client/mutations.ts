@@ -21,8 +21,8 @@ export interface MutationRequest {
   record: MutationRecord;
   identity: Identity;
   signal?: AbortSignal | undefined;
-  /** Called before this client's first attempt. */
-  onFirstSend?(): void;
+  /** Called, once or more, before this client can receive a result that includes the mutation. */
+  onPossibleCommit?(): void;
   /** Called once. A restored mutation has none. */
   onSettled?(outcome: Reply<unknown> | Error): void;
 }
@@ -116,7 +116,7 @@ export class MutationQueue {
     const userKey = getUserKey(identity)!;
     const foreign = this.#mutations.filter((mutation) => !isSameUser(mutation.identity, identity));
     this.#identity = identity;
-    for (const mutation of this.#mutations.filter((mutation) => isContradicted && mutation.identity === identity)) {
+    for (const mutation of this.#mutations.filter((mutation) => isContradicted && isFromSession(mutation, identity))) {
       this.#cancel(mutation, createUnknownUserError(mutation));
     }
     if (this.storage && this.#outbox?.identityKey !== userKey) {
@@ -131,6 +131,8 @@ export class MutationQueue {
   }
 
   handleConnect(): void {
+    // Without exclusive locks, another client may send a stored mutation first.
+    for (const mutation of this.#mutations) if (mutation.entry?.outbox.claims) mutation.onPossibleCommit?.();
     this.#synchronizeStorage();
     this.#sendWindow();
   }
@@ -140,11 +142,7 @@ export class MutationQueue {
     this.#inFlight.clear();
     // The request id of a mutation that was not sent after all would expire while the client is offline.
     for (const mutation of this.#mutations) {
-      if (!mutation.unsentRecord || mutation.isAttempted) continue;
-      mutation.record = mutation.unsentRecord;
-      mutation.unsentRecord = undefined;
-      this.#save(mutation);
-      this.listener.handleChange();
+      if (!mutation.isAttempted) this.#withdrawRequestId(mutation);
     }
   }
 
@@ -152,9 +150,15 @@ export class MutationQueue {
     const mutation = this.#inFlight.get(line.id);
     if (!mutation || (line.type !== "reply" && line.type !== "error")) return;
     this.#inFlight.delete(line.id);
+    const isExpired = line.type === "error" && line.error.code === "request_expired";
     if (line.type === "error" && line.error.retryable && line.timestamp === undefined) {
       mutation.isInDoubt ||= line.error.code === "outcome_unknown";
       if (line.error.code !== "sequence_aborted" || this.#failureCount === 0) this.#backOff(line.error.retryAfterMs);
+    } else if (isExpired && !mutation.isInDoubt && mutation.entry?.discardDerivedId()) {
+      // A derived id is older than its first attempt, so a short retention or a restored backup may refuse it.
+      mutation.isAttempted = false;
+      this.#withdrawRequestId(mutation);
+      this.#backOff(undefined);
     } else {
       this.#failureCount = 0;
       if (line.type === "reply") this.#finish(mutation, { value: line.value, timestamp: line.timestamp });
@@ -189,6 +193,14 @@ export class MutationQueue {
       },
     };
     return mutation;
+  }
+
+  #withdrawRequestId(mutation: QueuedMutation): void {
+    if (!mutation.unsentRecord) return;
+    mutation.record = mutation.unsentRecord;
+    mutation.unsentRecord = undefined;
+    this.#save(mutation);
+    this.listener.handleChange();
   }
 
   #sendWindow(): void {
@@ -226,10 +238,10 @@ export class MutationQueue {
 
   /** Handles a mutation that would run twice if it were sent, since another client may use another request id. */
   #handleUnsendable(mutation: QueuedMutation, entry: OutboxEntry): void {
-    if (entry.isRemovedElsewhere && !mutation.onSettled) {
+    if (entry.isRemovedElsewhere && entry.record && !mutation.onSettled) {
       this.#remove(mutation); // the other client has reported its outcome
     } else if (entry.isRemovedElsewhere) {
-      const cause = new Error("another client has removed it from the storage");
+      const cause = new Error("its record was removed from the storage, and another client may have sent it");
       this.#settle(mutation, createUnknownOutcome(mutation, "may have committed", cause));
     } else if (this.#storageRetryCount >= MAX_STORAGE_RETRY_COUNT) {
       const cause = new Error("its request id could not be stored");
@@ -258,7 +270,7 @@ export class MutationQueue {
     });
     if (mutation.isAttempted) return;
     mutation.isAttempted = true;
-    mutation.onFirstSend?.();
+    mutation.onPossibleCommit?.();
     this.listener.handleChange();
   }
 
@@ -334,8 +346,10 @@ export class MutationQueue {
   #save(mutation: QueuedMutation): void {
     const outbox = this.#outbox;
     if (!outbox || outbox.identityKey !== getUserKey(mutation.identity) || mutation.isCancelled) return;
-    const { isUnconfirmed, sessionId } = mutation.identity;
+    const { key, isUnconfirmed, sessionId } = mutation.identity;
     if (isUnconfirmed) mutation.record = { ...mutation.record, unconfirmedSessionId: sessionId! };
+    else if (key === undefined) mutation.record = { ...mutation.record, presumedSessionId: sessionId! };
+    if (outbox.claims && this.connection.isConnected) mutation.onPossibleCommit?.();
     mutation.entry ??= new OutboxEntry(outbox);
     void mutation.entry.save(mutation.record).then(() => {
       this.listener.handleChange();
@@ -385,6 +399,11 @@ export class MutationQueue {
     this.#resolveUnconfirmed();
     this.listener.handleChange();
   }
+}
+
+function isFromSession(mutation: QueuedMutation, identity: Identity): boolean {
+  const sessionId = mutation.record.presumedSessionId;
+  return mutation.identity === identity || (sessionId !== undefined && sessionId === identity.sessionId);
 }
 
 function createUnknownOutcome({ record }: QueuedMutation, state: string, cause: Error): ReadsetError {

@@ -1,5 +1,5 @@
 import { getBackoffMs } from "./backoff.js";
-import type { ClaimTable } from "./claims.js";
+import { deriveRequestId, type ClaimTable } from "./claims.js";
 import type { Outbox } from "./outbox.js";
 import type { Call } from "./protocol.js";
 import { StorageTimeoutError } from "./timed-storage.js";
@@ -17,6 +17,15 @@ export interface MutationRecord {
   mayBeSent: boolean;
   /** The user is only presumed. The mutation runs if the `Session` with this id gets a token of that user. */
   unconfirmedSessionId?: string;
+  /** The user is only presumed. The mutation runs unless the first token of the `Session` with this id is another user's. */
+  presumedSessionId?: string;
+}
+
+interface SharedState {
+  storedRecord: MutationRecord | undefined;
+  /** The ids that other clients have published. */
+  requestIds: string[];
+  isCancelled: boolean;
 }
 
 /** The key of one mutation. Its writes run in order, report their failures and do not reject. */
@@ -25,7 +34,7 @@ export class OutboxEntry {
   sendableId: string | undefined;
   /** Another client may have sent the mutation. */
   isClaimedElsewhere: boolean;
-  /** Another client has finished or cancelled the mutation, and its request id is unknown. */
+  /** Another client may have finished or cancelled the mutation, and its request id is unknown. */
   isRemovedElsewhere = false;
 
   #key: string | undefined;
@@ -35,6 +44,9 @@ export class OutboxEntry {
   /** Set if the client that made the record may still be writing it. This one then writes only claims. */
   readonly #claims: ClaimTable | undefined;
   #claimKey: string | undefined;
+  /** The first record that other clients may have restored. */
+  #firstSharedRecord: MutationRecord | undefined;
+  #derivedIdStatus: "unused" | "sendable" | "expired" = "unused";
   #lastSaveStatus: "none" | "saved" | "failed" = "none";
   #lastWrite: Promise<unknown> = Promise.resolve();
   #pendingWriteCount = 0;
@@ -79,10 +91,12 @@ export class OutboxEntry {
   save(record: MutationRecord): Promise<void> {
     return this.#enqueueWrite(async () => {
       const { claims, storage } = this.outbox;
+      if (this.isRemovedElsewhere) return;
       this.#lastSaveStatus = "failed";
       if (!record.mayBeSent) this.sendableId = undefined;
       try {
-        const isShared = claims && (this.#possibleRecords.length > 0 || this.isClaimedElsewhere);
+        this.#firstSharedRecord ??= this.#possibleRecords[0];
+        const isShared = claims && this.#firstSharedRecord;
         if (this.sendableId) await this.#publish({ ...record, requestId: this.sendableId });
         else if (isShared) await this.#saveShared(record, claims);
         else if (await this.#publish(record)) this.sendableId = record.requestId;
@@ -91,6 +105,13 @@ export class OutboxEntry {
         storage.reportFailure(`claim the mutation ${record.call.function}`, cause);
       }
     });
+  }
+
+  /** Returns whether `sendableId` is a derived id. If so, later saves propose the id of their record instead. */
+  discardDerivedId(): boolean {
+    if (this.#derivedIdStatus !== "sendable") return false;
+    this.#derivedIdStatus = "expired";
+    return true;
   }
 
   remove(): Promise<void> {
@@ -103,10 +124,12 @@ export class OutboxEntry {
       const { claims, storage } = this.outbox;
       if (this.#possibleRecords.length === 0) return !this.isClaimedElsewhere && !this.isRemovedElsewhere;
       try {
-        const wasStored = !claims || (await this.#readOtherClients(claims)).isStored;
+        // A sender publishes its id and then reads the markers, so at least one of the two clients sees the other.
+        await claims?.writeMarker(this.#key!, "cancelled");
+        const wasStored = !claims || (await this.#readOtherClients(claims)).storedRecord !== undefined;
         await this.#removeNow();
         if (this.#claimKey) await storage.items.removeItem(this.#claimKey);
-        return wasStored && this.#possibleRecords.length === 0 && !(await claims?.listForeignIds(this.#key!))?.length;
+        return wasStored && this.#possibleRecords.length === 0 && !this.isClaimedElsewhere;
       } catch (cause) {
         storage.reportFailure(`read the claims of the record ${this.#key}`, cause);
         await this.#removeNow();
@@ -117,19 +140,31 @@ export class OutboxEntry {
 
   /** Saves a record that other clients may have restored. See `ClaimTable`. */
   async #saveShared(record: MutationRecord, claims: ClaimTable): Promise<void> {
-    const unsentRecord = { ...this.#possibleRecords[0]!, mayBeSent: false };
+    const deriveId = (timeMs: number) => deriveRequestId(this.#key!, record.queuedAt, timeMs);
     for (let attemptCount = 0; attemptCount < MAX_CLAIM_ATTEMPT_COUNT; attemptCount++) {
+      const derivedId = this.#derivedIdStatus === "expired" ? undefined : deriveId(Date.now());
       const before = await this.#readOtherClients(claims);
-      this.isRemovedElsewhere = !before.isStored && (this.#claims !== undefined || before.requestIds.length === 0);
+      // If the storage was cleared, a lost claim can only have had the id that this client proposes.
+      const hasSingleId = derivedId === deriveId(record.queuedAt) && !this.#firstSharedRecord!.mayBeSent;
+      const canRecreate = !this.#claims && (before.requestIds.length > 0 || hasSingleId);
+      if (before.isCancelled) await this.#removeNow();
+      this.isRemovedElsewhere = before.isCancelled || (!before.storedRecord && !canRecreate);
       if (this.isRemovedElsewhere) return;
+      if (this.#claims && this.#record?.unconfirmedSessionId && !record.unconfirmedSessionId) {
+        await this.#writeConfirmation(claims);
+      }
       if (!record.mayBeSent) return void (await this.#publish(record));
-      const requestId = before.requestIds[0] ?? record.requestId!;
+      const unsentRecord = { ...(before.storedRecord ?? this.#firstSharedRecord!), mayBeSent: false };
+      const requestId = before.requestIds[0] ?? unsentRecord.requestId ?? derivedId ?? record.requestId!;
       if (!(await this.#publish({ ...record, requestId }))) return;
+      // A client that cannot write a claim proposes the id of the next period, and may have read before this write.
+      const isSuperseded = requestId === derivedId && derivedId !== deriveId(Date.now());
       const after = await this.#readOtherClients(claims);
       // The id of the client that made the record is removed with it.
-      if (this.#claims && this.#record && !after.isStored) continue;
-      if (after.requestIds.every((id) => id === requestId)) {
+      if (after.isCancelled || (this.#claims && this.#record && !after.storedRecord)) continue;
+      if (!isSuperseded && after.requestIds.every((id) => id === requestId)) {
         this.sendableId = requestId;
+        if (requestId === derivedId) this.#derivedIdStatus = "sendable";
         return;
       }
       await this.#publish(unsentRecord);
@@ -138,14 +173,22 @@ export class OutboxEntry {
     throw new Error("other clients claim different request ids for it");
   }
 
-  async #readOtherClients(claims: ClaimTable): Promise<{ isStored: boolean; requestIds: string[] }> {
+  async #writeConfirmation(claims: ClaimTable): Promise<void> {
+    try {
+      await claims.writeMarker(this.#key!, "confirmed");
+      delete this.#record!.unconfirmedSessionId;
+    } catch (cause) {
+      this.outbox.storage.reportFailure(`confirm the user of the record ${this.#key}`, cause);
+    }
+  }
+
+  async #readOtherClients(claims: ClaimTable): Promise<SharedState> {
     const text = await this.outbox.storage.items.getItem(this.#key!);
-    const requestIds = [...(await claims.listForeignIds(this.#key!))];
-    const isStored = typeof text === "string";
-    const foreignRecord = this.#claims && isStored ? (JSON.parse(text) as MutationRecord) : undefined;
-    if (foreignRecord?.mayBeSent) requestIds.push(foreignRecord.requestId!);
+    const { requestIds: claimedIds, markers } = await claims.readClaims(this.#key!);
+    const storedRecord = typeof text === "string" ? (JSON.parse(text) as MutationRecord) : undefined;
+    const requestIds = this.#claims && storedRecord?.mayBeSent ? [...claimedIds, storedRecord.requestId!] : claimedIds;
     this.isClaimedElsewhere ||= requestIds.length > 0;
-    return { isStored, requestIds };
+    return { storedRecord, requestIds, isCancelled: markers.includes("cancelled") };
   }
 
   /**

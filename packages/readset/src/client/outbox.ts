@@ -1,5 +1,5 @@
 import { v4 as createQueueId } from "uuid";
-import { ClaimTable } from "./claims.js";
+import { ClaimTable, type RecordClaims } from "./claims.js";
 import { KEY_PREFIX, type ClusterStorage } from "./cluster-storage.js";
 import { toError } from "./errors.js";
 import { acquireFreeLocks, areLocksExclusive, type ReleaseLock } from "./locks.js";
@@ -109,8 +109,8 @@ export class Outbox {
       const texts = await Promise.all(keys.map((key) => items.getItem(key)));
       for (const [name, release] of locks) this.#locks.set(name, release);
       for (const key of keys) this.#restoredKeys.add(key);
-      const claimedKeys = this.claims?.selectClaimedKeys(keys, currentKeys);
-      return keys.flatMap((key, index) => this.#decodeEntry(key, texts[index], claimedKeys?.has(key) ?? false));
+      const claims = this.claims?.selectClaims(keys, currentKeys);
+      return keys.flatMap((key, index) => this.#decodeEntry(key, texts[index], claims?.[index]));
     } catch (error) {
       await Promise.all([...locks.values()].map((release) => release()));
       throw error;
@@ -129,13 +129,14 @@ export class Outbox {
   }
 
   /** Reports a damaged record and leaves it in place. */
-  #decodeEntry(key: string, text: string | null | undefined, isClaimed: boolean): OutboxEntry[] {
+  #decodeEntry(key: string, text: string | null | undefined, claims: RecordClaims | undefined): OutboxEntry[] {
     if (typeof text !== "string") return []; // it was removed after the listing
     try {
       const record = JSON.parse(text) as MutationRecord;
       if (typeof record.call.function !== "string") throw new TypeError("it names no function");
       if (record.mayBeSent && typeof record.requestId !== "string") throw new TypeError("it has no requestId");
-      const entry = new OutboxEntry(this, { key, record, isClaimed });
+      if (claims?.markers.includes("confirmed")) delete record.unconfirmedSessionId;
+      const entry = new OutboxEntry(this, { key, record, isClaimed: Boolean(claims?.requestIds.length) });
       this.#lastPosition = Math.max(this.#lastPosition, entry.position);
       return [entry];
     } catch (cause) {

@@ -68,7 +68,7 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
   getState(): PaginatedState<Item> {
     const current = this.#group.getState();
     // A group that another paginator opened earlier may be at an older label than this one has shown.
-    const isLoading = !this.#group.hasOutcomeAt(this.#state.timestamp);
+    const isLoading = !this.#isGroupReady();
     const shown = isLoading ? (this.#previous?.getState() ?? LOADING_STATE) : current;
     const { value: pages, error, timestamp: label, isOptimistic } = shown;
     const timestamp = Math.max(label, this.#state.timestamp);
@@ -115,13 +115,20 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     this.onClose();
   }
 
+  /** A group that lacks an optimistic update does not replace `#previous`, which may show that update. */
+  #isGroupReady(): boolean {
+    const { isMissingUpdate, stream } = this.#group.view;
+    if (this.#previous && isMissingUpdate && !stream.failure) return false;
+    return this.#group.hasOutcomeAt(this.#state.timestamp);
+  }
+
   #setPrevious(previous: PageGroup<Item> | undefined): void {
     this.#previous?.close();
     this.#previous = previous;
   }
 
   #handleChange(): void {
-    if (this.#group.getState().value && this.#group.hasOutcomeAt(this.#state.timestamp)) this.#setPrevious(undefined);
+    if (this.#group.getState().value && this.#isGroupReady()) this.#setPrevious(undefined);
     // The query reads another range or order than before, as after a deploy, so the server refuses the cursors.
     if (this.#pages.length > 1 && this.#group.getState().error?.code === "invalid_arguments") this.reset();
     else this.deliverState(FIRST_PAGE_STATE);

@@ -49,6 +49,7 @@ export class SubscriptionRegistry {
   freezeSubscription<Value>(source: ViewObserver<Value>, listener: () => void): ViewObserver<Value> {
     const { stream, snapshot } = source.view;
     const view = new View(stream.createFrozenCopy(snapshot!));
+    view.snapshot = snapshot;
     for (const { pinnedSnapshots } of this.#layers) {
       if (pinnedSnapshots?.get(stream)) pinnedSnapshots.set(view.stream, snapshot);
     }
@@ -110,8 +111,9 @@ export class SubscriptionRegistry {
     this.#refreshViews(this.#listViews(layer));
   }
 
-  /** Called when the layer's mutation is first sent. */
+  /** Called before a snapshot may include the layer's mutation. Only the first call has an effect. */
   pinLayer(layer: OptimisticLayer): void {
+    if (layer.pinnedSnapshots) return;
     layer.pinnedSnapshots = new Map(this.#listViews(layer).map(({ stream }) => [stream, stream.snapshot]));
     layer.overdueTimer = setTimeout(() => {
       layer.isOverdue = true;

@@ -1,6 +1,10 @@
 import type { MutationStorage } from "./storage.js";
 
 const STORAGE_TIMEOUT_MS = 5000;
+/** Applies until the first listing of keys. A timeout of that lets new mutations overtake the stored ones. */
+const OPEN_TIMEOUT_MS = 20_000;
+/** Time is counted in ticks, so that a suspension of the process counts as one. */
+const TICK_MS = 1000;
 
 /** The error of an operation that has started, and may still take effect. */
 export class StorageTimeoutError extends Error {}
@@ -14,11 +18,16 @@ export class TimedStorage implements MutationStorage {
   readonly #pending = new Set<(error: Error) => void>();
   #timer: ReturnType<typeof setTimeout> | undefined;
   #hasTimedOut = false;
+  #timeoutMs = OPEN_TIMEOUT_MS;
 
   constructor(private readonly items: MutationStorage) {}
 
   getAllKeys(): Promise<readonly string[]> {
-    return this.#runOperation(async () => this.items.getAllKeys());
+    return this.#runOperation(async () => {
+      const keys = await this.items.getAllKeys();
+      this.#timeoutMs = STORAGE_TIMEOUT_MS;
+      return keys;
+    });
   }
 
   getItem(key: string): Promise<string | null | undefined> {
@@ -35,7 +44,7 @@ export class TimedStorage implements MutationStorage {
 
   #runOperation<T>(operation: () => Promise<T>): Promise<T> {
     return new Promise((resolve, reject) => {
-      if (this.#hasTimedOut) throw new Error(`an earlier operation has had no result for ${STORAGE_TIMEOUT_MS} ms`);
+      if (this.#hasTimedOut) throw new Error(`an earlier operation has had no result for ${this.#timeoutMs} ms`);
       if (this.#pending.add(reject).size === 1) this.#restartTimer();
       operation()
         .finally(() => {
@@ -47,12 +56,13 @@ export class TimedStorage implements MutationStorage {
     });
   }
 
-  #restartTimer(): void {
+  #restartTimer(elapsedMs = 0): void {
     clearTimeout(this.#timer);
     if (this.#pending.size === 0) return;
     this.#timer = setTimeout(() => {
+      if (elapsedMs + TICK_MS < this.#timeoutMs) return this.#restartTimer(elapsedMs + TICK_MS);
       this.#hasTimedOut = true;
-      for (const reject of this.#pending) reject(new StorageTimeoutError(`no result within ${STORAGE_TIMEOUT_MS} ms`));
-    }, STORAGE_TIMEOUT_MS);
+      for (const reject of this.#pending) reject(new StorageTimeoutError(`no result within ${this.#timeoutMs} ms`));
+    }, TICK_MS);
   }
 }

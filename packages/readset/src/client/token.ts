@@ -41,7 +41,7 @@ export interface Identity {
   presumedKey?: string;
   /** Of the `Session` of `getToken`. */
   sessionId?: string | undefined;
-  /** The session has had no token of the user `presumedKey`, so the caller may be someone else. */
+  /** The sign-in has changed, and has had no token of the user `presumedKey`, so the caller may be someone else. */
   isUnconfirmed?: boolean;
   /** `setAuth` has replaced an identity that had a user. */
   isReplacement?: boolean;

@@ -158,13 +158,10 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
     return this.view.stream.isEnded ? this.view.stream.failure : undefined;
   }
 
-  /**
-   * Reports whether the state has an unlabeled error, or else every optimistic update and a value or thrown error labeled
-   * `timestamp` or later.
-   */
+  /** Reports whether the state has an unlabeled error, or else a value or thrown error labeled `timestamp` or later. */
   hasOutcomeAt(timestamp: number): boolean {
-    const { stream, state, isMissingUpdate } = this.view;
-    return stream.failure !== undefined || (!this.isLoading() && !isMissingUpdate && state.timestamp >= timestamp);
+    const { stream, state } = this.view;
+    return stream.failure !== undefined || (!this.isLoading() && state.timestamp >= timestamp);
   }
 
   protected isLoading(): boolean {
