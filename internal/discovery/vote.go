@@ -16,6 +16,8 @@ const (
 	silenceTimeout = 500 * time.Millisecond
 	// refreshCount is how many of the seeds that have answered one round asks again. The seeds may be all nodes.
 	refreshCount = 3
+	// maxUnansweredCount is the number of successive unanswered queries after which a respondent's last answer expires.
+	maxUnansweredCount = 20
 )
 
 // Vote collects the answers of seeds. It is not safe for concurrent use.
@@ -25,16 +27,26 @@ type Vote struct {
 	respondents []*respondent
 	seedCount   int
 	cursor      int
-	// clusters holds the newest description of each cluster that was named, the first at firstAnswerTime.
+	// clusters holds the newest description of each cluster that a seed names, the first at firstAnswerTime.
 	clusters        []*wire.ClusterInfo
 	firstAnswerTime time.Duration
 }
 
 type respondent struct {
-	address     string
-	requestID   uint64 // answers come from the advertised address, which may differ
-	hasAnswered bool
-	clusterID   uint64 // 0 for an empty store
+	address         string
+	requestID       uint64 // answers come from the advertised address, which may differ
+	unansweredCount int    // of the queries since the last answer
+	hasAnswered     bool
+	clusterID       uint64 // 0 for an empty store
+	founderAddress  string // of the initialization that has reserved an empty store
+}
+
+// isMember counts a silent respondent for each cluster that lists its address.
+func (r *respondent) isMember(info *wire.ClusterInfo) bool {
+	if r.hasAnswered {
+		return r.clusterID == info.ClusterId
+	}
+	return slices.ContainsFunc(info.Stores, func(store *wire.StoreRecord) bool { return store.Address == r.address })
 }
 
 // NewVote returns a Vote without answers.
@@ -61,11 +73,18 @@ func (v *Vote) getSeeds() []*respondent { return v.respondents[:v.seedCount] }
 func (v *Vote) SendQueries(send func(address string, message *wire.Message)) {
 	v.cursor += refreshCount
 	for index, r := range v.respondents {
+		if r.unansweredCount >= maxUnansweredCount {
+			*r = respondent{address: r.address, requestID: r.requestID}
+		}
 		// A cluster is bootstrapped on the first seed.
-		if !r.hasAnswered || index == 0 || (index+v.cursor)%len(v.respondents) < refreshCount {
+		if !r.hasAnswered || r.unansweredCount > 0 || index == 0 || (index+v.cursor)%len(v.respondents) < refreshCount {
+			r.unansweredCount++
 			send(r.address, &wire.Message{RequestId: r.requestID, Body: &wire.Message_ClusterInfoRequest{ClusterInfoRequest: &wire.ClusterInfoRequest{}}})
 		}
 	}
+	v.clusters = slices.DeleteFunc(v.clusters, func(info *wire.ClusterInfo) bool {
+		return !slices.ContainsFunc(v.getSeeds(), func(r *respondent) bool { return r.clusterID == info.ClusterId })
+	})
 }
 
 // Receive takes an answer to SendQueries. It ignores any other description.
@@ -74,7 +93,8 @@ func (v *Vote) Receive(requestID uint64, info *wire.ClusterInfo, now time.Durati
 	if index < 0 {
 		return
 	}
-	v.respondents[index].hasAnswered, v.respondents[index].clusterID = true, info.GetClusterId()
+	sender := v.respondents[index]
+	sender.unansweredCount, sender.hasAnswered, sender.clusterID, sender.founderAddress = 0, true, info.GetClusterId(), info.GetFounderAddress()
 	if len(v.clusters) == 0 {
 		v.firstAnswerTime = now
 	}
@@ -102,7 +122,7 @@ func (v *Vote) FindWinner(now time.Duration) *wire.ClusterInfo {
 	return running[0]
 }
 
-// HasSilentSeed reports whether some seed has never answered.
+// HasSilentSeed reports whether some seed has never answered, or has stopped answering.
 func (v *Vote) HasSilentSeed() bool {
 	return slices.ContainsFunc(v.getSeeds(), func(r *respondent) bool { return !r.hasAnswered })
 }
@@ -113,13 +133,12 @@ func (v *Vote) HasSeedOutside(clusterID uint64) bool {
 }
 
 // ListCandidates returns the clusters that have most of the seeds that are not empty, or half if no seed names another. A
-// silent seed counts for each cluster that lists its address.
+// silent seed counts for each cluster that lists its address, and a reserved one for the cluster of its founder.
 func (v *Vote) ListCandidates() []*wire.ClusterInfo {
 	return slices.DeleteFunc(slices.Clone(v.clusters), func(info *wire.ClusterInfo) bool {
 		memberCount, otherCount := 0, 0
 		for _, r := range v.getSeeds() {
-			isListed := slices.ContainsFunc(info.Stores, func(store *wire.StoreRecord) bool { return store.Address == r.address })
-			if r.clusterID == info.ClusterId || !r.hasAnswered && isListed {
+			if r.isMember(info) || r.founderAddress != "" && v.getFounder(r).isMember(info) {
 				memberCount++
 			} else if r.clusterID != 0 || !r.hasAnswered {
 				otherCount++
@@ -127,6 +146,16 @@ func (v *Vote) ListCandidates() []*wire.ClusterInfo {
 		}
 		return memberCount < max(otherCount, 1) || memberCount == otherCount && v.HasSeedOutside(info.ClusterId)
 	})
+}
+
+// getFounder treats a founder that the vote does not query by its advertised address as silent.
+func (v *Vote) getFounder(reserved *respondent) *respondent {
+	for _, r := range v.respondents {
+		if r.address == reserved.founderAddress {
+			return r
+		}
+	}
+	return &respondent{address: reserved.founderAddress}
 }
 
 func (v *Vote) getSystemVoters(info *wire.ClusterInfo) (voters []*respondent) {

@@ -25,6 +25,7 @@ func newInfo(clusterID uint64, addresses string) *wire.ClusterInfo {
 
 func TestWinnerDoesNotDependOnWhichSeedAnswersFirst(t *testing.T) {
 	own, large, replaced, foreign, empty := newInfo(1, "abc"), newInfo(1, "abcdef"), newInfo(2, "abc"), newInfo(3, "bxyz"), &wire.ClusterInfo{}
+	founded, reserved := newInfo(4, "a"), &wire.ClusterInfo{FounderAddress: "a"}
 	type answers = map[string]*wire.ClusterInfo // by the letters of the nodes that give them
 	for name, test := range map[string]struct {
 		seeds    string
@@ -41,15 +42,14 @@ func TestWinnerDoesNotDependOnWhichSeedAnswersFirst(t *testing.T) {
 		"an old disk and a silent seed": {"abc", answers{"a": replaced, "cdef": large}, large},
 		"two seeds are empty":           {"amn", answers{"abc": own, "mn": empty}, own},
 		"one of two seeds is unknown":   {"am", answers{"abc": own}, own},
+		"two seeds are reserved":        {"abcde", answers{"a": founded, "bc": reserved}, founded},
+		"a minority is reserved":        {"abcde", answers{"a": founded, "b": reserved}, nil},
+		"the founder is still empty":    {"abcde", answers{"ab": reserved, "cxy": newInfo(5, "acxy")}, nil},
 	} {
 		seeds := strings.Split(test.seeds, "")
 		for _, fastest := range seeds {
 			t.Run(fmt.Sprint(name, "/", fastest), func(t *testing.T) {
-				var lastRequestID uint64
-				vote := NewVote(seeds, func() uint64 {
-					lastRequestID++
-					return lastRequestID
-				})
+				vote := newTestVote(test.seeds)
 				var winner *wire.ClusterInfo
 				for now := time.Duration(0); winner == nil && now < 3*silenceTimeout; now += silenceTimeout / 5 {
 					vote.SendQueries(func(address string, query *wire.Message) {
@@ -66,4 +66,42 @@ func TestWinnerDoesNotDependOnWhichSeedAnswersFirst(t *testing.T) {
 			})
 		}
 	}
+}
+
+func newTestVote(seeds string) *Vote {
+	var lastRequestID uint64
+	return NewVote(strings.Split(seeds, ""), func() uint64 {
+		lastRequestID++
+		return lastRequestID
+	})
+}
+
+func TestAnswerOfAStoppedSeedExpires(t *testing.T) {
+	own, foreign := newInfo(1, "abc"), newInfo(2, "xyz")
+	answers := map[string]*wire.ClusterInfo{"a": own, "b": own, "c": own, "x": foreign, "y": foreign, "z": foreign}
+	vote, now := newTestVote("ax"), time.Duration(0)
+	runRounds := func(duration time.Duration) {
+		for endTime := now + duration; now < endTime; now += 100 * time.Millisecond {
+			vote.SendQueries(func(address string, query *wire.Message) {
+				if info := answers[address]; info != nil {
+					vote.Receive(query.RequestId, info, now)
+					vote.FindWinner(now) // adds the system voters to the respondents
+				}
+			})
+		}
+	}
+	runRounds(time.Minute)
+	require.Nil(t, vote.FindWinner(now), "a running seed keeps its vote")
+
+	delete(answers, "x")
+	runRounds(time.Second)
+	require.Nil(t, vote.FindWinner(now), "a short silence does not break the tie")
+	runRounds(2 * time.Second)
+	require.Same(t, own, vote.FindWinner(now))
+	require.Contains(t, vote.DescribeSeeds(), "x does not answer")
+
+	delete(answers, "a")
+	delete(answers, "b")
+	runRounds(3 * time.Second)
+	require.Empty(t, vote.ListCandidates(), "no running seed names a cluster")
 }

@@ -143,3 +143,14 @@ func TestReplacedStoreRejoinsOnlyIfItHasItsAddress(t *testing.T) {
 		})
 	}
 }
+
+func TestClusterFormsWhileAMinorityOfTheSeedsIsSilent(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		for c.joinAddresses = []string{"node3", "node4", "node5", "node6", "node7"}; len(c.nodes) < 6; {
+			c.addNode()
+		}
+		client, _ := c.newClientWithSeeds("init", secondSeeds)
+		require.NoError(t, client.Bootstrap(3, timeout))
+		c.waitUntil("the cluster is formed", timeout, func() bool { return c.nodes[3].node.GetClusterInfo().IsFormed })
+	})
+}
