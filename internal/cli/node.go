@@ -145,7 +145,7 @@ func (c nodeStateChange) describeRemaining(cluster *health.Cluster, store *wire.
 		return err.Error()
 	}
 	if c.state == wire.StoreRecord_DECOMMISSIONING && cluster.UnsafeRegionCount > 0 {
-		return fmt.Sprintf("regions without a majority that is live, caught up and not draining: %d", cluster.UnsafeRegionCount)
+		return fmt.Sprintf("regions without a majority that is live, caught up, and neither draining nor slow: %d", cluster.UnsafeRegionCount)
 	}
 	return ""
 }

@@ -32,7 +32,7 @@ type Cluster struct {
 	RegionCount                int  `json:"regionCount"`
 	UnavailableRegionCount     int  `json:"unavailableRegionCount"`
 	UnderReplicatedRegionCount int  `json:"underReplicatedRegionCount"`
-	// UnsafeRegionCount counts the regions without a majority of voters that are live, caught up and not draining.
+	// UnsafeRegionCount counts the regions without a majority of voters that are live, caught up, and neither draining nor slow.
 	UnsafeRegionCount int `json:"-"`
 
 	laggingRegionCount, drainingRegionCount, unspreadRegionCount int
@@ -63,7 +63,7 @@ type Node struct {
 	ReplicaCount  int    `json:"replicaCount"`
 	LeaderCount   int    `json:"leaderCount"`
 	// CriticalRegionCount is the number of its regions that would have no live, caught-up majority if the node stopped, along
-	// with all draining nodes.
+	// with all draining and slow nodes, or whose voters a move has yet to settle.
 	CriticalRegionCount int `json:"criticalRegionCount"`
 	// StoredReplicaCount is a live node's own count. It includes a removed replica while an election may need its vote.
 	StoredReplicaCount int                    `json:"-"`
@@ -185,6 +185,7 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 		node.ReplicaCount++
 		if replica.IsLearner {
 			region.Learners = append(region.Learners, node.Address)
+			node.CriticalRegionCount++ // its promotion may have been proposed
 			continue
 		}
 		region.Voters, zones = append(region.Voters, node.Address), append(zones, node.Zone)
@@ -215,17 +216,21 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 	h.Regions = append(h.Regions, region)
 }
 
-// assessMajority finds the nodes that one region depends on. A draining node may stop at any time, so it does not count.
+// assessMajority finds the nodes that one region depends on. A draining node may stop at any time, so it does not count. Neither
+// does a slow one, whose replicas of idle regions are caught up only because they have nothing to write.
 func (h *Cluster) assessMajority(voters, caughtUpVoters []*Node) {
 	quorumSize := len(voters)/2 + 1
-	staying := slices.DeleteFunc(slices.Clone(caughtUpVoters), func(node *Node) bool { return node.StoreState == wire.StoreRecord_DRAINING })
+	responsive := slices.DeleteFunc(slices.Clone(caughtUpVoters), func(node *Node) bool { return node.IsDiskSlow })
+	staying := slices.DeleteFunc(slices.Clone(responsive), func(node *Node) bool { return node.StoreState == wire.StoreRecord_DRAINING })
+	// The report does not say which of the surplus voters a move will remove.
+	hasSurplusVoter := len(voters) > h.ReplicationFactor
 	for _, node := range voters { // a silent one may be running
-		if len(staying) < quorumSize || len(staying) == quorumSize && slices.Contains(staying, node) {
+		if hasSurplusVoter || len(staying) < quorumSize || len(staying) == quorumSize && slices.Contains(staying, node) {
 			node.CriticalRegionCount++
 		}
 	}
 	if len(staying) < quorumSize {
-		if h.UnsafeRegionCount++; len(caughtUpVoters) >= quorumSize {
+		if h.UnsafeRegionCount++; len(responsive) >= quorumSize {
 			h.drainingRegionCount++
 		}
 	}

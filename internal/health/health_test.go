@@ -125,3 +125,37 @@ func TestUnverifiedDiskIsAProblem(t *testing.T) {
 	status.Stores[0].Report.IsDiskUnverified = true
 	require.Equal(t, []string{"node n1 waits for its peers to verify its disk"}, Assess(status).Problems)
 }
+
+func listCriticalRegionCounts(status *wire.Status) (counts []int) {
+	for _, node := range Assess(status).Nodes {
+		counts = append(counts, node.CriticalRegionCount)
+	}
+	return counts
+}
+
+func TestNodeWithALearnerIsNotDrained(t *testing.T) {
+	status := newStatus()
+	status.Stores[0].Record.State, status.Stores[3].Record.State = wire.StoreRecord_DRAINING, wire.StoreRecord_DRAINING
+	status.Regions[1].Region.Replicas = append(status.Regions[1].Region.Replicas, &wire.Replica{StoreId: 4, IsLearner: true})
+	require.Equal(t, []int{0, 3, 3, 1}, listCriticalRegionCounts(status))
+}
+
+// The move may end with stores 1, 4 and 5.
+func TestNodeIsNotDrainedWhileAMoveHasVotersToRemove(t *testing.T) {
+	status := newStatus()
+	status.Stores = append(status.Stores, &wire.StoreStatus{Record: &wire.StoreRecord{Id: 5, Address: "n5"}, Report: &wire.StoreReport{}})
+	status.Stores[0].Record.State, status.Stores[3].Record.State = wire.StoreRecord_DRAINING, wire.StoreRecord_DRAINING
+	status.Regions[1].Region.Replicas = append(status.Regions[1].Region.Replicas, &wire.Replica{StoreId: 4}, &wire.Replica{StoreId: 5})
+	require.Equal(t, []int{1, 3, 3, 1, 1}, listCriticalRegionCounts(status))
+}
+
+func TestNodeWithASlowDiskIsNoPartOfAMajority(t *testing.T) {
+	status := newStatus()
+	status.Stores[2].Report.IsShedding = true
+	require.Equal(t, []int{3, 3, 0, 0}, listCriticalRegionCounts(status))
+
+	status.Stores[0].Record.State = wire.StoreRecord_DRAINING
+	cluster := Assess(status)
+	require.Equal(t, 3, cluster.Nodes[0].CriticalRegionCount)
+	require.Equal(t, 3, cluster.UnsafeRegionCount)
+}

@@ -218,11 +218,12 @@ func (c *Client) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStore
 		} else if report == nil {
 			return "", nil, fmt.Errorf("%w: there is no region %d", kv.ErrInvalid, regionID)
 		}
-		isMisplaced := func(replica *wire.Replica) bool {
-			return replica.IsLearner || !slices.Contains(voterStoreIDs, replica.StoreId)
+		for _, storeID := range voterStoreIDs {
+			if store := status.Info.FindStore(storeID); store.GetState() == wire.StoreRecord_DRAINING && !report.Region.HasVoter(storeID) {
+				return "", nil, fmt.Errorf("%w: node %s is draining, so it cannot become a voter of region %d; undrain it first", kv.ErrInvalid, store.Address, regionID)
+			}
 		}
-		if replicas := report.Region.Replicas; len(replicas) == len(voterStoreIDs) && !slices.ContainsFunc(replicas, isMisplaced) &&
-			report.IsPinned && !report.IsChanging && (leaderStoreID == 0 || report.LeaderStoreId == leaderStoreID) {
+		if report.Region.HasMembership(voterStoreIDs) && report.IsPinned && !report.IsChanging && (leaderStoreID == 0 || report.LeaderStoreId == leaderStoreID) {
 			return "", nil, nil
 		}
 		message := &wire.Message{Body: &wire.Message_Operation{Operation: &wire.Operation{

@@ -139,3 +139,37 @@ func TestPinOutlastsLeadersAndSplitsButNotARepair(t *testing.T) {
 		c.waitUntil("repair has ended the pin", timeout, func() bool { return !c.findRegion("z").IsPinned })
 	})
 }
+
+func TestPinOutlastsADrainOfTheLeader(t *testing.T) {
+	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
+		c.moveRegion(c.findRegion("a").Region.Id, 1, 0, 2)
+		require.NoError(t, c.client.SetStoreState(c.getStoreID(1), wire.StoreRecord_DRAINING, timeout))
+		c.sleep(5 * time.Second)
+		report := c.findRegion("a")
+		require.Contains(t, c.getStoreIDs(0, 2), report.LeaderStoreId)
+		require.True(t, report.IsPinned)
+	})
+}
+
+func TestDrainCancelsAMoveToTheNode(t *testing.T) {
+	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
+		regionID, targetStoreIDs := c.findRegion("z").Region.Id, c.getStoreIDs(0, 1, 3)
+		c.moveRegion(regionID, 0, 1, 2)
+		stopDropping := c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+			return packet.To == "node3" && len(message.GetPeerBatch().GetSnapshotChunks()) > 0
+		})
+		require.Error(t, c.client.MoveRegion(regionID, targetStoreIDs, 0, time.Second))
+		require.True(t, c.findRegion("z").Region.FindReplica(c.getStoreID(3)).GetIsLearner())
+
+		require.NoError(t, c.client.SetStoreState(c.getStoreID(3), wire.StoreRecord_DRAINING, timeout))
+		c.sleep(100 * time.Millisecond)
+		stopDropping()
+		c.sleep(10 * time.Second)
+		require.Nil(t, c.findRegion("z").Region.FindReplica(c.getStoreID(3)))
+		require.ErrorContains(t, c.client.MoveRegion(regionID, targetStoreIDs, 0, timeout), "node node3 is draining")
+
+		require.NoError(t, c.client.SetStoreState(c.getStoreID(3), wire.StoreRecord_ACTIVE, timeout))
+		require.NoError(t, c.client.SetStoreState(c.getStoreID(1), wire.StoreRecord_DRAINING, timeout))
+		require.NoError(t, c.client.MoveRegion(regionID, targetStoreIDs, 0, timeout), "a draining node may keep its voter")
+	})
+}

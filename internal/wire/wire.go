@@ -5,6 +5,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/readset/readset/internal/kv"
 )
@@ -44,6 +45,17 @@ func (r *Region) FindReplica(storeID uint64) *Replica {
 		}
 	}
 	return nil
+}
+
+// HasVoter reports whether the region has a voter on a store.
+func (r *Region) HasVoter(storeID uint64) bool {
+	replica := r.FindReplica(storeID)
+	return replica != nil && !replica.IsLearner
+}
+
+// HasMembership reports whether the region has a voter on each of the distinct voterStoreIDs, and no other replica.
+func (r *Region) HasMembership(voterStoreIDs []uint64) bool {
+	return len(r.GetReplicas()) == len(voterStoreIDs) && !slices.ContainsFunc(voterStoreIDs, func(storeID uint64) bool { return !r.HasVoter(storeID) })
 }
 
 // FindStore returns the record of a store, or nil.

@@ -185,7 +185,7 @@ func (a *actor) receiveOperation(to wire.Requester, request *wire.Operation) {
 	default:
 		a.replica.SetOperation(request)
 		if a.isStatusChanged = true; a.leader != nil { // otherwise its predecessor has done so
-			a.leader.proposePin(request.IsManual)
+			a.leader.proposePin(request)
 		}
 	}
 	a.table.Reply(to, wire.NewDone(0, failure))

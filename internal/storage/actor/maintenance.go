@@ -91,12 +91,13 @@ func (a *actor) isPinned() bool {
 	return int64(a.replica.State.Floors.GetPinnedUntilMillis()) > max(0, a.table.Host.WallClock().UnixMilli())
 }
 
-// proposePin precedes an operation. One that placement gives a pinned region is a repair, which replaces the operator's choice.
-func (l *leader) proposePin(isManual bool) {
+// proposePin precedes an operation. An automatic one that changes the replicas of a pinned region is a repair, which replaces the
+// operator's choice.
+func (l *leader) proposePin(operation *wire.Operation) {
 	var untilMillis uint64
-	if isManual {
+	if operation.IsManual {
 		untilMillis = uint64(l.table.Host.WallClock().Add(pinDuration).UnixMilli())
-	} else if !l.isPinned() {
+	} else if !l.isPinned() || l.state.Region.HasMembership(operation.VoterStoreIds) {
 		return
 	}
 	l.proposedPinCount++

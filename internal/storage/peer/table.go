@@ -110,6 +110,13 @@ func (t *Table) GetZone(storeID uint64) string {
 	return t.info.FindStore(storeID).GetZone()
 }
 
+// IsDraining reports whether the cluster's description has a store in the state DRAINING.
+func (t *Table) IsDraining(storeID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.info.FindStore(storeID).GetState() == wire.StoreRecord_DRAINING
+}
+
 // GetPeer returns a store, which counts as down until it is heard.
 func (t *Table) GetPeer(storeID uint64) *Peer {
 	t.mutex.Lock()

@@ -124,10 +124,7 @@ func (r *region) addLoad(sign float64) {
 	}
 }
 
-func (r *region) hasVoter(s *store) bool {
-	replica := r.report.Region.FindReplica(s.id)
-	return replica != nil && !replica.IsLearner
-}
+func (r *region) hasVoter(s *store) bool { return r.report.Region.HasVoter(s.id) }
 
 func (c *cluster) chargeOperation(r *region, voters []*store, leaderID uint64) {
 	for _, s := range voters {

@@ -172,10 +172,5 @@ func (h *regionHistory) updatePending(report *wire.RegionReport, now time.Durati
 }
 
 func isAtTarget(report *wire.RegionReport, operation *wire.Operation) bool {
-	isMisplaced := func(replica *wire.Replica) bool {
-		return replica.IsLearner || !slices.Contains(operation.VoterStoreIds, replica.StoreId)
-	}
-	replicas := report.Region.Replicas
-	return len(replicas) == len(operation.VoterStoreIds) && !slices.ContainsFunc(replicas, isMisplaced) &&
-		(operation.LeaderStoreId == 0 || operation.LeaderStoreId == report.LeaderStoreId)
+	return report.Region.HasMembership(operation.VoterStoreIds) && (operation.LeaderStoreId == 0 || operation.LeaderStoreId == report.LeaderStoreId)
 }

@@ -70,7 +70,9 @@ func (r *Replica) AdvanceOperation() (successor *peer.Peer, remainder *wire.Oper
 	if r.findMemberFunc(func(m member) bool { return m.IsLearner && !m.isLive() }) != nil {
 		timeout = deadLearnerTimeout
 	}
-	if r.Machine.Now()-op.progressTime > timeout {
+	// A draining store may stop at any time, and its drain has checked only the present voters.
+	isNewDrainingVoter := func(targetID uint64) bool { return !r.State.Region.HasVoter(targetID) && r.Peers.IsDraining(targetID) }
+	if r.Machine.Now()-op.progressTime > timeout || slices.ContainsFunc(op.VoterStoreIds, isNewDrainingVoter) {
 		r.operation = nil
 		return nil, nil
 	}
