@@ -180,8 +180,7 @@ func (r *restoration) writeRequests(ctx context.Context, location Location, chun
 	return nil
 }
 
-// commit skips the requests that have a record: from an earlier try of the same batch, or from a server that refused them
-// before the restore began.
+// commit is safe to repeat: a restored record replaces any other of its request.
 func (r *restoration) commit(contents *kv.Transaction, timeout time.Duration) error {
 	stamp, err := r.client.GetFreshStamp(timeout)
 	if err != nil {
@@ -192,12 +191,6 @@ func (r *restoration) commit(contents *kv.Transaction, timeout time.Duration) er
 	}
 	transaction := *contents
 	transaction.Snapshot, transaction.Priority = stamp, kv.Priority{Timestamp: stamp.Timestamp, Nonce: rand.Uint64()}
-	result, err := r.client.Commit(&transaction, timeout)
-	if len(result.Duplicates) == 0 || len(result.Duplicates) == len(transaction.Requests) {
-		return err
-	}
-	transaction.Requests = slices.DeleteFunc(slices.Clone(transaction.Requests), func(request kv.Request) bool {
-		return slices.ContainsFunc(result.Duplicates, func(duplicate kv.CommittedRequest) bool { return duplicate.Hash == request.Hash })
-	})
-	return r.commit(&transaction, timeout)
+	_, err = r.client.Commit(&transaction, timeout)
+	return err
 }

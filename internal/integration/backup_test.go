@@ -375,7 +375,7 @@ func TestBackupToS3(t *testing.T) {
 }
 
 // A server of the empty cluster records its refusal of a retry.
-func TestRestoreWritesTheOtherRecordsOfABatchWithADuplicate(t *testing.T) {
+func TestRestoreReplacesTheRecordOfAnEarlyRefusal(t *testing.T) {
 	t.Parallel()
 	source, target, location := startInProcess(t, storage.Tuning{}), startInProcess(t, storage.Tuning{}), parseLocation(t, t.TempDir())
 	records := source.commitRequests(3, time.Hour, 1)
@@ -391,5 +391,6 @@ func TestRestoreWritesTheOtherRecordsOfABatchWithADuplicate(t *testing.T) {
 		found, err := target.findRequest(record)
 		require.NoError(t, err)
 		require.NotNil(t, found)
+		require.Equal(t, record.Timestamp, found.Timestamp)
 	}
 }

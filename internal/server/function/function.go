@@ -56,8 +56,14 @@ type Call struct {
 	Identity  Identity
 	Snapshot  Snapshot
 	// WallClock and Seed are the clock and the source of random numbers of a mutation.
-	WallClock time.Time
-	Seed      [32]byte
+	WallClock     time.Time
+	Seed          [32]byte
+	ClaimObserver ClaimObserver // may be nil
+}
+
+// ClaimObserver learns of the claims that a run reads before the run has ended.
+type ClaimObserver interface {
+	ObserveClaim(name string)
 }
 
 // Outcome is the output of a run that returned or threw. The caller owns it.

@@ -43,11 +43,16 @@ func (e *execution) RunJob(w *batch.Worker) {
 	x.Transactor, x.members, x.stamp = t, e.members[:], t.cache.GetRecentStamp()
 	// The newest stamp may precede a deploy that the caller has seen, so only a fresh one can refuse.
 	isResolved := t.cache.IsReady() && e.resolveFunction(x.stamp) == nil
-	if isResolved && !w.Enter(e.executor.getClass(e.request.Function)) {
-		return
+	needsFreshStamp := !isResolved
+	if isResolved {
+		class := e.executor.getClass(e.request.Function)
+		if !w.Enter(&class.Class) {
+			return
+		}
+		needsFreshStamp = e.startTime < time.Duration(class.freshUntil.Load())
 	}
 	t.metrics.queueSeconds.Observe(waitTime.Seconds())
-	if e.permit = w.AcquirePermit(); !isResolved {
+	if e.permit = w.AcquirePermit(); needsFreshStamp {
 		t.restartMember(&e.member)
 		return
 	}
@@ -66,7 +71,7 @@ func (e *execution) awaitAttempt(x *transaction) (err error) {
 		switch {
 		case x.getTimeout() <= 0:
 			err = kv.ErrUnavailable
-		case e.callee != nil && !w.Enter(e.executor.getClass(e.request.Function)):
+		case e.callee != nil && !w.Enter(&e.executor.getClass(e.request.Function).Class):
 			return
 		default:
 			err = e.prepareAttempt(w, x)

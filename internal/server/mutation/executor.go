@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -50,7 +51,7 @@ type Executor struct {
 	catalog    function.Catalog
 	pool       *batch.Pool
 	sharedFlow batch.Flow
-	classes    sync.Map // of *batch.Class, by function name
+	classes    sync.Map // of *functionClass, by function name
 }
 
 // NewExecutor returns an Executor. The workers of pool must flush the transactor's store.
@@ -58,12 +59,19 @@ func NewExecutor(transactor *Transactor, catalog function.Catalog, pool *batch.P
 	return &Executor{transactor: transactor, catalog: catalog, pool: pool, sharedFlow: batch.Flow{IsNewWork: true}}
 }
 
-func (e *Executor) getClass(name string) *batch.Class {
+// functionClass is the state of one function.
+type functionClass struct {
+	batch.Class
+	// freshUntil is the time until which requests start at a fresh stamp; see confirmRefusal.
+	freshUntil atomic.Int64
+}
+
+func (e *Executor) getClass(name string) *functionClass {
 	class, isFound := e.classes.Load(name)
 	if !isFound {
-		class, _ = e.classes.LoadOrStore(name, &batch.Class{})
+		class, _ = e.classes.LoadOrStore(name, &functionClass{})
 	}
-	return class.(*batch.Class)
+	return class.(*functionClass)
 }
 
 // Execute runs the mutation at most once across all calls with the same request, on any server, and

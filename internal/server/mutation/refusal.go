@@ -16,6 +16,8 @@ import (
 const (
 	// minRefusalTimeout is for the commit of a refusal, after a run that used up the request's timeout.
 	minRefusalTimeout = time.Second
+	// freshStartPeriod outlasts the delay of a client's retry.
+	freshStartPeriod = time.Minute
 	// maxRefusalMessageBytes bounds the stored message, which may quote the request.
 	maxRefusalMessageBytes = 16 << 10
 )
@@ -46,7 +48,7 @@ func (e *execution) commitRefusal(refusal *function.Error) {
 	t, m := e.executor.transactor, &e.member
 	attempt := m.refusedAttempt
 	if attempt == nil {
-		t.restartMember(m)
+		e.confirmRefusal()
 		return
 	}
 	if e.callee == nil {
@@ -64,10 +66,20 @@ func (e *execution) commitRefusal(refusal *function.Error) {
 	case err == nil:
 		e.finish(Reply{}, refusal)
 	case classifyRetry(err) != "" && t.host.Now() < m.deadline:
-		t.restartMember(m)
+		e.confirmRefusal()
 	default:
 		m.fail(err)
 	}
+}
+
+// confirmRefusal runs the request again at a fresh stamp. If that run has less time than the last took, it may end with a
+// retryable error, so the function's next requests, and with them the retry, need no confirmation.
+func (e *execution) confirmRefusal() {
+	t := e.executor.transactor
+	if now := t.host.Now(); e.callee != nil && now-e.startTime >= e.member.deadline-now {
+		e.executor.getClass(e.request.Function).freshUntil.Store(int64(now + freshStartPeriod))
+	}
+	t.restartMember(&e.member)
 }
 
 // hashUnvalidatedCall returns the fingerprint that the request has under any function that accepts its arguments.

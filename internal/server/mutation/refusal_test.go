@@ -1,6 +1,8 @@
 package mutation
 
 import (
+	"cmp"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -56,6 +59,39 @@ func TestTimeoutIsReportedAlthoughItsReadsKeepChanging(t *testing.T) {
 		f.writeValue("a", "cycle")
 		f.requireFailure(t, newRequest("follow", ""), errorcode.FunctionTimeout)
 		require.Zero(t, f.store.reserveCount.Load())
+	})
+}
+
+func TestRetryGetsATimeoutThatCouldNotBeConfirmed(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		runCount := 0
+		f.catalog.SetProgram(0, functiontest.Program{"scan": {IsMutation: true, Body: func(call *function.Call) (function.Outcome, error) {
+			_, _ = call.Snapshot.Get([]byte("a")) // an error voids the snapshot
+			time.Sleep(testTimeout * 6 / 10)
+			runCount++
+			f.writeValue("a", "1")
+			_, err := call.Snapshot.Get(fmt.Append(nil, "uncached", runCount))
+			return function.Outcome{}, cmp.Or[error](err, function.NewError(errorcode.FunctionTimeout, "too slow"))
+		}}})
+		request := newRequest("scan", "")
+		_, _ = f.Execute(request, testTimeout)
+		f.requireFailure(t, request, errorcode.FunctionTimeout)
+	})
+}
+
+func TestKnownIssueMutationWaitsForAKeyThatOnlyOldDataLeadsTo(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+			target, _ := call.Snapshot.Get([]byte("pointer")) // an error voids the snapshot
+			_, _ = call.Snapshot.Get(target)
+		}))
+		f.store.StallSpan(kv.Span{Start: []byte("x")})
+		f.writeValue("pointer", "x")
+		time.Sleep(time.Second)
+		f.store.frozenStamp.Store(new(f.store.GetNewestStamp()))
+		f.writeValue("pointer", "healthy")
+		_, err := f.Execute(newRequest("slow", "a"), testTimeout)
+		knownissue.ExpectFailure(t, err)
 	})
 }
 

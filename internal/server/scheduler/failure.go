@@ -13,7 +13,7 @@ const (
 	maxFailureDelay   = 10 * time.Second
 )
 
-// regroupAfterFailure returns the members that agree on the claims that a failed run read, and moves
+// regroupAfterFailure returns the members that agree on the claims that a failed or unfinished run read, and moves
 // the others to their own queries. The query keeps its last result, so its claims may only grow.
 func (s *Scheduler) regroupAfterFailure(r *refresh, claimsRead []string) []*Subscription {
 	q, claimNames := r.query, mergeClaimNames(r.claimNames, claimsRead)

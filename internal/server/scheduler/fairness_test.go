@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -54,13 +56,13 @@ func TestHerdDoesNotDelayBystanders(t *testing.T) {
 	})
 }
 
-// The herd gets two of the four processors.
-func TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd(t *testing.T) {
-	runFixtureOn(t, 4, func(t *testing.T, f *fixture) {
-		const passTime, writeGap = time.Second, 100 * time.Millisecond
+const passTime, writeGap = time.Second, 100 * time.Millisecond
+
+// measureHotWriteDelay returns the longest delay of a herd whose re-runs take passTime on two processors.
+func measureHotWriteDelay(t *testing.T, processorCount int) (worstDelay time.Duration) {
+	runFixtureOn(t, processorCount, func(_ *testing.T, f *fixture) {
 		herd := f.subscribeHerd(2 * int(passTime/time.Millisecond))
 		var timestamps []kv.Timestamp
-		var worstDelay time.Duration
 		for index := range 40 {
 			timestamps = append(timestamps, f.write("hot", strconv.Itoa(index)))
 			sleepFor(writeGap)
@@ -69,8 +71,21 @@ func TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd(t *testing.T) {
 				worstDelay = max(worstDelay, time.Duration(len(timestamps)-deliveredCount)*writeGap)
 			}
 		}
-		require.LessOrEqual(t, worstDelay, passTime+writeGap)
 	})
+	return worstDelay
+}
+
+// The herd gets two of the four processors.
+func TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd(t *testing.T) {
+	require.LessOrEqual(t, measureHotWriteDelay(t, 4), passTime+writeGap)
+}
+
+func TestKnownIssueHerdIsLateWhileHalfOfTheProcessorsAreIdle(t *testing.T) {
+	var violation error
+	if delay := measureHotWriteDelay(t, 2); delay > passTime+writeGap {
+		violation = fmt.Errorf("a result is %v late, although two processors re-run the herd in %v", delay, passTime)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 // newWork is a job that the pool treats as it treats a mutation.

@@ -16,6 +16,7 @@ import (
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
+	"github.com/readset/readset/internal/server/table"
 )
 
 const (
@@ -237,6 +238,25 @@ func TestSubscriberThatMovesIsLateByTheRunsOfBothQueries(t *testing.T) {
 		bob.requireEvents("", "stale")
 		sleepFor(time.Second)
 		bob.requireEvents("", "stale", "bob")
+	})
+}
+
+func TestLongRunOfOneUserBlocksNoOtherUserOfTheQuery(t *testing.T) {
+	runFixtureOn(t, 8, func(_ *testing.T, f *fixture) {
+		f.program["mine"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			session := table.Open(call, function.Query)
+			subject, _ := session.GetClaim("sub")
+			if subject == "slow" {
+				time.Sleep(time.Second)
+			}
+			return session.Finish([]byte(subject), nil)
+		}}
+		slow := f.subscribeAs("slow", "mine", "")
+		other := f.subscribeAs("ann", "mine", "")
+		sleepFor(100 * time.Millisecond)
+		other.requireEvents("ann")
+		sleepFor(time.Second)
+		slow.requireEvents("slow")
 	})
 }
 

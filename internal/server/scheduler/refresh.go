@@ -72,9 +72,11 @@ func (q *query) RunJob(owner *batch.Worker) {
 		memory.PrefetchSlice(previous.Value, maxPrefetchBytes)
 	}
 	startTime := s.host.Now()
+	w.running = r
 	outcome, err := w.runFunction(callee, arguments, r.identity, cache.Options{
 		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: s.isStalled, IsAbandoned: &q.isRemoved,
 	})
+	r.claimNames, w.running = w.running.claimNames, refresh{}
 	runTime := s.host.Now() - startTime
 	processorTime = runTime - w.blockedTime
 	if errors.Is(err, kv.ErrSnapshotTooOld) && runTime > readTimeout {

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/batch"
@@ -12,6 +13,7 @@ import (
 
 // worker is the memory that the runs of one batch.Worker reuse. It is the cache.Blocker of each.
 type worker struct {
+	running refresh // a copy of the refresh whose function runs, or zero
 	*batch.Worker
 	host     host.Host
 	snapshot *cache.Snapshot
@@ -53,9 +55,17 @@ func (w *worker) runFunction(callee function.Function, arguments []byte, identit
 	options.Timeout, options.Blocker = readTimeout, w
 	w.needsPermit, w.permit, w.blockedTime = options.IsQuery && options.Previous == nil, batch.Permit{}, 0
 	w.snapshot.Begin(options)
-	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot}
+	w.call = function.Call{Arguments: arguments, Identity: identity, Snapshot: w.snapshot, ClaimObserver: w}
 	outcome, err := callee.Run(&w.call)
 	w.snapshot.End()
 	w.permit.Release(err == nil && w.snapshot.Err() == nil)
 	return outcome, cmp.Or(w.snapshot.Err(), err)
+}
+
+// ObserveClaim implements function.ClaimObserver. The members that disagree on the claim do not wait for the rest of the run.
+func (w *worker) ObserveClaim(name string) {
+	if r := &w.running; r.query != nil && !slices.Contains(r.claimNames, name) {
+		r.query.scheduler.regroupAfterFailure(r, []string{name})
+		r.claimNames = mergeClaimNames(r.claimNames, []string{name})
+	}
 }

@@ -116,6 +116,9 @@ func (s *Session) Finish(result []byte, thrown *function.Error) (function.Outcom
 func (s *Session) GetClaim(name string) (claim string, exists bool) {
 	if position, isRecorded := slices.BinarySearch(s.claimsRead, name); !isRecorded {
 		s.claimsRead = slices.Insert(s.claimsRead, position, name)
+		if s.call.ClaimObserver != nil {
+			s.call.ClaimObserver.ObserveClaim(name)
+		}
 	}
 	claim, exists = s.call.Identity[name]
 	return claim, exists

@@ -224,8 +224,13 @@ func (m *Manager) hasExpiredRequest(t *transaction, part *lock) bool {
 	})
 }
 
+// findDuplicates ignores the records that a restore has expired or is replacing. A server that ran before it may have refused
+// a request that the backup has as committed.
 func (m *Manager) findDuplicates(part *lock) (duplicates []*wire.CommittedRequest) {
 	for _, record := range part.prepare.Records {
+		if record.RestoredTimestamp != 0 || record.TimeMillis < m.State.Floors.GetRequestMillis() {
+			continue
+		}
 		if committed := m.State.FindRequest(record); committed != nil {
 			duplicates = append(duplicates, committed)
 		}
