@@ -268,6 +268,31 @@ func TestLearnerWithoutAStateIsNotPromotedAndIsLaterRemoved(t *testing.T) {
 	}
 }
 
+func TestOperationLastsWhileItsLearnerCatchesUp(t *testing.T) {
+	runGroup(t, 1, 4, 3, func(g *group) {
+		leader, maxAcknowledgedIndex := g.stores[0], uint64(10)
+		for range 400 {
+			leader.propose("v", true)
+		}
+		g.sleep(time.Second)
+		g.isDropped = func(from, _ int, message *wire.RaftMessage) bool {
+			if from == 3 && raftpb.MessageType(message.Type) == raftpb.MsgAppResp && !message.Reject {
+				message.Index = min(message.Index, maxAcknowledgedIndex)
+			}
+			return false
+		}
+		leader.setOperation(0, 0, 1, 3)
+		for range 15 {
+			maxAcknowledgedIndex += 2
+			leader.propose("v", true)
+			g.sleep(time.Second)
+		}
+		require.True(t, leader.replica.HasOperation())
+		g.sleep(12 * time.Second)
+		require.False(t, leader.replica.HasOperation())
+	})
+}
+
 func TestVoterThatTheQuorumNeedsIsNotRemoved(t *testing.T) {
 	runGroup(t, 1, 3, 3, func(g *group) {
 		leader := g.stores[0]
