@@ -10,6 +10,10 @@ An operation also timed out after 10 s of catching up from the log.
 **Fix.** The limit grows by twice the log that builds up during a transfer. A recipient that is as fast as the writes then always catches up, and one
 that is stuck still cannot fill the disk. A learner whose match index rises extends its operation.
 
+In one later run, with a slower snapshot rate, the learner was promoted after 33 s, but the cluster stayed unhealthy while its last region kept splitting.
+By reading, each new region outgrew its log before the lagging voter had applied its split. That was not confirmed in the run. A split by size therefore
+waits for a live follower that lags, until the region has four times its limit.
+
 **Cost.** More log on the leader's disk during a repair. The region still does not split before the repair ends.
 
-**Test.** `TestRepairEndsUnderSustainedWrites`.
+**Test.** `TestRepairEndsUnderSustainedWrites`, `TestOperationLastsWhileItsLearnerCatchesUp`, `TestSplitBySizeWaitsForALiveFollowerUpToALimit`.

@@ -77,3 +77,26 @@ func TestRepairEndsUnderSustainedWrites(t *testing.T) {
 		c.requireRows(rows)
 	})
 }
+
+func TestSplitBySizeWaitsForALiveFollowerUpToALimit(t *testing.T) {
+	const maxRegionBytes = 64 << 10
+	runCluster(t, 3, storage.Tuning{MaxRegionBytes: maxRegionBytes, CheckpointInterval: 200 * time.Millisecond}, func(c *testCluster) {
+		regionID, keys := c.findRegion("a").Region.Id, listBusyKeys(50)
+		c.moveRegion(regionID, 0, 1, 2)
+		c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+			return packet.To == getAddress(2) && slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(message *wire.RaftMessage) bool {
+				return message.RegionId == regionID && len(message.Entries) > 0
+			})
+		})
+		writeRows := func(keys []string) {
+			for _, key := range keys {
+				c.writeThroughFaults(model{}, strings.Repeat("v", maxRegionBytes/10), key)
+				c.sleep(200 * time.Millisecond)
+			}
+		}
+		writeRows(keys[:30])
+		require.Equal(t, 1, c.countDataRegions())
+		writeRows(keys[30:])
+		require.Greater(t, c.countDataRegions(), 1)
+	})
+}

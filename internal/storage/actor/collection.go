@@ -21,6 +21,8 @@ const (
 	// A small write can delete or replace a large row, so none waits for more periods of VersionRetention
 	// than this, which is a day by default.
 	maxSkippedSweepCount = 288
+	// A region waits for a live follower that lags until it has maxSplitDelayFactor times the size at which it splits.
+	maxSplitDelayFactor = 4
 	// splitRetryInterval is how soon an oversized region whose split failed is measured again.
 	splitRetryInterval = 10 * time.Second
 )
@@ -70,6 +72,13 @@ func (l *leader) collect() bool {
 	}
 	l.collectVersions()
 	limit, writtenByteCount := t.Tuning.MaxRegionBytes, l.state.Applied.WrittenByteCount-l.state.MeasuredAtWrittenByteCount
+	// A follower gets a new region only when it applies the split. If that region's log has outgrown its limit by then, it needs a
+	// snapshot, during which the region splits again, and so on.
+	if byteCount := l.state.GetByteCount(); byteCount > limit && byteCount/maxSplitDelayFactor < limit {
+		if _, isFollowerBehind := l.replica.IsLogNeeded(l.checkpoint.appliedIndex); isFollowerBehind {
+			return true
+		}
+	}
 	if l.maintenance.needsMeasurement || c.needsMeasurement || l.state.GetByteCount() > limit && (writtenByteCount > limit/rescanDivisor || l.now > c.nextMeasureTime) {
 		l.measure()
 		return true
