@@ -9,6 +9,7 @@
 **Fix.** Above 16 participants, only part 0 of the first has the whole list. The others list the first, themselves and region 0, which never
 answers, so they can never conclude that all have prepared. They poll the first for the outcome. The first repeats no query while answers still arrive.
 A leader announces in its route that it accepts such a list, since one of release 9c81c87 would ask the oracle with the wrong count.
+The rows were then unreadable for 0.6 to 0.7 s, with 260 MiB in all (three runs), and for 1.1 s with 2,500 regions.
 
 A first attempt kept the lists, and had each participant ask the first and a random sample. That cut the queries for 200 regions from 26,928 to 1,735, but
 left memory quadratic.
