@@ -3,6 +3,7 @@ package locale
 import (
 	"slices"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -27,12 +28,56 @@ func NewCollator(request Request) (*Collator, error) {
 
 // CompareStrings returns -1, 0 or 1.
 func (c *Collator) CompareStrings(first, second string) (order int) {
-	first, second = norm.NFD.String(first), norm.NFD.String(second)
-	var firstBuffer, secondBuffer [64]uint32
+	start := 0
+	for start < min(len(first), len(second)) && first[start] == second[start] {
+		start++
+	}
+	for start > 0 && (!c.startsAtBoundary(first[start:]) || !c.startsAtBoundary(second[start:])) {
+		start--
+	}
 	for level := 0; level < c.levelCount && order == 0; level++ {
-		order = slices.Compare(c.appendWeights(firstBuffer[:0], first, level), c.appendWeights(secondBuffer[:0], second, level))
+		order = c.compareLevel(first[start:], second[start:], level)
 	}
 	return order
+}
+
+// compareLevel computes weights in segments of growing length, and stops at the first difference.
+func (c *Collator) compareLevel(first, second string, level int) int {
+	var firstBuffer, secondBuffer [64]uint32
+	firstWeights, secondWeights := firstBuffer[:0], secondBuffer[:0]
+	for byteCount := 2; first != "" || second != ""; byteCount *= 2 {
+		firstWeights, first = c.appendSegment(firstWeights, first, byteCount, level)
+		secondWeights, second = c.appendSegment(secondWeights, second, byteCount, level)
+		count := min(len(firstWeights), len(secondWeights))
+		if !slices.Equal(firstWeights[:count], secondWeights[:count]) ||
+			first == "" && len(secondWeights) > count || second == "" && len(firstWeights) > count {
+			break
+		}
+	}
+	return slices.Compare(firstWeights, secondWeights)
+}
+
+// appendSegment appends the weights of text up to its first boundary at or after byteCount.
+func (c *Collator) appendSegment(dst []uint32, text string, byteCount, level int) (_ []uint32, rest string) {
+	end := min(byteCount, len(text))
+	for !c.startsAtBoundary(text[end:]) {
+		end++
+	}
+	return c.appendWeights(dst, norm.NFD.String(text[:end]), level), text[end:]
+}
+
+// startsAtBoundary reports whether no character, listed sequence, run of combining marks or number can continue into suffix.
+func (c *Collator) startsAtBoundary(suffix string) bool {
+	if suffix == "" {
+		return true
+	}
+	properties := norm.NFD.PropertiesString(suffix)
+	character, _ := utf8.DecodeRuneInString(suffix)
+	if decomposition := properties.Decomposition(); decomposition != nil {
+		character, _ = utf8.DecodeRune(decomposition)
+	}
+	return utf8.RuneStart(suffix[0]) && properties.BoundaryBefore() && !c.table.continuations[character] &&
+		(!c.isNumeric || !unicode.IsDigit(character))
 }
 
 // appendWeights appends the weights of one level of decomposed text.

@@ -49,6 +49,7 @@ func (n *weightNode) addChild(character rune) *weightNode {
 type weightTable struct {
 	root           weightNode
 	ideographRanks map[rune]uint32
+	continuations  map[rune]bool // the characters that follow another in a sequence
 }
 
 // getImplicitWeights is for a character that is not in root.
@@ -61,7 +62,7 @@ func (t *weightTable) getImplicitWeights(character rune) weights {
 
 var getWeightTable = sync.OnceValue(func() *weightTable {
 	text := requireEmbedded(io.ReadAll(requireEmbedded(gzip.NewReader(strings.NewReader(compressedWeights)))))
-	table := &weightTable{ideographRanks: map[rune]uint32{}}
+	table := &weightTable{ideographRanks: map[rune]uint32{}, continuations: map[rune]bool{}}
 	for line := range strings.Lines(string(text)) {
 		codePoints, numbers, _ := strings.Cut(line, ";")
 		table.addSequence(parseHexadecimals(codePoints), parseHexadecimals(numbers))
@@ -77,6 +78,9 @@ func (t *weightTable) addSequence(codePoints, numbers []uint32) {
 	node := &t.root
 	for _, codePoint := range codePoints {
 		node = node.addChild(rune(codePoint))
+	}
+	for _, codePoint := range codePoints[1:] {
+		t.continuations[rune(codePoint)] = true
 	}
 	for ; len(numbers) > 0; numbers = numbers[3:] {
 		element := weights{numbers[0] << 16, numbers[1], numbers[2]}
