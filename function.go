@@ -2,6 +2,7 @@ package readset
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -54,6 +55,8 @@ type functionDeclaration struct {
 	kind       function.Kind
 	isInternal bool
 	arguments  *schema.Validator
+	// legacyArguments implements function.LegacyArgumentChecker.
+	legacyArguments *schema.Validator
 	// invoke appends the JSON result to dst.
 	invoke func(current *run, arguments, dst []byte) ([]byte, error)
 }
@@ -97,7 +100,9 @@ func declareFunction[Arguments, Result any](
 		}
 		return dst, nil
 	}
-	app.functions[name] = &functionDeclaration{kind: kind, isInternal: isInternal, arguments: validator, invoke: invoke}
+	app.functions[name] = &functionDeclaration{
+		kind: kind, isInternal: isInternal, arguments: validator, legacyArguments: cmp.Or(argumentCodec.BuildLegacyArgumentValidator(), validator), invoke: invoke,
+	}
 }
 
 // boundFunction implements function.Function.
@@ -116,6 +121,10 @@ func (f *boundFunction) GetArgumentValidator() *schema.Validator { return f.argu
 
 func (f *boundFunction) CanonicalizeArguments(arguments []byte) ([]byte, error) {
 	return f.arguments.CanonicalizeArguments(arguments)
+}
+
+func (f *boundFunction) CanonicalizeLegacyArguments(arguments []byte) ([]byte, error) {
+	return f.legacyArguments.CanonicalizeArguments(arguments)
 }
 
 func (f *boundFunction) Run(call *function.Call) (function.Outcome, error) {

@@ -107,6 +107,8 @@ func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOw
 		next.Refusal = &refusal{ReleaseID: step.release.ID, Reason: violation.Text}
 	case !errors.Is(err, errBackfillEnded):
 		return Progress{}, false, err
+	case next.isUpgradingGo() && next.Target.Go.Version != c.goComponent.Version:
+		return Progress{}, false, c.relaxStalledChange(current, at) // no server with that version may be left
 	case !c.canActivate(current, at):
 		return Progress{}, false, nil
 	case next.IsEnforced:
@@ -153,11 +155,8 @@ func (t *stallTimer) measure(at kv.Stamp, progress []byte) time.Duration {
 	return time.Since(t.startTime)
 }
 
-// canActivate reports whether the servers can be expected to run the target's code at once.
+// canActivate reports whether the servers can be expected to run the target's bundle at once.
 func (c *Catalog) canActivate(current *program, at kv.Stamp) bool {
-	if current.record.isUpgradingGo() && current.record.Target.Go.Version != c.goComponent.Version {
-		return false // no server with that version may be left
-	}
 	// All servers start to load the bundle together. Another may take twice as long as this one.
 	result, err := current.targetBundle.load(at)
 	return err == nil && time.Since(result.endTime) >= result.duration

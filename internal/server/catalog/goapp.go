@@ -79,7 +79,7 @@ func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
 	}
 	options := DeployOptions{AllowsBreakingChanges: allowRollback || c.GoApp.AllowsBreakingChanges, Report: report}
 	registration := &rollout{Catalog: c, DeployOptions: options, isRollback: allowRollback, localStartTime: cmp.Or(c.GoApp.StartTime, time.Now())}
-	registration.plan = registration.planGoRelease
+	registration.plan = func(base *program) (release, error) { return registration.planGoRelease(ctx, base) }
 	deployment, err := registration.run(ctx)
 	for _, change := range deployment.Changes {
 		c.Logger.Info("registered the Go app", "change", change.String())
@@ -89,17 +89,20 @@ func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
 
 var errAlreadyActive = errors.New("the release is already active")
 
-func (r *rollout) planGoRelease(base *program) (release, error) {
+func (r *rollout) planGoRelease(ctx context.Context, base *program) (release, error) {
 	current, version := base.record, r.goComponent.Version
-	if current.Active.Go.Version == version {
-		if err := r.confirmActiveVersion(base); err != nil {
-			return release{}, err
-		}
-		return release{}, errAlreadyActive
-	}
-	if slices.Contains(current.RetiredGoVersions, version) && !r.isRollback {
+	isActive := current.Active.Go.Version == version
+	if !isActive && slices.Contains(current.RetiredGoVersions, version) && !r.isRollback {
 		return release{}, newRefusal("Go app version %q has been replaced, and the cluster runs %q; start the latest binary, "+
 			"or pass --rollback to make this one current", version, current.Active.Go.Version)
+	}
+	if !current.Active.Go.HasExactTypes {
+		if err := r.checkLegacyKeys(ctx, base); err != nil {
+			return release{}, err
+		}
+	}
+	if isActive {
+		return release{}, cmp.Or(r.confirmActiveVersion(base), errAlreadyActive)
 	}
 	definition := r.GoApp.GetDefinition()
 	if previous := &current.Active.Go; !previous.HasExactTypes {
@@ -134,18 +137,35 @@ func listAppDecoderFields(definition schema.Definition) map[string][]string {
 
 // confirmActiveVersion lets a pending upgrade go on, unless this is a rollback.
 func (r *rollout) confirmActiveVersion(base *program) error {
-	next, history := *base.record, base.record.getGoHistory()
-	if r.isRollback && r.recordStartTime(&next) {
-		next.goHistory = history.retireCandidates(r.goComponent.Version)
-		if next.isUpgradingGo() {
-			next.Target, next.IsEnforced = nil, false
-		}
-	} else if next.Active.Go.HasExactTypes || next.Target != nil {
-		return nil
+	next := *base.record
+	if !r.isRollback || !r.recordStartTime(&next) {
+		return r.recordExactTypes(base)
 	}
-	next.Active.Go.HasExactTypes = true // the version covers the validators
-	_, err := r.publish(base, next, nil)
+	next.goHistory = next.getGoHistory().retireCandidates(r.goComponent.Version)
+	if next.isUpgradingGo() {
+		next.Target, next.IsEnforced = nil, false
+	}
+	_, err := r.publish(base, next.markExactTypes(), nil)
 	return err
+}
+
+// recordExactTypes requires that this server's version is active. A server of a release up to 9c81c87 omits HasExactTypes
+// from each record that it publishes, including one that activates this version.
+func (r *rollout) recordExactTypes(base *program) (err error) {
+	if !base.record.Active.Go.HasExactTypes {
+		_, err = r.publish(base, base.record.markExactTypes(), nil)
+	}
+	return err
+}
+
+// markExactTypes sets HasExactTypes for the active Go version, which covers the validators.
+func (r record) markExactTypes() record {
+	r.Active.Go.HasExactTypes = true
+	if r.Target != nil && r.Target.Go.Version == r.Active.Go.Version {
+		r.Target = new(*r.Target)
+		r.Target.Go.HasExactTypes = true
+	}
+	return r
 }
 
 // recordRefusedVersion retires this server's version, or lets a later one do so. Its restarts would otherwise make it current

@@ -193,6 +193,29 @@ func TestWritesResumeIfTheNewVersionDiesInItsLastCheck(t *testing.T) {
 	require.ErrorContains(t, c.startStricterNode(func(int) {}).RegisterGoApp(t.Context(), false), "unknown status")
 }
 
+func TestNarrowerSchemaOfADeadGoVersionStopsBeingEnforced(t *testing.T) {
+	c := newCluster(t)
+	app := newItemApp[typedItem[int]]("1", "id")
+	old := c.mustRegisterApp(app, false)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	narrower := c.buildApp(newItemApp[typedItem[int16]]("2", "id"))
+	narrower.AllowsBreakingChanges = true
+	require.ErrorIs(t, c.startHookedNode(narrower, func(activationNumber int) {
+		if activationNumber == 2 {
+			cancel()
+		}
+	}).RegisterGoApp(ctx, false), context.Canceled)
+	putLargeValue := func() error {
+		_, err := old.Call("items:put", `{"Rows":[{"id":1,"value":40000}]}`)
+		return err
+	}
+	require.ErrorContains(t, putLargeValue(), "under the schema that is being deployed")
+	c.startGoNode(app)
+	c.waitUntil(func() bool { return putLargeValue() == nil })
+	require.ErrorContains(t, c.startHookedNode(narrower, func(int) {}).RegisterGoApp(t.Context(), false), "32767")
+}
+
 type address struct {
 	DepotID int64  `json:"depotId,string"`
 	Town    string `json:"town,omitempty"`

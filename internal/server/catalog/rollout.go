@@ -80,8 +80,11 @@ func (r *rollout) advance() (time.Duration, error) {
 		}
 		return 0, err
 	case stored.Active.ID == r.releaseID:
-		r.isDone = true
-		return 0, nil
+		if r.bundle == nil {
+			err = r.recordExactTypes(current)
+		}
+		r.isDone = err == nil
+		return 0, err
 	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
 		return 0, newRefusal("the schema is refused: %s", stored.Refusal.Reason)
 	case stored.Target == nil || stored.Target.ID != r.releaseID:

@@ -79,7 +79,13 @@ func (c *Codec) storeFlatObject(text string, target unsafe.Pointer) bool {
 	members, isFlat := value.ParseFlatObject(make([]value.Member, 0, value.MaxFlatMemberCount), text)
 	for _, member := range members {
 		declared := c.findField(member.Name)
-		if declared == nil || declared.codec.store(&member.Value, unsafe.Add(target, declared.offset)) != nil {
+		if declared == nil {
+			return false
+		}
+		// Only the result of BuildLegacyArgumentValidator accepts a text that its decoder refuses. It is assigned.
+		address := unsafe.Add(target, declared.offset)
+		isDecoded := declared.codec.callsDecoder && declared.codec.unmarshal(&member.Value, address) == nil
+		if !isDecoded && declared.codec.assign(&member.Value, address) != nil {
 			return false
 		}
 	}

@@ -139,10 +139,21 @@ func (c *Codec) checkKey(stored value.Value) error {
 			return err
 		}
 		if decoded, err := c.load(variable); err != nil || decoded != stored {
-			return fmt.Errorf("the Go type %v decodes the value to another one, but a key or index field must be stored as it decodes", c.goType)
+			return fmt.Errorf("the Go type %v decodes the value to another one, but %w", c.goType, errKeyChanged)
 		}
 		return nil
 	})
+}
+
+var errKeyChanged = errors.New("a key or index field must be stored as it decodes")
+
+// checkLegacyKey is checkKey, but accepts a value that the decoder refuses: its row is readable, and as an argument it
+// causes an error, not a miss.
+func (c *Codec) checkLegacyKey(stored value.Value) error {
+	if err := c.checkKey(stored); errors.Is(err, errKeyChanged) {
+		return err
+	}
+	return nil
 }
 
 // catchPanic is for the app's unmarshalers, which also run outside any function.

@@ -29,6 +29,14 @@ func (c *Codec) BuildArgumentValidator() (*schema.Validator, error) {
 	return validator, err
 }
 
+// BuildLegacyArgumentValidator returns the argument validator of releases up to 9c81c87, or nil if they refused the type.
+func (c *Codec) BuildLegacyArgumentValidator() *schema.Validator {
+	if validator, err := newValidatorBuilder((*Codec).getStoredKind).build(c); err == nil {
+		return validator.MakeOpaque().RemoveGoConstraints()
+	}
+	return nil
+}
+
 // BuildRowFields returns the fields of a table whose rows have the type. A nil pointer is stored as
 // an absent field, never as null.
 func (c *Codec) BuildRowFields() ([]schema.Field, error) {
@@ -70,7 +78,7 @@ func (c *Codec) DeclareKeyField(name string, fields []schema.Field) error {
 	case member.codec.callsDecoder:
 		for index := range fields {
 			if fields[index].Name == name {
-				fields[index].CheckGoValue = member.codec.checkKey
+				fields[index].CheckGoValue, fields[index].CheckLegacyKey = member.codec.checkKey, member.codec.checkLegacyKey
 			}
 		}
 	}

@@ -90,6 +90,12 @@ type Function interface {
 	Run(call *Call) (Outcome, error)
 }
 
+// LegacyArgumentChecker is a Function whose arguments releases up to 9c81c87 checked less strictly.
+type LegacyArgumentChecker interface {
+	// CanonicalizeLegacyArguments is CanonicalizeArguments with the rules of those releases, for the jobs that they stored.
+	CanonicalizeLegacyArguments(arguments []byte) ([]byte, error)
+}
+
 // Program is the schema and the functions of one catalog version.
 type Program interface {
 	// FindFunction returns the function named "module:export", or an *Error.

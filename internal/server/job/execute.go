@@ -134,7 +134,7 @@ func (a *attempt) runFunction(pass *pass, snapshot function.Snapshot, at kv.Stam
 		return nil, err
 	}
 	call := function.Call{Snapshot: snapshot, Seed: a.seed}
-	if call.Arguments, err = callee.CanonicalizeArguments(a.job.Arguments); err != nil {
+	if call.Arguments, err = canonicalizeJobArguments(callee, a.job); err != nil {
 		return nil, err
 	}
 	result, err := pass.runFunction(callee, &call)
@@ -147,6 +147,14 @@ func (a *attempt) runFunction(pass *pass, snapshot function.Snapshot, at kv.Stam
 	dequeue := a.listDequeueWrites()
 	// The job may have canceled itself, and a transaction writes each key once.
 	return append(slices.DeleteFunc(result.Writes, func(write kv.Pair) bool { return jobstore.ContainsKey(dequeue, write.Key) }), dequeue...), nil
+}
+
+func canonicalizeJobArguments(callee function.Function, job *jobstore.Job) ([]byte, error) {
+	arguments, err := callee.CanonicalizeArguments(job.Arguments)
+	if checker, ok := callee.(function.LegacyArgumentChecker); ok && err != nil && !job.HasExactArguments && job.State != jobstore.Recurring {
+		return checker.CanonicalizeLegacyArguments(job.Arguments)
+	}
+	return arguments, err
 }
 
 // listDequeueWrites removes the job, or moves a recurring one to its next due time.
@@ -181,7 +189,9 @@ func (a *attempt) commitFailure(failure *function.Error) (outcome, error) {
 		// The run continues as a job of its own. An earlier run that has not committed stands for both.
 		earlier, err := jobstore.Load(snapshot.Get, a.job.GetRunID())
 		if earlier == nil {
-			failed = a.applyFailure(jobstore.Job{ID: a.job.GetRunID(), Function: a.job.Function, Arguments: a.job.Arguments, Name: a.job.Name}, failure)
+			failed = a.applyFailure(jobstore.Job{
+				ID: a.job.GetRunID(), Function: a.job.Function, Arguments: a.job.Arguments, HasExactArguments: true, Name: a.job.Name,
+			}, failure)
 		} else {
 			failed = *earlier
 			failed.Failure, failed.FailureTime = failure, time.Now()

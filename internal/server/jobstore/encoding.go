@@ -14,8 +14,8 @@ import (
 	"github.com/readset/readset/internal/server/value"
 )
 
-// A job is a value.Row with these columns. Version 1 has only the first two, and is still the form of
-// a pending job.
+// A job is a value.Row with these columns. Version 1 has only the first two. A pending job has those, and
+// scheduleColumn if it has exact arguments.
 const (
 	functionColumn = iota
 	argumentsColumn
@@ -29,6 +29,7 @@ const (
 	dataColumn
 	detailColumn
 	nameColumn
+	// scheduleColumn is the boolean true for Job.HasExactArguments. Release 9c81c87 ignores that, but refuses a further column.
 	scheduleColumn
 	columnCount
 )
@@ -47,6 +48,11 @@ func (j *Job) encode() []byte {
 		functionColumn:  value.NewString(j.Function),
 		argumentsColumn: {Kind: value.Composite, Text: string(j.Arguments)},
 	}
+	if j.HasExactArguments {
+		fields[scheduleColumn] = value.NewBoolean(true)
+	} else if j.State != Pending {
+		fields[scheduleColumn] = value.NewString(j.Schedule)
+	}
 	if j.State == Pending {
 		return value.AppendRow(nil, fields[:])
 	}
@@ -54,7 +60,7 @@ func (j *Job) encode() []byte {
 	fields[stateColumn] = value.NewString(string(j.State))
 	fields[dueTimeColumn], fields[failureTimeColumn] = encodeTime(j.DueTime), encodeTime(j.FailureTime)
 	fields[failureCountColumn] = value.NewNumber(float64(j.FailureCount))
-	fields[nameColumn], fields[scheduleColumn] = value.NewString(j.Name), value.NewString(j.Schedule)
+	fields[nameColumn] = value.NewString(j.Name)
 	if failure := j.Failure; failure != nil {
 		fields[codeColumn] = value.NewString(string(failure.Code))
 		fields[messageColumn], fields[detailColumn] = encodeText(failure.Message), encodeText(failure.Detail)
@@ -111,6 +117,7 @@ func decodePair(pair kv.Pair) (*Job, error) {
 		return nil, err
 	}
 	job := &Job{Function: fields[functionColumn].Text, Arguments: []byte(fields[argumentsColumn].Text)}
+	job.HasExactArguments = fields[scheduleColumn].Kind == value.Boolean
 	switch job.State = State(fields[stateColumn].Text); {
 	case len(pair.Key) == len(queuePrefix)+len(ID{}) && bytes.HasPrefix(pair.Key, queuePrefix):
 		job.ID, job.State, job.DueTime = getID(pair.Key), Pending, GetDueTime(pair.Key)

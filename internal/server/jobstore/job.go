@@ -42,6 +42,8 @@ type Job struct {
 	Function  string
 	Arguments []byte
 	DueTime   time.Time // zero if the job is failed
+	// HasExactArguments means that function.LegacyArgumentChecker does not apply. It is false for a recurring job.
+	HasExactArguments bool
 
 	// FailureCount is the number of failed attempts since the job was scheduled, or retried by the admin.
 	FailureCount int

@@ -60,6 +60,9 @@ type Field struct {
 	// CheckGoValue returns an error unless the Go type of a row's field can read the value. Only the
 	// definition of a Go app has it.
 	CheckGoValue func(value.Value) error `json:"-"`
+	// CheckLegacyKey is set for a key or index field whose unmarshaler releases up to 9c81c87 did not call. It returns an
+	// error if the unmarshaler changes the stored value, since a lookup by that value would miss its row.
+	CheckLegacyKey func(value.Value) error `json:"-"`
 	// HasAppDecoder means that another version of the app may accept other values under an equal Validator.
 	HasAppDecoder bool `json:"-"`
 }

@@ -36,6 +36,24 @@ func BackfillRow(entries []kv.Pair, table *schema.Table, row kv.Pair) ([]kv.Pair
 	return entries, nil
 }
 
+// CheckLegacyKeys applies Field.CheckLegacyKey of each of fields to an existing row. Its errors are those of BackfillRow.
+func CheckLegacyKeys(table *schema.Table, fields []schema.Field, row kv.Pair) error {
+	values := make([]value.Value, len(table.Columns))
+	if err := value.Row(row.Value).Decode(values); err != nil {
+		return fmt.Errorf("table %q, key %q: %w", table.Name, row.Key, err)
+	}
+	for _, field := range fields {
+		column := table.FindColumn(field.Name)
+		if column == nil || values[column.ID].Kind == value.Absent {
+			continue
+		}
+		if err := field.CheckLegacyKey(values[column.ID]); err != nil {
+			return newRowViolation(table, row.Value, fmt.Errorf("field %q: %w", field.Name, err))
+		}
+	}
+	return nil
+}
+
 // appendChangeWrites appends what table.Change adds to the write of the row in pairs[0].
 func appendChangeWrites(pairs []kv.Pair, table *schema.Table, oldFields, fields []value.Value) ([]kv.Pair, error) {
 	extended, err := applyChange(pairs, table, pairs[0].Key, oldFields, fields)

@@ -38,6 +38,7 @@ func (s *Session) Schedule(program function.Program, name string, arguments []by
 		dueTime = s.call.WallClock // a time in the past must not overtake the backlog
 	}
 	job := jobstore.Job{ID: jobstore.NewID(dueTime, s.getIDSequence().generateID()), State: jobstore.Pending, Function: name, Arguments: arguments}
+	_, job.HasExactArguments = target.(function.LegacyArgumentChecker)
 	return job.ID.String(), s.write(jobstore.ListWrites(nil, &job)...)
 }
 

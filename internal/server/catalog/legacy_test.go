@@ -1,0 +1,97 @@
+package catalog_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
+)
+
+type email string
+
+func (e *email) UnmarshalText(text []byte) error {
+	if len(text) == 0 {
+		return errors.New("the address is empty")
+	}
+	*e = email(strings.ToLower(string(text)))
+	return nil
+}
+
+// removeExactTypes rewrites the newest record as a server of release 9c81c87 would have published it.
+func (c *cluster) removeExactTypes() {
+	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
+	require.NoError(c, err)
+	prefix := []byte{kv.CatalogPrefix, 'v'}
+	span := kv.Span{Start: binary.BigEndian.AppendUint64(prefix, at.CatalogVersion+1), End: kv.GetPrefixEnd(prefix)}
+	results, err := c.store.Read(at, []kv.ReadRange{{Span: span}}, catalogtest.Timeout)
+	require.NoError(c, err)
+	require.Len(c, results[0].Pairs, 1)
+	stored := results[0].Pairs[0]
+	c.store.Write(kv.Pair{Key: stored.Key, Value: bytes.ReplaceAll(stored.Value, []byte(`,"hasExactTypes":true`), nil)})
+}
+
+func (c *cluster) registerLegacyEmailApp(keyField string, indexFields ...string) {
+	goApp := c.buildApp(newItemApp[typedItem[email]]("1", keyField, indexFields...))
+	require.NoError(c, c.startHookedNode(goApp, func(int) { c.removeExactTypes() }).RegisterGoApp(c.Context(), false))
+}
+
+// writeEmailRow bypasses the unmarshaler. The key of the row sorts by id, whatever the table's primary key.
+func (c *cluster) writeEmailRow(id int, address string) {
+	fields := []value.Value{value.NewNumber(float64(id)), value.NewString(address)}
+	c.store.Write(kv.Pair{Key: fields[0].AppendKey(schema.GetIndexPrefix(1)), Value: value.AppendRow(nil, fields)})
+}
+
+func TestFirstGoUpgradeRefusesAKeyThatItsUnmarshalerChanges(t *testing.T) {
+	const rowCount = 2100 // more than one batch
+	for _, fields := range [][]string{{"value"}, {"id", "value"}} {
+		for _, version := range []string{"1", "2"} {
+			t.Run(fmt.Sprint(fields, version), func(t *testing.T) {
+				c := newCluster(t)
+				c.registerLegacyEmailApp(fields[0], fields[1:]...)
+				for id := range rowCount {
+					c.writeEmailRow(id, fmt.Sprint(id, "@example.com"))
+				}
+				c.writeEmailRow(rowCount, "Bob@example.com")
+				app := newItemApp[typedItem[email]](version, fields[0], fields[1:]...)
+				c.requireRefusedApp(app, `"value":"Bob@example.com"`)
+				c.requireRefusedApp(app, "must be stored as it decodes")
+				c.writeEmailRow(rowCount, "") // refused by the unmarshaler, but readable
+				c.mustRegisterApp(app, false)
+			})
+		}
+	}
+}
+
+func TestKnownIssueFirstGoUpgradeMissesAKeyWrittenAfterItsScan(t *testing.T) {
+	c := newCluster(t)
+	c.registerLegacyEmailApp("value")
+	node := c.startHookedNode(c.buildApp(newItemApp[typedItem[email]]("2", "value")), func(int) { c.writeEmailRow(1, "Bob@example.com") })
+	var violation error
+	if node.RegisterGoApp(t.Context(), false) == nil {
+		violation = errors.New("the upgrade is accepted, though no argument decodes to the key of a row")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestSecondGoUpgradeChecksRowsIfAnOldServerActivatedTheFirst(t *testing.T) {
+	c := newCluster(t)
+	c.registerLegacyEmailApp("id")
+	c.writeEmailRow(1, "")
+	node := c.startHookedNode(c.buildApp(newItemApp[typedItem[email]]("2", "id", "id")), func(activationNumber int) {
+		if activationNumber <= 3 {
+			c.removeExactTypes()
+		}
+	})
+	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	c.requireRefusedApp(newItemApp[typedItem[email]]("3", "id", "id"), "does not fit the Go type")
+}
