@@ -241,11 +241,14 @@ func (s *Server) measureDelays() gateway.Delays {
 		return gateway.Delays{Local: host.Forever}
 	}
 	delays := s.scheduler.GetDelays()
-	if store, isRemote := s.config.Store.(interface{ IsInMinority() bool }); isRemote && store.IsInMinority() {
+	store, isRemote := s.config.Store.(interface{ IsInMinority() bool })
+	isInMinority := isRemote && store.IsInMinority()
+	if isInMinority {
 		delays.Feed += minorityDelay
 	}
 	return gateway.Delays{
 		Local: max(delays.Feed, s.pool.GetDelay()), Shared: max(delays.Frontier, s.pool.GetAdmission(nil).Delay), Resume: delays.Resume,
+		IsInMinority: isInMinority,
 	}
 }
 

@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"sync/atomic"
@@ -12,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv/kvtest"
 	"github.com/readset/readset/internal/protocol"
 )
@@ -108,4 +112,26 @@ func TestFullServerSendsClientsToAnAdvertisedOne(t *testing.T) {
 	connect(4)
 	waitUntil(t, func() bool { return full.CountConnections() == 1 && other.CountConnections() == 4 })
 	require.Equal(t, 3, full.countMoveRequests("load"))
+}
+
+func TestKnownIssueEventStreamStaysOnASlowServer(t *testing.T) {
+	s, delay := startLateServer(t, newStore())
+	response, err := (&http.Client{Timeout: testTimeout}).Get(s.url + "/v1/subscribe?function=keys:get")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	s.dial()
+	delay.Store(int64(maxDelay))
+	waitUntil(t, func() bool {
+		s.shedder.addVerdict(s.getTime(), true)
+		return s.countMoveRequests("late") > 0
+	})
+	var violation error
+	scanner := bufio.NewScanner(response.Body)
+	for violation == nil && scanner.Scan() {
+		if scanner.Text() == ": heartbeat" {
+			violation = errors.New("the event stream continues on a server that has asked all WebSocket clients to move")
+		}
+	}
+	require.NoError(t, scanner.Err())
+	knownissue.ExpectFailure(t, violation)
 }

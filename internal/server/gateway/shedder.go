@@ -46,6 +46,8 @@ type Delays struct {
 	Shared time.Duration
 	// Resume is the wait of a client that moves here. It is no reason to shed the others.
 	Resume time.Duration
+	// IsInMinority means that the server reaches no majority of the oracle's voters.
+	IsInMinority bool
 }
 
 // shedder decides how many clients a late server asks to move. Servers cannot reach each other, and a late one may be unable
@@ -59,6 +61,9 @@ type shedder struct {
 	impairedUntil time.Duration
 	timelyTime    time.Duration // when the shared delay was last below lateDelay
 	isFull        bool
+	// hasShedInMinority replaces impairedUntil while the server is in a minority, which does not depend on its load. The first
+	// server to detect an outage of all storage finds the others better for a moment, and is healthy once storage returns.
+	hasShedInMinority bool
 }
 
 // verdict is the result of one probe.
@@ -85,6 +90,10 @@ func (s *shedder) addSample(now time.Duration, delays Delays, clientCount int) (
 	}
 	slices.Sort(peaks[:])
 	s.reportedDelay = max(slices.Max(s.recentDelays[:peakSampleCount]), peaks[peakSecondCount/2])
+	if s.hasShedInMinority && !delays.IsInMinority {
+		s.hasShedInMinority = false
+		clear(s.verdicts[:])
+	}
 	var currentCount, betterCount float64
 	for _, past := range s.verdicts {
 		if now < past.expiryTime {
@@ -99,7 +108,11 @@ func (s *shedder) addSample(now time.Duration, delays Delays, clientCount int) (
 	if delay < lateDelay || betterCount == 0 || delays.Local < lateDelay && now < s.timelyTime+minSharedDuration {
 		return delay, 0
 	}
-	s.impairedUntil = now + impairmentDuration
+	if delays.IsInMinority {
+		s.hasShedInMinority = true
+	} else {
+		s.impairedUntil = now + impairmentDuration
+	}
 	share := min(1, minShedShare*math.Exp2(float64(delay-lateDelay)/float64(shareDoublingDelay)))
 	return delay, int(math.Ceil(share * betterCount / currentCount * float64(clientCount)))
 }
@@ -125,12 +138,12 @@ func (s *shedder) setFull(isFull bool) {
 func (s *shedder) isImpaired(now time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return now < s.impairedUntil
+	return s.hasShedInMinority || now < s.impairedUntil
 }
 
 // isAvoided reports whether a client that has a choice should connect elsewhere.
 func (s *shedder) isAvoided(now time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isFull || now < s.impairedUntil
+	return s.isFull || s.hasShedInMinority || now < s.impairedUntil
 }

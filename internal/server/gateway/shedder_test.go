@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/knownissue"
 )
 
 func TestShedRateGrowsWithDelayAndEvidence(t *testing.T) {
@@ -81,4 +84,51 @@ func TestLinkDelayIgnoresAMinorityOfSlowClients(t *testing.T) {
 		}
 		require.InDelta(t, expectedDelay, pings.measureDelay((pingCount+1)*shedInterval), float64(2*shedInterval), answeredStride)
 	}
+}
+
+func TestServerThatFirstDetectsAStorageOutageIsNotAvoidedAfterIt(t *testing.T) {
+	const clientCount = 100
+	var s shedder
+	s.addVerdict(0, true) // the other server has not detected the outage yet
+	_, moveCount := s.addSample(shedInterval, Delays{Local: 1350 * time.Millisecond, IsInMinority: true}, clientCount)
+	require.Equal(t, clientCount, moveCount, "the server may be the only one that is cut off")
+	require.True(t, s.isAvoided(shedInterval))
+	require.True(t, s.isImpaired(shedInterval))
+
+	_, moveCount = s.addSample(time.Second, Delays{Local: time.Second}, clientCount) // the feed resumes later
+	require.Zero(t, moveCount)
+	require.False(t, s.isAvoided(time.Second))
+	require.False(t, s.isImpaired(time.Second))
+}
+
+// The first server cannot tell this from being cut off alone, and waiting for the other would delay pushes in that case.
+func TestKnownIssueServerThatFirstDetectsAStorageOutageMovesClients(t *testing.T) {
+	const feedDelay = 300 * time.Millisecond
+	var own, other shedder
+	delays := Delays{Local: feedDelay + time.Second, IsInMinority: true}
+	other.addSample(0, Delays{Local: feedDelay}, 100)
+	delay, _ := own.addSample(0, delays, 100)
+	own.addVerdict(0, other.getReportedDelay() <= delay/betterFactor)
+	var violation error
+	if _, moveCount := own.addSample(shedInterval, delays, 100); moveCount > 0 {
+		violation = fmt.Errorf("%d clients were asked to move, although both feeds are equally late", moveCount)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// The frontier of one server stops at time 0, as on a slow link to one region, and every probe finds a better server.
+func TestKnownIssueSlowServerKeepsClientsBeyondThePushDeadline(t *testing.T) {
+	const pushDeadline = 2 * time.Second
+	var s shedder
+	clientCount := 1000
+	for now := time.Duration(0); now <= pushDeadline; now += shedInterval {
+		s.addVerdict(now, true)
+		_, moveCount := s.addSample(now, Delays{Shared: now}, clientCount)
+		clientCount -= moveCount
+	}
+	var violation error
+	if clientCount > 0 {
+		violation = fmt.Errorf("%d clients were not asked to move within %v", clientCount, pushDeadline)
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -131,6 +131,19 @@ describe("the demo", NEEDS_BROWSER, () => {
     await waitForBoard(tab, await queryBoard());
   });
 
+  test("the page is not live while storage has no majority", async (t) => {
+    const tab = await openTab(1, 9);
+    const signalMajority = (signal: NodeJS.Signals) =>
+      [0, 1].forEach((index) => cluster.signalStorageNode(index, signal));
+    t.after(() => signalMajority("SIGCONT"));
+    signalMajority("SIGSTOP");
+    await tab.getByText("Waiting on server").waitFor();
+    await tab.reload();
+    await tab.getByText("Waiting on server").waitFor();
+    signalMajority("SIGCONT");
+    await tab.getByText("Live on server").waitFor();
+  });
+
   test("the printed watch command runs without readset on PATH", async (t) => {
     const command = (await cluster.waitForOutput(/^ +(\S+ watch .*)$/m))[1]!;
     const child = spawn("/bin/sh", ["-c", `exec ${command}`], { env: { ...process.env, PATH: "/nonexistent" } });
@@ -204,20 +217,6 @@ describe("the demo", NEEDS_BROWSER, () => {
       const bookings = await tab.getByRole("list", { name: "Booked loads" }).innerText();
       assert.equal(load!.endsWith(bookings), toasts[index]!.startsWith("You"));
     }
-  });
-
-  // This is the last test of the shared cluster: after an outage of storage, clients may avoid a server for a minute.
-  test("the page is not live while storage has no majority", async (t) => {
-    const tab = await openTab(2, 9);
-    const signalMajority = (signal: NodeJS.Signals) =>
-      [0, 1].forEach((index) => cluster.signalStorageNode(index, signal));
-    t.after(() => signalMajority("SIGCONT"));
-    signalMajority("SIGSTOP");
-    await tab.getByText("Waiting on server").waitFor();
-    await tab.reload();
-    await tab.getByText("Waiting on server").waitFor();
-    signalMajority("SIGCONT");
-    await tab.getByText("Live on server").waitFor();
   });
 
   test("simulated traffic changes the board by itself, and leaves a visitor's booking", async (t) => {
