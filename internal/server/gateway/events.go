@@ -73,6 +73,12 @@ func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request,
 	stream.memory.Open(g.config.Memory, getCallerKey(principal, request.RemoteAddr))
 	defer stream.memory.Close()
 	defer stream.memory.Release(&stream.charge)
+	var headerCharge budget.Charge // net/http retains request until the stream ends
+	if failure := stream.memory.Resize(&headerCharge, countHeaderBytes(request), budget.ForSubscription); failure != nil {
+		WriteError(writer, failure, principal.IsAdmin)
+		return
+	}
+	defer stream.memory.Release(&headerCharge)
 	if failure := s.chargeCalls(&stream.memory); failure != nil {
 		WriteError(writer, failure, principal.IsAdmin)
 		return

@@ -104,15 +104,20 @@ func writeMethodError(writer http.ResponseWriter, request *http.Request, allowed
 	})
 }
 
-// checkHeaderSize enforces the limit here, since net/http reports its own in plain text.
-func checkHeaderSize(request *http.Request) error {
+// countHeaderBytes includes the URL.
+func countHeaderBytes(request *http.Request) int {
 	byteCount := len(request.RequestURI)
 	for name, values := range request.Header {
 		for _, value := range values {
 			byteCount += len(name) + len(value)
 		}
 	}
-	if byteCount > maxHTTPHeaderBytes {
+	return byteCount
+}
+
+// checkHeaderSize enforces the limit here, since net/http reports its own in plain text.
+func checkHeaderSize(request *http.Request) error {
+	if byteCount := countHeaderBytes(request); byteCount > maxHTTPHeaderBytes {
 		return function.NewLimitError("the HTTP header, with the URL, has %d bytes; the limit is %d", byteCount, maxHTTPHeaderBytes)
 	}
 	return nil

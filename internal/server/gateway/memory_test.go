@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,9 +16,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
 )
 
 // The tests of this file measure the process's heap, so none is parallel.
@@ -269,4 +274,48 @@ func TestAnonymousCallersAreNamedByTheirNetwork(t *testing.T) {
 	require.NotEqual(t, getKey("192.0.2.1:1"), getKey("192.0.2.2:1"))
 	require.Equal(t, getKey("[2001:db8::1]:1"), getKey("[2001:db8::2]:1"))
 	require.NotEqual(t, getKey("[2001:db8::1]:1"), getKey("[2001:db8:0:1::1]:1"))
+}
+
+func TestEventStreamIsChargedForItsHeader(t *testing.T) {
+	const paddingBytes = 200 << 10
+	s := startSmallServer(t)
+	s.openEventsAt("/v1/subscribe?function=keys:get", "Cookie", strings.Repeat("x", paddingBytes))()
+	require.Greater(t, s.config.Memory.GetUsedBytes(), paddingBytes)
+}
+
+func TestKnownIssueMemoryOfARunIsNotCharged(t *testing.T) {
+	s := startSmallServer(t)
+	const rowCount = 8
+	for index := range rowCount {
+		s.write(fmt.Sprint(index), formatLargeValue(index))
+	}
+	var chargedBytes atomic.Int64
+	s.catalog.SetProgram(0, functiontest.Program{"keys:readAll": {Body: func(call *function.Call) (function.Outcome, error) {
+		for index := range rowCount {
+			if _, err := call.Snapshot.Get(getStorageKey(fmt.Sprint(index))); err != nil {
+				return function.Outcome{}, err
+			}
+		}
+		chargedBytes.Store(int64(s.config.Memory.GetUsedBytes()))
+		return function.Outcome{Value: []byte("null")}, nil
+	}}})
+	require.Equal(t, http.StatusOK, s.sendHTTP(http.MethodPost, "/v1/query", `{"function":"keys:readAll"}`).status)
+	var violation error
+	if chargedBytes.Load() < rowCount*testValueBytes {
+		violation = fmt.Errorf("a run that has read %d bytes is charged %d", rowCount*testValueBytes, chargedBytes.Load())
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// The pool serves a flow in order, and refuses its new work by its delay.
+func TestKnownIssueAnonymousClientsOfOneAddressShareARunQueue(t *testing.T) {
+	s := startSmallServer(t)
+	s.dial()
+	s.dial()
+	waitUntil(t, func() bool { return s.registry.countConnections() == 2 })
+	var violation error
+	if connections := s.registry.listConnections(); connections[0].memory.GetFlow() == connections[1].memory.GetFlow() {
+		violation = errors.New("the queries of one connection wait behind all subscriptions that the other opens")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
