@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ const (
 	// A leader answers when the lock ends, so an unanswered request is repeated only after a delay between these.
 	minFetchResendDelay = 250 * time.Millisecond
 	maxFetchResendDelay = time.Second
+	// A refused request is repeated after the time since its first refusal divided by this, between tickInterval and
+	// minFetchResendDelay. Doubling would add more to the delay of pushes after a short refusal.
+	refusalBackoffDivisor = 4
 )
 
 // fetch asks a leader for the changes of span in (from, to], until it has them. That of a point is for FetchValue. That of
@@ -33,6 +37,7 @@ type fetch struct {
 	// sendTime is when to send it again.
 	sendTime, resendDelay time.Duration
 	firstSendTime         time.Duration // of requestID
+	firstRefusalTime      time.Duration // of requestID, or 0
 }
 
 // feedAnswers tells requests whose answers are queued on a slow link from those that are lost. Copies of the former would
@@ -128,7 +133,7 @@ func (c *Client) sendFetch(f *fetch, now time.Duration) {
 	leader := c.table.findLeader(f.span.Start)
 	if leader != f.route || leader == nil {
 		delete(c.fetches.byRequestID, f.requestID)
-		f.requestID, f.resendDelay = 0, 0
+		f.requestID, f.resendDelay, f.firstRefusalTime = 0, 0, 0
 	}
 	if f.route, f.sendTime = leader, now+maxFetchResendDelay; leader == nil {
 		return
@@ -170,7 +175,9 @@ func (c *Client) endFetch(f *fetch) {
 func (c *Client) receiveChanges(f *fetch, answer *wire.Message, now time.Duration) {
 	reply, update := answer.GetChangesReply(), &c.follower.pending
 	if reply == nil {
-		f.sendTime, f.resendDelay = now+tickInterval, 0
+		f.firstRefusalTime = cmp.Or(f.firstRefusalTime, now)
+		backoff := min(max((now-f.firstRefusalTime)/refusalBackoffDivisor, tickInterval), minFetchResendDelay)
+		f.sendTime, f.resendDelay = now+backoff, 0
 		return
 	}
 	if c.follower.answers.record(f.firstSendTime, now); f.span.IsPoint() && len(reply.LockedSpans) > 0 {

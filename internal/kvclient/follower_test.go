@@ -482,6 +482,28 @@ func TestUnansweredFetchBacksOff(t *testing.T) {
 	})
 }
 
+func TestRefusedFetchBacksOff(t *testing.T) {
+	runSettled(t, func(t *testing.T, h *feedHarness) {
+		refuseRequests := func(duration time.Duration) (requestCount int) {
+			for range duration / tickInterval {
+				time.Sleep(tickInterval)
+				for _, request := range h.takeRequests(isChanges) {
+					refusal := wire.NewFailure(wire.Failure_OVERLOADED, "the test refuses requests for changes").ToMessage()
+					refusal.RequestId = request.message.RequestId
+					h.deliver(packet{node: request.node, message: refusal, isAnswer: true})
+					requestCount++
+				}
+			}
+			return requestCount
+		}
+		h.grant(false, h.lockKey([]byte("a"), 0))
+		h.deliverAll()
+		require.GreaterOrEqual(t, refuseRequests(minFetchResendDelay+5*tickInterval), 4, "the first retries are prompt")
+		refuseRequests(time.Second)
+		require.InDelta(t, 4, refuseRequests(time.Second), 1)
+	})
+}
+
 func TestFetchIsNotRepeatedWhileOnlyEarlierAnswersArrive(t *testing.T) {
 	runSettled(t, func(t *testing.T, h *feedHarness) {
 		countRepeatsBehindQueue := func() int {
