@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/readset/readset/internal/knownissue"
 )
 
 // evaluateSource defines a function that returns the value of an expression, or the error that it throws.
@@ -288,4 +290,16 @@ func BenchmarkLocaleMethods(b *testing.B) {
 			}
 		})
 	}
+}
+
+// Node.js gives Oslo the history of Berlin, which had no daylight saving time in 1960.
+func TestKnownIssueTimeZoneBefore1970DiffersFromNode(t *testing.T) {
+	const expression = `new Date("1960-07-01T12:00Z").toLocaleTimeString("en-GB", { timeZone: "Europe/Oslo" })`
+	expected, actual := startNode(t)(expression), newEvaluator(t)(expression)
+	require.Empty(t, expected.Error+actual.Error)
+	var violation error
+	if actual.Value != expected.Value {
+		violation = fmt.Errorf("expected %v as in Node.js, got %v", expected.Value, actual.Value)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
