@@ -32,6 +32,7 @@ type csvReader struct {
 	lacksColumn    bool      // so no row is complete
 	isEnded        bool      // the remaining records belong to another header
 	decimal        string    // --decimal, or else the result of detectDecimalSeparator
+	textDecimal    string    // see parseNumberOrText
 	decimalErr     error
 }
 
@@ -227,8 +228,11 @@ func (r *csvReader) parseNumeric(cell string, allowsText bool) (value.Value, err
 // parseNumberOrText takes grouped digits for a number only with --decimal, since they may as well be a list or a code.
 func (r *csvReader) parseNumberOrText(cell, text string) (value.Value, error) {
 	decimal, err := r.getDecimalSeparator()
-	if decimal = cmp.Or(decimal, findDecimalSeparator(text)); decimal == "" {
-		return value.Value{}, err
+	if decimal == "" { // so each such cell must show one, and all the same
+		decimal = findDecimalSeparator(text)
+		if r.textDecimal = cmp.Or(r.textDecimal, decimal); decimal == "" || decimal != r.textDecimal {
+			return value.Value{}, err
+		}
 	}
 	number, err := numberFormats[decimal].parse(text)
 	isAmbiguous := err == nil && r.source.DecimalSeparator == "" && strings.ContainsAny(strings.Replace(text, decimal, "", 1), ".,")

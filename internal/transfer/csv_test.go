@@ -181,6 +181,7 @@ func TestColumnOfSeveralKindsUsesTheDecimalSeparatorOfTheFile(t *testing.T) {
 		{literal, ",", "id;rate\na;1.250", `"rate":1250}`},
 		{boolean, ",", "id;rate\na;1 250,5", `"rate":1250.5}`},
 		{text, ",", "id;rate\na;12.000", `"rate":12000}`},
+		{text, "", "id;rate\na;1.5\nb;1,2", "pass --decimal"},
 		{text, "", "id;rate\na;980,5", `"rate":980.5}`},
 		{text, "", "id;rate\na;1.250,5", "it may be text"},
 		{text, ",", "id;rate\na;192.168.100.200", `"rate":"192.168.100.200"}`},

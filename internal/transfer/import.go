@@ -110,12 +110,19 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 		return summaries, nil
 	}
 	runs := make([]bulk.Run, len(sources))
+	for index, source := range sources { // all before the first row, so that --restart is complete once one is written
+		if err := i.startRun(ctx, source, sources[:index]); err != nil {
+			return nil, fmt.Errorf("%s: %w. Nothing was imported", source.Name, err)
+		}
+		runs[index] = source.run
+	}
+	repetition := "the same command"
+	if i.ShouldRestart {
+		repetition += " without --restart"
+	}
 	for index := range sources {
 		write := importPass{Importer: i, source: sources[index]}
-		err := i.startRun(ctx, sources[index], sources[:index])
-		if err == nil {
-			err = write.run(ctx)
-		}
+		err := write.run(ctx)
 		if actual, expected := write.summary.CountRows(), summaries[index].CountRows(); err == nil && actual != expected {
 			write.problems.add(newProblem(0, "%d rows were read, but %d were checked", actual, expected))
 		}
@@ -125,9 +132,9 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 		} else if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == errorcode.RequestExpired {
 			return nil, fmt.Errorf("%s: %s", sources[index].Name, refusal.Message)
 		} else if err != nil {
-			return nil, fmt.Errorf("%s: %w. Some rows may have been imported; the same command adds the others", sources[index].Name, err)
+			return nil, fmt.Errorf("%s: %w. Some rows may have been imported; %s adds the others", sources[index].Name, err, repetition)
 		}
-		summaries[index], runs[index] = write.summary, sources[index].run
+		summaries[index] = write.summary
 	}
 	if err := i.postRequest(ctx, bulk.FinishPath, runs, nil, &struct{}{}); err != nil {
 		return summaries, fmt.Errorf("%w: %w", ErrProgressKept, err)

@@ -216,3 +216,11 @@ func TestLaterImportVoidsOnlyTheBatchesOfEndedCommands(t *testing.T) {
 	require.NoError(t, errors.Join(err, body.Close()))
 	require.Equal(t, claimed, d.readPairs(loads.Primary))
 }
+
+func TestInterruptedRestartDoesNotAdviseAnother(t *testing.T) {
+	d, _ := startLoads(t, []string{"id"}, 0)
+	_, err := d.runImporter(transfer.Importer{ShouldRestart: true}, formatLoads(3, "open"), func(sendBatch) (io.ReadCloser, error) {
+		return nil, errors.New("interrupted")
+	})
+	require.ErrorContains(t, err, "the same command without --restart adds the others")
+}
