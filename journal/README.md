@@ -1,0 +1,220 @@
+# Bugs
+
+Each file says who found the bug, its cause, its fix and its test. The other files of this directory record design decisions.
+The [README](../README.md#known-issues) lists what is open.
+
+- [A resumed import skipped rows that an operator had undone](bug-abandoned-import-skips-rows.md)
+- [`advance` to a future timestamp was never answered](bug-advance-future-timestamp.md)
+- [`localeCompare` sorted by Unicode 6.2](bug-apostrophe-collation.md)
+- [A burst of `authenticate` lines held gigabytes](bug-authenticate-burst-memory.md)
+- [One user's `authenticate` lines stalled other users](bug-authenticate-burst-stalls-others.md)
+- [A backfill followed the rows that writers appended](bug-backfill-never-ends.md)
+- [A cluster with many regions could not be backed up](bug-backup-fails-with-many-regions.md)
+- [A storage operation that never returned blocked every mutation](bug-blocked-storage-hang.md)
+- [A starting server needs the region of the catalog](bug-catalog-region-blocks-new-servers.md)
+- [A cleared storage dropped the queue of a running client](bug-cleared-storage-drops-live-queue.md)
+- [A short step of the clocks expired every request](bug-clock-step-expires-all-requests.md)
+- [No server took over a backfill after clocks were set back](bug-clock-step-stalls-deploy-takeover.md)
+- [Frequent changes of leader stopped the collection of versions](bug-collection-restarts-with-leader.md)
+- [A commit during a run was late without a stale notice](bug-commit-during-run-late-without-stale.md)
+- [A committed mutation was reported as rejected](bug-committed-mutation-reported-rejected.md)
+- [Two backups to one location both succeeded](bug-concurrent-backups-overwrite.md)
+- [Two `cluster init` commands made two clusters](bug-concurrent-init-splits-cluster.md)
+- [The confirmation of a restored mutation was not stored](bug-confirmed-queue-deleted-without-locks.md)
+- [The adaptive snapshot rate was removed without a replacement](bug-constant-snapshot-rate.md)
+- [A region in joint consensus elected no leader on current copies](bug-copied-cluster-during-moves.md)
+- [Two copies at new addresses waited for each other](bug-copies-at-new-addresses.md)
+- [A store that was copied after a downgrade was refused as corrupt](bug-copy-after-rollback-refused.md)
+- [A copy waited for a decommissioned node](bug-copy-waits-for-decommissioned-node.md)
+- [Mutations were refused after a wrong clock was corrected](bug-corrected-clock-refused.md)
+- [The exit for a corrupt file did not name it](bug-corrupt-log-not-named.md)
+- [A cron job lost runs when daylight saving began](bug-cron-skips-dst-day.md)
+- [A single replica opened a truncated write-ahead log](bug-damaged-dev-sweep.md)
+- [Each kind of damage to each file of a node](bug-damaged-file-sweep.md)
+- [The dashboard ran a mutation twice](bug-dashboard-mutation-runs-twice.md)
+- [The table browser's Previous skipped rows after inserts](bug-dashboard-previous-skips-rows.md)
+- [A Go upgrade whose server died in its last step kept failing writes](bug-dead-go-upgrade-stays-enforced.md)
+- [`node decommission` counted a dead node as remaining](bug-decommission-counts-dead-node.md)
+- [`node decommission` approved a node that had rejoined as a new store](bug-decommission-reports-replaced-store.md)
+- [A deploy whose reply was lost took effect twice](bug-deploy-applied-twice.md)
+- [A deploy stopped all calls while the servers loaded its bundle](bug-deploy-stalls-all-servers.md)
+- [After a deploy, a query waited for a lost region that only its old code read](bug-deploy-waits-for-old-read-set.md)
+- [Deploys made a recurring job skip occurrences](bug-deploys-skip-recurring-job.md)
+- [A deposed leader denied a committed request](bug-deposed-leader-denies-committed-request.md)
+- [`readset dev` answered before it had deployed its app](bug-dev-ready-before-deploy.md)
+- [A drain counted a voter whose disk had stalled](bug-drain-counts-stalled-disk.md)
+- [Draining a leader removed the pins of its regions](bug-drain-removes-pin.md)
+- [`node drain` succeeded while another node was dead](bug-drain-with-dead-node.md)
+- [A move made a drained node a voter](bug-drained-learner-becomes-voter.md)
+- [A drained voter kept a region from regaining its zone spread](bug-drained-voter-blocks-zone-spread.md)
+- [A delayed deploy replaced a later one](bug-earlier-deploy-replaces-later.md)
+- [A cluster captured empty nodes through a retired address](bug-empty-node-joins-unlisted-cluster.md)
+- [An empty node that was its own only seed was never rebuilt](bug-empty-seed-never-rejoins.md)
+- [Equal groups ran their members separately](bug-equal-groups-rerun-separately.md)
+- [A query got the failure of a run from before an acknowledged commit](bug-error-from-older-snapshot.md)
+- [Errors of the table API showed stored data to any caller](bug-error-message-quotes-stored-value.md)
+- [The header of an event stream was outside the memory budget](bug-event-stream-header-uncharged.md)
+- [A server that was cut off from storage kept its event streams](bug-event-stream-on-isolated-server.md)
+- [A lock in doubt on an evicted key delayed the pushes of other keys](bug-evicted-lock-blocks-herd.md)
+- [One lock in doubt stopped the rescue of a healthy table](bug-export-blocked-by-lost-region.md)
+- [A finished export was gone after a power loss](bug-export-lost-at-power-loss.md)
+- [An export replaced a file that appeared while it ran](bug-export-overwrites-without-force.md)
+- [A CSV export did not mark decimal text that a spreadsheet alters](bug-export-unmarked-numbers.md)
+- [A server did not start while its identity provider was down](bug-failed-discovery-ends-server.md)
+- [A storage that began to fail blocked the queue](bug-failed-storage-blocks-queue.md)
+- [A filter missed rows without a field named `constructor`](bug-filter-reads-inherited-property.md)
+- [A request committed after its retry had got a final error](bug-final-error-then-commit.md)
+- [A new paginated list waited for the reply to an optimistic mutation](bug-first-page-waits-for-reply.md)
+- [The loss of the first segment of the write-ahead log went unnoticed](bug-first-segment.md)
+- [Import and export ignored the first signal while a pipe blocked](bug-first-signal-ignored.md)
+- [One node with another cluster's disk captured servers](bug-foreign-disk-captures-servers.md)
+- [With a full storage, two tabs ran one queue twice](bug-full-storage-runs-twice.md)
+- [`GET /v1/function` reported an outage as a defect](bug-function-lookup-internal-error.md)
+- [Some Go arguments were not checked](bug-go-arguments-unchecked.md)
+- [An embedded struct of an unexported type was not stored](bug-go-embedded-field-not-stored.md)
+- [`Get` refused a `readset.Key`](bug-go-key-refused.md)
+- [A narrower Go argument was not a breaking change](bug-go-narrower-argument-accepted.md)
+- [The Go client sent a queued mutation as the next user](bug-go-queued-mutation-changes-user.md)
+- [A Go upgrade could redefine a table of the TypeScript bundle](bug-go-redefines-shared-table.md)
+- [A Go version that never ran could replace a later one](bug-go-replaced-upgrade-returns.md)
+- [`--rollback` did not cancel a Go upgrade in progress](bug-go-rollback-during-backfill.md)
+- [A string type with only `UnmarshalText` was not decoded by it](bug-go-text-unmarshaler-skipped.md)
+- [`HEAD /v1/subscribe` leaked a subscription](bug-head-subscribe-leak.md)
+- [The header limit was reported in plain text](bug-header-limit-plain-text.md)
+- [`status` was healthy right after a disk was erased](bug-healthy-after-disk-replacement.md)
+- [A replica that awaited its snapshot counted as a voter](bug-healthy-while-replicas-lag.md)
+- [`status` was healthy with two voters of a region in one zone](bug-healthy-without-zone-spread.md)
+- [A large personalized herd misses the 2 s bound (open)](bug-herd-misses-two-seconds.md)
+- [A hidden React component reappeared with the previous user's data](bug-hidden-component-shows-previous-user.md)
+- [Two hot regions can keep one leader while a store leads none](bug-hot-leaders-local-optimum.md)
+- [Idle stores pinged the system leader, and a test had been eased for it](bug-idle-pings.md)
+- [`--ignore-column Note` also dropped the field `note`](bug-ignore-column-drops-field.md)
+- [Some failures of the engine were retried without end, or panicked](bug-ignored-engine-errors.md)
+- [An import altered text without an error](bug-import-alters-text.md)
+- [An import batch committed twice](bug-import-batch-applied-twice.md)
+- [An import merged its own rows after a deploy changed the primary key](bug-import-loses-rows-after-key-change.md)
+- [A new cluster did not form while two of five seeds were silent](bug-init-with-silent-minority-never-forms.md)
+- [An interrupted import could not be repeated](bug-interrupted-import-cannot-resume.md)
+- [A batch committed after its import had ended](bug-interrupted-import-commits-later.md)
+- [A time with the offset +24:00 was stored](bug-invalid-time-offset-breaks-queries.md)
+- [A chain of iterators overflowed the Go stack](bug-iterator-chain-crash.md)
+- [A job that was canceled during an unfinished restore ran](bug-job-commands-during-restore.md)
+- [A standby took over the jobs after up to 3 s](bug-job-takeover-late.md)
+- [Jobs that waited for a lost region stopped all jobs](bug-jobs-blocked-by-lost-region.md)
+- [`READSET_JOIN` overrode `--url` and `--data-dir`](bug-join-variable-overrides-argument.md)
+- [Overlapping large commits kept a region from splitting](bug-large-commits-prevent-split.md)
+- [Some large integers were stored as other integers](bug-large-integer-rounded.md)
+- [A result that was too large for a moment ended its subscription](bug-large-result-ends-subscription.md)
+- [A large value on slow links caused elections](bug-large-value-on-slow-link.md)
+- [A late batch undid writes after the import of an edited file](bug-late-batch-undoes-next-import.md)
+- [A subscription without a first result could wait 3 s for its stale notice](bug-late-stale-before-first-result.md)
+- [A new subscription first showed a value without an acknowledged commit](bug-later-subscription-misses-commit.md)
+- [Followers had no check of a leader on a live store](bug-leader-without-progress.md)
+- [`loadMore` undid the update of a mutation in flight](bug-load-more-drops-optimistic-update.md)
+- [A sort of long strings with `localeCompare` timed out](bug-locale-sort-times-out.md)
+- [Runs that waited for a lock in doubt exhausted the server](bug-lock-in-doubt-exhausts-server.md)
+- [One lock in doubt stopped collection in a healthy region](bug-lock-in-doubt-stops-collection.md)
+- [Waiters for a lock in doubt blocked another server's mutations](bug-lock-waiters-block-mutations.md)
+- [One bit in a chunk header ended a Pebble log early](bug-log-number-bit-flip.md)
+- [A long backup of a busy cluster always failed](bug-long-backup-fails-under-load.md)
+- [A query with over 10 s of storage reads got neither a result nor an error](bug-long-cold-query-never-finishes.md)
+- [A download of over 40 s was dropped as silent](bug-long-download-dropped.md)
+- [One user's long first run blocked the other users of a query](bug-long-run-blocks-other-users.md)
+- [Validation outlasted the timeout of its locks](bug-long-validation-times-out.md)
+- [One lost region turned off read-ahead for all keys](bug-lost-region-disables-read-ahead.md)
+- [A lost region of request records stalls mutations of other keys](bug-lost-request-region.md)
+- [A damaged MANIFEST dropped flushed rows](bug-manifest-bit-flip.md)
+- [Without its manifest marker a node deleted its tables and kept its store id](bug-missing-manifest-marker.md)
+- [A missing or shortened Pebble log left a gap in the rows](bug-missing-pebble-log.md)
+- [One file was read with both decimal separators](bug-mixed-decimal-separators.md)
+- [Balancing undid `region move` after a change of leader](bug-moved-region-loses-pin.md)
+- [A mutation failed for good on data that an acknowledged commit had replaced](bug-mutation-error-from-older-snapshot.md)
+- [A mutation waits for a locked key that only old data leads to (open)](bug-mutation-waits-for-replaced-key.md)
+- [Invalid UTF-8 in a nested Go string was replaced](bug-nested-invalid-unicode.md)
+- [A Go upgrade did not check values whose type kept its name](bug-nested-struct-unchecked.md)
+- [The client after `close()` overtook the stored queue](bug-next-client-overtakes-queue.md)
+- [In Node, a group above 100 MiB never arrived](bug-node-large-group-livelock.md)
+- [A queue from an offline start was deleted after a restart](bug-offline-queue-deleted-after-restart.md)
+- [A retry ran again after the restore of a version 1 backup](bug-old-backup-retry-runs-twice.md)
+- [An empty node ended the wait of an old copy](bug-old-copy-with-unmounted-witness.md)
+- [Text in an older CSV export was imported as a number](bug-old-csv-export-changes-text.md)
+- [An old copy of a store voted while its only witness was down](bug-old-disk.md)
+- [A job of release 9c81c87 failed after the upgrade of an unchanged Go app](bug-old-job-arguments-refused.md)
+- [An unchanged Go app missed rows whose key has a normalizing `UnmarshalText`](bug-old-key-unreachable-after-upgrade.md)
+- [A lock in doubt delayed the pushes of other keys once it was 10 s old](bug-old-lock-blocks-herd.md)
+- [A node on its disk from before a restore made servers hang](bug-old-node-returns-after-restore.md)
+- [A request id older than `--request-retention` still ran](bug-old-request-id-runs.md)
+- [The second Go upgrade checked no rows if an old server finished the first](bug-old-server-disables-upgrade-check.md)
+- [A pinned value from before an outage was shown as current](bug-optimistic-pin-clears-stale.md)
+- [An optimistic update was applied over its own commit](bug-optimistic-update-shown-twice.md)
+- [A result that could never fit made its client reconnect without end](bug-oversized-reply-reconnects-forever.md)
+- [`loadMore` in an outage cleared `isStale` and froze optimistic updates](bug-paginated-load-more-state.md)
+- [A paginated list showed duplicates after its order flipped](bug-pagination-order-change.md)
+- [A patch with a class instance wrote nothing](bug-patch-ignores-getters.md)
+- [Damage near the end of Pebble's log rolled a replica back](bug-pebble-log-bit-flip.md)
+- [A reload on plain HTTP lost the queue](bug-plain-http-queue-in-memory.md)
+- [Prefetched rows counted against the read limit](bug-prefetch-counts-against-read-limit.md)
+- [A run waited for a lock on a key that it had only prefetched](bug-prefetch-waits-for-unread-lock.md)
+- [Keys that were fetched over plain HTTP verified tokens](bug-provider-keys-redirect-to-http.md)
+- [A one-shot query over HTTP got the final error of another caller's older run](bug-query-gets-failure-of-older-run.md)
+- [Inserts starved a mutation that read a range up to `Date.now()`](bug-range-until-now-starves.md)
+- [After a restore, the retry of a committed mutation got `not_found`](bug-refusal-hides-restored-commit.md)
+- [A refused request for changes was repeated every 25 ms](bug-refused-fetch-no-backoff.md)
+- [The scenario `removed-leader` missed its setup in 1% of seeds](bug-removed-leader-setup.md)
+- [A repair did not end under sustained writes](bug-repair-never-ends-under-writes.md)
+- [The advised repetition of `import --restart` undid writes](bug-repeated-restart-undoes-writes.md)
+- [A second `setAuth` while offline turned the stored queue off](bug-repeated-set-auth-loses-queue.md)
+- [Repeating an interrupted import from standard input duplicated rows](bug-repeated-stdin-import.md)
+- [A replaced machine returned, and fought its successor](bug-replaced-machine-returns.md)
+- [Replies kept a connection's updates from being sent](bug-replies-starve-updates.md)
+- [A region of request records never split by size](bug-request-records-never-split.md)
+- [A large reservation blocked rows that its mutation never touched](bug-reservation-covers-unrelated-rows.md)
+- [A killed server's reservation blocked its rows for up to 10 s](bug-reservation-outlives-server.md)
+- [A resumed import rewrote its rows after a deploy](bug-resume-after-deploy-undoes-claims.md)
+- [A resume ended a subscription whose function was removed](bug-resume-ends-subscription.md)
+- [Resumed subscriptions were refused for load](bug-resumed-subscriptions-refused.md)
+- [A closed subscription subscribed again](bug-retry-timer-subscribes-after-close.md)
+- [Two processes on one storage ran a mutation twice](bug-runs-twice.md)
+- [A stalled S3 download hung a restore](bug-s3-read-without-timeout.md)
+- [Later mutations of a sequence committed after a malformed one](bug-sequence-skips-malformed-mutation.md)
+- [One server's clock stopped a recurring job on all servers](bug-server-clock-step-stops-recurring-jobs.md)
+- [A listener inside `setAuth` acted as the previous user](bug-set-auth-listener-old-identity.md)
+- [A slow shared query waited for the other work of its first subscriber](bug-shared-query-waits-for-first-subscriber.md)
+- [A sign-out was not stored](bug-sign-out-skips-write.md)
+- [A large result on a slow link never arrived](bug-slow-link-livelock.md)
+- [On a slow path, old results stayed unmarked for up to 6 s longer](bug-slow-path-delays-stale.md)
+- [A slow reader got every old value, and was then dropped](bug-slow-reader-dropped.md)
+- [One caller's costly re-runs delayed another caller's cheap one](bug-slow-reruns-delay-bystander.md)
+- [A slow storage let a new mutation overtake the stored queue](bug-slow-storage-reorders-queue.md)
+- [A small disk received replicas with under 2 GiB free](bug-small-disk-has-no-reserve.md)
+- [A leader that was blocked in a write to Pebble kept its region](bug-stalled-pebble-sync.md)
+- [One user of a lost region blocked a per-user query for all users](bug-stalled-user-blocks-other-users.md)
+- [The starter page showed an old query error during an outage](bug-starter-error-hides-outage.md)
+- [A seed kept its vote after it had stopped](bug-stopped-seed-keeps-its-vote.md)
+- [Clients avoided a healthy server for a minute after an outage of storage](bug-storage-outage-sheds-clients.md)
+- [Rows between two stray quotes were dropped](bug-stray-quotes-drop-rows.md)
+- [10,000 tables could not be deployed](bug-table-limit-unreachable.md)
+- [An IP address set a file's decimal separator](bug-text-cell-sets-decimal-separator.md)
+- [A mutation that exceeded its time limit got `unavailable` on every retry](bug-timed-out-mutation-retries-forever.md)
+- [`region split --table` ignored `--timeout`](bug-timeout-flag-ignored.md)
+- [A token refresh restarted the wait for `stale`](bug-token-refresh-delays-stale.md)
+- [Totals were stored as rows](bug-total-row-imported.md)
+- [An internal transaction did not recognize its own commit](bug-transact-misses-own-commit.md)
+- [Import and export waited without end for a paused server](bug-transfer-hangs-on-paused-server.md)
+- [A truncated CSV file is imported (open)](bug-truncated-csv.md)
+- [Two nodes of one region could both be drained](bug-two-drained-nodes-lose-majority.md)
+- [Clients waited for each silent server in turn](bug-two-silent-servers.md)
+- [One socket held gigabytes outside the memory budget](bug-uncharged-request-fields.md)
+- [One undecodable job aborted `job list`](bug-undecodable-job-aborts-list.md)
+- [A number in a union column ignored the decimal separator](bug-union-column-decimal.md)
+- [A killed server's unprepared locks lasted 5 s](bug-unprepared-locks.md)
+- [A refused request with an incomplete body held its connection for ever](bug-unread-body-no-timeout.md)
+- [A mutation that was never sent expired](bug-unsent-mutation-expires.md)
+- [After an upgrade, one lost region blocked all mutations of a new server](bug-upgrade-lost-region-blocks-mutations.md)
+- [A stored bundle that does not load blocked the whole database](bug-upgrade-unloadable-bundle.md)
+- [Mutations that waited for a lock in doubt blocked their other rows](bug-waiting-mutation-starves-others.md)
+- [A wide commit stayed locked on a node of the previous release](bug-wide-commit-locked-in-mixed-cluster.md)
+- [The recovery of a wide transaction was quadratic](bug-wide-transaction-recovery.md)
+- [An offline mutation ran as another user](bug-wrong-user.md)
+- [The loss of a zone during a move stopped the region](bug-zone-loss-during-move.md)
+- [After the loss of a zone, clients resumed after 6 to 9 s](bug-zone-loss-failover.md)
