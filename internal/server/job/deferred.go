@@ -63,8 +63,7 @@ func (r *Runner) retryDeferredJobs(ctx context.Context) {
 	}
 	for _, key := range readyKeys {
 		if r.isStandby() {
-			r.releaseClaim(key)
-			r.Watcher.reportKey(key)
+			r.releaseClaim(key, outcomeRetried)
 		} else if !r.startJob(ctx, key, false) {
 			return
 		}

@@ -43,7 +43,7 @@ func (r *Runner) measureOverdueSeconds() (seconds float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
-	for key := range r.isClaimed {
+	for key := range r.claims {
 		seconds = max(seconds, now.Sub(jobstore.GetDueTime([]byte(key))).Seconds())
 	}
 	return seconds

@@ -83,7 +83,7 @@ type Runner struct {
 	lead atomic.Int64
 
 	mutex        sync.Mutex
-	isClaimed    map[string]bool // by key: running here, or deferred
+	claims       map[string]bool // has the keys that run here or are deferred; true if a scan has since skipped the key
 	deferredJobs []deferredJob
 
 	// The task of Run owns these fields.
@@ -100,7 +100,7 @@ func NewRunner(config Config) *Runner {
 	}
 	r := &Runner{
 		Config: config, gate: gate{freeCount: getGateCapacity()},
-		slots: make(chan struct{}, maxConcurrentCount), isClaimed: map[string]bool{},
+		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{},
 	}
 	r.recurrences.Store(new(recurrences))
 	r.registerMetrics()
@@ -193,8 +193,8 @@ func (r *Runner) tryTakeOver(key []byte) bool {
 func (r *Runner) claimJob(key []byte) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	wasClaimed := r.isClaimed[string(key)]
-	r.isClaimed[string(key)] = true
+	_, wasClaimed := r.claims[string(key)]
+	r.claims[string(key)] = wasClaimed
 	return !wasClaimed
 }
 
@@ -213,7 +213,7 @@ func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked bool) bool 
 			<-r.slots
 		}
 		if result == outcomeLost && wasLocked {
-			r.releaseClaim(key)
+			r.releaseClaim(key, result)
 		} else {
 			r.recordOutcome(key, result, err)
 		}
@@ -235,13 +235,19 @@ func (r *Runner) recordOutcome(key []byte, result outcome, err error) {
 	if result == outcomeCommitted {
 		r.delay.Observe(time.Since(jobstore.GetDueTime(key)).Seconds())
 	}
-	r.releaseClaim(key)
+	r.releaseClaim(key, result)
 }
 
-func (r *Runner) releaseClaim(key []byte) {
+// releaseClaim moves the scan back to key if it may have a job. A scan that skipped the key can have seen a job
+// which committed after the snapshot of an attempt that found none.
+func (r *Runner) releaseClaim(key []byte, result outcome) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	delete(r.isClaimed, string(key))
+	wasSkipped := r.claims[string(key)]
+	delete(r.claims, string(key))
+	r.mutex.Unlock()
+	if result == outcomeRetried || result == outcomeLost && wasSkipped {
+		r.Watcher.reportKey(key)
+	}
 }
 
 // repeatUntilDone calls step every maintenanceInterval until ctx ends.

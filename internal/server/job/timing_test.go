@@ -195,6 +195,43 @@ func TestLockInDoubtOnOneJobDelaysNoOther(t *testing.T) {
 	})
 }
 
+// readInterceptor lets a test change and delay the replies to reads.
+type readInterceptor struct {
+	kv.Store
+	intercept func(kv.ReadRange, *kv.ReadResult)
+}
+
+func (s readInterceptor) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	results, err := s.Store.Read(at, ranges, timeout)
+	for index := range results {
+		s.intercept(ranges[index], &results[index])
+	}
+	return results, err
+}
+
+func TestJobThatCommitsDuringAnAttemptOnItsLockRuns(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		write := newJobWrite("late")
+		commitTime := time.Now().Add(100 * time.Millisecond)
+		var delayedCount atomic.Int32
+		f.startRunner(readInterceptor{Store: f.store, intercept: func(read kv.ReadRange, result *kv.ReadResult) {
+			switch {
+			case !read.Span.Contains(write.Key) || !time.Now().Before(commitTime):
+			case read.IgnoresLocks:
+				result.LockedKeys = [][]byte{write.Key}
+			default:
+				delayedCount.Add(1)
+				time.Sleep(200 * time.Millisecond)
+			}
+		}})
+		time.Sleep(time.Until(commitTime))
+		require.EqualValues(f, 1, delayedCount.Load())
+		f.store.Write(write)
+		time.Sleep(time.Second)
+		require.Equal(f, 1, f.countRows("late"))
+	})
+}
+
 func TestStandbyTakesOverWithinTwoSeconds(t *testing.T) {
 	for stopIndex := 20; stopIndex < 35; stopIndex++ {
 		runFixture(t, func(f *fixture) {
