@@ -66,9 +66,11 @@ func (l *intentLog) append(spans kv.PackedSpans) {
 }
 
 func (l *intentLog) addFollower(to wire.Requester, from kv.Timestamp) {
-	l.followers = slices.DeleteFunc(l.followers, func(old follower) bool { return old.to.Address == to.Address })
-	if len(l.followers) < maxFollowerCount {
+	switch index := slices.IndexFunc(l.followers, func(old follower) bool { return old.to.Address == to.Address }); {
+	case index < 0 && len(l.followers) < maxFollowerCount:
 		l.followers = append(l.followers, follower{to, from})
+	case index >= 0 && from >= l.followers[index].from: // a lower from is a delayed copy of an earlier request
+		l.followers[index] = follower{to, from}
 	}
 }
 

@@ -186,6 +186,17 @@ func TestDeposedLeaderOnlyWitnesses(t *testing.T) {
 	require.Nil(t, s.GetNewest())
 }
 
+func TestDelayedFollowRequestDoesNotDisplaceANewerOne(t *testing.T) {
+	s := newTestServer(0)
+	last := s.request("left", 2).Newest.Timestamp
+	require.Nil(t, s.follow(last))
+	s.follow(last - 1)
+	s.request("left", 1)
+	messages := s.takeMessages("follower")
+	require.Len(t, messages, 1)
+	require.Equal(t, last, messages[0].GetIntentFrame().From)
+}
+
 func TestFollowersAreBounded(t *testing.T) {
 	s := newTestServer(0)
 	for index := range 4 * maxFollowerCount {
