@@ -48,6 +48,7 @@ type variant struct {
 	// warmupRateFactor multiplies the rates until the scenario sets them. 0 means 1.
 	warmupRateFactor   float64
 	zoneCount          int
+	storageArguments   []string
 	startsIdle         bool // the scenario starts the traffic
 	usesItems          bool // the table of itemapp gets regions of its own
 	reservesLastServer bool // it gets none of the workload's clients
@@ -112,6 +113,7 @@ func (r *run) openCluster(ctx context.Context, fail func(error)) (err error) {
 			DataDirectory: r.DataDirectory, StorageNodeCount: r.StorageNodeCount, ServerCount: r.ServerCount,
 			UsesTypeScript: r.Functions == "typescript", HasOwnAddresses: r.variant.hasOwnAddresses, OnCrash: fail,
 			ZoneCount: r.variant.zoneCount, Executable: r.ServerExecutable, Pinning: r.Pinning, AdvertisesURLs: r.HasAffinity,
+			StorageArguments: r.variant.storageArguments,
 		})
 		if err != nil {
 			return err

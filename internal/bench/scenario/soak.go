@@ -46,7 +46,8 @@ func RunSoak(ctx context.Context, options SoakOptions) (*SoakReport, error) {
 	if options.Interval < time.Second || options.Duration < options.Interval {
 		return nil, fmt.Errorf("--interval is %s; it must be from 1s to --duration, which is %s", options.Interval, options.Duration)
 	}
-	pruned := variant{traffic: workload.TrafficOptions{HasPruning: true}}
+	// With the default retention, request records would make the disk grow for a day.
+	pruned := variant{traffic: workload.TrafficOptions{HasPruning: true}, storageArguments: []string{"--request-retention", "1h"}}
 	return withRun(ctx, options.Options, pruned, func(ctx context.Context, r *run) (*SoakReport, error) {
 		periods := make([]period, options.Duration/options.Interval)
 		intervals := make([]SoakInterval, len(periods))

@@ -45,6 +45,8 @@ type Options struct {
 	AdvertisesURLs                bool
 	// ZoneCount, unless it is 0, is the number of zones over which the nodes of each tier are spread.
 	ZoneCount int
+	// StorageArguments are added to the command line of each storage node.
+	StorageArguments []string
 	// Executable is the readset-bench that runs the nodes. Default: this process's.
 	Executable string
 	Pinning    affinity.Pinning
@@ -101,7 +103,7 @@ func startProcesses(ctx context.Context, options Options, credentials target.Cre
 	c.local, err = localcluster.Start(ctx, localcluster.Options{
 		DataDirectory: options.DataDirectory, Command: c.command, StorageNodeCount: options.StorageNodeCount, ServerCount: options.ServerCount,
 		HasDistinctIPs: options.HasOwnAddresses, AdminToken: credentials.AdminToken, JWTSecret: credentials.JWTSecret,
-		AdjustCommand: options.adjustCommand,
+		AdjustCommand: options.adjustCommand, StorageArguments: options.StorageArguments,
 	})
 	if err != nil {
 		return nil, err
