@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -170,4 +172,97 @@ func TestCopyVotesBeforeItHasAppliedItsPromotion(t *testing.T) {
 		})
 		require.Equal(t, "acknowledged", c.read("a"))
 	})
+}
+
+// The copy of node 0 waits for node 2, so it acknowledges nothing that the original lacks.
+func TestOriginalStaysValidAfterItsCopyOnlyWaited(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		c.nodes[2].Kill()
+		c.write("acknowledged", "a")
+		c.nodes[0].Kill()
+		originalImage := c.nodes[0].engine.GetImage()
+		for range 2 { // the copy's boot number exceeds the original's
+			c.startNode(0, c.copyDisk(0))
+			c.sleep(2 * time.Second)
+			require.True(t, c.nodes[0].node.Peers.IsUnverifiedCopy())
+			c.nodes[0].Kill()
+		}
+		c.startNode(0, originalImage)
+		require.Equal(t, "acknowledged", c.read("a"))
+		c.write("later", "a")
+	})
+}
+
+func (c *testCluster) writeAndStopNodes() {
+	c.write("acknowledged", "a")
+	c.sleep(time.Second) // until the peers have saved what they heard
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.sleep(time.Second) // until no packet from an original is in flight
+}
+
+func (c *testCluster) waitUntilStoreReplaced(nodeIndex int, oldStoreID uint64) {
+	c.waitUntil("the outdated copy is replaced", timeout, func() bool {
+		return c.nodes[nodeIndex].node != nil && c.nodes[nodeIndex].node.Peers.GetStoreID() != oldStoreID
+	})
+}
+
+func TestOutdatedCopyVerifiesACopyThatStartsLate(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		oldCopy, oldStoreID := c.copyDisk(0), c.getStoreID(0)
+		c.writeAndStopNodes()
+		c.startOutdatedNode(0, oldCopy)
+		c.startNode(1, c.copyDisk(1))
+		c.sleep(5 * time.Second)
+		c.nodes[1].Kill() // it forgets that node 0 is outdated
+		c.sleep(5 * time.Second)
+		c.startNode(1, c.copyDisk(1))
+		c.startNode(2, c.copyDisk(2))
+		require.Equal(t, "acknowledged", c.read("a"))
+		c.waitUntilStoreReplaced(0, oldStoreID)
+	})
+}
+
+func TestWaitingCopiesSendOneHeaderPerTick(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		for _, n := range c.nodes {
+			n.Kill()
+		}
+		c.startNode(0, c.copyDisk(0))
+		c.startNode(1, c.copyDisk(1))
+		c.sleep(time.Second)
+		batchCount := 0
+		c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+			if packet.To == getAddress(1) && message.GetPeerBatch() != nil {
+				batchCount++
+			}
+			return false
+		})
+		c.sleep(time.Second)
+		require.InDelta(t, int(time.Second/peer.TickInterval), batchCount, 5)
+		c.startNode(2, c.nodes[2].engine.GetImage())
+		c.write("later", "a")
+	})
+}
+
+// Node 1 restarts before any election, and forgets that the discarded copy of node 0 has verified it.
+func TestKnownIssueRestartedCopyWaitsForADiscardedCopy(t *testing.T) {
+	var violation error
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		oldCopy, oldStoreID := c.copyDisk(0), c.getStoreID(0)
+		c.writeAndStopNodes()
+		heal := c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+			return len(message.GetPeerBatch().GetRaftMessages()) > 0
+		})
+		c.startOutdatedNode(0, oldCopy)
+		c.startNode(1, c.copyDisk(1))
+		c.startNode(2, c.copyDisk(2))
+		c.waitUntilStoreReplaced(0, oldStoreID)
+		c.nodes[1].Kill()
+		c.startNode(1, c.nodes[1].engine.GetImage())
+		heal()
+		_, violation = c.client.GetFreshStamp(timeout)
+	})
+	knownissue.ExpectFailure(t, violation)
 }

@@ -11,11 +11,12 @@ import (
 const (
 	// copyWarningTicks is the period of the warning of a copy that waits for longer than verificationTicks.
 	copyWarningTicks = int(30 * time.Second / TickInterval)
-	// outdatedTicks is how long an outdated copy sends headers before it stops, so that it verifies the other copies.
+	// outdatedTicks is how long an outdated copy still sends headers, to verify the other copies, once it has heard
+	// an original or a verified copy. Until then, a store that needs its verification may have yet to start.
 	outdatedTicks = int(2 * time.Second / TickInterval)
 )
 
-// CheckCopy returns ErrDiskBehind once an outdated copy has sent its headers for outdatedTicks.
+// CheckCopy returns ErrDiskBehind once the outdatedTicks of an outdated copy have elapsed.
 func (t *Table) CheckCopy() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

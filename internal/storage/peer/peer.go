@@ -138,14 +138,15 @@ func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h heade
 	return h
 }
 
-// writeHeader completes a batch. It is only a header until the peer has verified the disk, or if the disk isOutdated.
-func (p *Peer) writeHeader(identity *Identity, batch *wire.PeerBatch, isOutdated bool) {
+// writeHeader completes a batch. It is only a header until the peer has verified the disk, or while isUnverifiedCopy: a peer
+// that recorded the position of a copy would reject the original.
+func (p *Peer) writeHeader(identity *Identity, batch *wire.PeerBatch, isUnverifiedCopy bool) {
 	boot := identity.getDurable()
-	if !p.HasVerifiedDisk() || isOutdated {
+	if !p.HasVerifiedDisk() || isUnverifiedCopy {
 		batch.Reset()
 		boot = &wire.Boot{Number: boot.Number, Id: boot.Id}
 	}
-	batch.HasJointConsensus, batch.IsOutdated = true, isOutdated
+	batch.HasJointConsensus = true
 	batch.FromStoreId, batch.ToStoreId, batch.Boot = identity.GetStoreID(), p.StoreID, boot
 	batch.Heard, batch.RecipientBootId, batch.IsHearing = p.heard.boot, p.boot.GetId(), p.silentTicks < suspectTicks
 }

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -152,12 +153,18 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 		if !t.IsUnverifiedCopy() || !batch.IsCopy {
 			return nil, false, err
 		}
-		t.outdatedError, t.failureTick = err, t.tickCount+outdatedTicks
+		t.outdatedError, t.failureTick = err, math.MaxInt
 	}
 	h := p.receiveHeader(t.config.Identity, batch)
 	p.setAddress(from)
+	if batch.NeedsHeartbeats {
+		p.neededUntilTick = t.tickCount + downTicks
+	}
 	if t.receiveMovedStores(batch.MovedStores); t.outdatedError != nil {
-		return nil, false, nil // Tick sends the headers, since two outdated copies would answer each other without end
+		if h.isValid { // p is an original, or a copy that has heard every store in service
+			t.failureTick = min(t.failureTick, t.tickCount+outdatedTicks)
+		}
+		return nil, false, nil
 	}
 	now := t.config.Host.Now()
 	if p.clockOffset.Store(int64(batch.WallClockMicros) - now.Microseconds()); h.isValid {
@@ -165,10 +172,8 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 			p.unheardTicks.Store(0)
 		}
 	}
-	if batch.NeedsHeartbeats {
-		p.neededUntilTick = t.tickCount + downTicks
-	}
-	if h.needsAnswer {
+	// Two unverified copies would answer each other without end, so Tick sends their headers.
+	if h.needsAnswer && (!batch.IsCopy || !t.IsUnverifiedCopy()) {
 		t.getOutbox(p, 0)
 	}
 	change := Change{Peer: p, HasLostLeaderships: h.hasRestarted, HasRecovered: (!wasLive || h.hasRestarted) && p.IsLive()}
@@ -294,12 +299,12 @@ func (t *Table) Flush() {
 	for _, p := range t.pending {
 		for _, batch := range p.outbox {
 			batch.FollowedRegionIds, p.followedRegionIDs = p.followedRegionIDs, nil
-			p.writeHeader(t.config.Identity, batch, t.outdatedError != nil)
+			p.writeHeader(t.config.Identity, batch, t.IsUnverifiedCopy())
+			batch.IsOutdated = t.outdatedError != nil
 			t.writeTimes(p, batch, now)
 			if batch.IsCopy = t.isUnusedCopy(); p.needsAddresses {
 				batch.MovedStores = t.listMovedStores()
 			}
-			batch.IsHearing = batch.IsHearing && !t.IsUnverifiedCopy() // so that no peer counts it as live
 			batch.IsShedding, batch.NeedsHeartbeats, batch.WallClockMicros = t.IsShedding(), t.tickCount < p.usedUntilTick, wallClock
 			t.config.Send(p.GetAddress(), &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: batch}})
 		}

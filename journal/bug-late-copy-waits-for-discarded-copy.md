@@ -1,0 +1,15 @@
+# A copy that started late waited for a discarded copy
+
+**Found by** an independent test of the fix in bug-old-copy-with-unmounted-witness.md. Three nodes started on copies, that of A older than the others, and C 4 s late.
+A discarded its store before C started. C waited for that store without end, so B had no majority.
+
+**Cause.** An outdated copy verified the others for 2 s from when it was found outdated, whether or not they had started.
+
+**Fix.** The 2 s begin when it receives a sync count. Only an original sends one, or a copy that every store in service has verified.
+The rules for which logs count in an election are unchanged.
+
+**Cost.** The node replaces an outdated copy only once the last node has started.
+The others know only in memory that it was outdated, so one that restarts between the replacement and its catch-up still waits for it
+(`TestKnownIssueRestartedCopyWaitsForADiscardedCopy`).
+
+**Test.** `TestOutdatedCopyVerifiesACopyThatStartsLate`.
