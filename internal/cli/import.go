@@ -74,14 +74,16 @@ func newImportCommand() *cobra.Command {
 			target.idleTimeout = transferIdleTimeout
 			importer.Send, importer.Report = target.sendRequest, newProgressPrinter(command.ErrOrStderr())
 			summaries, err := importer.Import(command.Context(), sources)
+			if err != nil {
+				return describeFailure(err)
+			}
 			for index, summary := range summaries {
 				printImportSummary(command.OutOrStdout(), sources[index], summary, &importer)
 			}
-			if errors.Is(err, transfer.ErrProgressKept) { // after a failure status, a script would import the rows a second time
-				command.PrintErrln("Warning:", err)
-				return nil
+			if err := importer.Finish(command.Context(), sources); err != nil { // after a failure status, a script would import the rows a second time
+				command.PrintErrln("Warning: all rows were imported, but the import could not be marked as finished, so the next one of the same files may skip them:", err)
 			}
-			return describeFailure(err)
+			return nil
 		},
 	}
 	flags.register(command)

@@ -4,7 +4,58 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/knownissue"
 )
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+// importAndClaim imports one open load with --replace, and claims it when the command prints its summary. It then calls onSummary.
+func importAndClaim(t *testing.T, onSummary func()) {
+	useNewServer(t)
+	writeFiles(t, map[string]string{
+		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";
+			export default defineSchema({ loads: defineTable({ id: v.integer(), status: v.string() }).primaryKey(["id"]) });`,
+		"loads.ts": `import { mutation } from "readset/server";
+			export const claim = mutation({ args: {}, handler: async (ctx) => { await ctx.db.patch("loads", 1, { status: "claimed" }); return 1; } });`,
+		"loads.csv": "id,status\n1,open\n",
+	})
+	requireTranscript(t, "", "$ readset deploy\nDeployed…")
+	root, summary := NewRootCommand(Options{}), ""
+	root.SetArgs([]string{"import", "--replace", "loads.csv"})
+	root.SetOut(writerFunc(func(data []byte) (int, error) {
+		summary += string(data)
+		requireTranscript(t, "", "$ readset run loads:claim\n1")
+		onSummary()
+		return len(data), nil
+	}))
+	require.NoError(t, root.ExecuteContext(t.Context()))
+	require.Contains(t, summary, "1 row imported")
+}
+
+func TestImportPrintsItsSummaryBeforeItRemovesItsProgress(t *testing.T) {
+	importAndClaim(t, func() {
+		requireTranscript(t, "", "$ readset import --replace --resume loads.csv\n…0 replaced…skipped 1 row…")
+	})
+}
+
+// A script that sees only the status of a command that was killed at its very end repeats it.
+func TestKnownIssueImportRepeatedAfterItsSummaryUndoesWrites(t *testing.T) {
+	importAndClaim(t, func() {})
+	var output strings.Builder
+	root := NewRootCommand(Options{})
+	root.SetArgs([]string{"import", "--replace", "--resume", "loads.csv"})
+	root.SetOut(&output)
+	var violation error
+	if err := root.ExecuteContext(t.Context()); err == nil && strings.Contains(output.String(), "1 replaced") {
+		violation = fmt.Errorf("the repetition undid the claim: %s", output.String())
+	}
+	knownissue.ExpectFailure(t, violation)
+}
 
 func TestImportWritesNothingUnlessEveryRowFits(t *testing.T) {
 	useNewServer(t)

@@ -65,12 +65,9 @@ func (s *ImportSummary) CountRows() int {
 	return s.InsertedCount + s.UpdatedCount + s.UnchangedCount + s.SkippedCount
 }
 
-// ErrProgressKept means that every row is imported, but that the import may still count as interrupted.
-var ErrProgressKept = errors.New("all rows were imported, but the import could not be marked as finished, so the next one of the same files may skip them")
-
 // Import checks every row of every source, against the schema, the other rows and the database,
 // and only then writes them, in batches that each commit on their own. It skips the batches that an
-// interrupted import of the same source has committed. With ErrProgressKept, it also returns the summaries.
+// interrupted import of the same source has committed. Until Finish, this import counts as interrupted too.
 func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSummary, error) {
 	var definition schema.Definition
 	if err := i.call(ctx, http.MethodGet, bulk.SchemaPath, nil, &definition); err != nil {
@@ -109,12 +106,10 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 	if i.IsDryRun {
 		return summaries, nil
 	}
-	runs := make([]bulk.Run, len(sources))
 	for index, source := range sources { // all before the first row, so that --restart is complete once one is written
 		if err := i.startRun(ctx, source, sources[:index]); err != nil {
 			return nil, fmt.Errorf("%s: %w. Nothing was imported", source.Name, err)
 		}
-		runs[index] = source.run
 	}
 	repetition := "the same command"
 	if i.ShouldRestart {
@@ -136,10 +131,20 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 		}
 		summaries[index] = write.summary
 	}
-	if err := i.postRequest(ctx, bulk.FinishPath, runs, nil, &struct{}{}); err != nil {
-		return summaries, fmt.Errorf("%w: %w", ErrProgressKept, err)
-	}
 	return summaries, nil
+}
+
+// Finish removes the progress of a successful Import, so that the next one writes every row again. The caller reports
+// the success first: otherwise a kill would leave an import that looks interrupted, but cannot be resumed.
+func (i *Importer) Finish(ctx context.Context, sources []*Source) error {
+	if i.IsDryRun {
+		return nil
+	}
+	runs := make([]bulk.Run, len(sources))
+	for index, source := range sources {
+		runs[index] = source.run
+	}
+	return i.postRequest(ctx, bulk.FinishPath, runs, nil, &struct{}{})
 }
 
 // postRequest sends parameters as one line of JSON, and then lines.

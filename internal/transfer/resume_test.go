@@ -62,9 +62,9 @@ func (d *database) runImporter(importer transfer.Importer, content string, inter
 		}
 		return intercept(send)
 	}
-	return importer.Import(d.Context(), []*transfer.Source{{
+	return d.importAndFinish(&importer, &transfer.Source{
 		Name: "file", TableName: "loads", ModificationTime: time.Now(), Content: io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))),
-	}})
+	})
 }
 
 // interruptImport fails each request that writes, after the first requestCount.

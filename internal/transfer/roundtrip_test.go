@@ -82,10 +82,18 @@ func (d *database) send(ctx context.Context, method, path string, body io.Reader
 
 func (d *database) importFile(tableName string, format transfer.Format, content []byte) error {
 	importer := transfer.Importer{Send: d.send, Report: func(transfer.Progress) {}}
-	_, err := importer.Import(d.Context(), []*transfer.Source{{
+	_, err := d.importAndFinish(&importer, &transfer.Source{
 		Name: "file", TableName: tableName, Format: format, Content: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))),
-	}})
+	})
 	return err
+}
+
+func (d *database) importAndFinish(importer *transfer.Importer, sources ...*transfer.Source) ([]transfer.ImportSummary, error) {
+	summaries, err := importer.Import(d.Context(), sources)
+	if err != nil {
+		return nil, err
+	}
+	return summaries, importer.Finish(d.Context(), sources)
 }
 
 // storeRow writes a row as a mutation would, past the import.
