@@ -27,7 +27,18 @@ async function startMachine(t: TestContext) {
     await connection.receive();
     return { client, connection, connect: () => connection.send({ type: "authenticated" }) };
   }
-  return { storage, startProcess };
+  async function acceptReconnect() {
+    const connection = await server.accept();
+    await connection.receive();
+    await connection.send({ type: "authenticated" });
+    return connection;
+  }
+  return { storage, startProcess, acceptReconnect };
+}
+
+function advanceClock(t: TestContext, offsetMs: number): void {
+  const getRealTime = Date.now;
+  t.mock.method(Date, "now", () => getRealTime() + offsetMs);
 }
 
 function waitForStored(client: ClientPackage.ReadsetClient, count: number): Promise<boolean> {
@@ -78,8 +89,7 @@ test("a process gets the reply to a mutation that another has finished, whose cl
   await creator.connection.send(makeReplyLine(repeated.id, 7));
   assert.equal((await reply).timestamp, 7);
 
-  const getRealTime = Date.now;
-  t.mock.method(Date, "now", () => getRealTime() + 25 * 3600_000);
+  advanceClock(t, 25 * HOUR_MS);
   await startProcess();
   await waitUntil(() => [...storage.items.keys()].every((key) => key.includes("last-user")));
 });
@@ -142,8 +152,7 @@ test("known issue, expected to fail: a cleared storage ends a mutation that has 
   client.mutate("m:a").catch(() => undefined);
   await waitForStored(client, 1);
   storage.items.clear();
-  const getRealTime = Date.now;
-  t.mock.method(Date, "now", () => getRealTime() + HOUR_MS);
+  advanceClock(t, HOUR_MS);
   await connect();
   await waitUntil(() => connection.unreadLines.length > 0 || client.getPendingMutations().length === 0);
   assert.throws(() => assert.equal(connection.unreadLines.length, 1));
@@ -183,6 +192,83 @@ for (const isSentElsewhere of [false, true]) {
     await rejection;
   });
 }
+
+for (const isRestored of [false, true]) {
+  test(`with a full storage, a mutation survives a disconnect before its first attempt (isRestored: ${isRestored})`, async (t) => {
+    const { storage, startProcess, acceptReconnect } = await startMachine(t);
+    const creator = await startProcess();
+    creator.client.mutate("m:a").catch(() => undefined);
+    await waitForStored(creator.client, 1);
+    if (isRestored) creator.client.close();
+    const { client, connection, connect } = isRestored ? await startProcess() : creator;
+    await waitForStored(client, 1);
+    advanceClock(t, HOUR_MS);
+    let writeCount = 0;
+    let isDisconnected = false;
+    storage.beforeWrite = async (value) => {
+      if (value === undefined) return;
+      writeCount++;
+      await waitUntil(() => isDisconnected);
+      throw new Error("quota exceeded");
+    };
+    await connect();
+    await waitUntil(() => writeCount > 0);
+    connection.socket.terminate();
+    isDisconnected = await waitUntil(() => client.getConnectionState().status !== "connected");
+    const { unreadLines } = await acceptReconnect();
+    await waitUntil(() => unreadLines.length > 0 || client.getPendingMutations().length === 0);
+    assert.equal(unreadLines[0]?.["function"], "m:a");
+  });
+}
+
+test("the expired request id of a recreated record is not replaced", async (t) => {
+  const { storage, startProcess } = await startMachine(t);
+  const { client, connection, connect } = await startProcess();
+  const rejection = assert.rejects(client.mutate("m:a"), { code: "outcome_unknown" });
+  await waitForStored(client, 1);
+  storage.items.clear();
+  await connect();
+  await connection.send(makeErrorLine((await connection.receive()).id, "request_expired"));
+  await waitUntil(() => connection.unreadLines.length > 0 || client.getPendingMutations().length === 0);
+  assert.deepEqual(connection.unreadLines, []);
+  await rejection;
+});
+
+/** Connects a client whose three mutations have waited for half an hour, and receives the first attempt. */
+async function startOldQueue(t: TestContext) {
+  const { startProcess, acceptReconnect } = await startMachine(t);
+  const { client, connection, connect } = await startProcess();
+  for (const functionName of ["m:a", "m:b", "m:c"]) client.mutate(functionName).catch(() => undefined);
+  await waitForStored(client, 3);
+  advanceClock(t, HOUR_MS / 2);
+  await connect();
+  return { client, connection, acceptReconnect, firstLine: await connection.receive() };
+}
+
+test("old derived ids are sent one at a time until the server has accepted one", async (t) => {
+  const { client, connection, firstLine } = await startOldQueue(t);
+  assert.equal(client.getPendingMutations()[1]!.requestId, undefined);
+  await connection.send(makeReplyLine(firstLine.id, 7));
+  const functionNames = (await connection.receiveMany(2)).map((line) => line["function"]);
+  assert.deepEqual(functionNames, ["m:b", "m:c"]);
+});
+
+test("old derived ids are still sent one at a time after an expired one was replaced", async (t) => {
+  const { client, connection, firstLine } = await startOldQueue(t);
+  await connection.send(makeErrorLine(firstLine.id, "request_expired"));
+  await connection.send(makeReplyLine((await connection.receive()).id, 7));
+  assert.equal((await connection.receive())["function"], "m:b");
+  assert.equal(client.getPendingMutations().at(-1)!.requestId, undefined);
+});
+
+test("known issue, expected to fail: a disconnect ends a mutation whose derived id had already expired", async (t) => {
+  const { client, connection, acceptReconnect } = await startOldQueue(t);
+  connection.socket.terminate();
+  const nextConnection = await acceptReconnect();
+  await nextConnection.send(makeErrorLine((await nextConnection.receive()).id, "request_expired"));
+  await nextConnection.receive();
+  assert.throws(() => assert.equal(client.getPendingMutations()[0]?.functionName, "m:a"));
+});
 
 test("an optimistic update is not applied to a result that arrives before its stored mutation is sent", async (t) => {
   const { storage, startProcess } = await startMachine(t);

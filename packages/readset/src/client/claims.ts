@@ -19,9 +19,14 @@ export interface RecordClaims {
   readonly markers: Marker[];
 }
 
-/** Returns the request id that every client proposes for a record at `timeMs`. Periods start at `queuedAt`. */
+/** Returns the start of the period that contains `timeMs`. Periods start at `queuedAt`. */
+export function getDerivedIdTime(queuedAt: number, timeMs: number): number {
+  return queuedAt + Math.floor((timeMs - queuedAt) / REQUEST_ID_PERIOD_MS) * REQUEST_ID_PERIOD_MS;
+}
+
+/** Returns the request id that every client proposes for a record at `timeMs`. */
 export function deriveRequestId(recordKey: string, queuedAt: number, timeMs: number): string {
-  const msecs = queuedAt + Math.floor((timeMs - queuedAt) / REQUEST_ID_PERIOD_MS) * REQUEST_ID_PERIOD_MS;
+  const msecs = getDerivedIdTime(queuedAt, timeMs);
   const random = Uint8Array.from(hashText(recordKey).match(/../g)!, (digits) => parseInt(digits, 16));
   return createUuidV7({ msecs, random });
 }
@@ -106,6 +111,6 @@ function parseClaims(allKeys: readonly string[]): Record<"key" | "recordHash" | 
 }
 
 /** A UUIDv7 starts with its time, as 12 hexadecimal digits. */
-function getAgeMs(requestId: string): number {
+export function getAgeMs(requestId: string): number {
   return Date.now() - parseInt(requestId.replace("-", "").slice(0, 12), 16);
 }

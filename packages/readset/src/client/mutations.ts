@@ -1,4 +1,5 @@
 import { getBackoffMs } from "./backoff.js";
+import { getAgeMs, getDerivedIdTime } from "./claims.js";
 import type { ClusterStorage } from "./cluster-storage.js";
 import type { Connection } from "./connection.js";
 import { createIdentityChangeError, ReadsetError, toError } from "./errors.js";
@@ -11,6 +12,10 @@ import type { PendingMutation, Reply } from "./types.js";
 /** Bound what is sent ahead of the oldest answer, and so what a lost connection leaves in doubt. */
 const MAX_WINDOW_COUNT = 256;
 const MAX_WINDOW_LENGTH = 1024 * 1024;
+/** The age of a request id that the servers are assumed to accept, until they have accepted an older one. */
+const ASSUMED_RETENTION_MS = 15_000;
+/** Covers the time between an answer and the preparation of the next window. */
+const ID_AGE_TOLERANCE_MS = 1000;
 /** How often the queue looks for the mutations of closed tabs, and repeats writes that failed. */
 const STORAGE_INTERVAL_MS = 10_000;
 /** A stored mutation whose request id cannot be stored blocks the queue for this many retries. */
@@ -64,6 +69,8 @@ export class MutationQueue {
   #sequence = 0;
   /** Of retryable errors since the last answer. While there are some, only the oldest mutation is sent. */
   #failureCount = 0;
+  /** The greatest age of a request id that is expected to be accepted on this connection. */
+  #acceptedIdAgeMs = ASSUMED_RETENTION_MS;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
 
   #outbox: Outbox | undefined;
@@ -131,6 +138,7 @@ export class MutationQueue {
   }
 
   handleConnect(): void {
+    this.#acceptedIdAgeMs = ASSUMED_RETENTION_MS;
     // Without exclusive locks, another client may send a stored mutation first.
     for (const mutation of this.#mutations) if (mutation.entry?.outbox.claims) mutation.onPossibleCommit?.();
     this.#synchronizeStorage();
@@ -161,6 +169,11 @@ export class MutationQueue {
       this.#backOff(undefined);
     } else {
       this.#failureCount = 0;
+      // A repeated attempt may get its stored outcome even if its id has expired.
+      if (line.timestamp !== undefined && !mutation.isInDoubt) {
+        const idAgeMs = getAgeMs(mutation.record.requestId!) + ID_AGE_TOLERANCE_MS;
+        if (idAgeMs > this.#acceptedIdAgeMs) this.#acceptedIdAgeMs = idAgeMs;
+      }
       if (line.type === "reply") this.#finish(mutation, { value: line.value, timestamp: line.timestamp });
       else if (line.timestamp !== undefined) this.#finish(mutation, decodeError(line.error));
       else this.#cancel(mutation, decodeError(line.error));
@@ -214,6 +227,8 @@ export class MutationQueue {
       windowLength += mutation.length;
       if (this.#inFlight.has(mutation.id)) continue;
       if (!mutation.record.mayBeSent) {
+        // An expired id cannot be replaced once a disconnect has left its attempt in doubt, so only one is risked.
+        if (mutation !== this.#mutations[0] && this.#mayDeriveExpiredId(mutation)) return;
         // An id expires by its own age, so it is created now and not when the mutation was queued.
         const requestId = mutation.record.requestId ?? createRequestId();
         mutation.unsentRecord = mutation.record;
@@ -234,6 +249,12 @@ export class MutationQueue {
       }
       this.#send(mutation);
     }
+  }
+
+  #mayDeriveExpiredId({ entry, record }: QueuedMutation): boolean {
+    if (!entry?.outbox.claims || record.requestId !== undefined) return false;
+    const timeMs = Date.now();
+    return timeMs - getDerivedIdTime(record.queuedAt, timeMs) > this.#acceptedIdAgeMs;
   }
 
   /** Handles a mutation that would run twice if it were sent, since another client may use another request id. */

@@ -47,6 +47,8 @@ export class OutboxEntry {
   /** The first record that other clients may have restored. */
   #firstSharedRecord: MutationRecord | undefined;
   #derivedIdStatus: "unused" | "sendable" | "expired" = "unused";
+  /** `sendableId` cannot be withdrawn. */
+  #isRequestIdPinned = false;
   #lastSaveStatus: "none" | "saved" | "failed" = "none";
   #lastWrite: Promise<unknown> = Promise.resolve();
   #pendingWriteCount = 0;
@@ -93,11 +95,11 @@ export class OutboxEntry {
       const { claims, storage } = this.outbox;
       if (this.isRemovedElsewhere) return;
       this.#lastSaveStatus = "failed";
-      if (!record.mayBeSent) this.sendableId = undefined;
+      if (!record.mayBeSent && !this.#isRequestIdPinned) this.sendableId = undefined;
       try {
         this.#firstSharedRecord ??= this.#possibleRecords[0];
         const isShared = claims && this.#firstSharedRecord;
-        if (this.sendableId) await this.#publish({ ...record, requestId: this.sendableId });
+        if (this.sendableId) await this.#publish({ ...record, requestId: this.sendableId, mayBeSent: true });
         else if (isShared) await this.#saveShared(record, claims);
         else if (await this.#publish(record)) this.sendableId = record.requestId;
       } catch (cause) {
@@ -150,13 +152,14 @@ export class OutboxEntry {
       if (before.isCancelled) await this.#removeNow();
       this.isRemovedElsewhere = before.isCancelled || (!before.storedRecord && !canRecreate);
       if (this.isRemovedElsewhere) return;
+      if (!before.storedRecord) this.#pinRequestId();
       if (this.#claims && this.#record?.unconfirmedSessionId && !record.unconfirmedSessionId) {
         await this.#writeConfirmation(claims);
       }
-      if (!record.mayBeSent) return void (await this.#publish(record));
+      if (!record.mayBeSent && !this.#isRequestIdPinned) return void (await this.#publish(record));
       const unsentRecord = { ...(before.storedRecord ?? this.#firstSharedRecord!), mayBeSent: false };
       const requestId = before.requestIds[0] ?? unsentRecord.requestId ?? derivedId ?? record.requestId!;
-      if (!(await this.#publish({ ...record, requestId }))) return;
+      if (!(await this.#publish({ ...record, requestId, mayBeSent: true }))) return;
       // A client that cannot write a claim proposes the id of the next period, and may have read before this write.
       const isSuperseded = requestId === derivedId && derivedId !== deriveId(Date.now());
       const after = await this.#readOtherClients(claims);
@@ -171,6 +174,12 @@ export class OutboxEntry {
       await new Promise((resolve) => setTimeout(resolve, getBackoffMs(attemptCount)));
     }
     throw new Error("other clients claim different request ids for it");
+  }
+
+  /** Once the record is gone, another client may have sent the proposed request id without leaving a claim. */
+  #pinRequestId(): void {
+    this.#isRequestIdPinned = true;
+    this.isClaimedElsewhere = true;
   }
 
   async #writeConfirmation(claims: ClaimTable): Promise<void> {
@@ -203,8 +212,11 @@ export class OutboxEntry {
       storage.reportFailure(`store the mutation ${record.call.function}`, cause);
       if (!record.mayBeSent) return false;
       const hasSameId = ({ mayBeSent, requestId }: MutationRecord) => mayBeSent && requestId === record.requestId;
-      if (!this.#possibleRecords.every(hasSameId)) await this.#removeNow();
-      return this.#possibleRecords.every(hasSameId);
+      if (this.#possibleRecords.every(hasSameId)) return true;
+      await this.#removeNow();
+      const isRemoved = this.#possibleRecords.length === 0;
+      if (isRemoved && this.outbox.claims) this.#pinRequestId();
+      return isRemoved;
     }
     this.#lastSaveStatus = "saved";
     storage.reportError(undefined);
