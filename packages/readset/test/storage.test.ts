@@ -268,6 +268,18 @@ test("a restored mutation fails if the first token of its getToken is another us
   assert.deepEqual([outcomes, storage.listRecords().length], [["m:ofBen unauthenticated"], 1]);
 });
 
+test("another user's first token fails the mutations of its sign-in, even if getToken never failed for this client", async (t) => {
+  const { storage, outcomes, startClient } = await startUsedDevice(t);
+  const [source, Client] = [createTokenSource(), loadPackageCopy().ReadsetClient];
+  const offline = await startClient(source, Client);
+  await storeMutations(offline.client, "m:ofBen");
+  offline.client.close();
+  source.token = ben;
+  await startClient(source, Client);
+  await waitUntil(() => outcomes.length);
+  assert.deepEqual([outcomes, storage.listRecords().length], [["m:ofBen unauthenticated"], 1]);
+});
+
 test("known issue, expected to fail: without a sign-out or a token, the next person counts as the last user", async (t) => {
   const { startProcess } = await startUsedDevice(t);
   const offline = await startProcess({ getToken: failToken });

@@ -291,9 +291,14 @@ export class ReadsetClient {
     const identity = this.#identity;
     identity.key = key;
     identity.isUnconfirmed = false;
+    const session = this.#getToken && this.#storage?.openSession(this.#getToken);
     identity.sessionId = this.#getToken && this.#storage?.recordUser(this.#getToken, key).id;
     this.#queries.rejectAll(createIdentityChangeError(), identity);
     this.#mutations.handleIdentity(identity, isContradicted);
+    // An earlier page or client of this session may have presumed a user that this one never did.
+    if (session?.presumedKey && session.presumedKey !== key && key !== "") {
+      this.#mutations.cancelPresumedMutations(session.presumedKey, identity.sessionId!);
+    }
     if (hasUserChanged) this.#restartSubscriptions();
   }
 
@@ -307,6 +312,7 @@ export class ReadsetClient {
     if (presumedKey) {
       const isUnconfirmed = session.userKey !== presumedKey && !isInitialSession(session);
       Object.assign(identity, { presumedKey, sessionId: session.id, isUnconfirmed });
+      storage.recordPresumedUser(this.#getToken!, presumedKey);
       this.#mutations.handleIdentity(identity, false);
     } else if (!this.#state.storageError) {
       storage.reportError(new Error("mutations are not stored: getToken has failed, and no user is signed in"));

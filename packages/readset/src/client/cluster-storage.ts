@@ -22,6 +22,8 @@ export interface Session {
   readonly id: string;
   /** The identity key of its tokens, once it has had one. */
   readonly userKey?: string;
+  /** The identity key of the user for whom it has stored mutations since its last token. */
+  readonly presumedKey?: string;
   /** It follows a sign-out, or a session that had a token, in the same tab or process. */
   readonly isReplacement?: boolean;
 }
@@ -74,6 +76,10 @@ export class ClusterStorage {
   /** A reload must not continue the session of the previous `getToken`, even if this one has not been called yet. */
   recordSignIn(getToken: GetToken): void {
     if (lastSessions.has(this.#sessionKey)) this.openSession(getToken);
+  }
+
+  recordPresumedUser(getToken: GetToken, presumedKey: string): void {
+    this.#saveSession(getToken, { ...this.openSession(getToken), presumedKey });
   }
 
   /** Records that `getToken` has returned a token of `userKey`. */

@@ -137,6 +137,19 @@ export class MutationQueue {
     this.#abandon(foreign, createIdentityChangeError());
   }
 
+  /** Fails the mutations that the session `sessionId` has stored for the user `presumedKey`, who is not the current one. */
+  cancelPresumedMutations(presumedKey: string, sessionId: string): void {
+    const outbox = new Outbox(this.storage!, presumedKey);
+    const cancelEntry = async (entry: OutboxEntry) => {
+      if (entry.record?.presumedSessionId !== sessionId) return;
+      const mutation = this.#createMutation({ record: entry.record, identity: { presumedKey } }, entry);
+      const error = await revokeMutation(mutation, entry, createUnknownUserError(mutation));
+      this.listener.handleRestoredOutcome(describeMutation(mutation), error);
+    };
+    void outbox.track(outbox.restore().then((entries) => Promise.all(entries.map(cancelEntry))));
+    outbox.close();
+  }
+
   handleConnect(): void {
     this.#acceptedIdAgeMs = ASSUMED_RETENTION_MS;
     // Without exclusive locks, another client may send a stored mutation first.
@@ -322,9 +335,8 @@ export class MutationQueue {
       this.#settle(mutation, cause);
     } else if (!mutation.isCancelled) {
       mutation.isCancelled = true;
-      void entry.revoke().then((isRevoked) => {
-        const state = "is still stored, or another client has restored it";
-        this.#settle(mutation, isRevoked ? cause : createUnknownOutcome(mutation, state, cause));
+      void revokeMutation(mutation, entry, cause).then((error) => {
+        this.#settle(mutation, error);
         this.#sendWindow();
       });
     }
@@ -420,6 +432,12 @@ export class MutationQueue {
     this.#resolveUnconfirmed();
     this.listener.handleChange();
   }
+}
+
+/** Removes the record of `mutation`, and resolves to `cause` only if it is certain that no client has sent it. */
+async function revokeMutation(mutation: QueuedMutation, entry: OutboxEntry, cause: Error): Promise<Error> {
+  if ((await entry.revoke()) && !mutation.isInDoubt) return cause;
+  return createUnknownOutcome(mutation, "is still stored, or another client has restored it", cause);
 }
 
 function isFromSession(mutation: QueuedMutation, identity: Identity): boolean {
