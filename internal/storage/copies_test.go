@@ -266,3 +266,32 @@ func TestKnownIssueRestartedCopyWaitsForADiscardedCopy(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, violation)
 }
+
+// Node 1 misses a move from node 2 to node 3, and the copy of node 0 is discarded. Node 3 needs the vote of node 1, which
+// waits for the log position of the deleted replica on node 2.
+func TestKnownIssueLaggingCopyWaitsForADeletedReplica(t *testing.T) {
+	var violation error
+	runOnOneLeader(t, 4, func(c *testCluster) {
+		regionID, oldStoreID := c.findRegion("a").Region.Id, c.getStoreID(0)
+		c.nodes[1].Kill()
+		c.moveRegion(regionID, 0, 1, 3)
+		c.sleep(2 * time.Second) // until node 2 has deleted its replica
+		oldCopy := c.copyDisk(0)
+		c.writeAndStopNodes()
+		c.startOutdatedNode(0, oldCopy)
+		for _, nodeIndex := range []int{1, 2, 3} {
+			c.startNode(nodeIndex, c.copyDisk(nodeIndex))
+		}
+		c.waitUntilStoreReplaced(0, oldStoreID)
+		_, violation = c.client.Read(c.getStamp(), []kv.ReadRange{{Span: kv.Span{Start: []byte("a"), End: []byte("b")}}}, time.Minute)
+
+		for _, nodeIndex := range []int{1, 2, 3} { // the operator deletes engine.CopyMarkerName
+			c.nodes[nodeIndex].Kill()
+			image := c.nodes[nodeIndex].engine.GetImage()
+			image.IsCopy = false
+			c.startNode(nodeIndex, image)
+		}
+		require.Equal(t, "acknowledged", c.read("a"))
+	})
+	knownissue.ExpectFailure(t, violation)
+}
