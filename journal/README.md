@@ -36,6 +36,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A Go upgrade whose server died in its last step kept failing writes](bug-dead-go-upgrade-stays-enforced.md)
 - [`node decommission` counted a dead node as remaining](bug-decommission-counts-dead-node.md)
 - [`node decommission` approved a node that had rejoined as a new store](bug-decommission-reports-replaced-store.md)
+- [Delayed copies of requests for intents stopped a server's change feed](bug-delayed-poll-stops-feed.md)
 - [A deploy whose reply was lost took effect twice](bug-deploy-applied-twice.md)
 - [A deploy stopped all calls while the servers loaded its bundle](bug-deploy-stalls-all-servers.md)
 - [After a deploy, a query waited for a lost region that only its old code read](bug-deploy-waits-for-old-read-set.md)
@@ -56,6 +57,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [The header of an event stream was outside the memory budget](bug-event-stream-header-uncharged.md)
 - [A server that was cut off from storage kept its event streams](bug-event-stream-on-isolated-server.md)
 - [A lock in doubt on an evicted key delayed the pushes of other keys](bug-evicted-lock-blocks-herd.md)
+- [Expired derived ids dropped a queue at a restart](bug-expired-derived-ids-drop-queue.md)
 - [One lock in doubt stopped the rescue of a healthy table](bug-export-blocked-by-lost-region.md)
 - [A finished export was gone after a power loss](bug-export-lost-at-power-loss.md)
 - [An export replaced a file that appeared while it ran](bug-export-overwrites-without-force.md)
@@ -68,6 +70,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [The loss of the first segment of the write-ahead log went unnoticed](bug-first-segment.md)
 - [Import and export ignored the first signal while a pipe blocked](bug-first-signal-ignored.md)
 - [One node with another cluster's disk captured servers](bug-foreign-disk-captures-servers.md)
+- [With a full storage, a disconnect deleted a queue unsent](bug-full-storage-disconnect-drops-queue.md)
 - [With a full storage, two tabs ran one queue twice](bug-full-storage-runs-twice.md)
 - [`GET /v1/function` reported an outage as a defect](bug-function-lookup-internal-error.md)
 - [Some Go arguments were not checked](bug-go-arguments-unchecked.md)
@@ -94,6 +97,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [An import batch committed twice](bug-import-batch-applied-twice.md)
 - [An import merged its own rows after a deploy changed the primary key](bug-import-loses-rows-after-key-change.md)
 - [A new cluster did not form while two of five seeds were silent](bug-init-with-silent-minority-never-forms.md)
+- [An import that was killed while it removed its progress looked interrupted](bug-interrupted-finish-undoes-writes.md)
 - [An interrupted import could not be repeated](bug-interrupted-import-cannot-resume.md)
 - [A batch committed after its import had ended](bug-interrupted-import-commits-later.md)
 - [A time with the offset +24:00 was stored](bug-invalid-time-offset-breaks-queries.md)
@@ -102,11 +106,13 @@ The [README](../README.md#known-issues) lists what is open.
 - [A standby took over the jobs after up to 3 s](bug-job-takeover-late.md)
 - [Jobs that waited for a lost region stopped all jobs](bug-jobs-blocked-by-lost-region.md)
 - [`READSET_JOIN` overrode `--url` and `--data-dir`](bug-join-variable-overrides-argument.md)
+- [A copy that missed a move waits for a deleted replica (open)](bug-lagging-copy-after-move-has-no-leader.md)
 - [Overlapping large commits kept a region from splitting](bug-large-commits-prevent-split.md)
 - [Some large integers were stored as other integers](bug-large-integer-rounded.md)
 - [A result that was too large for a moment ended its subscription](bug-large-result-ends-subscription.md)
 - [A large value on slow links caused elections](bug-large-value-on-slow-link.md)
 - [A late batch undid writes after the import of an edited file](bug-late-batch-undoes-next-import.md)
+- [A copy that started late waited for a discarded copy](bug-late-copy-waits-for-discarded-copy.md)
 - [A subscription without a first result could wait 3 s for its stale notice](bug-late-stale-before-first-result.md)
 - [A new subscription first showed a value without an acknowledged commit](bug-later-subscription-misses-commit.md)
 - [Followers had no check of a leader on a live store](bug-leader-without-progress.md)
@@ -160,11 +166,13 @@ The [README](../README.md#known-issues) lists what is open.
 - [Inserts starved a mutation that read a range up to `Date.now()`](bug-range-until-now-starves.md)
 - [After a restore, the retry of a committed mutation got `not_found`](bug-refusal-hides-restored-commit.md)
 - [A refused request for changes was repeated every 25 ms](bug-refused-fetch-no-backoff.md)
+- [After a reload, another user's first token did not cancel presumed mutations](bug-reload-hides-other-users-token.md)
 - [The scenario `removed-leader` missed its setup in 1% of seeds](bug-removed-leader-setup.md)
 - [A repair did not end under sustained writes](bug-repair-never-ends-under-writes.md)
 - [The advised repetition of `import --restart` undid writes](bug-repeated-restart-undoes-writes.md)
 - [A second `setAuth` while offline turned the stored queue off](bug-repeated-set-auth-loses-queue.md)
 - [Repeating an interrupted import from standard input duplicated rows](bug-repeated-stdin-import.md)
+- [Replacing an expired derived id ran a mutation twice](bug-replaced-derived-id-runs-twice.md)
 - [A replaced machine returned, and fought its successor](bug-replaced-machine-returns.md)
 - [Replies kept a connection's updates from being sent](bug-replies-starve-updates.md)
 - [A region of request records never split by size](bug-request-records-never-split.md)
@@ -176,6 +184,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A closed subscription subscribed again](bug-retry-timer-subscribes-after-close.md)
 - [Two processes on one storage ran a mutation twice](bug-runs-twice.md)
 - [A stalled S3 download hung a restore](bug-s3-read-without-timeout.md)
+- [A job that committed during an attempt on its lock never ran](bug-scheduled-job-never-runs.md)
 - [Later mutations of a sequence committed after a malformed one](bug-sequence-skips-malformed-mutation.md)
 - [One server's clock stopped a recurring job on all servers](bug-server-clock-step-stops-recurring-jobs.md)
 - [A listener inside `setAuth` acted as the previous user](bug-set-auth-listener-old-identity.md)
@@ -210,6 +219,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A killed server's unprepared locks lasted 5 s](bug-unprepared-locks.md)
 - [A refused request with an incomplete body held its connection for ever](bug-unread-body-no-timeout.md)
 - [A mutation that was never sent expired](bug-unsent-mutation-expires.md)
+- [A copy that only waited invalidated its original](bug-unused-copy-invalidates-original.md)
 - [After an upgrade, one lost region blocked all mutations of a new server](bug-upgrade-lost-region-blocks-mutations.md)
 - [A stored bundle that does not load blocked the whole database](bug-upgrade-unloadable-bundle.md)
 - [Mutations that waited for a lock in doubt blocked their other rows](bug-waiting-mutation-starves-others.md)
