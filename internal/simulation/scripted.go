@@ -36,6 +36,7 @@ var scriptedScenarios = []scenario{
 	{"removal-with-pending-proposals", useFixedLayout, runRemovalWithPendingProposals},
 	{"removed-leader", useNoCollection, runRemovedLeader},
 	{"unannounced-removal", useNoCollection, runUnannouncedRemoval},
+	{"leader-without-followers", useNoCollection, runLeaderWithoutFollowers},
 	{"power-loss-after-removal", useNoCheckpoints, runPowerLossAfterRemoval},
 	{"lost-commit-index", useNoCollection, runLostCommitIndex},
 	{"abandoned-leader", useFixedLayout, runAbandonedLeader},

@@ -86,6 +86,20 @@ func runUnannouncedRemoval(w *world) {
 	l.a.start()
 }
 
+// runLeaderWithoutFollowers deposes a without its knowledge, replaces b with d, and loses the disk of c. No replica that a knows
+// can then tell it of the new term, and d needs its vote.
+func runLeaderWithoutFollowers(w *world) {
+	l, endOutage := w.prepareRemoval()
+	defer endOutage()
+	heal := w.isolate(l.a.address, dropVerdict)
+	w.moveRegion(l.rowRegionID, l.c, l.a, l.d)
+	w.sleep(5 * time.Second) // b destroys its replica
+	l.c.eraseDisk()
+	heal()
+	w.requireFailover()
+	l.c.start()
+}
+
 // runPowerLossAfterRemoval is runUnannouncedRemoval for followers that have heard of the commit, but must not forget it.
 func runPowerLossAfterRemoval(w *world) {
 	l, endOutage := w.startRemoval()

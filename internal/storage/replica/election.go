@@ -113,7 +113,9 @@ func (r *Replica) admitPreVote(message *wire.RaftMessage) bool {
 	switch {
 	case r.IsLeader():
 		r.sendHeartbeats()
-		return false
+		// A member with a later term deposes this leader in its answer. One that joined in a later term gets no heartbeat,
+		// and may be the only other replica that is left.
+		return message.Term > r.Term+1 && !r.IsMember(message.From)
 	case message.From == r.leaderID && message.Index == 0: // from Resign
 		r.election.resignedID = message.From
 		r.forgetLeader()
