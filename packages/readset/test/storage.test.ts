@@ -280,6 +280,92 @@ test("another user's first token fails the mutations of its sign-in, even if get
   assert.deepEqual([outcomes, storage.listRecords().length], [["m:ofBen unauthenticated"], 1]);
 });
 
+/** Returns a device on which a new tab has stored "m:ofBen" for ada. `loadPage` starts the next client of that tab. */
+async function startPresumingTab(t: TestContext) {
+  const device = await startUsedDevice(t);
+  const Client = loadPackageCopy().ReadsetClient;
+  let currentToken: string | null | undefined;
+  const getToken = () => (currentToken === undefined ? failToken() : currentToken);
+  async function loadPage(token?: string | null) {
+    currentToken = token;
+    const { client } = await device.startClient({ getToken }, Client);
+    if (token !== undefined) await device.server.accept();
+    return client;
+  }
+  const client = await loadPage();
+  await storeMutations(client, "m:ofBen");
+  client.close();
+  return { ...device, Client, loadPage };
+}
+
+test("another user's first token fails presumed mutations after getToken has returned null", async (t) => {
+  const { outcomes, loadPage } = await startPresumingTab(t);
+  (await loadPage(null)).close();
+  await loadPage(ben);
+  assert.equal(await waitUntil(() => outcomes[0]), "m:ofBen unauthenticated");
+});
+
+test("another user's first token fails presumed mutations after the last user has changed", async (t) => {
+  const { server, outcomes, startProcess, loadPage } = await startPresumingTab(t);
+  const other = await startProcess({ getToken: () => ben });
+  await server.accept();
+  await storeMutations(other.client, "m:b");
+  const client = await loadPage();
+  await waitUntil(() => listPending(client).includes("m:b"));
+  client.close();
+  await loadPage(ben);
+  assert.equal(await waitUntil(() => outcomes[0]), "m:ofBen unauthenticated");
+});
+
+test("the next page repeats an incomplete cancellation of presumed mutations", async (t) => {
+  const { storage, outcomes, loadPage } = await startPresumingTab(t);
+  const listing = t.mock.method(storage, "getAllKeys", () => Promise.reject(new Error("the page is unloading")));
+  const client = await loadPage(ben);
+  await waitUntil(() => listing.mock.callCount() >= 2);
+  client.close();
+  listing.mock.restore();
+  await loadPage(ben);
+  assert.equal(await waitUntil(() => outcomes[0]), "m:ofBen unauthenticated");
+});
+
+/** Signs ben in while another tab, whose `source` has no token, holds the lock of "m:ofBen". */
+async function signInWithLockedQueue(t: TestContext) {
+  const [device, source] = [await startPresumingTab(t), createTokenSource()];
+  const lockHolder = await device.startClient(source, device.Client);
+  await waitUntil(() => listPending(lockHolder.client).length === 2);
+  await storeMutations(await device.loadPage(ben), "m:b");
+  return { ...device, source, lockHolder };
+}
+
+test("presumed mutations that were locked during another user's sign-in fail at the next restore", async (t) => {
+  const { outcomes, lockHolder, startProcess } = await signInWithLockedQueue(t);
+  lockHolder.client.close();
+  await startProcess();
+  assert.equal(await waitUntil(() => outcomes[0]), "m:ofBen unauthenticated");
+});
+
+test("known issue, expected to fail: a tab that restored a presumed mutation misses another user's sign-in", async (t) => {
+  const { source, lockHolder } = await signInWithLockedQueue(t);
+  await storeMutations(lockHolder.client, "m:ofAda");
+  source.token = ada;
+  const [, second] = await receiveFunctionNames(await lockHolder.connect(), 2);
+  assert.throws(() => assert.equal(second, "m:ofAda"));
+});
+
+test("known issue, expected to fail: on a full storage, a reload loses the mutations that await an answer", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  const first = await startClient();
+  await storeMutations(first.client, "m:a", "m:b");
+  storage.beforeWrite = (value) =>
+    value === undefined ? Promise.resolve() : Promise.reject(new Error("quota exceeded"));
+  await (await first.connect()).receive();
+  first.client.close();
+  storage.beforeWrite = () => Promise.resolve();
+  const { client } = await startClient();
+  await storeMutations(client, "m:c");
+  assert.throws(() => assert.deepEqual(listPending(client), ["m:a", "m:b", "m:c"]));
+});
+
 test("known issue, expected to fail: without a sign-out or a token, the next person counts as the last user", async (t) => {
   const { startProcess } = await startUsedDevice(t);
   const offline = await startProcess({ getToken: failToken });

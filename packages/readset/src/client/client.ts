@@ -291,13 +291,15 @@ export class ReadsetClient {
     const identity = this.#identity;
     identity.key = key;
     identity.isUnconfirmed = false;
-    const session = this.#getToken && this.#storage?.openSession(this.#getToken);
-    identity.sessionId = this.#getToken && this.#storage?.recordUser(this.#getToken, key).id;
+    const session = this.#getToken && this.#storage?.recordUser(this.#getToken, key);
+    identity.sessionId = session?.id;
     this.#queries.rejectAll(createIdentityChangeError(), identity);
     this.#mutations.handleIdentity(identity, isContradicted);
     // An earlier page or client of this session may have presumed a user that this one never did.
-    if (session?.presumedKey && session.presumedKey !== key && key !== "") {
-      this.#mutations.cancelPresumedMutations(session.presumedKey, identity.sessionId!);
+    // Each page repeats the cancellation, since a navigation may have interrupted it.
+    if (session?.presumption && key !== "" && key !== previousKey) {
+      const { sessionId, userKeys } = session.presumption;
+      for (const userKey of userKeys) this.#mutations.cancelPresumedMutations(userKey, sessionId);
     }
     if (hasUserChanged) this.#restartSubscriptions();
   }

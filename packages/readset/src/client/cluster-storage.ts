@@ -4,6 +4,7 @@
 //   readset/1/last-user/SERVERS             the USER who was last signed in
 //   readset/1/claim/RECORD/QUEUE/REQUEST    a claim (see ClaimTable), in which RECORD is the hash of a record's key
 //   readset/1/claim/RECORD/MARKER/UUID      a Marker, with a UUIDv7 for its age
+//   readset/1/contradicted/USER/SESSION     the Session presumed USER, but its first token was another user's
 //   readset/1/session/SERVERS               a Session as JSON, in the tab's sessionStorage
 
 import { v4 as createSessionId } from "uuid";
@@ -22,8 +23,8 @@ export interface Session {
   readonly id: string;
   /** The identity key of its tokens, once it has had one. */
   readonly userKey?: string;
-  /** The identity key of the user for whom it has stored mutations since its last token. */
-  readonly presumedKey?: string;
+  /** The users whom its `getToken` presumed in the initial session `sessionId`, and has returned no token of. */
+  readonly presumption?: { readonly sessionId: string; readonly userKeys: readonly string[] } | undefined;
   /** It follows a sign-out, or a session that had a token, in the same tab or process. */
   readonly isReplacement?: boolean;
 }
@@ -35,6 +36,10 @@ const lastSessions = new Map<string, Session>();
 /** Reports whether the tab or process of `session` has had neither a token nor a sign-out, as after an offline restart. */
 export function isInitialSession({ userKey, isReplacement }: Session): boolean {
   return userKey === undefined && !isReplacement;
+}
+
+export function getContradictionKey(presumedKey: string, sessionId: string): string {
+  return `${KEY_PREFIX}/contradicted/${presumedKey}/${sessionId}`;
 }
 
 /** The part of a storage that belongs to one cluster. Two clients have the same cluster if they share a URL. */
@@ -79,13 +84,27 @@ export class ClusterStorage {
   }
 
   recordPresumedUser(getToken: GetToken, presumedKey: string): void {
-    this.#saveSession(getToken, { ...this.openSession(getToken), presumedKey });
+    const session = this.openSession(getToken);
+    if (!isInitialSession(session)) return;
+    const userKeys = [...new Set(session.presumption?.userKeys).add(presumedKey)];
+    this.#saveSession(getToken, { ...session, presumption: { sessionId: session.id, userKeys } });
+  }
+
+  /** Makes every later restore fail the mutations that the session `sessionId` has stored for `presumedKey`. */
+  async recordContradiction(presumedKey: string, sessionId: string): Promise<void> {
+    const reportFailure = (cause: unknown) => this.reportFailure("record a change of user", cause);
+    await this.items.setItem(getContradictionKey(presumedKey, sessionId), "{}").catch(reportFailure);
   }
 
   /** Records that `getToken` has returned a token of `userKey`. */
   recordUser(getToken: GetToken, userKey: string): Session {
     const previous = this.openSession(getToken);
-    const session = { id: (previous.userKey ?? userKey) === userKey ? previous.id : createSessionId(), userKey };
+    const id = (previous.userKey ?? userKey) === userKey ? previous.id : createSessionId();
+    const presumption = previous.presumption && {
+      ...previous.presumption,
+      userKeys: previous.presumption.userKeys.filter((key) => key !== userKey),
+    };
+    const session = { id, userKey, presumption };
     this.#saveSession(getToken, session);
     this.#setLastUser(userKey);
     return session;

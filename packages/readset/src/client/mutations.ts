@@ -146,6 +146,8 @@ export class MutationQueue {
       const error = await revokeMutation(mutation, entry, createUnknownUserError(mutation));
       this.listener.handleRestoredOutcome(describeMutation(mutation), error);
     };
+    // The restore skips a queue that another client has locked.
+    void outbox.track(outbox.storage.recordContradiction(presumedKey, sessionId));
     void outbox.track(outbox.restore().then((entries) => Promise.all(entries.map(cancelEntry))));
     outbox.close();
   }

@@ -1,6 +1,6 @@
 import { v4 as createQueueId } from "uuid";
 import { ClaimTable, type RecordClaims } from "./claims.js";
-import { KEY_PREFIX, type ClusterStorage } from "./cluster-storage.js";
+import { getContradictionKey, KEY_PREFIX, type ClusterStorage } from "./cluster-storage.js";
 import { toError } from "./errors.js";
 import { acquireFreeLocks, areLocksExclusive, type ReleaseLock } from "./locks.js";
 import { OutboxEntry, type MutationRecord } from "./outbox-entry.js";
@@ -110,7 +110,8 @@ export class Outbox {
       for (const [name, release] of locks) this.#locks.set(name, release);
       for (const key of keys) this.#restoredKeys.add(key);
       const claims = this.claims?.selectClaims(keys, currentKeys);
-      return keys.flatMap((key, index) => this.#decodeEntry(key, texts[index], claims?.[index]));
+      const storedKeys = new Set(currentKeys);
+      return keys.flatMap((key, index) => this.#decodeEntry(key, texts[index], claims?.[index], storedKeys));
     } catch (error) {
       await Promise.all([...locks.values()].map((release) => release()));
       throw error;
@@ -129,13 +130,22 @@ export class Outbox {
   }
 
   /** Reports a damaged record and leaves it in place. */
-  #decodeEntry(key: string, text: string | null | undefined, claims: RecordClaims | undefined): OutboxEntry[] {
+  #decodeEntry(
+    key: string,
+    text: string | null | undefined,
+    claims: RecordClaims | undefined,
+    storedKeys: ReadonlySet<string>,
+  ): OutboxEntry[] {
     if (typeof text !== "string") return []; // it was removed after the listing
     try {
       const record = JSON.parse(text) as MutationRecord;
       if (typeof record.call.function !== "string") throw new TypeError("it names no function");
       if (record.mayBeSent && typeof record.requestId !== "string") throw new TypeError("it has no requestId");
       if (claims?.markers.includes("confirmed")) delete record.unconfirmedSessionId;
+      const { presumedSessionId } = record;
+      if (presumedSessionId && storedKeys.has(getContradictionKey(this.identityKey, presumedSessionId))) {
+        record.unconfirmedSessionId = presumedSessionId; // that session cannot get a token of this user
+      }
       const entry = new OutboxEntry(this, { key, record, isClaimed: Boolean(claims?.requestIds.length) });
       this.#lastPosition = Math.max(this.#lastPosition, entry.position);
       return [entry];

@@ -23,7 +23,7 @@ export class MemoryStorage implements MutationStorage {
   }
 
   listRecords(): string[] {
-    return [...this.items].filter(([key]) => !/last-user|claim/.test(key)).map(([, value]) => value);
+    return [...this.items].filter(([key]) => !/last-user|claim|contradicted/.test(key)).map(([, value]) => value);
   }
 
   /** In reverse, since a storage promises no order. */
