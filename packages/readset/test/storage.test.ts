@@ -352,6 +352,38 @@ test("known issue, expected to fail: a tab that restored a presumed mutation mis
   assert.throws(() => assert.equal(second, "m:ofAda"));
 });
 
+/** Provides a secure context whose Web Locks are always free, which suffices for one client at a time. */
+function mockWebLocks(t: TestContext): void {
+  const request = (...args: unknown[]) => Promise.resolve({}).then(args.at(-1) as (lock: object) => unknown);
+  for (const [name, value] of Object.entries({ isSecureContext: true, navigator: { locks: { request } } })) {
+    const descriptor = Object.getOwnPropertyDescriptor(globalThis, name);
+    Object.defineProperty(globalThis, name, { value, configurable: true });
+    t.after(() =>
+      descriptor ? Reflect.defineProperty(globalThis, name, descriptor) : Reflect.deleteProperty(globalThis, name),
+    );
+  }
+}
+
+test("with Web Locks and a full storage, the mutations after the oldest survive a reload and run in order", async (t) => {
+  mockWebLocks(t);
+  const { storage, startClient } = await startDevice(t);
+  const first = await startClient();
+  await storeMutations(first.client, "m:a", "m:b", "m:c");
+  storage.beforeWrite = (value) => {
+    if (value !== undefined) throw new Error("quota exceeded");
+  };
+  await (await first.connect()).receive();
+  first.client.close();
+  assert.equal(storage.listRecords().length, 2);
+  const connection = await (await startClient()).connect();
+  for (const functionName of ["m:b", "m:c"]) {
+    const line = await connection.receive();
+    assert.equal(line["function"], functionName);
+    assert.ok(storage.listRecords().every((record) => !record.includes(functionName)));
+    await connection.send(makeReplyLine(line.id));
+  }
+});
+
 test("known issue, expected to fail: on a full storage, a reload loses the mutations that await an answer", async (t) => {
   const { storage, startClient } = await startDevice(t);
   const first = await startClient();

@@ -251,10 +251,11 @@ export class MutationQueue {
         this.#save(mutation);
       }
       const { entry } = mutation;
-      if (entry?.needsFirstSave) this.#save(mutation);
+      if (entry?.needsFirstSave || (entry?.isRemovalDeferred && mutation === this.#mutations[0])) this.#save(mutation);
       isBlocked ||= entry?.isWriting === true;
       if (isBlocked) continue;
       if (entry) {
+        if (entry.isRemovalDeferred) return;
         if (!entry.sendableId) return this.#handleUnsendable(mutation, entry);
         if (entry.record) this.#storageRetryCount = 0;
         if (entry.sendableId !== mutation.record.requestId) {
@@ -386,7 +387,7 @@ export class MutationQueue {
     else if (key === undefined) mutation.record = { ...mutation.record, presumedSessionId: sessionId! };
     if (outbox.claims && this.connection.isConnected) mutation.onPossibleCommit?.();
     mutation.entry ??= new OutboxEntry(outbox);
-    void mutation.entry.save(mutation.record).then(() => {
+    void mutation.entry.save(mutation.record, mutation === this.#mutations[0]).then(() => {
       this.listener.handleChange();
       this.#sendWindow();
     });

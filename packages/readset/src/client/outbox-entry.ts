@@ -49,7 +49,7 @@ export class OutboxEntry {
   #derivedIdStatus: "unused" | "sendable" | "expired" = "unused";
   /** `sendableId` cannot be withdrawn. */
   #isRequestIdPinned = false;
-  #lastSaveStatus: "none" | "saved" | "failed" = "none";
+  #lastSaveStatus: "none" | "saved" | "failed" | "deferred" = "none";
   #lastWrite: Promise<unknown> = Promise.resolve();
   #pendingWriteCount = 0;
 
@@ -86,11 +86,17 @@ export class OutboxEntry {
     return !this.isWriting && this.#lastSaveStatus === "failed";
   }
 
+  /** Its request id could not be written and its record was kept. It needs a `save` with `isOldest`. */
+  get isRemovalDeferred(): boolean {
+    return !this.isWriting && this.#lastSaveStatus === "deferred";
+  }
+
   get position(): number {
     return this.#key === undefined ? Number.MAX_SAFE_INTEGER : Number(this.#key.slice(this.#key.lastIndexOf("/") + 1));
   }
 
-  save(record: MutationRecord): Promise<void> {
+  /** `isOldest` reports that no mutation precedes this one in the queue. */
+  save(record: MutationRecord, isOldest: boolean): Promise<void> {
     return this.#enqueueWrite(async () => {
       const { claims, storage } = this.outbox;
       if (this.isRemovedElsewhere) return;
@@ -99,9 +105,11 @@ export class OutboxEntry {
       try {
         this.#firstSharedRecord ??= this.#possibleRecords[0];
         const isShared = claims && this.#firstSharedRecord;
+        // Clients without exclusive locks would remove alternate records, and send them out of order.
+        const shouldDeferRemoval = !isOldest && !claims;
         if (this.sendableId) await this.#publish({ ...record, requestId: this.sendableId, mayBeSent: true });
         else if (isShared) await this.#saveShared(record, claims);
-        else if (await this.#publish(record)) this.sendableId = record.requestId;
+        else if (await this.#publish(record, shouldDeferRemoval)) this.sendableId = record.requestId;
       } catch (cause) {
         this.#lastSaveStatus = "failed";
         storage.reportFailure(`claim the mutation ${record.call.function}`, cause);
@@ -202,9 +210,9 @@ export class OutboxEntry {
 
   /**
    * Writes `record`, and returns whether a restore would find its request id or nothing. If the write fails, it removes
-   * a copy that a restore would send under a second id.
+   * a copy that a restore would send under a second id, unless `shouldDeferRemoval` is set and the write did not time out.
    */
-  async #publish(record: MutationRecord): Promise<boolean> {
+  async #publish(record: MutationRecord, shouldDeferRemoval = false): Promise<boolean> {
     const { storage } = this.outbox;
     try {
       await (this.#claims ? this.#writeClaim(record, this.#claims) : this.#writeRecord(record));
@@ -213,6 +221,10 @@ export class OutboxEntry {
       if (!record.mayBeSent) return false;
       const hasSameId = ({ mayBeSent, requestId }: MutationRecord) => mayBeSent && requestId === record.requestId;
       if (this.#possibleRecords.every(hasSameId)) return true;
+      if (shouldDeferRemoval && !(cause instanceof StorageTimeoutError)) {
+        this.#lastSaveStatus = "deferred";
+        return false;
+      }
       await this.#removeNow();
       const isRemoved = this.#possibleRecords.length === 0;
       if (isRemoved && this.outbox.claims) this.#pinRequestId();
