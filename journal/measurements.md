@@ -170,6 +170,16 @@ With the nodes on 4 of those cores, at scale 0.04. I took its 2,000 commits a se
 | `lose-majority`, on all 8 cores | Unaffected push p99 11, 8, 14 ms |
 | `neighbor`, on all 8 cores | One run met every bound, with at most 119 ms. My time limit ended two others |
 
+## The cost of the correctness fixes, at `c6e6cdd`
+
+`dispatch --preload 1 --scale 0.1 --duration 20s` on 32 idle cores, alternately with `9c81c87`. No run had a violation, and the ratio of
+the median CPU times was 0.99. The runs of one commit differ more than the commits do.
+
+| Commit | Claim p50 / p99 in ms |
+|---|---|
+| `9c81c87` | 12.3 / 60.7, 8.5 / 15.7, 9.1 / 28.8 |
+| `c6e6cdd` | 10.0 / 49.2, 8.8 / 37.4, 8.8 / 22.4 |
+
 ## Not measured again
 
 These figures left the manual, because their code has changed since `b6ec3a1`. The pages at `a97cea8` have their full tables.
