@@ -11,6 +11,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A backfill followed the rows that writers appended](bug-backfill-never-ends.md)
 - [A cluster with many regions could not be backed up](bug-backup-fails-with-many-regions.md)
 - [A storage operation that never returned blocked every mutation](bug-blocked-storage-hang.md)
+- [Cancellations postponed the takeover of a dead server's jobs](bug-cancels-postpone-job-takeover.md)
 - [A starting server needs the region of the catalog](bug-catalog-region-blocks-new-servers.md)
 - [A cleared storage dropped the queue of a running client](bug-cleared-storage-drops-live-queue.md)
 - [A short step of the clocks expired every request](bug-clock-step-expires-all-requests.md)

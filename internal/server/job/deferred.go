@@ -64,7 +64,7 @@ func (r *Runner) retryDeferredJobs(ctx context.Context) {
 	for _, key := range readyKeys {
 		if r.isStandby() {
 			r.releaseClaim(key, outcomeRetried)
-		} else if !r.startJob(ctx, key, false) {
+		} else if !r.startJob(ctx, key, false, false) {
 			return
 		}
 	}

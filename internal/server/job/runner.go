@@ -8,7 +8,7 @@
 //   - A server sleeps until the lowest key that can hold a job is due. The change feed lowers that
 //     key, so an idle server reads nothing, and no scan passes the tombstones of earlier jobs.
 //   - A server that loses jobs to another stands by. It runs jobs again only when the oldest due
-//     one stays in place for takeoverDelay.
+//     one stays in place for takeoverDelay, or when it wins a probe: an attempt at one overdue job.
 //   - A job that needs a stalled region or a lock in doubt is deferred, and holds up neither a slot nor the scan.
 package job
 
@@ -91,6 +91,7 @@ type Runner struct {
 	watchedKey   []byte    // the oldest due job at the last look of a standby
 	takeoverTime time.Time // if watchedKey is still the oldest due job then
 	nextLook     time.Time
+	nextProbe    time.Time
 }
 
 // NewRunner returns a Runner on which Run has yet to be called.
@@ -160,11 +161,16 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
-		if r.lowestKey = key; time.Until(jobstore.GetDueTime(key)) > 0 || isStandby && !r.tryTakeOver(key) {
+		if r.lowestKey = key; time.Until(jobstore.GetDueTime(key)) > 0 {
+			return nil
+		}
+		_, isLocked := slices.BinarySearchFunc(results[0].LockedKeys, key, bytes.Compare)
+		if isStandby && !r.tryTakeOver(key) {
+			r.probeOverdueJob(ctx, key, isLocked)
 			return nil
 		}
 		isStandby = false
-		if _, isLocked := slices.BinarySearchFunc(results[0].LockedKeys, key, bytes.Compare); r.claimJob(key) && !r.startJob(ctx, key, isLocked) {
+		if r.claimJob(key) && !r.startJob(ctx, key, isLocked, false) {
 			return nil
 		}
 	}
@@ -189,6 +195,16 @@ func (r *Runner) tryTakeOver(key []byte) bool {
 	return true
 }
 
+// probeOverdueJob starts the job at key if it is overdue by takeoverDelay, at most once per takeoverDelay.
+// A scan cannot tell whether another server or a cancellation removed the jobs before it.
+func (r *Runner) probeOverdueJob(ctx context.Context, key []byte, isLocked bool) {
+	now := time.Now()
+	if now.Sub(jobstore.GetDueTime(key)) >= takeoverDelay && !now.Before(r.nextProbe) && r.claimJob(key) {
+		r.nextProbe = now.Add(takeoverDelay)
+		r.startJob(ctx, key, isLocked, true)
+	}
+}
+
 // claimJob reports whether key was unclaimed.
 func (r *Runner) claimJob(key []byte) bool {
 	r.mutex.Lock()
@@ -200,7 +216,8 @@ func (r *Runner) claimJob(key []byte) bool {
 
 // startJob waits for a free slot, and reports false if ctx ended first. wasLocked means that key may never have had a job,
 // or that this server has just committed it, so that its absence is no sign of another server.
-func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked bool) bool {
+// With isProbe, an attempt that commits ends the standby.
+func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked, isProbe bool) bool {
 	select {
 	case r.slots <- struct{}{}:
 	case <-ctx.Done():
@@ -211,6 +228,9 @@ func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked bool) bool 
 		result, err := a.run(ctx)
 		if a.stopSlotTimer() {
 			<-r.slots
+		}
+		if isProbe && result != outcomeLost && result != outcomeRetried {
+			r.lead.Store(max(r.lead.Load(), 0))
 		}
 		if result == outcomeLost && wasLocked {
 			r.releaseClaim(key, result)

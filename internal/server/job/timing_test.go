@@ -232,17 +232,18 @@ func TestJobThatCommitsDuringAnAttemptOnItsLockRuns(t *testing.T) {
 	})
 }
 
+func (f *fixture) delayCommits(delay time.Duration) kv.Store {
+	return interceptedStore{f.store, func(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
+		time.Sleep(delay)
+		return f.store.Commit(transaction, timeout)
+	}}
+}
+
 func TestStandbyTakesOverWithinTwoSeconds(t *testing.T) {
 	for stopIndex := 20; stopIndex < 35; stopIndex++ {
 		runFixture(t, func(f *fixture) {
-			delayCommits := func(delay time.Duration) kv.Store {
-				return interceptedStore{f.store, func(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
-					time.Sleep(delay)
-					return f.store.Commit(transaction, timeout)
-				}}
-			}
-			stop := f.startRunner(delayCommits(time.Millisecond))
-			f.startRunner(delayCommits(2 * time.Millisecond))
+			stop := f.startRunner(f.delayCommits(time.Millisecond))
+			f.startRunner(f.delayCommits(2 * time.Millisecond))
 			for index := range stopIndex + 1 {
 				if time.Sleep(100 * time.Millisecond); index == stopIndex {
 					stop()
@@ -253,6 +254,34 @@ func TestStandbyTakesOverWithinTwoSeconds(t *testing.T) {
 			require.Equal(f, stopIndex, f.countRows("row"), "the slower runner stands by")
 			time.Sleep(1100 * time.Millisecond)
 			require.Equal(f, stopIndex+1, f.countRows("row"))
+		})
+	}
+}
+
+func TestCancellationsDoNotPostponeTakeover(t *testing.T) {
+	for _, interval := range []time.Duration{70 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond} {
+		runFixture(t, func(f *fixture) {
+			const warmUpCount, remainingCount = 20, 10
+			stop := f.startRunner(f.delayCommits(time.Millisecond))
+			f.startRunner(f.delayCommits(2 * time.Millisecond))
+			for range warmUpCount {
+				f.store.Write(newJobWrite("warmUp"))
+				time.Sleep(100 * time.Millisecond)
+			}
+			stop()
+			for delay := interval; delay < 4*time.Second; delay += interval {
+				write := newJobWrite("canceled")
+				f.store.Write(write)
+				defer time.AfterFunc(delay, func() { f.store.Write(kv.Pair{Key: write.Key}) }).Stop()
+				time.Sleep(time.Millisecond) // orders the keys by cancellation time
+			}
+			for range remainingCount {
+				f.store.Write(newJobWrite("row"))
+			}
+			time.Sleep(800 * time.Millisecond)
+			require.Zero(f, f.countRows("row"), "the slower runner stands by")
+			time.Sleep(1100 * time.Millisecond)
+			require.Equal(f, remainingCount, f.countRows("row"), "cancellation interval %v", interval)
 		})
 	}
 }
