@@ -42,6 +42,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A deploy stopped all calls while the servers loaded its bundle](bug-deploy-stalls-all-servers.md)
 - [After a deploy, a query waited for a lost region that only its old code read](bug-deploy-waits-for-old-read-set.md)
 - [Deploys made a recurring job skip occurrences](bug-deploys-skip-recurring-job.md)
+- [A deposed leader without followers kept its region unavailable for good](bug-deposed-leader-blocks-election.md)
 - [A deposed leader denied a committed request](bug-deposed-leader-denies-committed-request.md)
 - [`readset dev` answered before it had deployed its app](bug-dev-ready-before-deploy.md)
 - [A drain counted a voter whose disk had stalled](bug-drain-counts-stalled-disk.md)
@@ -72,6 +73,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Import and export ignored the first signal while a pipe blocked](bug-first-signal-ignored.md)
 - [One node with another cluster's disk captured servers](bug-foreign-disk-captures-servers.md)
 - [With a full storage, a disconnect deleted a queue unsent](bug-full-storage-disconnect-drops-queue.md)
+- [On a full storage, a reload after a brief connection loses stored mutations (partly fixed)](bug-full-storage-reload-loses-queue.md)
 - [With a full storage, two tabs ran one queue twice](bug-full-storage-runs-twice.md)
 - [`GET /v1/function` reported an outage as a defect](bug-function-lookup-internal-error.md)
 - [Some Go arguments were not checked](bug-go-arguments-unchecked.md)
@@ -162,6 +164,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A reload on plain HTTP lost the queue](bug-plain-http-queue-in-memory.md)
 - [Prefetched rows counted against the read limit](bug-prefetch-counts-against-read-limit.md)
 - [A run waited for a lock on a key that it had only prefetched](bug-prefetch-waits-for-unread-lock.md)
+- [The cancellation of presumed mutations was lost](bug-presumed-cancellation-is-lost.md)
 - [Keys that were fetched over plain HTTP verified tokens](bug-provider-keys-redirect-to-http.md)
 - [A one-shot query over HTTP got the final error of another caller's older run](bug-query-gets-failure-of-older-run.md)
 - [Inserts starved a mutation that read a range up to `Date.now()`](bug-range-until-now-starves.md)
