@@ -119,7 +119,7 @@ func (m *mockCluster) serve(server *mockServer, socket net.Conn) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	hello := server.hello
-	time.AfterFunc(2*m.roundTrip+server.delay+server.handshakeDelay, func() { writeLine(socket, hello) })
+	time.AfterFunc(max(2*m.roundTrip+server.delay+server.handshakeDelay, time.Nanosecond), func() { writeLine(socket, hello) })
 	for err == nil {
 		m.mutex.Unlock()
 		var message []byte
@@ -132,7 +132,7 @@ func (m *mockCluster) serve(server *mockServer, socket net.Conn) {
 				continue
 			}
 			server.pingCount++
-			time.AfterFunc(m.roundTrip+server.delay, func() { writeLine(socket, protocol.Response{Type: protocol.TypeHeartbeat, ID: request.ID}) })
+			time.AfterFunc(max(m.roundTrip+server.delay, time.Nanosecond), func() { writeLine(socket, protocol.Response{Type: protocol.TypeHeartbeat, ID: request.ID}) })
 		}
 	}
 	delete(server.sockets, socket)

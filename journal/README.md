@@ -167,6 +167,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [The cancellation of presumed mutations was lost](bug-presumed-cancellation-is-lost.md)
 - [Keys that were fetched over plain HTTP verified tokens](bug-provider-keys-redirect-to-http.md)
 - [A one-shot query over HTTP got the final error of another caller's older run](bug-query-gets-failure-of-older-run.md)
+- [Tests in virtual time could crash under the race detector](bug-race-detector-crashes-on-due-timers.md)
 - [Inserts starved a mutation that read a range up to `Date.now()`](bug-range-until-now-starves.md)
 - [After a restore, the retry of a committed mutation got `not_found`](bug-refusal-hides-restored-commit.md)
 - [A refused request for changes was repeated every 25 ms](bug-refused-fetch-no-backoff.md)

@@ -27,7 +27,8 @@ func (*system) Go(task func())       { go task() }
 func (*system) Uint64() uint64       { return rand.Uint64() }
 
 func (*system) AfterFunc(delay time.Duration, task func()) Timer {
-	return time.AfterFunc(delay, task)
+	// Package synctest runs a due timer on its caller, and two of those at once crash the race detector of Go 1.26.
+	return time.AfterFunc(max(delay, time.Nanosecond), task)
 }
 
 func (*system) NewSignal() Signal {

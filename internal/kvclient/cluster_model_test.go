@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -90,7 +89,7 @@ func (c *modelCluster) Send(address string, envelope *wire.Envelope) {
 	if index < 0 || c.nodes[index].isDown {
 		return
 	}
-	time.AfterFunc(0, func() { c.handler(address, &wire.Envelope{Echo: envelope.Sequence}) })
+	go c.handler(address, &wire.Envelope{Echo: envelope.Sequence})
 	for _, message := range envelope.CloneVT().Messages {
 		c.inFlight = append(c.inFlight, packet{node: c.nodes[index], message: message})
 	}

@@ -217,7 +217,7 @@ func (m *model) commitWithFaults(transaction *kv.Transaction, timeout time.Durat
 	case choice < 4:
 		return kv.CommitResult{}, []error{kv.ErrOutcomeUnknown, kv.ErrOverloaded, kv.ErrUnavailable, kv.ErrSnapshotTooOld}[choice]
 	case choice < 7: // the commit precedes or follows the error
-		time.AfterFunc(time.Duration(m.drawInt(3))*time.Millisecond, func() { _, _ = m.commit(transaction) })
+		time.AfterFunc(max(time.Duration(m.drawInt(3))*time.Millisecond, time.Nanosecond), func() { _, _ = m.commit(transaction) })
 		time.Sleep(time.Millisecond)
 		return kv.CommitResult{}, kv.ErrOutcomeUnknown
 	case choice < 10: // a second copy of the message arrives after a request has expired
@@ -307,10 +307,10 @@ func (m *model) run() {
 			version++
 			m.deploy(version)
 		case choice == 1:
-			time.AfterFunc(time.Duration(m.drawInt(80))*time.Millisecond, m.store.PauseValues())
+			time.AfterFunc(max(time.Duration(m.drawInt(80))*time.Millisecond, time.Nanosecond), m.store.PauseValues())
 		case choice == 2:
 			m.store.PauseFeed()
-			time.AfterFunc(time.Duration(m.drawInt(80))*time.Millisecond, m.store.ResumeFeed)
+			time.AfterFunc(max(time.Duration(m.drawInt(80))*time.Millisecond, time.Nanosecond), m.store.ResumeFeed)
 		case choice < 25:
 			m.sleepUpTo(3 * time.Millisecond)
 		}
