@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
@@ -185,6 +186,31 @@ func TestStoreWithADamagedFileIsRefusedOrComplete(t *testing.T) {
 	}
 }
 
+// exclusiveFileSystem holds mutex during the methods of vfs.MemFS that take its clone lock twice, since a CrashClone
+// between the two acquisitions deadlocks.
+type exclusiveFileSystem struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (s exclusiveFileSystem) Link(oldPath, path string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.FS.Link(oldPath, path)
+}
+
+func (s exclusiveFileSystem) ReuseForWrite(oldPath, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.FS.ReuseForWrite(oldPath, path, category)
+}
+
+func (s exclusiveFileSystem) Lock(path string) (io.Closer, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.FS.Lock(path)
+}
+
 // Before each change of the file system, a copy of it loses its power.
 func TestStoreOpensAfterAPowerLossAtEveryPoint(t *testing.T) {
 	type crash struct {
@@ -196,7 +222,7 @@ func TestStoreOpensAfterAPowerLossAtEveryPoint(t *testing.T) {
 	var mutex sync.Mutex
 	var syncedCount atomic.Int64
 	random, fileSystem := rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
-	crashing := errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	crashing := errorfs.Wrap(exclusiveFileSystem{fileSystem, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if count := int(syncedCount.Load()); operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
