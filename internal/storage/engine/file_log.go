@@ -185,10 +185,9 @@ func (l *fileLog) StartSegment() (uint64, error) {
 	}
 	l.segments = append(l.segments, next)
 	l.mutex.Lock()
-	file, l.file, l.current = l.file, file, next
-	l.mutex.Unlock()
-	if file != nil {
-		err = file.Close()
+	defer l.mutex.Unlock()
+	if file, l.file, l.current = l.file, file, next; file != nil {
+		err = file.Close() // puts its length in the inventory, before an append replaces the tail record
 	}
 	return next.number, err
 }

@@ -30,7 +30,8 @@ const (
 	// inventoryName holds a storedInventory. It is replaced before the sync of a listed file returns.
 	inventoryName = "INVENTORY"
 	// tailName holds a storedTail, which follows the open segment of the write-ahead log in place of the inventory. It is
-	// written after each sync of the segment but not synced itself, so that a commit waits for only one sync.
+	// overwritten and synced before the sync of the segment returns. The two syncs cannot overlap: a record that became
+	// durable first would make a torn frame look like damage.
 	tailName = "INVENTORY-TAIL"
 	// CopyMarkerName is an empty file that exists while Engine.IsCopy is true.
 	CopyMarkerName = "UNVERIFIED-COPY"
@@ -282,8 +283,10 @@ func (v *inventory) removeEntry(name string) error {
 }
 
 func (v *inventory) setTail(name string, prefix filePrefix) error {
-	_, err := v.tail.WriteAt(encodeTail(storedTail{name, prefix}), 0)
-	return err
+	if _, err := v.tail.WriteAt(encodeTail(storedTail{name, prefix}), 0); err != nil {
+		return err
+	}
+	return v.tail.SyncData()
 }
 
 func (v *inventory) save() error {

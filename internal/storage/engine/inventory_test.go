@@ -292,20 +292,42 @@ func TestKnownIssueDamagedStoreWithoutAnInventoryOpens(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
-// The record of the open segment's length is not synced, so after a power loss only the peers can detect this.
-func TestKnownIssueSegmentTruncatedAfterAPowerLossOpens(t *testing.T) {
+func requireTruncatedSegmentRefused(t *testing.T, fileSystem *vfs.MemFS, path string, byteCount int) {
+	_, err := openTestStore(cloneWithFile(t, fileSystem, path, readFile(t, fileSystem, path)[:byteCount]))
+	require.ErrorContains(t, err, filepath.Base(path)+" is corrupt")
+}
+
+func TestSegmentTruncatedAfterAPowerLossIsRefused(t *testing.T) {
 	w := newStoreWriter(t, 1)
 	w.writePairs(5, 100)
 	path := w.engine.log.getPath(w.engine.log.current)
-	data := readFile(t, w.fileSystem, path)
-	crashed := cloneWithFile(t, w.fileSystem, path, data[:len(data)-1])
+	requireTruncatedSegmentRefused(t, w.fileSystem, path, len(readFile(t, w.fileSystem, path))-1)
 	require.NoError(t, w.engine.Close())
-	var violation error
-	if e, err := openTestStore(crashed); err == nil {
-		frames, err := replayFrames(e.log)
-		if require.NoError(t, errors.Join(err, e.Close())); len(frames) < len(w.frames) {
-			violation = fmt.Errorf("the store opened with %d of %d synced frames", len(frames), len(w.frames))
+}
+
+// An append to the next segment replaces the tail record, so the inventory must have the length of the previous one by then.
+func TestSegmentTruncatedAfterAPowerLossDuringItsReplacementIsRefused(t *testing.T) {
+	var log atomic.Pointer[fileLog]
+	var crashes []*vfs.MemFS
+	fileSystem := vfs.NewCrashableMem()
+	e, err := openTestStore(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if l := log.Load(); l != nil && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, inventoryName) {
+			if l.mutex.TryLock() {
+				l.mutex.Unlock()
+				require.NoError(t, l.Append([]byte("concurrent")))
+			}
+			crashes = append(crashes, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 		}
+		return nil
+	})))
+	require.NoError(t, err)
+	path := e.log.getPath(e.log.current)
+	log.Store(e.log)
+	_, err = e.log.StartSegment()
+	log.Store(nil)
+	require.NoError(t, errors.Join(err, e.Close()))
+	require.NotEmpty(t, crashes)
+	for _, crashed := range crashes {
+		requireTruncatedSegmentRefused(t, crashed, path, 0)
 	}
-	knownissue.ExpectFailure(t, violation)
 }
