@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/disk"
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/wire"
 )
@@ -127,5 +129,21 @@ func TestLogIsKeptForASlowSnapshot(t *testing.T) {
 		})
 		require.Equal(t, 1, *snapshotCount)
 		c.requireRows(rows)
+	})
+}
+
+// A store without an inventory has only this check for a lost segment, or a lost checkpoint in the engine's log.
+func TestStoreWithAGapAfterItsCheckpointIsRefused(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{CheckpointInterval: time.Hour}, func(c *testCluster) {
+		c.write("lost", "a")
+		c.sleep(time.Second)
+		log := c.nodes[0].engine.GetLog()
+		segment, err := log.StartSegment()
+		require.NoError(t, errors.Join(err, log.RemoveSegments(segment)))
+		c.write("later", "b")
+		c.sleep(time.Second)
+		c.nodes[0].Kill()
+		_, err = storage.Start(storage.Config{Host: c.host, Engine: engine.NewMemory(c.host, c.nodes[0].engine.GetImage())})
+		require.ErrorContains(t, err, "a .log file is corrupt or missing: sync 1 of boot 1 is followed by")
 	})
 }

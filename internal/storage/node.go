@@ -88,6 +88,7 @@ func (n *Node) openStore() (records map[uint64][]*format.LogRecord, err error) {
 	}
 	records = map[uint64][]*format.LogRecord{}
 	err = wal.Replay(n.config.Engine.GetLog(), func(frame *format.LogFrame) {
+		disk.Check(n.identity.CheckNextFrame(frame.Positions))
 		n.identity.ObservePositions(frame.Positions)
 		for _, record := range frame.Records {
 			records[record.RegionId] = append(records[record.RegionId], record)

@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -104,7 +103,7 @@ func (v *inventory) verify() error {
 	inventoryError, tailError := v.readRecord(inventoryName, &stored), v.readRecord(tailName, &tail)
 	if _, isListed := stored.Files[tailName]; !isListed && errors.Is(tailError, os.ErrNotExist) {
 		if tailError = nil; errors.Is(inventoryError, os.ErrNotExist) {
-			return v.verifyManifestMarker(names) // the store is new, or from a release without inventories
+			return v.verifyWithoutInventory(names) // the store is new, or from a release without inventories
 		}
 	}
 	if err := errors.Join(inventoryError, tailError); err != nil {
@@ -121,7 +120,7 @@ func (v *inventory) verify() error {
 	listedNumber := findOptionsNumber(maps.Keys(stored.Files))
 	isRestored := !isOriginal && slices.Contains(names, fmt.Sprintf("OPTIONS-%06d", listedNumber))
 	if !isRestored && findOptionsNumber(slices.Values(names)) > listedNumber {
-		return v.verifyManifestMarker(names) // a release without inventories has opened the store since
+		return v.verifyWithoutInventory(names) // a release without inventories has opened the store since
 	}
 	if listed, isListed := stored.Files[tail.Name]; isListed && tail.ByteCount > listed.ByteCount {
 		stored.Files[tail.Name] = tail.filePrefix
@@ -144,17 +143,6 @@ func findOptionsNumber(names iter.Seq[string]) (highest uint64) {
 		}
 	}
 	return highest
-}
-
-// verifyManifestMarker keeps Pebble from creating a database over existing logs, which would delete the tables.
-func (v *inventory) verifyManifestMarker(names []string) error {
-	hasName := func(part string) bool {
-		return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, part) })
-	}
-	if hasName(".log") && !hasName("marker.manifest.") {
-		return fmt.Errorf("%s is missing", v.getPath("marker.manifest.*"))
-	}
-	return nil
 }
 
 func (v *inventory) verifyFile(name string, expected filePrefix) error {

@@ -244,10 +244,16 @@ func TestStoreOpensAfterAPowerLossAtEveryPoint(t *testing.T) {
 		require.NoError(t, e.Close())
 	}
 	for _, c := range crashes {
-		e, err := openTestStore(c.fileSystem)
-		require.NoError(t, err, "before %+v", c.operation)
-		require.GreaterOrEqual(t, len(readContents(t, e)), c.syncedCount, "before %+v", c.operation)
-		require.NoError(t, e.Close())
+		withoutInventory := cloneAfterKill(c.fileSystem)
+		for _, name := range []string{inventoryName, tailName} {
+			require.NoError(t, withoutInventory.RemoveAll(filepath.Join(testStoreDirectory, name)))
+		}
+		for _, crashed := range []*vfs.MemFS{c.fileSystem, withoutInventory} {
+			e, err := openTestStore(crashed)
+			require.NoError(t, err, "before %+v", c.operation)
+			require.GreaterOrEqual(t, len(readContents(t, e)), c.syncedCount, "before %+v", c.operation)
+			require.NoError(t, e.Close())
+		}
 	}
 }
 
@@ -274,20 +280,69 @@ func TestStoreWithoutAnInventoryNeedsItsManifestMarker(t *testing.T) {
 	require.ErrorContains(t, err, "marker.manifest")
 }
 
+func removeInventory(files storeFiles) storeFiles {
+	maps.DeleteFunc(files, func(path string, _ []byte) bool { return strings.Contains(path, inventoryName) })
+	return files
+}
+
+func TestStoreWithoutAnInventoryNeedsItsUnflushedLogs(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		w := newStoreWriter(t, 1)
+		w.writePairs(5, 100)
+		require.NoError(t, w.engine.Close())
+		w.open()
+		olderFiles := readStoreFiles(t, w.fileSystem)
+		if w.writePairs(5, 100); isFlushed {
+			require.NoError(t, w.engine.db.Flush())
+		}
+		w.writePairs(100, 30_000) // which fills a memtable
+		require.NoError(t, w.engine.Close())
+		files := removeInventory(readStoreFiles(t, w.fileSystem))
+		intact, err := openTestStore(files.buildFileSystem(t))
+		require.NoError(t, err)
+		w.requireSyncedData(intact, "no damage")
+
+		description, err := pebble.Peek(testStoreDirectory, w.fileSystem)
+		require.NoError(t, err)
+		minNumber, err := readMinUnflushedLogNumber(w.fileSystem, description.ManifestFilename)
+		require.NoError(t, err)
+		paths := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(path string) bool {
+			isMatch, _ := filepath.Match(filepath.Join(testStoreDirectory, "*.log"), path)
+			return !isMatch || filepath.Base(path) < fmt.Sprintf("%06d.log", minNumber)
+		})
+		require.Greater(t, len(paths), 1, "unflushed logs")
+		deleted, emptied := maps.Clone(files), maps.Clone(files)
+		delete(deleted, paths[0])
+		emptied[paths[0]] = nil
+		damages := map[string]storeFiles{"deleted log": deleted, "emptied log": emptied}
+		if isFlushed {
+			older := maps.Clone(files)
+			older[description.ManifestFilename] = olderFiles[description.ManifestFilename]
+			maps.DeleteFunc(older, func(path string, _ []byte) bool {
+				return olderFiles[path] != nil && filepath.Ext(path) == ".log" && filepath.Dir(path) == testStoreDirectory
+			})
+			damages["older MANIFEST"] = older
+		}
+		for damage, damaged := range damages {
+			_, err := openTestStore(damaged.buildFileSystem(t))
+			require.ErrorContains(t, err, "is corrupt", "%s, isFlushed %v", damage, isFlushed)
+		}
+	}
+}
+
+// Without its last frame, the store has the files that a kill before that frame would have left.
 func TestKnownIssueDamagedStoreWithoutAnInventoryOpens(t *testing.T) {
 	w := newStoreWriter(t, 1)
 	w.writePairs(5, 100)
+	path, files := w.engine.log.getPath(w.engine.log.current), removeInventory(readStoreFiles(t, w.fileSystem))
 	require.NoError(t, w.engine.Close())
-	files := readStoreFiles(t, w.fileSystem)
-	maps.DeleteFunc(files, func(path string, _ []byte) bool {
-		return strings.Contains(path, inventoryName) || filepath.Dir(path) == testStoreDirectory && strings.HasSuffix(path, ".log")
-	})
+	files[path] = files[path][:len(files[path])-1]
 	var violation error
 	if e, err := openTestStore(files.buildFileSystem(t)); err == nil {
-		if pairs := readContents(t, e); len(pairs) < len(w.pairs) {
-			violation = fmt.Errorf("the store opened with %d of %d synced pairs", len(pairs), len(w.pairs))
+		frames, err := replayFrames(e.log)
+		if require.NoError(t, errors.Join(err, e.Close())); len(frames) < len(w.frames) {
+			violation = fmt.Errorf("the store opened with %d of %d synced frames", len(frames), len(w.frames))
 		}
-		require.NoError(t, e.Close())
 	}
 	knownissue.ExpectFailure(t, violation)
 }

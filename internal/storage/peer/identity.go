@@ -75,6 +75,16 @@ func (i *Identity) ObservePositions(positions *format.StorePositions) {
 	}
 }
 
+// CheckNextFrame fails if syncs are missing between the checkpoint or the last frame and the frame with positions. A checkpoint
+// is durable before the frames that it replaces are removed, and a boot before its first frame.
+func (i *Identity) CheckNextFrame(positions *format.StorePositions) error {
+	if own := toWireBoot(positions.GetBoot()); own.Number > i.durable.GetNumber() || own.Id == i.durable.GetId() && own.SyncCount > i.durable.GetSyncCount()+1 {
+		return fmt.Errorf("a .log file is corrupt or missing: sync %d of boot %d is followed by sync %d of boot %d",
+			i.durable.GetSyncCount(), i.durable.GetNumber(), own.SyncCount, own.Number)
+	}
+	return nil
+}
+
 // StartBoot makes a new boot of the store durable, in the current format version.
 func (i *Identity) StartBoot(d *disk.Disk) error {
 	if i.durable != nil {
