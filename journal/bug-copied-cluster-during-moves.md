@@ -7,7 +7,6 @@ One that has not applied its own promotion never campaigns, and gets no pre-vote
 
 **Fix.** A replica that refuses a pre-vote asks the voters whose positions it lacks. It also ignores the empty position in a resignation, which it had taken for the sender's.
 
-**Cost.** A lagging replica still does not vote if it lists a voter whose replica has been deleted, since it cannot learn what that voter had acknowledged.
-If a majority needs that vote, the operator deletes `UNVERIFIED-COPY`.
+**Cost.** None was measured. For a replica that lists a deleted voter, see bug-lagging-copy-after-move-has-no-leader.md.
 
 **Test.** `TestCopyVotesBeforeItHasAppliedItsPromotion`.

@@ -1,4 +1,4 @@
-# A copy that missed a move waits for a deleted replica (open)
+# A copy that missed a move waited for a deleted replica
 
 **Found by** an independent test of the fixes for copied stores. Five nodes restarted on copies shortly after four region moves. One node had been down
 during the moves, and another started on an outdated copy. In 7 of 18 rounds, a region with two of three voters live had no leader after 23 s
@@ -11,11 +11,13 @@ whose deleted replica never answers, and only a leader can tell it of the move.
 In the test, B's position is the only one missing. The region recovers if the move is left out, or if a patched `coversEveryVoter` skips B.
 The runs on real processes were not traced.
 
-**Remedy.** If the originals have not run since the current copies were made, delete `store/UNVERIFIED-COPY` on those copies and restart them.
+**Fix.** C is a copy too, and makes the same check against its own, later descriptor. Once its log covers each of those voters, it puts the descriptor's generation
+in its requests for votes. L accepts that in place of its own check if the generation is above its own. The election is then as safe as if L's copy had
+that descriptor. Raft's own comparison of logs still applies. Earlier releases send 0 in that field.
 
-**Fix to try.** Let B answer a pre-vote for a destroyed replica with a removal notice, and let a candidate send its applied membership. L then skips B only
-for a candidate that has applied B's removal, and requires the positions of that candidate's voters instead. Skipping B for any candidate is unsafe:
-an entry that L acknowledged and lost may exist only on voters that L does not list. This changes the election rules, so it must first pass
-`internal/model` and the copy scenarios with moves. It has not been attempted.
+Skipping B for any candidate is unsafe: an entry that L acknowledged and lost may exist only on voters that L does not list. A removal notice from B is not needed,
+since the candidate's descriptor is committed.
 
-**Test.** `TestKnownIssueLaggingCopyWaitsForADeletedReplica` is expected to fail. It also requires that the remedy restores the acknowledged write.
+**Cost.** None was measured. A candidate that is no copy reports no generation. It needs L only if another voter is down, and then L has to wait for that voter anyway.
+
+**Tests.** `TestCopyThatMissedAMoveVotes`, and for the other direction `TestCopyThatMissedAMoveWaitsForTheVotersOfItsCandidate`.

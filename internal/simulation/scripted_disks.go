@@ -18,7 +18,8 @@ func runOldCopyWithoutWitness(w *world) {
 	w.commitOn(w.servers[0], w.newRowRequest())
 	l.a.losePower()
 	l.b.losePower()
-	image.IsCopy, l.a.image, l.a.mayBeBehind = true, image, true
+	image.MarkCopied()
+	l.a.image, l.a.mayBeBehind = image, true
 	l.c.start()
 	for range 2 {
 		l.a.losePower()
@@ -73,7 +74,7 @@ func runCopiedClusterWithLostDisk(w *world) {
 func (w *world) stopAndCopyNodes() {
 	for _, n := range w.nodes {
 		n.losePower()
-		n.image.IsCopy = true
+		n.image.MarkCopied()
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
@@ -19,7 +18,7 @@ import (
 
 func (c *testCluster) copyDisk(nodeIndex int) *engine.Image {
 	image := c.nodes[nodeIndex].engine.GetImage()
-	image.IsCopy = true
+	image.MarkCopied()
 	return image
 }
 
@@ -246,36 +245,60 @@ func TestWaitingCopiesSendOneHeaderPerTick(t *testing.T) {
 	})
 }
 
-// Node 1 restarts before any election, and forgets that the discarded copy of node 0 has verified it.
-func TestKnownIssueRestartedCopyWaitsForADiscardedCopy(t *testing.T) {
-	var violation error
-	runOnOneLeader(t, 3, func(c *testCluster) {
-		oldCopy, oldStoreID := c.copyDisk(0), c.getStoreID(0)
-		c.writeAndStopNodes()
-		heal := c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
-			return len(message.GetPeerBatch().GetRaftMessages()) > 0
-		})
-		c.startOutdatedNode(0, oldCopy)
-		c.startNode(1, c.copyDisk(1))
-		c.startNode(2, c.copyDisk(2))
-		c.waitUntilStoreReplaced(0, oldStoreID)
-		c.nodes[1].Kill()
-		c.startNode(1, c.nodes[1].engine.GetImage())
-		heal()
-		_, violation = c.client.GetFreshStamp(timeout)
+// discardCopyBeforeAnyElection starts every node on a copy, and waits until node 0 has replaced its outdated one.
+func (c *testCluster) discardCopyBeforeAnyElection() (heal func()) {
+	oldCopy, oldStoreID := c.copyDisk(0), c.getStoreID(0)
+	c.writeAndStopNodes()
+	heal = c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+		return len(message.GetPeerBatch().GetRaftMessages()) > 0
 	})
-	knownissue.ExpectFailure(t, violation)
+	c.startOutdatedNode(0, oldCopy)
+	c.startNode(1, c.copyDisk(1))
+	c.startNode(2, c.copyDisk(2))
+	c.waitUntilStoreReplaced(0, oldStoreID)
+	return heal
 }
 
-// Node 1 misses a move from node 2 to node 3, and the copy of node 0 is discarded. Node 3 needs the vote of node 1, which
-// waits for the log position of the deleted replica on node 2.
-func TestKnownIssueLaggingCopyWaitsForADeletedReplica(t *testing.T) {
-	var violation error
-	runOnOneLeader(t, 4, func(c *testCluster) {
-		regionID, oldStoreID := c.findRegion("a").Region.Id, c.getStoreID(0)
+func TestRestartedCopyRemembersADiscardedCopy(t *testing.T) {
+	for _, nodeIndexes := range [][]int{{1}, {1, 2}} {
+		runOnOneLeader(t, 3, func(c *testCluster) {
+			heal := c.discardCopyBeforeAnyElection()
+			for _, nodeIndex := range nodeIndexes {
+				c.nodes[nodeIndex].Kill()
+				c.startNode(nodeIndex, c.nodes[nodeIndex].engine.Crash())
+			}
+			heal()
+			require.Equal(t, "acknowledged", c.read("a"))
+			c.waitUntil("the copy is accepted", timeout, func() bool { return !c.nodes[1].engine.GetImage().IsCopy })
+		})
+	}
+}
+
+// The current disk of node 0 could have returned since the second copy was made, and committed with the first.
+func TestCopyOfACopyWaitsForADiscardedCopy(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		heal := c.discardCopyBeforeAnyElection()
 		c.nodes[1].Kill()
-		c.moveRegion(regionID, 0, 1, 3)
-		c.sleep(2 * time.Second) // until node 2 has deleted its replica
+		c.startNode(1, c.copyDisk(1))
+		heal()
+		c.requireUnavailable("a")
+	})
+}
+
+// missMove moves the region of "a" from node 2 to node 3 while node 1 is down.
+func (c *testCluster) missMove() (regionID uint64) {
+	regionID = c.findRegion("a").Region.Id
+	c.nodes[1].Kill()
+	c.moveRegion(regionID, 0, 1, 3)
+	c.sleep(2 * time.Second) // until node 2 has deleted its replica
+	return regionID
+}
+
+// The copy of node 0 is discarded, so node 3 needs the vote of node 1, which still lists the deleted replica on node 2.
+func TestCopyThatMissedAMoveVotes(t *testing.T) {
+	runOnOneLeader(t, 4, func(c *testCluster) {
+		oldStoreID := c.getStoreID(0)
+		c.missMove()
 		oldCopy := c.copyDisk(0)
 		c.writeAndStopNodes()
 		c.startOutdatedNode(0, oldCopy)
@@ -283,15 +306,32 @@ func TestKnownIssueLaggingCopyWaitsForADeletedReplica(t *testing.T) {
 			c.startNode(nodeIndex, c.copyDisk(nodeIndex))
 		}
 		c.waitUntilStoreReplaced(0, oldStoreID)
-		_, violation = c.client.Read(c.getStamp(), []kv.ReadRange{{Span: kv.Span{Start: []byte("a"), End: []byte("b")}}}, time.Minute)
-
-		for _, nodeIndex := range []int{1, 2, 3} { // the operator deletes engine.CopyMarkerName
-			c.nodes[nodeIndex].Kill()
-			image := c.nodes[nodeIndex].engine.GetImage()
-			image.IsCopy = false
-			c.startNode(nodeIndex, image)
-		}
 		require.Equal(t, "acknowledged", c.read("a"))
 	})
-	knownissue.ExpectFailure(t, violation)
+}
+
+// Node 3 has the later descriptor, but not the log position of node 0.
+func TestCopyThatMissedAMoveWaitsForTheVotersOfItsCandidate(t *testing.T) {
+	runOnOneLeader(t, 4, func(c *testCluster) {
+		regionID, grantCount, requestCount := c.missMove(), 0, 0
+		c.writeAndStopNodes()
+		heal := c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
+			return slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(message *wire.RaftMessage) bool {
+				if message.RegionId == regionID && packet.From == getAddress(1) && raftpb.MessageType(message.Type) == raftpb.MsgPreVoteResp {
+					if requestCount++; !message.Reject {
+						grantCount++
+					}
+				}
+				return message.RegionId == regionID && packet.From == getAddress(0)
+			})
+		})
+		for nodeIndex := range c.nodes {
+			c.startNode(nodeIndex, c.copyDisk(nodeIndex))
+		}
+		c.sleep(5 * time.Second)
+		require.Positive(t, requestCount)
+		require.Zero(t, grantCount)
+		heal()
+		require.Equal(t, "acknowledged", c.read("a"))
+	})
 }

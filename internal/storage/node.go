@@ -9,6 +9,7 @@ package storage
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,7 +130,7 @@ func (n *Node) connectComponents() {
 	n.regions = actor.NewTable(&n.Environment)
 	n.Peers = peer.NewTable(peer.Config{
 		Host: h, Identity: n.identity, Logger: config.Logger, Send: n.outbox.queue, OnChange: n.regions.ObservePeer,
-		IsReceiving: config.Mesh.IsReceiving, IsCopy: config.Engine.IsCopy(),
+		IsReceiving: config.Mesh.IsReceiving, IsCopy: config.Engine.IsCopy(), CopyState: config.Engine.GetCopyState(),
 	}, n.info.Load())
 	n.member = newMember(&n.Environment, config, n.regions, n.outbox, &n.info, n.identity.GetBootID())
 	n.directory = newDirectoryService(&n.Environment, n.outbox)
@@ -240,12 +241,17 @@ func (n *Node) runCheckpoints() error {
 
 // acceptVerifiedCopy waits until the peers have verified the disk and its replicas have caught up. Later starts need neither.
 func (n *Node) acceptVerifiedCopy() error {
+	saved := n.Engine.GetCopyState()
 	for !n.Peers.IsDiskVerified() || n.Peers.RecoveringReplicaCount.Load() > 0 {
 		if n.isStopping.Load() {
 			return nil
 		}
 		if err := n.Peers.CheckCopy(); err != nil {
 			return err
+		}
+		if state := n.Peers.GetCopyState(); state.IsClusterCopy != saved.IsClusterCopy || !slices.Equal(state.DiscardedStoreIDs, saved.DiscardedStoreIDs) {
+			disk.Check(n.Engine.SetCopyState(state))
+			saved = state
 		}
 		host.Sleep(n.Host, peer.TickInterval)
 	}

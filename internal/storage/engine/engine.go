@@ -24,9 +24,21 @@ type Engine interface {
 	// engine on those files, until one calls AcceptCopy.
 	IsCopy() bool
 	AcceptCopy() error
+	// GetCopyState returns the state that an earlier engine on this copy set. A further copy of the files starts without one.
+	GetCopyState() CopyState
+	// SetCopyState returns when state is durable. It must precede AcceptCopy.
+	SetCopyState(state CopyState) error
 	// TickReads returns how many of its calls in a row some read of the disk has outlasted. One task calls it.
 	TickReads() (stalledTickCount int)
 	Close() error
+}
+
+// CopyState is what a copy has learned about the other stores, and cannot learn again once one has discarded its data.
+type CopyState struct {
+	// IsClusterCopy means that the store and all that verified it started on copies.
+	IsClusterCopy bool `json:"isClusterCopy"`
+	// DiscardedStoreIDs are those among them that reported their own copy to be outdated.
+	DiscardedStoreIDs []uint64 `json:"discardedStoreIds"`
 }
 
 // Log is a sequence of frames, divided into numbered segments. One task may call Append while another calls

@@ -34,6 +34,23 @@ func TestCopyOfAStoreIsRecognizedUntilItIsAccepted(t *testing.T) {
 	require.False(t, checkIsCopy(t, copied))
 }
 
+func TestCopyStateOutlastsARestartButNotAFurtherCopy(t *testing.T) {
+	original, first, second := t.TempDir(), t.TempDir(), t.TempDir()
+	require.False(t, checkIsCopy(t, original))
+	require.NoError(t, os.CopyFS(first, os.DirFS(original)))
+	e, err := OpenPebble(first, PebbleOptions{})
+	require.NoError(t, err)
+	state := CopyState{IsClusterCopy: true, DiscardedStoreIDs: []uint64{1<<63 + 1}}
+	require.NoError(t, errors.Join(e.SetCopyState(state), e.Close(), os.CopyFS(second, os.DirFS(first))))
+	for directory, expected := range map[string]CopyState{first: state, second: {}} {
+		e, err := OpenPebble(directory, PebbleOptions{})
+		require.NoError(t, err)
+		require.True(t, e.IsCopy())
+		require.Equal(t, expected, e.GetCopyState())
+		require.NoError(t, e.Close())
+	}
+}
+
 // cp keeps the inodes of the directory and of the files that it overwrites.
 func TestCopyRestoredOverTheOriginalIsRecognized(t *testing.T) {
 	original, copied := t.TempDir(), t.TempDir()

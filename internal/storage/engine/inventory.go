@@ -32,7 +32,7 @@ const (
 	// overwritten and synced before the sync of the segment returns. The two syncs cannot overlap: a record that became
 	// durable first would make a torn frame look like damage.
 	tailName = "INVENTORY-TAIL"
-	// CopyMarkerName is an empty file that exists while Engine.IsCopy is true.
+	// CopyMarkerName exists while Engine.IsCopy is true. It is empty, or holds a CopyState.
 	CopyMarkerName = "UNVERIFIED-COPY"
 
 	// tailBytes is one sector, which a power loss does not tear.
@@ -301,12 +301,21 @@ func (v *inventory) replaceFile(name string, encode func(fileID string) []byte) 
 	return durable.SyncDirectory(v.fileSystem, v.directory)
 }
 
-func (v *inventory) hasCopyMarker() (bool, error) {
-	_, err := v.fileSystem.Stat(v.getPath(CopyMarkerName))
+func (v *inventory) readCopyMarker() (isCopy bool, state CopyState, _ error) {
+	info, err := v.fileSystem.Stat(v.getPath(CopyMarkerName))
 	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
+		return false, state, nil
 	}
-	return err == nil, err
+	if err == nil && info.Size() > 0 {
+		err = v.readRecord(CopyMarkerName, &state)
+	}
+	return true, state, err
+}
+
+func (v *inventory) writeCopyMarker(state CopyState) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.replaceFile(CopyMarkerName, func(string) []byte { return encodeRecord(state) })
 }
 
 func (v *inventory) removeCopyMarker() error {

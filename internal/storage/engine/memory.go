@@ -23,8 +23,12 @@ type Image struct {
 	tree   *tree
 	frames []memoryFrame
 	// IsCopy is the value of Engine.IsCopy for an engine that starts from the image.
-	IsCopy bool
+	IsCopy    bool
+	copyState CopyState
 }
+
+// MarkCopied makes the image that of a new copy of the disk.
+func (i *Image) MarkCopied() { i.IsCopy, i.copyState = true, CopyState{} }
 
 // Memory is a deterministic Engine with injectable faults. It blocks only through its host.
 type Memory struct {
@@ -43,6 +47,7 @@ type Memory struct {
 	syncDelay              time.Duration
 	isStalled              bool
 	isCopy, isCopyAccepted bool
+	copyState              CopyState
 	writeError             error
 }
 
@@ -56,7 +61,9 @@ func NewMemory(h host.Host, image *Image) *Memory {
 		durable, frames = image.tree.Copy(), slices.Clone(image.frames)
 	}
 	m := &Memory{host: h, current: durable.Copy(), durable: durable, isCopy: image != nil && image.IsCopy}
-	m.log = memoryLog{engine: m, frames: frames}
+	if m.log = (memoryLog{engine: m, frames: frames}); m.isCopy {
+		m.copyState = image.copyState
+	}
 	if len(frames) > 0 {
 		m.log.segment = frames[len(frames)-1].segment + 1
 	}
@@ -101,7 +108,7 @@ func (m *Memory) FailWrites(err error) {
 func (m *Memory) GetImage() *Image {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &Image{tree: m.current.Copy(), frames: slices.Clone(m.log.frames), IsCopy: m.isCopy && !m.isCopyAccepted}
+	return &Image{tree: m.current.Copy(), frames: slices.Clone(m.log.frames), IsCopy: m.isCopy && !m.isCopyAccepted, copyState: m.copyState}
 }
 
 // Crash closes the engine and returns what a power loss leaves: the synced batches and a random
@@ -120,11 +127,28 @@ func (m *Memory) Crash() *Image {
 	if m.log.unsynced != nil && m.host.Uint64()&1 == 1 {
 		frames = append(frames, *m.log.unsynced)
 	}
-	return &Image{tree: contents, frames: frames, IsCopy: m.isCopy && !m.isCopyAccepted}
+	return &Image{tree: contents, frames: frames, IsCopy: m.isCopy && !m.isCopyAccepted, copyState: m.copyState}
 }
 
 // IsCopy implements Engine.
 func (m *Memory) IsCopy() bool { return m.isCopy }
+
+// GetCopyState implements Engine.
+func (m *Memory) GetCopyState() CopyState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.copyState
+}
+
+// SetCopyState implements Engine.
+func (m *Memory) SetCopyState(state CopyState) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.writeError == nil {
+		m.copyState = state
+	}
+	return m.writeError
+}
 
 // AcceptCopy implements Engine.
 func (m *Memory) AcceptCopy() error {

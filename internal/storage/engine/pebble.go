@@ -73,7 +73,7 @@ func (e *pebbleEngine) open(directory string, options PebbleOptions) (err error)
 	if err := e.inventory.verify(); err != nil {
 		return err
 	}
-	if e.isCopy, err = e.inventory.hasCopyMarker(); err != nil {
+	if e.isCopy, e.copyState, err = e.inventory.readCopyMarker(); err != nil {
 		return err
 	}
 	if err := e.inventory.start(); err != nil {
@@ -153,6 +153,7 @@ type pebbleEngine struct {
 	log              *fileLog
 	inventory        *inventory
 	isCopy           bool
+	copyState        CopyState
 	stagingDirectory string
 	collector        *pebbleCollector
 	closers          []func() error // in the order of opening
@@ -173,6 +174,10 @@ func (e *pebbleEngine) closeFiles() (err error) {
 func (e *pebbleEngine) IsCopy() bool { return e.isCopy }
 
 func (e *pebbleEngine) AcceptCopy() error { return e.inventory.removeCopyMarker() }
+
+func (e *pebbleEngine) GetCopyState() CopyState { return e.copyState }
+
+func (e *pebbleEngine) SetCopyState(state CopyState) error { return e.inventory.writeCopyMarker(state) }
 
 func (e *pebbleEngine) GetLog() Log { return e.log }
 

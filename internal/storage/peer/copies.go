@@ -30,6 +30,22 @@ func (t *Table) CheckCopy() error {
 // resumes from the time of the other copies, as it would if that of p were as recent.
 func (t *Table) IsDiscardedCopy(p *Peer) bool { return t.isClusterCopy.Load() && p.isOutdated.Load() }
 
+// HasVerifiedCopy reports whether p has verified the disk in this run, or in an earlier one before it discarded its own.
+func (t *Table) HasVerifiedCopy(p *Peer) bool { return p.HasVerifiedDisk() || t.IsDiscardedCopy(p) }
+
+// GetCopyState returns what the next run on this copy has to know.
+func (t *Table) GetCopyState() engine.CopyState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := engine.CopyState{IsClusterCopy: t.isClusterCopy.Load()}
+	for _, p := range t.all {
+		if t.IsDiscardedCopy(p) {
+			state.DiscardedStoreIDs = append(state.DiscardedStoreIDs, p.StoreID)
+		}
+	}
+	return state
+}
+
 func (t *Table) isUnusedCopy() bool {
 	return t.config.IsCopy && (!t.IsDiskVerified() || t.config.Identity.getDurable().SyncCount == 1)
 }
@@ -37,7 +53,7 @@ func (t *Table) isUnusedCopy() bool {
 func (t *Table) updateCopyVerification() {
 	mayBeInService := func(p *Peer) bool { return t.isInService(p) || t.info.FindStore(p.StoreID) == nil }
 	if t.outdatedError == nil && !slices.ContainsFunc(t.listMissingWitnesses(), mayBeInService) {
-		t.isClusterCopy.Store(!slices.ContainsFunc(t.all, func(p *Peer) bool { return p.HasVerifiedDisk() && !p.isCopy }))
+		t.isClusterCopy.CompareAndSwap(false, !slices.ContainsFunc(t.all, func(p *Peer) bool { return p.HasVerifiedDisk() && !p.isCopy }))
 		t.isDiskVerified.Store(true)
 	}
 }
@@ -56,7 +72,7 @@ func (t *Table) listMissingWitnesses() (missing []*Peer) {
 		}
 	}
 	for _, p := range t.all {
-		if !p.HasVerifiedDisk() && (t.isInService(p) || p.useCount.Load() > 0) {
+		if !t.HasVerifiedCopy(p) && (t.isInService(p) || p.useCount.Load() > 0) {
 			missing = append(missing, p)
 		}
 	}

@@ -36,7 +36,7 @@ type Peer struct {
 
 	hasJointConsensus atomic.Bool
 	hasVerifiedDisk   atomic.Bool
-	isOutdated        atomic.Bool // its current boot has sent wire.PeerBatch.IsOutdated
+	isOutdated        atomic.Bool // its last known boot has sent wire.PeerBatch.IsOutdated
 
 	// Table.mutex guards the fields below.
 	heard *heardPosition

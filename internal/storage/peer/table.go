@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	IsReceiving func(address string) bool
 	// IsCopy means that the store runs on a copy of its files, so that the wait at startup has no timeout.
 	IsCopy bool
+	// CopyState is the result of Table.GetCopyState in the last run on that copy.
+	CopyState engine.CopyState
 }
 
 // Table holds the stores that this one has talked to. It is safe for concurrent use.
@@ -72,6 +75,10 @@ func NewTable(config Config, info *wire.ClusterInfo) *Table {
 		if store.Id != config.Identity.GetStoreID() && store.State != wire.StoreRecord_REPLACED {
 			t.getPeer(store.Id).usedUntilTick = retentionTicks
 		}
+	}
+	t.isClusterCopy.Store(config.CopyState.IsClusterCopy)
+	for _, storeID := range config.CopyState.DiscardedStoreIDs {
+		t.getPeer(storeID).isOutdated.Store(true)
 	}
 	return t
 }

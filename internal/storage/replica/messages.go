@@ -196,6 +196,9 @@ func (r *Replica) toWireMessage(message *raftpb.Message) *wire.RaftMessage {
 		position := r.getLogPosition()
 		converted.LogTerm, converted.Index = position.term, position.index
 	}
+	if message.GetType() == raftpb.MsgPreVote || message.GetType() == raftpb.MsgVote { // nor this
+		converted.Commit = r.getCoveredGeneration()
+	}
 	for _, entry := range message.Entries {
 		converted.Entries = append(converted.Entries, &wire.LogEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data})
 	}

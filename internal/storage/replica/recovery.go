@@ -13,6 +13,9 @@ import (
 // crashed forgets what it heard last. Until such a replica has caught up with a leader, it therefore helps to elect only a
 // candidate whose log is as recent as that of every voter. That includes a replaced or decommissioned voter, which may be
 // the only other one that has those entries.
+//
+// A replica that has missed a change of membership may list voters that no longer exist. A candidate with a later descriptor
+// therefore reports when it has made that check itself, which is then as good as the replica's own with that descriptor.
 
 // logPosition identifies the last entry of a log.
 type logPosition struct {
@@ -42,8 +45,8 @@ func (r *Replica) admitDuringRecovery(message *wire.RaftMessage) bool {
 	case raftpb.MsgPreVoteResp:
 		return message.Reject || r.coversEveryVoter(r.getLogPosition())
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		isAdmitted := r.coversEveryVoter(position)
-		if !isAdmitted && messageType == raftpb.MsgPreVote { // a candidate that is recovering too needs the position in the answer
+		isAdmitted := message.Commit > r.State.Region.Generation || r.coversEveryVoter(position) // see getCoveredGeneration
+		if !isAdmitted && messageType == raftpb.MsgPreVote {                                     // a candidate that is recovering too needs the position in the answer
 			r.send(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), To: &message.From, Term: new(r.Term), Reject: new(true)})
 			r.requestLogPositions()
 		}
@@ -51,6 +54,15 @@ func (r *Replica) admitDuringRecovery(message *wire.RaftMessage) bool {
 	default:
 		return true
 	}
+}
+
+// getCoveredGeneration returns the generation of the descriptor if the local log is as recent as that of each of its voters, and
+// otherwise 0.
+func (r *Replica) getCoveredGeneration() uint64 {
+	if r.isRecovering && r.isVerifiedByVoters() && r.coversEveryVoter(r.getLogPosition()) {
+		return r.State.Region.Generation
+	}
+	return 0
 }
 
 // requestLogPositions sends a pre-vote to each voter whose position is unknown. A replica that has not applied its own promotion
@@ -67,8 +79,8 @@ func (r *Replica) requestLogPositions() {
 // isVerifiedByVoters reports whether every quorum has another voter whose store has verified the copy. Otherwise the
 // replica could follow a leader that such a quorum has deposed.
 func (r *Replica) isVerifiedByVoters() bool {
-	return r.countVoters(func(m *member) bool { return m.peer != nil && !m.peer.HasVerifiedDisk() }) == 0 ||
-		r.hasQuorum(func(m *member) bool { return m.peer != nil && m.peer.HasVerifiedDisk() })
+	return r.countVoters(func(m *member) bool { return m.peer != nil && !r.Peers.HasVerifiedCopy(m.peer) }) == 0 ||
+		r.hasQuorum(func(m *member) bool { return m.peer != nil && r.Peers.HasVerifiedCopy(m.peer) })
 }
 
 func (r *Replica) coversEveryVoter(position logPosition) bool {
