@@ -16,6 +16,6 @@ A store stays readable by 9c81c87, which leaves the inventory outdated. Pebble w
 A 4 KiB append to the write-ahead log, for which commits wait, took 0.6 to 1.0 ms instead of 0.7 to 0.9 ms.
 A file whose damage would have been harmless, such as a flushed log, also stops the node.
 
-**Still open.** A store that an earlier release ran last has no inventory to check (`TestKnownIssueDamagedStoreWithoutAnInventoryOpens`).
+A store that an earlier release ran last has no inventory; see [bug-store-without-inventory.md](bug-store-without-inventory.md).
 
 **Tests.** `TestStoreWithADamagedFileIsRefusedOrComplete`, and for the other direction `TestStoreOpensAfterAPowerLossAtEveryPoint`.
