@@ -10,4 +10,5 @@
 - **Cost:** Without Web Locks, such an id is up to an hour old at its first attempt, so it can be retried for 23 to 24 hours. If a
   short `--request-retention` or a restored backup refuses it, the client takes a new id, at one more round trip for each
   mutation. If another client has claimed it too, or the storage is full, the mutation ends with `outcome_unknown` instead.
-- **Test:** claims.test.ts, "with a full storage" and "an expired derived id".
+- **Later:** The initial id of bug-full-storage-reload-loses-queue.md replaced these ids.
+- **Test:** claims.test.ts, "with a full storage".

@@ -7,6 +7,7 @@
   of the last user replaced it, a navigation interrupted the cancellation, and another tab's lock hid the queue from it.
 - **Fix:** The session keeps every presumed user until it gets that user's token, and each page repeats the cancellation. It also
   stores a key that makes every later restore fail those mutations, which needs no lock.
-- **Still open:** A tab that restored the mutation before the sign-in, and then gets the first user's token without a reload, sends it.
+  A tab that had restored the mutation before the sign-in still sent it, since only the decoding of a record looked for that key. Now
+  every restore checks all queued mutations, and a restore precedes the first send on each connection.
 - **Cost:** One permanent key for each such tab and presumed user, and one write and one restore for each later page of that tab.
-- **Test:** storage.test.ts, the five tests after `startPresumingTab`. The last shows the open case and is expected to fail.
+- **Test:** storage.test.ts, the five tests after `startPresumingTab`.

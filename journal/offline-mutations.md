@@ -70,3 +70,24 @@ Request records are keyed by identity, so a retry as another user would run agai
 its mutations in memory would lose them in the very case that the storage is for, so they are stored for the last user. The
 remaining risk: that user left without `setAuth(undefined)`, the next one never got a token in this browser and made
 mutations anyway, and the page closed. bug-wrong-user.md has the later fix.
+
+## Invariants, and the initial request id
+
+Several patches to the queue caused new bugs, so its invariants were written down and are checked by queue-simulation.test.ts:
+
+1. A record is removed only when its mutation has an outcome.
+2. A mutation is sent only when storage tells every other client its request id.
+3. An id is replaced only if storage shows that it was never sent.
+4. One client's mutations commit in order, and as the user who made them.
+
+The earlier design broke the first on a full storage, and kept the third through hourly derived ids, their replacement after a
+refusal, and a guess at the retention. The simulation found lost mutations in it under a full storage and under a short retention.
+
+| Change | Reason |
+|---|---|
+| A record has an initial id, and an "unused" marker beside it | Deleting the marker publishes the id without a write |
+| A probe asks whether an old id would expire | A mutation that asks for itself is in doubt if the refusal is lost |
+| Without locks, a record is written once, and its creator uses claims too | A rewrite just after a clearing would restore the record without the claims of others |
+
+Always sending the initial id would need no agreement at all, but a mutation that waited a day could then never run. The simulation
+found one bug in the new design: the collection of old claims took a marker whose record was about to be written.

@@ -82,3 +82,12 @@ got a result at the first commit's timestamp instead, which is correct and in ti
 takes 1 ms of virtual time, so its label covers both commits: 0 of 2,400. The assertion is the same, and it still fails if a group ignores the age of a commit.
 
 Checked independently: neither member is late by itself, the second commit is still a second younger than the first, and the assertion is unchanged. It is as strict.
+
+## The mutation queue with initial request ids
+
+| Test | Replacement |
+|---|---|
+| "with Web Locks and a full storage, the mutations after the oldest survive a reload" | "mutations sent from a full storage survive a reload" requires that of all, with and without locks, and compares their ids |
+| "an expired derived id is replaced", and two tests of "old derived ids are sent one at a time" | No expired id is sent any more: "a first attempt has an old request id only if an hour is left" |
+| "a mutation is never sent while its record lacks the request id" | It required the record's removal. It now requires the id in the record, and no "unused" marker |
+| "a mutation whose connection closes during the write of its request id" | A day passes before the reconnect, since a young id may now be used again |

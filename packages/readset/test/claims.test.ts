@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import type * as ClientPackage from "readset/client";
+import { getRequestTimeMs } from "../src/client/protocol";
 import { makeErrorLine, makeReplyLine, startMockServer } from "./support/mock-server";
 import { loadPackageCopy } from "./support/package-copy";
 import { MemoryStorage } from "./support/storage";
@@ -14,13 +15,14 @@ const HOUR_MS = 3600_000;
 /** Each client has its own copy of the package, and so its own locks. It is offline until `connect` is called. */
 async function startMachine(t: TestContext) {
   const [server, storage] = [await startMockServer(t), new MemoryStorage()];
+  const outcomes: string[] = [];
   async function startProcess(clockOffsetMs = 0) {
     const { ReadsetClient } = loadPackageCopy(clockOffsetMs);
     const client = new ReadsetClient({
       urls: server.url,
       storage,
       getToken: () => "token",
-      onRestoredOutcome: () => undefined,
+      onRestoredOutcome: (_mutation, outcome) => outcomes.push("code" in outcome ? String(outcome.code) : "committed"),
     });
     t.after(() => client.close());
     const connection = await server.accept();
@@ -33,7 +35,7 @@ async function startMachine(t: TestContext) {
     await connection.send({ type: "authenticated" });
     return connection;
   }
-  return { storage, startProcess, acceptReconnect };
+  return { storage, outcomes, startProcess, acceptReconnect };
 }
 
 function advanceClock(t: TestContext, offsetMs: number): void {
@@ -52,7 +54,7 @@ for (const seed of [1, 2, 3]) {
     const creator = await startProcess();
     for (const functionName of functionNames) creator.client.mutate(functionName).catch(() => undefined);
     await waitForStored(creator.client, functionNames.length);
-    // With these clocks, each process derives another request id.
+    // With these clocks, each process proposes another request id.
     const processes = [creator, await startProcess(HOUR_MS), await startProcess(2 * HOUR_MS)];
     for (const { client } of processes) await waitForStored(client, functionNames.length);
     let randomState = seed;
@@ -70,7 +72,7 @@ for (const seed of [1, 2, 3]) {
 }
 
 test("a process gets the reply to a mutation that another has finished, whose claim lasts a day", async (t) => {
-  const { storage, startProcess } = await startMachine(t);
+  const { storage, outcomes, startProcess } = await startMachine(t);
   const creator = await startProcess();
   const reply = creator.client.mutate("m:a");
   await waitForStored(creator.client, 1);
@@ -87,11 +89,11 @@ test("a process gets the reply to a mutation that another has finished, whose cl
   const repeated = await creator.connection.receive();
   assert.deepEqual([repeated["requestId"], bystander.connection.unreadLines], [line["requestId"], []]);
   await creator.connection.send(makeReplyLine(repeated.id, 7));
-  assert.equal((await reply).timestamp, 7);
+  assert.deepEqual([(await reply).timestamp, outcomes], [7, ["committed"]]);
 
   advanceClock(t, 25 * HOUR_MS);
   await startProcess();
-  await waitUntil(() => [...storage.items.keys()].every((key) => key.includes("last-user")));
+  await waitUntil(() => [...storage.items.keys()].every((key) => /last-user|reserve/.test(key)));
 });
 
 test("an abort is certain unless another process has sent the mutation", async (t) => {
@@ -158,7 +160,28 @@ test("known issue, expected to fail: a cleared storage ends a mutation that has 
   assert.throws(() => assert.equal(connection.unreadLines.length, 1));
 });
 
-test("known issue, expected to fail: a cleared storage drops a restored mutation", async (t) => {
+for (const isCleared of [false, true]) {
+  test(`a restored mutation whose record is gone is reported unless its creator finished it (isCleared: ${isCleared})`, async (t) => {
+    const { storage, outcomes, startProcess } = await startMachine(t);
+    const creator = await startProcess();
+    creator.client.mutate("m:a").catch(() => undefined);
+    await waitForStored(creator.client, 1);
+    const { client, connection, connect } = await startProcess();
+    await waitForStored(client, 1);
+    if (isCleared) {
+      storage.items.clear();
+    } else {
+      await creator.connect();
+      await creator.connection.send(makeReplyLine((await creator.connection.receive()).id));
+      await waitUntil(() => storage.listRecords().length === 0);
+    }
+    await connect();
+    await waitUntil(() => client.getPendingMutations().length === 0);
+    assert.deepEqual([outcomes, connection.unreadLines], [isCleared ? ["outcome_unknown"] : [], []]);
+  });
+}
+
+test("known issue, expected to fail: a cleared storage ends a restored mutation", async (t) => {
   const { storage, startProcess } = await startMachine(t);
   const creator = await startProcess();
   creator.client.mutate("m:a").catch(() => undefined);
@@ -172,26 +195,17 @@ test("known issue, expected to fail: a cleared storage drops a restored mutation
   assert.throws(() => assert.equal(connection.unreadLines.length, 1));
 });
 
-for (const isSentElsewhere of [false, true]) {
-  test(`an expired derived id is replaced only if no other process sent it (isSentElsewhere: ${isSentElsewhere})`, async (t) => {
-    const { startProcess } = await startMachine(t);
-    const { client, connection, connect } = await startProcess();
-    const rejection = assert.rejects(client.mutate("m:a"), { code: "outcome_unknown" });
-    await waitForStored(client, 1);
-    await connect();
-    const first = await connection.receive();
-    if (isSentElsewhere) {
-      const other = await startProcess();
-      await other.connect();
-      await other.connection.receive();
-    }
-    await connection.send(makeErrorLine(first.id, "request_expired"));
-    const second = await connection.receive();
-    assert.equal(second["requestId"] === first["requestId"], isSentElsewhere);
-    await connection.send(makeErrorLine(second.id, "request_expired"));
-    await rejection;
-  });
-}
+test("known issue, expected to fail: another process sends a stored mutation before an earlier one in memory", async (t) => {
+  const { storage, startProcess } = await startMachine(t);
+  const creator = await startProcess();
+  storage.beforeWrite = (value) => (value?.includes("m:a") ? Promise.reject(new Error("quota exceeded")) : undefined);
+  for (const functionName of ["m:a", "m:b"]) creator.client.mutate(functionName).catch(() => undefined);
+  await waitForStored(creator.client, 1);
+  const { connection, connect } = await startProcess();
+  await connect();
+  const line = await connection.receive();
+  assert.throws(() => assert.notEqual(line["function"], "m:b"));
+});
 
 for (const isRestored of [false, true]) {
   test(`with a full storage, a mutation survives a disconnect before its first attempt (isRestored: ${isRestored})`, async (t) => {
@@ -234,40 +248,35 @@ test("the expired request id of a recreated record is not replaced", async (t) =
   await rejection;
 });
 
-/** Connects a client whose three mutations have waited for half an hour, and receives the first attempt. */
-async function startOldQueue(t: TestContext) {
-  const { startProcess, acceptReconnect } = await startMachine(t);
-  const { client, connection, connect } = await startProcess();
-  for (const functionName of ["m:a", "m:b", "m:c"]) client.mutate(functionName).catch(() => undefined);
-  await waitForStored(client, 3);
+/** Returns a client whose three mutations have waited for half an hour, and whose server has `retentionMs`. */
+async function startOldQueue(t: TestContext, retentionMs: number) {
+  const machine = await startMachine(t);
+  const creator = await machine.startProcess();
+  for (const functionName of ["m:a", "m:b", "m:c"]) creator.client.mutate(functionName).catch(() => undefined);
+  await waitForStored(creator.client, 3);
   advanceClock(t, HOUR_MS / 2);
-  await connect();
-  return { client, connection, acceptReconnect, firstLine: await connection.receive() };
+  creator.connection.retentionMs = retentionMs;
+  return { ...machine, ...creator };
 }
 
-test("old derived ids are sent one at a time until the server has accepted one", async (t) => {
-  const { client, connection, firstLine } = await startOldQueue(t);
-  assert.equal(client.getPendingMutations()[1]!.requestId, undefined);
-  await connection.send(makeReplyLine(firstLine.id, 7));
-  const functionNames = (await connection.receiveMany(2)).map((line) => line["function"]);
-  assert.deepEqual(functionNames, ["m:b", "m:c"]);
-});
+for (const retentionMs of [HOUR_MS / 6, HOUR_MS, 24 * HOUR_MS]) {
+  test(`a first attempt has an old request id only if an hour is left to retry it (retentionMs: ${retentionMs})`, async (t) => {
+    const { connection, connect } = await startOldQueue(t, retentionMs);
+    await connect();
+    const lines = await connection.receiveMany(3);
+    assert.deepEqual(
+      lines.map((line) => [line["function"], Date.now() - getRequestTimeMs(String(line["requestId"])) >= HOUR_MS / 2]),
+      ["m:a", "m:b", "m:c"].map((functionName) => [functionName, retentionMs > HOUR_MS]),
+    );
+  });
+}
 
-test("old derived ids are still sent one at a time after an expired one was replaced", async (t) => {
-  const { client, connection, firstLine } = await startOldQueue(t);
-  await connection.send(makeErrorLine(firstLine.id, "request_expired"));
-  await connection.send(makeReplyLine((await connection.receive()).id, 7));
-  assert.equal((await connection.receive())["function"], "m:b");
-  assert.equal(client.getPendingMutations().at(-1)!.requestId, undefined);
-});
-
-test("known issue, expected to fail: a disconnect ends a mutation whose derived id had already expired", async (t) => {
-  const { client, connection, acceptReconnect } = await startOldQueue(t);
-  connection.socket.terminate();
-  const nextConnection = await acceptReconnect();
-  await nextConnection.send(makeErrorLine((await nextConnection.receive()).id, "request_expired"));
-  await nextConnection.receive();
-  assert.throws(() => assert.equal(client.getPendingMutations()[0]?.functionName, "m:a"));
+test("under a short retention, a mutation that another process may have sent before a clearing is not sent", async (t) => {
+  const { storage, client, connection, connect } = await startOldQueue(t, HOUR_MS);
+  storage.items.clear();
+  await connect();
+  await waitUntil(() => connection.unreadLines.length > 0 || client.getPendingMutations().length === 0);
+  assert.deepEqual(connection.unreadLines, []);
 });
 
 test("an optimistic update is not applied to a result that arrives before its stored mutation is sent", async (t) => {

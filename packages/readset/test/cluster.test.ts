@@ -6,6 +6,8 @@ import type { ResultOf } from "readset/client";
 import { api } from "./api";
 import { startTestApp, type Cluster } from "./support/cluster";
 import { createClient } from "./support/mock-server";
+import { loadPackageCopy } from "./support/package-copy";
+import { startProxy } from "./support/proxy";
 import { MemoryStorage } from "./support/storage";
 import { waitUntil } from "./support/wait";
 
@@ -147,6 +149,20 @@ test("stored mutations take effect once and in order while their client crashes 
   const { client } = startClient();
   await client.mutate(api.logs.append, { id: "crashes", entry: expected.push(expected.length) - 1 });
   assert.deepEqual([(await client.query(api.logs.read, { id: "crashes" })).value, errors], [expected, []]);
+});
+
+test("a server's answer to the probe lets a full storage send a mutation under its initial request id", async (t) => {
+  const [storage, proxy] = [new MemoryStorage(), await startProxy(cluster.urls[0]!)];
+  t.after(() => proxy.close());
+  proxy.setDown(true);
+  const earlierClient = new (loadPackageCopy(-12 * 3600_000).ReadsetClient)({ urls: proxy.url, storage });
+  earlierClient.mutate(api.logs.append, { id: "full", entry: 1 }).catch(() => undefined);
+  await waitUntil(() => earlierClient.getPendingMutations()[0]!.isStored).finally(() => earlierClient.close());
+  storage.refuseGrowth();
+  proxy.setDown(false);
+  const client = createClient(t, { urls: proxy.url, storage });
+  await client.mutate(api.logs.append, { id: "full", entry: 2 });
+  assert.deepEqual((await client.query(api.logs.read, { id: "full" })).value, [1, 2]);
 });
 
 test("mutations take effect once and in order while one server is paused and another is killed", async (t) => {

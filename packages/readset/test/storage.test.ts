@@ -2,12 +2,14 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { ReadsetClient, type ClientOptions } from "readset/client";
+import { getRequestTimeMs } from "../src/client/protocol";
 import { makeToken } from "./support/cluster";
 import {
   createClient,
   makeErrorLine,
   makeReplyLine,
   startMockServer,
+  type Line,
   type MockConnection,
 } from "./support/mock-server";
 import { loadPackageCopy } from "./support/package-copy";
@@ -344,12 +346,12 @@ test("presumed mutations that were locked during another user's sign-in fail at 
   assert.equal(await waitUntil(() => outcomes[0]), "m:ofBen unauthenticated");
 });
 
-test("known issue, expected to fail: a tab that restored a presumed mutation misses another user's sign-in", async (t) => {
-  const { source, lockHolder } = await signInWithLockedQueue(t);
+test("a tab that has restored a presumed mutation fails it after another user's sign-in in its tab", async (t) => {
+  const { source, outcomes, lockHolder } = await signInWithLockedQueue(t);
   await storeMutations(lockHolder.client, "m:ofAda");
   source.token = ada;
-  const [, second] = await receiveFunctionNames(await lockHolder.connect(), 2);
-  assert.throws(() => assert.equal(second, "m:ofAda"));
+  assert.deepEqual(await receiveFunctionNames(await lockHolder.connect(), 2), ["m:a", "m:ofAda"]);
+  assert.deepEqual(outcomes, ["m:ofBen unauthenticated"]);
 });
 
 /** Provides a secure context whose Web Locks are always free, which suffices for one client at a time. */
@@ -364,38 +366,62 @@ function mockWebLocks(t: TestContext): void {
   }
 }
 
-test("with Web Locks and a full storage, the mutations after the oldest survive a reload and run in order", async (t) => {
-  mockWebLocks(t);
-  const { storage, startClient } = await startDevice(t);
-  const first = await startClient();
-  await storeMutations(first.client, "m:a", "m:b", "m:c");
-  storage.beforeWrite = (value) => {
-    if (value !== undefined) throw new Error("quota exceeded");
-  };
-  await (await first.connect()).receive();
-  first.client.close();
-  assert.equal(storage.listRecords().length, 2);
-  const connection = await (await startClient()).connect();
-  for (const functionName of ["m:b", "m:c"]) {
-    const line = await connection.receive();
-    assert.equal(line["function"], functionName);
-    assert.ok(storage.listRecords().every((record) => !record.includes(functionName)));
-    await connection.send(makeReplyLine(line.id));
-  }
-});
+function advanceClock(t: TestContext, offsetMs: number): void {
+  const getRealTime = Date.now;
+  t.mock.method(Date, "now", () => getRealTime() + offsetMs);
+}
 
-test("known issue, expected to fail: on a full storage, a reload loses the mutations that await an answer", async (t) => {
-  const { storage, startClient } = await startDevice(t);
-  const first = await startClient();
+/** Returns a device on which "m:a" and "m:b" have been stored for `waitMs`, and their client, which is still offline. */
+async function startWaitingQueue(t: TestContext, hasWebLocks: boolean, waitMs: number) {
+  if (hasWebLocks) mockWebLocks(t);
+  const device = await startDevice(t);
+  const first = await device.startClient();
   await storeMutations(first.client, "m:a", "m:b");
-  storage.beforeWrite = (value) =>
-    value === undefined ? Promise.resolve() : Promise.reject(new Error("quota exceeded"));
-  await (await first.connect()).receive();
-  first.client.close();
-  storage.beforeWrite = () => Promise.resolve();
-  const { client } = await startClient();
-  await storeMutations(client, "m:c");
-  assert.throws(() => assert.deepEqual(listPending(client), ["m:a", "m:b", "m:c"]));
+  advanceClock(t, waitMs);
+  return { ...device, first };
+}
+
+for (const hasWebLocks of [true, false]) {
+  for (const waitMs of [0, DAY_MS / 2]) {
+    test(`mutations sent from a full storage survive a reload (hasWebLocks: ${hasWebLocks}, waitMs: ${waitMs})`, async (t) => {
+      const { storage, first, startClient } = await startWaitingQueue(t, hasWebLocks, waitMs);
+      storage.refuseGrowth();
+      const describeLine = (line: Line) => [line["function"], line["requestId"]];
+      const attempts = (await (await first.connect()).receiveMany(2)).map(describeLine);
+      first.client.close();
+      storage.beforeWrite = () => undefined;
+      advanceClock(t, 2 * DAY_MS);
+      const { client, connect } = await startClient();
+      await waitUntil(() => listPending(client).length === 2);
+      assert.ok(client.getPendingMutations().every(({ status }) => status === "sent"));
+      assert.deepEqual((await (await connect()).receiveMany(2)).map(describeLine), attempts);
+    });
+  }
+
+  test(`a queue that has filled the storage drains after two days (hasWebLocks: ${hasWebLocks})`, async (t) => {
+    const { storage, first } = await startWaitingQueue(t, hasWebLocks, 2 * DAY_MS);
+    const getUsedLength = () => JSON.stringify([...storage.items]).length;
+    const quota = getUsedLength();
+    storage.beforeWrite = (value) => {
+      if (value !== undefined && getUsedLength() + value.length > quota) throw new Error("quota exceeded");
+    };
+    const connection = await first.connect();
+    for (const functionName of ["m:a", "m:b"]) {
+      const line = await connection.receive();
+      assert.equal(line["function"], functionName);
+      assert.ok(Date.now() - getRequestTimeMs(String(line["requestId"])) < DAY_MS);
+      await connection.send(makeReplyLine(line.id));
+    }
+  });
+}
+
+test("known issue, expected to fail: a mutation that has waited a day stays in a storage that takes no write", async (t) => {
+  const { storage, first } = await startWaitingQueue(t, true, DAY_MS);
+  storage.refuseGrowth();
+  const { unreadLines } = await first.connect();
+  await waitUntil(() => unreadLines.length > 0 || listPending(first.client).length === 0);
+  assert.equal(storage.listRecords().length, 2);
+  assert.throws(() => assert.equal(unreadLines[0]?.["function"], "m:a"));
 });
 
 test("known issue, expected to fail: without a sign-out or a token, the next person counts as the last user", async (t) => {
@@ -436,10 +462,10 @@ test("an unconfirmed mutation that its creator has sent is reported elsewhere as
   assert.equal(await waitUntil(() => outcomes[0]), "m:b outcome_unknown");
 });
 
-/** Returns the first function that a client sends if its storage holds "m:a", and its first two listings await `openStorage`. */
+/** Returns the first function that a client sends if its storage holds "m:a", and its listings await `openStorage`. */
 async function receiveFirstAfterOpen(t: TestContext, openStorage: () => Promise<void>): Promise<unknown> {
   const { storage, startClient } = await startUsedDevice(t);
-  t.mock.method(storage, "getAllKeys", () => openStorage().then(() => [...storage.items.keys()]), { times: 2 });
+  t.mock.method(storage, "getAllKeys", () => openStorage().then(() => [...storage.items.keys()]));
   const { client, connect } = await startClient();
   client.mutate("m:b").catch(() => undefined);
   return (await receiveFunctionNames(await connect(), 1))[0];
@@ -450,7 +476,13 @@ test("the stored queue is sent first if the storage takes 6 s to open", async (t
   assert.equal(await receiveFirstAfterOpen(t, () => (opened ??= setTimeout(6000))), "m:a");
 });
 
-test("known issue, expected to fail: a new mutation overtakes a stored queue that cannot be read", async (t) => {
+test("the stored queue is sent first if the storage is unreadable for its first three listings", async (t) => {
+  let listingCount = 0;
+  const openStorage = () => (++listingCount <= 3 ? Promise.reject(new Error("disk failure")) : Promise.resolve());
+  assert.equal(await receiveFirstAfterOpen(t, openStorage), "m:a");
+});
+
+test("known issue, expected to fail: a new mutation overtakes a stored queue that stays unreadable", async (t) => {
   const functionName = await receiveFirstAfterOpen(t, () => Promise.reject(new Error("disk failure")));
   assert.throws(() => assert.equal(functionName, "m:a"));
 });
@@ -529,7 +561,7 @@ test("an abort rejects once the record is gone, or with outcome_unknown if it st
   }
 });
 
-test("a full storage is reported, and a mutation is never sent while its record lacks the request id", async (t) => {
+test("a full storage is reported, and a mutation is never sent while the storage says that it was not", async (t) => {
   const { server, storage, startClient } = await startDevice(t);
   const { client, connect } = await startClient();
   await storeMutations(client, "m:stored");
@@ -540,13 +572,16 @@ test("a full storage is reported, and a mutation is never sent while its record 
   await connection.send({ type: "heartbeat" });
   assert.deepEqual([connection.unreadLines, client.getPendingMutations()[1]?.isStored], [[], false]);
 
-  storage.beforeWrite = (value) => (value === undefined ? undefined : Promise.reject(new Error("quota exceeded")));
+  storage.refuseGrowth();
   connection.socket.terminate();
   const next = await server.accept();
   await next.receive();
   await next.send({ type: "authenticated" });
   const lines = await next.receiveMany(2);
-  assert.deepEqual([lines[0]!["function"], storage.listRecords()], ["m:stored", []]);
+  const requestId = String(lines[0]!["requestId"]);
+  assert.equal(lines[0]!["function"], "m:stored");
+  assert.ok(storage.listRecords()[0]!.includes(requestId));
+  assert.ok([...storage.items.keys()].every((key) => !key.endsWith(`/unused/${requestId}`)));
   assert.match(client.getConnectionState().storageError!.message, /quota exceeded/);
 });
 
@@ -561,6 +596,7 @@ test("a mutation whose connection closes during the write of its request id gets
   await waitUntil(() => client.getConnectionState().status === "connecting");
   finishWrites();
   await waitUntil(() => storage.listRecords()[0]?.includes('"mayBeSent":false'));
+  advanceClock(t, DAY_MS);
   assert.notEqual((await (await connect()).receive())["requestId"], unusedId);
 });
 
@@ -627,6 +663,6 @@ test("format version 1 is restored, and a damaged record is reported and kept", 
   storage.items.set(`${queue}/1799377200001`, '{"call":');
   const client = createClient(t, { urls: "http://127.0.0.1:1", storage });
   const { functionName, args, queuedAt } = await waitUntil(() => client.getPendingMutations()[0]);
-  assert.deepEqual([functionName, args, queuedAt, storage.items.size], ["m:a", { n: 1 }, 5, 2]);
+  assert.deepEqual([functionName, args, queuedAt, storage.listRecords().length], ["m:a", { n: 1 }, 5, 2]);
   assert.match(client.getConnectionState().storageError!.message, /decode the record .*1799377200001/);
 });

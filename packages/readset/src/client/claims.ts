@@ -1,49 +1,42 @@
 import { v7 as createUuidV7 } from "uuid";
 import { KEY_PREFIX } from "./cluster-storage.js";
-import { hashText } from "./protocol.js";
+import { getRequestTimeMs, hashText } from "./protocol.js";
 import type { MutationStorage } from "./storage.js";
 
 const CLAIM_PREFIX = `${KEY_PREFIX}/claim/`;
 /** The servers refuse an older request id. */
 const CLAIM_RETENTION_MS = 24 * 3600_000;
-/** How long a record keeps one derived request id, and so the maximum age of that id at its first attempt. */
-const REQUEST_ID_PERIOD_MS = 3600_000;
+/** An "unused" marker precedes its record, and the page may be suspended between the two writes. */
+const LONE_MARKER_RETENTION_MS = 30 * CLAIM_RETENTION_MS;
+const DERIVED_ID_PERIOD_MS = 1000;
 
-const MARKERS = ["cancelled", "confirmed"] as const;
-/** No client may start to send a "cancelled" record. The `unconfirmedSessionId` of a "confirmed" one does not apply. */
+const MARKERS = ["cancelled", "confirmed", "unused"] as const;
+/**
+ * No client may start to send a "cancelled" record. The `unconfirmedSessionId` of a "confirmed" one does not apply.
+ * An "unused" request id has not been sent without a claim.
+ */
 export type Marker = (typeof MARKERS)[number];
 
 /** What the storage holds about a record, apart from this client's own claim. */
 export interface RecordClaims {
   readonly requestIds: string[];
   readonly markers: Marker[];
+  /** The ids of the "unused" markers. */
+  readonly unusedIds: string[];
 }
 
-/** Returns the start of the period that contains `timeMs`. Periods start at `queuedAt`. */
-export function getDerivedIdTime(queuedAt: number, timeMs: number): number {
-  return queuedAt + Math.floor((timeMs - queuedAt) / REQUEST_ID_PERIOD_MS) * REQUEST_ID_PERIOD_MS;
-}
-
-/** Returns the request id that every client proposes for a record at `timeMs`. */
-export function deriveRequestId(recordKey: string, queuedAt: number, timeMs: number): string {
-  const msecs = getDerivedIdTime(queuedAt, timeMs);
+/** Returns a current request id, which is equal in clients that propose one for a record at the same moment. */
+export function deriveRequestId(recordKey: string): string {
+  const msecs = Math.ceil(Date.now() / DERIVED_ID_PERIOD_MS) * DERIVED_ID_PERIOD_MS;
   const random = Uint8Array.from(hashText(recordKey).match(/../g)!, (digits) => parseInt(digits, 16));
   return createUuidV7({ msecs, random });
 }
 
-/**
- * Lets clients that share a storage, but no lock, agree on the request id of a record.
- *
- * A client publishes an id, then reads those of the others, and sends only if none differs. Of two clients, at least one
- * thus sees the id of the other. The client that made a record publishes in the record, and any other in a claim, so each
- * key has one writer. A claim outlives its record, so that the client that made the record can still ask for the reply.
- *
- * A full storage takes no claim, and a cleared one loses them. Clients then still agree through `deriveRequestId`.
- */
+/** The keys that clients add beside a record. See `OutboxEntry`. */
 export class ClaimTable {
   #lastListing: Promise<unknown> = Promise.resolve();
   /** A listing that has not started yet. */
-  #nextListing: Promise<Map<string, RecordClaims>> | undefined;
+  #nextListing: Promise<{ allKeys: readonly string[]; claimsByRecord: Map<string, RecordClaims> }> | undefined;
 
   constructor(
     private readonly items: MutationStorage,
@@ -54,19 +47,25 @@ export class ClaimTable {
     return `${CLAIM_PREFIX}${hashText(recordKey)}/${this.queueId}/${requestId}`;
   }
 
+  getMarkerKey(recordKey: string, marker: Marker, requestId: string): string {
+    return `${CLAIM_PREFIX}${hashText(recordKey)}/${marker}/${requestId}`;
+  }
+
   /** A marker expires like a claim. */
-  writeMarker(recordKey: string, marker: Marker): Promise<void> {
-    return this.items.setItem(`${CLAIM_PREFIX}${hashText(recordKey)}/${marker}/${createUuidV7()}`, "{}");
+  writeMarker(recordKey: string, marker: Marker, requestId: string = createUuidV7()): Promise<void> {
+    return this.items.setItem(this.getMarkerKey(recordKey, marker, requestId), "{}");
   }
 
   /** Calls that arrive during a listing share the next one. */
-  async readClaims(recordKey: string): Promise<RecordClaims> {
+  async readClaims(recordKey: string): Promise<RecordClaims & { allKeys: readonly string[] }> {
     this.#nextListing ??= this.#lastListing.then(async () => {
       this.#nextListing = undefined;
-      return this.#groupClaims(await this.items.getAllKeys());
+      const allKeys = await this.items.getAllKeys();
+      return { allKeys, claimsByRecord: this.#groupClaims(allKeys) };
     });
     this.#lastListing = this.#nextListing.catch(() => undefined);
-    return (await this.#nextListing).get(hashText(recordKey)) ?? createEmptyClaims();
+    const { allKeys, claimsByRecord } = await this.#nextListing;
+    return { ...(claimsByRecord.get(hashText(recordKey)) ?? createEmptyClaims()), allKeys };
   }
 
   /** Returns the claims that `allKeys` has for each of `recordKeys`. */
@@ -75,13 +74,20 @@ export class ClaimTable {
     return recordKeys.map((key) => claimsByRecord.get(hashText(key)) ?? createEmptyClaims());
   }
 
-  /** Removes the claims whose record is gone and whose id has expired. */
+  /** Removes the claims and markers of each record that is gone, once all of their ids have expired. */
   async removeExpired(allKeys: readonly string[]): Promise<void> {
-    const expired = parseClaims(allKeys).filter(({ requestId }) => getAgeMs(requestId) > CLAIM_RETENTION_MS);
-    if (expired.length === 0) return;
-    const recordHashes = new Set(allKeys.map(hashText));
-    const unused = expired.filter(({ recordHash }) => !recordHashes.has(recordHash));
-    await Promise.all(unused.map(({ key }) => this.items.removeItem(key)));
+    const claims = parseClaims(allKeys);
+    const claimedHashes = new Set(
+      claims.flatMap(({ queueId, recordHash }) => (queueId === "unused" ? [] : recordHash)),
+    );
+    const liveClaims = claims.filter(({ recordHash, requestId }) => {
+      const retentionMs = claimedHashes.has(recordHash) ? CLAIM_RETENTION_MS : LONE_MARKER_RETENTION_MS;
+      return Date.now() - getRequestTimeMs(requestId) <= retentionMs;
+    });
+    if (liveClaims.length === claims.length) return;
+    const usedHashes = new Set([...allKeys.map(hashText), ...liveClaims.map(({ recordHash }) => recordHash)]);
+    const expired = claims.filter(({ recordHash }) => !usedHashes.has(recordHash));
+    await Promise.all(expired.map(({ key }) => this.items.removeItem(key)));
   }
 
   #groupClaims(allKeys: readonly string[]): Map<string, RecordClaims> {
@@ -90,7 +96,8 @@ export class ClaimTable {
       const claims = claimsByRecord.get(recordHash) ?? createEmptyClaims();
       claimsByRecord.set(recordHash, claims);
       const marker = MARKERS.find((name) => name === queueId);
-      if (marker) claims.markers.push(marker);
+      if (marker === "unused") claims.unusedIds.push(requestId);
+      else if (marker) claims.markers.push(marker);
       else if (queueId !== this.queueId) claims.requestIds.push(requestId);
     }
     return claimsByRecord;
@@ -98,7 +105,7 @@ export class ClaimTable {
 }
 
 function createEmptyClaims(): RecordClaims {
-  return { requestIds: [], markers: [] };
+  return { requestIds: [], markers: [], unusedIds: [] };
 }
 
 function parseClaims(allKeys: readonly string[]): Record<"key" | "recordHash" | "queueId" | "requestId", string>[] {
@@ -108,9 +115,4 @@ function parseClaims(allKeys: readonly string[]): Record<"key" | "recordHash" | 
       const [recordHash = "", queueId = "", requestId = ""] = key.slice(CLAIM_PREFIX.length).split("/");
       return { key, recordHash, queueId, requestId };
     });
-}
-
-/** A UUIDv7 starts with its time, as 12 hexadecimal digits. */
-export function getAgeMs(requestId: string): number {
-  return Date.now() - parseInt(requestId.replace("-", "").slice(0, 12), 16);
 }

@@ -13,7 +13,7 @@ import {
   type PaginatedState,
   type PaginatedSubscription,
 } from "./pagination.js";
-import { checkRequestId, copyCalls, type Call } from "./protocol.js";
+import { checkRequestId, copyCalls, createRequestId, type Call } from "./protocol.js";
 import { QueryRunner } from "./queries.js";
 import { SubscriptionRegistry } from "./registry.js";
 import { ServerList } from "./servers.js";
@@ -215,7 +215,13 @@ export class ReadsetClient {
       const isRepeated = requestId !== undefined && this.#mutations.hasRequestId(requestId);
       const layer = optimisticUpdate && !isRepeated ? new OptimisticLayer(optimisticUpdate) : undefined;
       this.#mutations.add({
-        record: { call, queuedAt: Date.now(), mayBeSent: false, ...(requestId && { requestId }) },
+        record: {
+          call,
+          queuedAt: Date.now(),
+          requestId: requestId ?? createRequestId(),
+          isRequestIdGenerated: requestId === undefined,
+          mayBeSent: false,
+        },
         identity: this.#identity,
         signal,
         onPossibleCommit: () => layer && this.#registry.pinLayer(layer),

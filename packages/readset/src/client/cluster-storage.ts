@@ -2,8 +2,9 @@
 //
 //   readset/1/USER/SERVERS/QUEUE/POSITION   a MutationRecord as JSON
 //   readset/1/last-user/SERVERS             the USER who was last signed in
-//   readset/1/claim/RECORD/QUEUE/REQUEST    a claim (see ClaimTable), in which RECORD is the hash of a record's key
+//   readset/1/claim/RECORD/QUEUE/REQUEST    a claim (see OutboxEntry), in which RECORD is the hash of a record's key
 //   readset/1/claim/RECORD/MARKER/UUID      a Marker, with a UUIDv7 for its age
+//   readset/1/reserve/UUID                  padding, which makes room for a request id in a full storage
 //   readset/1/contradicted/USER/SESSION     the Session presumed USER, but its first token was another user's
 //   readset/1/session/SERVERS               a Session as JSON, in the tab's sessionStorage
 

@@ -1,24 +1,21 @@
 import { getBackoffMs } from "./backoff.js";
-import { getAgeMs, getDerivedIdTime } from "./claims.js";
 import type { ClusterStorage } from "./cluster-storage.js";
 import type { Connection } from "./connection.js";
 import { createIdentityChangeError, ReadsetError, toError } from "./errors.js";
-import { OutboxEntry, type MutationRecord } from "./outbox-entry.js";
+import { OutboxEntry, type MutationRecord, type SaveContext } from "./outbox-entry.js";
 import { Outbox } from "./outbox.js";
-import { createRequestId, decodeError, type AddressedLine } from "./protocol.js";
+import { createDatedRequestId, createRequestId, decodeError, type AddressedLine } from "./protocol.js";
 import { getUserKey, isSameUser, type Identity } from "./token.js";
 import type { PendingMutation, Reply } from "./types.js";
 
 /** Bound what is sent ahead of the oldest answer, and so what a lost connection leaves in doubt. */
 const MAX_WINDOW_COUNT = 256;
 const MAX_WINDOW_LENGTH = 1024 * 1024;
-/** The age of a request id that the servers are assumed to accept, until they have accepted an older one. */
-const ASSUMED_RETENTION_MS = 15_000;
-/** Covers the time between an answer and the preparation of the next window. */
-const ID_AGE_TOLERANCE_MS = 1000;
+/** No app has this function. A call of it has no effect, and gets `request_expired` if ids of its time have expired. */
+const PROBE_FUNCTION = "#requestIdProbe";
 /** How often the queue looks for the mutations of closed tabs, and repeats writes that failed. */
 const STORAGE_INTERVAL_MS = 10_000;
-/** A stored mutation whose request id cannot be stored blocks the queue for this many retries. */
+/** A stored queue that cannot be read, or a request id that cannot be stored, blocks the queue for this many retries. */
 const MAX_STORAGE_RETRY_COUNT = 5;
 const STORAGE_RETRY_MS = 1000;
 
@@ -69,8 +66,11 @@ export class MutationQueue {
   #sequence = 0;
   /** Of retryable errors since the last answer. While there are some, only the oldest mutation is sent. */
   #failureCount = 0;
-  /** The greatest age of a request id that is expected to be accepted on this connection. */
-  #acceptedIdAgeMs = ASSUMED_RETENTION_MS;
+  /** What probes have recently shown. See `SaveContext`. */
+  #minAcceptedTimeMs = Infinity;
+  #maxExpiredTimeMs = -Infinity;
+  /** The call of `PROBE_FUNCTION` that is in flight. */
+  #probe: { id: number; timeMs: number } | undefined;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
 
   #outbox: Outbox | undefined;
@@ -129,6 +129,7 @@ export class MutationQueue {
     if (this.storage && this.#outbox?.identityKey !== userKey) {
       this.#outbox?.close();
       this.#outbox = new Outbox(this.storage, userKey);
+      this.#storageRetryCount = 0;
       this.#restore();
     }
     this.#resolveUnconfirmed();
@@ -153,9 +154,8 @@ export class MutationQueue {
   }
 
   handleConnect(): void {
-    this.#acceptedIdAgeMs = ASSUMED_RETENTION_MS;
     // Without exclusive locks, another client may send a stored mutation first.
-    for (const mutation of this.#mutations) if (mutation.entry?.outbox.claims) mutation.onPossibleCommit?.();
+    for (const mutation of this.#mutations) if (mutation.entry?.outbox.isShared) mutation.onPossibleCommit?.();
     this.#synchronizeStorage();
     this.#sendWindow();
   }
@@ -163,6 +163,7 @@ export class MutationQueue {
   handleDisconnect(): void {
     for (const mutation of this.#inFlight.values()) mutation.isInDoubt = true;
     this.#inFlight.clear();
+    this.#probe = undefined;
     // The request id of a mutation that was not sent after all would expire while the client is offline.
     for (const mutation of this.#mutations) {
       if (!mutation.isAttempted) this.#withdrawRequestId(mutation);
@@ -170,25 +171,15 @@ export class MutationQueue {
   }
 
   handleLine(line: AddressedLine): void {
+    if (line.id === this.#probe?.id) return this.#handleProbeAnswer(line, this.#probe.timeMs);
     const mutation = this.#inFlight.get(line.id);
     if (!mutation || (line.type !== "reply" && line.type !== "error")) return;
     this.#inFlight.delete(line.id);
-    const isExpired = line.type === "error" && line.error.code === "request_expired";
     if (line.type === "error" && line.error.retryable && line.timestamp === undefined) {
       mutation.isInDoubt ||= line.error.code === "outcome_unknown";
       if (line.error.code !== "sequence_aborted" || this.#failureCount === 0) this.#backOff(line.error.retryAfterMs);
-    } else if (isExpired && !mutation.isInDoubt && mutation.entry?.discardDerivedId()) {
-      // A derived id is older than its first attempt, so a short retention or a restored backup may refuse it.
-      mutation.isAttempted = false;
-      this.#withdrawRequestId(mutation);
-      this.#backOff(undefined);
     } else {
       this.#failureCount = 0;
-      // A repeated attempt may get its stored outcome even if its id has expired.
-      if (line.timestamp !== undefined && !mutation.isInDoubt) {
-        const idAgeMs = getAgeMs(mutation.record.requestId!) + ID_AGE_TOLERANCE_MS;
-        if (idAgeMs > this.#acceptedIdAgeMs) this.#acceptedIdAgeMs = idAgeMs;
-      }
       if (line.type === "reply") this.#finish(mutation, { value: line.value, timestamp: line.timestamp });
       else if (line.timestamp !== undefined) this.#finish(mutation, decodeError(line.error));
       else this.#cancel(mutation, decodeError(line.error));
@@ -234,6 +225,7 @@ export class MutationQueue {
   #sendWindow(): void {
     if (!this.connection.isConnected || this.#restoreCount > 0 || this.#retryTimer) return;
     if (this.#failureCount > 0 && this.#inFlight.size > 0) return;
+    if (this.#outbox?.hasRestored === false && this.#scheduleStorageRetry()) return;
     let windowLength = 0;
     let isBlocked = false;
     for (const mutation of this.#mutations.slice(0, this.#failureCount > 0 ? 1 : MAX_WINDOW_COUNT)) {
@@ -242,20 +234,21 @@ export class MutationQueue {
       windowLength += mutation.length;
       if (this.#inFlight.has(mutation.id)) continue;
       if (!mutation.record.mayBeSent) {
-        // An expired id cannot be replaced once a disconnect has left its attempt in doubt, so only one is risked.
-        if (mutation !== this.#mutations[0] && this.#mayDeriveExpiredId(mutation)) return;
-        // An id expires by its own age, so it is created now and not when the mutation was queued.
-        const requestId = mutation.record.requestId ?? createRequestId();
+        // An id expires by its own age, so the first attempt gets a new one.
+        const callerId = getCallerId(mutation.record);
+        const requestId = callerId ?? createRequestId();
         mutation.unsentRecord = mutation.record;
-        mutation.record = { ...mutation.record, requestId, mayBeSent: true };
+        mutation.record = { ...mutation.record, requestId, isRequestIdGenerated: !callerId, mayBeSent: true };
         this.#save(mutation);
+        this.listener.handleChange();
       }
       const { entry } = mutation;
-      if (entry?.needsFirstSave || (entry?.isRemovalDeferred && mutation === this.#mutations[0])) this.#save(mutation);
+      if (entry?.needsSave(this.#getSaveContext(mutation))) this.#save(mutation);
       isBlocked ||= entry?.isWriting === true;
       if (isBlocked) continue;
       if (entry) {
-        if (entry.isRemovalDeferred) return;
+        if (entry.uncheckedTimeMs !== undefined) return this.#sendProbe(entry.uncheckedTimeMs);
+        if (entry.isDeferred) return;
         if (!entry.sendableId) return this.#handleUnsendable(mutation, entry);
         if (entry.record) this.#storageRetryCount = 0;
         if (entry.sendableId !== mutation.record.requestId) {
@@ -267,31 +260,53 @@ export class MutationQueue {
     }
   }
 
-  #mayDeriveExpiredId({ entry, record }: QueuedMutation): boolean {
-    if (!entry?.outbox.claims || record.requestId !== undefined) return false;
-    const timeMs = Date.now();
-    return timeMs - getDerivedIdTime(record.queuedAt, timeMs) > this.#acceptedIdAgeMs;
+  #getSaveContext(mutation: QueuedMutation): SaveContext {
+    const isOldest = mutation === this.#mutations[0];
+    return { isOldest, minAcceptedTimeMs: this.#minAcceptedTimeMs, maxExpiredTimeMs: this.#maxExpiredTimeMs };
+  }
+
+  /** Asks whether ids of `timeMs` have expired. The mutation itself cannot ask: a lost refusal would leave it in doubt. */
+  #sendProbe(timeMs: number): void {
+    if (this.#probe) return;
+    const [id, requestId] = [this.allocateId(), createDatedRequestId(timeMs)];
+    this.#probe = { id, timeMs };
+    this.connection.send({ type: "mutation", id, function: PROBE_FUNCTION, args: {}, requestId });
+  }
+
+  #handleProbeAnswer(line: AddressedLine, timeMs: number): void {
+    this.#probe = undefined;
+    const error = line.type === "error" ? line.error : undefined;
+    if (error?.retryable) return this.#backOff(error.retryAfterMs);
+    if (error?.code === "request_expired") this.#maxExpiredTimeMs = timeMs;
+    else this.#minAcceptedTimeMs = timeMs;
+    this.#sendWindow();
   }
 
   /** Handles a mutation that would run twice if it were sent, since another client may use another request id. */
   #handleUnsendable(mutation: QueuedMutation, entry: OutboxEntry): void {
-    if (entry.isRemovedElsewhere && entry.record && !mutation.onSettled) {
-      this.#remove(mutation); // the other client has reported its outcome
-    } else if (entry.isRemovedElsewhere) {
+    if (entry.removalCause === "finished" && !mutation.onSettled) {
+      this.#remove(mutation);
+    } else if (entry.removalCause) {
       const cause = new Error("its record was removed from the storage, and another client may have sent it");
       this.#settle(mutation, createUnknownOutcome(mutation, "may have committed", cause));
-    } else if (this.#storageRetryCount >= MAX_STORAGE_RETRY_COUNT) {
+    } else if (this.#scheduleStorageRetry()) {
+      return;
+    } else {
       const cause = new Error("its request id could not be stored");
       this.#settle(mutation, createUnknownOutcome(mutation, "is left for the next client of its user", cause));
-    } else {
-      this.#storageRetryTimer ??= setTimeout(() => {
-        this.#storageRetryTimer = undefined;
-        this.#storageRetryCount++;
-        this.#repeatFailedWrites();
-      }, STORAGE_RETRY_MS);
-      return;
     }
     queueMicrotask(() => this.#sendWindow());
+  }
+
+  /** Returns false if the retries are used up. */
+  #scheduleStorageRetry(): boolean {
+    if (this.#storageRetryCount >= MAX_STORAGE_RETRY_COUNT) return false;
+    this.#storageRetryTimer ??= setTimeout(() => {
+      this.#storageRetryTimer = undefined;
+      this.#storageRetryCount++;
+      this.#synchronizeStorage();
+    }, STORAGE_RETRY_MS);
+    return true;
   }
 
   #send(mutation: QueuedMutation): void {
@@ -385,32 +400,37 @@ export class MutationQueue {
     const { key, isUnconfirmed, sessionId } = mutation.identity;
     if (isUnconfirmed) mutation.record = { ...mutation.record, unconfirmedSessionId: sessionId! };
     else if (key === undefined) mutation.record = { ...mutation.record, presumedSessionId: sessionId! };
-    if (outbox.claims && this.connection.isConnected) mutation.onPossibleCommit?.();
+    if (outbox.isShared && this.connection.isConnected) mutation.onPossibleCommit?.();
     mutation.entry ??= new OutboxEntry(outbox);
-    void mutation.entry.save(mutation.record, mutation === this.#mutations[0]).then(() => {
+    void mutation.entry.save(mutation.record, this.#getSaveContext(mutation)).then(() => {
       this.listener.handleChange();
       this.#sendWindow();
     });
   }
 
-  /** Once there is a token, the unconfirmed mutations of its session are its user's. Those of other sessions fail. */
+  /**
+   * Once there is a token, the unconfirmed mutations of its session are its user's. Those of other sessions fail, as do
+   * those of a session whose first token was another user's.
+   */
   #resolveUnconfirmed(): void {
     const identity = this.#identity;
     if (identity.key === undefined) return;
-    for (const mutation of [...this.#mutations]) {
+    for (const mutation of this.#mutations.filter((mutation) => isSameUser(mutation.identity, identity))) {
+      if (this.#outbox?.isContradicted(mutation.record.presumedSessionId)) {
+        this.#cancel(mutation, createUnknownUserError(mutation));
+        continue;
+      }
       const { unconfirmedSessionId, ...record } = mutation.record;
-      if (unconfirmedSessionId === undefined || !isSameUser(mutation.identity, identity)) continue;
+      if (unconfirmedSessionId === undefined) continue;
       if (unconfirmedSessionId === identity.sessionId) this.#save(Object.assign(mutation, { record, identity }));
       else this.#cancel(mutation, createUnknownUserError(mutation));
     }
   }
 
-  #repeatFailedWrites(): void {
-    for (const mutation of this.#mutations) if (mutation.entry?.hasSaveFailed) this.#save(mutation);
-  }
-
   #synchronizeStorage(): void {
-    this.#repeatFailedWrites();
+    this.#minAcceptedTimeMs = Infinity;
+    this.#maxExpiredTimeMs = -Infinity;
+    for (const mutation of this.#mutations) if (mutation.entry?.hasSaveFailed) this.#save(mutation);
     // While offline, the mutations of a tab that reloads are left for its next page, which shows them and keeps order.
     if (this.connection.isConnected) this.#restore();
   }
@@ -422,6 +442,7 @@ export class MutationQueue {
     void outbox.restore().then((entries) => {
       this.#restoreCount--;
       if (outbox === this.#outbox && entries.length > 0) this.#insertRestored(entries, { key: outbox.identityKey });
+      if (outbox === this.#outbox) this.#resolveUnconfirmed();
       this.#sendWindow();
     });
   }
@@ -432,9 +453,12 @@ export class MutationQueue {
     const getRank = ({ isAttempted, entry }: QueuedMutation) =>
       isAttempted ? 0 : (entry?.position ?? Number.MAX_SAFE_INTEGER);
     this.#mutations = [...this.#mutations, ...restored].sort((a, b) => getRank(a) - getRank(b));
-    this.#resolveUnconfirmed();
     this.listener.handleChange();
   }
+}
+
+function getCallerId({ requestId, isRequestIdGenerated }: MutationRecord): string | undefined {
+  return isRequestIdGenerated ? undefined : requestId;
 }
 
 /** Removes the record of `mutation`, and resolves to `cause` only if it is certain that no client has sent it. */
@@ -462,14 +486,15 @@ function describeMutation(mutation: QueuedMutation): PendingMutation {
   const { id, record, description: previous } = mutation;
   const status = mutation.isAttempted || mutation.isInDoubt ? "sent" : "queued";
   const isStored = mutation.entry?.record !== undefined;
-  if (previous?.status === status && previous.isStored === isStored && previous.requestId === record.requestId) {
+  const requestId = record.mayBeSent ? record.requestId : getCallerId(record);
+  if (previous?.status === status && previous.isStored === isStored && previous.requestId === requestId) {
     return previous;
   }
   return (mutation.description = {
     id,
     functionName: record.call.function,
     args: record.call.args as Record<string, unknown>,
-    requestId: record.requestId,
+    requestId,
     queuedAt: record.queuedAt,
     status,
     isStored,

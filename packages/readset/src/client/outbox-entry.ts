@@ -1,67 +1,117 @@
 import { getBackoffMs } from "./backoff.js";
-import { deriveRequestId, type ClaimTable } from "./claims.js";
+import { deriveRequestId, type RecordClaims } from "./claims.js";
 import type { Outbox } from "./outbox.js";
-import type { Call } from "./protocol.js";
+import { getRequestTimeMs, type Call } from "./protocol.js";
 import { StorageTimeoutError } from "./timed-storage.js";
 
 /** How often one `save` tries to agree on a request id with other clients. */
 const MAX_CLAIM_ATTEMPT_COUNT = 6;
+/** A request id of at most this age counts as new. */
+const MAX_NEW_ID_AGE_MS = 5000;
+/** An older initial id is sent only if the servers accept ids that are this much older, which leaves time for retries. */
+const MIN_RETRY_PERIOD_MS = 3600_000;
+/** Up to this age, all clients of a shared storage prefer the initial id, so that they agree even if it is cleared. */
+const INITIAL_ID_PERIOD_MS = 3600_000;
 
 export interface MutationRecord {
   call: Call;
   /** In milliseconds since the epoch. */
   queuedAt: number;
-  /** The caller's, or one that was generated when `mayBeSent` became true. */
+  /** Until `mayBeSent` is set, it is the initial id. Earlier releases then stored only the caller's. */
   requestId?: string;
-  /** Storage has this flag, or a claim, before the first attempt is sent. */
+  /** `requestId` is not the caller's, so the first attempt may use a newer one. */
+  isRequestIdGenerated?: boolean;
+  /** Storage has this flag or a claim, or lacks the "unused" marker, before the first attempt is sent. */
   mayBeSent: boolean;
+  /** It was stored with an "unused" marker for `requestId`. */
+  hasMarker?: boolean;
   /** The user is only presumed. The mutation runs if the `Session` with this id gets a token of that user. */
-  unconfirmedSessionId?: string;
+  unconfirmedSessionId?: string | undefined;
   /** The user is only presumed. The mutation runs unless the first token of the `Session` with this id is another user's. */
   presumedSessionId?: string;
 }
 
-interface SharedState {
-  storedRecord: MutationRecord | undefined;
-  /** The ids that other clients have published. */
-  requestIds: string[];
-  isCancelled: boolean;
+export interface SaveContext {
+  /** No mutation precedes this one in the queue. */
+  readonly isOldest: boolean;
+  /** The servers accept request ids from this time on. */
+  readonly minAcceptedTimeMs: number;
+  /** They refuse those up to this time. */
+  readonly maxExpiredTimeMs: number;
 }
 
-/** The key of one mutation. Its writes run in order, report their failures and do not reject. */
+interface SharedState extends RecordClaims {
+  readonly allKeys: readonly string[];
+  readonly storedRecord: MutationRecord | undefined;
+}
+
+/** A `SaveContext` does not tell whether the servers accept request ids of `timeMs`. */
+class UnknownExpiryError extends Error {
+  constructor(readonly timeMs: number) {
+    super();
+  }
+}
+
+/** Parses a stored record. The removal of its "unused" marker has the effect of setting `mayBeSent`. */
+export function decodeRecord(text: string, { markers, unusedIds }: RecordClaims): MutationRecord {
+  const record = JSON.parse(text) as MutationRecord;
+  if (typeof record.call.function !== "string") throw new TypeError("it names no function");
+  if (record.hasMarker && !unusedIds.includes(record.requestId!)) record.mayBeSent = true;
+  if (record.mayBeSent && typeof record.requestId !== "string") throw new TypeError("it has no requestId");
+  if (markers.includes("confirmed")) delete record.unconfirmedSessionId;
+  return record;
+}
+
+/**
+ * The key of one mutation. Its writes run in order, report their failures and do not reject.
+ *
+ * A record is removed only when its mutation has an outcome, and is sent only when storage tells every other client the
+ * request id. An id expires by its own age, so a client normally publishes a new one for the first attempt. A full
+ * storage takes no write, so a record is stored with an initial id, which the removal of a marker publishes.
+ *
+ * Under exclusive locks a client publishes an id by rewriting the record. A shared record is written once, and each
+ * client publishes in a claim of its own, then reads those of the others, and sends only if none differs. Of two clients,
+ * at least one thus sees the id of the other. The claim of a client that restored a record outlives it, so that the
+ * client that made the record can still ask for the reply.
+ */
 export class OutboxEntry {
   /** After `save` of a record with `mayBeSent`, the id to send it with. No other client will use another. */
   sendableId: string | undefined;
   /** Another client may have sent the mutation. */
   isClaimedElsewhere: boolean;
-  /** Another client may have finished or cancelled the mutation, and its request id is unknown. */
-  isRemovedElsewhere = false;
+  /** Set if the shared record is gone and cannot be sent. "finished" means that another client has its outcome. */
+  removalCause: "finished" | "unknown" | undefined;
 
   #key: string | undefined;
   #record: MutationRecord | undefined;
-  /** `#record`, and the records of later writes that timed out. */
+  /** `#record`, and the records of later writes that may have taken effect. */
   #possibleRecords: MutationRecord[];
-  /** Set if the client that made the record may still be writing it. This one then writes only claims. */
-  readonly #claims: ClaimTable | undefined;
+  /** The "unused" marker, if storage may have it. */
+  #markerKey: string | undefined;
   #claimKey: string | undefined;
-  /** The first record that other clients may have restored. */
-  #firstSharedRecord: MutationRecord | undefined;
-  #derivedIdStatus: "unused" | "sendable" | "expired" = "unused";
-  /** `sendableId` cannot be withdrawn. */
+  /** Another client may have sent `sendableId` and left no trace, so it cannot be withdrawn. */
   #isRequestIdPinned = false;
-  #lastSaveStatus: "none" | "saved" | "failed" | "deferred" = "none";
+  #lastSaveStatus: "none" | "saved" | "failed" | "deferred" | UnknownExpiryError = "none";
   #lastWrite: Promise<unknown> = Promise.resolve();
   #pendingWriteCount = 0;
 
   constructor(
     readonly outbox: Outbox,
-    restored?: { key: string; record: MutationRecord; isClaimed: boolean },
+    /** `reserveKey` was in storage together with the record, so its absence may mean that the storage was cleared. */
+    private readonly restored?: {
+      key: string;
+      record: MutationRecord;
+      isClaimed: boolean;
+      reserveKey: string | undefined;
+    },
   ) {
     this.#key = restored?.key;
     this.#record = restored?.record;
     this.#possibleRecords = restored ? [restored.record] : [];
-    this.#claims = restored && outbox.claims;
     this.isClaimedElsewhere = restored?.isClaimed ?? false;
+    if (restored?.record.hasMarker) {
+      this.#markerKey = outbox.claims.getMarkerKey(restored.key, "unused", restored.record.requestId!);
+    }
   }
 
   /** What storage holds. */
@@ -77,51 +127,45 @@ export class OutboxEntry {
     return this.isWriting || this.#possibleRecords.length > 0;
   }
 
-  /** It was restored, and has no `sendableId` until `save` is called. */
-  get needsFirstSave(): boolean {
-    return !this.isWriting && this.#lastSaveStatus === "none";
-  }
-
   get hasSaveFailed(): boolean {
     return !this.isWriting && this.#lastSaveStatus === "failed";
   }
 
-  /** Its request id could not be written and its record was kept. It needs a `save` with `isOldest`. */
-  get isRemovalDeferred(): boolean {
-    return !this.isWriting && this.#lastSaveStatus === "deferred";
+  /** Its request id could not be written. It needs a `save` with `isOldest`. */
+  get isDeferred(): boolean {
+    return this.#lastSaveStatus === "deferred";
+  }
+
+  /** If set, it needs a `save` whose context tells whether the servers accept request ids of this time. */
+  get uncheckedTimeMs(): number | undefined {
+    return this.#lastSaveStatus instanceof UnknownExpiryError ? this.#lastSaveStatus.timeMs : undefined;
   }
 
   get position(): number {
     return this.#key === undefined ? Number.MAX_SAFE_INTEGER : Number(this.#key.slice(this.#key.lastIndexOf("/") + 1));
   }
 
-  /** `isOldest` reports that no mutation precedes this one in the queue. */
-  save(record: MutationRecord, isOldest: boolean): Promise<void> {
-    return this.#enqueueWrite(async () => {
-      const { claims, storage } = this.outbox;
-      if (this.isRemovedElsewhere) return;
-      this.#lastSaveStatus = "failed";
-      if (!record.mayBeSent && !this.#isRequestIdPinned) this.sendableId = undefined;
-      try {
-        this.#firstSharedRecord ??= this.#possibleRecords[0];
-        const isShared = claims && this.#firstSharedRecord;
-        // Clients without exclusive locks would remove alternate records, and send them out of order.
-        const shouldDeferRemoval = !isOldest && !claims;
-        if (this.sendableId) await this.#publish({ ...record, requestId: this.sendableId, mayBeSent: true });
-        else if (isShared) await this.#saveShared(record, claims);
-        else if (await this.#publish(record, shouldDeferRemoval)) this.sendableId = record.requestId;
-      } catch (cause) {
-        this.#lastSaveStatus = "failed";
-        storage.reportFailure(`claim the mutation ${record.call.function}`, cause);
-      }
-    });
+  /** Reports whether a `save` with `context` can get further than the last one. A restored entry needs a first one. */
+  needsSave(context: SaveContext): boolean {
+    if (this.isWriting) return false;
+    if (this.uncheckedTimeMs !== undefined) return isTimeAccepted(this.uncheckedTimeMs, context) !== undefined;
+    return this.#lastSaveStatus === "none" || (this.isDeferred && context.isOldest);
   }
 
-  /** Returns whether `sendableId` is a derived id. If so, later saves propose the id of their record instead. */
-  discardDerivedId(): boolean {
-    if (this.#derivedIdStatus !== "sendable") return false;
-    this.#derivedIdStatus = "expired";
-    return true;
+  save(record: MutationRecord, context: SaveContext): Promise<void> {
+    return this.#enqueueWrite(async () => {
+      if (!record.mayBeSent && !this.#isRequestIdPinned) this.sendableId = undefined;
+      if (this.removalCause) return;
+      if (this.sendableId) record = { ...record, requestId: this.sendableId, mayBeSent: true };
+      this.#lastSaveStatus = "saved";
+      try {
+        if (this.outbox.isShared && this.#possibleRecords.length > 0) await this.#saveShared(record, context);
+        else await this.#saveExclusive(record, context);
+      } catch (cause) {
+        if (cause instanceof UnknownExpiryError) this.#lastSaveStatus = cause;
+        else this.#reportSaveFailure(record, cause);
+      }
+    });
   }
 
   remove(): Promise<void> {
@@ -131,14 +175,14 @@ export class OutboxEntry {
   /** Removes the record, and resolves to whether it is certain that no other client has sent it or will. */
   revoke(): Promise<boolean> {
     return this.#enqueueWrite(async () => {
-      const { claims, storage } = this.outbox;
-      if (this.#possibleRecords.length === 0) return !this.isClaimedElsewhere && !this.isRemovedElsewhere;
+      const { claims, isShared, storage } = this.outbox;
+      if (this.#possibleRecords.length === 0) return !this.isClaimedElsewhere && !this.removalCause;
       try {
         // A sender publishes its id and then reads the markers, so at least one of the two clients sees the other.
-        await claims?.writeMarker(this.#key!, "cancelled");
-        const wasStored = !claims || (await this.#readOtherClients(claims)).storedRecord !== undefined;
+        if (isShared) await claims.writeMarker(this.#key!, "cancelled");
+        const wasStored = !isShared || (await this.#readOtherClients()).storedRecord !== undefined;
         await this.#removeNow();
-        if (this.#claimKey) await storage.items.removeItem(this.#claimKey);
+        await this.#writeClaim(undefined);
         return wasStored && this.#possibleRecords.length === 0 && !this.isClaimedElsewhere;
       } catch (cause) {
         storage.reportFailure(`read the claims of the record ${this.#key}`, cause);
@@ -148,123 +192,180 @@ export class OutboxEntry {
     });
   }
 
-  /** Saves a record that other clients may have restored. See `ClaimTable`. */
-  async #saveShared(record: MutationRecord, claims: ClaimTable): Promise<void> {
-    const deriveId = (timeMs: number) => deriveRequestId(this.#key!, record.queuedAt, timeMs);
+  /** Saves a record that no other client can have restored. */
+  async #saveExclusive(record: MutationRecord, context: SaveContext): Promise<void> {
+    if (!record.mayBeSent || this.sendableId) return this.#writeRecord(record);
+    this.sendableId = await this.#publishRequestId(record, context, () => this.#writeRecord(record));
+  }
+
+  /** Saves a record that other clients may have restored. */
+  async #saveShared(record: MutationRecord, context: SaveContext): Promise<void> {
+    if (this.#possibleRecords[0]!.unconfirmedSessionId && !record.unconfirmedSessionId) {
+      await this.#writeConfirmation().catch((cause) => this.#reportSaveFailure(record, cause));
+    }
+    const needsRequestId = record.mayBeSent && !this.sendableId;
+    if (!record.mayBeSent) await this.#writeClaim(undefined);
+    if (this.#record && !needsRequestId) return;
     for (let attemptCount = 0; attemptCount < MAX_CLAIM_ATTEMPT_COUNT; attemptCount++) {
-      const derivedId = this.#derivedIdStatus === "expired" ? undefined : deriveId(Date.now());
-      const before = await this.#readOtherClients(claims);
-      // If the storage was cleared, a lost claim can only have had the id that this client proposes.
-      const hasSingleId = derivedId === deriveId(record.queuedAt) && !this.#firstSharedRecord!.mayBeSent;
-      const canRecreate = !this.#claims && (before.requestIds.length > 0 || hasSingleId);
-      if (before.isCancelled) await this.#removeNow();
-      this.isRemovedElsewhere = before.isCancelled || (!before.storedRecord && !canRecreate);
-      if (this.isRemovedElsewhere) return;
-      if (!before.storedRecord) this.#pinRequestId();
-      if (this.#claims && this.#record?.unconfirmedSessionId && !record.unconfirmedSessionId) {
-        await this.#writeConfirmation(claims);
-      }
-      if (!record.mayBeSent && !this.#isRequestIdPinned) return void (await this.#publish(record));
-      const unsentRecord = { ...(before.storedRecord ?? this.#firstSharedRecord!), mayBeSent: false };
-      const requestId = before.requestIds[0] ?? unsentRecord.requestId ?? derivedId ?? record.requestId!;
-      if (!(await this.#publish({ ...record, requestId, mayBeSent: true }))) return;
-      // A client that cannot write a claim proposes the id of the next period, and may have read before this write.
-      const isSuperseded = requestId === derivedId && derivedId !== deriveId(Date.now());
-      const after = await this.#readOtherClients(claims);
-      // The id of the client that made the record is removed with it.
-      if (after.isCancelled || (this.#claims && this.#record && !after.storedRecord)) continue;
-      if (!isSuperseded && after.requestIds.every((id) => id === requestId)) {
-        this.sendableId = requestId;
-        if (requestId === derivedId) this.#derivedIdStatus = "sendable";
-        return;
-      }
-      await this.#publish(unsentRecord);
-      await new Promise((resolve) => setTimeout(resolve, getBackoffMs(attemptCount)));
+      const before = await this.#readOtherClients();
+      const { storedRecord } = before;
+      if (!storedRecord || before.markers.includes("cancelled")) return this.#handleRemoval(record, before, context);
+      this.#possibleRecords = [(this.#record = storedRecord)];
+      if (!needsRequestId) return;
+      const proposedId = before.requestIds[0] ?? this.#proposeRequestId(storedRecord, context);
+      const writeClaim = () => this.#writeClaim(proposedId);
+      const requestId = storedRecord.mayBeSent
+        ? storedRecord.requestId
+        : await this.#publishRequestId({ ...record, requestId: proposedId }, context, writeClaim, before.requestIds);
+      if (requestId === undefined) return;
+      const after = await this.#readOtherClients();
+      const isRemoved = !after.storedRecord || after.markers.includes("cancelled");
+      if (!isRemoved && after.requestIds.every((id) => id === requestId)) return void (this.sendableId = requestId);
+      await this.#writeClaim(undefined);
+      if (!isRemoved) await new Promise((resolve) => setTimeout(resolve, getBackoffMs(attemptCount)));
     }
     throw new Error("other clients claim different request ids for it");
   }
 
-  /** Once the record is gone, another client may have sent the proposed request id without leaving a claim. */
-  #pinRequestId(): void {
-    this.#isRequestIdPinned = true;
-    this.isClaimedElsewhere = true;
+  #proposeRequestId(record: MutationRecord, context: SaveContext): string {
+    const isInitialIdPreferred = canUseStoredId(record, INITIAL_ID_PERIOD_MS, MIN_RETRY_PERIOD_MS, context);
+    return isInitialIdPreferred ? record.requestId! : deriveRequestId(this.#key!);
   }
 
-  async #writeConfirmation(claims: ClaimTable): Promise<void> {
-    try {
-      await claims.writeMarker(this.#key!, "confirmed");
-      delete this.#record!.unconfirmedSessionId;
-    } catch (cause) {
-      this.outbox.storage.reportFailure(`confirm the user of the record ${this.#key}`, cause);
+  /** Decides whether a shared record that is gone or cancelled can still be sent. */
+  async #handleRemoval(record: MutationRecord, state: SharedState, context: SaveContext): Promise<void> {
+    const isCancelled = state.markers.includes("cancelled");
+    const lastRecord = this.#possibleRecords[0]!;
+    const claimedIds = new Set(state.requestIds);
+    const hasMarker = state.unusedIds.includes(lastRecord.requestId!);
+    if (isCancelled) await this.#removeNow();
+    if (isCancelled || this.restored) {
+      // A client that restored the record must not send it, since a cleared storage hides a cancellation.
+      const isFinished = isCancelled || claimedIds.size > 0 || state.allKeys.includes(this.restored!.reserveKey!);
+      this.removalCause = isFinished ? "finished" : "unknown";
+    } else if (hasMarker && claimedIds.size === 1) {
+      if (record.mayBeSent) this.sendableId ??= state.requestIds[0];
+    } else if (hasMarker && claimedIds.size === 0 && !this.#record) {
+      this.#possibleRecords = []; // a write that timed out has failed
+      await this.#saveExclusive(record, context);
+    } else if (record.mayBeSent && !this.sendableId) {
+      // If the storage was cleared, the lost claims had the initial id only if every client has preferred that so far.
+      const marginMs = MIN_RETRY_PERIOD_MS + INITIAL_ID_PERIOD_MS;
+      if (!canUseStoredId(lastRecord, INITIAL_ID_PERIOD_MS, marginMs, context)) {
+        this.removalCause = "unknown";
+        return;
+      }
+      this.sendableId = lastRecord.requestId!;
+      this.#isRequestIdPinned = this.isClaimedElsewhere = true;
+      this.#record = undefined;
+      this.#possibleRecords = [];
+      await this.#writeRecord({ ...record, requestId: this.sendableId });
     }
-  }
-
-  async #readOtherClients(claims: ClaimTable): Promise<SharedState> {
-    const text = await this.outbox.storage.items.getItem(this.#key!);
-    const { requestIds: claimedIds, markers } = await claims.readClaims(this.#key!);
-    const storedRecord = typeof text === "string" ? (JSON.parse(text) as MutationRecord) : undefined;
-    const requestIds = this.#claims && storedRecord?.mayBeSent ? [...claimedIds, storedRecord.requestId!] : claimedIds;
-    this.isClaimedElsewhere ||= requestIds.length > 0;
-    return { storedRecord, requestIds, isCancelled: markers.includes("cancelled") };
   }
 
   /**
-   * Writes `record`, and returns whether a restore would find its request id or nothing. If the write fails, it removes
-   * a copy that a restore would send under a second id, unless `shouldDeferRemoval` is set and the write did not time out.
+   * Publishes the id of `record` with `write`, or else the id that storage already has, and returns that id. It returns
+   * undefined if the entry is deferred. `otherIds` are those that other clients have published.
    */
-  async #publish(record: MutationRecord, shouldDeferRemoval = false): Promise<boolean> {
-    const { storage } = this.outbox;
+  async #publishRequestId(
+    record: MutationRecord,
+    context: SaveContext,
+    write: () => Promise<void>,
+    otherIds: readonly string[] = [],
+  ): Promise<string | undefined> {
     try {
-      await (this.#claims ? this.#writeClaim(record, this.#claims) : this.#writeRecord(record));
+      await write();
+      return record.requestId;
     } catch (cause) {
-      storage.reportFailure(`store the mutation ${record.call.function}`, cause);
-      if (!record.mayBeSent) return false;
-      const hasSameId = ({ mayBeSent, requestId }: MutationRecord) => mayBeSent && requestId === record.requestId;
-      if (this.#possibleRecords.every(hasSameId)) return true;
-      if (shouldDeferRemoval && !(cause instanceof StorageTimeoutError)) {
-        this.#lastSaveStatus = "deferred";
-        return false;
-      }
-      await this.#removeNow();
-      const isRemoved = this.#possibleRecords.length === 0;
-      if (isRemoved && this.outbox.claims) this.#pinRequestId();
-      return isRemoved;
+      this.#reportSaveFailure(record, cause);
     }
-    this.#lastSaveStatus = "saved";
-    storage.reportError(undefined);
-    return record.mayBeSent;
+    const [storedRecord = record] = this.#possibleRecords;
+    const { requestId } = storedRecord;
+    const isSingleId = [...this.#possibleRecords.map((each) => each.requestId), ...otherIds].every(
+      (id) => id === requestId,
+    );
+    const isUsable = () => canUseStoredId(storedRecord, Infinity, MIN_RETRY_PERIOD_MS, context);
+    if (isSingleId && (requestId === record.requestId || isUsable())) {
+      if (this.#possibleRecords.every(({ mayBeSent }) => mayBeSent)) return requestId;
+      await this.#writeClaim(undefined);
+      await this.#removeMarker();
+      return requestId;
+    }
+    if (!context.isOldest) return void (this.#lastSaveStatus = "deferred");
+    await this.outbox.releaseReserve();
+    await write();
+    return record.requestId;
+  }
+
+  async #readOtherClients(): Promise<SharedState> {
+    const { claims, storage } = this.outbox;
+    // Claims are removed only after their record, so a listing that precedes a read of the record has them all.
+    let recordClaims = await claims.readClaims(this.#key!);
+    const text = await storage.items.getItem(this.#key!);
+    if (typeof text !== "string") recordClaims = await claims.readClaims(this.#key!);
+    const storedRecord = typeof text === "string" ? decodeRecord(text, recordClaims) : undefined;
+    const requestIds = [...(storedRecord?.mayBeSent ? [storedRecord.requestId!] : []), ...recordClaims.requestIds];
+    this.isClaimedElsewhere ||= requestIds.length > 0;
+    return { ...recordClaims, storedRecord, requestIds };
   }
 
   async #writeRecord(record: MutationRecord): Promise<void> {
-    this.#key ??= await this.outbox.allocateKey();
-    try {
-      await this.outbox.storage.items.setItem(this.#key, JSON.stringify(record));
-    } catch (cause) {
-      if (cause instanceof StorageTimeoutError) this.#possibleRecords.push(record);
-      throw cause;
-    }
+    const { claims, isShared, storage } = this.outbox;
+    const key = (this.#key ??= await this.outbox.allocateKey());
+    const mayBeSent = isShared ? this.#isRequestIdPinned : record.mayBeSent;
+    const hasMarker = !mayBeSent && record.requestId !== undefined;
+    if (hasMarker) this.#markerKey = claims.getMarkerKey(key, "unused", record.requestId!);
+    const companionWrites = Promise.all([
+      hasMarker && claims.writeMarker(key, "unused", record.requestId),
+      isShared && this.#writeClaim(hasMarker && record.mayBeSent ? record.requestId : undefined),
+    ]);
+    // Another client may restore a shared record at once. Otherwise one commit serves, as a page that unloads needs.
+    if (isShared) await companionWrites;
+    const recordWrite = storage.items.setItem(key, JSON.stringify({ ...record, mayBeSent, hasMarker }));
+    const [result] = await Promise.allSettled([recordWrite, companionWrites]);
+    if (result.status === "fulfilled") this.#possibleRecords = [record];
+    else if (result.reason instanceof StorageTimeoutError) this.#possibleRecords.push(record);
+    await Promise.all([recordWrite, companionWrites]);
     this.#record = record;
-    this.#possibleRecords = [record];
+    storage.reportError(undefined);
   }
 
-  /** A record without `mayBeSent` withdraws the claim. */
-  async #writeClaim(record: MutationRecord, claims: ClaimTable): Promise<void> {
-    const { items } = this.outbox.storage;
-    const claimKey = record.mayBeSent ? claims.getClaimKey(this.#key!, record.requestId!) : undefined;
-    if (this.#claimKey && this.#claimKey !== claimKey) await items.removeItem(this.#claimKey);
+  /** Replaces this client's claim, or with undefined withdraws it. */
+  async #writeClaim(requestId: string | undefined): Promise<void> {
+    const { claims, storage } = this.outbox;
+    const claimKey = requestId && claims.getClaimKey(this.#key!, requestId);
+    if (this.#claimKey && this.#claimKey !== claimKey) await storage.items.removeItem(this.#claimKey);
     this.#claimKey = claimKey;
-    if (claimKey) await items.setItem(claimKey, "{}");
+    if (!claimKey) return;
+    await storage.items.setItem(claimKey, "{}");
+    if (this.#record) storage.reportError(undefined);
+  }
+
+  async #writeConfirmation(): Promise<void> {
+    await this.outbox.claims.writeMarker(this.#key!, "confirmed");
+    this.#possibleRecords = this.#possibleRecords.map((record) => ({ ...record, unconfirmedSessionId: undefined }));
+  }
+
+  async #removeMarker(): Promise<void> {
+    if (this.#markerKey) await this.outbox.storage.items.removeItem(this.#markerKey);
+    this.#markerKey = undefined;
   }
 
   async #removeNow(): Promise<void> {
-    if (this.#possibleRecords.length === 0) return;
+    const { isShared, storage } = this.outbox;
     try {
-      await this.outbox.storage.items.removeItem(this.#key!);
+      if (this.#possibleRecords.length > 0) await storage.items.removeItem(this.#key!);
       this.#record = undefined;
       this.#possibleRecords = [];
+      if (!isShared || !this.restored) await Promise.all([this.#removeMarker(), this.#writeClaim(undefined)]);
     } catch (cause) {
-      this.outbox.storage.reportFailure(`remove the record ${this.#key}`, cause);
+      storage.reportFailure(`remove the record ${this.#key}`, cause);
     }
+  }
+
+  #reportSaveFailure(record: MutationRecord, cause: unknown): void {
+    this.#lastSaveStatus = "failed";
+    this.outbox.storage.reportFailure(`store the mutation ${record.call.function}`, cause);
   }
 
   #enqueueWrite<T>(write: () => Promise<T>): Promise<T> {
@@ -273,4 +374,21 @@ export class OutboxEntry {
     this.#lastWrite = result;
     return this.outbox.track(result);
   }
+}
+
+/** A generated id must be at most `maxAgeMs` old, and the servers must accept ids that are `marginMs` older still. */
+function canUseStoredId(record: MutationRecord, maxAgeMs: number, marginMs: number, context: SaveContext): boolean {
+  if (record.requestId === undefined || !record.isRequestIdGenerated) return record.requestId !== undefined;
+  const timeMs = getRequestTimeMs(record.requestId);
+  const ageMs = Date.now() - timeMs;
+  if (Math.abs(ageMs) <= MAX_NEW_ID_AGE_MS) return true;
+  if (ageMs < 0 || ageMs >= maxAgeMs) return false;
+  const isAccepted = isTimeAccepted(timeMs - marginMs, context);
+  if (isAccepted === undefined) throw new UnknownExpiryError(timeMs - marginMs);
+  return isAccepted;
+}
+
+function isTimeAccepted(timeMs: number, { minAcceptedTimeMs, maxExpiredTimeMs }: SaveContext): boolean | undefined {
+  if (timeMs <= maxExpiredTimeMs) return false;
+  return timeMs >= minAcceptedTimeMs ? true : undefined;
 }

@@ -3,7 +3,10 @@ import { ClaimTable, type RecordClaims } from "./claims.js";
 import { getContradictionKey, KEY_PREFIX, type ClusterStorage } from "./cluster-storage.js";
 import { toError } from "./errors.js";
 import { acquireFreeLocks, areLocksExclusive, type ReleaseLock } from "./locks.js";
-import { OutboxEntry, type MutationRecord } from "./outbox-entry.js";
+import { decodeRecord, OutboxEntry } from "./outbox-entry.js";
+
+const RESERVE_PREFIX = `${KEY_PREFIX}/reserve/`;
+const RESERVE_LENGTH = 8192;
 
 /** The outboxes of this process that are closed, but hold their locks until their writes are done. */
 const closingOutboxes = new Map<Outbox, Promise<unknown>>();
@@ -16,7 +19,11 @@ const closingOutboxes = new Map<Outbox, Promise<unknown>>();
  * reach other processes, the queue of a running client looks like an orphan too, and clients agree on ids through `claims`.
  */
 export class Outbox {
-  readonly claims: ClaimTable | undefined;
+  readonly claims: ClaimTable;
+  /** Other clients may restore the records of this one while it runs. */
+  readonly isShared = !areLocksExclusive();
+  /** A restore has succeeded, so the stored queue is known. */
+  hasRestored = false;
   readonly #userPrefix: string;
   readonly #queueName: string;
   readonly #locks = new Map<string, ReleaseLock>();
@@ -26,13 +33,15 @@ export class Outbox {
   #lastPosition = 0;
   #restoreError: Error | undefined;
   readonly #restoredKeys = new Set<string>();
+  /** Of the last restore. */
+  #allKeys: ReadonlySet<string> = new Set();
 
   constructor(
     readonly storage: ClusterStorage,
     readonly identityKey: string,
   ) {
     const queueId = createQueueId();
-    this.claims = areLocksExclusive() ? undefined : new ClaimTable(storage.items, queueId);
+    this.claims = new ClaimTable(storage.items, queueId);
     this.#userPrefix = `${KEY_PREFIX}/${identityKey || "anonymous"}/`;
     this.#queueName = `${this.#userPrefix}${storage.serverHashes.join()}/${queueId}`;
     this.#lastRestore = this.track(this.#lockOwnQueue());
@@ -44,6 +53,7 @@ export class Outbox {
       try {
         const orphans = await this.#readOrphans();
         this.#restoreError = undefined;
+        this.hasRestored = true;
         return orphans;
       } catch (cause) {
         this.#restoreError = toError(cause);
@@ -60,10 +70,21 @@ export class Outbox {
     await this.#lastRestore;
     if (!this.#locks.has(this.#queueName)) throw new Error("the queue could not be locked");
     // A record cannot be sent until its claims have been read.
-    if (this.claims && this.#restoreError) throw this.#restoreError;
+    if (this.isShared && this.#restoreError) throw this.#restoreError;
     // The time orders the queues of several tabs.
     this.#lastPosition = Math.max(this.#lastPosition + 1, Date.now());
     return `${this.#queueName}/${this.#lastPosition}`;
+  }
+
+  /** Reports whether the last restore found that the first token of the session `sessionId` was another user's. */
+  isContradicted(sessionId: string | undefined): boolean {
+    return sessionId !== undefined && this.#allKeys.has(getContradictionKey(this.identityKey, sessionId));
+  }
+
+  /** Frees the space that was set aside, so that a queue which has filled the storage can start to drain. */
+  async releaseReserve(): Promise<void> {
+    const { items } = this.storage;
+    await Promise.all((await items.getAllKeys()).filter(isReserveKey).map((key) => items.removeItem(key)));
   }
 
   /** Makes `close` wait for `operation`, which must not reject. */
@@ -97,7 +118,12 @@ export class Outbox {
   async #readOrphans(): Promise<OutboxEntry[]> {
     const { items } = this.storage;
     const allKeys = await items.getAllKeys();
-    await this.claims?.removeExpired(allKeys).catch((cause) => this.storage.reportFailure("remove old claims", cause));
+    this.#allKeys = new Set(allKeys);
+    if (!allKeys.some(isReserveKey)) {
+      const reserveWrite = items.setItem(`${RESERVE_PREFIX}${createQueueId()}`, " ".repeat(RESERVE_LENGTH));
+      void this.track(reserveWrite.catch(() => undefined)); // the next restore tries again
+    }
+    await this.claims.removeExpired(allKeys).catch((cause) => this.storage.reportFailure("remove old claims", cause));
     const queueNames = new Set(this.#selectNewKeys(allKeys).map(getQueueName));
     if (queueNames.size === 0) return [];
     const locks = await acquireFreeLocks([...queueNames].filter((name) => !this.#locks.has(name)));
@@ -109,9 +135,9 @@ export class Outbox {
       const texts = await Promise.all(keys.map((key) => items.getItem(key)));
       for (const [name, release] of locks) this.#locks.set(name, release);
       for (const key of keys) this.#restoredKeys.add(key);
-      const claims = this.claims?.selectClaims(keys, currentKeys);
-      const storedKeys = new Set(currentKeys);
-      return keys.flatMap((key, index) => this.#decodeEntry(key, texts[index], claims?.[index], storedKeys));
+      const claims = this.claims.selectClaims(keys, currentKeys);
+      const reserveKey = currentKeys.find(isReserveKey);
+      return keys.flatMap((key, index) => this.#decodeEntry(key, texts[index], claims[index]!, reserveKey));
     } catch (error) {
       await Promise.all([...locks.values()].map((release) => release()));
       throw error;
@@ -133,20 +159,13 @@ export class Outbox {
   #decodeEntry(
     key: string,
     text: string | null | undefined,
-    claims: RecordClaims | undefined,
-    storedKeys: ReadonlySet<string>,
+    claims: RecordClaims,
+    reserveKey: string | undefined,
   ): OutboxEntry[] {
     if (typeof text !== "string") return []; // it was removed after the listing
     try {
-      const record = JSON.parse(text) as MutationRecord;
-      if (typeof record.call.function !== "string") throw new TypeError("it names no function");
-      if (record.mayBeSent && typeof record.requestId !== "string") throw new TypeError("it has no requestId");
-      if (claims?.markers.includes("confirmed")) delete record.unconfirmedSessionId;
-      const { presumedSessionId } = record;
-      if (presumedSessionId && storedKeys.has(getContradictionKey(this.identityKey, presumedSessionId))) {
-        record.unconfirmedSessionId = presumedSessionId; // that session cannot get a token of this user
-      }
-      const entry = new OutboxEntry(this, { key, record, isClaimed: Boolean(claims?.requestIds.length) });
+      const [record, isClaimed] = [decodeRecord(text, claims), claims.requestIds.length > 0];
+      const entry = new OutboxEntry(this, { key, record, isClaimed, reserveKey });
       this.#lastPosition = Math.max(this.#lastPosition, entry.position);
       return [entry];
     } catch (cause) {
@@ -154,6 +173,10 @@ export class Outbox {
       return [];
     }
   }
+}
+
+function isReserveKey(key: string): boolean {
+  return key.startsWith(RESERVE_PREFIX);
 }
 
 function getQueueName(key: string): string {

@@ -24,7 +24,7 @@ export type ClientLine =
   | { type: "probed"; delayMs: number }
   | { type: "advance"; id: number; timestamp: number }
   | ({ type: "query"; id: number } & Call)
-  | ({ type: "mutation"; id: number; requestId: string; sequence: number } & Call);
+  | ({ type: "mutation"; id: number; requestId: string; sequence?: number } & Call);
 
 export interface ErrorBody {
   code: ErrorCode;
@@ -70,7 +70,17 @@ const decoder = new TextDecoder("utf-8", { fatal: true });
 /** Returns a new id for the `requestId` option. The servers accept it for 24 hours. */
 export function createRequestId(): string {
   // Without `msecs`, the library never goes below the highest time that it has seen, even that of a wrong clock.
-  return v7({ msecs: Date.now() });
+  return createDatedRequestId(Date.now());
+}
+
+/** Returns a new request id with the time `timeMs`. */
+export function createDatedRequestId(timeMs: number): string {
+  return v7({ msecs: timeMs });
+}
+
+/** A UUIDv7 starts with its time, as 12 hexadecimal digits. */
+export function getRequestTimeMs(requestId: string): number {
+  return parseInt(requestId.replace("-", "").slice(0, 12), 16);
 }
 
 export function checkRequestId(requestId: string): void {

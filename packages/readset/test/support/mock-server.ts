@@ -3,6 +3,7 @@ import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
 import { ReadsetClient, type ClientOptions } from "readset/client";
 import { WebSocketServer, type WebSocket } from "ws";
+import { getRequestTimeMs } from "../../src/client/protocol";
 import { waitUntil } from "./wait";
 
 export type Line = { type: string; id?: number } & Record<string, unknown>;
@@ -14,6 +15,9 @@ export class MockConnection {
   pingCount = 0;
   lastPingId: number | undefined;
 
+  /** Decides the answer to a probe of request ids, which is not among the lines either. */
+  retentionMs = 24 * 3600_000;
+
   constructor(readonly socket: WebSocket) {
     socket.on("message", (data: Buffer) => {
       for (const text of data.toString().split("\n")) {
@@ -21,6 +25,9 @@ export class MockConnection {
         if (line.type === "ping") {
           this.pingCount++;
           this.lastPingId = line.id;
+        } else if (line["function"] === "#requestIdProbe") {
+          const isExpired = Date.now() - getRequestTimeMs(String(line["requestId"])) > this.retentionMs;
+          socket.send(JSON.stringify(makeErrorLine(line.id, isExpired ? "request_expired" : "not_found")));
         } else {
           this.unreadLines.push(line);
         }

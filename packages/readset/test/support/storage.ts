@@ -14,6 +14,11 @@ export class MemoryStorage implements MutationStorage {
     this.#hasCrashed = true;
   }
 
+  /** Fails every `setItem`, as a storage does whose quota is used up. */
+  refuseGrowth(): void {
+    this.beforeWrite = (value) => (value === undefined ? undefined : Promise.reject(new Error("quota exceeded")));
+  }
+
   /** Delays every write until the returned function is called. */
   holdWrites(): () => void {
     let finishWrites: () => void;
@@ -23,7 +28,9 @@ export class MemoryStorage implements MutationStorage {
   }
 
   listRecords(): string[] {
-    return [...this.items].filter(([key]) => !/last-user|claim|contradicted/.test(key)).map(([, value]) => value);
+    return [...this.items]
+      .filter(([key]) => !/last-user|claim|contradicted|reserve/.test(key))
+      .map(([, value]) => value);
   }
 
   /** In reverse, since a storage promises no order. */

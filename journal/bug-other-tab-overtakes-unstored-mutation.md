@@ -1,0 +1,10 @@
+# Without Web Locks, another tab overtakes a mutation that is only in memory (open)
+
+- **Found by:** the simulation of the mutation queue.
+- **Symptom:** A tab's first mutation is not stored, because its write failed or the storage was cleared, and its second is. Another tab
+  restores the second and connects first, so that one commits first.
+- **Cause:** Without locks, a running client's queue looks like that of a closed one.
+- **Why it stays open:** The other tab reads the same storage whether the creator is suspended, when it must wait, or has ended, when it must send.
+  So only the creator could prevent it, by storing nothing behind a mutation in memory. That does not cover a clearing, which it
+  cannot see in time, and one argument that is too large for the storage would leave every later mutation to be lost at a restart.
+- **Test:** claims.test.ts, "known issue, expected to fail: another process sends a stored mutation before an earlier one".

@@ -1,0 +1,260 @@
+// Runs copies of the client on virtual time, with a model of the server and of a browser. A seed decides every delay.
+
+import { build } from "esbuild";
+import { setImmediate } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { compileFunction } from "node:vm";
+import type * as ClientPackage from "readset/client";
+
+const { outputFiles } = await build({
+  entryPoints: [fileURLToPath(new URL("../../src/client/index.ts", import.meta.url))],
+  bundle: true,
+  format: "cjs",
+  external: ["isows"],
+  write: false,
+});
+const GLOBAL_NAMES = [
+  ...["module", "require", "globalThis", "sessionStorage", "crypto", "Date", "Math", "performance"],
+  ...["setTimeout", "clearTimeout", "setInterval", "clearInterval"],
+];
+const runBundle = compileFunction(outputFiles[0]!.text, GLOBAL_NAMES) as (...globals: unknown[]) => void;
+
+/** "full" refuses `setItem`, "readOnly" every write, and "flaky" any operation at random. "stalled" answers after 7 s. */
+export type StorageFault = "none" | "full" | "readOnly" | "unreadable" | "flaky" | "stalled";
+
+/** A page or process. Once it has crashed, none of its events runs. */
+export interface Page {
+  hasCrashed: boolean;
+}
+
+interface ScheduledEvent {
+  timeMs: number;
+  page: Page | undefined;
+  run(): void;
+}
+
+interface RequestLine {
+  type: string;
+  id: number;
+  token: string;
+  function: string;
+  requestId: string;
+  sequence?: number;
+}
+
+export class Simulation {
+  /** Every run of a mutation, in the order of the commits. A token is the name of its user. */
+  readonly commits: { functionName: string; user: string }[] = [];
+  readonly items = new Map<string, string>();
+  storageFault: StorageFault = "none";
+  isOnline = true;
+  /** Added to the wall clock of every page and of the server, but not to timers, as after a suspension. */
+  clockOffsetMs = 1_800_000_000_000;
+
+  #randomState: number;
+  #timeMs = 0;
+  #events: ScheduledEvent[] = [];
+  readonly #requestRecords = new Map<string, object>();
+  readonly #disconnects = new Set<() => void>();
+  readonly #lockHolders = new Map<string, Page>();
+
+  constructor(
+    seed: number,
+    private readonly options: { hasWebLocks: boolean; retentionMs: number },
+  ) {
+    this.#randomState = Math.imul(seed, 0x9e3779b1) || 1;
+  }
+
+  /** Returns an integer from 0 to `limit` - 1. */
+  drawInteger(limit: number): number {
+    let state = this.#randomState;
+    state ^= state << 13;
+    state ^= state >>> 17;
+    this.#randomState = state ^= state << 5;
+    return Math.floor(((state >>> 0) / 2 ** 32) * limit);
+  }
+
+  drawItem<Item>(items: readonly Item[]): Item {
+    return items[this.drawInteger(items.length)]!;
+  }
+
+  async advanceTime(durationMs: number): Promise<void> {
+    const endMs = this.#timeMs + durationMs;
+    await setImmediate();
+    while (this.#events[0] && this.#events[0].timeMs <= endMs) {
+      const event = this.#events.shift()!;
+      this.#timeMs = event.timeMs;
+      if (event.page?.hasCrashed) continue;
+      event.run();
+      await setImmediate();
+    }
+    this.#timeMs = endMs;
+  }
+
+  disconnectAll(): void {
+    for (const disconnect of this.#disconnects) disconnect();
+  }
+
+  /** Loads a copy of the package in a new page, whose `sessionStorage` is `tabItems`. */
+  loadPage(tabItems: Map<string, string>) {
+    const page: Page = { hasCrashed: false };
+    const module = {} as { exports: typeof ClientPackage };
+    const cancelTimer = (timer: ScheduledEvent | undefined) => {
+      if (timer) this.#events = this.#events.filter((event) => event !== timer);
+    };
+    runBundle(
+      module,
+      () => ({ WebSocket: this.#createSocketClass(page) }),
+      this.options.hasWebLocks ? { isSecureContext: true, navigator: { locks: this.#createLocks(page) } } : {},
+      {
+        getItem: (key: string) => tabItems.get(key),
+        setItem: (key: string, value: string) => tabItems.set(key, value),
+      },
+      { getRandomValues: (bytes: Uint8Array) => bytes.map(() => this.drawInteger(256)) },
+      { now: () => this.#getWallClockMs() },
+      Object.create(Math, { random: { value: () => this.drawInteger(2 ** 20) / 2 ** 20 } }),
+      { now: () => this.#timeMs },
+      (run: () => void, delayMs: number) => this.#schedule({ timeMs: this.#timeMs + delayMs, page, run }),
+      cancelTimer,
+      (callback: () => void, periodMs: number) => {
+        const run = () => (this.#schedule(Object.assign(timer, { timeMs: timer.timeMs + periodMs })), callback());
+        const timer: ScheduledEvent = this.#schedule({ timeMs: this.#timeMs + periodMs, page, run });
+        return timer;
+      },
+      cancelTimer,
+    );
+    return { page, storage: this.#createStorage(page), ReadsetClient: module.exports.ReadsetClient };
+  }
+
+  #getWallClockMs(): number {
+    return Math.floor(this.#timeMs) + this.clockOffsetMs;
+  }
+
+  #schedule(event: ScheduledEvent): ScheduledEvent {
+    const index = this.#events.findIndex(({ timeMs }) => timeMs > event.timeMs);
+    this.#events.splice(index < 0 ? this.#events.length : index, 0, event);
+    return event;
+  }
+
+  /** Returns a function that runs callbacks in order, each after a random delay of at least `minDelayMs`. */
+  #createChannel(page: Page | undefined): (run: () => void, minDelayMs?: number) => void {
+    let timeMs = 0;
+    return (run, minDelayMs = 0) => {
+      timeMs = Math.max(timeMs, this.#timeMs + minDelayMs + this.drawInteger(10));
+      this.#schedule({ timeMs, page, run });
+    };
+  }
+
+  #createStorage(page: Page): ClientPackage.MutationStorage {
+    const [sendOperation, sendResult] = [this.#createChannel(page), this.#createChannel(page)];
+    const runOperation = <Result>(refusingFaults: StorageFault[], operation: () => Result) =>
+      new Promise<Result>((resolve, reject) => {
+        const run = () => {
+          const fault = this.storageFault;
+          if (refusingFaults.includes(fault) || (fault === "flaky" && this.drawInteger(4) === 0)) {
+            return sendResult(() => reject(new Error(`the storage is ${fault}`)));
+          }
+          const result = operation();
+          sendResult(() => resolve(result));
+        };
+        sendOperation(run, this.storageFault === "stalled" ? 7000 : 0);
+      });
+    return {
+      getAllKeys: () => runOperation(["unreadable"], () => [...this.items.keys()].reverse()),
+      getItem: (key) => runOperation(["unreadable"], () => this.items.get(key)),
+      setItem: (key, value) => runOperation(["unreadable", "readOnly", "full"], () => void this.items.set(key, value)),
+      removeItem: (key) => runOperation(["unreadable", "readOnly"], () => void this.items.delete(key)),
+    };
+  }
+
+  #createLocks(page: Page) {
+    const sendRequest = this.#createChannel(page);
+    type Callback = (lock: object | null) => unknown;
+    const request = async (name: string, ...args: [Callback] | [{ ifAvailable: true }, Callback]) => {
+      const callback = args.length === 1 ? args[0] : args[1];
+      for (;;) {
+        await new Promise<void>((resolve) => sendRequest(resolve));
+        if (this.#lockHolders.get(name)?.hasCrashed ?? true) break;
+        if (args.length === 2) return callback(null);
+      }
+      this.#lockHolders.set(name, page);
+      try {
+        return await callback({});
+      } finally {
+        this.#lockHolders.delete(name);
+      }
+    };
+    return { request };
+  }
+
+  #createSocketClass(page: Page) {
+    const openSocket = (socket: ModelSocket) => this.#openSocket(page, socket);
+    return class extends ModelSocket {
+      constructor() {
+        super();
+        openSocket(this);
+      }
+    };
+  }
+
+  #openSocket(page: Page, socket: ModelSocket): void {
+    const [sendUp, sendDown] = [this.#createChannel(undefined), this.#createChannel(page)];
+    const abortedSequences = new Set<number>();
+    let user = "";
+    const sendLine = (line: object) =>
+      sendDown(() => socket.readyState === ModelSocket.OPEN && socket.onmessage?.({ data: JSON.stringify(line) }));
+    const disconnect = () => {
+      this.#disconnects.delete(disconnect);
+      socket.readyState = ModelSocket.CLOSED;
+      sendDown(() => socket.onclose?.());
+    };
+    const handleLine = (line: RequestLine) => {
+      if (line.type === "ping") return sendLine({ type: "heartbeat", id: line.id });
+      if (line.type === "authenticate") {
+        user = line.token;
+        return sendLine({ type: "authenticated" });
+      }
+      const isAborted = line.sequence !== undefined && abortedSequences.has(line.sequence);
+      const answer = isAborted ? makeError("sequence_aborted", true) : this.#runMutation(line, user);
+      if ("error" in answer && line.sequence !== undefined) abortedSequences.add(line.sequence);
+      sendLine({ ...answer, id: line.id });
+    };
+    socket.close = disconnect;
+    socket.send = (text) => {
+      for (const lineText of text.split("\n")) {
+        sendUp(() => socket.readyState === ModelSocket.OPEN && handleLine(JSON.parse(lineText) as RequestLine));
+      }
+    };
+    if (!this.isOnline) return disconnect();
+    this.#disconnects.add(disconnect);
+    sendLine({ type: "hello", version: 1, heartbeatIntervalMs: 3600_000 });
+  }
+
+  /** The app has the functions "m:...". */
+  #runMutation({ function: functionName, requestId }: RequestLine, user: string): object {
+    if (this.drawInteger(30) === 0) return makeError("overloaded", true);
+    const idTimeMs = parseInt(requestId.replace("-", "").slice(0, 12), 16);
+    if (this.#getWallClockMs() - idTimeMs > this.options.retentionMs) return makeError("request_expired", false);
+    if (!functionName.startsWith("m:")) return makeError("not_found", false);
+    const recordKey = `${user} ${requestId}`;
+    if (!this.#requestRecords.has(recordKey)) {
+      const timestamp = this.commits.push({ functionName, user });
+      this.#requestRecords.set(recordKey, { type: "reply", timestamp, value: null });
+    }
+    return this.drawInteger(30) === 0 ? makeError("outcome_unknown", true) : this.#requestRecords.get(recordKey)!;
+  }
+}
+
+class ModelSocket {
+  static readonly OPEN = 1;
+  static readonly CLOSED = 3;
+  readyState = ModelSocket.OPEN;
+  onmessage?: (event: { data: string }) => void;
+  onclose?: () => void;
+  send?: (text: string) => void;
+  close?: () => void;
+}
+
+function makeError(code: string, retryable: boolean): object {
+  return { type: "error", error: { code, message: code, retryable } };
+}
