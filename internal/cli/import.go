@@ -97,8 +97,8 @@ func newImportCommand() *cobra.Command {
 	command.Flags().BoolVar(&isMerge, "merge", false, "in rows that exist, set the fields that the file has and keep the others")
 	command.Flags().BoolVar(&isReplace, "replace", false, "overwrite rows that exist, unless they have a value in a field that the file omits")
 	command.Flags().BoolVar(&erasesOmitted, "erase-omitted", false, "let --replace erase the fields that the file omits")
-	command.Flags().BoolVar(&importer.ShouldResume, "resume", false, "skip the rows that an interrupted import has written, although it seems to have been undone")
-	command.Flags().BoolVar(&importer.ShouldRestart, "restart", false, "discard the progress of an interrupted import, and import every row")
+	command.Flags().BoolVar(&importer.ShouldResume, "resume", false, "skip the rows that an earlier import of the same file has written, although they have changed since")
+	command.Flags().BoolVar(&importer.ShouldRestart, "restart", false, "import every row, although an earlier import of the same file has written some or all")
 	command.Flags().BoolVar(&importer.IsDryRun, "dry-run", false, "check the files and write nothing")
 	return command
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/readset/readset/internal/knownissue"
 )
 
 type writerFunc func([]byte) (int, error)
@@ -39,22 +37,26 @@ func importAndClaim(t *testing.T, onSummary func()) {
 
 func TestImportPrintsItsSummaryBeforeItRemovesItsProgress(t *testing.T) {
 	importAndClaim(t, func() {
-		requireTranscript(t, "", "$ readset import --replace --resume loads.csv\n…0 replaced…skipped 1 row…")
+		requireTranscript(t, "", `
+$ readset import --replace loads.csv
+…an interrupted import of this file wrote 1 row…
+$ readset import --replace --resume loads.csv
+…0 replaced…skipped 1 row…`)
 	})
 }
 
 // A script that sees only the status of a command that was killed at its very end repeats it.
-func TestKnownIssueImportRepeatedAfterItsSummaryUndoesWrites(t *testing.T) {
+func TestImportRepeatedAfterItsSummaryUndoesNoWrite(t *testing.T) {
 	importAndClaim(t, func() {})
-	var output strings.Builder
-	root := NewRootCommand(Options{})
-	root.SetArgs([]string{"import", "--replace", "--resume", "loads.csv"})
-	root.SetOut(&output)
-	var violation error
-	if err := root.ExecuteContext(t.Context()); err == nil && strings.Contains(output.String(), "1 replaced") {
-		violation = fmt.Errorf("the repetition undid the claim: %s", output.String())
-	}
-	knownissue.ExpectFailure(t, violation)
+	requireTranscript(t, "", `
+$ readset import --replace loads.csv
+…an earlier import of this file has finished, and another would write 1 row again…
+$ readset import --replace --resume loads.csv
+…0 replaced…skipped 1 row…1 changed or deleted since.
+$ readset import --replace --restart loads.csv
+…1 replaced…
+$ readset import --replace loads.csv
+loads.csv: 1 row imported into loads: 0 new, 0 replaced, 1 unchanged.`)
 }
 
 func TestImportWritesNothingUnlessEveryRowFits(t *testing.T) {

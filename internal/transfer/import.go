@@ -97,6 +97,9 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 				return nil, fmt.Errorf("%s: %w. Nothing was imported", source.Name, err)
 			}
 			check.problems.add(i.checkResumption(source, check.summary)...)
+			if source.run.IsFinished && check.summary.ChangedCount == 0 {
+				check.summary.UnchangedCount, check.summary.SkippedCount = check.summary.SkippedCount, 0
+			}
 		}
 		summaries[index], problemCount, report = check.summary, problemCount+check.problems.count, append(report, check.listProblems()...)
 	}
@@ -116,6 +119,9 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 		repetition += " without --restart"
 	}
 	for index := range sources {
+		if sources[index].run.IsFinished {
+			continue
+		}
 		write := importPass{Importer: i, source: sources[index]}
 		err := write.run(ctx)
 		if actual, expected := write.summary.CountRows(), summaries[index].CountRows(); err == nil && actual != expected {
@@ -129,13 +135,14 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w. Some rows may have been imported; %s adds the others", sources[index].Name, err, repetition)
 		}
+		write.summary.ChangedCount = summaries[index].ChangedCount // only the check counts them
 		summaries[index] = write.summary
 	}
 	return summaries, nil
 }
 
-// Finish removes the progress of a successful Import, so that the next one writes every row again. The caller reports
-// the success first: otherwise a kill would leave an import that looks interrupted, but cannot be resumed.
+// Finish marks a successful Import as finished, and removes its progress. The caller reports the success first: an import
+// that looks interrupted must resume without a flag.
 func (i *Importer) Finish(ctx context.Context, sources []*Source) error {
 	if i.IsDryRun {
 		return nil

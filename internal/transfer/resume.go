@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
@@ -9,22 +10,32 @@ import (
 	"github.com/readset/readset/internal/server/bulk"
 )
 
-// findRun sets source.run to the unfinished run that the source resumes, if there is one.
+// findRun sets source.run to the stored run that the source resumes or repeats, if there is one.
 func (i *Importer) findRun(ctx context.Context, source *Source) error {
 	var found bulk.StartResult
 	if err := i.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: source.run, IsDryRun: true}, nil, &found); err != nil {
 		return err
 	}
+	if found.Run.IsFinished {
+		found.Run.KeyTime = source.run.KeyTime // the check must generate the keys that a new import would write
+	}
 	if source.run, source.isSuperseded = found.Run, found.Run.Epoch != found.TableEpoch; i.ShouldRestart {
-		source.discardedTimestamp, source.run.StartTimestamp = found.Run.StartTimestamp, 0
+		source.discardedTimestamp, source.run.StartTimestamp, source.run.IsFinished = found.Run.StartTimestamp, 0, false
 	}
 	return nil
 }
 
 // checkResumption refuses to skip rows that an operator may have undone, rather than the app changed: all of them differ
-// from the file, or some do after another import.
+// from the file, or some do after another import. After a finished run, any difference is refused, since the command
+// may be either a retry or a deliberate second import.
 func (i *Importer) checkResumption(source *Source, checked ImportSummary) []problem {
-	if i.ShouldResume || checked.ChangedCount == 0 || checked.ChangedCount < checked.SkippedCount && !source.isSuperseded {
+	switch {
+	case i.ShouldResume || checked.ChangedCount == 0:
+		return nil
+	case source.run.IsFinished:
+		return []problem{newProblem(0, "an earlier import of this file has finished, and another would write %s again; "+
+			"pass --resume to leave the table as it is, or --restart to import every row", english.Plural(checked.ChangedCount, "row", ""))}
+	case checked.ChangedCount < checked.SkippedCount && !source.isSuperseded:
 		return nil
 	}
 	return []problem{newProblem(0, "an interrupted import of this file wrote %s, of which %d were changed or deleted since; "+
@@ -36,6 +47,9 @@ func (i *Importer) startRun(ctx context.Context, source *Source, earlier []*Sour
 	isFirst := !slices.ContainsFunc(earlier, func(other *Source) bool { return other.TableName == source.TableName })
 	var started bulk.StartResult
 	err := i.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: source.run, RaisesEpoch: isFirst, DiscardedTimestamp: source.discardedTimestamp}, nil, &started)
+	if err == nil && started.Run.IsFinished && !source.run.IsFinished {
+		return errors.New("another command has finished the import of this file")
+	}
 	source.run = started.Run
 	return err
 }

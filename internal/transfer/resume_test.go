@@ -143,6 +143,7 @@ func TestInterruptedImportResumesWithoutUndoingWrites(t *testing.T) {
 			}
 			require.Equal(t, []int{c.rowCount - 1, len(claimed) - 1}, []int{len(rows), claimedCount})
 			require.Equal(t, c.rowCount-len(claimed), summaries[0].InsertedCount)
+			require.Equal(t, len(claimed), summaries[0].ChangedCount)
 		})
 	}
 }
@@ -150,7 +151,7 @@ func TestInterruptedImportResumesWithoutUndoingWrites(t *testing.T) {
 func TestFinishedImportLeavesNoProgress(t *testing.T) {
 	d, loads := startLoads(t, []string{"id"}, 0)
 	for _, expected := range []bulk.ImportResult{{InsertedCount: 3}, {UpdatedCount: 3}} {
-		summaries, err := d.importLoads(bulk.Merge, formatLoads(3, "open"), deliverBatch)
+		summaries, err := d.runImporter(transfer.Importer{Mode: bulk.Merge, ShouldRestart: true}, formatLoads(3, "open"), deliverBatch)
 		require.NoError(t, err)
 		require.Equal(t, expected, summaries[0].ImportResult)
 		d.claimLoads(loads)
@@ -158,7 +159,41 @@ func TestFinishedImportLeavesNoProgress(t *testing.T) {
 	progress := kv.Span{Start: []byte{kv.CatalogPrefix, 'i'}, End: []byte{kv.CatalogPrefix, 'j'}}
 	results, err := d.store.Read(d.store.GetNewestStamp(), []kv.ReadRange{{Span: progress}}, time.Minute)
 	require.NoError(t, err)
-	require.Len(t, results[0].Pairs, 1, "only the table's epoch remains")
+	require.Len(t, results[0].Pairs, 2, "only the table's epoch and the finished run remain")
+}
+
+func TestRepetitionOfAFinishedImportWritesOnlyWithRestart(t *testing.T) {
+	for name, c := range map[string]struct {
+		mode       bulk.Mode
+		primaryKey []string
+		expected   bulk.ImportResult
+	}{
+		"merge":          {bulk.Merge, []string{"id"}, bulk.ImportResult{InsertedCount: 1, UnchangedCount: 2}},
+		"add":            {bulk.Add, []string{"id"}, bulk.ImportResult{InsertedCount: 1, UnchangedCount: 2}},
+		"generated keys": {bulk.Add, nil, bulk.ImportResult{InsertedCount: 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, loads := startLoads(t, c.primaryKey, 0)
+			content := formatLoads(3, "open")
+			for _, imported := range []string{content, "id,status\nother,open"} {
+				_, err := d.importLoads(c.mode, imported, deliverBatch)
+				require.NoError(t, err)
+			}
+			d.store.Write(kv.Pair{Key: d.readPairs(loads.Primary)[0].Key})
+			rows := d.readPairs(loads.Primary)
+			time.Sleep(2 * time.Millisecond) // generated keys have the millisecond of the command
+
+			_, err := d.importLoads(c.mode, content, deliverBatch)
+			require.ErrorContains(t, err, "an earlier import of this file has finished")
+			summaries, err := d.runImporter(transfer.Importer{Mode: c.mode, ShouldResume: true}, content, deliverBatch)
+			require.NoError(t, err)
+			require.Equal(t, 3, summaries[0].SkippedCount)
+			require.Equal(t, rows, d.readPairs(loads.Primary))
+			summaries, err = d.runImporter(transfer.Importer{Mode: c.mode, ShouldRestart: true}, content, deliverBatch)
+			require.NoError(t, err)
+			require.Equal(t, c.expected, summaries[0].ImportResult)
+		})
+	}
 }
 
 func TestImportIsRefusedAfterThePrimaryKeyChanged(t *testing.T) {

@@ -122,7 +122,7 @@ func (s *Service) importRows(parameters *ImportRequest, lines [][]byte, snapshot
 		return ImportResult{}, nil, err
 	case run.StartTimestamp == 0 && !parameters.IsDryRun:
 		return ImportResult{}, nil, function.NewError(errorcode.InvalidRequest, "a request that writes needs a run from %s", StartPath)
-	case run.StartTimestamp != 0 && run.StartTimestamp != stored.StartTimestamp:
+	case run.StartTimestamp != 0 && (run.StartTimestamp != stored.StartTimestamp || run.IsFinished != stored.IsFinished), run.IsFinished && !parameters.IsDryRun:
 		return ImportResult{}, nil, function.NewError(errorcode.RequestExpired, "another command has finished or restarted the import of this file")
 	case record.RowCount > 0 && record.RequestID == part.RequestID:
 		return record.Result, nil, errNoCommit
@@ -130,6 +130,9 @@ func (s *Service) importRows(parameters *ImportRequest, lines [][]byte, snapshot
 		return ImportResult{RequiredEpoch: epoch}, nil, errNoCommit
 	}
 	skippedCount := min(max(record.RowCount-part.RowOffset, 0), len(lines))
+	if run.IsFinished {
+		skippedCount = len(lines)
+	}
 	result, writes, err := applyRows(parameters, target, snapshot, lines, skippedCount)
 	if err == nil && parameters.IsDryRun && skippedCount > 0 {
 		var skipped ImportResult

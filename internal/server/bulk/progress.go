@@ -20,8 +20,8 @@ import (
 	"github.com/readset/readset/internal/server/schema"
 )
 
-// Run is the import of one file. It is stored from its start until every row is written, however many commands that
-// takes. A batch commits only while its Run is stored, and together with a batchRecord, so it commits at most once.
+// Run is the import of one file, however many commands that takes. A batch commits only while its Run is stored and
+// unfinished, and together with a batchRecord, so it commits at most once.
 type Run struct {
 	Table string `json:"table"`
 	// PrimaryKey is that of the table when the file was checked.
@@ -35,6 +35,9 @@ type Run struct {
 	// Epoch is that of the table when a command last started or resumed the run. Each command raises the epoch of its tables,
 	// and a batch commits only with the current one. A live command sends its batch again; that of an ended one is void.
 	Epoch uint64 `json:"epoch"`
+	// IsFinished means that every row was written. The run stays stored, without its batch records, since whoever started
+	// the command may not have seen it succeed.
+	IsFinished bool `json:"isFinished,omitzero"`
 }
 
 // StartRequest asks for the stored run with the Table and Digest of Run. If there is none, it stores Run, unless IsDryRun.
@@ -172,14 +175,14 @@ func (s *Service) serveStart(writer http.ResponseWriter, request *http.Request) 
 	return nil
 }
 
-// serveFinish removes the runs of one command together, so that its repetition resumes all of its files or none.
+// serveFinish sets IsFinished in the runs of one command, and deletes their batch records.
 func (s *Service) serveFinish(writer http.ResponseWriter, request *http.Request) error {
 	var runs []Run
 	if err := readRequest(writer, request, &runs); err != nil {
 		return err
 	}
 	batchPrefixes := make([][]byte, len(runs))
-	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (deletes []kv.Pair, _ error) {
+	_, err := s.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, _ error) {
 		for index, run := range runs {
 			key, _, err := s.locateRun(&run, at)
 			if err != nil {
@@ -190,10 +193,15 @@ func (s *Service) serveFinish(writer http.ResponseWriter, request *http.Request)
 				return nil, err
 			}
 			if batchPrefixes[index] = run.getBatchPrefix(key); stored.StartTimestamp == run.StartTimestamp {
-				deletes = append(deletes, kv.Pair{Key: key})
+				stored.IsFinished = true
+				encoded, err := json.Marshal(stored)
+				if err != nil {
+					return nil, err
+				}
+				writes = append(writes, kv.Pair{Key: key, Value: encoded})
 			}
 		}
-		return deletes, nil
+		return writes, nil
 	})
 	for index := 0; err == nil && index < len(runs); index++ {
 		err = s.deletePrefix(batchPrefixes[index])
