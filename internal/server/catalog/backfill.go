@@ -45,6 +45,8 @@ func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, 
 		return nil, errBackfillEnded
 	case s.progress.OwnerID != s.ownerID && s.stall.measure(at, encoded) < takeoverDelay:
 		return nil, errOtherOwner
+	case s.progress.OwnerID != s.ownerID:
+		s.progress.SnapshotTime = at.Timestamp // the stored one may precede a restore, which wrote every row above it
 	}
 	var writes []kv.Pair
 	if s.progress.DoneTableCount < len(s.tables) {

@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -102,4 +103,22 @@ func TestBackfillIsTakenOverWhileTimestampsStandStill(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), catalogtest.Timeout)
 	defer cancel()
 	require.NoError(t, c.startGoNode(bundles["indexed"]).RegisterGoApp(ctx, false))
+}
+
+// A restore writes all rows above the timestamps that its backup contains.
+func TestBackfillContinuesAfterARestore(t *testing.T) {
+	c := newCluster(t)
+	old := c.mustRegisterApp(bundles["plain"], false)
+	before, err := c.store.GetFreshStamp(catalogtest.Timeout)
+	require.NoError(t, err)
+	old.MustCall(t, "items:put", `{"Rows":[{"id":1,"rate":1}]}`)
+	c.interruptUpgrade(bundles["indexed"], 1)
+	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
+	require.NoError(t, err)
+	endKey := base64.StdEncoding.EncodeToString(schema.GetIndexPrefix(2))
+	c.store.Write(kv.Pair{
+		Key:   append(binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, at.CatalogVersion), 'p'),
+		Value: fmt.Appendf(nil, `{"ownerId":1,"endKey":%q,"snapshotTime":%d}`, endKey, before.Timestamp),
+	})
+	require.Equal(t, `"0"`, c.mustRegisterApp(bundles["indexed"], false).MustCall(t, "items:compare", ""))
 }
