@@ -7,8 +7,6 @@
   ideographs taken from Node.js. The table is `allkeys_CLDR.txt`, as the npm package `cldr` 8.0.0 ships it.
 - **Rejected.** Mapping the two apostrophes to each other, which leaves the other differences.
 - **Cost.** 470 KiB in the binary, and the parsing of the table at the first comparison.
-- **Not fixed.** Before 1970, 89 time zones have their own history, where Node.js uses that of another city. Both are builds of the IANA
-  database.
 - **Tests.** `TestTypographicApostropheSortsLikeAPlainOne`, `TestLocaleMethodsMatchNode/scripts`.
   Of the 206,268 lines of the CLDR's conformance test without surrogates, 15 are out of order. The 11 that were read have a combining
   mark that is newer than the normalization tables of `x/text`.

@@ -1,6 +1,7 @@
 package typescript
 
 import (
+	"archive/zip"
 	"bufio"
 	"encoding/json"
 	"fmt"
@@ -13,8 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"github.com/readset/readset/internal/knownissue"
 )
 
 // evaluateSource defines a function that returns the value of an expression, or the error that it throws.
@@ -292,14 +291,20 @@ func BenchmarkLocaleMethods(b *testing.B) {
 	}
 }
 
-// Node.js gives Oslo the history of Berlin, which had no daylight saving time in 1960.
-func TestKnownIssueTimeZoneBefore1970DiffersFromNode(t *testing.T) {
-	const expression = `new Date("1960-07-01T12:00Z").toLocaleTimeString("en-GB", { timeZone: "Europe/Oslo" })`
-	expected, actual := startNode(t)(expression), newEvaluator(t)(expression)
-	require.Empty(t, expected.Error+actual.Error)
-	var violation error
-	if actual.Value != expected.Value {
-		violation = fmt.Errorf("expected %v as in Node.js, got %v", expected.Value, actual.Value)
+// Local mean time, in 1800, differs between any two zones that do not share their history.
+func TestEveryTimeZoneMatchesNodeBefore1970(t *testing.T) {
+	evaluateInNode, evaluate := startNode(t), newEvaluator(t)
+	archive, err := zip.OpenReader("locale/zoneinfo.zip")
+	require.NoError(t, err)
+	defer archive.Close()
+	for _, file := range archive.File {
+		if file.Name == "Factory" {
+			continue
+		}
+		expression := fmt.Sprintf(`[1800, 1916, 1930, 1945, 1960, 1969].map((year) => Date.UTC(year, 6, 1))
+			.map(new Intl.DateTimeFormat("en-GB", { timeZone: %q, dateStyle: "short", timeStyle: "medium" }).format)`, file.Name)
+		expected := evaluateInNode(expression)
+		require.Empty(t, expected.Error)
+		assert.Equal(t, expected, evaluate(expression), file.Name)
 	}
-	knownissue.ExpectFailure(t, violation)
 }

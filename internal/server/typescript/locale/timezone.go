@@ -2,6 +2,7 @@ package locale
 
 import (
 	"archive/zip"
+	"cmp"
 	_ "embed"
 	"fmt"
 	"io/fs"
@@ -22,7 +23,7 @@ var getZoneLoaders = sync.OnceValue(func() map[string]func() *time.Location {
 	loaders := map[string]func() *time.Location{}
 	for _, file := range archive.File {
 		loaders[strings.ToLower(file.Name)] = sync.OnceValue(func() *time.Location {
-			return requireEmbedded(time.LoadLocationFromTZData(file.Name, requireEmbedded(fs.ReadFile(archive, file.Name))))
+			return requireEmbedded(time.LoadLocationFromTZData(file.Name, requireEmbedded(fs.ReadFile(archive, cmp.Or(zoneLinks[file.Name], file.Name)))))
 		})
 	}
 	delete(loaders, "factory") // a placeholder, not a zone
