@@ -10,8 +10,12 @@
 - **Rejected.** Failing the upgrade at any such write, as before for a changed type: no app with an enumeration could be upgraded under
   traffic.
 - **Cost.** Such tables are scanned at each upgrade. A write of a value that is not queued gets `unavailable` during the last check.
-- **Not fixed.** The first upgrade from a97cea8 or 9c81c87 does not scan these types. Those catalogs do not say whether a type changed, and
-  a scan could refuse an unchanged app for a row that the old release accepted. The second upgrade scans them.
+- **The first upgrade** from a97cea8 or 9c81c87 did not scan these types at first, since those catalogs do not say whether a type changed.
+  It now does, [with the old servers paused](bug-old-key-unreachable-after-upgrade.md). It refuses only a value that fails to decode or would
+  lose a member or an element, since the exact validators also refuse harmless rows. An unchanged app with such a row needs `--allow-breaking` once.
+- **Not fixed.** The catalog of a97cea8 has no ranges or formats, and that release accepted rows outside them. An unchanged `time.Time` with
+  the stored text `soon`, which must open, has the same catalog and rows as a `string` that becomes a `time.Time`. No check can accept only the
+  first. Both are accepted, because the effect is an error when the row is read, and the row stays as it is.
 - **Tests.** `TestRenamedFieldOfAStructWithTagOptionsIsRefused`, `TestDecoderThatKeepsItsNameChecksStoredAndConcurrentValues`,
   `TestWritesResumeIfTheNewVersionDiesInItsLastCheck`, `TestAppWithOpaqueValidatorsOpensAndIsScannedByItsNextUpgrade`,
-  `TestKnownIssueFirstGoUpgradeMissesAChangedType`.
+  `TestFirstGoUpgradeRefusesAChangedType`, `TestKnownIssueUpgradeOfFormatVersion1MissesANarrowerType`.

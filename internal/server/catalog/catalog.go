@@ -9,6 +9,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,8 +94,16 @@ func (c *Catalog) GetProgram(at kv.Stamp) (function.Program, error) {
 	return loaded, nil
 }
 
-func (c *Catalog) getBoundProgram(at kv.Stamp) (*program, error) {
+func (c *Catalog) getUnpausedProgram(at kv.Stamp) (*program, error) {
 	loaded, err := c.getProgram(at)
+	if err == nil && loaded.record.isPaused() {
+		return nil, function.NewError(errorcode.Unavailable, "an upgrade of the Go app is checking the rows")
+	}
+	return loaded, err
+}
+
+func (c *Catalog) getBoundProgram(at kv.Stamp) (*program, error) {
+	loaded, err := c.getUnpausedProgram(at)
 	if err == nil {
 		_, err = loaded.bindBundle(at)
 	}
@@ -112,7 +121,7 @@ func (c *Catalog) CheckLoaded(at kv.Stamp) error {
 
 // GetSchema returns the schema in force at the stamp.
 func (c *Catalog) GetSchema(at kv.Stamp) (*schema.Schema, error) {
-	loaded, err := c.getProgram(at)
+	loaded, err := c.getUnpausedProgram(at)
 	if err != nil {
 		return nil, err
 	}
@@ -268,7 +277,10 @@ var errVersionTaken = errors.New("another record has this catalog version")
 // publish makes next the successor of base, and returns its version. A release without an ID gets
 // that version. extraWrites are committed with the record.
 func (c *Catalog) publish(base *program, next record, extraWrites []kv.Pair) (version uint64, err error) {
-	next.FormatVersion = recordFormatVersion
+	if base.record.isPaused() && next.isPaused() && !next.isUpgradingGo() {
+		next.FormatVersion, next.UnpausedFormatVersion = next.UnpausedFormatVersion, 0
+	}
+	next.FormatVersion = cmp.Or(next.FormatVersion, recordFormatVersion) // a copy of a record stays readable for the servers that wrote it
 	next.DroppedIndexIDs = c.listDroppedIndexes(base.record, &next)
 	// Versions increase, because this one is issued after base became current.
 	at, err := c.Store.GetFreshStamp(storageTimeout)

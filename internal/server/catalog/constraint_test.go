@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
@@ -61,8 +63,8 @@ func TestWriteThatOnlyTheNewGoCodeCanCheckRefusesTheUpgrade(t *testing.T) {
 	require.ErrorContains(t, upgraded.RegisterGoApp(t.Context(), false), "a running mutation wrote a row that violates it")
 }
 
-func TestGoAppOfFormatVersion1UpgradesWithoutAScan(t *testing.T) {
-	c := newCluster(t)
+// writeFormatVersion1Release stores an app as release a97cea8 did, with a string or a time.Time as its value. It returns the only row.
+func (c *cluster) writeFormatVersion1Release() []value.Value {
 	fields := []value.Value{value.NewNumber(1), value.NewString("soon")}
 	c.store.Write(kv.Pair{Key: fields[0].AppendKey(schema.GetIndexPrefix(1)), Value: value.AppendRow(nil, fields)})
 	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":1,"active":{"id":1,
@@ -70,8 +72,26 @@ func TestGoAppOfFormatVersion1UpgradesWithoutAScan(t *testing.T) {
 			{"name":"id","validator":{"type":"integer"}},{"name":"value","validator":{"type":"string"}}]},
 			"primaryId":1,"indexIds":[],"columns":["id","value"]}],"lastIndexId":1},
 		"go":{"version":"1+00000000","tables":["items"],"functions":["items:put","items:version"]}}}`)})
-	require.NoError(t, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
+	require.NoError(c, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
+	return fields
+}
+
+// The stored data is that of the next test, in which the type is unchanged.
+func TestKnownIssueUpgradeOfFormatVersion1MissesANarrowerType(t *testing.T) {
+	c := newCluster(t)
+	c.writeFormatVersion1Release()
+	var violation error
+	if _, err := c.registerApp(newItemApp[typedItem[time.Time]]("2", "id"), false); err == nil {
+		violation = errors.New("the upgrade from string to time.Time is accepted, though it cannot read a row")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestGoAppOfFormatVersion1UpgradesWithoutAScan(t *testing.T) {
+	c := newCluster(t)
+	fields := c.writeFormatVersion1Release()
 	require.ErrorContains(t, c.startGoNode(&readset.App{Version: "2"}).RegisterGoApp(t.Context(), false), "- function items:put")
+	require.Equal(t, 1, c.readFormatVersion(), "a refused upgrade must not stop the servers of a97cea8")
 
 	node := c.startGoNode(newItemApp[typedItem[time.Time]]("2", "id"))
 	require.NoError(t, node.RegisterGoApp(t.Context(), false))

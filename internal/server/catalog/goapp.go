@@ -81,6 +81,11 @@ func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
 	registration := &rollout{Catalog: c, DeployOptions: options, isRollback: allowRollback, localStartTime: cmp.Or(c.GoApp.StartTime, time.Now())}
 	registration.plan = func(base *program) (release, error) { return registration.planGoRelease(ctx, base) }
 	deployment, err := registration.run(ctx)
+	if err != nil && registration.hasSeenPause {
+		if resumeErr := c.resumeServers(); resumeErr != nil {
+			c.Logger.Error("the servers may still be paused; start this server again", "error", resumeErr)
+		}
+	}
 	for _, change := range deployment.Changes {
 		c.Logger.Info("registered the Go app", "change", change.String())
 	}
@@ -96,17 +101,15 @@ func (r *rollout) planGoRelease(ctx context.Context, base *program) (release, er
 		return release{}, newRefusal("Go app version %q has been replaced, and the cluster runs %q; start the latest binary, "+
 			"or pass --rollback to make this one current", version, current.Active.Go.Version)
 	}
-	if !current.Active.Go.HasExactTypes {
-		if err := r.checkLegacyKeys(ctx, base); err != nil {
-			return release{}, err
-		}
+	if err := r.checkLegacyRows(ctx, base); err != nil {
+		return release{}, err
 	}
 	if isActive {
 		return release{}, cmp.Or(r.confirmActiveVersion(base), errAlreadyActive)
 	}
 	definition := r.GoApp.GetDefinition()
 	if previous := &current.Active.Go; !previous.HasExactTypes {
-		// The rows of an unchanged app must open without a scan that one of them could fail. The next upgrade scans them.
+		// The rows of an unchanged app may fail an exact validator although they are readable. The next upgrade scans them with it.
 		definition.Tables = slices.Clone(definition.Tables)
 		for position, table := range definition.Tables {
 			if slices.Contains(previous.Tables, table.Name) {

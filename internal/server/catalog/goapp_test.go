@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
@@ -252,7 +251,7 @@ func (c *cluster) writeOpaqueRelease(text string) {
 
 func TestAppWithOpaqueValidatorsOpensAndIsScannedByItsNextUpgrade(t *testing.T) {
 	c := newCluster(t)
-	c.writeOpaqueRelease(`{"depotId":"7","removed":true}`)
+	c.writeOpaqueRelease(`{"town":"Gary"}`)
 	node := c.mustRegisterApp(newItemApp[typedItem[address]]("1", "id"), false)
 	_, at, err := node.Find("items:put")
 	require.NoError(t, err)
@@ -260,16 +259,22 @@ func TestAppWithOpaqueValidatorsOpensAndIsScannedByItsNextUpgrade(t *testing.T) 
 	require.NoError(t, err)
 	imported := []value.Value{value.NewNumber(2), {Kind: value.Composite, Text: `{"depotId":"7","city":"Gary"}`}}
 	require.ErrorContains(t, current.Tables[0].CheckFields(imported), `field "value.city"`)
-	c.requireRefusedApp(newItemApp[typedItem[address]]("2", "id"), `field "value.removed"`)
+	c.requireRefusedApp(newItemApp[typedItem[address]]("2", "id"), `field "value.depotId"`)
 }
 
-func TestKnownIssueFirstGoUpgradeMissesAChangedType(t *testing.T) {
-	c := newCluster(t)
-	c.writeOpaqueRelease(`{"depotId":"7","floor":300}`) // when Floor was an int
-	_, err := c.registerApp(newItemApp[typedItem[address]]("2", "id"), false)
-	var violation error
-	if err == nil {
-		violation = errors.New("the upgrade is accepted, though its struct cannot read a row")
+func TestFirstGoUpgradeRefusesAChangedType(t *testing.T) {
+	for text, expected := range map[string]string{
+		`{"depotId":"7","floor":300}`:   "int8", // when Floor was an int
+		`{"depotId":"7","city":"Gary"}`: `unknown field "city"`,
+	} {
+		t.Run(expected, func(t *testing.T) {
+			c := newCluster(t)
+			c.writeOpaqueRelease(text)
+			app := newItemApp[typedItem[address]]("2", "id")
+			c.requireRefusedApp(app, expected)
+			goApp := c.buildApp(app)
+			goApp.AllowsBreakingChanges = true
+			require.NoError(t, c.startHookedNode(goApp, func(int) {}).RegisterGoApp(t.Context(), false))
+		})
 	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -4,29 +4,51 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 )
 
-// checkLegacyKeys refuses the Go app if a row fails a schema.Field.CheckLegacyKey. The scan precedes the proposal, because
-// a running server of a release up to 9c81c87 would activate a target without it.
-func (c *Catalog) checkLegacyKeys(ctx context.Context, base *program) error {
-	for _, declared := range c.GoApp.GetDefinition().Tables {
-		fields := slices.DeleteFunc(slices.Clone(declared.Fields), func(field schema.Field) bool { return field.CheckLegacyKey == nil })
-		if len(fields) == 0 || !slices.Contains(base.record.Active.Go.Tables, declared.Name) {
+// The servers of a release up to 9c81c87 neither queue the values that they write, nor wait for a scan that they do not know of.
+// So the first Go upgrade from such a release scans before its proposal, and twice. The first scan refuses most bad upgrades while
+// those servers run. The second decides, under a record of pausedFormatVersion, which lasts until the upgrade is active or abandoned.
+
+func (r *record) isPaused() bool { return r.FormatVersion == pausedFormatVersion }
+
+// listLegacyChecks returns by table the fields that have a check, unless the active Go app has exact types.
+func (r *rollout) listLegacyChecks(current *record) map[string][]schema.Field {
+	checks := map[string][]schema.Field{}
+	for _, declared := range r.GoApp.GetDefinition().Tables {
+		if current.Active.Go.HasExactTypes || !slices.Contains(current.Active.Go.Tables, declared.Name) {
 			continue
 		}
-		stored, err := base.schema.FindTable(declared.Name)
+		for _, field := range declared.Fields {
+			if r.AllowsBreakingChanges {
+				field.CheckLegacyValue = nil
+			}
+			if field.CheckLegacyKey != nil || field.CheckLegacyValue != nil {
+				checks[declared.Name] = append(checks[declared.Name], field)
+			}
+		}
+	}
+	return checks
+}
+
+// checkLegacyRows refuses the Go app if a row fails one of listLegacyChecks.
+func (r *rollout) checkLegacyRows(ctx context.Context, base *program) error {
+	checks := r.listLegacyChecks(base.record)
+	for _, name := range slices.Sorted(maps.Keys(checks)) {
+		stored, err := base.schema.FindTable(name)
 		if err != nil {
 			return err
 		}
-		c.Logger.Info("checking the key and index fields", "table", declared.Name)
-		err = c.scanLegacyKeys(ctx, stored, fields)
+		r.Logger.Info("checking the rows against their Go types", "table", name, "are_servers_paused", base.record.isPaused())
+		err = r.scanLegacyRows(ctx, stored, checks[name])
 		if violation, isViolation := errors.AsType[*table.RowViolation](err); isViolation {
-			return newRefusal("the schema is refused: %s; correct such rows with the current version, "+
-				"or with one whose unmarshaler leaves values unchanged", violation.Text)
+			return newRefusal("the schema is refused: %s", violation.Text)
 		}
 		if err != nil {
 			return err
@@ -35,18 +57,47 @@ func (c *Catalog) checkLegacyKeys(ctx context.Context, base *program) error {
 	return nil
 }
 
-func (c *Catalog) scanLegacyKeys(ctx context.Context, stored *schema.Table, fields []schema.Field) error {
+func (c *Catalog) scanLegacyRows(ctx context.Context, stored *schema.Table, fields []schema.Field) error {
 	for span := stored.Primary.GetSpan(); span.Start != nil; {
 		batch, err := c.readFresh(span, backfillRowCount)
 		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
 		for _, row := range batch.Pairs {
-			if err := table.CheckLegacyKeys(stored, fields, row); err != nil {
+			if err := table.CheckLegacyRow(stored, fields, row); err != nil {
 				return err
 			}
 		}
 		span.Start = batch.ResumeKey
 	}
 	return nil
+}
+
+// pauseServers also drops a pending target, as the proposal would.
+func (c *Catalog) pauseServers(base *program) error {
+	next := *base.record
+	next.goHistory, next.Target, next.IsEnforced = next.getGoHistory(), nil, false
+	next.FormatVersion, next.UnpausedFormatVersion = pausedFormatVersion, next.FormatVersion
+	_, err := c.publish(base, next, nil)
+	return err
+}
+
+// resumeServers ends a pause that has no pending target. It deletes the paused records, since the maintenance of an earlier release fails on them.
+func (c *Catalog) resumeServers() error {
+	for {
+		at, err := c.Store.GetFreshStamp(storageTimeout)
+		if err != nil {
+			return err
+		}
+		current, err := c.getProgram(at)
+		switch {
+		case err != nil || current.record.Target != nil || current.record.Active.Go.HasExactTypes:
+			return err
+		case !current.record.isPaused():
+			return c.deleteOldVersions(current)
+		}
+		if _, err := c.publish(current, *current.record, nil); err != nil && !errors.Is(err, kv.ErrCatalogChanged) {
+			return err
+		}
+	}
 }

@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/schema"
@@ -72,15 +72,53 @@ func TestFirstGoUpgradeRefusesAKeyThatItsUnmarshalerChanges(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFirstGoUpgradeMissesAKeyWrittenAfterItsScan(t *testing.T) {
+// readFormatVersion returns that of the current record. Servers of release 9c81c87 answer only under versions 1 and 2.
+func (c *cluster) readFormatVersion() int {
+	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
+	require.NoError(c, err)
+	key := binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, at.CatalogVersion)
+	results, err := c.store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: key}}}, catalogtest.Timeout)
+	require.NoError(c, err)
+	var stored struct{ FormatVersion int }
+	require.NoError(c, json.Unmarshal(results[0].Pairs[0].Value, &stored))
+	return stored.FormatVersion
+}
+
+func TestFirstGoUpgradeChecksEveryKeyThatAnOldServerCanWrite(t *testing.T) {
+	for writeNumber, expected := range []string{"must be stored as it decodes", "", "", ""} {
+		t.Run(fmt.Sprint("before activation ", writeNumber+1), func(t *testing.T) {
+			c := newCluster(t)
+			c.registerLegacyEmailApp("value")
+			var node *catalogtest.Node
+			node = c.startHookedNode(c.buildApp(newItemApp[typedItem[email]]("2", "value", "id")), func(activationNumber int) {
+				if activationNumber != writeNumber+1 {
+					return
+				}
+				if c.readFormatVersion() <= 2 {
+					c.writeEmailRow(1, "Bob@example.com")
+					return
+				}
+				_, err := node.GetSchema(c.store.GetNewestStamp())
+				require.ErrorContains(t, err, "is checking the rows", "an import must wait too")
+			})
+			if err := node.RegisterGoApp(t.Context(), false); expected == "" {
+				require.NoError(t, err)
+				require.Zero(t, c.countKeys(kv.TablePrefix))
+			} else {
+				require.ErrorContains(t, err, expected)
+			}
+			require.Equal(t, 2, c.readFormatVersion())
+		})
+	}
+}
+
+func TestInterruptedFirstGoUpgradeResumesTheOldServers(t *testing.T) {
 	c := newCluster(t)
 	c.registerLegacyEmailApp("value")
-	node := c.startHookedNode(c.buildApp(newItemApp[typedItem[email]]("2", "value")), func(int) { c.writeEmailRow(1, "Bob@example.com") })
-	var violation error
-	if node.RegisterGoApp(t.Context(), false) == nil {
-		violation = errors.New("the upgrade is accepted, though no argument decodes to the key of a row")
-	}
-	knownissue.ExpectFailure(t, violation)
+	app := newItemApp[typedItem[email]]("2", "value")
+	c.interruptUpgrade(app, 1)
+	require.Equal(t, 2, c.readFormatVersion())
+	c.mustRegisterApp(app, false)
 }
 
 func TestSecondGoUpgradeChecksRowsIfAnOldServerActivatedTheFirst(t *testing.T) {

@@ -21,6 +21,8 @@ import (
 const (
 	// Version 2 added component.Signatures and schema.GoConstraint. Version 1 is read as it is.
 	recordFormatVersion = 2
+	// pausedFormatVersion is version 2, but makes every server answer "unavailable", including those of earlier releases; see legacy.go.
+	pausedFormatVersion = 3
 	storageTimeout      = 10 * time.Second
 
 	// MaxBundleBytes limits a TypeScript bundle, which is stored in one transaction.
@@ -35,6 +37,8 @@ const (
 type record struct {
 	FormatVersion int     `json:"formatVersion"`
 	Active        release `json:"active"`
+	// UnpausedFormatVersion replaces pausedFormatVersion if the upgrade is abandoned.
+	UnpausedFormatVersion int `json:"unpausedFormatVersion,omitzero"`
 	// Target becomes active once the existing rows are checked and its indexes are backfilled.
 	Target *release `json:"target,omitzero"`
 	// IsEnforced means that the rows are ready, and that a write which violates Target now fails.
@@ -160,9 +164,9 @@ func decodeRecord(encoded []byte) (*record, error) {
 	}
 	var decoded record
 	err := json.Unmarshal(encoded, &decoded)
-	if decoded.FormatVersion > recordFormatVersion {
+	if decoded.FormatVersion > pausedFormatVersion {
 		return nil, function.NewError(errorcode.Unavailable, "the catalog has format version %d, but this server reads "+
-			"only up to version %d; upgrade it", decoded.FormatVersion, recordFormatVersion)
+			"only up to version %d; upgrade it", decoded.FormatVersion, pausedFormatVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode catalog record: %w", err)

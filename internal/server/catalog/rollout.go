@@ -38,6 +38,8 @@ type rollout struct {
 	changes     []Change
 	hasProposed bool
 	isDone      bool
+	// hasSeenPause means that the servers may be paused for this rollout.
+	hasSeenPause bool
 }
 
 // run proposes the release, and advances it until it is active, refused or replaced.
@@ -72,6 +74,7 @@ func (r *rollout) advance() (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	r.hasSeenPause = r.hasSeenPause || current.record.isPaused()
 	switch stored := current.record; {
 	case r.releaseID == 0:
 		err = r.propose(current, at)
@@ -142,6 +145,13 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 		return errReplacedDeploy
 	}
 	successor := record{Active: stored.Active, Target: &next, goHistory: stored.getGoHistory(), deployOrder: ordered.deployOrder}
+	if r.bundle == nil && len(r.listLegacyChecks(stored)) > 0 {
+		if !stored.isPaused() {
+			r.hasSeenPause = true
+			return r.pauseServers(current)
+		}
+		successor.FormatVersion, successor.UnpausedFormatVersion = stored.FormatVersion, stored.UnpausedFormatVersion
+	}
 	if r.isRollback {
 		successor.goHistory = successor.retireCandidates(next.Go.Version)
 	}

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
@@ -154,6 +155,20 @@ func (c *Codec) checkLegacyKey(stored value.Value) error {
 		return err
 	}
 	return nil
+}
+
+// checkLegacyValue returns an error if RowCodec.Decode would refuse stored, or drop a member or an element of it.
+func (c *Codec) checkLegacyValue(stored value.Value) error {
+	return c.catchPanic(func() error {
+		variable := reflect.New(c.goType)
+		if stored.Kind == value.Composite {
+			return json.Unmarshal([]byte(stored.Text), variable.Interface(), libraryOptions, json.RejectUnknownMembers(true), jsonv1.UnmarshalArrayFromAnyLength(false))
+		}
+		if c.callsDecoder && c.unmarshal(&stored, variable.UnsafePointer()) == nil {
+			return nil
+		}
+		return c.assign(&stored, variable.UnsafePointer())
+	})
 }
 
 // catchPanic is for the app's unmarshalers, which also run outside any function.

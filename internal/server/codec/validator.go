@@ -51,7 +51,9 @@ func (c *Codec) BuildRowFields() ([]schema.Field, error) {
 		if err != nil {
 			return nil, err
 		}
-		built.HasAppDecoder = builder.hasAppDecoder
+		if built.HasAppDecoder = builder.hasAppDecoder; builder.hasAppDecoder || builder.hasOpaqueType {
+			built.CheckLegacyValue = member.codec.checkLegacyValue
+		}
 		built.CheckGoValue = func(stored value.Value) error {
 			// The stored form of the validator lacks its recursion, and may be opaque.
 			if err := built.Validator.CheckValue(stored); err != nil {
@@ -121,6 +123,7 @@ type validatorBuilder struct {
 	getKind       func(*Codec) reflect.Kind
 	ancestors     map[*Codec]*schema.Validator
 	hasAppDecoder bool // of any type so far
+	hasOpaqueType bool // a type so far is recursive, or has an OpaqueName
 }
 
 func newValidatorBuilder(getKind func(*Codec) reflect.Kind) *validatorBuilder {
@@ -155,6 +158,7 @@ func makeNullable(element *schema.Validator) schema.Validator {
 
 func (b *validatorBuilder) build(c *Codec) (_ *schema.Validator, err error) {
 	if ancestor := b.ancestors[c]; ancestor != nil {
+		b.hasOpaqueType = true
 		return &schema.Validator{Type: schema.TypeAny, Go: schema.GoConstraint{Decoder: c.goType.String()}, Recursion: ancestor}, nil
 	}
 	var validator schema.Validator
@@ -189,7 +193,7 @@ func (b *validatorBuilder) build(c *Codec) (_ *schema.Validator, err error) {
 	}
 	validator.Go = b.buildConstraint(c.goType, kind)
 	if c.kind == reflect.Invalid && kind != reflect.Invalid && (kind != reflect.String || c.getStoredKind() != reflect.String) {
-		validator.OpaqueName = c.goType.String()
+		validator.OpaqueName, b.hasOpaqueType = c.goType.String(), true
 	}
 	return &validator, err
 }

@@ -63,6 +63,9 @@ type Field struct {
 	// CheckLegacyKey is set for a key or index field whose unmarshaler releases up to 9c81c87 did not call. It returns an
 	// error if the unmarshaler changes the stored value, since a lookup by that value would miss its row.
 	CheckLegacyKey func(value.Value) error `json:"-"`
+	// CheckLegacyValue is set for a field with a type that those releases knew only by name. It returns an error if reading
+	// the stored value fails or drops a part of it.
+	CheckLegacyValue func(value.Value) error `json:"-"`
 	// HasAppDecoder means that another version of the app may accept other values under an equal Validator.
 	HasAppDecoder bool `json:"-"`
 }

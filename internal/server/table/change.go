@@ -36,8 +36,8 @@ func BackfillRow(entries []kv.Pair, table *schema.Table, row kv.Pair) ([]kv.Pair
 	return entries, nil
 }
 
-// CheckLegacyKeys applies Field.CheckLegacyKey of each of fields to an existing row. Its errors are those of BackfillRow.
-func CheckLegacyKeys(table *schema.Table, fields []schema.Field, row kv.Pair) error {
+// CheckLegacyRow applies Field.CheckLegacyKey and CheckLegacyValue of each of fields to an existing row. Its errors are those of BackfillRow.
+func CheckLegacyRow(table *schema.Table, fields []schema.Field, row kv.Pair) error {
 	values := make([]value.Value, len(table.Columns))
 	if err := value.Row(row.Value).Decode(values); err != nil {
 		return fmt.Errorf("table %q, key %q: %w", table.Name, row.Key, err)
@@ -47,8 +47,19 @@ func CheckLegacyKeys(table *schema.Table, fields []schema.Field, row kv.Pair) er
 		if column == nil || values[column.ID].Kind == value.Absent {
 			continue
 		}
-		if err := field.CheckLegacyKey(values[column.ID]); err != nil {
-			return newRowViolation(table, row.Value, fmt.Errorf("field %q: %w", field.Name, err))
+		for _, check := range []struct {
+			run    func(value.Value) error
+			advice string
+		}{
+			{field.CheckLegacyKey, "correct such rows with the current version, or with one whose unmarshaler leaves values unchanged"},
+			{field.CheckLegacyValue, "restore the previous type, or correct such rows with the current version; if the type is unchanged, --allow-breaking skips this check"},
+		} {
+			if check.run == nil {
+				continue
+			}
+			if err := check.run(values[column.ID]); err != nil {
+				return &RowViolation{Text: newRowViolation(table, row.Value, fmt.Errorf("field %q: %w", field.Name, err)).Text + "; " + check.advice}
+			}
 		}
 	}
 	return nil
