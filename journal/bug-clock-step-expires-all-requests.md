@@ -13,4 +13,7 @@ deletes, so it stays in the past even if all those clocks are ahead.
 **Cost.** Up to 512 seeks in each sweep of a region of records. Clocks that stay ahead across two sweeps still expire the existing records early, and clocks
 that stay ahead for longer than the retention still move the floor into the future.
 
-**Test.** `TestClockStepExpiresNoLaterRequest`.
+**Not fixed.** A floor that 9c81c87 has already raised stays, also through a backup, and refuses every mutation until its time has come. The records below it are
+deleted, and nothing says which times they had. A lower floor could thus let a retry run again.
+
+**Tests.** `TestClockStepExpiresNoLaterRequest`, `TestKnownIssueRequestFloorInTheFutureStays`.

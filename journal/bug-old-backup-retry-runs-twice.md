@@ -10,9 +10,12 @@ restore.
 **Fix.** For ids within those 24 hours, regions also refuse any that is over 20 s ahead of its snapshot. A backup of the restored cluster carries that
 bound on. This is partial: a retry that arrives once its id's time has come still runs again.
 
-**Other options.** The late retry and a new request from a correct clock have the same bytes, and the backup holds nothing that tells them apart. So
-the only complete rule refuses both: no mutation, job or deploy until the backup is 24 hours old. That would make the restore useless when it is
-needed, and was rejected.
+**No complete fix exists.** Take a backup at time T, a restore an hour later, and an id dated T + 2 h, which arrives at T + 2 h. In one history a client whose
+clock was two hours ahead committed it before T, and now retries. In the other, a correct clock has just made it. If the mutation's writes were overwritten before T, the two
+backups are equal, since a97cea8 stored no records in them. The requests are equal too. So a rule that refuses the first refuses every new request with a correct clock until T + 24 h.
+
+**Failed attempt.** That rule was tried, as a floor at T + 24 h. The late retry was refused, but so was a new request, and `TestReleaseBackupRestores/a97cea8`
+failed. A restored cluster would take no mutation, job or deploy for up to a day. An operator who prefers that can wait until the backup is a day old.
 
 **Cost.** For up to a day, such a cluster refuses clients whose clocks are over 20 s ahead.
 

@@ -66,3 +66,19 @@ func TestKnownIssueLateRetryRunsAgainAfterABackupWithoutRecords(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueRequestFloorInTheFutureStays(t *testing.T) {
+	source := restoreIntoNewCluster(t, createBackupWithoutRecords(t))
+	// A sweep of release 9c81c87 stored such a floor after the clocks had been ahead.
+	floors := kvclient.RequestFloors{ExpiredMillis: uint64(time.Now().Add(30 * 24 * time.Hour).UnixMilli())}
+	require.NoError(t, source.ExpireRequests(floors, DefaultTimeout))
+	location := directory(t.TempDir())
+	_, err := Create(t.Context(), source, location, Options{})
+	require.NoError(t, err)
+	violation := commitRequest(t, restoreIntoNewCluster(t, location), 0)
+	if violation != nil {
+		require.ErrorIs(t, violation, kv.ErrRequestExpired)
+		require.ErrorIs(t, commitRequest(t, source, 0), kv.ErrRequestExpired)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
