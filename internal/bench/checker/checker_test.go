@@ -132,6 +132,14 @@ func TestEachDefectBreaksItsRule(t *testing.T) {
 			run.getBoard().Pushes = []history.Push{run.getBoard().Pushes[0], *run.getLastBoardPush()}
 			run.getBoard().Connection.LossTimes = []history.Time{run.getLastBoardPush().ReceivedAt - time.Millisecond}
 		}},
+		{"subscription that is closed without having resumed", LateUpdate, func(run *testRun) {
+			run.getBoard().Pushes, run.getBoard().ClosedAt = run.getBoard().Pushes[:1], 2*runDuration
+			run.getBoard().Connection.LossTimes = []history.Time{time.Second}
+		}},
+		{"subscription that stays stale after a fault", LateUpdate, func(run *testRun) {
+			run.getBoard().Pushes, run.getBoard().ClosedAt = run.getBoard().Pushes[:1], run.window.End+maxRecoveryDelay+1
+			run.getBoard().StaleTimes, run.window.AllowsLateUpdates = []history.Time{time.Second}, true
+		}},
 		{"old value under a new label", WrongResult, func(run *testRun) {
 			run.getBoard().Pushes[2].Digest = run.getBoard().Pushes[1].Digest
 		}},
@@ -204,6 +212,19 @@ func TestInfiniteDeliveriesHaveCauses(t *testing.T) {
 		alter(run.getBoard())
 		assert.Equal(t, map[string]int64{cause: 1}, run.check().InfiniteDeliveries)
 	}
+}
+
+func TestSubscriptionMayBeClosedUndeliveredDuringAFault(t *testing.T) {
+	t.Parallel()
+	run := newTestRun()
+	board := run.getBoard()
+	board.Pushes, board.StaleTimes, board.ClosedAt = board.Pushes[:len(board.Pushes)-1], []history.Time{runDuration}, 3*runDuration
+	run.window.End, run.window.AllowsLateUpdates = 4*runDuration, true
+	findings := run.check()
+	assert.Empty(t, findings.Violations)
+	assert.Equal(t, map[string]int64{
+		"announced as stale until the subscription was closed during a fault that allows late updates": 1,
+	}, findings.InfiniteDeliveries)
 }
 
 func TestGoodputCountsCommitsWhenTheyAreAnswered(t *testing.T) {

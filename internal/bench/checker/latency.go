@@ -19,6 +19,9 @@ const slowMutationDuration = 250 * time.Millisecond
 // subscription is stale.
 const maxUnannouncedDelay = 2 * MaxPushDelay
 
+// maxRecoveryDelay bounds an update that MaxPushDelay does not: a client has that time to leave its server, and 5 s to resume.
+const maxRecoveryDelay = MaxPushDelay + 5*time.Second
+
 // delayedQueries decides which queries P7 lets a window's fault delay.
 type delayedQueries struct {
 	ranges  workload.KeyRangeSet
@@ -170,7 +173,7 @@ func (c *checker) newDeliveryRecorder(commit *history.Mutation) *deliveryRecorde
 
 func (r *deliveryRecorder) recordDelivery(subscription *history.Subscription, receivedAt history.Time) {
 	r.recordLatency(subscription, receivedAt-r.commit.ScheduledAt)
-	r.recordPushDelay(subscription, receivedAt)
+	r.checkTimeLimits(subscription, receivedAt)
 }
 
 // recordAbsence handles a subscription that never got the commit. It reports whether a later
@@ -181,11 +184,15 @@ func (r *deliveryRecorder) recordAbsence(subscription *history.Subscription) (ma
 		r.report(r.selectRule(MissedUpdate, r.commit.Timestamp), subscription,
 			fmt.Sprintf("stayed at the label %d and never got", subscription.Pushes[len(subscription.Pushes)-1].Label))
 		r.recordInfiniteLatency(subscription, "the run ended")
-		r.recordPushDelay(subscription, history.Never)
+		r.checkTimeLimits(subscription, history.Never)
 	case closedAt-r.commit.AnsweredAt > MaxPushDelay:
 		// The client gave the subscription up, so its delay is known only to be at least this long.
-		r.recordInfiniteLatency(subscription, "the subscription was closed")
-		r.recordPushDelay(subscription, closedAt)
+		end := "the subscription was closed"
+		if r.isLatenessAllowed(closedAt) {
+			end += " during a fault that allows late updates"
+		}
+		r.recordInfiniteLatency(subscription, end)
+		r.checkTimeLimits(subscription, closedAt)
 	}
 	// A commit with a later timestamp is acknowledged after this one was sent.
 	return subscription.ClosedAt > r.commit.SentAt
@@ -229,14 +236,38 @@ func (r *deliveryRecorder) recordLatency(subscription *history.Subscription, lat
 	}
 }
 
-// recordPushDelay checks the time limit of P4. It runs from the acknowledgment, or from the
-// subscription's first result if that came later. A client that leaves its server knows that its
-// results are stale, so the delay ends there, and its time to resume is measured instead.
-func (r *deliveryRecorder) recordPushDelay(subscription *history.Subscription, receivedAt history.Time) {
+// checkTimeLimits checks those of P4. They run from the acknowledgment, or from the subscription's first result if that came later.
+func (r *deliveryRecorder) checkTimeLimits(subscription *history.Subscription, receivedAt history.Time) {
 	dueFrom := max(r.commit.AnsweredAt, subscription.Pushes[0].ReceivedAt)
+	delay, limit := r.recordPushDelay(subscription, dueFrom, receivedAt), MaxPushDelay
+	if delay <= limit+r.ClockError || r.isLatenessAllowed(dueFrom) {
+		delay, limit = receivedAt-dueFrom, maxRecoveryDelay
+		if delay > limit {
+			limit += r.findEndOfLateness(dueFrom) - dueFrom
+		}
+	}
+	if delay > limit+r.ClockError && receivedAt != history.Never {
+		r.report(LateUpdate, subscription, fmt.Sprintf("waited %s from %s for", formatTime(delay), formatTime(dueFrom)))
+	}
+}
+
+// findEndOfLateness returns dueFrom, or the end of the last window that allows late updates and begins before the update
+// has had maxRecoveryDelay without one.
+func (r *deliveryRecorder) findEndOfLateness(dueFrom history.Time) history.Time {
+	for _, window := range r.Windows {
+		if window.AllowsLateUpdates && window.Start < dueFrom+maxRecoveryDelay {
+			dueFrom = max(dueFrom, window.End)
+		}
+	}
+	return dueFrom
+}
+
+// recordPushDelay returns the delay to which MaxPushDelay applies. A client that leaves its server knows that its
+// results are stale, so the delay ends there, and its time to resume is measured instead.
+func (r *deliveryRecorder) recordPushDelay(subscription *history.Subscription, dueFrom, receivedAt history.Time) time.Duration {
 	lossTimes := subscription.Connection.LossTimes
 	if isWaitingSince(lossTimes, subscription, dueFrom, min(dueFrom, receivedAt)) {
-		return
+		return 0
 	}
 	if index, _ := slices.BinarySearch(lossTimes, dueFrom); index < len(lossTimes) {
 		receivedAt = min(receivedAt, lossTimes[index])
@@ -252,9 +283,7 @@ func (r *deliveryRecorder) recordPushDelay(subscription *history.Subscription, r
 			r.findings.Windows[index].UnaffectedPushDelay.Record(delay)
 		}
 	}
-	if delay > MaxPushDelay+r.ClockError && receivedAt != history.Never && !r.isLatenessAllowed(dueFrom) {
-		r.report(LateUpdate, subscription, fmt.Sprintf("waited %s from %s for", formatTime(delay), formatTime(dueFrom)))
-	}
+	return delay
 }
 
 // isWaitingSince reports whether one of eventTimes is before receivedAt, and the subscription got no
