@@ -147,6 +147,12 @@ func newPrincipal(claims jwt.MapClaims) (Principal, error) {
 	if !time.Now().Before(expiration.Time) { // the parser has applied notBeforeLeeway to exp too
 		return Principal{}, newRefusal("%v: %v", jwt.ErrTokenInvalidClaims, jwt.ErrTokenExpired)
 	}
+	if notBefore, isNumber := claims["nbf"].(json.Number); isNumber {
+		// The parser takes a time that overflows for one in the past. Float64 returns infinity with its only error.
+		if seconds, _ := notBefore.Float64(); seconds > float64(time.Now().Add(notBeforeLeeway).Unix()+1) {
+			return Principal{}, newRefusal("%v: %v", jwt.ErrTokenInvalidClaims, jwt.ErrTokenNotValidYet)
+		}
+	}
 	identity := make(function.Identity, len(claims)+1)
 	for name, claim := range claims {
 		encoded, err := json.Marshal(claim) // canonical, because it sorts object keys
