@@ -8,4 +8,7 @@
 
 **Cost.** A connection may buffer 1 MiB of header instead of 256 KiB. Above that, the answer is still the library's.
 
+**Open.** net/http writes that answer straight to the connection. Replacing it needs a wrapper above TLS, and net/http then no longer recognizes the `*tls.Conn`, from which it
+sets `Request.TLS` and does the handshake. A higher `MaxHeaderBytes` only moves the limit, and lets each connection hold more: `TestKnownIssueHeaderAboveOneMebibyteGetsAPlainTextError`.
+
 **Tests.** `TestHeaderLimitIsReportedAsJSON`, `TestIncompleteHandshakeIsReportedAsJSON`.

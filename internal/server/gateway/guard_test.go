@@ -1,19 +1,26 @@
 package gateway
 
 import (
+	"bufio"
+	"crypto/ed25519"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 )
 
@@ -62,6 +69,58 @@ func TestHeaderLimitIsReportedAsJSON(t *testing.T) {
 	reply := startServer(t, newStore()).sendHTTP(http.MethodGet, "/v1/subscribe?args="+strings.Repeat("1", 300_000), "")
 	require.Equal(t, http.StatusRequestEntityTooLarge, reply.status)
 	require.Contains(t, reply.Error.Message, "the limit is 262144")
+}
+
+// net/http answers before any handler runs, and above TLS its answer cannot be replaced.
+func TestKnownIssueHeaderAboveOneMebibyteGetsAPlainTextError(t *testing.T) {
+	socket, err := net.Dial("tcp", strings.TrimPrefix(startServer(t, newStore()).url, "http://"))
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	// The server reads 4 KiB beyond its limit. Any unread byte would make its close reset the connection.
+	const prefix, headerBytes = "GET /v1/subscribe?args=", http.DefaultMaxHeaderBytes + 4<<10
+	_, err = io.WriteString(socket, prefix+strings.Repeat("1", headerBytes-len(prefix)))
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var violation error
+	if contentType := response.Header.Get("Content-Type"); contentType != "application/json" {
+		violation = fmt.Errorf("the response has the status %d and the type %q", response.StatusCode, contentType)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestOutputContinuesWhileATokenWaitsForItsKey(t *testing.T) {
+	answers := make(chan struct{}, 1)
+	answers <- struct{}{}
+	provider := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case <-answers:
+			_, _ = fmt.Fprintf(writer, `{"keys":[{"kty":"OKP","crv":"Ed25519","kid":"old","x":%q}]}`, strings.Repeat("A", 43))
+		case <-request.Context().Done():
+		}
+	}))
+	t.Cleanup(provider.Close)
+	authenticator, err := auth.New(t.Context(), auth.Config{JWKSURL: provider.URL, Issuer: "issuer", Audience: "app"}, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	token := jwt.New(jwt.SigningMethodEdDSA)
+	token.Header["kid"] = "new"
+	signed, err := token.SignedString(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	require.NoError(t, err)
+	s := startServer(t, newStore(), func(g *Gateway) { g.config.Authenticator = authenticator })
+	s.write("a", `"`+strings.Repeat("x", 512<<10)+`"`)
+	socket := s.dial()
+	require.NoError(t, socket.Conn.(*net.TCPConn).SetReadBuffer(64<<10))
+
+	socket.send(formatSubscribe(1, "keys:get", "a"), `{"type":"authenticate","token":"`+signed+`"}`)
+	s.waitForConnection(func(c *connection) bool { return c.isBlocked })
+	for response := (protocol.Response{}); response.Type != protocol.TypeResult; {
+		response, err = socket.receive()
+		require.NoError(t, err)
+	}
+	require.Zero(t, s.countDisconnections(string(errorcode.Unavailable)), "the result came only after the wait for the key had timed out")
+	close(answers)
 }
 
 func TestIsolatedServerEndsItsEventStreams(t *testing.T) {

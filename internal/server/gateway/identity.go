@@ -20,9 +20,11 @@ func hasExpired(principal auth.Principal) bool {
 // authenticate moves every subscription to the token's identity. A failure closes the connection,
 // so that requests sent behind a bad token never run under another identity.
 func (c *connection) authenticate(token string) error {
+	stopWriting := c.startPolledWrites()
 	c.worker.BeginBlocking() // an identity provider may have to be asked for its keys
 	principal, err := c.gateway.config.Authenticator.Authenticate(token)
 	c.worker.EndBlocking()
+	stopWriting()
 	if err != nil {
 		return err
 	}

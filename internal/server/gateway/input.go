@@ -66,14 +66,7 @@ func (c *connection) RunJob(w *batch.Worker) {
 		c.release() // eventCount stays above 0, so the job never runs again
 		return
 	}
-	if c.isBlocked {
-		c.writeBacklog()
-	}
-	if c.hasRemainder {
-		c.flushAndUnlock()
-	} else {
-		c.mutex.Unlock()
-	}
+	c.writeRemainderAndUnlock()
 	if hasMore {
 		c.gateway.config.Pool.AddTo(&c.flow, c)
 	} else if c.eventCount.Add(-eventCount) > 0 {

@@ -22,6 +22,8 @@ const (
 	maxHeaderBytes = 10
 	// closeTimeout is how long a client has to read the error that closes its connection.
 	closeTimeout = time.Second
+	// writePollInterval is the time between the writes of startPolledWrites.
+	writePollInterval = 10 * time.Millisecond
 )
 
 // output is what a connection has yet to write. connection.mutex guards it.
@@ -184,6 +186,38 @@ func (c *connection) writeBacklog() {
 		c.lastAcceptTime = c.blockTime
 	}
 	c.trimOutputCharge()
+}
+
+// writeRemainderAndUnlock writes what flushes have left to the connection's job.
+func (c *connection) writeRemainderAndUnlock() {
+	if c.isBlocked {
+		c.writeBacklog()
+	}
+	if c.hasRemainder {
+		c.flushAndUnlock()
+	} else {
+		c.mutex.Unlock()
+	}
+}
+
+// startPolledWrites writes in place of the connection's job, while that is blocked.
+func (c *connection) startPolledWrites() (stop func()) {
+	stopped := make(chan struct{})
+	timer := time.AfterFunc(writePollInterval, func() {
+		for ticks := time.Tick(writePollInterval); ; {
+			c.mutex.Lock()
+			c.writeRemainderAndUnlock()
+			select {
+			case <-ticks:
+			case <-stopped:
+				return
+			}
+		}
+	})
+	return func() {
+		timer.Stop()
+		close(stopped)
+	}
 }
 
 // checkWriteTimeout drops a client that accepts no bytes.
