@@ -14,6 +14,9 @@ then had a push of 2.17 s in one of six runs. Three runs without the wait took u
 
 **Open.** In 4 of the 21 outages, clients were asked to move and found a target that still qualified: `TestKnownIssueServerThatFirstDetectsAStorageOutageMovesClients`.
 
+**The end of an outage** had the same flaw, found by reading. A server whose feed or regions resumed later than another's was no longer in a minority, shed clients, and
+was avoided for a minute. The exception now lasts until its delay is below 500 ms (`TestServerThatRecoversLastFromAStorageOutageIsNotAvoidedAfterIt`).
+
 **Cost.** A server whose link to storage fails repeatedly gets clients again between the failures.
 
 **Tests.** `TestServerThatFirstDetectsAStorageOutageIsNotAvoidedAfterIt`, and the tests of demo.test.ts that follow the outage.

@@ -247,7 +247,7 @@ func (s *Server) measureDelays() gateway.Delays {
 		delays.Feed += minorityDelay
 	}
 	return gateway.Delays{
-		Local: max(delays.Feed, s.pool.GetDelay()), Shared: max(delays.Frontier, s.pool.GetAdmission(nil).Delay), Resume: delays.Resume,
+		Local: delays.Feed, Pool: s.pool.GetDelay(), Shared: max(delays.Frontier, s.pool.GetAdmission(nil).Delay), Resume: delays.Resume,
 		IsInMinority: isInMinority,
 	}
 }

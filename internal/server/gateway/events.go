@@ -19,6 +19,9 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
+// retryEvent ends a stream that is moved. By default an EventSource would wait 3 s.
+const retryEvent = "retry: 250\n\n"
+
 // eventStream is one subscription served as server-sent events, by the request's own goroutine.
 type eventStream struct {
 	gateway   *Gateway
@@ -146,6 +149,7 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 	heartbeat := time.NewTimer(timeouts.Heartbeat)
 	defer heartbeat.Stop()
 	var expired, drained <-chan time.Time
+	var moved <-chan struct{} // nil until the header is written
 	if !e.principal.ExpiresAt.IsZero() {
 		expired = time.After(time.Until(e.principal.ExpiresAt))
 	}
@@ -160,6 +164,9 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 				return
 			}
 			events = []byte(": heartbeat\n\n")
+		case <-moved:
+			_ = writeWithTimeout(writer, []byte(retryEvent), timeouts.Write) // the stream ends in any case
+			return
 		case <-draining:
 			draining, drained = nil, time.After(rand.N(timeouts.DrainGrace/2))
 		case <-drained:
@@ -182,7 +189,7 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 			continue
 		}
 		if !hasStarted {
-			hasStarted = true
+			hasStarted, moved = true, e.gateway.streamMoves
 			writer.Header().Set("Content-Type", "text/event-stream")
 			writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
 		}

@@ -50,10 +50,10 @@ type Config struct {
 }
 
 // The heartbeat interval sets how soon idle clients notice a server that went silent. Each heartbeat
-// costs a write, as much as a push. The default lets them leave within 2 s on a busy cluster; see
-// journal/silent-servers.md.
+// costs a write, as much as a push. The default leaves them about half of the 2 s of a push to resume on another; see
+// journal/bug-resume-after-silent-servers.md.
 const (
-	DefaultHeartbeatInterval = 1200 * time.Millisecond
+	DefaultHeartbeatInterval = 800 * time.Millisecond
 	MinHeartbeatInterval     = 500 * time.Millisecond
 )
 
@@ -86,17 +86,18 @@ var (
 
 // Gateway is the HTTP server of a subscription server.
 type Gateway struct {
-	config     Config
-	timeouts   timeouts
-	startTime  time.Time
-	limits     *limiter
-	metrics    *metrics
-	routes     *http.ServeMux
-	files      http.Handler // nil unless HandleFiles was called
-	thrownLog  function.ThrownLog
-	httpServer *http.Server
-	draining   chan struct{} // closed when Shutdown starts
-	closed     chan struct{} // closed when Shutdown ends
+	config      Config
+	timeouts    timeouts
+	startTime   time.Time
+	limits      *limiter
+	metrics     *metrics
+	routes      *http.ServeMux
+	files       http.Handler // nil unless HandleFiles was called
+	thrownLog   function.ThrownLog
+	httpServer  *http.Server
+	draining    chan struct{} // closed when Shutdown starts
+	closed      chan struct{} // closed when Shutdown ends
+	streamMoves chan struct{} // each send ends one idle event stream
 
 	isStopping                          atomic.Bool              // see AnnounceShutdown
 	isRefusing                          atomic.Bool              // see SetAccepting
@@ -124,6 +125,7 @@ func New(config Config) *Gateway {
 		routes:             http.NewServeMux(),
 		draining:           make(chan struct{}),
 		closed:             make(chan struct{}),
+		streamMoves:        make(chan struct{}),
 	}
 	g.labelFlushes.target = &g.lowPriorityFlushes
 	g.timeouts.Heartbeat = cmp.Or(config.HeartbeatInterval, DefaultHeartbeatInterval)

@@ -33,17 +33,24 @@ func (g *Gateway) monitorDelays() {
 	defer ticker.Stop()
 	for pings := new(pingLog); ; {
 		now, delays, clientCount, wasImpaired := g.getTime(), g.config.MeasureDelays(), g.registry.countConnections(), g.IsImpaired()
-		delays.Local = max(delays.Local, pings.measureDelay(now))
+		delays.Link = pings.measureDelay(now)
 		pings.add(g.pingClient(now, clientCount), now)
-		delay, moveCount := g.shedder.addSample(now, delays, clientCount)
+		streamCount := max(0, g.CountConnections()-clientCount)
+		delay, moveCount := g.shedder.addSample(now, delays, clientCount+streamCount)
 		g.metrics.delay.Set(g.shedder.getReportedDelay().Seconds())
 		if delay >= lateDelay {
 			g.requestProbe(now, delay)
 		}
 		if moveCount > 0 && !wasImpaired {
-			g.config.Logger.Warn("moving clients to servers that are less late", "local_delay", min(delays.Local, maxDelay), "shared_delay", delays.Shared)
+			g.config.Logger.Warn("moving clients to servers that are less late", "local_delay", delays.getLocalTotal(), "shared_delay", delays.Shared)
 		}
-		g.requestMoves(moveCount, delay/betterFactor, "late")
+		if moveCount > 0 {
+			getShare := func(count int) int {
+				return (moveCount*count + clientCount + streamCount - 1) / (clientCount + streamCount)
+			}
+			g.requestMoves(getShare(clientCount), delay/betterFactor, "late")
+			g.moveEventStreams(getShare(streamCount))
+		}
 		select {
 		case <-ticker.C:
 		case <-g.closed:
@@ -125,6 +132,18 @@ func (g *Gateway) requestMoves(count int, maxOtherDelay time.Duration, reason st
 	for _, c := range g.registry.pickConnections(forMove, count, g.getTime()) {
 		c.sendResponse(&protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: maxOtherDelay.Milliseconds()})
 		g.metrics.moveRequests.WithLabelValues(reason).Inc()
+	}
+}
+
+// moveEventStreams ends up to count streams. Their clients cannot choose a server, but a load balancer may give them another.
+func (g *Gateway) moveEventStreams(count int) {
+	for range count {
+		select {
+		case g.streamMoves <- struct{}{}:
+			g.metrics.moveRequests.WithLabelValues("late").Inc()
+		default:
+			return
+		}
 	}
 }
 

@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -114,22 +116,38 @@ func TestFullServerSendsClientsToAnAdvertisedOne(t *testing.T) {
 	require.Equal(t, 3, full.countMoveRequests("load"))
 }
 
-func TestKnownIssueEventStreamStaysOnASlowServer(t *testing.T) {
-	s, delay := startLateServer(t, newStore())
+// openEventStream returns a stream that has had its first event.
+func (s *testServer) openEventStream() *bufio.Reader {
 	response, err := (&http.Client{Timeout: testTimeout}).Get(s.url + "/v1/subscribe?function=keys:get")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	s.dial()
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = response.Body.Close() })
+	require.Equal(s.t, http.StatusOK, response.StatusCode)
+	return bufio.NewReader(response.Body)
+}
+
+func TestLateServerEndsItsEventStreamsOnceAnotherIsBetter(t *testing.T) {
+	s, delay := startLateServer(t, newStore())
+	stream := s.openEventStream()
 	delay.Store(int64(maxDelay))
 	waitUntil(t, func() bool {
 		s.shedder.addVerdict(s.getTime(), true)
-		return s.countMoveRequests("late") > 0
+		return s.CountConnections() == 0
 	})
+	events, err := io.ReadAll(stream)
+	require.NoError(t, err)
+	require.True(t, strings.HasSuffix(string(events), "\n\nretry: 250\n\n"), "%s", events)
+}
+
+// Only WebSocket clients can probe other servers. Without that evidence, an overloaded cluster would end all its streams.
+func TestKnownIssueEventStreamStaysOnASlowServerWithoutWebSockets(t *testing.T) {
+	s, delay := startLateServer(t, newStore())
+	delay.Store(int64(maxDelay))
+	waitUntil(t, func() bool { return s.shedder.getReportedDelay() == maxDelay })
 	var violation error
-	scanner := bufio.NewScanner(response.Body)
+	scanner := bufio.NewScanner(s.openEventStream())
 	for violation == nil && scanner.Scan() {
 		if scanner.Text() == ": heartbeat" {
-			violation = errors.New("the event stream continues on a server that has asked all WebSocket clients to move")
+			violation = errors.New("the event stream continues on a server that is 10 s late")
 		}
 	}
 	require.NoError(t, scanner.Err())

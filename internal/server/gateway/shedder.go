@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -42,6 +43,10 @@ const (
 type Delays struct {
 	// Local delays every push of this server, whatever its clients read.
 	Local time.Duration
+	// Pool is the wait for a worker, which follows Local.
+	Pool time.Duration
+	// Link is the wait of pings to the clients, which includes Pool. The Gateway sets it.
+	Link time.Duration
 	// Shared may be due to a region, a transaction or the load of the whole cluster.
 	Shared time.Duration
 	// Resume is the wait of a client that moves here. It is no reason to shed the others.
@@ -50,20 +55,25 @@ type Delays struct {
 	IsInMinority bool
 }
 
+func (d Delays) getLocalTotal() time.Duration { return min(max(d.Local+d.Pool, d.Link), maxDelay) }
+
 // shedder decides how many clients a late server asks to move. Servers cannot reach each other, and a late one may be unable
 // to read storage, so the evidence that another is better comes from clients that probe it. It does no I/O, and is safe for
 // concurrent use. See journal/slow-servers.md.
 type shedder struct {
-	mutex         sync.Mutex
-	recentDelays  [peakSecondCount * samplesPerSecond]time.Duration // the newest first
-	reportedDelay time.Duration
-	verdicts      [verdictCount]verdict // the newest first
-	impairedUntil time.Duration
-	timelyTime    time.Duration // when the shared delay was last below lateDelay
-	isFull        bool
-	// hasShedInMinority replaces impairedUntil while the server is in a minority, which does not depend on its load. The first
-	// server to detect an outage of all storage finds the others better for a moment, and is healthy once storage returns.
-	hasShedInMinority bool
+	mutex          sync.Mutex
+	recentDelays   [peakSecondCount * samplesPerSecond]time.Duration // the newest first
+	reportedDelay  time.Duration
+	verdicts       [verdictCount]verdict // the newest first
+	impairedUntil  time.Duration
+	timelyTime     time.Duration // when the shared delay was last below lateDelay
+	isFull         bool
+	lastSampleTime time.Duration // 0 before the first
+	// An outage lasts from the time that the server is in a minority until it has caught up.
+	isInMinority, isInOutage bool
+	// hasShedInOutage replaces impairedUntil during an outage, which does not depend on the load. The first server to detect an
+	// outage of all storage, and the last to recover, find the others better for a moment.
+	hasShedInOutage bool
 }
 
 // verdict is the result of one probe.
@@ -82,7 +92,10 @@ func pushFront[T any](elements []T, first T) {
 func (s *shedder) addSample(now time.Duration, delays Delays, clientCount int) (delay time.Duration, moveCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delay = max(min(delays.Local, maxDelay), min(delays.Shared, maxSharedDelay))
+	// A process that lacks CPU misses samples, and must not shed more slowly for that.
+	intervalCount := max(1, (now-cmp.Or(s.lastSampleTime, now))/shedInterval)
+	s.lastSampleTime = now
+	delay = max(delays.getLocalTotal(), min(delays.Shared, maxSharedDelay))
 	pushFront(s.recentDelays[:], max(delay, min(delays.Resume, maxSharedDelay)))
 	var peaks [peakSecondCount]time.Duration
 	for index, sample := range s.recentDelays {
@@ -90,10 +103,12 @@ func (s *shedder) addSample(now time.Duration, delays Delays, clientCount int) (
 	}
 	slices.Sort(peaks[:])
 	s.reportedDelay = max(slices.Max(s.recentDelays[:peakSampleCount]), peaks[peakSecondCount/2])
-	if s.hasShedInMinority && !delays.IsInMinority {
-		s.hasShedInMinority = false
+	if s.isInMinority && !delays.IsInMinority {
+		s.hasShedInOutage = false
 		clear(s.verdicts[:])
 	}
+	s.isInMinority, s.isInOutage = delays.IsInMinority, delays.IsInMinority || s.isInOutage && delay >= lateDelay
+	s.hasShedInOutage = s.hasShedInOutage && s.isInOutage
 	var currentCount, betterCount float64
 	for _, past := range s.verdicts {
 		if now < past.expiryTime {
@@ -105,15 +120,15 @@ func (s *shedder) addSample(now time.Duration, delays Delays, clientCount int) (
 	if delays.Shared < lateDelay {
 		s.timelyTime = now
 	}
-	if delay < lateDelay || betterCount == 0 || delays.Local < lateDelay && now < s.timelyTime+minSharedDuration {
+	if delay < lateDelay || betterCount == 0 || delays.getLocalTotal() < lateDelay && now < s.timelyTime+minSharedDuration {
 		return delay, 0
 	}
-	if delays.IsInMinority {
-		s.hasShedInMinority = true
+	if s.isInOutage {
+		s.hasShedInOutage = true
 	} else {
 		s.impairedUntil = now + impairmentDuration
 	}
-	share := min(1, minShedShare*math.Exp2(float64(delay-lateDelay)/float64(shareDoublingDelay)))
+	share := min(1, float64(intervalCount)*minShedShare*math.Exp2(float64(delay-lateDelay)/float64(shareDoublingDelay)))
 	return delay, int(math.Ceil(share * betterCount / currentCount * float64(clientCount)))
 }
 
@@ -138,12 +153,12 @@ func (s *shedder) setFull(isFull bool) {
 func (s *shedder) isImpaired(now time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.hasShedInMinority || now < s.impairedUntil
+	return s.hasShedInOutage || now < s.impairedUntil
 }
 
 // isAvoided reports whether a client that has a choice should connect elsewhere.
 func (s *shedder) isAvoided(now time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isFull || s.hasShedInMinority || now < s.impairedUntil
+	return s.isFull || s.hasShedInOutage || now < s.impairedUntil
 }

@@ -20,6 +20,7 @@ func TestShedRateGrowsWithDelayAndEvidence(t *testing.T) {
 	}{
 		"not late":           {Delays{Local: lateDelay - 1}, []bool{true}, 0, 0},
 		"late":               {Delays{Local: lateDelay}, []bool{true}, 0, 50},
+		"late in two stages": {Delays{Local: lateDelay / 2, Pool: lateDelay / 2}, []bool{true}, 0, 50},
 		"later":              {Delays{Local: lateDelay + 2*shareDoublingDelay}, []bool{true}, 0, 200},
 		"stalled":            {Delays{Local: time.Hour}, []bool{true}, 0, clientCount},
 		"no other server":    {Delays{Local: time.Hour}, nil, 0, 0},
@@ -40,6 +41,14 @@ func TestShedRateGrowsWithDelayAndEvidence(t *testing.T) {
 			require.False(t, s.isAvoided(impairmentDuration))
 		})
 	}
+}
+
+func TestMissedSamplesDoNotLowerTheShedRate(t *testing.T) {
+	var s shedder
+	s.addVerdict(0, true)
+	s.addSample(shedInterval, Delays{}, 10_000)
+	_, moveCount := s.addSample(5*shedInterval, Delays{Local: lateDelay}, 10_000)
+	require.Equal(t, 4*50, moveCount)
 }
 
 func TestLastingSharedDelayMovesClientsSlowly(t *testing.T) {
@@ -99,6 +108,27 @@ func TestServerThatFirstDetectsAStorageOutageIsNotAvoidedAfterIt(t *testing.T) {
 	require.Zero(t, moveCount)
 	require.False(t, s.isAvoided(time.Second))
 	require.False(t, s.isImpaired(time.Second))
+}
+
+func TestServerThatRecoversLastFromAStorageOutageIsNotAvoidedAfterIt(t *testing.T) {
+	for _, lateDelays := range []Delays{{Local: 5 * time.Second}, {Shared: 5 * time.Second}} {
+		var s shedder
+		now := 5 * time.Second
+		s.addSample(now, Delays{Local: 6 * time.Second, Shared: 5 * time.Second, IsInMinority: true}, 100)
+		s.addSample(now+shedInterval, lateDelays, 100)
+		s.addVerdict(now+shedInterval, true) // the feed of the other server has resumed
+		_, moveCount := s.addSample(now+2*shedInterval, lateDelays, 100)
+		require.Positive(t, moveCount)
+		require.True(t, s.isAvoided(now+2*shedInterval))
+
+		s.addSample(now+time.Second, Delays{}, 100)
+		require.False(t, s.isAvoided(now+time.Second))
+
+		s.addVerdict(2*now, true)
+		s.addSample(2*now, Delays{Local: time.Second}, 100)
+		s.addSample(2*now+time.Second, Delays{}, 100)
+		require.True(t, s.isAvoided(2*now+time.Second), "a later delay may depend on the load")
+	}
 }
 
 // The first server cannot tell this from being cut off alone, and waiting for the other would delay pushes in that case.
