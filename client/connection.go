@@ -137,10 +137,10 @@ func (*connection) HandlePong() {}
 
 // HandleLine implements protocol.LineHandler.
 func (c *connection) HandleLine(line []byte) error {
-	if c.watchdog.recordLine() {
+	response, err := protocol.ParseResponse(line)
+	if c.watchdog.recordLine(&response) {
 		defer c.client.advanceDelayed()
 	}
-	response, err := protocol.ParseResponse(line)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrProtocolViolation, err)
@@ -178,7 +178,11 @@ func (c *connection) routeResponse(response *protocol.Response) error {
 	subscription, pending := c.client.subscriptions[response.ID], c.client.requests[response.ID]
 	c.client.mutex.Unlock()
 	if subscription != nil {
-		return subscription.handleResponse(response)
+		err := subscription.handleResponse(response)
+		if err == nil && response.Timestamp != 0 && c.watchdog.backlog.hasBacklog {
+			subscription.markDelayed() // the label is old
+		}
+		return err
 	}
 	if pending != nil {
 		c.client.handleReply(pending, response)

@@ -8,7 +8,7 @@ import (
 // How long a server may take to answer before the next one is dialed too. Later ones get half as long, since several
 // servers fail together, as in the loss of a zone. Two round trips add to each.
 const (
-	probeHedgeDelay = 500 * time.Millisecond
+	probeHedgeDelay = 250 * time.Millisecond
 	dialHedgeDelay  = time.Second
 )
 

@@ -12,7 +12,7 @@ func TestTimeToLeaveASilentServerFollowsThePath(t *testing.T) {
 	// A mock sends no heartbeat, so its silence starts up to 1.3 s before the test's pause.
 	for name, test := range map[string]struct {
 		firstRoundTrip, laterRoundTrip time.Duration
-		handshakeDelay                 time.Duration // of the next server
+		handshakeDelay                 time.Duration // of the other servers
 		minWait, maxWait               time.Duration
 	}{
 		"good path":                {good, good, 0, 100 * time.Millisecond, 1500 * time.Millisecond},
@@ -31,6 +31,7 @@ func TestTimeToLeaveASilentServerFollowsThePath(t *testing.T) {
 					m.advanceTime(maxPingInterval)
 				}
 				m.roundTrip, m.servers[testURLs[0]].delay, m.servers[testURLs[1]].handshakeDelay = test.laterRoundTrip, time.Minute, test.handshakeDelay
+				m.servers[testURLs[2]].handshakeDelay = test.handshakeDelay
 				m.advanceTime(test.minWait)
 				require.Empty(t, m.disconnects)
 				m.advanceTime(test.maxWait - test.minWait)

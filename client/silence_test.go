@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/gateway"
 )
 
 const zoneSize = 4
@@ -51,19 +53,37 @@ func TestClientPassesAZoneOfSilentServers(t *testing.T) {
 	}
 }
 
-func TestKnownIssueResumeAfterSilentServersTakesOverTwoSeconds(t *testing.T) {
+// resumeDeadline leaves 400 ms of the push deadline for the first runs on the new server.
+const resumeDeadline = 1600 * time.Millisecond
+
+// checkResume silences the client's server and the next ones, just after a result. All have the default heartbeat interval.
+func (m *mockCluster) checkResume(urls []string, silentCount int, deadline time.Duration) error {
+	for _, server := range m.servers {
+		server.hello.HeartbeatIntervalMillis = gateway.DefaultHeartbeatInterval.Milliseconds()
+	}
+	m.connect(Options{URLs: urls})
+	m.silenceServers(urls[:silentCount])
+	m.subscribeWithResult()
+	m.advanceTime(deadline)
+	if !slices.Contains(urls[silentCount:], m.currentURL) || m.listRequestTypes(m.currentURL) != protocol.TypeSubscribe {
+		return fmt.Errorf("the client is on %q after %v, and has not resumed its subscription", m.currentURL, deadline)
+	}
+	return nil
+}
+
+func TestClientResumesWithinThePushDeadlineAfterSilentServers(t *testing.T) {
 	urls := listZoneURLs(t)
-	runWithMocks(t, urls, func(m *mockCluster) {
-		m.connect(Options{URLs: urls})
-		getLastKind := m.subscribeWithResult()
-		m.silenceServers(urls[:zoneSize])
-		m.advanceTime(2 * time.Second)
-		require.Equal(m.t, Stale, getLastKind())
-		var violation error
-		if m.currentURL != urls[zoneSize] {
-			violation = fmt.Errorf("the client is still on %s after 2 s, so it has no new result", m.currentURL)
-		}
-		knownissue.ExpectFailure(m.t, violation)
+	for silentCount := 1; silentCount <= zoneSize; silentCount++ {
+		runWithMocks(t, urls, func(m *mockCluster) {
+			require.NoError(m.t, m.checkResume(urls, silentCount, resumeDeadline))
+		})
+	}
+}
+
+func TestKnownIssueResumeOnASlowPathTakesOverTwoSeconds(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.roundTrip = 120 * time.Millisecond
+		knownissue.ExpectFailure(m.t, m.checkResume(testURLs, 1, 2*time.Second))
 	})
 }
 
@@ -109,6 +129,39 @@ func TestClientPingsAndMarksResultsStaleDuringALongDownload(t *testing.T) {
 		}
 		require.Equal(m.t, 3, first.pingCount)
 		require.Equal(m.t, Stale, getLastKind())
+		require.Empty(m.t, m.disconnects)
+	})
+}
+
+func TestResultsAreStaleWhileTheyWaitInABufferOfTheNetwork(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs})
+		first := m.servers[testURLs[0]]
+		getLastKind := m.subscribeWithResult()
+		label, value := uint64(5), []byte(strings.Repeat("1", 2<<10))
+		sendResults := func(duration time.Duration) {
+			for range duration / (100 * time.Millisecond) {
+				label++
+				m.send(protocol.Response{Type: protocol.TypeResult, ID: 1, Timestamp: label, Value: value})
+				m.advanceTime(99 * time.Millisecond)
+			}
+		}
+		sendResults(10 * time.Second)
+		require.Equal(m.t, Changed, getLastKind())
+		require.LessOrEqual(m.t, first.pingCount, 25)
+
+		first.delay = 5 * time.Second // a ping waits behind the results, which still arrive steadily
+		sendResults(1900 * time.Millisecond)
+		for range 20 {
+			require.Equal(m.t, Stale, getLastKind())
+			sendResults(500 * time.Millisecond)
+		}
+		require.Equal(m.t, protocol.TypeSubscribe, m.listRequestTypes(testURLs[0]))
+
+		first.delay = 0
+		sendResults(6 * time.Second)
+		require.Equal(m.t, Changed, getLastKind())
+		require.Equal(m.t, "subscribe advance", m.listRequestTypes(testURLs[0]))
 		require.Empty(m.t, m.disconnects)
 	})
 }

@@ -193,11 +193,15 @@ func (c *Client) markDelayed() {
 	current := slices.DeleteFunc(slices.Collect(maps.Values(c.subscriptions)), func(s *Subscription) bool { return s.isStale || s.timestamp == 0 })
 	c.mutex.Unlock()
 	for _, s := range current {
-		s.markStale()
-		c.mutex.Lock()
-		s.isDelayed = true
-		c.mutex.Unlock()
+		s.markDelayed()
 	}
+}
+
+func (s *Subscription) markDelayed() {
+	s.markStale()
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	s.isDelayed = true
 }
 
 // advanceDelayed asks for the labels that end the state of markDelayed, of which the server knows nothing.

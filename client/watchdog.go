@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/readset/readset/internal/protocol"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	pingDelay = 100 * time.Millisecond
 	// probeDelay is how long the ping may be unanswered before the next server is probed.
 	probeDelay = 150 * time.Millisecond
+	// minProbeTimeout is the least time for which the client stays while no server answers, whatever the heartbeat interval.
+	minProbeTimeout = 2200 * time.Millisecond
 	// recheckTimeout is the time of a last read before giving up. If this process was the one that
 	// stalled, the server's bytes are waiting.
 	recheckTimeout = 20 * time.Millisecond
@@ -33,7 +37,7 @@ type watchdog struct {
 	path     *path
 	sendPing func()
 	// markStale is called once no line has been completed for a heartbeat interval, pingDelay and probeDelay, because the
-	// server is silent or a large message is in the way. A slow path adds nothing to that.
+	// server is silent or a large message is in the way, or once a ping of backlog is that old. A slow path adds nothing to that.
 	markStale func()
 	// probeNextServer connects to the server that the client would move to.
 	probeNextServer func() (*dialedSocket, error)
@@ -45,19 +49,26 @@ type watchdog struct {
 	// lineWaitTime is how long reads have waited since the last line, and lastKeepalive its value at the last such ping.
 	lineWaitTime, lastKeepalive time.Duration
 	isStale                     bool
+	backlog                     backlogMonitor
 }
 
-// recordLine reports whether markStale was called since the previous line.
-func (w *watchdog) recordLine() (wasStale bool) {
-	wasStale = w.isStale
-	w.lineWaitTime, w.lastKeepalive, w.isStale = 0, 0, false
-	return wasStale
+func (w *watchdog) getMaxDelay() time.Duration { return w.heartbeatInterval + pingDelay + probeDelay }
+
+// recordLine reports whether response ends the state of markStale.
+func (w *watchdog) recordLine(response *protocol.Response) (hasRecovered bool) {
+	if response.Type == protocol.TypeHeartbeat {
+		w.backlog.recordHeartbeat(response.ID, w.getMaxDelay())
+	}
+	hasRecovered = w.isStale && !w.backlog.hasBacklog
+	w.lineWaitTime, w.lastKeepalive, w.isStale = 0, 0, w.isStale && w.backlog.hasBacklog
+	return hasRecovered
 }
 
 func (w *watchdog) readWithTimeout(buffer []byte, timeout time.Duration) (count int, err error) {
 	for {
 		step := timeout
-		if remaining := w.heartbeatInterval + pingDelay + probeDelay - w.lineWaitTime; remaining > 0 {
+		w.backlog.hasBacklog = w.backlog.hasBacklog || w.backlog.getPingAge() >= w.getMaxDelay()
+		if remaining := w.getMaxDelay() - max(w.lineWaitTime, w.backlog.getPingAge()); remaining > 0 && !w.backlog.hasBacklog {
 			step = min(step, remaining)
 		} else if !w.isStale {
 			w.isStale = true
@@ -70,7 +81,9 @@ func (w *watchdog) readWithTimeout(buffer []byte, timeout time.Duration) (count 
 		_ = w.socket.SetReadDeadline(startTime.Add(step)) // the read reports a closed socket
 		count, err = w.socket.Read(buffer)
 		// Any time beyond step is a stall of this process.
-		w.lineWaitTime += min(time.Since(startTime), step)
+		waitTime := min(time.Since(startTime), step)
+		w.lineWaitTime += waitTime
+		w.backlog.recordRead(waitTime, count)
 		if timeout -= step; !isTimeout(count, err) {
 			return count, err
 		}
@@ -84,6 +97,10 @@ func (w *watchdog) Read(buffer []byte) (count int, err error) {
 	}
 	if w.path.takeDuePing() || w.lineWaitTime-w.lastKeepalive >= keepaliveInterval {
 		w.lastKeepalive = w.lineWaitTime
+		w.sendPing()
+	}
+	if w.backlog.isPingDue() {
+		w.backlog.recordPing(w.path.newPing().ID)
 		w.sendPing()
 	}
 	if !isSilent(w.heartbeatInterval + pingDelay) {
@@ -108,7 +125,7 @@ func isTimeout(count int, err error) bool {
 }
 
 // readWhileProbing times out once the next server has answered and the allowance has passed, or else 1.5 heartbeat
-// intervals after that. The probe measures the path anew, since that may be what has changed.
+// intervals, and at least minProbeTimeout, after that. The probe measures the path anew, since that may be what has changed.
 func (w *watchdog) readWhileProbing(buffer []byte, pingTime time.Time) (int, error) {
 	getLeaveTime := func() time.Time { return pingTime.Add(probeDelay + w.path.getAllowance()) }
 	var mutex sync.Mutex // keeps the probe from setting the deadline of a later read
@@ -123,7 +140,7 @@ func (w *watchdog) readWhileProbing(buffer []byte, pingTime time.Time) (int, err
 		}
 		return isReading
 	}
-	finalDelay := w.heartbeatInterval * 3 / 2
+	finalDelay := max(w.heartbeatInterval*3/2, minProbeTimeout)
 	setDeadline(time.Now().Add(finalDelay), nil)
 	go func() {
 		probe, err := w.probeNextServer()

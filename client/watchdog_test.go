@@ -27,7 +27,7 @@ func TestWatchdogLeavesEarlyOnlyIfAnotherServerAnswers(t *testing.T) {
 		{"only the next server answers", never, probeTime, nil, os.ErrDeadlineExceeded, probeTime + recheckTimeout, 1},
 		{"both servers stall and resume", 2*interval + time.Millisecond, 2 * interval, nil, nil, 2*interval + time.Millisecond, 1},
 		{"the next server refuses", 2 * interval, probeTime, errors.New("refused"), nil, 2 * interval, 1},
-		{"no server answers", never, never, nil, os.ErrDeadlineExceeded, probeTime + interval*3/2 + recheckTimeout, 1},
+		{"no server answers", never, never, nil, os.ErrDeadlineExceeded, probeTime + minProbeTimeout + recheckTimeout, 1},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {

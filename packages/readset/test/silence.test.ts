@@ -70,6 +70,25 @@ test("results are stale from a silence until a ping is answered in time, on the 
   assert.deepEqual([subscription.getState().isStale, client.getConnectionState().status], [false, "connected"]);
 });
 
+test("results are stale while messages arrive steadily but a ping waits behind them", async (t) => {
+  const { connection, subscription, id, clock, listTimers } = await subscribeWithManualTimers(t);
+  const sendResult = (timestamp: number) => connection.send({ type: "result", id, timestamp, value: "x".repeat(5000) });
+  clock.nowMs += 1000;
+  const timerCount = listTimers(INTERVAL_MS + 250).length;
+  await sendResult(2);
+  await sendResult(3);
+  assert.deepEqual([subscription.getState().isStale, connection.pingCount], [false, 1]);
+  const pingTimer = listTimers(INTERVAL_MS + 250)[timerCount]!;
+  clearTimeout(pingTimer.result);
+  clock.nowMs += INTERVAL_MS + 250;
+  pingTimer.arguments[0]();
+  await waitUntil(() => subscription.getState().isStale && connection.pingCount === 2);
+  await sendResult(4);
+  assert.deepEqual([subscription.getState().isStale, subscription.getState().timestamp], [true, 4]);
+  await connection.send({ type: "heartbeat", id: connection.lastPingId });
+  assert.equal(subscription.getState().isStale, false);
+});
+
 test("each part of a message restarts the silence timeout, and the client pings during a long one", async (t) => {
   const { connection, subscription, id, clock, listTimers, fireStaleTimer } = await subscribeWithManualTimers(t);
   await fireStaleTimer();

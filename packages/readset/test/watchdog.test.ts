@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { DelayMonitor } from "../src/client/delay";
 import { dialBestServer, type DialedSocket } from "../src/client/dial";
 import { Path } from "../src/client/path";
 import { ServerList } from "../src/client/servers";
@@ -29,7 +30,7 @@ async function measureLeaveMs(t: TestContext, estimateMs: number, roundTripMs: n
   let leaveMs: number | undefined;
   const watchdog = new Watchdog(path);
   watchdog.start({
-    heartbeatIntervalMs: 1200,
+    heartbeatIntervalMs: 800,
     sendPing() {
       const { id } = path.createPing();
       if (nowMs === 0) void sleep(roundTripMs).then(() => path.recordPong(id));
@@ -47,10 +48,10 @@ async function measureLeaveMs(t: TestContext, estimateMs: number, roundTripMs: n
 }
 
 for (const [name, estimateMs, roundTripMs, probeDelayMs, minMs, maxMs] of [
-  ["a good path", 5, 5, 0, 1450, 1500],
-  ["a mobile path", 220, 220, 0, 7450, 8000],
-  ["a path that became mobile", 5, 220, 0, 7450, 7800],
-  ["a good path to a busy next server", 5, 5, 400, 1850, 1900],
+  ["a good path", 5, 5, 0, 1050, 1100],
+  ["a mobile path", 220, 220, 0, 7050, 7600],
+  ["a path that became mobile", 5, 220, 0, 7050, 7400],
+  ["a good path to a busy next server", 5, 5, 400, 1450, 1500],
   ["no path to any server", 5, 5, 60_000, 3250, 3300],
 ] as const) {
   test(`the time to leave a silent server suits ${name}`, async (t) => {
@@ -60,7 +61,7 @@ for (const [name, estimateMs, roundTripMs, probeDelayMs, minMs, maxMs] of [
 }
 
 test("a fast ping ends the allowance of a slow handshake", async (t) => {
-  assert.ok((await measureLeaveMs(t, 220, 5, 0)) <= 1500);
+  assert.ok((await measureLeaveMs(t, 220, 5, 0)) <= 1100);
 });
 
 test("three failed dials in a row allow a slower handshake", async () => {
@@ -71,4 +72,28 @@ test("three failed dials in a row allow a slower handshake", async () => {
   }
   path.recordHandshake(10);
   assert.equal(path.allowanceMs, 0);
+});
+
+test("a backlog is reported only if a ping is not answered in time", (t) => {
+  let nowMs = 0;
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => nowMs);
+  const pingIds: number[] = [];
+  const monitor = new DelayMonitor(
+    800,
+    new Path(),
+    (line) => line.type === "ping" && pingIds.push(line.id),
+    () => undefined,
+  );
+  function receiveMessages(durationMs: number, answersPings: boolean): void {
+    for (const endMs = nowMs + durationMs; nowMs < endMs; nowMs += 100) {
+      t.mock.timers.tick(100);
+      if (answersPings) pingIds.splice(0).forEach((id) => monitor.recordPong(id));
+      monitor.recordMessage(2000);
+    }
+  }
+  receiveMessages(10_000, true);
+  assert.equal(monitor.isDelayed, false);
+  receiveMessages(1700, false);
+  assert.equal(monitor.isDelayed, true);
 });

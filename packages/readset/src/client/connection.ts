@@ -177,7 +177,7 @@ export class Connection {
         dialed.close(PROTOCOL_ERROR);
         this.#failOver(attempt, new Error(`protocol violation by ${this.url}: ${toError(cause).message}`, { cause }));
       }
-      if (this.#attempt === attempt) attempt.delayMonitor?.recordMessage();
+      if (this.#attempt === attempt) attempt.delayMonitor?.recordMessage(data.length);
       if (this.#attempt === attempt) this.#watchdog.recordMessage();
     };
     const handlePart = (): void => {

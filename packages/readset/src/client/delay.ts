@@ -4,9 +4,17 @@ import { PING_DELAY_MS, PROBE_DELAY_MS, RECHECK_DELAY_MS } from "./watchdog.js";
 
 /** The server's own pings wait behind a long download, and it drops a client from which it reads nothing for 40 s. */
 const KEEPALIVE_INTERVAL_MS = 10_000;
+/** The client pings once this much text has arrived since its last ping. Less makes no backlog. */
+const MIN_PINGED_LENGTH = 4096;
+const MIN_PING_INTERVAL_MS = 400;
+
+interface Timer {
+  handle?: ReturnType<typeof setTimeout>;
+}
 
 /**
- * Tells when the updates of one connection may be late, because the server is silent or a large message is in their way.
+ * Tells when the updates of one connection may be late, because the server is silent, a large message is in their way,
+ * or they wait in a proxy or a router. The answer to a ping waits there too.
  * Unlike the decision to leave a server, this gets no allowance for a slow path.
  */
 export class DelayMonitor {
@@ -14,7 +22,10 @@ export class DelayMonitor {
   isDelayed = false;
 
   readonly #maxDelayMs: number;
-  #timer: ReturnType<typeof setTimeout> | undefined;
+  #silenceTimer: Timer = {};
+  /** The timeouts of the unanswered pings that look for a backlog, by id. */
+  readonly #pingTimers = new Map<number, Timer>();
+  #unpingedLength = 0;
   #lastPing = { id: 0, sentAt: 0 };
   #hasTimelyPong = false;
 
@@ -28,7 +39,8 @@ export class DelayMonitor {
   }
 
   stop(): void {
-    clearTimeout(this.#timer);
+    for (const timer of [this.#silenceTimer, ...this.#pingTimers.values()]) clearTimeout(timer.handle);
+    this.#pingTimers.clear();
   }
 
   recordPart(): void {
@@ -36,22 +48,39 @@ export class DelayMonitor {
   }
 
   recordPong(id: number): void {
+    clearTimeout(this.#pingTimers.get(id)?.handle);
+    this.#pingTimers.delete(id);
     if (!this.isDelayed || id !== this.#lastPing.id) return;
     this.#hasTimelyPong = performance.now() - this.#lastPing.sentAt <= this.#maxDelayMs;
     if (!this.#hasTimelyPong) this.#sendPing();
   }
 
   /** Follows the lines of each complete message. */
-  recordMessage(): void {
+  recordMessage(length: number): void {
     if (this.isDelayed && !this.#hasTimelyPong) return;
-    clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => {
-      this.#timer = setTimeout(() => {
+    this.#unpingedLength += length;
+    if (
+      this.#unpingedLength >= MIN_PINGED_LENGTH &&
+      performance.now() - this.#lastPing.sentAt >= MIN_PING_INTERVAL_MS
+    ) {
+      this.#sendPing();
+      this.#pingTimers.set(this.#lastPing.id, this.#startTimeout());
+    }
+    clearTimeout(this.#silenceTimer.handle);
+    this.#silenceTimer = this.#startTimeout();
+    if (this.isDelayed) this.#setDelayed(false);
+  }
+
+  #startTimeout(): Timer {
+    const timer: Timer = {};
+    timer.handle = setTimeout(() => {
+      timer.handle = setTimeout(() => {
+        this.stop();
         this.#sendPing();
         this.#setDelayed(true);
       }, RECHECK_DELAY_MS);
     }, this.#maxDelayMs);
-    if (this.isDelayed) this.#setDelayed(false);
+    return timer;
   }
 
   #setDelayed(isDelayed: boolean): void {
@@ -63,6 +92,7 @@ export class DelayMonitor {
   #sendPing(): void {
     const ping = this.path.createPing();
     this.#lastPing = { id: ping.id, sentAt: performance.now() };
+    this.#unpingedLength = 0;
     this.send(ping);
   }
 }

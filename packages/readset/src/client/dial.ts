@@ -16,7 +16,7 @@ const CANDIDATE_TIMEOUT_MS = 500;
  * How long a server may take to answer before the next one is dialed too. Later ones get half as long, since several
  * servers fail together, as in the loss of a zone. Two round trips add to each.
  */
-const PROBE_HEDGE_DELAY_MS = 500;
+const PROBE_HEDGE_DELAY_MS = 250;
 const DIAL_HEDGE_DELAY_MS = 1000;
 const NORMAL_CLOSURE = 1000;
 const CLOSE_TIMEOUT_MS = 1000;

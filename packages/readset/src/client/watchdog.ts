@@ -7,6 +7,8 @@ export const PING_DELAY_MS = 100;
 export const PROBE_DELAY_MS = 150;
 /** If the probe gets no answer either, the socket is dead after this many more heartbeat intervals. */
 const PROBE_INTERVAL_COUNT = 1.5;
+/** The least time for which the client stays while no server answers, whatever the heartbeat interval. */
+const MIN_PROBE_TIMEOUT_MS = 2200;
 /** If this process was the one that stalled, the server's messages are waiting and need no longer than this. */
 export const RECHECK_DELAY_MS = 20;
 const MAX_TIMEOUT_FACTOR = 32;
@@ -84,7 +86,8 @@ export class Watchdog {
   async #probeNextServer(connection: WatchedConnection, pingedAt: number): Promise<void> {
     const silenceCount = this.#silenceCount;
     const getRemainingMs = () => pingedAt + PROBE_DELAY_MS + this.path.allowanceMs - performance.now();
-    const finalDelayMs = this.#timeoutFactor * PROBE_INTERVAL_COUNT * connection.heartbeatIntervalMs;
+    const probeTimeoutMs = Math.max(PROBE_INTERVAL_COUNT * connection.heartbeatIntervalMs, MIN_PROBE_TIMEOUT_MS);
+    const finalDelayMs = this.#timeoutFactor * probeTimeoutMs;
     this.#leaveAfter(finalDelayMs, connection);
     const probe = await connection.probeNextServer(() => this.#silenceCount === silenceCount);
     if (!probe) return;
