@@ -91,3 +91,7 @@ Checked independently: neither member is late by itself, the second commit is st
 | "an expired derived id is replaced", and two tests of "old derived ids are sent one at a time" | No expired id is sent any more: "a first attempt has an old request id only if an hour is left" |
 | "a mutation is never sent while its record lacks the request id" | It required the record's removal. It now requires the id in the record, and no "unused" marker |
 | "a mutation whose connection closes during the write of its request id" | A day passes before the reconnect, since a young id may now be used again |
+
+The breakage `typescript-new-request-id` had moved from `TestPromisesHoldUnderFaults`, which sees it only if a fault happens to lose a reply, to a
+comparison of ids on a mock server. A second developer reviewed that: it was reliable, but no longer showed the second effect on a real
+cluster. The breakage now names a test in cluster.test.ts that always loses the reply to a committed mutation, with and without a storage.

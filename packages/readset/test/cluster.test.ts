@@ -151,6 +151,24 @@ test("stored mutations take effect once and in order while their client crashes 
   assert.deepEqual([(await client.query(api.logs.read, { id: "crashes" })).value, errors], [expected, []]);
 });
 
+for (const hasStorage of [false, true]) {
+  test(`a mutation that commits and loses its reply runs once (hasStorage: ${hasStorage})`, async (t) => {
+    const [reader, proxy] = [createClient(t, cluster), await startProxy(cluster.urls[0]!)];
+    t.after(() => proxy.close());
+    const client = createClient(t, { urls: proxy.url, storage: hasStorage ? new MemoryStorage() : null });
+    const readLog = async () => (await reader.query(api.logs.read, { id: t.name })).value;
+    await client.mutate(api.logs.append, { id: t.name, entry: 1 });
+    proxy.setDropsAnswers(true);
+    const reply = client.mutate(api.logs.append, { id: t.name, entry: 2 });
+    await waitUntil(async () => (await readLog()).length === 2);
+    proxy.setDown(true);
+    proxy.setDropsAnswers(false);
+    proxy.setDown(false);
+    await reply;
+    assert.deepEqual(await readLog(), [1, 2]);
+  });
+}
+
 test("a server's answer to the probe lets a full storage send a mutation under its initial request id", async (t) => {
   const [storage, proxy] = [new MemoryStorage(), await startProxy(cluster.urls[0]!)];
   t.after(() => proxy.close());

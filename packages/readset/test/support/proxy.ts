@@ -12,9 +12,10 @@ function replaceOrigin(data: Buffer): Buffer {
 export async function startProxy(targetUrl: string, roundTripMs = 0) {
   const sockets = new Set<Socket>();
   let isDown = false;
-  function forward(from: Socket, to: Socket) {
+  let dropsAnswers = false;
+  function forward(from: Socket, to: Socket, isDropped = () => false) {
     sockets.add(from.setNoDelay());
-    from.on("data", (data: Buffer) => setTimeout(() => to.write(replaceOrigin(data)), roundTripMs / 2));
+    from.on("data", (data: Buffer) => isDropped() || setTimeout(() => to.write(replaceOrigin(data)), roundTripMs / 2));
     from.on("error", () => undefined); // "close" follows
     from.on("close", () => {
       sockets.delete(from);
@@ -29,7 +30,7 @@ export async function startProxy(targetUrl: string, roundTripMs = 0) {
     }
     const upstream = connect(Number(new URL(targetUrl).port), "127.0.0.1");
     forward(socket, upstream);
-    forward(upstream, socket);
+    forward(upstream, socket, () => dropsAnswers);
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   function setDown(value: boolean) {
@@ -39,6 +40,8 @@ export async function startProxy(targetUrl: string, roundTripMs = 0) {
   return {
     url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
     setDown,
+    /** Discards what the server sends, while requests still reach it. */
+    setDropsAnswers: (value: boolean) => void (dropsAnswers = value),
     close: () => {
       setDown(true);
       server.close();
