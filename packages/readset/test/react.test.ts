@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { createElement } from "react";
+import { renderToString } from "react-dom/server";
+import { ReadsetProvider, useConnectionState, usePendingMutations } from "readset/react";
 import { launchBrowser, NEEDS_BROWSER } from "./support/browser";
-import { startMockServer } from "./support/mock-server";
+import { connectToMock, startMockServer } from "./support/mock-server";
 import { servePage } from "./support/page";
 import { waitUntil } from "./support/wait";
 
@@ -29,4 +32,15 @@ test("a component that was hidden while the user changed shows nothing of the ol
   await answerSubscription("data of ben", 2);
   await waitUntil(() => shown.join().includes("data of ben"));
   assert.doesNotMatch(shown.join(), /of ?ada/i);
+});
+
+test("the state for server rendering and hydration does not depend on the client's", async (t) => {
+  const { client, connection } = await connectToMock(t);
+  client.mutate("m:a").catch(() => undefined);
+  await connection.receive();
+  function Status() {
+    const { status, pendingMutationCount } = useConnectionState();
+    return `${status} ${pendingMutationCount} ${usePendingMutations().length}`;
+  }
+  assert.equal(renderToString(createElement(ReadsetProvider, { client }, createElement(Status))), "connecting 0 0");
 });

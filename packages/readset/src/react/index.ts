@@ -41,6 +41,16 @@ import { LOADING_STATE } from "../client/view.js";
 
 const ClientContext = /* @__PURE__ */ createContext<ReadsetClient | undefined>(undefined);
 
+/** Hydration must render what the server did, although the client may have connected or restored mutations by then. */
+const SERVER_CONNECTION_STATE: ConnectionState = {
+  status: "connecting",
+  url: "",
+  error: undefined,
+  pendingMutationCount: 0,
+  storageError: undefined,
+};
+const SERVER_PENDING_MUTATIONS: readonly never[] = [];
+
 /** Gives `client` to the hooks below it. Create the client once, outside any component. */
 export function ReadsetProvider({ client, children }: { client: ReadsetClient; children?: ReactNode }): ReactNode {
   return createElement(ClientContext.Provider, { value: client }, children);
@@ -56,7 +66,7 @@ export function useConnectionState(): ConnectionState {
   const client = useReadset();
   const subscribe = useCallback((notify: () => void) => client.subscribeConnectionState(notify), [client]);
   const getState = () => client.getConnectionState();
-  return useSyncExternalStore(subscribe, getState, getState);
+  return useSyncExternalStore(subscribe, getState, () => SERVER_CONNECTION_STATE);
 }
 
 /**
@@ -141,7 +151,8 @@ export function usePendingMutations<Mutation extends MutationReference = string>
   const client = useReadset();
   const functionName = mutation === undefined ? undefined : getFunctionName(mutation);
   const store = useMemo(() => createPendingStore(client, functionName), [client, functionName]);
-  return useSyncExternalStore(store.subscribe, store.getState, store.getState) as PendingMutation<ArgsOf<Mutation>>[];
+  const pending = useSyncExternalStore(store.subscribe, store.getState, () => SERVER_PENDING_MUTATIONS);
+  return pending as PendingMutation<ArgsOf<Mutation>>[];
 }
 
 /** The state keeps its identity while only the calls of other functions change. */
