@@ -36,7 +36,7 @@ async function openList(t: TestContext) {
     await next.receive();
     return next;
   }
-  return { client, connection, list, shown, removeRow, disconnect };
+  return { client, connection, list, shown, removeRow, disconnect, subscriptionId: id };
 }
 
 test("a value from before an outage stays stale while a mutation in flight holds it", async (t) => {
@@ -74,6 +74,19 @@ test("loadMore keeps the update of a mutation in flight", async (t) => {
   await waitUntil(() => list.getState().isStale);
   await connection.send(makeReplyLine(mutation!.id, 3));
   assert.deepEqual([shown, list.getState().isStale], [["ab", "b", "bc"], false]);
+});
+
+test("loadMore does not postpone the stale mark of pages that a mutation in flight holds back", async (t) => {
+  const { connection, list, removeRow, subscriptionId } = await openList(t);
+  void removeRow("a");
+  await connection.send({ type: "result", id: subscriptionId, timestamp: 2, value: makePage("a", "c") });
+  const timeMs = performance.now() + 1400;
+  t.mock.method(performance, "now", () => timeMs);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  list.loadMore(1);
+  t.mock.timers.tick(100);
+  t.mock.timers.reset();
+  assert.deepEqual([list.getState().results, list.getState().isStale], [["b"], true]);
 });
 
 test("a subscription that opens while a mutation is in flight is never current without its update", async (t) => {

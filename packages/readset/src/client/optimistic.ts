@@ -27,6 +27,8 @@ type Update = (value: unknown, args: unknown) => unknown;
 export class OptimisticLayer {
   /** Set from the first send until the reply. */
   pinnedSnapshots: Map<Stream, Snapshot | undefined> | undefined;
+  /** When they were pinned, by `performance.now`. */
+  pinnedAt = 0;
   /** The reply is so late that pinned subscriptions count as stale. */
   isOverdue = false;
   overdueTimer: ReturnType<typeof setTimeout> | undefined;

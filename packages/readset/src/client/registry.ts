@@ -47,17 +47,18 @@ export class SubscriptionRegistry {
 
   /** Returns a subscription that stays at the snapshot of `source`, but follows optimistic updates and becomes stale. */
   freezeSubscription<Value>(source: ViewObserver<Value>, listener: () => void): ViewObserver<Value> {
-    const { stream, snapshot } = source.view;
+    const { stream, snapshot, heldBackSince = performance.now() } = source.view;
     const view = new View(stream.createFrozenCopy(snapshot!));
     view.snapshot = snapshot;
     for (const { pinnedSnapshots } of this.#layers) {
       if (pinnedSnapshots?.get(stream)) pinnedSnapshots.set(view.stream, snapshot);
     }
     this.#addView(view, source.getState().isStale);
+    const staleDelayMs = Math.max(0, heldBackSince + MAX_PINNED_MS - performance.now());
     const staleTimer = setTimeout(() => {
       view.stream.markStale();
       this.#refreshViews([view]);
-    }, MAX_PINNED_MS);
+    }, staleDelayMs);
     return new ViewObserver(view, 0, source.select, listener, () => {
       clearTimeout(staleTimer);
       this.#removeView(view);
@@ -115,6 +116,7 @@ export class SubscriptionRegistry {
   pinLayer(layer: OptimisticLayer): void {
     if (layer.pinnedSnapshots) return;
     layer.pinnedSnapshots = new Map(this.#listViews(layer).map(({ stream }) => [stream, stream.snapshot]));
+    layer.pinnedAt = performance.now();
     layer.overdueTimer = setTimeout(() => {
       layer.isOverdue = true;
       this.#refreshViews(this.#listViews(layer));

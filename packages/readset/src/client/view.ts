@@ -23,6 +23,8 @@ export class View {
   snapshot: Snapshot | undefined;
   /** The stream had no snapshot to pin for a mutation in flight, so the mutation's update cannot be applied. */
   isMissingUpdate = false;
+  /** If the stream has a newer snapshot than `snapshot`, when that one was pinned. */
+  heldBackSince: number | undefined;
   /** What `state.value` was computed from. */
   #inputs: readonly unknown[] = [];
 
@@ -46,6 +48,7 @@ export class View {
       (this.isMissingUpdate && !isHeldBack) ||
       (snapshot !== stream.snapshot && pinning?.isOverdue === true);
     this.snapshot = snapshot;
+    this.heldBackSince = snapshot === stream.snapshot ? undefined : pinning?.pinnedAt;
     this.state = { value, error, timestamp, isStale, isOptimistic: value !== undefined && layers.length > 0 };
   }
 
