@@ -20,10 +20,13 @@ const (
 	campaignInterval = 120 * time.Millisecond
 	// maxCampaignDoublings bounds the backoff after votes that did not finish, as on slow disks.
 	maxCampaignDoublings = 4
+	// voteResendInterval is how often a candidate repeats its requests during that backoff, in case they or their answers were lost.
+	voteResendInterval = 500 * time.Millisecond
 )
 
 type election struct {
 	campaignTime time.Duration
+	resendTime   time.Duration // of the requests of the last campaign
 	doublings    int
 	// resignedID is that of the last leader if it has resigned. It may be blocked, and then neither campaigns nor votes.
 	resignedID uint64
@@ -65,6 +68,33 @@ func (r *Replica) Campaign() {
 	_ = r.raft.Campaign() // cannot fail: Raft ignores a campaign that it may not start
 	r.observeRaft()
 	r.PostponeCampaign()
+	r.scheduleVoteResend()
+}
+
+func (r *Replica) scheduleVoteResend() {
+	r.election.resendTime = r.Machine.Now() + voteResendInterval
+	r.Machine.WakeBy(r.election.resendTime)
+}
+
+// resendVoteRequests starts no term, so it disturbs no vote that waits for a slow disk. A voter repeats its answer.
+func (r *Replica) resendVoteRequests() {
+	if r.role == raft.StateFollower || !r.HasLiveQuorum() {
+		return
+	}
+	if r.Machine.Now() < r.election.resendTime {
+		r.Machine.WakeBy(r.election.resendTime)
+		return
+	}
+	r.scheduleVoteResend()
+	messageType, term, own := raftpb.MsgVote, r.Term, r.getLogPosition()
+	if r.role == raft.StatePreCandidate {
+		messageType, term = raftpb.MsgPreVote, r.Term+1
+	}
+	for _, m := range r.members {
+		if m.peer != nil && !m.IsLearner && m.isLive() && m.rejectedTerm != term {
+			r.send(&raftpb.Message{Type: &messageType, To: &m.Id, Term: &term, LogTerm: &own.term, Index: &own.index})
+		}
+	}
 }
 
 // observeRejectedVote ends the wait for a vote that is split among the live voters. Raft still expects the answers of
@@ -148,6 +178,7 @@ func (r *Replica) Tick() {
 	case r.KnowsLeader() || r.State == nil:
 	case now < r.election.campaignTime:
 		r.Machine.WakeBy(r.election.campaignTime)
+		r.resendVoteRequests()
 	case !r.Peers.IsDiskVerified():
 		r.Machine.WakeBy(now + peer.TickInterval)
 	case r.HasLiveQuorum():
@@ -172,6 +203,10 @@ func (r *Replica) findSuccessor(isEligible func(*member) bool) *member {
 	isShedding := func(m *member) bool { return m.peer.IsShedding() }
 	if healthy := slices.DeleteFunc(slices.Clone(candidates), isShedding); len(healthy) > 0 || r.IsMember(r.ID) {
 		candidates = healthy
+	}
+	// The leader accepts no proposal until its successor has the whole log.
+	if caughtUp := slices.DeleteFunc(slices.Clone(candidates), func(m *member) bool { return !m.lag.isCaughtUp }); len(caughtUp) > 0 {
+		candidates = caughtUp
 	}
 	if len(candidates) == 0 {
 		return nil

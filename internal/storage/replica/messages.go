@@ -35,6 +35,7 @@ func (r *Replica) Receive(from *peer.Peer, message *wire.RaftMessage) {
 	}
 	if messageType == raftpb.MsgTimeoutNow {
 		r.Process() // Raft does not campaign while a membership change awaits apply
+		r.scheduleVoteResend()
 	}
 	if isFollowerResponse(messageType) && message.Term == r.Term {
 		if m := r.findMemberByID(message.From); m != nil {
@@ -49,8 +50,9 @@ func (r *Replica) Receive(from *peer.Peer, message *wire.RaftMessage) {
 			Term: &entry.Term, Index: &indexes[offset], Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
 		})
 	}
+	isNewVoteRequest := messageType == raftpb.MsgVote && (message.Term != r.Term || r.raft.BasicStatus().GetVote() != message.From)
 	r.step(converted)
-	if messageType == raftpb.MsgVote {
+	if isNewVoteRequest {
 		r.PostponeCampaign()
 	}
 	if messageType == raftpb.MsgVoteResp && message.Reject {

@@ -293,6 +293,27 @@ func TestOperationLastsWhileItsLearnerCatchesUp(t *testing.T) {
 	})
 }
 
+// A leader accepts no proposal until the target of its transfer has the whole log.
+func TestLeaderHandsOverToTheFollowerThatIsCaughtUp(t *testing.T) {
+	for laggingIndex := 1; laggingIndex <= 2; laggingIndex++ {
+		runGroup(t, 1, 3, 3, func(g *group) {
+			leader := g.stores[0]
+			maxAcknowledgedIndex := leader.replica.Log.GetLastIndex()
+			g.isDropped = func(from, _ int, message *wire.RaftMessage) bool {
+				if from == laggingIndex && raftpb.MessageType(message.Type) == raftpb.MsgAppResp && !message.Reject {
+					message.Index = min(message.Index, maxAcknowledgedIndex)
+				}
+				return false
+			}
+			leader.propose("v", true)
+			g.sleep(2 * time.Second)
+			leader.peers.SetShedding(true)
+			leader.WakeBy(0)
+			g.waitUntil("the other follower leads", 100*time.Millisecond, func() bool { return g.findLeader() == g.stores[3-laggingIndex] })
+		})
+	}
+}
+
 func TestVoterThatTheQuorumNeedsIsNotRemoved(t *testing.T) {
 	runGroup(t, 1, 3, 3, func(g *group) {
 		leader := g.stores[0]
