@@ -10,6 +10,10 @@
 since they or the term started. `status`, `node drain` and the metric of under-replicated regions use that. The same steps then gave an outage of 0.0
 s.
 
-**Cost.** A region is reported as lagging for a moment after each election. A leader of an older release reports no lag.
+**Cost.** A region is reported as lagging for a moment after each election.
+
+**Open.** A leader of an older release reports no lag. An independent test of the upgrade had an outage of 8 s after a healthy status, when the upgraded node had missed 300 MB.
+Treating such reports as unhealthy would stop every rolling upgrade at its first node. The upgraded node could report that it receives snapshots, but an old leader of the system region
+copies only the fields that it knows into the status. `TestKnownIssueOldLeaderHidesALaggingReplica`.
 
 **Test.** `TestClusterIsNotHealthyWhileAReplicaLags`.
