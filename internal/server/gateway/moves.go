@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/fifo"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/server/budget"
 )
 
 // pickPurpose is what a random connection is asked for.
@@ -34,7 +35,7 @@ func (g *Gateway) monitorDelays() {
 	for pings := new(pingLog); ; {
 		now, delays, clientCount, wasImpaired := g.getTime(), g.config.MeasureDelays(), g.registry.countConnections(), g.IsImpaired()
 		delays.Link = pings.measureDelay(now)
-		pings.add(g.pingClient(now, clientCount), now)
+		pings.add(g.pingClient(now, clientCount))
 		streamCount := max(0, g.CountConnections()-clientCount)
 		delay, moveCount := g.shedder.addSample(now, delays, clientCount+streamCount)
 		g.metrics.delay.Set(g.shedder.getReportedDelay().Seconds())
@@ -59,18 +60,18 @@ func (g *Gateway) monitorDelays() {
 	}
 }
 
-// pingClient returns nil if it has pinged none.
-func (g *Gateway) pingClient(now time.Duration, clientCount int) *connection {
+func (g *Gateway) pingClient(now time.Duration, clientCount int) sentPing {
 	if clientCount < minPingedCount {
-		return nil
+		return sentPing{time: now}
 	}
 	for _, c := range g.registry.pickConnections(forPing, 1, now) {
 		c.mutex.Lock()
 		c.queueControlFrame(ws.NewPingFrame(nil))
+		caller := getCallerKey(c.principal, c.socket.RemoteAddr().String())
 		c.flushAndUnlock()
-		return c
+		return sentPing{c, caller, now}
 	}
-	return nil
+	return sentPing{time: now}
 }
 
 // pingLog measures the delay of the link to the clients, by one ping per shedInterval. The pings wait behind the pushes,
@@ -81,24 +82,27 @@ type pingLog struct {
 
 type sentPing struct {
 	connection *connection // nil if it has answered, or none was pinged
+	caller     budget.CallerKey
 	time       time.Duration
 }
 
-func (l *pingLog) add(c *connection, now time.Duration) {
-	if l.pings.Push(sentPing{c, now}); l.pings.GetLength() > int(maxDelay/shedInterval) {
+func (l *pingLog) add(ping sentPing) {
+	if l.pings.Push(ping); l.pings.GetLength() > int(maxDelay/shedInterval) {
 		l.pings.Pop()
 	}
 }
 
 // measureDelay returns the age of the oldest unanswered ping from which on two thirds are unanswered. A minority of slow
-// clients thus does not count.
+// clients thus does not count. Neither does one caller with many sockets, since only its newest ping counts as unanswered.
 func (l *pingLog) measureDelay(now time.Duration) (delay time.Duration) {
-	pings, unansweredCount := l.pings.GetElements(), 0
+	pings, lateCallers := l.pings.GetElements(), map[budget.CallerKey]bool{}
 	for index, ping := range slices.Backward(pings) {
 		if ping.connection == nil || time.Duration(ping.connection.lastPongTime.Load()) >= ping.time {
 			pings[index].connection = nil
-		} else if unansweredCount++; 3*unansweredCount >= 2*(len(pings)-index) {
-			delay = now - ping.time
+		} else if !lateCallers[ping.caller] {
+			if lateCallers[ping.caller] = true; 3*len(lateCallers) >= 2*(len(pings)-index) {
+				delay = now - ping.time
+			}
 		}
 	}
 	return delay

@@ -69,10 +69,27 @@ func TestLateServerShedsItsClientsOnlyOnceAnotherIsBetter(t *testing.T) {
 
 func TestServerWhosePingsGoUnansweredIsLate(t *testing.T) {
 	s, _ := startLateServer(t, newStore())
-	for range 4 * minPingedCount {
-		s.dial() // it answers pings only while it receives
+	for index := range 4 * minPingedCount {
+		socket := s.dial() // it answers pings only while it receives
+		socket.send(fmt.Sprintf(`{"type":"authenticate","token":%q}`, signToken(t, fmt.Sprint("user-", index), time.Hour)))
+		socket.expect(protocol.TypeAuthenticated)
 	}
 	waitUntil(t, func() bool { return s.shedder.getReportedDelay() >= lateDelay })
+}
+
+func TestSocketsOfOneCallerThatIgnorePingsDoNotMakeAServerLate(t *testing.T) {
+	s := startServer(t, newStore())
+	for range 2 * minPingedCount {
+		s.dial()
+	}
+	waitUntil(t, func() bool { return s.registry.countConnections() == 2*minPingedCount })
+	var pings pingLog
+	now := s.getTime()
+	for range 2 * minPingedCount {
+		now += shedInterval
+		pings.add(s.pingClient(now, 2*minPingedCount))
+	}
+	require.Less(t, pings.measureDelay(now), lateDelay)
 }
 
 func TestProbeResultCountsOnlyIfItWasRequested(t *testing.T) {

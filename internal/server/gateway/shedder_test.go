@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/server/budget"
 )
 
 func TestShedRateGrowsWithDelayAndEvidence(t *testing.T) {
@@ -87,7 +88,7 @@ func TestLinkDelayIgnoresAMinorityOfSlowClients(t *testing.T) {
 		var pings pingLog
 		for index := range pingCount {
 			c, now := new(connection), time.Duration(1+index)*shedInterval
-			if pings.add(c, now); index%answeredStride == 0 {
+			if pings.add(sentPing{c, budget.CallerKey{Name: fmt.Sprint(index)}, now}); index%answeredStride == 0 {
 				c.lastPongTime.Store(int64(now))
 			}
 		}
