@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"unicode/utf8"
 
 	"github.com/gobwas/ws"
@@ -9,12 +10,15 @@ import (
 // maxPartBytes arrive within a client's silence timeout on a link of 6 kB/s.
 const maxPartBytes = 8 << 10
 
+// byteOrderMark must not start the last part, since the WebSocket of Node.js removes it from a text message.
+var byteOrderMark = []byte("\uFEFF")
+
 // writeLeadingParts writes all but the last part of the message at maxHeaderBytes in buffer, each as a binary message: a
 // browser shows nothing of a message until all of it has arrived, and would take a long download for silence. It returns
 // the last part in the same form.
 func (c *connection) writeLeadingParts(buffer []byte) (rest []byte, err error) {
-	for c.acceptsParts && len(buffer) > maxHeaderBytes+maxPartBytes && err == nil {
-		end := maxHeaderBytes + maxPartBytes
+	for c.acceptsParts && (len(buffer) > maxHeaderBytes+maxPartBytes || bytes.HasPrefix(buffer[maxHeaderBytes:], byteOrderMark)) && err == nil {
+		end := min(maxHeaderBytes+maxPartBytes, len(buffer)-1) // the last part keeps at least the final newline
 		for count := 1; count < utf8.UTFMax && !utf8.RuneStart(buffer[end]); count++ {
 			end--
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"io"
 	"strings"
 	"testing"
@@ -33,6 +34,27 @@ func TestLargeMessageArrivesInPartsOnRequest(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, value, string(response.Value))
 	})
+}
+
+// The WebSocket of Node.js removes a byte order mark from the start of a text message.
+func TestLastPartDoesNotStartWithAByteOrderMark(t *testing.T) {
+	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Heartbeat = time.Hour })
+	value := `"` + strings.Repeat("\uFEFF", maxPartBytes) + `"`
+	s.write("a", value)
+	socket := s.dialPath(protocol.SyncPath + "?parts=true")
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
+	socket.send(`{"type":"query","id":1,"function":"keys:get","args":{"key":"a"}}`)
+	var message string
+	for opCode := ws.OpBinary; opCode == ws.OpBinary; {
+		part, partOpCode, err := wsutil.ReadServerData(socket.reader)
+		require.NoError(t, err)
+		if opCode = partOpCode; opCode == ws.OpText {
+			part = bytes.TrimPrefix(part, []byte("\uFEFF"))
+		}
+		message += string(part)
+	}
+	require.True(t, strings.Contains(message, value), "the message has %d bytes, and the value %d", len(message), len(value))
+	require.True(t, strings.HasSuffix(message, "}\n"))
 }
 
 func TestClientThatAcceptsItsBacklogIsNotSilent(t *testing.T) {
