@@ -33,6 +33,7 @@ type connection struct {
 	watchdog            watchdog
 	skipCount           atomic.Uint32 // of the successors that were down or no better
 	isProbing, isMoving atomic.Bool
+	isRefreshing        atomic.Bool
 
 	// Client.mutex guards these fields.
 	frames        []ws.Frame // not yet written
@@ -41,6 +42,7 @@ type connection struct {
 	successor     *dialedSocket // the next connection, set by tryMove
 	closeCause    error
 	refreshTimer  *time.Timer
+	refreshDelay  time.Duration // for the last token that the server has answered
 	failbackTimer *time.Timer
 }
 
@@ -157,9 +159,8 @@ func (c *connection) HandleLine(line []byte) error {
 		if c.scheduleFailback(); response.Type == protocol.TypeHello {
 			c.client.reportConnectionChange(c.server.url, nil)
 		}
-	case response.Type == protocol.TypeAuthenticated && response.ExpiresInMillis > 0:
-		remaining := time.Duration(response.ExpiresInMillis) * time.Millisecond
-		c.scheduleTokenRefresh(max(remaining-min(remaining/2, time.Minute), minBackoff))
+	case response.Type == protocol.TypeAuthenticated:
+		c.recordTokenLifetime(time.Duration(response.ExpiresInMillis) * time.Millisecond)
 	case response.Type == protocol.TypeDrain:
 		c.client.mutex.Lock()
 		c.drainCause = cmp.Or(c.drainCause, errDraining)

@@ -165,3 +165,22 @@ func TestResultsAreStaleWhileTheyWaitInABufferOfTheNetwork(t *testing.T) {
 		require.Empty(m.t, m.disconnects)
 	})
 }
+
+func TestTokenIsRefreshedWhileItsAnswerWaitsBehindADownload(t *testing.T) {
+	const lifetime = 10 * time.Second
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs, GetToken: getTestToken})
+		first := m.servers[testURLs[0]]
+		m.send(protocol.Response{Type: protocol.TypeAuthenticated, ExpiresInMillis: lifetime.Milliseconds()})
+		for range 5 {
+			requestCount := len(first.requests)
+			m.advanceTime(lifetime * 2 / 3)
+			require.Greater(m.t, len(first.requests), requestCount)
+			require.LessOrEqual(m.t, len(first.requests), requestCount+3)
+		}
+		m.send(protocol.Response{Type: protocol.TypeAuthenticated}) // a token that does not expire
+		requestCount := len(first.requests)
+		m.advanceTime(2 * lifetime)
+		require.Len(m.t, first.requests, requestCount)
+	})
+}

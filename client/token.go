@@ -40,25 +40,40 @@ func (c *Client) fetchToken() (string, error) {
 	}
 }
 
-func (c *connection) scheduleTokenRefresh(delay time.Duration) {
+// recordTokenLifetime takes 0 for a token that does not expire.
+func (c *connection) recordTokenLifetime(remaining time.Duration) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	if c.closeCause == nil {
+	if c.refreshDelay = 0; remaining > 0 {
+		c.refreshDelay = max(remaining-min(remaining/2, time.Minute), minBackoff)
+	}
+	c.scheduleTokenRefresh(c.refreshDelay)
+}
+
+// scheduleTokenRefresh replaces the scheduled refresh, with none if delay is 0. The caller holds Client.mutex.
+func (c *connection) scheduleTokenRefresh(delay time.Duration) {
+	if c.refreshTimer != nil {
+		c.refreshTimer.Stop()
+	}
+	if c.closeCause == nil && delay > 0 {
 		c.refreshTimer = time.AfterFunc(delay, c.refreshToken)
 	}
 }
 
 func (c *connection) refreshToken() {
-	token, err := c.client.fetchToken()
-	if err != nil {
-		c.scheduleTokenRefresh(time.Second)
-		return
+	if c.isRefreshing.Swap(true) {
+		return // the refresh in progress schedules the next
 	}
+	token, err := c.client.fetchToken()
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	if c.closeCause == nil {
+	if c.isRefreshing.Store(false); err != nil {
+		c.scheduleTokenRefresh(time.Second)
+	} else if c.closeCause == nil {
 		c.client.setIdentity(token)
 		c.authenticate(token)
+		// The answer gives the token's lifetime, but may wait behind a download for longer than that.
+		c.scheduleTokenRefresh(c.refreshDelay / 2)
 	}
 }
 

@@ -128,3 +128,17 @@ test("a dial and a probe reach a server behind silent ones before those time out
     [healthy.url, healthy.url],
   );
 });
+
+test("a token is refreshed while the answer to the last one waits behind a download", async (t) => {
+  let tokenCount = 0;
+  const encode = (value: object) => Buffer.from(JSON.stringify(value)).toString("base64url");
+  const getToken = () => `${encode({ alg: "HS256" })}.${encode({ sub: "ann", jti: tokenCount++ })}.signature`;
+  const { connection } = await connectToMock(t, { getToken });
+  await connection.receive();
+  await connection.send({ type: "authenticated", expiresInMs: 200 });
+  const lines = await connection.receiveMany(3);
+  assert.deepEqual(
+    lines.map(({ type }) => type),
+    ["authenticate", "authenticate", "authenticate"],
+  );
+});

@@ -47,6 +47,9 @@ interface Attempt {
   readonly lifetime: AbortController;
   dialed?: DialedSocket;
   token: string;
+  /** For the last token that the server has answered, unless that does not expire. */
+  refreshDelayMs?: number | undefined;
+  isRefreshing?: boolean;
   connectedAt?: number;
   delayMonitor?: DelayMonitor;
   unsentText: string;
@@ -212,9 +215,12 @@ export class Connection {
         if (attempt.token === "") this.#markConnected(attempt);
         break;
       case "authenticated":
+        attempt.refreshDelayMs = undefined;
+        clearTimeout(this.#timers.get("token"));
         if (line.expiresInMs !== undefined) {
           const delayMs = line.expiresInMs - Math.min(line.expiresInMs / 2, TOKEN_REFRESH_MARGIN_MS);
-          this.#scheduleTokenRefresh(attempt, Math.max(delayMs, getBackoffMs(2)));
+          attempt.refreshDelayMs = Math.max(delayMs, getBackoffMs(2));
+          this.#scheduleTokenRefresh(attempt, attempt.refreshDelayMs);
         }
         this.#markConnected(attempt);
         break;
@@ -316,14 +322,19 @@ export class Connection {
   }
 
   async #refreshToken(attempt: Attempt): Promise<void> {
+    if (attempt.isRefreshing) return; // the refresh in progress schedules the next
+    attempt.isRefreshing = true;
     // A failure is not reported here: if it lasts, the server ends the connection at expiry, and the next attempt does.
     const token = await fetchToken(this.#getToken!, true, attempt.lifetime.signal).catch(() => attempt.token);
+    attempt.isRefreshing = false;
     if (this.#attempt !== attempt) return;
     if (token === attempt.token) {
       this.#scheduleTokenRefresh(attempt, TOKEN_RETRY_MS);
     } else if (getIdentityKey(token) === getIdentityKey(attempt.token)) {
       attempt.token = token;
       this.send({ type: "authenticate", token });
+      // The answer gives the token's lifetime, but may wait behind a download for longer than that.
+      if (attempt.refreshDelayMs !== undefined) this.#scheduleTokenRefresh(attempt, attempt.refreshDelayMs / 2);
     } else {
       this.#changeIdentity(getIdentityKey(token));
     }
