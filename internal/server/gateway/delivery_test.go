@@ -75,6 +75,49 @@ func TestUpdateDoesNotOvertakeAChangeOfIdentity(t *testing.T) {
 	require.Equal(t, protocol.TypeAuthenticated, next.Type)
 }
 
+func TestUpdateThatWaitsBehindOthersIsPrecededByAStaleNotice(t *testing.T) {
+	const largeCount, claimID, currentID = 16, 100, 101
+	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Unsent = 0 })
+	socket := s.dial()
+	require.NoError(t, socket.Conn.(*net.TCPConn).SetReadBuffer(128<<10))
+	keys := map[int]string{claimID: "claim", currentID: "current"}
+	for id := 1; id <= largeCount; id++ {
+		keys[id] = "large"
+	}
+	for id, key := range keys {
+		socket.send(formatSubscribe(id, "keys:get", key))
+		socket.expect(protocol.TypeResult)
+	}
+	waitForLabel := func(id uint64, label kv.Timestamp) {
+		s.waitForConnection(func(c *connection) bool { return c.subscriptions[id].latestLabel >= label })
+	}
+	large := s.write("large", formatLargeValue(0))
+	for id := range uint64(largeCount) {
+		waitForLabel(id+1, large)
+	}
+	s.waitForConnection(func(c *connection) bool { return c.isBlocked })
+	s.write("claim", "1")
+	socket.send(fmt.Sprintf(`{"type":"advance","id":%d,"timestamp":1}`, currentID))
+	s.waitForConnection(func(c *connection) bool {
+		return c.subscriptions[claimID].isDirty && c.subscriptions[currentID].isDirty
+	})
+
+	var claimEvents []string
+	resultsBeforeNotice := 0
+	for !slices.Contains(claimEvents, protocol.TypeResult) {
+		response, err := socket.receive()
+		require.NoError(t, err)
+		require.NotEqualValues(t, currentID, response.ID, "no label would end its staleness")
+		if response.ID == claimID {
+			claimEvents = append(claimEvents, response.Type)
+		} else if response.Type == protocol.TypeResult && claimEvents == nil {
+			resultsBeforeNotice++
+		}
+	}
+	require.Equal(t, []string{protocol.TypeStale, protocol.TypeResult}, claimEvents)
+	require.Less(t, resultsBeforeNotice, largeCount/2)
+}
+
 func TestKernelQueuesFewOldValuesForASlowReader(t *testing.T) {
 	s := startServer(t, newStore())
 	socket := s.dial()

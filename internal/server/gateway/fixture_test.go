@@ -154,7 +154,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 		Memory:         budget.New(1 << 30),
 		CheckReadiness: func() error { return nil }, Registerer: registry, Logger: logger,
 	})
-	s.timeouts.Tick, s.timeouts.Identity = 10*time.Millisecond, testTimeout
+	s.timeouts.Tick, s.timeouts.Identity, s.timeouts.Unsent = 10*time.Millisecond, testTimeout, time.Hour
 	for _, adjust := range adjustments {
 		adjust(s.Gateway)
 	}

@@ -65,6 +65,7 @@ type timeouts struct {
 	Silence    time.Duration // after which a client that answers no ping is dropped
 	Write      time.Duration // after which a client that accepts no byte is dropped
 	Identity   time.Duration // after a change of identity, until the subscriptions without a new result are stale
+	Unsent     time.Duration // after which a subscription whose update waits behind other output is stale
 	DrainGrace time.Duration // for the last drained client to leave
 }
 
@@ -75,6 +76,7 @@ var defaultTimeouts = timeouts{
 	Silence:    40 * time.Second,
 	Write:      20 * time.Second,
 	Identity:   400 * time.Millisecond,
+	Unsent:     400 * time.Millisecond,
 	DrainGrace: 2 * time.Second,
 }
 

@@ -20,6 +20,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxHeaderBytes is the longest header of an unmasked WebSocket frame.
 	maxHeaderBytes = 10
+	// staleChecksPerTimeout bounds how often a connection's dirty subscriptions are visited.
+	staleChecksPerTimeout = 4
 	// closeTimeout is how long a client has to read the error that closes its connection.
 	closeTimeout = time.Second
 	// writePollInterval is the time between the writes of startPolledWrites.
@@ -38,6 +40,7 @@ type output struct {
 	firstDirty, lastDirty *subscription
 	lastWriteTime         time.Duration
 	lastPingTime          time.Duration
+	nextStaleCheckTime    time.Duration // see appendStaleNotices
 	drainTime             time.Duration // when a refusing server sent its drain line, or 0
 
 	// blockTime is when the client last accepted bytes of the socket's backlog, or when that began.
@@ -48,6 +51,7 @@ type output struct {
 	queuedUrgency urgency // of the flush that the gateway will make, or 0
 	acceptsParts  bool    // see writeLeadingParts
 	isBlocked     bool    // the socket has a backlog, so nothing more is encoded
+	isBehind      bool    // the last write left a backlog or dirty subscriptions
 	hasRemainder  bool    // there is output that the connection's job must write
 	isClosing     bool    // a close frame is queued or written, and nothing may follow it
 	isAborted     bool    // the connection's job must release it
@@ -125,7 +129,7 @@ func (c *connection) queueControlFrame(frame ws.Frame) {
 
 func (c *connection) markDirty(s *subscription) {
 	if !s.isDirty {
-		s.isDirty = true
+		s.isDirty, s.dirtyTime = true, c.gateway.getTime()
 		if c.lastDirty == nil {
 			c.firstDirty = s
 		} else {
@@ -258,6 +262,7 @@ func (c *connection) writeBatch() {
 		c.gateway.metrics.writes.Inc()
 		c.gateway.metrics.writtenBytes.Add(float64(byteCount))
 	}
+	c.isBehind = c.isBlocked || c.firstDirty != nil
 	putBuffer(buffer)
 	c.trimOutputCharge()
 	if c.isClosing && !c.isBlocked {
@@ -289,6 +294,11 @@ func (c *connection) takeLines() *[]byte {
 func (c *connection) appendUpdates(buffer []byte) []byte {
 	var response protocol.Response
 	maxBytes := len(buffer) + maxBatchBytes
+	if c.isBehind {
+		if withNotices := c.appendStaleNotices(buffer); len(withNotices) > len(buffer) {
+			buffer, maxBytes = withNotices, 0 // a browser would read them only with the end of the message
+		}
+	}
 	for c.firstDirty != nil && len(buffer) < maxBytes && !c.isClosing {
 		s := c.takeDirty()
 		for s.binding != nil && !c.isClosing && s.takeUpdate(&response, true, c.principal.IsAdmin) {
@@ -300,6 +310,23 @@ func (c *connection) appendUpdates(buffer []byte) []byte {
 	}
 	if c.hasRemainder = (c.firstDirty != nil || c.lines != nil) && !c.isClosing; c.isClosing {
 		c.lines = nil // nothing may follow the close frame
+	}
+	return buffer
+}
+
+// appendStaleNotices reports the subscriptions whose updates have waited for timeouts.Unsent. Their client hears no silence,
+// and the scheduler counts them as delivered.
+func (c *connection) appendStaleNotices(buffer []byte) []byte {
+	now, timeout := c.gateway.getTime(), c.gateway.timeouts.Unsent
+	if now < c.nextStaleCheckTime {
+		return buffer
+	}
+	c.nextStaleCheckTime = now + timeout/staleChecksPerTimeout
+	for s := c.firstDirty; s != nil && now-s.dirtyTime >= timeout && !c.isClosing; s = s.nextDirty {
+		if s.binding != nil && s.takeStaleNotice() {
+			buffer = c.appendResponse(buffer, &protocol.Response{Type: protocol.TypeStale, ID: s.id})
+			c.gateway.metrics.countUpdate(protocol.TypeStale)
+		}
 	}
 	return buffer
 }

@@ -83,6 +83,15 @@ func (s *slot) discardUnsent() {
 	s.latest, s.latestLabel, s.failure = s.sent, s.sentLabel, nil
 }
 
+// takeStaleNotice records a stale notice as sent ahead of the unsent update, or returns false if the client needs none.
+func (s *slot) takeStaleNotice() bool {
+	if s.isStaleSent || s.latestLabel == s.sentLabel && s.failure == nil && !s.isStale {
+		return false
+	}
+	s.isStaleSent = true
+	return true
+}
+
 // takeUpdate fills response with the next update and records it as sent, or returns false.
 func (s *slot) takeUpdate(response *protocol.Response, isDeltaAllowed, isAdmin bool) bool {
 	switch {

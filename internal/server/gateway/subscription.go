@@ -38,7 +38,8 @@ type subscription struct {
 	slot
 	id        uint64
 	isGroup   bool
-	isDirty   bool // it is in its connection's list
+	isDirty   bool          // it is in its connection's list
+	dirtyTime time.Duration // when it entered that list
 	nextDirty *subscription
 	binding   *binding // nil once closed
 	memory    *budget.Account

@@ -30,17 +30,19 @@ func (s *Scheduler) fanOut(q *query, recipients []*Subscription, labeled labeled
 func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled labeledResult, pending *registration) {
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(len(recipients)))
-	// The query has its label, so monitorStaleness no longer sees that some recipients still wait for it.
-	lateTimer := s.host.AfterFunc(max(labeled.pendingSince+staleDelay-s.host.Now(), 0), func() {
-		for _, u := range recipients {
-			u.deliverStale(nil, labeled.label.Timestamp-1, "the result is waiting for a worker")
-		}
-	})
+	// The query has its label, so monitorStaleness no longer sees how long it was pending.
+	label := labeled.label.Timestamp
+	lateTimer := s.host.AfterFunc(max(labeled.pendingSince+staleDelay-s.host.Now(), 0), func() { notifyUndelivered(recipients, label) })
 	flow := &batch.Flow{}
 	for chunk := range slices.Chunk(recipients, fanOutChunkSize) {
 		s.pool.AddTo(flow, batch.JobFunc(func(*batch.Worker) {
+			q.mutex.Lock()
+			isOutdated := q.hasOverdueChange(label, s.overdue.Load())
+			q.mutex.Unlock()
 			for _, u := range chunk {
-				u.deliverResult(labeled)
+				if u.deliverResult(labeled); isOutdated {
+					u.deliverStale(nil, label, "the query is waiting for the delivery of its last result")
+				}
 			}
 			if remainingCount.Add(-int64(len(chunk))) == 0 {
 				lateTimer.Stop()

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// minHerdSize is the number of queries from which workers, and not the feed's task, schedule those of one write.
+	// minHerdSize is the number of queries from which a pass, and not the feed's task, schedules those of one write.
 	minHerdSize = 256
-	// scheduleChunkSize is the number of queries that one job schedules.
+	// scheduleChunkSize is the number of queries that a pass looks up at a time.
 	scheduleChunkSize = 512
 )
 
@@ -56,7 +56,7 @@ func (s *Scheduler) chooseHerd(ids []uint32) *herd {
 	return &herd{size: size}
 }
 
-// scheduleHerd has workers schedule the marked queries. It requires s.mutex, and retains no argument.
+// scheduleHerd has a pass schedule the marked queries. It requires s.mutex, and retains no argument.
 func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 	h := s.chooseHerd(ids)
 	h.newest.Store(new(marked.stamp))
@@ -81,52 +81,41 @@ func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 	}
 }
 
-// startPass requires s.mutex.
+// startPass requires s.mutex. A pass is no job of the pool: monitorStaleness does not see a query until it is scheduled.
 func (s *Scheduler) startPass(h *herd) {
-	next := &pass{scheduler: s, herd: h, changes: h.deferred}
+	changes := h.deferred
 	h.passTime, h.deferred = s.host.Now(), nil
-	s.pool.AddTo(&next.flow, next)
-}
-
-// pass is the job that schedules the queries of a herd's changes, one chunk at a time.
-type pass struct {
-	scheduler *Scheduler
-	herd      *herd
-	flow      batch.Flow
-	changes   []herdChange
-	// The ids of changes[0] are visited cyclically, from startIndex.
-	startIndex, visitedCount int
-}
-
-// RunJob implements batch.Job.
-func (p *pass) RunJob(*batch.Worker) {
-	s, h, marked := p.scheduler, p.herd, p.changes[0]
-	if p.visitedCount == 0 {
-		p.startIndex = int(h.nextIndex.Load())
-	}
-	index := (p.startIndex + p.visitedCount) % len(marked.ids)
-	queries := make([]*query, min(scheduleChunkSize, len(marked.ids)-index, len(marked.ids)-p.visitedCount))
-	s.mutex.Lock()
-	for offset := range queries {
-		queries[offset] = s.queries[marked.ids[index+offset]]
-	}
-	s.mutex.Unlock()
-	for offset, q := range queries {
-		// The id may have passed to another query meanwhile.
-		if q != nil && q.cell.changedAt.Load() >= marked.stamp.Timestamp {
-			q.mutex.Lock()
-			wasIdle := q.state == idle
-			q.herd = h
-			if s.scheduleChange(q, marked.change, cause{&h.flow, herdPass, true}); wasIdle && q.state != idle {
-				h.nextIndex.Store(int64(index + offset + 1))
-			}
-			q.mutex.Unlock()
+	s.host.Go(func() {
+		for _, marked := range changes {
+			startIndex := int(h.nextIndex.Load()) % len(marked.ids)
+			s.scheduleRange(h, marked, startIndex, len(marked.ids))
+			s.scheduleRange(h, marked, 0, startIndex)
 		}
-	}
-	if p.visitedCount += len(queries); p.visitedCount == len(marked.ids) {
-		p.changes, p.visitedCount = p.changes[1:], 0
-	}
-	if len(p.changes) > 0 {
-		s.pool.AddTo(&p.flow, p)
+	})
+}
+
+// scheduleRange schedules the queries of marked.ids[startIndex:endIndex].
+func (s *Scheduler) scheduleRange(h *herd, marked herdChange, startIndex, endIndex int) {
+	index := startIndex
+	var queries []*query
+	for ids := range slices.Chunk(marked.ids[startIndex:endIndex], scheduleChunkSize) {
+		queries = queries[:0]
+		s.mutex.Lock()
+		for _, id := range ids {
+			queries = append(queries, s.queries[id])
+		}
+		s.mutex.Unlock()
+		for _, q := range queries {
+			// The id may have passed to another query meanwhile.
+			if index++; q != nil && q.cell.changedAt.Load() >= marked.stamp.Timestamp {
+				q.mutex.Lock()
+				wasIdle := q.state == idle
+				q.herd = h
+				if s.scheduleChange(q, marked.change, cause{&h.flow, herdPass, true}); wasIdle && q.state != idle {
+					h.nextIndex.Store(int64(index))
+				}
+				q.mutex.Unlock()
+			}
+		}
 	}
 }

@@ -348,3 +348,66 @@ func TestLagRisesOnAServerThatStartsWithoutStorage(t *testing.T) {
 		sleepFor(time.Minute) // lets every task end
 	})
 }
+
+func (r *recorder) requireLabelOrStale(timestamp kv.Timestamp) {
+	r.t.Helper()
+	if events := r.getEvents(); r.getLabel() < timestamp {
+		require.Equal(r.t, "stale", events[len(events)-1])
+	}
+}
+
+// The re-runs of other commits keep both processors busy for 4 s.
+func TestHerdBehindALateRunQueueIsStaleWithinTheDeadline(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		var readers []*recorder
+		for index := range minHerdSize {
+			f.commit("link"+strconv.Itoa(index), "->shared")
+			readers = append(readers, f.subscribe(newRequest("get", "link"+strconv.Itoa(index))))
+		}
+		f.commitToEach(f.subscribeHerd(8000))
+		sleepFor(100 * time.Millisecond)
+		timestamp := f.write("shared", "1")
+		sleepFor(pushDeadline)
+		for _, r := range readers {
+			r.requireLabelOrStale(timestamp)
+		}
+	})
+}
+
+// slowSink blocks its worker after each changed result.
+type slowSink struct{ recorder }
+
+func (s *slowSink) DeliverResult(result *Result, _ kv.Timestamp) {
+	if result.Value != nil {
+		s.Subscription.mutex.Unlock() // a wait for a mutex stops the virtual clock
+		defer s.Subscription.mutex.Lock()
+		time.Sleep(430 * time.Millisecond)
+	}
+}
+
+func TestCommitIsPushedOrReportedAsStaleDuringALongFanOut(t *testing.T) {
+	for _, frontierDelay := range []time.Duration{0, time.Second} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			var readers []*recorder
+			for range 32 {
+				for range fanOutChunkSize - 1 {
+					readers = append(readers, f.subscribe(newRequest("get", "a")))
+				}
+				sink := &slowSink{recorder{t: t}}
+				var err error
+				sink.Subscription, err = f.Subscribe(newRequest("get", "a"), sink)
+				require.NoError(t, err)
+				sleepFor(0)
+			}
+			sleepFor(time.Second + time.Millisecond)
+			f.store.frontierDelay.Store(int64(frontierDelay))
+			for index := range 3 {
+				timestamp := f.write("a", strconv.Itoa(index))
+				sleepFor(pushDeadline)
+				for _, r := range readers {
+					r.requireLabelOrStale(timestamp)
+				}
+			}
+		})
+	}
+}

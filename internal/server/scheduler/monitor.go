@@ -128,8 +128,13 @@ func (s *Scheduler) monitorStaleness() {
 func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Frontier, overdue kv.Timestamp) {
 	q.mutex.Lock()
 	label, readSet, waiting := q.current.label.Timestamp, q.readSet, q.waiting
-	isLate := q.state != idle && (now-q.pendingSince >= staleDelay || q.firstChangedAt > label && q.firstChangedAt <= overdue)
+	isLate := q.state != idle && (now-q.pendingSince >= staleDelay || q.hasOverdueChange(label, overdue))
+	var undelivered []*Subscription
+	if q.state == running && q.firstChangedAt != 0 && q.firstChangedAt <= min(label, overdue) {
+		undelivered = q.members
+	}
 	q.mutex.Unlock()
+	notifyUndelivered(undelivered, label)
 	unresolved := readSet.SkipResolved(frontier, overdue+1)
 
 	var recipients []*Subscription
@@ -143,7 +148,8 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	case q.areMembersNotified:
 		recipients = q.waiting
 	default:
-		recipients, q.needsBroadcast, q.areMembersNotified = q.members, true, true
+		// A result that is being delivered may still end the staleness of a member.
+		recipients, q.needsBroadcast, q.areMembersNotified = q.members, true, q.state != running
 		q.cell.isPending.Store(true)
 	}
 	q.mutex.Unlock()
@@ -163,6 +169,19 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	}
 	for _, u := range recipients {
 		u.deliverStale(q, label, holder)
+	}
+}
+
+// hasOverdueChange reports whether a commit above label and at or below overdue awaits a push. It requires q.mutex.
+func (q *query) hasOverdueChange(label, overdue kv.Timestamp) bool {
+	changedAt := q.getFirstChangeAbove(label)
+	return changedAt != 0 && changedAt <= overdue
+}
+
+// notifyUndelivered tells the subscriptions that have yet to get a label which their query has.
+func notifyUndelivered(subscriptions []*Subscription, label kv.Timestamp) {
+	for _, u := range subscriptions {
+		u.deliverStale(nil, label-1, "the result is waiting for a worker")
 	}
 }
 

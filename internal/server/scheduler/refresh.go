@@ -302,7 +302,7 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 		}
 	}
 	q.current, q.waiting, q.pendingSince = labeled, stillWaiting, s.host.Now()
-	q.failureCount, q.wasAborted = 0, false
+	q.failureCount, q.wasAborted, q.areMembersNotified = 0, false, false
 	return recipients
 }
 
@@ -310,13 +310,21 @@ func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) [
 func (s *Scheduler) recordPush(q *query, label kv.Stamp) {
 	if q.firstChangedAt != 0 && q.firstChangedAt <= label.Timestamp {
 		s.metrics.recordPush(s.host.WallClock(), q.firstChangedAt)
-		switch q.firstChangedAt = 0; {
-		case q.changedBeforeRun > label.Timestamp:
-			q.firstChangedAt = label.Timestamp + 1
-		case q.nextChangedAt != 0 && q.cell.changedAt.Load() > label.Timestamp:
-			q.firstChangedAt = max(q.nextChangedAt, label.Timestamp+1)
-		}
+		q.firstChangedAt = q.getFirstChangeAbove(label.Timestamp)
 	}
+}
+
+// getFirstChangeAbove returns a lower bound of the commits above label that await a push, or 0. It requires q.mutex.
+func (q *query) getFirstChangeAbove(label kv.Timestamp) kv.Timestamp {
+	switch {
+	case q.firstChangedAt == 0 || q.firstChangedAt > label:
+		return q.firstChangedAt
+	case q.changedBeforeRun > label:
+		return label + 1
+	case q.nextChangedAt != 0 && q.cell.changedAt.Load() > label:
+		return max(q.nextChangedAt, label+1)
+	}
+	return 0
 }
 
 // endRefresh makes q idle, or queues it again. missed is a commit above label that q was not
@@ -333,7 +341,6 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 		return
 	}
 	s.recordPush(q, label)
-	q.areMembersNotified = false // a notice may have preceded the delivery, which ended it
 	if missed.stamp.Timestamp != 0 {
 		raiseTimestamp(&q.cell.changedAt, missed.stamp.Timestamp)
 		missed.firstTimestamp = label.Timestamp + 1 // missed is only the newest
