@@ -23,6 +23,9 @@ type Flow struct {
 	// IsCaller means that one caller can cause any number of the jobs. IsNewWork implies it, and subjects them to admission.
 	// Set both before the first job.
 	IsCaller, IsNewWork bool
+	// UsesIdleProcessors lets its jobs start before they are due on any processor, while no job is long. Set it before the
+	// first job. It does not apply to the flow's higher levels.
+	UsesIdleProcessors bool
 	// Backlog is that of the caller whose flow this is.
 	Backlog Backlog
 

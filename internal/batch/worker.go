@@ -91,7 +91,7 @@ func (w *Worker) takeJob(flow *Flow, now time.Duration) {
 	p := w.pool
 	w.job, w.flow, w.chargedTime = flow.jobs.Pop(), flow, now
 	w.dueTime, w.isOverdue = flow.dueTime, !p.isAdmitted(flow, now)
-	w.setOnSpare(flow.dueTime > now)
+	w.setOnSpare(flow.dueTime > now && p.hasSpareProcessor(flow))
 	used := flow.getShare()
 	used.clock = max(used.clock, w.job.time)
 	used.runningCount++

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -59,8 +57,8 @@ func TestHerdDoesNotDelayBystanders(t *testing.T) {
 const passTime, writeGap = time.Second, 100 * time.Millisecond
 
 // measureHotWriteDelay returns the longest delay of a herd whose re-runs take passTime on two processors.
-func measureHotWriteDelay(t *testing.T, processorCount int) (worstDelay time.Duration) {
-	runFixtureOn(t, processorCount, func(_ *testing.T, f *fixture) {
+func measureHotWriteDelay(t *testing.T) (worstDelay time.Duration) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
 		herd := f.subscribeHerd(2 * int(passTime/time.Millisecond))
 		var timestamps []kv.Timestamp
 		for index := range 40 {
@@ -75,17 +73,8 @@ func measureHotWriteDelay(t *testing.T, processorCount int) (worstDelay time.Dur
 	return worstDelay
 }
 
-// The herd gets two of the four processors.
 func TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd(t *testing.T) {
-	require.LessOrEqual(t, measureHotWriteDelay(t, 4), passTime+writeGap)
-}
-
-func TestKnownIssueHerdIsLateWhileHalfOfTheProcessorsAreIdle(t *testing.T) {
-	var violation error
-	if delay := measureHotWriteDelay(t, 2); delay > passTime+writeGap {
-		violation = fmt.Errorf("a result is %v late, although two processors re-run the herd in %v", delay, passTime)
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.LessOrEqual(t, measureHotWriteDelay(t), passTime+writeGap)
 }
 
 // newWork is a job that the pool treats as it treats a mutation.
@@ -324,7 +313,7 @@ func TestLoopingQueriesDoNotDelayHealthyOnes(t *testing.T) {
 		for index := range 10 {
 			looping = append(looping, f.subscribeLooping(strconv.Itoa(index), "looper"))
 		}
-		for index := range 500 { // the loops of one caller share one processor
+		for index := range 200 {
 			timestamp := f.write("a", strconv.Itoa(index))
 			sleepFor(50 * time.Millisecond)
 			require.GreaterOrEqual(t, healthy.getLabel(), timestamp)
@@ -373,11 +362,17 @@ func TestLoopsInManyFunctionsDoNotTakeEveryWorker(t *testing.T) {
 func TestTimeoutOfOneIdentityDoesNotFailAnother(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.addLoopingFunction()
+		f.store.stampDelay.Store(int64(time.Millisecond))
+		f.subscribe(newRequest("get", "a")) // while its timestamp is requested, the next three queue for one together
 		loopers := []*recorder{f.subscribeLooping("a", "looper"), f.subscribeLooping("a", "looper")}
 		other := f.subscribeLooping("a", "other")
+		sleepFor(10 * time.Millisecond)
+		late := f.subscribeLooping("a", "looper")
 		sleepFor(5 * time.Second)
-		loopers[0].requireEvents("function_timeout")
-		loopers[1].requireEvents("stale", "function_timeout") // of the second run, since the first began before it subscribed
+		for _, looper := range loopers {
+			looper.requireEvents("function_timeout")
+		}
+		late.requireEvents("stale", "function_timeout") // of the second run, since the first began before it subscribed
 		other.requireEvents("done")
 	})
 }

@@ -19,7 +19,7 @@ const (
 )
 
 // herd is the cause of the re-runs of many queries that one write invalidated. While its flow is in debt, it starts a pass at
-// most once in maxThrottleDelay, so repeated writes coalesce instead of taking every spare processor.
+// most once in maxThrottleDelay, so repeated writes coalesce instead of taking every idle processor.
 type herd struct {
 	flow batch.Flow
 	size int
@@ -53,7 +53,7 @@ func (s *Scheduler) chooseHerd(ids []uint32) *herd {
 			return previous
 		}
 	}
-	return &herd{size: size}
+	return &herd{size: size, flow: batch.Flow{UsesIdleProcessors: true}}
 }
 
 // scheduleHerd has a pass schedule the marked queries. It requires s.mutex, and retains no argument.
