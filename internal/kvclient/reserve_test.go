@@ -61,6 +61,25 @@ func TestReservationHasExactlyTheKeysOfItsTransaction(t *testing.T) {
 	}
 }
 
+func TestReservedRangeIsCutAtRegionBoundaries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newRange := func(start, end string) kv.Span { return kv.Span{Start: []byte(start), End: []byte(end)} }
+		node := &scriptedNode{answer: func(*wire.Message) *wire.Message { return wire.NewDone(7, nil) }}
+		transaction := &kv.Transaction{Reads: kv.SpanSet{newRange("a", "b"), newRange("k", "p"), newRange("x", "y")}}
+		_, err := startScriptedClient(t, node).Reserve(transaction, time.Second, testTimeout)
+		require.NoError(t, err)
+		reads := map[uint64][]kv.Span{}
+		for _, message := range node.listReceived() {
+			reserve := message.GetReserve()
+			reads[reserve.RegionId] = slices.AppendSeq(reads[reserve.RegionId], kv.PackedSpans(reserve.Reads).All())
+		}
+		require.Equal(t, map[uint64][]kv.Span{
+			leftRegionID:  {newRange("a", "b"), newRange("k", "m")},
+			rightRegionID: {newRange("m", "p"), newRange("x", "y")},
+		}, reads)
+	})
+}
+
 func TestReservationFailsAtOnceAtALockInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := startScriptedClient(t, &scriptedNode{answer: func(message *wire.Message) *wire.Message {

@@ -3,6 +3,7 @@ package mutation
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -79,7 +79,7 @@ func TestRetryGetsATimeoutThatCouldNotBeConfirmed(t *testing.T) {
 	})
 }
 
-func TestKnownIssueMutationWaitsForAKeyThatOnlyOldDataLeadsTo(t *testing.T) {
+func TestMutationDoesNotWaitForAKeyThatOnlyOldDataLeadsTo(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
 			target, _ := call.Snapshot.Get([]byte("pointer")) // an error voids the snapshot
@@ -90,8 +90,28 @@ func TestKnownIssueMutationWaitsForAKeyThatOnlyOldDataLeadsTo(t *testing.T) {
 		time.Sleep(time.Second)
 		f.store.frozenStamp.Store(new(f.store.GetNewestStamp()))
 		f.writeValue("pointer", "healthy")
-		_, err := f.Execute(newRequest("slow", "a"), testTimeout)
-		knownissue.ExpectFailure(t, err)
+		startTime := time.Now()
+		f.requireValue(t, newRequest("slow", "a"), "1")
+		require.Less(t, time.Since(startTime), maxBystanderLatency)
+	})
+}
+
+func TestStalledMutationRunsAgainOnlyOnceForChangesOfItsReads(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		var runCount atomic.Int64
+		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+			runCount.Add(1)
+			_, _ = call.Snapshot.Get([]byte("hot")) // an error voids the snapshot
+			_, _ = call.Snapshot.Get([]byte("x"))
+		}))
+		f.store.StallSpan(kv.Span{Start: []byte("x")})
+		f.writeValue("hot", "1")
+		time.Sleep(time.Second)
+		for delay := time.Millisecond; delay < testTimeout; delay += stallPollPeriod {
+			time.AfterFunc(delay, func() { f.writeValue("hot", "1") })
+		}
+		f.requireFailure(t, newRequest("slow", "a"), errorcode.Unavailable)
+		require.EqualValues(t, 2, runCount.Load())
 	})
 }
 

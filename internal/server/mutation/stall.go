@@ -71,17 +71,24 @@ func (x *transaction) awaitBlockedKey(err error) error {
 	return err
 }
 
-// awaitStalledKey waits until storage serves the key at which the attempt was abandoned.
+// awaitStalledKey waits until storage serves the key at which the attempt was abandoned, or until the data that led there
+// turns out to be old. The next attempt has a fresh stamp, so that happens once.
 func (x *transaction) awaitStalledKey(stalled *cache.StalledError) error {
 	cause := BlockedError{key: string(stalled.Span.Start)}
 	if x.failsIfBlocked && x.IsBlocked(cause) {
 		return cause
 	}
 	x.hasStalled, x.needsAdmission = true, true
-	for x.transferKeys(); x.IsBlocked(cause) && x.getTimeout() > 0; {
+	reads := x.unconfirmedReads
+	x.unconfirmedReads = nil
+	isOutdated := func() bool {
+		change, _ := x.cache.FindChange(reads, x.stamp.Timestamp)
+		return change.Timestamp != 0
+	}
+	for x.transferKeys(); x.IsBlocked(cause) && x.getTimeout() > 0 && !isOutdated(); {
 		host.Sleep(x.host, min(stallPollPeriod, x.getTimeout()))
 	}
-	if timeout := x.getTimeout(); timeout > 0 {
+	if timeout := x.getTimeout(); timeout > 0 && !isOutdated() {
 		_, _ = x.store.Read(x.stamp, []kv.ReadRange{{Span: stalled.Span, Limit: 1}}, timeout) // the next attempt meets any error
 	}
 	return fmt.Errorf("%w: %s", kv.ErrUnavailable, stalled.Error())

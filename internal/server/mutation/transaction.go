@@ -80,6 +80,7 @@ type transaction struct {
 	// hasWrongAssumption means that a key which an attempt assumed to be absent exists.
 	hasWrongAssumption         bool
 	hasStalled, needsAdmission bool            // see stall.go
+	unconfirmedReads           cache.ReadSet   // of an attempt that was abandoned at a stamp which is not fresh
 	stamp                      kv.Stamp        // of the next attempt, or of the commit
 	attempt                    *kv.Transaction // the last
 	reservation                *kv.Transaction
@@ -123,6 +124,9 @@ func (x *transaction) prepareAttempt(blocker cache.Blocker) (err error) {
 	defer func() {
 		if findRefusal(err) != nil && !x.isGroup {
 			x.members[0].refusedAttempt = x.newRefusedAttempt(snapshot)
+		}
+		if _, isStalled := errors.AsType[*cache.StalledError](err); isStalled && !x.isStampFresh {
+			x.unconfirmedReads = slices.Clone(snapshot.GetReadSet())
 		}
 		x.returnSnapshot(snapshot)
 	}()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
 	"github.com/readset/readset/internal/server/cache"
@@ -410,4 +411,34 @@ func TestCommitIsPushedOrReportedAsStaleDuringALongFanOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The feed is polled, so all frontiers stand still for a round trip at a time.
+func TestColdQueryCompletesWithRoundTripsAboveTheStallDelay(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const roundTrip = 610 * time.Millisecond
+		f.write("a", "1")
+		f.store.readDelay.Store(int64(roundTrip))
+		f.store.PauseFeed()
+		r := f.subscribe(newRequest("get", "a"))
+		for range 10 {
+			sleepFor(roundTrip)
+			f.store.ResumeFeed()
+			sleepFor(0)
+			f.store.PauseFeed()
+		}
+		require.Contains(t, r.getEvents(), "1")
+	})
+}
+
+func TestKnownIssueUncachedQueryWaitsUntilALostRegionIsDetected(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.store.readDelay.Store(int64(time.Millisecond))
+		for index := range lostQueryCount {
+			f.subscribe(newRequest("get", formatLostKey(index)))
+		}
+		f.store.StallSpan(lostSpan)
+		_, _, err := f.Query(newRequest("get", "healthy"), 200*time.Millisecond)
+		knownissue.ExpectFailure(t, err)
+	})
 }

@@ -73,8 +73,12 @@ func (q *query) RunJob(owner *batch.Worker) {
 	}
 	startTime := s.host.Now()
 	w.running = r
+	isStalled := s.isStalled
+	if r.wasAborted {
+		isStalled = s.cache.IsHeld // on a long round trip the whole feed stands still during every read
+	}
 	outcome, err := w.runFunction(callee, arguments, r.identity, cache.Options{
-		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: s.isStalled, IsAbandoned: &q.isRemoved,
+		At: r.stamp, IsQuery: true, Previous: r.readSet, IsPreviousResolved: r.isResolved, IsStalled: isStalled, IsAbandoned: &q.isRemoved,
 	})
 	r.claimNames, w.running = w.running.claimNames, refresh{}
 	runTime := s.host.Now() - startTime
