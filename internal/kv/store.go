@@ -31,7 +31,8 @@ type Store interface {
 	// Reserve queues at the leaders of the transaction's keys behind older transactions, and then keeps
 	// younger ones out for duration, or until a transaction of this priority arrives. It returns a timestamp
 	// at or above the commits that it waited for. A duration of 0 ends the reservation, without blocking.
-	// It fails with *LockedError instead of queueing behind a transaction in doubt.
+	// It fails with *LockedError instead of queueing behind a transaction in doubt, and with ErrConflict if older ones
+	// keep it queued for too long.
 	// Reservations prevent starvation; safety never needs them.
 	Reserve(transaction *Transaction, duration, timeout time.Duration) (Timestamp, error)
 	// ActivateCatalog makes version the catalog version of all later stamps, or returns

@@ -89,6 +89,9 @@ func (o *operation) awaitReservations() (timestamp kv.Timestamp, _ error) {
 			if key := sent.answer.GetFailure().GetLockedKey(); len(key) > 0 {
 				return 0, &kv.LockedError{Key: key}
 			}
+			if failure := sent.answer.GetFailure(); failure.GetCode() == wire.Failure_CONFLICT && !sent.message.GetReserve().IsExtension {
+				return 0, convertFailure(failure)
+			}
 			timestamp = max(timestamp, sent.answer.GetDone().GetValue())
 		}
 		if o.now >= endTime || !slices.ContainsFunc(o.requests, isAwaited) {

@@ -1,7 +1,10 @@
 package mutation
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/readset/readset/internal/batch"
@@ -15,12 +18,13 @@ import (
 // task waits for the commit of the first.
 type execution struct {
 	invocation
-	member    member
-	first     transaction
-	members   [1]*member // of first
-	permit    batch.Permit
-	startTime time.Duration
-	done      func(Reply, error)
+	member     member
+	first      transaction
+	members    [1]*member // of first
+	permit     batch.Permit
+	startTime  time.Duration
+	done       func(Reply, error)
+	isAnswered atomic.Bool
 }
 
 // RunJob implements batch.Job.
@@ -64,39 +68,60 @@ func (e *execution) RunJob(w *batch.Worker) {
 }
 
 // awaitAttempt charges a retry to the request's caller. An attempt that other requests depend on is a flow of its own instead,
-// since they must not wait for that caller's jobs.
-func (e *execution) awaitAttempt(x *transaction) (err error) {
-	done := x.host.NewSignal()
+// since they must not wait for that caller's jobs. It waits for a worker only until the last deadline of the members.
+func (e *execution) awaitAttempt(x *transaction) error {
+	var err error
+	var isClaimed atomic.Bool // by the job, or by the timeout
+	var class *functionClass
+	if e.callee != nil {
+		class = e.executor.getClass(e.request.Function)
+	}
+	done, isShared := x.host.NewSignal(), x.isShared()
 	job := batch.JobFunc(func(w *batch.Worker) {
-		switch {
-		case x.getTimeout() <= 0:
-			err = kv.ErrUnavailable
-		case e.callee != nil && !w.Enter(&e.executor.getClass(e.request.Function).Class):
+		if isClaimed.Load() || class != nil && !w.Enter(&class.Class) || isClaimed.Swap(true) {
 			return
-		default:
+		}
+		defer done.Notify()
+		if x.needsAdmission && !isShared {
+			err = e.readmit(w, x)
+		}
+		if err == nil && x.getTimeout() <= 0 {
+			err = kv.ErrUnavailable
+		}
+		if err == nil {
 			err = e.prepareAttempt(w, x)
 		}
-		done.Notify()
 	})
+	deadline := slices.MaxFunc(x.members, func(a, b *member) int { return cmp.Compare(a.deadline, b.deadline) }).deadline
+	// A first run is awaited however long it takes, or else no retry would get its final error either.
+	canAnswerEarly := e.hasRun
 	switch pool := e.executor.pool; {
-	case x.isShared():
+	case isShared:
 		pool.AddTo(&batch.Flow{IsCaller: true}, job)
 	case x.needsAdmission:
-		pool.AddTo(e.request.Flow, batch.JobFunc(func(w *batch.Worker) {
-			if err = e.readmit(w, x); err != nil {
-				done.Notify()
-			} else {
-				job(w)
-			}
-		}))
+		pool.AddTo(e.request.Flow, job)
 	default:
 		if pool.GetDebt(e.request.Flow) > 0 {
 			x.transferKeys() // so that no later request waits for it
 		}
 		pool.AddAdmitted(e.request.Flow, job)
 	}
+	isDoneBy := func(endTime time.Duration) bool {
+		timeout := endTime - x.host.Now()
+		return timeout > 0 && done.Wait(timeout)
+	}
+	switch {
+	case isDoneBy(deadline):
+		return err
+	case !isClaimed.Swap(true):
+		return kv.ErrUnavailable
+	case isDoneBy(deadline + minRefusalTimeout): // for the final error of a run that ends about now
+		return err
+	case canAnswerEarly:
+		e.sendAnswer(Reply{}, kv.ErrOutcomeUnknown)
+	}
 	done.Wait(host.Forever)
-	return err
+	return cmp.Or(err, kv.ErrUnavailable)
 }
 
 func (e *execution) receiveOutcome(result kv.CommitResult, err error) {
@@ -132,8 +157,16 @@ func (e *execution) handleFailure(err error) {
 }
 
 func (e *execution) finish(reply Reply, err error) {
-	t := e.executor.transactor
 	e.permit.Release(err == nil)
+	e.sendAnswer(reply, err)
+}
+
+// sendAnswer does nothing after its first call.
+func (e *execution) sendAnswer(reply Reply, err error) {
+	t := e.executor.transactor
+	if e.isAnswered.Swap(true) {
+		return
+	}
 	if err != nil {
 		e.done(Reply{}, t.recordFailure(err))
 		return

@@ -138,6 +138,7 @@ type invocation struct {
 	arguments      []byte
 	seed           [32]byte // of every run, so that a retry draws the keys that it has reserved
 	record         record   // of the last run
+	hasRun         bool
 }
 
 func (i *invocation) resolveFunction(at kv.Stamp) error {
@@ -167,6 +168,7 @@ func (i *invocation) runBody(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair
 		return nil, nil, err
 	}
 	call := function.Call{Arguments: i.arguments, Identity: i.request.Identity, Snapshot: snapshot, WallClock: t.host.WallClock(), Seed: i.seed}
+	i.hasRun = true
 	outcome, err := i.callee.Run(&call)
 	if err != nil {
 		return nil, nil, err

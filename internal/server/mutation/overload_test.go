@@ -3,6 +3,7 @@ package mutation
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -260,5 +262,100 @@ func TestQueueOfAnOverloadedKeyIsBoundedByTheTimeout(t *testing.T) {
 		require.Greater(t, result.commitCount, 2000)
 		require.Less(t, result.worstLatency, testTimeout+100*time.Millisecond)
 		f.requireValue(t, newRequest("increment", "hot"), strconv.Itoa(result.commitCount+1))
+	})
+}
+
+func (f *fixture) measureFailure(t *testing.T, request Request, expected errorcode.Code) time.Duration {
+	startTime := time.Now()
+	f.requireFailure(t, request, expected)
+	return time.Since(startTime)
+}
+
+func TestRetryWaitsForAWorkerOnlyUntilTheTimeout(t *testing.T) {
+	for _, failure := range []error{kv.ErrConflict, kv.ErrCatalogChanged} { // the first makes the retry a group
+		runFixture(t, func(t *testing.T, f *fixture) {
+			request := newRequest("increment", "a")
+			request.Flow = &batch.Flow{IsNewWork: true}
+			f.store.findFailure = func(*kv.Transaction) error {
+				for range 10 {
+					f.pool.AddAdmitted(request.Flow, batch.JobFunc(func(*batch.Worker) { time.Sleep(3 * time.Second) }))
+				}
+				return failure
+			}
+			require.Equal(t, testTimeout, f.measureFailure(t, request, errorcode.Unavailable))
+			time.Sleep(time.Minute)
+			require.Zero(t, f.store.commitCount.Load())
+		})
+	}
+}
+
+func TestRetryThatRunsPastTheTimeoutIsAnsweredAndDoesNotCommit(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		var runCount atomic.Int64
+		f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) {
+			if runCount.Add(1) == 1 {
+				f.writeValue("a", "1")
+			} else {
+				time.Sleep(3 * testTimeout)
+			}
+		}))
+		require.Equal(t, testTimeout+minRefusalTimeout, f.measureFailure(t, newRequest("slow", "a"), errorcode.OutcomeUnknown))
+		time.Sleep(3 * testTimeout)
+		f.requireValue(t, newRequest("increment", "a"), "2")
+	})
+}
+
+// An earlier answer would be retryable, so a function that times out this late would never get its final error.
+func TestKnownIssueFirstRunOutlastsTheTimeoutOfItsMutation(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) { time.Sleep(2 * testTimeout) }))
+		var violation error
+		if duration := f.measureFailure(t, newRequest("slow", "a"), errorcode.Unavailable); duration > testTimeout {
+			violation = fmt.Errorf("the attempt took %v, and its timeout is %v", duration, testTimeout)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+// Older transactions keep the key, so storage refuses each reservation after its wait, and each commit.
+func TestDividedGroupsOfAHotKeyMergeAgain(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const mutationCount = 1200
+		f.growWindow(mutationCount)
+		f.store.findFailure = func(*kv.Transaction) error { return kv.ErrConflict }
+		f.store.interceptReserve = func(_ *kv.Transaction, duration time.Duration) error {
+			if duration == 0 {
+				return nil
+			}
+			time.Sleep(keyWaitTimeout + time.Millisecond)
+			return kv.ErrConflict
+		}
+		var runCount atomic.Int64
+		f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) { runCount.Add(1) }))
+		for range mutationCount {
+			f.Start(newRequest("slow", "a"), testTimeout, func(Reply, error) {})
+		}
+		time.Sleep(2 * testTimeout)
+		require.Less(t, runCount.Load(), int64(4*mutationCount))
+	})
+}
+
+// The key commits one group in 100 ms, and each has only two members. The others stand for requests that came later but are ahead in its queue.
+func TestWaiterOfAKeyIsAnsweredWithinTheTimeout(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.growWindow(1000)
+		f.serializeCommits(time.Now(), 100*time.Millisecond)
+		var startedCalls sync.Map
+		f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+			if _, isRetry := startedCalls.LoadOrStore(call.Seed, true); isRetry {
+				time.Sleep(maxGroupRunTime / 2)
+			}
+		}))
+		for range 500 {
+			f.Start(newRequest("slow", "a"), 3*testTimeout, func(Reply, error) {})
+		}
+		time.Sleep(time.Millisecond)
+		require.LessOrEqual(t, f.measureFailure(t, newRequest("slow", "a"), errorcode.Conflict), testTimeout)
+		time.Sleep(3 * testTimeout)
 	})
 }

@@ -54,15 +54,12 @@ func (x *transaction) acquireKeysOrWait() {
 		x.transferKeys()
 		return
 	}
-	written := make([]uint64, len(x.attempt.Writes))
-	for index, write := range x.attempt.Writes {
-		written[index] = xxh3.Hash(write.Key)
-	}
+	written := hashWrittenKeys(x.attempt)
 	q := &x.queues
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !x.isGroup {
-		if owner := x.findOwner(written); owner != nil {
+		if owner := x.findOwner(x.attempt, written); owner != nil {
 			x.members[0].soloAttempt = x.attempt
 			owner.addWaiters(x.members)
 			x.members = nil
@@ -74,13 +71,43 @@ func (x *transaction) acquireKeysOrWait() {
 	x.acquireKeys(written)
 }
 
-func (x *transaction) findOwner(written []uint64) *transaction {
+// mergeIntoOwner moves the members and waiters of a group, or of a part of one, to the queue of another owner of a key of
+// attempt, and reports whether there is one. It follows a refused reservation: while the parts of a group wait for each other
+// in storage, they would time out and divide until each member is alone, and conflicts with all others.
+func (x *transaction) mergeIntoOwner(attempt *kv.Transaction) bool {
+	if !x.isGroup && !x.isDivided {
+		return false
+	}
+	written := hashWrittenKeys(attempt)
+	x.queues.mutex.Lock()
+	defer x.queues.mutex.Unlock()
+	owner := x.findOwner(attempt, written)
+	if owner == nil {
+		return false
+	}
+	x.members[0].isAlone = false
+	owner.addWaiters(slices.Concat(x.members, x.waiters))
+	x.members, x.waiters = nil, nil
+	x.releaseKeys()
+	x.metrics.retries.WithLabelValues(retryQueued).Inc()
+	return true
+}
+
+func hashWrittenKeys(attempt *kv.Transaction) []uint64 {
+	written := make([]uint64, len(attempt.Writes))
+	for index, write := range attempt.Writes {
+		written[index] = xxh3.Hash(write.Key)
+	}
+	return written
+}
+
+func (x *transaction) findOwner(attempt *kv.Transaction, written []uint64) *transaction {
 	for _, key := range written {
 		if owner := x.queues.owners[key]; owner != nil && owner != x {
 			return owner
 		}
 	}
-	for _, span := range x.attempt.Reads {
+	for _, span := range attempt.Reads {
 		if owner := x.queues.owners[xxh3.Hash(span.Start)]; owner != nil && owner != x && span.IsPoint() {
 			return owner
 		}
@@ -137,11 +164,19 @@ func (x *transaction) takeWaiter() bool {
 // transferKeys gives the keys of x to its waiters. It does not block.
 func (x *transaction) transferKeys() { x.startSuccessors(1, x.stamp, x.isContended) }
 
-// startSuccessors makes up to count groups of the waiters, which read at or above stamp. The first gets the keys.
+// startSuccessors makes up to count groups of the waiters, which read at or above stamp. The first gets the keys. It
+// fails those whose deadline may come before its next call.
 func (x *transaction) startSuccessors(count int, stamp kv.Stamp, isContended bool) {
 	x.queues.mutex.Lock()
 	defer x.queues.mutex.Unlock()
-	keys, waiters := x.releaseKeys(), x.waiters
+	keys, now := x.releaseKeys(), x.host.Now()
+	waiters := slices.DeleteFunc(x.waiters, func(m *member) bool {
+		isExpiring := m.deadline-now <= keyWaitTimeout
+		if isExpiring {
+			x.host.Go(func() { m.fail(kv.ErrConflict) })
+		}
+		return isExpiring
+	})
 	x.waiters, x.isTimed = nil, false
 	for part := range slices.Chunk(waiters, getPartSize(len(waiters), count)) {
 		successor := &transaction{Transactor: x.Transactor, members: []*member{part[0]}, isGroup: true, isContended: isContended, stamp: stamp}

@@ -165,7 +165,7 @@ func (x *transaction) prepareRetry(reason string) error {
 		x.reservation = new(*last)
 		x.reservation.Priority, x.reservation.Reads = first.priority, predictReads(x.swapReservedReads(last.Reads), last.Reads)
 		committed, err := x.store.Reserve(x.reservation, 2*max(x.runTime, maxGroupRunTime)+reserveMargin, max(0, x.getTimeout()))
-		if _, isLocked := errors.AsType[*kv.LockedError](err); isLocked {
+		if _, isLocked := errors.AsType[*kv.LockedError](err); isLocked || errors.Is(err, kv.ErrConflict) && x.mergeIntoOwner(last) {
 			return err // any other error only leaves the next attempt unprotected
 		}
 		lowest = max(lowest, committed)
