@@ -1,9 +1,22 @@
-# A large personalized herd misses the 2 s bound (open)
+# A large personalized herd missed the 2 s bound while processors were idle
 
 **Found by** the benchmark `hot`.
 
 **Symptom.** `hot --preload 1 --variants single,repeated --results personalized --functions typescript --subscription-servers 12` on 32 idle cores, which all servers and the generator share. The last delivery of `repeated` took 2.65, 4.14 and 2.81 s at 1b37fe2, and 2.69, 2.92 and 2.94 s at 9c81c87, in alternating runs. The host withheld 54 s of CPU from the run of 4.14 s. The bystander bound was missed in one and two of the runs.
 
-**Cause.** Not traced on the real system. Each of the 200,000 results needs a run of its own, and a herd gets half of a server's processors even if the others are idle.
+**Cause.** There are two. A herd got half of a server's processors even if the others were idle. That does not explain the run above, where each of the 12 servers counted 32 processors as its own: a pass of 200,000 runs
+of 150 to 200 µs [needs that whole machine](hot-writes.md) for about 2 s.
 
-**Test.** `TestKnownIssueHerdIsLateWhileHalfOfTheProcessorsAreIdle`, which is expected to fail. It is `TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd` on its original two processors.
+**Fix.** A herd's runs also take idle processors, while no job is long. A job that is due comes first after each, and a process that loses its processors to others sees long jobs and falls back to half.
+The re-runs of a caller that has used 25 ms stay within that half.
+
+One server on two cores of its own, with 16,667 TypeScript results beside the load of `--scale 0.01`, one run each on a busy machine:
+
+| In ms | Single: last delivery | Bystander p99 | Repeated: last delivery | Bystander p99 |
+|---|---|---|---|---|
+| Before | 5,828 | 47 | 6,047 | 51 |
+| After | 2,960 | 39 | 3,413 | 62 |
+
+**Cost.** A herd may now use more than half of the processors. While it uses all, the runtime polls the network only every 10 ms.
+
+**Test.** `TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd`, again on its original two processors.

@@ -1,11 +1,15 @@
-# A mutation waits for a locked key that only old data leads to (open)
+# A mutation waited for a locked key that only old data led to
 
 **Found by** an independent test of the fixes to the subscription server.
 
 **Symptom.** A commit pointed a row away from one that is locked in doubt. Mutations that another server got within milliseconds failed with `unavailable` after 10 s.
 
-**Cause.** The first attempt runs at the feed's position, and waits at the locked key without trying a fresh stamp.
+**Cause.** The first attempt runs at the feed's position, and waited at the locked key without trying a fresh stamp.
 
-**Not fixed.** A run at a fresh stamp before the wait adds a third run to every stalled mutation, which `TestMutationsWaitForAStalledRegionOutsideTheirFunction` forbids. Waking on a change of the abandoned run's reads would avoid that, and has not been tried.
+**Fix.** The wait also ends when the feed shows a change of the abandoned run's reads. The next run has a fresh stamp, so that happens once.
 
-**Test.** `TestKnownIssueMutationWaitsForAKeyThatOnlyOldDataLeadsTo`, which is expected to fail.
+**Rejected.** A run at a fresh stamp before every wait, which adds a third run to every stalled mutation.
+
+**Cost.** That third run, for a stalled mutation whose reads change.
+
+**Tests.** `TestMutationDoesNotWaitForAKeyThatOnlyOldDataLeadsTo`, `TestStalledMutationRunsAgainOnlyOnceForChangesOfItsReads`.

@@ -69,8 +69,8 @@ The same audit covered the first table of this page.
 
 | Test | Verdict |
 |---|---|
-| `TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd` | Weaker by design: the same bound now needs four processors instead of two |
-| `TestLoopingQueriesDoNotDelayHealthyOnes` | As strict for the healthy query. The loops may take 25 s instead of 10 s to report their timeouts, which delays only their own caller |
+| `TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd` | Weaker by design: the same bound needed four processors instead of two. Since restored |
+| `TestLoopingQueriesDoNotDelayHealthyOnes` | As strict for the healthy query. The loops may take 25 s instead of 10 s to report their timeouts, which delays only their own caller. Since restored to 10 s |
 | `TestWritesThatInvalidateVeryManyQueriesArePaced` | Stricter |
 | `overload` | It still requires a refusal, and the bounds afterwards, under a heavier load |
 | The other four | As strict: they move an event off a tie, or read the same fact without a race |
