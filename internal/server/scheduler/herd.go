@@ -23,10 +23,9 @@ const (
 type herd struct {
 	flow batch.Flow
 	size int
-	// newest is the stamp of the last write. A re-run prefers it, although the pass for that write may not have begun.
-	newest atomic.Pointer[kv.Stamp]
-	// nextIndex follows the query that was queued last. A pass starts there, so that the queries keep their cyclic order.
-	nextIndex atomic.Int64
+	// newest is the stamp of the last write, and previous that of the one before. A re-run prefers the first of them that
+	// its frontiers have reached, although the pass for that write may not have begun.
+	newest, previous atomic.Pointer[kv.Stamp]
 
 	// Scheduler.mutex guards these.
 	passTime time.Duration // when the last began
@@ -59,7 +58,9 @@ func (s *Scheduler) chooseHerd(ids []uint32) *herd {
 // scheduleHerd has a pass schedule the marked queries. It requires s.mutex, and retains no argument.
 func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 	h := s.chooseHerd(ids)
-	h.newest.Store(new(marked.stamp))
+	stamp := new(marked.stamp)
+	h.previous.Store(cmp.Or(h.newest.Load(), stamp))
+	h.newest.Store(stamp)
 	marked.key = bytes.Clone(marked.key)
 	// Of many writes to one row, only the first, for the metrics, and the newest are kept.
 	if last := len(h.deferred) - 1; last > 0 && slices.Equal(h.deferred[last].ids, ids) {
@@ -87,35 +88,39 @@ func (s *Scheduler) startPass(h *herd) {
 	h.passTime, h.deferred = s.host.Now(), nil
 	s.host.Go(func() {
 		for _, marked := range changes {
-			startIndex := int(h.nextIndex.Load()) % len(marked.ids)
-			s.scheduleRange(h, marked, startIndex, len(marked.ids))
-			s.scheduleRange(h, marked, 0, startIndex)
+			for _, next := range s.listByLabel(marked.ids) {
+				// The id may have passed to another query meanwhile.
+				if q := next.query; q.cell.changedAt.Load() >= marked.stamp.Timestamp {
+					q.mutex.Lock()
+					q.herd = h
+					s.scheduleChange(q, marked.change, cause{&h.flow, herdPass, true})
+					q.mutex.Unlock()
+				}
+			}
 		}
 	})
 }
 
-// scheduleRange schedules the queries of marked.ids[startIndex:endIndex].
-func (s *Scheduler) scheduleRange(h *herd, marked herdChange, startIndex, endIndex int) {
-	index := startIndex
-	var queries []*query
-	for ids := range slices.Chunk(marked.ids[startIndex:endIndex], scheduleChunkSize) {
-		queries = queries[:0]
+type labeledQuery struct {
+	query *query
+	label kv.Timestamp
+}
+
+// listByLabel returns the queries that still exist, the one that has waited longest for a run first.
+func (s *Scheduler) listByLabel(ids []uint32) []labeledQuery {
+	queries := make([]labeledQuery, 0, len(ids))
+	for chunk := range slices.Chunk(ids, scheduleChunkSize) {
 		s.mutex.Lock()
-		for _, id := range ids {
-			queries = append(queries, s.queries[id])
-		}
-		s.mutex.Unlock()
-		for _, q := range queries {
-			// The id may have passed to another query meanwhile.
-			if index++; q != nil && q.cell.changedAt.Load() >= marked.stamp.Timestamp {
-				q.mutex.Lock()
-				wasIdle := q.state == idle
-				q.herd = h
-				if s.scheduleChange(q, marked.change, cause{&h.flow, herdPass, true}); wasIdle && q.state != idle {
-					h.nextIndex.Store(int64(index))
-				}
-				q.mutex.Unlock()
+		for _, id := range chunk {
+			if q := s.queries[id]; q != nil {
+				queries = append(queries, labeledQuery{query: q})
 			}
 		}
+		s.mutex.Unlock()
 	}
+	for index := range queries {
+		queries[index].label = queries[index].query.getLabel()
+	}
+	slices.SortStableFunc(queries, func(a, b labeledQuery) int { return cmp.Compare(a.label, b.label) })
+	return queries
 }

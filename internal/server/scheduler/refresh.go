@@ -138,6 +138,7 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 	}
 	if q.herd != nil {
 		r.newerStamps[0] = chooseNewer(r.newerStamps[0], *q.herd.newest.Load())
+		r.newerStamps[1] = chooseNewer(recent, *q.herd.previous.Load())
 	}
 	if q.isProbing {
 		r.stamp, r.newerStamps, r.isProbe = chooseNewer(r.stamp, recent), [2]kv.Stamp{}, true
