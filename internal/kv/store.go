@@ -88,6 +88,8 @@ type ReadResult struct {
 	ResumeKey []byte
 	// LockedKeys are the keys of that part whose locks were ignored.
 	LockedKeys [][]byte
+	// LockOwners has the transaction of each of LockedKeys. It is nil if the store does not report them.
+	LockOwners []TransactionID
 }
 
 // Priority orders transactions for wait-die. It stays the same across retries; lower is older.

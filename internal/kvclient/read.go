@@ -160,6 +160,11 @@ func (r *reader) collectAnswers() error {
 // convertResult sets ResumeKey also if the range continues in another region.
 func convertResult(result *wire.ReadResult, readRange kv.ReadRange, region *wire.Region) kv.ReadResult {
 	converted := kv.ReadResult{Pairs: slices.Collect(kv.PackedPairs(result.Pairs).All()), LockedKeys: result.LockedKeys}
+	if len(result.LockOwners) == len(result.LockedKeys) {
+		for _, owner := range result.LockOwners {
+			converted.LockOwners = append(converted.LockOwners, owner.ToKV())
+		}
+	}
 	switch span := readRange.Span.Intersect(kv.KeySpace); {
 	case len(result.ResumeKey) > 0:
 		converted.ResumeKey = result.ResumeKey

@@ -115,6 +115,8 @@ func getRegionID(message *wire.Message) uint64 {
 		return body.QueryTransaction.GetRegionId()
 	case *wire.Message_RecoveryAnswer:
 		return body.RecoveryAnswer.GetQuery().GetAskingRegionId()
+	case *wire.Message_FindCommits:
+		return body.FindCommits.GetRegionId()
 	case *wire.Message_ReadRequests:
 		return body.ReadRequests.GetRegionId()
 	case *wire.Message_ExpireRequests:

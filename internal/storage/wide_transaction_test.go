@@ -1,12 +1,14 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
@@ -50,4 +52,58 @@ func TestPreparesAndRecoveryAreLinearInTheParticipantCount(t *testing.T) {
 		c.sleep(time.Minute)
 		require.Zero(t, c.countOutcomes(0))
 	})
+}
+
+// commitWideWithLockInDoubt commits in 21 regions. The last misses the outcome, and the first loses its replicas after delay.
+func (c *testCluster) commitWideWithLockInDoubt(delay time.Duration) (locked kv.ReadResult) {
+	keys := append([]string{"a"}, listSplitKeys(20)...)
+	c.split(len(keys) - 1)
+	c.sleep(5 * time.Second)
+	lastKey := keys[len(keys)-1]
+	for _, report := range c.getStatus().Regions {
+		c.moveRegion(report.Region.Id, 0, 1, 2)
+	}
+	c.moveRegion(c.findRegion("a").Region.Id, 3, 4, 5)
+	lastRegionID := c.findRegion(lastKey).Region.Id
+	c.moveRegion(lastRegionID, 1, 0, 2) // so that the other resolves travel in another packet
+	stop := c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+		return message.GetResolve().GetRegionId() == lastRegionID || message.GetRecoveryAnswer().GetQuery().GetAskingRegionId() == lastRegionID
+	})
+	c.sleep(3 * time.Second)
+	c.writeWithoutRecord("v", keys...)
+	c.sleep(delay)
+	for _, node := range c.nodes[3:] {
+		node.Kill()
+	}
+	c.sleep(5 * time.Second)
+	stop()
+	c.sleep(5 * time.Second)
+	results, err := c.client.Read(c.getStamp(), []kv.ReadRange{{Span: kv.Span{Start: []byte(lastKey)}, IgnoresLocks: true}}, timeout)
+	require.NoError(c.t, err)
+	require.Len(c.t, results[0].LockOwners, 1)
+	return results[0]
+}
+
+func TestCommitOfAWideTransactionIsFoundWithoutItsFirstParticipant(t *testing.T) {
+	runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
+		locked := c.commitWideWithLockInDoubt(0)
+		key, owner := locked.LockedKeys[0], locked.LockOwners[0]
+		timestamps, err := c.client.FindCommits([]kv.TransactionID{owner, {Nonce: 1}}, timeout)
+		require.NoError(t, err)
+		require.Len(t, timestamps, 1)
+		c.client.SendCommit(key, owner, timestamps[owner])
+		require.Equal(t, "v", c.read(string(key)))
+	})
+}
+
+func TestKnownIssueExportMissesAWideCommitThatOnlyALostRegionRemembers(t *testing.T) {
+	var violation error
+	runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
+		timestamps, err := c.client.FindCommits(c.commitWideWithLockInDoubt(2*time.Minute).LockOwners, timeout)
+		require.NoError(t, err)
+		if len(timestamps) == 0 {
+			violation = errors.New("19 available regions have applied the transaction, but none reports its commit")
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
 }

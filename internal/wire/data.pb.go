@@ -485,6 +485,7 @@ type ReadResult struct {
 	Pairs         []byte                 `protobuf:"bytes,1,opt,name=pairs,proto3" json:"pairs,omitempty"` // kv.PackedPairs
 	ResumeKey     []byte                 `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	LockedKeys    [][]byte               `protobuf:"bytes,3,rep,name=locked_keys,json=lockedKeys,proto3" json:"locked_keys,omitempty"`
+	LockOwners    []*TransactionID       `protobuf:"bytes,4,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"` // of each of locked_keys
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,12 +541,19 @@ func (x *ReadResult) GetLockedKeys() [][]byte {
 	return nil
 }
 
+func (x *ReadResult) GetLockOwners() []*TransactionID {
+	if x != nil {
+		return x.LockOwners
+	}
+	return nil
+}
+
 var File_data_proto protoreflect.FileDescriptor
 
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\areadset\"N\n" +
+	"data.proto\x12\areadset\x1a\x11transaction.proto\"N\n" +
 	"\x05Stamp\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\".\n" +
@@ -581,14 +589,16 @@ const file_data_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12#\n" +
 	"\rignores_locks\x18\x04 \x01(\bR\fignoresLocks\":\n" +
 	"\tReadReply\x12-\n" +
-	"\aresults\x18\x01 \x03(\v2\x13.readset.ReadResultR\aresults\"b\n" +
+	"\aresults\x18\x01 \x03(\v2\x13.readset.ReadResultR\aresults\"\x9b\x01\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05pairs\x18\x01 \x01(\fR\x05pairs\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x02 \x01(\fR\tresumeKey\x12\x1f\n" +
 	"\vlocked_keys\x18\x03 \x03(\fR\n" +
-	"lockedKeysB*Z(github.com/readset/readset/internal/wireb\x06proto3"
+	"lockedKeys\x127\n" +
+	"\vlock_owners\x18\x04 \x03(\v2\x16.readset.TransactionIDR\n" +
+	"lockOwnersB*Z(github.com/readset/readset/internal/wireb\x06proto3"
 
 var (
 	file_data_proto_rawDescOnce sync.Once
@@ -604,14 +614,15 @@ func file_data_proto_rawDescGZIP() []byte {
 
 var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_data_proto_goTypes = []any{
-	(*Stamp)(nil),      // 0: readset.Stamp
-	(*Span)(nil),       // 1: readset.Span
-	(*Region)(nil),     // 2: readset.Region
-	(*Replica)(nil),    // 3: readset.Replica
-	(*Read)(nil),       // 4: readset.Read
-	(*ReadRange)(nil),  // 5: readset.ReadRange
-	(*ReadReply)(nil),  // 6: readset.ReadReply
-	(*ReadResult)(nil), // 7: readset.ReadResult
+	(*Stamp)(nil),         // 0: readset.Stamp
+	(*Span)(nil),          // 1: readset.Span
+	(*Region)(nil),        // 2: readset.Region
+	(*Replica)(nil),       // 3: readset.Replica
+	(*Read)(nil),          // 4: readset.Read
+	(*ReadRange)(nil),     // 5: readset.ReadRange
+	(*ReadReply)(nil),     // 6: readset.ReadReply
+	(*ReadResult)(nil),    // 7: readset.ReadResult
+	(*TransactionID)(nil), // 8: readset.TransactionID
 }
 var file_data_proto_depIdxs = []int32{
 	3, // 0: readset.Region.replicas:type_name -> readset.Replica
@@ -619,11 +630,12 @@ var file_data_proto_depIdxs = []int32{
 	5, // 2: readset.Read.ranges:type_name -> readset.ReadRange
 	1, // 3: readset.ReadRange.span:type_name -> readset.Span
 	7, // 4: readset.ReadReply.results:type_name -> readset.ReadResult
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 5: readset.ReadResult.lock_owners:type_name -> readset.TransactionID
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -631,6 +643,7 @@ func file_data_proto_init() {
 	if File_data_proto != nil {
 		return
 	}
+	file_transaction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -214,6 +214,13 @@ func (m *ReadResult) CloneVT() *ReadResult {
 		}
 		r.LockedKeys = tmpContainer
 	}
+	if rhs := m.LockOwners; rhs != nil {
+		tmpContainer := make([]*TransactionID, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LockOwners = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -671,6 +678,18 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LockOwners) > 0 {
+		for iNdEx := len(m.LockOwners) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LockOwners[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.LockedKeys) > 0 {
 		for iNdEx := len(m.LockedKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LockedKeys[iNdEx])
@@ -871,6 +890,12 @@ func (m *ReadResult) SizeVT() (n int) {
 	if len(m.LockedKeys) > 0 {
 		for _, b := range m.LockedKeys {
 			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.LockOwners) > 0 {
+		for _, e := range m.LockOwners {
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -1954,6 +1979,40 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LockedKeys = append(m.LockedKeys, make([]byte, postIndex-iNdEx))
 			copy(m.LockedKeys[len(m.LockedKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockOwners", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LockOwners = append(m.LockOwners, &TransactionID{})
+			if err := m.LockOwners[len(m.LockOwners)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

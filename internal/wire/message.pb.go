@@ -141,6 +141,8 @@ type Message struct {
 	//	*Message_ReadRequests
 	//	*Message_Requests
 	//	*Message_RenewLease
+	//	*Message_FindCommits
+	//	*Message_FoundCommits
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -521,6 +523,24 @@ func (x *Message) GetRenewLease() *RenewLease {
 	return nil
 }
 
+func (x *Message) GetFindCommits() *FindCommits {
+	if x != nil {
+		if x, ok := x.Body.(*Message_FindCommits); ok {
+			return x.FindCommits
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetFoundCommits() *FoundCommits {
+	if x != nil {
+		if x, ok := x.Body.(*Message_FoundCommits); ok {
+			return x.FoundCommits
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -669,6 +689,14 @@ type Message_RenewLease struct {
 	RenewLease *RenewLease `protobuf:"bytes,38,opt,name=renew_lease,json=renewLease,proto3,oneof"`
 }
 
+type Message_FindCommits struct {
+	FindCommits *FindCommits `protobuf:"bytes,39,opt,name=find_commits,json=findCommits,proto3,oneof"`
+}
+
+type Message_FoundCommits struct {
+	FoundCommits *FoundCommits `protobuf:"bytes,40,opt,name=found_commits,json=foundCommits,proto3,oneof"`
+}
+
 func (*Message_Done) isMessage_Body() {}
 
 func (*Message_Failure) isMessage_Body() {}
@@ -740,6 +768,10 @@ func (*Message_ReadRequests) isMessage_Body() {}
 func (*Message_Requests) isMessage_Body() {}
 
 func (*Message_RenewLease) isMessage_Body() {}
+
+func (*Message_FindCommits) isMessage_Body() {}
+
+func (*Message_FoundCommits) isMessage_Body() {}
 
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -868,7 +900,7 @@ const file_message_proto_rawDesc = "" +
 	"\rmessage.proto\x12\areadset\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\n" +
 	"feed.proto\x1a\foracle.proto\x1a\n" +
-	"peer.proto\x1a\x11transaction.proto\"\xce\x10\n" +
+	"peer.proto\x1a\x11transaction.proto\"\xc7\x11\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
@@ -918,7 +950,9 @@ const file_message_proto_rawDesc = "" +
 	"\rread_requests\x18$ \x01(\v2\x15.readset.ReadRequestsH\x00R\freadRequests\x12/\n" +
 	"\brequests\x18% \x01(\v2\x11.readset.RequestsH\x00R\brequests\x126\n" +
 	"\vrenew_lease\x18& \x01(\v2\x13.readset.RenewLeaseH\x00R\n" +
-	"renewLeaseB\x06\n" +
+	"renewLease\x129\n" +
+	"\ffind_commits\x18' \x01(\v2\x14.readset.FindCommitsH\x00R\vfindCommits\x12<\n" +
+	"\rfound_commits\x18( \x01(\v2\x15.readset.FoundCommitsH\x00R\ffoundCommitsB\x06\n" +
 	"\x04body\"\x1c\n" +
 	"\x04Done\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"\xfc\x02\n" +
@@ -999,6 +1033,8 @@ var file_message_proto_goTypes = []any{
 	(*ReadRequests)(nil),       // 35: readset.ReadRequests
 	(*Requests)(nil),           // 36: readset.Requests
 	(*RenewLease)(nil),         // 37: readset.RenewLease
+	(*FindCommits)(nil),        // 38: readset.FindCommits
+	(*FoundCommits)(nil),       // 39: readset.FoundCommits
 }
 var file_message_proto_depIdxs = []int32{
 	2,  // 0: readset.Message.done:type_name -> readset.Done
@@ -1037,12 +1073,14 @@ var file_message_proto_depIdxs = []int32{
 	35, // 33: readset.Message.read_requests:type_name -> readset.ReadRequests
 	36, // 34: readset.Message.requests:type_name -> readset.Requests
 	37, // 35: readset.Message.renew_lease:type_name -> readset.RenewLease
-	0,  // 36: readset.Failure.code:type_name -> readset.Failure.Code
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	38, // 36: readset.Message.find_commits:type_name -> readset.FindCommits
+	39, // 37: readset.Message.found_commits:type_name -> readset.FoundCommits
+	0,  // 38: readset.Failure.code:type_name -> readset.Failure.Code
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -1093,6 +1131,8 @@ func file_message_proto_init() {
 		(*Message_ReadRequests)(nil),
 		(*Message_Requests)(nil),
 		(*Message_RenewLease)(nil),
+		(*Message_FindCommits)(nil),
+		(*Message_FoundCommits)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -79,7 +79,7 @@ func (x TransactionState_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionState_State.Descriptor instead.
 func (TransactionState_State) EnumDescriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8, 0}
+	return file_transaction_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // TransactionID names one attempt.
@@ -679,6 +679,104 @@ func (x *Resolve) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+// FindCommits asks a leader which of the transactions it has committed. Unlike QueryTransaction, it refuses none, so
+// the region need not be a participant. Answer: FoundCommits.
+type FindCommits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Ids           []*TransactionID       `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindCommits) Reset() {
+	*x = FindCommits{}
+	mi := &file_transaction_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindCommits) ProtoMessage() {}
+
+func (x *FindCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindCommits.ProtoReflect.Descriptor instead.
+func (*FindCommits) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindCommits) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *FindCommits) GetIds() []*TransactionID {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type FoundCommits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resolves      []*Resolve             `protobuf:"bytes,1,rep,name=resolves,proto3" json:"resolves,omitempty"` // without region_id
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundCommits) Reset() {
+	*x = FoundCommits{}
+	mi := &file_transaction_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundCommits) ProtoMessage() {}
+
+func (x *FoundCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundCommits.ProtoReflect.Descriptor instead.
+func (*FoundCommits) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FoundCommits) GetResolves() []*Resolve {
+	if x != nil {
+		return x.Resolves
+	}
+	return nil
+}
+
 type TransactionState struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	State           TransactionState_State `protobuf:"varint,1,opt,name=state,proto3,enum=readset.TransactionState_State" json:"state,omitempty"`
@@ -691,7 +789,7 @@ type TransactionState struct {
 
 func (x *TransactionState) Reset() {
 	*x = TransactionState{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +801,7 @@ func (x *TransactionState) String() string {
 func (*TransactionState) ProtoMessage() {}
 
 func (x *TransactionState) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +814,7 @@ func (x *TransactionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionState.ProtoReflect.Descriptor instead.
 func (*TransactionState) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransactionState) GetState() TransactionState_State {
@@ -759,7 +857,7 @@ type CommittedRequest struct {
 
 func (x *CommittedRequest) Reset() {
 	*x = CommittedRequest{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +869,7 @@ func (x *CommittedRequest) String() string {
 func (*CommittedRequest) ProtoMessage() {}
 
 func (x *CommittedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +882,7 @@ func (x *CommittedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedRequest.ProtoReflect.Descriptor instead.
 func (*CommittedRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommittedRequest) GetHash() []byte {
@@ -833,7 +931,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +943,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +956,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reserve) GetRegionId() uint64 {
@@ -923,7 +1021,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1033,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1046,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RenewLease) GetRegionId() uint64 {
@@ -986,7 +1084,7 @@ type ExpireRequests struct {
 
 func (x *ExpireRequests) Reset() {
 	*x = ExpireRequests{}
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1096,7 @@ func (x *ExpireRequests) String() string {
 func (*ExpireRequests) ProtoMessage() {}
 
 func (x *ExpireRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1109,7 @@ func (x *ExpireRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequests.ProtoReflect.Descriptor instead.
 func (*ExpireRequests) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{12}
+	return file_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExpireRequests) GetRegionId() uint64 {
@@ -1057,7 +1155,7 @@ type ReadRequests struct {
 
 func (x *ReadRequests) Reset() {
 	*x = ReadRequests{}
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1167,7 @@ func (x *ReadRequests) String() string {
 func (*ReadRequests) ProtoMessage() {}
 
 func (x *ReadRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1180,7 @@ func (x *ReadRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequests.ProtoReflect.Descriptor instead.
 func (*ReadRequests) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{13}
+	return file_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadRequests) GetRegionId() uint64 {
@@ -1132,7 +1230,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1242,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1255,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{14}
+	return file_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Requests) GetRequests() []*CommittedRequest {
@@ -1197,7 +1295,7 @@ type WatermarksRequest struct {
 
 func (x *WatermarksRequest) Reset() {
 	*x = WatermarksRequest{}
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1307,7 @@ func (x *WatermarksRequest) String() string {
 func (*WatermarksRequest) ProtoMessage() {}
 
 func (x *WatermarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1320,7 @@ func (x *WatermarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatermarksRequest.ProtoReflect.Descriptor instead.
 func (*WatermarksRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{15}
+	return file_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 // Watermarks says that every transaction that committed at or below timestamps[i] has its resolve in the log
@@ -1238,7 +1336,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1348,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1361,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{16}
+	return file_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Watermarks) GetRegionIds() []uint64 {
@@ -1300,7 +1398,7 @@ type PartialWatermark struct {
 
 func (x *PartialWatermark) Reset() {
 	*x = PartialWatermark{}
-	mi := &file_transaction_proto_msgTypes[17]
+	mi := &file_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1410,7 @@ func (x *PartialWatermark) String() string {
 func (*PartialWatermark) ProtoMessage() {}
 
 func (x *PartialWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[17]
+	mi := &file_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1423,7 @@ func (x *PartialWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialWatermark.ProtoReflect.Descriptor instead.
 func (*PartialWatermark) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{17}
+	return file_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartialWatermark) GetRegionId() uint64 {
@@ -1404,7 +1502,12 @@ const file_transaction_proto_rawDesc = "" +
 	"\aResolve\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.readset.TransactionIDR\x02id\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"\xc3\x02\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"T\n" +
+	"\vFindCommits\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12(\n" +
+	"\x03ids\x18\x02 \x03(\v2\x16.readset.TransactionIDR\x03ids\"<\n" +
+	"\fFoundCommits\x12,\n" +
+	"\bresolves\x18\x01 \x03(\v2\x10.readset.ResolveR\bresolves\"\xc3\x02\n" +
 	"\x10TransactionState\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.readset.TransactionState.StateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x129\n" +
@@ -1483,7 +1586,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_transaction_proto_goTypes = []any{
 	(TransactionState_State)(0), // 0: readset.TransactionState.State
 	(*TransactionID)(nil),       // 1: readset.TransactionID
@@ -1494,16 +1597,18 @@ var file_transaction_proto_goTypes = []any{
 	(*QueryTransaction)(nil),    // 6: readset.QueryTransaction
 	(*RecoveryAnswer)(nil),      // 7: readset.RecoveryAnswer
 	(*Resolve)(nil),             // 8: readset.Resolve
-	(*TransactionState)(nil),    // 9: readset.TransactionState
-	(*CommittedRequest)(nil),    // 10: readset.CommittedRequest
-	(*Reserve)(nil),             // 11: readset.Reserve
-	(*RenewLease)(nil),          // 12: readset.RenewLease
-	(*ExpireRequests)(nil),      // 13: readset.ExpireRequests
-	(*ReadRequests)(nil),        // 14: readset.ReadRequests
-	(*Requests)(nil),            // 15: readset.Requests
-	(*WatermarksRequest)(nil),   // 16: readset.WatermarksRequest
-	(*Watermarks)(nil),          // 17: readset.Watermarks
-	(*PartialWatermark)(nil),    // 18: readset.PartialWatermark
+	(*FindCommits)(nil),         // 9: readset.FindCommits
+	(*FoundCommits)(nil),        // 10: readset.FoundCommits
+	(*TransactionState)(nil),    // 11: readset.TransactionState
+	(*CommittedRequest)(nil),    // 12: readset.CommittedRequest
+	(*Reserve)(nil),             // 13: readset.Reserve
+	(*RenewLease)(nil),          // 14: readset.RenewLease
+	(*ExpireRequests)(nil),      // 15: readset.ExpireRequests
+	(*ReadRequests)(nil),        // 16: readset.ReadRequests
+	(*Requests)(nil),            // 17: readset.Requests
+	(*WatermarksRequest)(nil),   // 18: readset.WatermarksRequest
+	(*Watermarks)(nil),          // 19: readset.Watermarks
+	(*PartialWatermark)(nil),    // 20: readset.PartialWatermark
 }
 var file_transaction_proto_depIdxs = []int32{
 	1,  // 0: readset.Prepare.id:type_name -> readset.TransactionID
@@ -1512,20 +1617,22 @@ var file_transaction_proto_depIdxs = []int32{
 	4,  // 3: readset.Prepare.participants:type_name -> readset.Participant
 	1,  // 4: readset.QueryTransaction.id:type_name -> readset.TransactionID
 	6,  // 5: readset.RecoveryAnswer.query:type_name -> readset.QueryTransaction
-	9,  // 6: readset.RecoveryAnswer.state:type_name -> readset.TransactionState
+	11, // 6: readset.RecoveryAnswer.state:type_name -> readset.TransactionState
 	1,  // 7: readset.Resolve.id:type_name -> readset.TransactionID
-	0,  // 8: readset.TransactionState.state:type_name -> readset.TransactionState.State
-	10, // 9: readset.TransactionState.duplicates:type_name -> readset.CommittedRequest
-	2,  // 10: readset.Reserve.priority:type_name -> readset.Priority
-	1,  // 11: readset.RenewLease.id:type_name -> readset.TransactionID
-	2,  // 12: readset.RenewLease.reservation_priority:type_name -> readset.Priority
-	10, // 13: readset.Requests.requests:type_name -> readset.CommittedRequest
-	18, // 14: readset.Watermarks.partial_watermarks:type_name -> readset.PartialWatermark
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	1,  // 8: readset.FindCommits.ids:type_name -> readset.TransactionID
+	8,  // 9: readset.FoundCommits.resolves:type_name -> readset.Resolve
+	0,  // 10: readset.TransactionState.state:type_name -> readset.TransactionState.State
+	12, // 11: readset.TransactionState.duplicates:type_name -> readset.CommittedRequest
+	2,  // 12: readset.Reserve.priority:type_name -> readset.Priority
+	1,  // 13: readset.RenewLease.id:type_name -> readset.TransactionID
+	2,  // 14: readset.RenewLease.reservation_priority:type_name -> readset.Priority
+	12, // 15: readset.Requests.requests:type_name -> readset.CommittedRequest
+	20, // 16: readset.Watermarks.partial_watermarks:type_name -> readset.PartialWatermark
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1539,7 +1646,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package bulk
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -18,6 +19,9 @@ const writeTimeout = 10 * time.Minute
 // recoveryTime outlasts the time that the outcome of a transaction takes from one available region to the others.
 const recoveryTime = 2 * time.Second
 
+// resolveDelay is how long a region gets to finish a transaction before its page is read again.
+const resolveDelay = 20 * time.Millisecond
+
 // ExportEvent has one field set. The last event of a complete export has Timestamp.
 type ExportEvent struct {
 	Table *schema.TableDefinition `json:"table,omitempty"` // its rows follow
@@ -30,6 +34,12 @@ type ExportEvent struct {
 // snapshotProtector is a kv.Store that collects garbage, and can be asked to wait.
 type snapshotProtector interface {
 	ProtectSnapshot(timestamp kv.Timestamp, timeout time.Duration) (release func(), err error)
+}
+
+// commitFinder is a kv.Store in which a region can stay in doubt about a transaction that another has committed.
+type commitFinder interface {
+	FindCommits(ids []kv.TransactionID, timeout time.Duration) (map[kv.TransactionID]kv.Timestamp, error)
+	SendCommit(key []byte, id kv.TransactionID, timestamp kv.Timestamp)
 }
 
 func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request) error {
@@ -51,7 +61,7 @@ func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request)
 		defer release()
 	}
 	writer.Header().Set("Content-Type", "application/jsonl")
-	reader := snapshotReader{store: s.Store, at: at}
+	reader := snapshotReader{store: s.Store, at: at, commitTimestamps: map[kv.TransactionID]kv.Timestamp{}}
 	for position, exported := range current.Tables {
 		if len(names) > 0 && !slices.Contains(names, exported.Name) {
 			continue
@@ -81,30 +91,75 @@ func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request)
 
 // snapshotReader reads past the cache, which an export would only flush.
 //
-// A lock that outlasts storageTimeout waits for a region without a majority, which may never return. The reader then leaves
-// out the transactions that hold such locks. No available region has applied one of them, or recovery would have ended it,
-// and nothing has read their writes, so the other transactions are a consistent snapshot.
+// A lock that outlasts storageTimeout waits for a region without a majority, which may never return. The reader then finishes
+// each transaction with such a lock that some available region has committed, and leaves out the others. Nothing has read
+// their writes, so the remaining transactions are a consistent snapshot.
 type snapshotReader struct {
 	store        kv.Store
 	at           kv.Stamp
 	ignoresLocks bool
 	lockedKeys   []kv.ReadRange
 	doubtEvents  []ExportEvent
+	// commitTimestamps has the owners of the locks so far, with 0 if no region had committed one.
+	commitTimestamps map[kv.TransactionID]kv.Timestamp
 }
 
 func (r *snapshotReader) readPage(exported *schema.Table, span kv.Span) (kv.ReadResult, error) {
-	results, err := r.store.Read(r.at, []kv.ReadRange{{Span: span, IgnoresLocks: r.ignoresLocks}}, storageTimeout)
+	page, err := r.readAfterCommits(span)
 	if errors.Is(err, kv.ErrUnavailable) && !r.ignoresLocks {
 		r.ignoresLocks = true
 		return r.readPage(exported, span)
 	} else if err != nil {
 		return kv.ReadResult{}, err
 	}
-	for _, key := range results[0].LockedKeys {
+	for _, key := range page.LockedKeys {
 		r.lockedKeys = append(r.lockedKeys, kv.ReadRange{Span: kv.Span{Start: key}, IgnoresLocks: true})
 		r.doubtEvents = append(r.doubtEvents, ExportEvent{RowInDoubt: describeRow(exported, key)})
 	}
-	return results[0], nil
+	return page, nil
+}
+
+// readAfterCommits returns a page that lacks no write of a transaction that is known to have committed.
+func (r *snapshotReader) readAfterCommits(span kv.Span) (kv.ReadResult, error) {
+	for deadline := time.Now().Add(storageTimeout); time.Now().Before(deadline); time.Sleep(resolveDelay) {
+		results, err := r.store.Read(r.at, []kv.ReadRange{{Span: span, IgnoresLocks: r.ignoresLocks}}, storageTimeout)
+		if err != nil {
+			return kv.ReadResult{}, err
+		}
+		if hasCommits, err := r.sendCommits(results[0]); !hasCommits {
+			return results[0], err
+		}
+	}
+	return kv.ReadResult{}, errors.New("a committed transaction keeps its locks; run the export again")
+}
+
+// sendCommits reports whether any lock of page belongs to a committed transaction, and asks its region to finish that.
+func (r *snapshotReader) sendCommits(page kv.ReadResult) (hasCommits bool, _ error) {
+	finder, ok := r.store.(commitFinder)
+	if !ok {
+		return false, nil
+	}
+	var newIDs []kv.TransactionID
+	for _, id := range page.LockOwners {
+		if _, isKnown := r.commitTimestamps[id]; !isKnown {
+			r.commitTimestamps[id], newIDs = 0, append(newIDs, id)
+		}
+	}
+	if newIDs != nil {
+		found, err := finder.FindCommits(newIDs, storageTimeout)
+		if err != nil {
+			return false, err
+		}
+		maps.Copy(r.commitTimestamps, found)
+	}
+	isSent := map[kv.TransactionID]bool{}
+	for index, id := range page.LockOwners {
+		if timestamp := r.commitTimestamps[id]; timestamp != 0 && !isSent[id] {
+			isSent[id] = true
+			finder.SendCommit(page.LockedKeys[index], id, timestamp)
+		}
+	}
+	return len(isSent) > 0, nil
 }
 
 // checkDoubts fails if an ignored lock has ended, since a later page may then have another write of its transaction.
@@ -114,7 +169,12 @@ func (r *snapshotReader) checkDoubts() error {
 	}
 	time.Sleep(recoveryTime)
 	results, err := r.store.Read(r.at, r.lockedKeys, storageTimeout)
-	if slices.ContainsFunc(results, func(result kv.ReadResult) bool { return len(result.LockedKeys) == 0 }) {
+	var found map[kv.TransactionID]kv.Timestamp
+	if finder, ok := r.store.(commitFinder); ok && err == nil && len(r.commitTimestamps) > 0 { // a region that knows an outcome may have lacked a leader
+		maps.DeleteFunc(r.commitTimestamps, func(_ kv.TransactionID, timestamp kv.Timestamp) bool { return timestamp != 0 })
+		found, err = finder.FindCommits(slices.Collect(maps.Keys(r.commitTimestamps)), storageTimeout)
+	}
+	if len(found) > 0 || slices.ContainsFunc(results, func(result kv.ReadResult) bool { return len(result.LockedKeys) == 0 }) {
 		return errors.New("a transaction in doubt was decided during the export; run it again")
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +53,58 @@ func (s *doubtingStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Du
 		results[index].LockedKeys = [][]byte{result.Pairs[0].Key}
 	}
 	return results, err
+}
+
+// recoveringStore hides the last row of each page behind a lock, until it is sent the commit of its owner.
+type recoveringStore struct {
+	kv.Store
+	isLocked         atomic.Bool
+	findCount        atomic.Int32
+	missingFindCount int32 // of the first calls of FindCommits, which find nothing
+}
+
+var lockOwner = kv.TransactionID{Nonce: 1}
+
+func (s *recoveringStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	results, err := s.Store.Read(at, ranges, timeout)
+	for index, result := range results {
+		if ranges[index].Span.Start[0] != kv.TablePrefix || len(result.Pairs) == 0 || !s.isLocked.Load() {
+			continue
+		}
+		if !ranges[index].IgnoresLocks {
+			return nil, kv.ErrUnavailable
+		}
+		last := len(result.Pairs) - 1
+		results[index] = kv.ReadResult{Pairs: result.Pairs[:last], LockedKeys: [][]byte{result.Pairs[last].Key}, LockOwners: []kv.TransactionID{lockOwner}}
+	}
+	return results, err
+}
+
+func (s *recoveringStore) FindCommits([]kv.TransactionID, time.Duration) (map[kv.TransactionID]kv.Timestamp, error) {
+	if s.findCount.Add(1) <= s.missingFindCount {
+		return nil, nil
+	}
+	return map[kv.TransactionID]kv.Timestamp{lockOwner: 1}, nil
+}
+
+func (s *recoveringStore) SendCommit(_ []byte, id kv.TransactionID, _ kv.Timestamp) {
+	s.isLocked.Store(id != lockOwner)
+}
+
+func TestExportIncludesATransactionThatAnyRegionHasCommitted(t *testing.T) {
+	store := &recoveringStore{Store: servertest.NewConfig().Store, missingFindCount: 1}
+	send, _ := startAccounts(t, store)
+	store.isLocked.Store(true)
+	var output bytes.Buffer
+	exporter := transfer.Exporter{Send: send, OpenOutput: func(string) (io.Writer, error) { return &output, nil }}
+	_, err := exporter.Export(t.Context(), nil)
+	require.ErrorContains(t, err, "was decided during the export")
+
+	output.Reset()
+	summary, err := exporter.Export(t.Context(), nil)
+	require.NoError(t, err)
+	require.Equal(t, original+original, output.String())
+	require.Empty(t, summary.RowsInDoubt)
 }
 
 const original = `{"id":1,"balance":5}` + "\n" + `{"id":2,"balance":5}` + "\n"

@@ -143,6 +143,8 @@ func (l *leader) receiveWithQuorum(to wire.Requester, message *wire.Message) boo
 		l.receiveRead(to, body.Read)
 	case *wire.Message_ReadRequests:
 		l.receiveReadRequests(to, body.ReadRequests)
+	case *wire.Message_FindCommits:
+		l.receiveFindCommits(to, body.FindCommits)
 	case *wire.Message_QueryTransaction:
 		l.transactions.ReceiveQuery(to, body.QueryTransaction)
 	case *wire.Message_Reserve:

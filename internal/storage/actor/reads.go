@@ -168,14 +168,14 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 	}
 	// The reply has the ranges before the first that is blocked, each clipped before its first locked key.
 	ranges := make([]kv.ReadRange, 0, len(request.GetRanges()))
-	var lockedKeys [][]byte
+	var locks []ignoredLock
 	for _, requested := range request.GetRanges() {
 		clipped := kv.ReadRange{Span: requested.Span.ToKV(), Reverse: requested.Reverse, Limit: int(requested.Limit)}
 		var blocker txn.Blocker
 		var isLocked bool
 		if requested.IgnoresLocks {
-			l.transactions.VisitLockedKeys(clipped.Span, timestamp, func(key []byte, _ txn.Blocker) bool {
-				lockedKeys = append(lockedKeys, key)
+			l.transactions.VisitLockedKeys(clipped.Span, timestamp, func(key []byte, blocker txn.Blocker) bool {
+				locks = append(locks, ignoredLock{key, blocker.GetOwner()})
 				return true
 			})
 		} else {
@@ -197,12 +197,17 @@ func (l *leader) tryRead(read *pendingRead, request *wire.Read) {
 		break
 	}
 	read.isDone = true
-	slices.SortFunc(lockedKeys, bytes.Compare)
-	l.startReadJob(read.to, request, ranges, slices.CompactFunc(lockedKeys, bytes.Equal))
+	slices.SortFunc(locks, func(a, b ignoredLock) int { return bytes.Compare(a.key, b.key) })
+	l.startReadJob(read.to, request, ranges, slices.CompactFunc(locks, func(a, b ignoredLock) bool { return bytes.Equal(a.key, b.key) }))
+}
+
+type ignoredLock struct {
+	key   []byte
+	owner kv.TransactionID
 }
 
 // startReadJob reads outside the region's actor, since the rows may be on disk, or behind many deleted ones.
-func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv.ReadRange, lockedKeys [][]byte) {
+func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv.ReadRange, locks []ignoredLock) {
 	t, reader, dataVersion := l.table, l.disk.Flush(), l.dataVersion.Load()
 	t.Metrics.ReadCount.Inc()
 	l.table.ReadPool.AddTo(&l.readFlow, batch.JobFunc(func(*batch.Worker) {
@@ -213,12 +218,12 @@ func (l *leader) startReadJob(to wire.Requester, request *wire.Read, ranges []kv
 		case l.dataVersion.Load() != dataVersion:
 			t.Reply(to, wire.NewFailure(wire.Failure_UNAVAILABLE, "region %d changed during a read", l.regionID).ToMessage())
 		default:
-			t.Reply(to, &wire.Message{Body: &wire.Message_ReadReply{ReadReply: newReadReply(request, ranges, results, lockedKeys)}})
+			t.Reply(to, &wire.Message{Body: &wire.Message_ReadReply{ReadReply: newReadReply(request, ranges, results, locks)}})
 		}
 	}))
 }
 
-func newReadReply(request *wire.Read, ranges []kv.ReadRange, results []kv.ReadResult, lockedKeys [][]byte) *wire.ReadReply {
+func newReadReply(request *wire.Read, ranges []kv.ReadRange, results []kv.ReadResult, locks []ignoredLock) *wire.ReadReply {
 	reply, converted := &wire.ReadReply{Results: make([]*wire.ReadResult, len(results))}, make([]wire.ReadResult, len(results))
 	for index, result := range results {
 		switch clipped, requested := ranges[index].Span, request.Ranges[index].Span; {
@@ -229,9 +234,10 @@ func newReadReply(request *wire.Read, ranges []kv.ReadRange, results []kv.ReadRe
 			result.ResumeKey = clipped.End
 		}
 		converted[index].Pairs, converted[index].ResumeKey = kv.PackPairs(result.Pairs), result.ResumeKey
-		for _, key := range lockedKeys {
-			if ranges[index].Span.Contains(key) && (result.ResumeKey == nil || ranges[index].Reverse == (bytes.Compare(key, result.ResumeKey) >= 0)) {
+		for _, lock := range locks {
+			if key := lock.key; ranges[index].Span.Contains(key) && (result.ResumeKey == nil || ranges[index].Reverse == (bytes.Compare(key, result.ResumeKey) >= 0)) {
 				converted[index].LockedKeys = append(converted[index].LockedKeys, key)
+				converted[index].LockOwners = append(converted[index].LockOwners, wire.NewTransactionID(lock.owner))
 			}
 		}
 		reply.Results[index] = &converted[index]
@@ -293,6 +299,16 @@ func (l *leader) listLockedKeys(read *pendingRead, request *wire.Changes, canWai
 		return true
 	})
 	return keys, suspendingKey
+}
+
+func (l *leader) receiveFindCommits(to wire.Requester, request *wire.FindCommits) {
+	found := &wire.FoundCommits{}
+	for _, id := range request.GetIds() {
+		if state := l.state.FindTransaction(id.ToKV()); state.GetState() == wire.TransactionState_COMMITTED {
+			found.Resolves = append(found.Resolves, &wire.Resolve{Id: id, CommitTimestamp: state.Timestamp})
+		}
+	}
+	l.Reply(to, &wire.Message{Body: &wire.Message_FoundCommits{FoundCommits: found}})
 }
 
 func (l *leader) receiveReadRequests(to wire.Requester, request *wire.ReadRequests) {

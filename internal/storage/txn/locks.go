@@ -213,6 +213,9 @@ type Blocker struct {
 	lock *lock
 }
 
+// GetOwner returns the transaction that holds the lock.
+func (b Blocker) GetOwner() kv.TransactionID { return b.lock.owner.id }
+
 // Await calls resume once the lock has ended or may no longer block. It is never called after Manager.Stop.
 func (b Blocker) Await(resume func()) { b.lock.waiters = append(b.lock.waiters, resume) }
 

@@ -1,0 +1,19 @@
+# An export beside a lost region held half of a wide transaction
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** Two nodes were killed under mutations that set one row in each of 20 regions. The export exited with 0, and its rows alternated between two values.
+
+**Cause.** [The export](bug-export-blocked-by-lost-region.md) assumed that a lock stays only if no available region has applied its transaction. But
+[above 16 participants](bug-wide-transaction-recovery.md), a region asks only the first for the outcome. With that one lost, a new leader stayed in doubt beside regions that had committed.
+
+**Fix.** A read that ignores locks names their transactions. The export asks every region with a leader whether it has committed them, sends each commit to the locked region, and reads the page again. It asks once more at its end.
+
+**Rejected.** Listing a few neighbors in each prepare, which fails when those are lost too. A search by every region in doubt, which is quadratic again. Failing the export, which may be the only rescue.
+
+**Open.** A region with a partial list forgets a commit after 20 s, once the first participant has logged it. If another region was cut off for that long, and the first is then lost, no available region knows the outcome.
+Keeping such outcomes until every region of the cluster has passed them would close this, but they would then grow without bound while any region is lost. That was not built.
+
+**Cost.** One message to each region for each page with new transactions in doubt. The messages and the field are new; a node without them names no transaction, as before. Until an export runs, queries of those rows still wait for the first participant.
+
+**Tests.** `TestExportIncludesATransactionThatAnyRegionHasCommitted`, `TestCommitOfAWideTransactionIsFoundWithoutItsFirstParticipant`, `TestKnownIssueExportMissesAWideCommitThatOnlyALostRegionRemembers`.
