@@ -77,9 +77,11 @@ func newImportCommand() *cobra.Command {
 			if err != nil {
 				return describeFailure(err)
 			}
+			var text strings.Builder // one write, since SIGPIPE would end the process at the next if the reader wants only one line
 			for index, summary := range summaries {
-				printImportSummary(command.OutOrStdout(), sources[index], summary, &importer)
+				printImportSummary(&text, sources[index], summary, &importer)
 			}
+			fmt.Fprint(command.OutOrStdout(), text.String())
 			if err := importer.Finish(command.Context(), sources); err != nil { // after a failure status, a script would import the rows a second time
 				command.PrintErrln("Warning: all rows were imported, but the import could not be marked as finished, so the next one of the same files may skip them:", err)
 			}

@@ -59,6 +59,19 @@ $ readset import --replace loads.csv
 loads.csv: 1 row imported into loads: 0 new, 0 replaced, 1 unchanged.`)
 }
 
+func TestImportPrintsItsSummaryInOneWrite(t *testing.T) {
+	importAndClaim(t, func() {})
+	writeFiles(t, map[string]string{"a.csv": "id,status\n2,open\n", "b.csv": "id,status\n3,open\n"})
+	root, writeCount := NewRootCommand(Options{}), 0
+	root.SetArgs([]string{"import", "--table", "loads", "a.csv", "b.csv"})
+	root.SetOut(writerFunc(func(data []byte) (int, error) {
+		writeCount++
+		return len(data), nil
+	}))
+	require.NoError(t, root.ExecuteContext(t.Context()))
+	require.Equal(t, 1, writeCount)
+}
+
 func TestImportWritesNothingUnlessEveryRowFits(t *testing.T) {
 	useNewServer(t)
 	var rows strings.Builder
