@@ -5,10 +5,14 @@ None ran for 14 s, until the cancellations ended. No job was lost or repeated.
 
 **Cause.** A standby took each change of the oldest due job as progress of another server, and restarted its timer. A cancellation makes the same change.
 
-**Fix.** A scan cannot tell the two apart, so a standby attempts the oldest job if it is a second overdue, at most once a second.
-It takes over if that attempt commits. In the same case, the first job ran after 0.9 to 1.0 s (three runs).
+**First attempt.** A standby tried the oldest job once a second, and took over if that committed. A second test canceled jobs faster than an
+attempt could commit. Every probe lost, and the takeover came after 12 to 15 s.
 
-**Cost.** While the active server is over a second behind, each standby repeats the work of up to one job a second. The job still commits once.
-An attempt that loses to a cancellation of its own job delays the takeover by another second.
+**Fix.** A scan cannot tell the two apart, so a server that finishes jobs over 500 ms late writes a heartbeat key. A standby takes over when the oldest job
+is a second overdue and that key is a second old. The probe is removed.
 
-**Test.** `TestCancellationsDoNotPostponeTakeover`.
+**Rejected.** Probing a later job. That also wins against a healthy server with a backlog, so every standby would repeat its work.
+
+**Cost.** Up to four small commits a second while a server is behind, and a second read in each look of a standby. Beside an active server of an earlier release that is behind, standbys take over needlessly.
+
+**Tests.** `TestCancellationsDoNotPostponeTakeover`, `TestCancellationsThatOutrunEveryAttemptDoNotPostponeTakeover`, `TestStandbyRunsNoJobOfAServerThatIsBehind`.

@@ -188,3 +188,14 @@ func (r *reader) describeDelay() string {
 	}
 	return r.lastProblem
 }
+
+// FindLeaderlessEnd returns nil if the region of key has a reachable leader. Otherwise it returns where that region ends, as far as is known.
+func (c *Client) FindLeaderlessEnd(key []byte) []byte {
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	c.requireRoutes()
+	if c.table.findLeader(key) != nil {
+		return nil
+	}
+	return c.table.getSegmentSpan(c.table.findSegment(key)).End
+}

@@ -184,3 +184,17 @@ func TestRequestRecordsAreListedAndExpired(t *testing.T) {
 		require.ErrorIs(t, err, kv.ErrRequestExpired)
 	})
 }
+
+func TestClientKnowsTheEndOfALeaderlessRegion(t *testing.T) {
+	runOnOneLeader(t, 6, func(c *testCluster) {
+		region := c.findRegion("n").Region
+		c.moveRegion(region.Id, 3, 4, 5)
+		c.write("v", "n")
+		require.Nil(t, c.client.FindLeaderlessEnd([]byte("n")))
+		c.nodes[4].Kill()
+		c.nodes[5].Kill()
+		c.sleep(5 * time.Second)
+		require.Equal(t, region.End, c.client.FindLeaderlessEnd([]byte("n")))
+		require.Nil(t, c.client.FindLeaderlessEnd(region.End))
+	})
+}

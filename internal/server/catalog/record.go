@@ -111,7 +111,7 @@ func (r *record) compileSchema() *schema.Schema {
 	return schema.Compile(r.Active.Layout, target)
 }
 
-// The keys under kv.CatalogPrefix. Package table uses 'j', and dashboard 's'. A release's progress and violation follow
+// The keys under kv.CatalogPrefix. Package table uses 'j', job 'h', and dashboard 's'. A release's progress and violation follow
 // the record that proposed it, so that one range holds everything about the versions before another.
 func getRecordKey(version uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, version)

@@ -18,12 +18,13 @@ const (
 // deferredJob is a claimed job whose last attempt was undecided.
 type deferredJob struct {
 	key         []byte
+	wasLocked   bool // see startJob
 	cause       mutation.BlockedError
 	recheckTime time.Time // zero if the attempt was not blocked
 }
 
-func (r *Runner) deferJob(key []byte, err error) {
-	deferred := deferredJob{key: key}
+func (r *Runner) deferJob(key []byte, wasLocked bool, err error) {
+	deferred := deferredJob{key: key, wasLocked: wasLocked}
 	if errors.As(err, &deferred.cause) {
 		deferred.recheckTime = time.Now().Add(recheckDelay)
 	}
@@ -49,22 +50,22 @@ func (r *Runner) retryDeferredJobs(ctx context.Context) {
 		}
 		return isBlockedByCause[cause]
 	}
-	var readyKeys [][]byte
+	var readyJobs []deferredJob
 	recheckCount := 0
 	for _, deferred := range jobs {
 		switch {
 		case deferred.recheckTime.IsZero() || !isBlocked(deferred.cause):
-			readyKeys = append(readyKeys, deferred.key)
+			readyJobs = append(readyJobs, deferred)
 		case recheckCount < maxRecheckCount && time.Now().After(deferred.recheckTime):
-			readyKeys, recheckCount = append(readyKeys, deferred.key), recheckCount+1
+			readyJobs, recheckCount = append(readyJobs, deferred), recheckCount+1
 		default:
 			r.appendDeferredJob(deferred)
 		}
 	}
-	for _, key := range readyKeys {
+	for _, ready := range readyJobs {
 		if r.isStandby() {
-			r.releaseClaim(key, outcomeRetried)
-		} else if !r.startJob(ctx, key, false, false) {
+			r.releaseClaim(ready.key, outcomeRetried)
+		} else if !r.startJob(ctx, ready.key, ready.wasLocked) {
 			return
 		}
 	}

@@ -25,6 +25,9 @@ const (
 	outcomeRetried     outcome = "retried"     // it could not be decided, which is no failure of the job
 )
 
+// maxRecurrenceUpdateCount bounds the deploys that one attempt follows. It is deferred after that.
+const maxRecurrenceUpdateCount = 3
+
 var errJobGone = errors.New("the job has run or was canceled")
 
 // attempt runs the job at one key of the queue.
@@ -44,7 +47,11 @@ type attempt struct {
 func (a *attempt) run(ctx context.Context) (outcome, error) {
 	rand.Read(a.seed[:])
 	result, err := outcomeCommitted, a.commitJob(ctx)
-	for errors.Is(err, errRecurrencesOutdated) && a.updateRecurrences() == nil && a.recurrences.Load() != a.usedRecurrences {
+	for count := 0; count < maxRecurrenceUpdateCount && errors.Is(err, errRecurrencesOutdated); count++ {
+		_ = a.updateRecurrences(a.usedRecurrences) // its error may concern only another job, and maintainRecurrences logs it
+		if a.recurrences.Load() == a.usedRecurrences {
+			break
+		}
 		err = a.commitJob(ctx)
 	}
 	if failure := findFailure(err); failure != nil {
@@ -115,7 +122,7 @@ func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
 	}
 	if job.State == jobstore.Recurring {
 		a.usedRecurrences = a.recurrences.Load()
-		a.schedule, err = a.usedRecurrences.findSchedule(job.ID, at)
+		a.schedule, err = a.usedRecurrences.findSchedule(job, at)
 	}
 	return err
 }

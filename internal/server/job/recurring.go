@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -15,61 +17,126 @@ import (
 type recurrences struct {
 	catalogVersion uint64
 	byID           map[jobstore.ID]recurrence.Declaration
+	isStored       bool // every stored recurring job matches byID
 }
 
 var errRecurrencesOutdated = errors.New("the recurring jobs have not been compared with the current code yet")
 
-// findSchedule fails after a deploy until storeRecurrences has run, so a job that the deploy has changed
-// or removed does not run in its old form.
-func (d *recurrences) findSchedule(id jobstore.ID, at kv.Stamp) (recurrence.Schedule, error) {
-	if d.catalogVersion == at.CatalogVersion && d.byID[id].Schedule != nil {
-		return d.byID[id].Schedule, nil
+// findSchedule fails for a job that a deploy has changed or removed, so that it does not run in its old form.
+func (d *recurrences) findSchedule(job *jobstore.Job, at kv.Stamp) (recurrence.Schedule, error) {
+	if d.catalogVersion == at.CatalogVersion && d.isCurrent(job.ID, job) {
+		return d.byID[job.ID].Schedule, nil
 	}
 	return nil, errRecurrencesOutdated
+}
+
+// isCurrent reports whether stored, which may be nil, is the declared form of the job.
+func (d *recurrences) isCurrent(id jobstore.ID, stored *jobstore.Job) bool {
+	declaration, isDeclared := d.byID[id]
+	if !isDeclared || stored == nil {
+		return !isDeclared && stored == nil
+	}
+	return stored.Schedule == declaration.Schedule.String() && bytes.Equal(stored.Arguments, declaration.Arguments)
 }
 
 func (r *Runner) maintainRecurrences(ctx context.Context) {
 	var reportedVersion uint64
 	repeatUntilDone(ctx, func() {
 		version := r.Watcher.GetNewestStamp().CatalogVersion
-		if err := r.updateRecurrences(); err != nil && version != reportedVersion {
+		if err := r.updateRecurrences(nil); err != nil && version != reportedVersion {
 			reportedVersion = version
 			r.Logger.Warn("could not store the recurring jobs, and will retry", "version", version, "error", err)
 		}
 	})
 }
 
-// updateRecurrences reads storage only after the catalog version has changed.
-func (r *Runner) updateRecurrences() error {
-	r.recurrencesMutex.Lock()
-	defer r.recurrencesMutex.Unlock()
-	if r.Watcher.GetNewestStamp().CatalogVersion == r.recurrences.Load().catalogVersion {
+// updateRecurrences reads storage only after the catalog version has changed, until all its recurring jobs are stored.
+// It also does if the current value is suspect, which a stored job did not match.
+func (r *Runner) updateRecurrences(suspect *recurrences) error {
+	r.recurrencesSemaphore <- struct{}{}
+	defer func() { <-r.recurrencesSemaphore }()
+	declared := r.recurrences.Load()
+	if r.Watcher.GetNewestStamp().CatalogVersion == declared.catalogVersion && declared.isStored && declared != suspect {
 		return nil
 	}
-	return r.storeRecurrences()
+	at, err := r.Watcher.GetFreshStamp(storageTimeout)
+	if err != nil {
+		return err
+	}
+	if at.CatalogVersion != declared.catalogVersion {
+		if declared, err = r.listRecurrences(at); err != nil {
+			return err
+		}
+		r.recurrences.Store(declared)
+	}
+	groups, err := r.listOutdatedIDs(declared, at)
+	for _, ids := range groups {
+		err = errors.Join(err, r.storeRecurrences(declared, ids))
+	}
+	if err == nil {
+		r.recurrences.Store(&recurrences{declared.catalogVersion, declared.byID, true})
+	}
+	return err
 }
 
-// storeRecurrences makes the stored recurring jobs those of the current code. Every server does this.
-// Storage refuses a commit that ran under an earlier catalog version, so none can undo another's.
-func (r *Runner) storeRecurrences() error {
-	var declared *recurrences
-	errUnchanged := errors.New("unchanged")
-	_, err := r.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, err error) {
-		if declared, err = r.listRecurrences(at); err != nil {
+// listOutdatedIDs returns the jobs that may differ from declared, grouped by transaction. A locked one has its own, since its run may be in doubt.
+func (r *Runner) listOutdatedIDs(declared *recurrences, at kv.Stamp) ([][]jobstore.ID, error) {
+	groups, isOutdated := [][]jobstore.ID{nil}, map[jobstore.ID]bool{}
+	for id := range declared.byID {
+		isOutdated[id] = true
+	}
+	for span := jobstore.RecurringSpan; span.Start != nil; {
+		results, err := r.Watcher.Read(at, []kv.ReadRange{{Span: span, IgnoresLocks: true}}, storageTimeout)
+		if err != nil {
 			return nil, err
 		}
-		if writes, err = declared.listWrites(snapshot, newBoundedClock(at)); err == nil && len(writes) == 0 {
+		for _, pair := range results[0].Pairs {
+			job, err := jobstore.Decode(pair)
+			if err != nil {
+				return nil, err
+			}
+			isOutdated[job.ID] = !declared.isCurrent(job.ID, job)
+		}
+		for _, key := range results[0].LockedKeys {
+			id := jobstore.GetID(key)
+			groups, isOutdated[id] = append(groups, []jobstore.ID{id}), false
+		}
+		span.Start = results[0].ResumeKey
+	}
+	for id := range isOutdated {
+		if isOutdated[id] {
+			groups[0] = append(groups[0], id)
+		}
+	}
+	return slices.DeleteFunc(groups, func(ids []jobstore.ID) bool { return len(ids) == 0 }), nil
+}
+
+// storeRecurrences gives the jobs with ids their declared form. Every server does this.
+// Storage refuses a commit that ran under an earlier catalog version, so none can undo another's.
+func (r *Runner) storeRecurrences(declared *recurrences, ids []jobstore.ID) error {
+	errUnchanged := errors.New("unchanged")
+	_, err := r.Transactor.TryTransact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, err error) {
+		if at.CatalogVersion != declared.catalogVersion {
+			return nil, errRecurrencesOutdated
+		}
+		for _, id := range ids {
+			old, err := jobstore.LoadRecord(snapshot.Get, id)
+			if err != nil {
+				return nil, err
+			}
+			if !declared.isCurrent(id, old) {
+				writes = append(writes, jobstore.ListWrites(old, declared.deriveJob(id, old, newBoundedClock(at).getTime()))...)
+			}
+		}
+		if len(writes) == 0 {
 			err = errUnchanged
 		}
 		return writes, err
 	})
-	if err == nil {
-		return r.storeRecurrences() // the attempt that committed may have had an earlier catalog version than declared
-	} else if !errors.Is(err, errUnchanged) {
-		return err
+	if errors.Is(err, errUnchanged) {
+		return nil
 	}
-	r.recurrences.Store(declared)
-	return nil
+	return err
 }
 
 func (r *Runner) listRecurrences(at kv.Stamp) (*recurrences, error) {
@@ -99,32 +166,24 @@ func (r *Runner) listRecurrences(at kv.Stamp) (*recurrences, error) {
 	return declared, nil
 }
 
-func (d *recurrences) listWrites(snapshot function.Snapshot, clock boundedClock) (writes []kv.Pair, err error) {
-	stored := map[jobstore.ID]*jobstore.Job{}
-	scanErr := snapshot.Scan(jobstore.RecurringSpan, false, 0, func(key, encoded []byte) bool {
-		var job *jobstore.Job
-		if job, err = jobstore.Decode(kv.Pair{Key: key, Value: encoded}); err == nil {
-			stored[job.ID] = job
-		}
-		return err == nil
-	})
-	now := clock.getTime()
-	for id, declaration := range d.byID {
-		old, next := stored[id], &jobstore.Job{
-			ID: id, State: jobstore.Recurring, Function: declaration.Function, Arguments: declaration.Arguments,
-			DueTime: declaration.Schedule.GetNextTime(now), Name: declaration.Name, Schedule: declaration.Schedule.String(),
-		}
-		delete(stored, id)
-		hasSameSchedule := old != nil && old.Schedule == next.Schedule
-		if hasSameSchedule || old != nil && old.DueTime.Before(now) { // a run that is due is not skipped
-			next.DueTime = old.DueTime
-		}
-		if !hasSameSchedule || !bytes.Equal(old.Arguments, next.Arguments) {
-			writes = append(writes, jobstore.ListWrites(old, next)...)
-		}
+// deriveJob returns the declared form of old, or nil. Its schedule applies from the deploy, which may be well before now.
+func (d *recurrences) deriveJob(id jobstore.ID, old *jobstore.Job, now time.Time) *jobstore.Job {
+	declaration, isDeclared := d.byID[id]
+	if !isDeclared {
+		return nil
 	}
-	for _, removed := range stored {
-		writes = append(writes, jobstore.ListWrites(removed, nil)...)
+	next := &jobstore.Job{
+		ID: id, State: jobstore.Recurring, Function: declaration.Function, Arguments: declaration.Arguments,
+		Name: declaration.Name, Schedule: declaration.Schedule.String(),
 	}
-	return writes, errors.Join(scanErr, err)
+	deployTime := time.UnixMicro(min(int64(d.catalogVersion), now.UnixMicro())) // a version is a timestamp from just before its activation
+	switch {
+	case old == nil:
+		next.DueTime = declaration.Schedule.GetNextTime(deployTime)
+	case old.Schedule == next.Schedule || old.DueTime.Before(deployTime): // a run that was due is not skipped
+		next.DueTime = old.DueTime
+	default: // not from deployTime, since old may have run between that and the activation
+		next.DueTime = declaration.Schedule.GetNextTime(time.UnixMicro(min(old.DueTime.UnixMicro()-1, now.UnixMicro())))
+	}
+	return next
 }

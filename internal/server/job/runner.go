@@ -8,8 +8,9 @@
 //   - A server sleeps until the lowest key that can hold a job is due. The change feed lowers that
 //     key, so an idle server reads nothing, and no scan passes the tombstones of earlier jobs.
 //   - A server that loses jobs to another stands by. It runs jobs again only when the oldest due
-//     one stays in place for takeoverDelay, or when it wins a probe: an attempt at one overdue job.
+//     one stays in place for takeoverDelay, or is that much overdue while no server writes heartbeatKey.
 //   - A job that needs a stalled region or a lock in doubt is deferred, and holds up neither a slot nor the scan.
+//   - The scan passes a region of the queue that has no leader, and returns to it later.
 package job
 
 import (
@@ -23,6 +24,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -72,15 +74,17 @@ type Config struct {
 type Runner struct {
 	Config
 	metrics
-	gate             gate
-	recurrences      atomic.Pointer[recurrences] // as last stored
-	recurrencesMutex sync.Mutex                  // serializes updateRecurrences
+	gate                 gate
+	recurrences          atomic.Pointer[recurrences] // as last loaded
+	recurrencesSemaphore chan struct{}               // serializes updateRecurrences; a wait for a mutex would stop the virtual clock of a test
 
 	slots chan struct{} // one element per running job
 	tasks sync.WaitGroup
 	// lead is the number of jobs that this server ran minus the number that it lost, clamped to
 	// ±maxLead. Below zero, the server stands by. It is a heuristic, so updates may race.
 	lead atomic.Int64
+	// heartbeats limits the writes of heartbeatKey.
+	heartbeats rate.Sometimes
 
 	mutex        sync.Mutex
 	claims       map[string]bool // has the keys that run here or are deferred; true if a scan has since skipped the key
@@ -91,7 +95,8 @@ type Runner struct {
 	watchedKey   []byte    // the oldest due job at the last look of a standby
 	takeoverTime time.Time // if watchedKey is still the oldest due job then
 	nextLook     time.Time
-	nextProbe    time.Time
+	// skippedKeys maps the end of each leaderless region that the scan has passed to the value of lowestKey in it.
+	skippedKeys map[string][]byte
 }
 
 // NewRunner returns a Runner on which Run has yet to be called.
@@ -100,10 +105,10 @@ func NewRunner(config Config) *Runner {
 		config.RetryDelays = defaultRetryDelays
 	}
 	r := &Runner{
-		Config: config, gate: gate{freeCount: getGateCapacity()},
-		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{},
+		Config: config, gate: gate{freeCount: getGateCapacity()}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
+		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{}, skippedKeys: map[string][]byte{}, recurrencesSemaphore: make(chan struct{}, 1),
 	}
-	r.recurrences.Store(new(recurrences))
+	r.recurrences.Store(&recurrences{isStored: true})
 	r.registerMetrics()
 	return r
 }
@@ -119,6 +124,9 @@ func (r *Runner) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		r.lowestKey = findLowerKey(r.lowestKey, r.Watcher.takeLowestKey())
 		delay := maxSleep
+		if r.resumeSkippedRegions(); len(r.skippedKeys) > 0 {
+			delay = routeCheckInterval
+		}
 		if r.lowestKey != nil {
 			delay = min(delay, max(time.Until(jobstore.GetDueTime(r.lowestKey)), time.Until(r.nextLook)))
 		}
@@ -140,8 +148,10 @@ func (r *Runner) Run(ctx context.Context) {
 
 // dispatchPage starts the due jobs of one page, and raises lowestKey beyond them.
 func (r *Runner) dispatchPage(ctx context.Context) error {
-	store := r.Watcher.Store
-	at, err := store.GetFreshStamp(storageTimeout)
+	if r.skipLeaderlessRegion() {
+		return nil
+	}
+	at, err := r.Watcher.GetFreshStamp(storageTimeout)
 	if err != nil {
 		return err
 	}
@@ -150,8 +160,8 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	if isStandby {
 		page.Limit = 1
 	}
-	results, err := store.Read(at, []kv.ReadRange{page}, storageTimeout)
-	if err != nil {
+	results, err := r.readPage(at, page)
+	if results == nil {
 		return err
 	}
 	// A locked key may be about to get a job. Only its own attempt waits for the lock, which may be in doubt.
@@ -165,12 +175,11 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 			return nil
 		}
 		_, isLocked := slices.BinarySearchFunc(results[0].LockedKeys, key, bytes.Compare)
-		if isStandby && !r.tryTakeOver(key) {
-			r.probeOverdueJob(ctx, key, isLocked)
+		if isStandby && !r.tryTakeOver(key, at) {
 			return nil
 		}
 		isStandby = false
-		if r.claimJob(key) && !r.startJob(ctx, key, isLocked, false) {
+		if r.claimJob(key) && !r.startJob(ctx, key, isLocked) {
 			return nil
 		}
 	}
@@ -180,29 +189,20 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 
 func (r *Runner) isStandby() bool { return r.lead.Load() < 0 }
 
-// tryTakeOver ends the standby if key has been the oldest due job for takeoverDelay, and otherwise sets the next look.
-func (r *Runner) tryTakeOver(key []byte) bool {
+// tryTakeOver ends the standby if key has been the oldest due job for takeoverDelay, or is overdue by that much without
+// a heartbeat. Otherwise it sets the next look.
+func (r *Runner) tryTakeOver(key []byte, at kv.Stamp) bool {
 	now := time.Now()
 	if !bytes.Equal(key, r.watchedKey) {
 		// The jitter lets one standby take over before the others.
 		r.watchedKey, r.takeoverTime = key, now.Add(takeoverDelay+rand.N(takeoverDelay/2))
 	}
-	if remaining := r.takeoverTime.Sub(now); remaining > 0 {
+	if remaining := r.takeoverTime.Sub(now); remaining > 0 && (now.Sub(jobstore.GetDueTime(key)) < takeoverDelay || r.hasHeartbeat(at)) {
 		r.nextLook = now.Add(min(remaining, standbyLookInterval))
 		return false
 	}
 	r.lead.Store(0)
 	return true
-}
-
-// probeOverdueJob starts the job at key if it is overdue by takeoverDelay, at most once per takeoverDelay.
-// A scan cannot tell whether another server or a cancellation removed the jobs before it.
-func (r *Runner) probeOverdueJob(ctx context.Context, key []byte, isLocked bool) {
-	now := time.Now()
-	if now.Sub(jobstore.GetDueTime(key)) >= takeoverDelay && !now.Before(r.nextProbe) && r.claimJob(key) {
-		r.nextProbe = now.Add(takeoverDelay)
-		r.startJob(ctx, key, isLocked, true)
-	}
 }
 
 // claimJob reports whether key was unclaimed.
@@ -216,8 +216,7 @@ func (r *Runner) claimJob(key []byte) bool {
 
 // startJob waits for a free slot, and reports false if ctx ended first. wasLocked means that key may never have had a job,
 // or that this server has just committed it, so that its absence is no sign of another server.
-// With isProbe, an attempt that commits ends the standby.
-func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked, isProbe bool) bool {
+func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked bool) bool {
 	select {
 	case r.slots <- struct{}{}:
 	case <-ctx.Done():
@@ -229,28 +228,28 @@ func (r *Runner) startJob(ctx context.Context, key []byte, wasLocked, isProbe bo
 		if a.stopSlotTimer() {
 			<-r.slots
 		}
-		if isProbe && result != outcomeLost && result != outcomeRetried {
-			r.lead.Store(max(r.lead.Load(), 0))
-		}
-		if result == outcomeLost && wasLocked {
-			r.releaseClaim(key, result)
-		} else {
-			r.recordOutcome(key, result, err)
-		}
+		r.recordOutcome(key, wasLocked, result, err)
 	})
 	return true
 }
 
-func (r *Runner) recordOutcome(key []byte, result outcome, err error) {
+func (r *Runner) recordOutcome(key []byte, wasLocked bool, result outcome, err error) {
+	if result == outcomeLost && wasLocked {
+		r.releaseClaim(key, result)
+		return
+	}
 	r.outcomes.WithLabelValues(string(result)).Inc()
 	switch result {
 	case outcomeRetried:
-		r.deferJob(key, err)
+		r.deferJob(key, wasLocked, err)
 		return
 	case outcomeLost:
 		r.lead.Store(max(r.lead.Load()-1, -maxLead))
 	default:
 		r.lead.Store(min(r.lead.Load()+1, maxLead))
+		if time.Since(jobstore.GetDueTime(key)) >= takeoverDelay/2 {
+			r.heartbeats.Do(func() { r.tasks.Go(r.writeHeartbeat) })
+		}
 	}
 	if result == outcomeCommitted {
 		r.delay.Observe(time.Since(jobstore.GetDueTime(key)).Seconds())

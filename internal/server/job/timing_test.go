@@ -29,12 +29,12 @@ import (
 // testApp is a Catalog, its program at every version, and that program's only function.
 type testApp struct {
 	functiontest.Function
-	declarations []recurrence.Declaration
+	declarations atomic.Pointer[[]recurrence.Declaration]
 }
 
 func (a *testApp) GetProgram(kv.Stamp) (function.Program, error)  { return a, nil }
 func (a *testApp) FindFunction(string) (function.Function, error) { return a, nil }
-func (a *testApp) ListRecurrences() []recurrence.Declaration      { return a.declarations }
+func (a *testApp) ListRecurrences() []recurrence.Declaration      { return *a.declarations.Load() }
 func (*testApp) ListFunctions(kv.Stamp) ([]string, error)         { return []string{"insert"}, nil }
 func (*testApp) CheckLoaded(kv.Stamp) error                       { return nil }
 
@@ -286,11 +286,148 @@ func TestCancellationsDoNotPostponeTakeover(t *testing.T) {
 	}
 }
 
-func (f *fixture) declareRecurringJob(interval time.Duration) {
-	schedule, err := recurrence.NewIntervalSchedule(interval)
+// startStandby starts two runners, and returns once the slower stands by.
+func (f *fixture) startStandby(commitDelay time.Duration) (stopActive func()) {
+	stopActive = f.startRunner(f.delayCommits(commitDelay))
+	f.startRunner(f.delayCommits(commitDelay + time.Millisecond))
+	for range 20 {
+		f.store.Write(newJobWrite("warmUp"))
+		time.Sleep(100 * time.Millisecond)
+	}
+	return stopActive
+}
+
+func TestCancellationsThatOutrunEveryAttemptDoNotPostponeTakeover(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.startStandby(50 * time.Millisecond)()
+		for index := range 200 {
+			write := newJobWrite("canceled")
+			f.store.Write(write)
+			defer time.AfterFunc(time.Duration(index+1)*20*time.Millisecond, func() { f.store.Write(kv.Pair{Key: write.Key}) }).Stop()
+			time.Sleep(time.Microsecond) // orders the keys by cancellation time
+		}
+		f.store.Write(newJobWrite("row"))
+		time.Sleep(800 * time.Millisecond)
+		require.Zero(f, f.countRows("row"), "the slower runner stands by")
+		time.Sleep(1100 * time.Millisecond)
+		require.Equal(f, 1, f.countRows("row"))
+	})
+}
+
+func TestStandbyRunsNoJobOfAServerThatIsBehind(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const jobCount = 50 * maxConcurrentCount // take 4 s
+		var runCount atomic.Int32
+		f.app.Body = func(call *function.Call) (function.Outcome, error) {
+			runCount.Add(1)
+			return insertRow(call)
+		}
+		f.startStandby(80 * time.Millisecond)
+		runCount.Store(0)
+		writes := make([]kv.Pair, jobCount)
+		for index := range writes {
+			writes[index] = newJobWrite("row")
+		}
+		f.store.Write(writes...)
+		time.Sleep(5 * time.Second)
+		require.Equal(f, jobCount, f.countRows("row"))
+		require.EqualValues(f, jobCount, runCount.Load())
+	})
+}
+
+func TestAbortedLockOfADeferredJobCausesNoStandby(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		resume := f.store.StallSpan(kv.Span{Start: newJobWrite("aborted").Key})
+		f.startRunner(f.store)
+		time.Sleep(2500 * time.Millisecond)
+		resume()
+		time.Sleep(2 * time.Second)
+		f.store.Write(newJobWrite("row"))
+		time.Sleep(10 * time.Millisecond)
+		require.Equal(f, 1, f.countRows("row"))
+	})
+}
+
+// leaderlessStore reports that span has no leader while isLeaderless holds.
+type leaderlessStore struct {
+	kv.Store
+	span         kv.Span
+	isLeaderless atomic.Bool
+}
+
+func (s *leaderlessStore) FindLeaderlessEnd(key []byte) []byte {
+	if s.isLeaderless.Load() && s.span.Contains(key) {
+		return s.span.End
+	}
+	return nil
+}
+
+func TestLostRegionOfTheQueueDelaysNoLaterJob(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.store.Write(newJobWrite("earlier"))
+		time.Sleep(time.Second)
+		write := newJobWrite("later")
+		f.store.Write(write)
+		store := &leaderlessStore{Store: f.store, span: kv.Span{Start: jobstore.QueueSpan.Start, End: write.Key}}
+		resume := f.store.StallSpan(store.span)
+		f.startRunner(store)
+		time.Sleep(time.Second) // the scan has begun before the loss is known
+		store.isLeaderless.Store(true)
+		time.Sleep(100 * time.Millisecond)
+		require.Equal(f, []int{0, 1}, []int{f.countRows("earlier"), f.countRows("later")})
+		resume()
+		time.Sleep(time.Millisecond) // until the feed has reported that, or the job would be deferred
+		store.isLeaderless.Store(false)
+		time.Sleep(100 * time.Millisecond)
+		require.Equal(f, 1, f.countRows("earlier"))
+	})
+}
+
+// declareRecurringJobs deploys jobs that insert rows with their names.
+func (f *fixture) declareRecurringJobs(intervals map[string]time.Duration) {
+	var declarations []recurrence.Declaration
+	for name, interval := range intervals {
+		schedule, err := recurrence.NewIntervalSchedule(interval)
+		require.NoError(f, err)
+		declarations = append(declarations, recurrence.Declaration{Name: name, Schedule: schedule, Function: "insert", Arguments: fmt.Appendf(nil, "%q", name)})
+	}
+	f.app.declarations.Store(&declarations)
+	at, err := f.store.GetFreshStamp(0)
 	require.NoError(f, err)
-	f.app.declarations = []recurrence.Declaration{{Name: "tick", Schedule: schedule, Function: "insert", Arguments: []byte(`"tick"`)}}
-	require.NoError(f, f.store.ActivateCatalog(0, 1, 0))
+	require.NoError(f, f.store.ActivateCatalog(at.CatalogVersion, at.Timestamp, 0))
+}
+
+func (f *fixture) declareRecurringJob(interval time.Duration) {
+	f.declareRecurringJobs(map[string]time.Duration{"tick": interval})
+}
+
+func TestRecurringRunInDoubtStopsNoOtherAfterADeploy(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.declareRecurringJobs(map[string]time.Duration{"locked": time.Hour, "kept": time.Second})
+		f.startRunner(f.store)
+		time.Sleep(2500 * time.Millisecond)
+		locked := &jobstore.Job{ID: jobstore.NewRecurringID("insert", "locked"), State: jobstore.Recurring}
+		resume := f.store.StallSpan(kv.Span{Start: jobstore.ListWrites(nil, locked)[0].Key})
+		previousCount := f.countRows("kept")
+		f.declareRecurringJobs(map[string]time.Duration{"locked": time.Second, "kept": time.Second, "added": time.Second})
+		time.Sleep(10 * time.Second)
+		require.Equal(f, []int{previousCount + 10, 10, 0}, []int{f.countRows("kept"), f.countRows("added"), f.countRows("locked")})
+		resume()
+		time.Sleep(3 * time.Second)
+		require.Positive(f, f.countRows("locked"))
+	})
+}
+
+func TestSchedulesChangeAtTheTimeOfTheDeploy(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.declareRecurringJobs(map[string]time.Duration{"rare": 4 * time.Second, "frequent": 4 * time.Second})
+		time.Sleep(500 * time.Millisecond)
+		f.startRunner(f.store)
+		time.Sleep(3300 * time.Millisecond)
+		f.declareRecurringJobs(map[string]time.Duration{"rare": time.Hour, "frequent": 2 * time.Second, "added": 4 * time.Second})
+		time.Sleep(2 * time.Second)
+		require.Equal(f, []int{0, 1, 1}, []int{f.countRows("rare"), f.countRows("frequent"), f.countRows("added")})
+	})
 }
 
 func TestDeploysSkipNoOccurrence(t *testing.T) {
@@ -300,9 +437,9 @@ func TestDeploysSkipNoOccurrence(t *testing.T) {
 		f.startRunner(f.store)
 		time.Sleep(1400 * time.Millisecond)
 		for version := uint64(1); version <= 10; version++ {
-			require.NoError(f, f.store.ActivateCatalog(version, version+1, 0))
+			f.declareRecurringJob(time.Second)
 			time.Sleep(110 * time.Millisecond)
-			require.EqualValues(f, version, f.countRows("tick"))
+			require.EqualValues(f, version+1, f.countRows("tick"))
 			time.Sleep(890 * time.Millisecond)
 		}
 	})

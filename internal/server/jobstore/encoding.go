@@ -103,7 +103,7 @@ func Decode(pair kv.Pair) (*Job, error) {
 func DescribeUndecodable(key []byte, cause error) *Job {
 	job := &Job{State: "undecodable", Failure: function.NewError(errorcode.Internal, "%v", cause)}
 	if len(key) >= len(ID{}) {
-		job.ID = getID(key)
+		job.ID = GetID(key)
 	}
 	return job
 }
@@ -120,14 +120,14 @@ func decodePair(pair kv.Pair) (*Job, error) {
 	job.HasExactArguments = fields[scheduleColumn].Kind == value.Boolean
 	switch job.State = State(fields[stateColumn].Text); {
 	case len(pair.Key) == len(queuePrefix)+len(ID{}) && bytes.HasPrefix(pair.Key, queuePrefix):
-		job.ID, job.State, job.DueTime = getID(pair.Key), Pending, GetDueTime(pair.Key)
+		job.ID, job.State, job.DueTime = GetID(pair.Key), Pending, GetDueTime(pair.Key)
 		return job, nil
 	case len(pair.Key) != len(recordPrefix)+len(ID{}):
 		return nil, errors.New("the key is malformed")
 	case job.State == Pending || !slices.Contains(States, job.State):
 		return nil, fmt.Errorf("a record cannot have the state %q", job.State)
 	}
-	job.ID, job.Name, job.Schedule = getID(pair.Key), fields[nameColumn].Text, fields[scheduleColumn].Text
+	job.ID, job.Name, job.Schedule = GetID(pair.Key), fields[nameColumn].Text, fields[scheduleColumn].Text
 	job.DueTime, job.FailureTime = decodeTime(fields[dueTimeColumn]), decodeTime(fields[failureTimeColumn])
 	job.FailureCount = int(fields[failureCountColumn].Number)
 	if code := fields[codeColumn].Text; code != "" {

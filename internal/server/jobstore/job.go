@@ -132,7 +132,8 @@ func IsMarker(key []byte) bool {
 	return bytes.HasPrefix(key, queuePrefix) && len(key) == len(queuePrefix)+timeBytes+len(ID{})
 }
 
-func getID(key []byte) ID { return ID(key[len(key)-len(ID{}):]) }
+// GetID returns the id in a key of QueueSpan or RecordSpan.
+func GetID(key []byte) ID { return ID(key[len(key)-len(ID{}):]) }
 
 func getRecordKey(id ID) []byte { return slices.Concat(recordPrefix, id[:]) }
 
@@ -144,8 +145,11 @@ func Load(get Getter, id ID) (*Job, error) {
 	if job, err := loadKey(get, slices.Concat(queuePrefix, id[:])); job != nil || err != nil {
 		return job, err
 	}
-	return loadKey(get, getRecordKey(id))
+	return LoadRecord(get, id)
 }
+
+// LoadRecord is Load for a job that is not Pending.
+func LoadRecord(get Getter, id ID) (*Job, error) { return loadKey(get, getRecordKey(id)) }
 
 // LoadQueued returns the job at a key of QueueSpan, or nil if it is no longer there.
 func LoadQueued(get Getter, key []byte) (*Job, error) {
@@ -155,7 +159,7 @@ func LoadQueued(get Getter, key []byte) (*Job, error) {
 	if stored, err := get(key); stored == nil || err != nil {
 		return nil, err
 	}
-	return loadKey(get, getRecordKey(getID(key)))
+	return loadKey(get, getRecordKey(GetID(key)))
 }
 
 func loadKey(get Getter, key []byte) (*Job, error) {
