@@ -82,7 +82,7 @@ func (s *recoveringStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.
 
 func (s *recoveringStore) FindCommits([]kv.TransactionID, time.Duration) (map[kv.TransactionID]kv.Timestamp, error) {
 	if s.findCount.Add(1) <= s.missingFindCount {
-		return nil, nil
+		return map[kv.TransactionID]kv.Timestamp{}, nil
 	}
 	return map[kv.TransactionID]kv.Timestamp{lockOwner: 1}, nil
 }
