@@ -27,6 +27,12 @@ const SCENARIOS: Scenario[] = [
   { name: "a cleared storage", storageFaults: [], clockStepsMs: [HOUR_MS / 3, 2 * HOUR_MS], clearsStorage: true },
   { name: "changes of user", storageFaults: [], clockStepsMs: [2 * HOUR_MS], changesUser: true },
   {
+    name: "changes of user and a storage that stalls or is full",
+    storageFaults: ["full", "stalled"],
+    clockStepsMs: [2 * HOUR_MS],
+    changesUser: true,
+  },
+  {
     name: "every storage fault",
     storageFaults: ["full", "readOnly", "unreadable", "flaky", "stalled"],
     clockStepsMs: [HOUR_MS / 3, 2 * HOUR_MS, 30 * HOUR_MS],
@@ -168,9 +174,14 @@ async function runScenario(scenario: Scenario, hasWebLocks: boolean, seed: numbe
     steps.push(() => (canGetToken = !canGetToken));
     steps.push(async () => {
       const user = simulation.drawItem(USERS);
-      // Without a sign-out or a token, no client can tell that the user has changed.
+      // Without a stored sign-out or a token, no client can tell that the user has changed.
       for (const { client } of user === deviceUser ? [] : tabs) client.setAuth(undefined);
+      const hasLastUser = () => [...simulation.items.keys()].some((key) => key.includes("last-user"));
       if (user !== deviceUser) await simulation.advanceTime(100);
+      if (user !== deviceUser && hasLastUser()) {
+        if (simulation.storageFault !== "full") simulation.storageFault = "none";
+        await simulation.advanceTime(30_000);
+      }
       deviceUser = user;
       for (const tab of tabs) {
         tab.signIn = { user, hasHadToken: false };

@@ -487,10 +487,58 @@ test("known issue, expected to fail: a new mutation overtakes a stored queue tha
   assert.throws(() => assert.equal(functionName, "m:a"));
 });
 
+function hasLastUser({ items }: MemoryStorage): boolean {
+  return [...items].some(([key, value]) => key.includes("last-user") && value !== "");
+}
+
+for (const [change, getToken] of [
+  ["a sign-out", undefined],
+  ["another user's token", () => ben],
+] as const) {
+  test(`${change} ends the last user's sign-in in a full storage`, async (t) => {
+    const { storage, startClient } = await startUsedDevice(t);
+    const { client } = await startClient();
+    storage.refuseGrowth();
+    client.setAuth(getToken);
+    await waitUntil(() => !hasLastUser(storage));
+  });
+}
+
+test("a sign-out that could not be stored is repeated", async (t) => {
+  const { storage, startClient } = await startUsedDevice(t);
+  const intervals = t.mock.method(globalThis, "setInterval");
+  const { client } = await startClient();
+  storage.beforeWrite = () => Promise.reject(new Error("disk failure"));
+  client.setAuth(undefined);
+  await waitUntil(() => client.getConnectionState().storageError?.message.includes("last user"));
+  client.setAuth(failToken);
+  storage.beforeWrite = () => undefined;
+  intervals.mock.calls[0]!.arguments[0]!();
+  await waitUntil(() => !hasLastUser(storage));
+});
+
+test("a closed client keeps its queue locked until a write that timed out has ended", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  const first = await startClient();
+  await storeMutations(first.client, "m:a");
+  await (await first.connect()).receive();
+  const finishWrites = storage.holdWrites();
+  first.client.mutate("m:b").catch(() => undefined);
+  await waitUntil(() => first.client.getConnectionState().storageError);
+  first.client.close();
+  const { client, connect } = await startClient({ storage: new MemoryStorage(storage.items) });
+  await storeMutations(client, "m:c");
+  assert.deepEqual(listPending(client), ["m:c"]);
+  finishWrites();
+  await connect();
+  await waitUntil(() => listPending(client).includes("m:a"));
+});
+
 test("a sign-out is stored although this client has stored one before", async (t) => {
   const { storage, startClient } = await startDevice(t);
   const { client } = await startClient();
-  const isSignedOut = () => [...storage.items.values()].includes("");
+  const isSignedOut = () => !hasLastUser(storage);
+  await waitUntil(() => !isSignedOut());
   client.setAuth(undefined);
   await waitUntil(isSignedOut);
   await startClient();
@@ -505,7 +553,7 @@ test("after a sign-out, a failing getToken restores nothing and stores nothing",
   await storeMutations(first.client, "m:a");
   first.client.setAuth(undefined);
   first.client.close();
-  await waitUntil(() => [...storage.items.values()].includes(""));
+  await waitUntil(() => !hasLastUser(storage));
   let failureCount = 0;
   const { client } = await startClient({ getToken: () => (failureCount++, failToken()) });
   client.mutate("m:b").catch(() => undefined);

@@ -1,7 +1,7 @@
 // The stored form of pending mutations. Format version 1 has these keys, in which USER and SERVERS are hashes:
 //
 //   readset/1/USER/SERVERS/QUEUE/POSITION   a MutationRecord as JSON
-//   readset/1/last-user/SERVERS             the USER who was last signed in
+//   readset/1/last-user/SERVERS             the USER who was last signed in; absent or empty after a sign-out
 //   readset/1/claim/RECORD/QUEUE/REQUEST    a claim (see OutboxEntry), in which RECORD is the hash of a record's key
 //   readset/1/claim/RECORD/MARKER/UUID      a Marker, with a UUIDv7 for its age
 //   readset/1/reserve/UUID                  padding, which makes room for a request id in a full storage
@@ -45,12 +45,14 @@ export function getContradictionKey(presumedKey: string, sessionId: string): str
 
 /** The part of a storage that belongs to one cluster. Two clients have the same cluster if they share a URL. */
 export class ClusterStorage {
-  readonly items: MutationStorage;
+  readonly items: TimedStorage;
   readonly serverHashes: readonly string[];
   readonly #lastUserKey: string;
   readonly #sessionKey: string;
   /** Chains the writes of `#lastUserKey`. */
   #lastUserWrite: Promise<void> = Promise.resolve();
+  /** `#lastUserKey` may name a user who has left. */
+  #hasLastUserWriteFailed = false;
 
   constructor(
     items: MutationStorage,
@@ -116,18 +118,38 @@ export class ClusterStorage {
     this.#setLastUser("");
   }
 
+  /** It only removes the last user, since another client may have recorded a later one. */
+  repeatFailedSignOut(): void {
+    if (this.#hasLastUserWriteFailed) this.#setLastUser("");
+  }
+
   reportFailure(action: string, cause: unknown): void {
     this.reportError(new Error(`the storage failed to ${action}: ${String(cause)}`, { cause }));
   }
 
-  /** Compares with the stored value, which other clients write too. A sign-out does not wait for that read. */
   #setLastUser(userKey: string): void {
-    this.#lastUserWrite = this.#lastUserWrite
-      .then(async () => {
-        if (userKey !== "" && userKey === (await this.items.getItem(this.#lastUserKey))) return;
-        await this.items.setItem(this.#lastUserKey, userKey);
-      })
-      .catch((cause) => this.reportFailure("record the last user", cause));
+    this.#lastUserWrite = this.#lastUserWrite.then(async () => {
+      try {
+        // A full storage still takes a removal, which keeps later mutations from being stored for the previous user.
+        if (userKey === "" || !(await this.#tryStoreLastUser(userKey))) await this.items.removeItem(this.#lastUserKey);
+        this.#hasLastUserWriteFailed = false;
+      } catch (cause) {
+        this.#hasLastUserWriteFailed = true;
+        this.reportFailure("remove the last user", cause);
+      }
+    });
+  }
+
+  /** Compares with the stored value, which other clients write too. */
+  async #tryStoreLastUser(userKey: string): Promise<boolean> {
+    try {
+      const storedKey = await this.items.getItem(this.#lastUserKey).catch(() => undefined);
+      if (storedKey !== userKey) await this.items.setItem(this.#lastUserKey, userKey);
+      return true;
+    } catch (cause) {
+      this.reportFailure("record the last user", cause);
+      return false;
+    }
   }
 
   #readTabSession(): Session | undefined {

@@ -430,6 +430,7 @@ export class MutationQueue {
   #synchronizeStorage(): void {
     this.#minAcceptedTimeMs = Infinity;
     this.#maxExpiredTimeMs = -Infinity;
+    this.storage?.repeatFailedSignOut();
     for (const mutation of this.#mutations) if (mutation.entry?.hasSaveFailed) this.#save(mutation);
     // While offline, the mutations of a tab that reloads are left for its next page, which shows them and keeps order.
     if (this.connection.isConnected) this.#restore();

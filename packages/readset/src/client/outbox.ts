@@ -95,9 +95,13 @@ export class Outbox {
 
   /** Leaves the records to other clients, once the operations that have started are done. */
   close(): void {
-    const released = Promise.all(this.#operations).then(() =>
-      Promise.all([...this.#locks.values()].map((release) => release())),
-    );
+    const releaseLocks = () => Promise.all([...this.#locks.values()].map((release) => release()));
+    const released = Promise.all(this.#operations).then(async () => {
+      // A late write would undo the next holder's request id. It may never end, so the next outbox does not wait for it.
+      const timedOutOperations = this.storage.items.waitForTimedOutOperations();
+      if (timedOutOperations) void timedOutOperations.then(releaseLocks);
+      else await releaseLocks();
+    });
     closingOutboxes.set(
       this,
       released.finally(() => closingOutboxes.delete(this)),

@@ -16,11 +16,18 @@ export class StorageTimeoutError extends Error {}
 export class TimedStorage implements MutationStorage {
   /** The `reject` function of each pending operation. */
   readonly #pending = new Set<(error: Error) => void>();
+  /** Called once no operation is pending. */
+  readonly #idleCallbacks: (() => void)[] = [];
   #timer: ReturnType<typeof setTimeout> | undefined;
   #hasTimedOut = false;
   #timeoutMs = OPEN_TIMEOUT_MS;
 
   constructor(private readonly items: MutationStorage) {}
+
+  /** Returns undefined unless operations that timed out may still take effect. The promise resolves once they have ended. */
+  waitForTimedOutOperations(): Promise<void> | undefined {
+    return this.#hasTimedOut ? new Promise((resolve) => this.#idleCallbacks.push(resolve)) : undefined;
+  }
 
   getAllKeys(): Promise<readonly string[]> {
     return this.#runOperation(async () => {
@@ -50,6 +57,7 @@ export class TimedStorage implements MutationStorage {
         .finally(() => {
           this.#pending.delete(reject);
           this.#hasTimedOut &&= this.#pending.size > 0;
+          if (this.#pending.size === 0) for (const callback of this.#idleCallbacks.splice(0)) callback();
           this.#restartTimer();
         })
         .then(resolve, reject);
