@@ -513,7 +513,7 @@ test("a sign-out that could not be stored is repeated", async (t) => {
   await waitUntil(() => client.getConnectionState().storageError?.message.includes("last user"));
   client.setAuth(failToken);
   storage.beforeWrite = () => undefined;
-  intervals.mock.calls[0]!.arguments[0]!();
+  intervals.mock.calls[0]!.arguments[0]();
   await waitUntil(() => !hasLastUser(storage));
 });
 
