@@ -23,7 +23,8 @@ test("a failing getToken is retried, and the client never connects anonymously",
   assert.deepEqual(await connection.receive(), { type: "authenticate", token: ada });
   await connection.send({ type: "authenticated", expiresInMs: 20 });
   assert.deepEqual(await connection.receive(), { type: "authenticate", token: adaRefreshed });
-  assert.deepEqual(forceRefreshes, [false, false, true, true]);
+  // The next refresh does not wait for the answer to this one.
+  assert.deepEqual(forceRefreshes.slice(0, 4), [false, false, true, true]);
 });
 
 test("a getToken that hangs times out, and its signal aborts", async (t) => {
