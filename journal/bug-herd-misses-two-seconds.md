@@ -19,8 +19,8 @@ One server on two cores of its own, with 16,667 TypeScript results beside the lo
 
 On 4 oversubscribed cores (two servers, `GOMAXPROCS=32`, 16,000 results), two alternating runs showed no difference: 2.8 and 2.9 s before, 3.8 and 2.5 s after. The run on 32 cores has not been repeated.
 
-The restored test then failed once in 30 runs under the race detector, with 1.2 s against 1.1 s. That did not recur in 1,000 runs, some with injected delays, so its cause is inferred: a pass resumed at a cyclic index, and a query that
-one pass had skipped could go to the end of the next. A pass now queues the oldest label first, and a run whose frontiers lack the newest write prefers the one before. The figures above precede this change.
+The restored test then failed once in 30 runs under the race detector, with 1.2 s against 1.1 s. That did not recur in 760 runs, some with injected delays, so its cause is inferred: a pass resumed at a cyclic index, and a query that
+one pass had skipped could go to the end of the next. A pass now queues the oldest label first, and a run whose frontiers lack the newest write prefers the one before. It then passed 300 runs under the race detector. The figures above precede this change.
 
 **Cost.** A pass sorts its queries. A herd may now use more than half of the processors. While it uses all, the runtime polls the network only every 10 ms.
 

@@ -14,3 +14,6 @@ Storage refuses a reservation after 500 ms, and each then ran unprotected and co
 **Cost.** A member that waits for another key can delay the key's group again after it was divided from it.
 
 **Test.** `TestDividedGroupsOfAHotKeyMergeAgain`.
+
+**Open.** Writers that each increment three of 200 rows, in about 10 ms of TypeScript, commit 190 a second if they are 30, and 45 to 88 if they are 1,200. With 100,000 rows the 1,200 commit 300.
+Admission counts the mutations in progress, not their conflicts, and about four runs conflict for each commit. Three attempts to show this on the in-memory store, which has no locks or reservations, kept the full goodput, so it has no test.

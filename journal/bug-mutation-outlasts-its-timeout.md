@@ -12,6 +12,8 @@
 
 The same loads then had one answer each above 10.3 s, at 10.35 s, as measured by a client on the same saturated cores.
 
+A read-and-patch of 100,000 rows, which [once took 98 s](rows-and-go-api.md), took 1.0 to 2.2 s in three runs of `shapes --shapes large-transaction`.
+
 **Cost.** A waiter of a key has 9.5 s.
 
 **Open.** A first run is not interrupted, and its time limit does not count waits for a CPU. An earlier answer would be retryable, so a function that times out that late would never get its final error. A group's waits for storage
