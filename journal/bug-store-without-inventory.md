@@ -6,15 +6,18 @@
 
 **Fix.** Two checks need no such record:
 
-- The oldest log that the MANIFEST needs must exist, and no log before one with data may be empty. A MANIFEST that has lost a flush names a log that is gone.
-  The log with the very number in the MANIFEST cannot be required: the flush during an open names a number that no file has.
+- The oldest log that the MANIFEST needs must exist, and the sequence numbers of the batches must continue from the MANIFEST through the logs. A gap of up to 16
+  is accepted, since an ingestion takes numbers that no log has. The log with the very number in the MANIFEST cannot be required: the flush during an open names one that no file has.
 - The sync counts of the write-ahead log must continue that of the checkpoint. That shows a lost first segment, and a checkpoint that Pebble's log has lost.
 
-**Cost.** The engine reads one field of Pebble's MANIFEST records itself.
+**Result.** The sweep of [bug-damaged-file-sweep.md](bug-damaged-file-sweep.md) damaged the logs and MANIFEST of stores that 9c81c87 had written. Of 209 cases, 5 were wrong before.
+A first attempt, which checked only that the logs exist and are not empty, left 4. With the sequence numbers none was wrong.
+
+**Cost.** The engine decodes the leading fields of Pebble's MANIFEST records itself, and the first start reads the unflushed logs once more.
 
 **Cannot be fixed.** A segment that has lost its last frames is, byte for byte, the file of a node that was killed before it wrote them, and that node must start.
 Likewise a copy has the bytes of its original. Treating every such store as a copy would stop a rolling upgrade while one node is down, and would not help a single replica.
 Peers still detect both by the sync count (`TestKnownIssueDamagedStoreWithoutAnInventoryOpens`).
 
 **Tests.** `TestStoreWithoutAnInventoryNeedsItsUnflushedLogs`, `TestStoreWithAGapAfterItsCheckpointIsRefused`. `TestStoreOpensAfterAPowerLossAtEveryPoint` also opens
-each state without its inventory.
+each state without its inventory, and `TestStoreWithoutAnInventoryOpensAfterIngestionsBetweenItsBatches` one with gaps.

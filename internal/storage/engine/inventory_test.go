@@ -288,14 +288,13 @@ func removeInventory(files storeFiles) storeFiles {
 func TestStoreWithoutAnInventoryNeedsItsUnflushedLogs(t *testing.T) {
 	for _, isFlushed := range []bool{false, true} {
 		w := newStoreWriter(t, 1)
-		w.writePairs(5, 100)
+		w.writePairs(2*maxSequenceGap, 100)
 		require.NoError(t, w.engine.Close())
-		w.open()
-		olderFiles := readStoreFiles(t, w.fileSystem)
-		if w.writePairs(5, 100); isFlushed {
+		if w.open(); isFlushed {
+			w.writePairs(2*maxSequenceGap, 100)
 			require.NoError(t, w.engine.db.Flush())
 		}
-		w.writePairs(100, 30_000) // which fills a memtable
+		w.writePairs(300, 20_000) // which fills two memtables
 		require.NoError(t, w.engine.Close())
 		files := removeInventory(readStoreFiles(t, w.fileSystem))
 		intact, err := openTestStore(files.buildFileSystem(t))
@@ -304,30 +303,48 @@ func TestStoreWithoutAnInventoryNeedsItsUnflushedLogs(t *testing.T) {
 
 		description, err := pebble.Peek(testStoreDirectory, w.fileSystem)
 		require.NoError(t, err)
-		minNumber, err := readMinUnflushedLogNumber(w.fileSystem, description.ManifestFilename)
+		manifestPath := description.ManifestFilename
+		fields, err := readManifestFields(w.fileSystem, manifestPath)
 		require.NoError(t, err)
 		paths := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(path string) bool {
 			isMatch, _ := filepath.Match(filepath.Join(testStoreDirectory, "*.log"), path)
-			return !isMatch || filepath.Base(path) < fmt.Sprintf("%06d.log", minNumber)
+			return !isMatch || filepath.Base(path) < fmt.Sprintf("%06d.log", fields[minUnflushedLogTag])
 		})
-		require.Greater(t, len(paths), 1, "unflushed logs")
-		deleted, emptied := maps.Clone(files), maps.Clone(files)
-		delete(deleted, paths[0])
-		emptied[paths[0]] = nil
-		damages := map[string]storeFiles{"deleted log": deleted, "emptied log": emptied}
-		if isFlushed {
-			older := maps.Clone(files)
-			older[description.ManifestFilename] = olderFiles[description.ManifestFilename]
-			maps.DeleteFunc(older, func(path string, _ []byte) bool {
-				return olderFiles[path] != nil && filepath.Ext(path) == ".log" && filepath.Dir(path) == testStoreDirectory
-			})
-			damages["older MANIFEST"] = older
-		}
-		for damage, damaged := range damages {
+		require.Greater(t, len(paths), 2, "unflushed logs")
+		requireRefused := func(path string, data []byte) {
+			damaged := maps.Clone(files)
+			if damaged[path] = data; data == nil {
+				delete(damaged, path)
+			}
 			_, err := openTestStore(damaged.buildFileSystem(t))
-			require.ErrorContains(t, err, "is corrupt", "%s, isFlushed %v", damage, isFlushed)
+			require.ErrorContains(t, err, "is corrupt", "%s with %d bytes, isFlushed %v", path, len(data), isFlushed)
 		}
+		for _, path := range paths[:len(paths)-1] {
+			requireRefused(path, nil)
+			requireRefused(path, []byte{})
+		}
+		maps.DeleteFunc(files, func(path string, _ []byte) bool { // Pebble may keep flushed logs for reuse
+			return filepath.Dir(path) == testStoreDirectory && filepath.Ext(path) == ".log" && !slices.Contains(paths, path)
+		})
+		requireRefused(manifestPath, files[manifestPath][:len(files[manifestPath])-1])
 	}
+}
+
+func TestStoreWithoutAnInventoryOpensAfterIngestionsBetweenItsBatches(t *testing.T) {
+	w := newStoreWriter(t, 1)
+	for index := range 2 * maxSequenceGap {
+		if index%(maxSequenceGap+1) == 0 {
+			w.writePairs(1, 100)
+		}
+		key := fmt.Sprint("b", index)
+		require.NoError(t, ingestPair(w.engine, key))
+		w.pairs[key] = "ingested"
+	}
+	w.writePairs(1, 100)
+	require.NoError(t, w.engine.Close())
+	e, err := openTestStore(removeInventory(readStoreFiles(t, w.fileSystem)).buildFileSystem(t))
+	require.NoError(t, err)
+	w.requireSyncedData(e, "no damage")
 }
 
 // Without its last frame, the store has the files that a kill before that frame would have left.
