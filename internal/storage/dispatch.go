@@ -23,7 +23,8 @@ func (n *Node) receiveMessage(from string, message *wire.Message) (needsFlush bo
 	if n.isStopping.Load() || n.isSilent.Load() {
 		return false
 	}
-	if n.member.seeds.isUnconfirmed.Load() {
+	// An initialization proposes a founder, and has to learn that the disk is not empty.
+	if n.member.seeds.isUnconfirmed.Load() && message.GetClusterInfoRequest().GetFounderAddress() == "" {
 		info = &wire.ClusterInfo{}
 	}
 	switch message.Body.(type) {

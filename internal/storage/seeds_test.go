@@ -68,6 +68,25 @@ func TestDiskCanMoveToANewAddress(t *testing.T) {
 	})
 }
 
+// Node 2 is silent, so no seed confirms the cluster of the moved disks.
+func TestBootstrapIsRefusedBesideDisksAtNewAddresses(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.sleep(time.Minute) // until a checkpoint holds the stores' records
+		c.nodes[2].Kill()
+		c.nodes, c.joinAddresses = append(c.nodes, nil, nil, nil), []string{"node3", "node4", "node5", "node2"}
+		c.startNode(3, nil)
+		c.startNode(4, c.nodes[0].kill(false))
+		c.startNode(5, c.nodes[1].kill(false))
+		c.sleep(time.Second)
+		client, _ := c.newClientWithSeeds("init", secondSeeds)
+		require.ErrorIs(t, client.Bootstrap(3, timeout), kvclient.ErrAlreadyInitialized)
+		require.Zero(t, c.getClusterID(3))
+
+		c.startNode(2, c.nodes[2].engine.GetImage())
+		c.waitUntil("the empty node has joined", 3*timeout, func() bool { return c.getClusterID(3) == c.getClusterID(4) })
+	})
+}
+
 func TestEmptyNodeIgnoresAClusterThatItsSeedsDoNotName(t *testing.T) {
 	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
 		c.waitUntilHealthy()
