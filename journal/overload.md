@@ -25,3 +25,6 @@ own measurement, or says that it has none.
 
 Spreading 8,000 new regions from one store of 60 paused for minutes in some runs, while one store's leaderships all moved to another. Balance moves nothing off a copyset with a
 store that is shedding, and a store sheds when it is slow, which those 8,000 regions may make it. Three attempts to reproduce that took 24 s each, and no store shed.
+
+In virtual time, 2,000 new regions spread over 24 stores within 5 s. With one sync of 400 ms on their store every 15 s, none of 1,000 moved until 20 s after the last, which is the
+penalty of a slow disk plus the planner's recovery delay. So that cause suffices for such a pause. It was kept: copies would add to the load of a store that is slow already.
