@@ -15,8 +15,16 @@
 
 The same benchmark then had no notice after 2 s among 3.0 million late deliveries. That is one run each, and only the first also lost sockets. Which wait caused how many was not measured.
 
-**Rejected.** Passing each commit's age to the gateway, so that a notice follows after exactly 1.5 s. It would then still have to cross the slow link.
-
 **Cost.** A client that downloads for over 400 ms sees the subscriptions that are waiting as stale. A subscription has 8 more bytes.
 
-**Limit.** The waits are timed separately, so a result that is nearly late in the scheduler and then waits for its write can pass 2 s unmarked, by up to a heartbeat interval.
+## The waits added up
+
+**Found by** a review of that fix, which had rejected passing a commit's age to the gateway, and so timed each wait separately.
+
+**Cause.** A result that left the scheduler after 1.4 s got another 400 ms behind other output. In the queue of low-priority writes it had no limit but the next heartbeat.
+
+**Fix.** Each delivery carries what is left of the 1.5 s since its oldest commit, dated by the oracle's answers. When that has passed, a queued write becomes prompt, and a notice overtakes other output.
+
+**Cost.** The two write queues that yield are scanned every 100 ms, and each delivery reads the clock. A commit is dated up to 500 ms too early.
+
+**Tests.** `TestTimeLeftForASinkCountsFromTheCommit`, `TestResultOfAHerdIsWrittenWhenItsTimeHasRunOut` and the second case of `TestUpdateThatWaitsBehindOthersIsPrecededByAStaleNotice`.

@@ -141,11 +141,11 @@ func (u *subscription) close() {
 	}
 }
 
-func (u *subscription) DeliverResult(result *scheduler.Result, label kv.Timestamp) {
-	u.DeliverResults([]*scheduler.Result{result}, label)
+func (u *subscription) DeliverResult(result *scheduler.Result, label kv.Timestamp, timeLeft time.Duration) {
+	u.DeliverResults([]*scheduler.Result{result}, label, timeLeft)
 }
 
-func (u *subscription) DeliverResults(results []*scheduler.Result, label kv.Timestamp) {
+func (u *subscription) DeliverResults(results []*scheduler.Result, label kv.Timestamp, _ time.Duration) {
 	if u.isFailing {
 		u.world.Stop(fmt.Errorf("%s delivered a result of a query that timed out", u.record.Server))
 	}

@@ -76,8 +76,13 @@ func TestUpdateDoesNotOvertakeAChangeOfIdentity(t *testing.T) {
 }
 
 func TestUpdateThatWaitsBehindOthersIsPrecededByAStaleNotice(t *testing.T) {
+	t.Run("after its wait for the socket", func(t *testing.T) { testStaleNoticeOvertakesUpdates(t, 0) })
+	t.Run("after the time that the scheduler left", func(t *testing.T) { testStaleNoticeOvertakesUpdates(t, time.Hour) })
+}
+
+func testStaleNoticeOvertakesUpdates(t *testing.T, unsentTimeout time.Duration) {
 	const largeCount, claimID, currentID = 16, 100, 101
-	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Unsent = 0 })
+	s := startServer(t, newStore(), func(g *Gateway) { g.timeouts.Unsent = unsentTimeout })
 	socket := s.dial()
 	require.NoError(t, socket.Conn.(*net.TCPConn).SetReadBuffer(128<<10))
 	keys := map[int]string{claimID: "claim", currentID: "current"}
@@ -100,6 +105,10 @@ func TestUpdateThatWaitsBehindOthersIsPrecededByAStaleNotice(t *testing.T) {
 	socket.send(fmt.Sprintf(`{"type":"advance","id":%d,"timestamp":1}`, currentID))
 	s.waitForConnection(func(c *connection) bool {
 		return c.subscriptions[claimID].isDirty && c.subscriptions[currentID].isDirty
+	})
+	s.waitForConnection(func(c *connection) bool {
+		c.nextStaleCheckTime = 0 // it is a fraction of unsentTimeout ahead
+		return s.getTime() >= c.subscriptions[claimID].staleTime
 	})
 
 	var claimEvents []string

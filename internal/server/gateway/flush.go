@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -67,6 +68,20 @@ func (q *flushQueue) RunJob(w *batch.Worker) {
 			q.waitSeconds.Observe(w.GetWaitTime().Seconds())
 		}
 		flushFirst(next[:count])
+	}
+}
+
+// expediteLateFlushes queues a prompt flush for each connection of q that has reached its flushDeadline.
+func (q *flushQueue) expediteLateFlushes(now time.Duration) {
+	q.mutex.Lock()
+	connections := slices.Clone(q.connections.GetElements())
+	q.mutex.Unlock()
+	for _, c := range connections {
+		if c.mutex.Lock(); c.firstDirty != nil && now >= c.flushDeadline {
+			c.queueFlushAndUnlock(promptly)
+		} else {
+			c.mutex.Unlock()
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -91,6 +92,27 @@ func TestHeartbeatsDoNotWaitBehindAHerd(t *testing.T) {
 	message, err := wsutil.ReadServerText(socket.reader)
 	require.NoError(t, err)
 	require.Contains(t, string(message), `{"type":"heartbeat"}`)
+}
+
+func TestResultOfAHerdIsWrittenWhenItsTimeHasRunOut(t *testing.T) {
+	const herdSize = 256
+	s := startServer(t, newStore(), func(g *Gateway) {
+		g.timeouts.Heartbeat, g.timeouts.Silence = time.Hour, time.Hour
+		g.lowPriorityFlushes.jobCount = 1 << 20 // as if its jobs never started
+	})
+	socket := s.dial()
+	for id := 1; id <= herdSize; id++ {
+		socket.send(fmt.Sprintf(`{"type":"subscribe","id":%d,"function":"keys:get","args":{"key":"hot","reader":%[1]d}}`, id))
+		socket.expect(protocol.TypeResult)
+	}
+	s.write("hot", "1")
+	for resultCount := 0; resultCount < herdSize; {
+		response, err := socket.receive()
+		require.NoError(t, err)
+		if string(response.Value) == "1" {
+			resultCount++
+		}
+	}
 }
 
 func TestPingsOfOneJobAreAnsweredInOneWrite(t *testing.T) {

@@ -98,6 +98,8 @@ func (g *Gateway) monitorLiveness() {
 				*slot = append(*slot, c)
 			}
 		}
+		g.lowPriorityFlushes.expediteLateFlushes(now)
+		g.heartbeatFlushes.expediteLateFlushes(now)
 		if g.isIsolated.Load() {
 			g.evictConnections(now)
 		}

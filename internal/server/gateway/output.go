@@ -8,6 +8,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
@@ -38,6 +39,7 @@ type output struct {
 	backlogBytes             int           // the size of the write that left the backlog
 	// The dirty subscriptions are linked in the order of their first unsent update.
 	firstDirty, lastDirty *subscription
+	flushDeadline         time.Duration // of the dirty subscriptions; see expediteLateFlushes
 	lastWriteTime         time.Duration
 	lastPingTime          time.Duration
 	nextStaleCheckTime    time.Duration // see appendStaleNotices
@@ -129,14 +131,21 @@ func (c *connection) queueControlFrame(frame ws.Frame) {
 
 func (c *connection) markDirty(s *subscription) {
 	if !s.isDirty {
-		s.isDirty, s.dirtyTime = true, c.gateway.getTime()
+		s.isDirty, s.staleTime = true, c.gateway.getTime()+c.gateway.timeouts.Unsent
 		if c.lastDirty == nil {
-			c.firstDirty = s
+			c.firstDirty, c.flushDeadline = s, host.Forever
 		} else {
 			c.lastDirty.nextDirty = s
 		}
 		c.lastDirty = s
 	}
+}
+
+// markDirtyWithDeadline has the update of s, or else a stale notice, written after timeLeft at the latest.
+func (c *connection) markDirtyWithDeadline(s *subscription, timeLeft time.Duration) {
+	c.markDirty(s)
+	deadline := c.gateway.getTime() + timeLeft
+	s.staleTime, c.flushDeadline = min(s.staleTime, deadline), min(c.flushDeadline, deadline)
 }
 
 func (c *connection) notify(s *subscription, when urgency) {
@@ -314,7 +323,7 @@ func (c *connection) appendUpdates(buffer []byte) []byte {
 	return buffer
 }
 
-// appendStaleNotices reports the subscriptions whose updates have waited for timeouts.Unsent. Their client hears no silence,
+// appendStaleNotices reports the subscriptions whose updates are unsent at their staleTime. Their client hears no silence,
 // and the scheduler counts them as delivered.
 func (c *connection) appendStaleNotices(buffer []byte) []byte {
 	now, timeout := c.gateway.getTime(), c.gateway.timeouts.Unsent
@@ -322,8 +331,8 @@ func (c *connection) appendStaleNotices(buffer []byte) []byte {
 		return buffer
 	}
 	c.nextStaleCheckTime = now + timeout/staleChecksPerTimeout
-	for s := c.firstDirty; s != nil && now-s.dirtyTime >= timeout && !c.isClosing; s = s.nextDirty {
-		if s.binding != nil && s.takeStaleNotice() {
+	for s := c.firstDirty; s != nil && !c.isClosing; s = s.nextDirty {
+		if now >= s.staleTime && s.binding != nil && s.takeStaleNotice() {
 			buffer = c.appendResponse(buffer, &protocol.Response{Type: protocol.TypeStale, ID: s.id})
 			c.gateway.metrics.countUpdate(protocol.TypeStale)
 		}

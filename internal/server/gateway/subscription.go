@@ -39,7 +39,7 @@ type subscription struct {
 	id        uint64
 	isGroup   bool
 	isDirty   bool          // it is in its connection's list
-	dirtyTime time.Duration // when it entered that list
+	staleTime time.Duration // from when it is stale, while it stays in that list
 	nextDirty *subscription
 	binding   *binding // nil once closed
 	memory    *budget.Account
@@ -163,8 +163,8 @@ func (b *binding) lockIfCurrent() bool {
 }
 
 // DeliverResult implements scheduler.Sink.
-func (b *binding) DeliverResult(result *scheduler.Result, label kv.Timestamp) {
-	b.deliverValue(getEncodedValue(result), label)
+func (b *binding) DeliverResult(result *scheduler.Result, label kv.Timestamp, timeLeft time.Duration) {
+	b.deliverValue(getEncodedValue(result), label, timeLeft)
 }
 
 // ObserveMember implements scheduler.MemberObserver.
@@ -184,9 +184,9 @@ func (b *binding) unlockOrEnd(failure *function.Error) {
 }
 
 // DeliverResults implements scheduler.GroupSink.
-func (b *binding) DeliverResults(results []*scheduler.Result, label kv.Timestamp) {
+func (b *binding) DeliverResults(results []*scheduler.Result, label kv.Timestamp, timeLeft time.Duration) {
 	if slices.EqualFunc(results, b.memberIDs, func(result *scheduler.Result, id uint64) bool { return getEncodedValue(result).id == id }) {
-		b.deliverValue(b.groupValue, label)
+		b.deliverValue(b.groupValue, label, timeLeft)
 		return
 	}
 	if !b.lockIfCurrent() {
@@ -203,10 +203,10 @@ func (b *binding) DeliverResults(results []*scheduler.Result, label kv.Timestamp
 		b.memberIDs = append(b.memberIDs, getEncodedValue(result).id)
 	}
 	account.Release(&charge)
-	b.deliverValue(b.groupValue, label)
+	b.deliverValue(b.groupValue, label, timeLeft)
 }
 
-func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
+func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp, timeLeft time.Duration) {
 	if !b.lockIfCurrent() {
 		return
 	}
@@ -228,6 +228,10 @@ func (b *binding) deliverValue(value *encodedValue, label kv.Timestamp) {
 	s.dropUnusedValues()
 	if label < s.awaitedLabel {
 		b.scheduleAdvance(s.awaitedLabel - label)
+	}
+	// An event stream writes at once, and has no other output to wait for.
+	if c, isConnection := b.subscriber.(*connection); isConnection && when != atNextTick {
+		c.markDirtyWithDeadline(s, timeLeft)
 	}
 	b.subscriber.notify(s, when)
 }

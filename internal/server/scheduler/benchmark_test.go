@@ -29,7 +29,7 @@ type countingSink struct {
 	label    kv.Timestamp
 }
 
-func (c *countingSink) DeliverResult(_ *Result, label kv.Timestamp) {
+func (c *countingSink) DeliverResult(_ *Result, label kv.Timestamp, _ time.Duration) {
 	if timestamp := c.progress.timestamp.Load(); c.label <= timestamp && label > timestamp {
 		c.progress.Done()
 	}

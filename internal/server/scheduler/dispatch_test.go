@@ -37,7 +37,7 @@ func (a *awaitedSink) requireLabel(label kv.Timestamp) {
 	a.requiredLabel = label
 }
 
-func (a *awaitedSink) DeliverResult(_ *scheduler.Result, label kv.Timestamp) {
+func (a *awaitedSink) DeliverResult(_ *scheduler.Result, label kv.Timestamp, _ time.Duration) {
 	if a.requiredLabel != 0 && label >= a.requiredLabel {
 		a.requiredLabel = 0
 		a.pending.Done()

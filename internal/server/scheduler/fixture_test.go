@@ -210,6 +210,8 @@ type recorder struct {
 	results []*Result
 	label   kv.Timestamp
 	holder  string
+	// staleTimes are when the timeLeft of each delivery ends.
+	staleTimes []time.Time
 }
 
 func (r *recorder) recordEvent(event string, label kv.Timestamp) {
@@ -229,11 +231,12 @@ func formatResult(result *Result) string {
 	return string(result.Value)
 }
 
-func (r *recorder) DeliverResult(result *Result, label kv.Timestamp) {
-	r.DeliverResults([]*Result{result}, label)
+func (r *recorder) DeliverResult(result *Result, label kv.Timestamp, timeLeft time.Duration) {
+	r.DeliverResults([]*Result{result}, label, timeLeft)
 }
 
-func (r *recorder) DeliverResults(results []*Result, label kv.Timestamp) {
+func (r *recorder) DeliverResults(results []*Result, label kv.Timestamp, timeLeft time.Duration) {
+	r.staleTimes = append(r.staleTimes, time.Now().Add(timeLeft))
 	var values []string
 	for _, result := range results {
 		values = append(values, formatResult(result))

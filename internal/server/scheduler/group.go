@@ -23,7 +23,7 @@ const groupCheckPeriod = 100 * time.Millisecond
 // of any member is that of the group.
 type GroupSink interface {
 	// DeliverResults reports the exact result of every request at label, in the order of the requests.
-	DeliverResults(results []*Result, label kv.Timestamp)
+	DeliverResults(results []*Result, label kv.Timestamp, timeLeft time.Duration)
 	StatusSink
 }
 
@@ -154,7 +154,7 @@ func (g *Group) checkStaleness() {
 	}
 }
 
-func (m *groupMember) receiveResult(labeled labeledResult) {
+func (m *groupMember) receiveResult(labeled labeledResult, pending pendingChange) {
 	g := m.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -162,10 +162,6 @@ func (m *groupMember) receiveResult(labeled labeledResult) {
 	changedAt := labeled.since
 	if m.staleHolder != "" || m.failure != nil {
 		changedAt = labeled.label.Timestamp
-	}
-	pending := pendingChange{labeled.pendingSince, math.MaxUint64}
-	if m.latest.result != nil && labeled.firstChangedAt > m.latest.label.Timestamp {
-		pending.commitTimestamp = labeled.firstChangedAt
 	}
 	g.recordChange(changedAt, labeled.label, pending)
 	m.observeResult(labeled.result)
@@ -231,8 +227,9 @@ func (g *Group) advanceBarriers() {
 		for index, member := range g.members {
 			results[index] = member.chosen.result
 		}
+		timeLeft := g.scheduler.getTimeLeft(g.barrierChange)
 		g.lastLabel, g.isInterrupted, g.barrierChange = barrier, false, noPendingChange
-		g.sink.DeliverResults(results, barrier)
+		g.sink.DeliverResults(results, barrier, timeLeft)
 		for _, member := range g.members {
 			g.reportStatus(member) // the barrier may have begun before the member's report
 		}

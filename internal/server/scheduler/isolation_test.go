@@ -378,7 +378,7 @@ func TestHerdBehindALateRunQueueIsStaleWithinTheDeadline(t *testing.T) {
 // slowSink blocks its worker after each changed result.
 type slowSink struct{ recorder }
 
-func (s *slowSink) DeliverResult(result *Result, _ kv.Timestamp) {
+func (s *slowSink) DeliverResult(result *Result, _ kv.Timestamp, _ time.Duration) {
 	if result.Value != nil {
 		s.Subscription.mutex.Unlock() // a wait for a mutex stops the virtual clock
 		defer s.Subscription.mutex.Lock()
@@ -440,5 +440,24 @@ func TestKnownIssueUncachedQueryWaitsUntilALostRegionIsDetected(t *testing.T) {
 		f.store.StallSpan(lostSpan)
 		_, _, err := f.Query(newRequest("get", "healthy"), 200*time.Millisecond)
 		knownissue.ExpectFailure(t, err)
+	})
+}
+
+// The frontier and the run queue each take a part of the time, which the sink must not be granted again.
+func TestTimeLeftForASinkCountsFromTheCommit(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		herd := f.subscribeHerd(2 * minHerdSize)
+		grouped := &recorder{t: t}
+		_, err := f.SubscribeGroup([]Request{newRequest("herd", "0"), newRequest("get", "a")}, grouped)
+		require.NoError(t, err)
+		sleepFor(5 * time.Second)
+		f.store.frontierDelay.Store(int64(400 * time.Millisecond))
+		latest := time.Now().Add(staleDelay)
+		timestamp := f.write("hot", "1")
+		sleepFor(5 * time.Second)
+		for _, r := range append(herd, grouped) {
+			require.GreaterOrEqual(t, r.getLabel(), timestamp)
+			require.WithinRange(t, r.staleTimes[1], latest.Add(-oracleProbePeriod-staleCheckPeriod), latest)
+		}
 	})
 }

@@ -111,6 +111,7 @@ func (s *Scheduler) monitorStaleness() {
 			overdue = known[1].timestamp
 		}
 		s.overdue.Store(overdue)
+		s.samples.Store(new(slices.Clone(samples.GetElements())))
 		isStalled := s.cache.GetFrontier().GetMinimum() <= overdue
 		s.visitQueries(!isStalled, func(q *query) { s.checkStaleness(q, startTime, s.cache.GetFrontier(), overdue) })
 		s.mutex.Lock()
@@ -120,6 +121,20 @@ func (s *Scheduler) monitorStaleness() {
 		// Checking every read set during a stall takes at most half of a core.
 		host.Sleep(s.host, max(staleCheckPeriod, s.host.Now()-startTime))
 	}
+}
+
+// getTimeLeft returns the time until pending may be older than staleDelay.
+func (s *Scheduler) getTimeLeft(pending pendingChange) time.Duration {
+	now := s.host.Now()
+	since := min(pending.since, now)
+	if pending.commitTimestamp != math.MaxUint64 {
+		samples := *s.samples.Load()
+		for len(samples) > 1 && samples[1].timestamp < pending.commitTimestamp {
+			samples = samples[1:]
+		}
+		since = min(since, samples[0].time)
+	}
+	return since + staleDelay - now
 }
 
 // checkStaleness notifies the members of q if it cannot advance, and gives them a label once it can

@@ -64,6 +64,8 @@ type Scheduler struct {
 	isClosed  atomic.Bool
 	lastProbe atomic.Pointer[timestampSample] // of probeOracle; at first, the start time with no timestamp
 	overdue   atomic.Uint64                   // of monitorStaleness: a commit at or below it may be older than staleDelay
+	// samples are the answers of the oracle that monitorStaleness retains, oldest first. There is at least one.
+	samples atomic.Pointer[[]*timestampSample]
 
 	// recent trails the newest stamp by enough that frontiers have normally reached it. A run
 	// prefers it to an older stamp, which the cache might no longer answer.
@@ -110,6 +112,7 @@ func New(config Config) *Scheduler {
 	}
 	s.isStalled = s.cache.IsStalled
 	s.lastProbe.Store(&timestampSample{time: s.startTime})
+	s.samples.Store(&[]*timestampSample{s.lastProbe.Load()})
 	s.recent.Store(&kv.Stamp{})
 	s.deployed.Store(&kv.Stamp{})
 	s.stampRequests.signal = s.host.NewSignal()
@@ -154,7 +157,7 @@ type firstResultSink struct {
 	failure *function.Error
 }
 
-func (f *firstResultSink) DeliverResult(result *Result, label kv.Timestamp) {
+func (f *firstResultSink) DeliverResult(result *Result, label kv.Timestamp, _ time.Duration) {
 	if f.result == nil && f.failure == nil {
 		f.result, f.label = result, label
 		f.signal.Notify()

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"bytes"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,8 +58,9 @@ type StatusSink interface {
 // Advance. Calls are serialized and never made from inside a call to this package. One call may
 // race with Close.
 type Sink interface {
-	// DeliverResult reports the exact result at label. Labels strictly increase.
-	DeliverResult(result *Result, label kv.Timestamp)
+	// DeliverResult reports the exact result at label. Labels strictly increase. timeLeft is what the wait so far has left of
+	// staleDelay, and may be negative. A sink that holds the result back for longer must report it as stale.
+	DeliverResult(result *Result, label kv.Timestamp, timeLeft time.Duration)
 	StatusSink
 }
 
@@ -132,11 +134,15 @@ func (u *Subscription) deliverResult(labeled labeledResult) {
 	if labeled.label.Timestamp <= u.lastLabel || u.isClosed.Load() {
 		return
 	}
+	pending := pendingChange{labeled.pendingSince, math.MaxUint64}
+	if u.hasResult && labeled.firstChangedAt > u.lastLabel {
+		pending.commitTimestamp = labeled.firstChangedAt
+	}
 	u.lastLabel, u.hasResult, u.isStale, u.failure = labeled.label.Timestamp, true, false, nil
 	if u.member != nil {
-		u.member.receiveResult(labeled)
+		u.member.receiveResult(labeled, pending)
 	} else {
-		u.sink.DeliverResult(labeled.result, labeled.label.Timestamp)
+		u.sink.DeliverResult(labeled.result, labeled.label.Timestamp, u.scheduler.getTimeLeft(pending))
 	}
 }
 
