@@ -114,8 +114,13 @@ func (d *dialedSocket) discard() {
 }
 
 // dialBestServer connects to target, to a successor if target is silent, or to a better server that the hello reveals.
-func (c *Client) dialBestServer(target server) (*dialedSocket, error) {
-	first, err := c.dialFirstAvailable(c.servers.listFrom(target), dialHedgeDelay, func(pendingCount int) bool { return pendingCount > 0 })
+// With isFailback, target has just failed. The others are then probed by rank, since the first ones may still be down.
+func (c *Client) dialBestServer(target server, isFailback bool) (*dialedSocket, error) {
+	candidates, hedgeDelay := c.servers.listFrom(target), dialHedgeDelay
+	if isFailback {
+		candidates, hedgeDelay = c.servers.listAlternatives(target, 0), probeHedgeDelay
+	}
+	first, err := c.dialFirstAvailable(candidates, hedgeDelay, func(pendingCount int) bool { return isFailback || pendingCount > 0 })
 	if err != nil {
 		c.path.recordFailedDial()
 		return nil, err
@@ -124,7 +129,7 @@ func (c *Client) dialBestServer(target server) (*dialedSocket, error) {
 	if target = first.server; c.servers.adoptURLs(target, first.hello.ServerURLs) {
 		target = c.servers.getFirst()
 	}
-	candidates := c.servers.listFrom(target)
+	candidates = c.servers.listFrom(target)
 	for _, candidate := range candidates[:min(len(candidates), maxCandidateCount)] {
 		if candidate.name == first.server.name {
 			if !first.hello.IsAvoided {

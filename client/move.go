@@ -39,7 +39,7 @@ func (c *connection) scheduleFailback() {
 	}
 	c.failbackTimer = time.AfterFunc(minFailbackDelay+rand.N(maxFailbackDelay-minFailbackDelay), func() {
 		if first := c.client.servers.getFirst(); first.name != c.server.name {
-			c.tryMove(first, hasRoom, ErrFailback, moveDrainTimeout)
+			c.tryMove([]server{first}, hasRoom, ErrFailback, moveDrainTimeout)
 		}
 		c.client.mutex.Lock()
 		c.failbackTimer = nil
@@ -55,7 +55,7 @@ func (c *connection) startProbe() {
 	}
 	go func() {
 		defer c.isProbing.Store(false)
-		probe, err := c.client.dialServer(c.client.lifetime, c.client.servers.getSuccessor(c.server, rand.Int()))
+		probe, err := c.client.dialServer(c.client.lifetime, c.client.servers.listAlternatives(c.server, rand.Int())[0])
 		if probe.discard(); err == nil {
 			c.client.mutex.Lock()
 			defer c.client.mutex.Unlock()
@@ -64,7 +64,7 @@ func (c *connection) startProbe() {
 	}()
 }
 
-// startMove tries the next server, for a delay of at most maxDelayMillis, or for room if that is 0. It does nothing while an
+// startMove tries one other server, for a delay of at most maxDelayMillis, or for room if that is 0. It does nothing while an
 // earlier move is in progress.
 func (c *connection) startMove(maxDelayMillis int64) {
 	if c.isMoving.Swap(true) {
@@ -75,31 +75,24 @@ func (c *connection) startMove(maxDelayMillis int64) {
 		isBetter, drainTimeout = func(hello *protocol.Response) bool { return hello.DelayMillis <= maxDelayMillis }, 0
 	}
 	go func() {
-		if !c.tryMove(c.getNextServer(), isBetter, ErrMoved, drainTimeout) {
+		if !c.tryMove(c.client.servers.listAlternatives(c.server, int(c.skipCount.Load())), isBetter, ErrMoved, drainTimeout) {
 			c.skipCount.Add(1)
 			c.isMoving.Store(false)
 		}
 	}()
 }
 
-func (c *connection) getNextServer() server {
-	return c.client.servers.getSuccessor(c.server, int(c.skipCount.Load()))
-}
-
 func (c *connection) probeNextServer() (*dialedSocket, error) {
-	candidates := c.client.servers.listSuccessors(c.server)
-	if len(candidates) == 0 {
-		candidates = []server{c.server} // it may be a load balancer
-	}
+	candidates := c.client.servers.listAlternatives(c.server, 0)
 	return c.client.dialFirstAvailable(candidates, probeHedgeDelay, func(int) bool { return c.watchdog.isProbing.Load() })
 }
 
-// tryMove ends the connection once it has another, to a target whose hello satisfies isBetter.
-func (c *connection) tryMove(target server, isBetter func(*protocol.Response) bool, cause error, drainTimeout time.Duration) bool {
+// tryMove ends the connection once it has another, to the first of candidates to answer, if its hello satisfies isBetter.
+func (c *connection) tryMove(candidates []server, isBetter func(*protocol.Response) bool, cause error, drainTimeout time.Duration) bool {
 	if _, err := c.client.fetchToken(); err != nil {
 		return false // without a token, the client would lose a working connection
 	}
-	probe, err := c.client.dialServer(c.client.lifetime, target)
+	probe, err := c.client.dialFirstAvailable(candidates, probeHedgeDelay, func(int) bool { return true })
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	if err != nil || !isBetter(&probe.hello) || c.closeCause != nil || c.successor != nil {

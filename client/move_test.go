@@ -128,3 +128,52 @@ func TestCloseEndsTheWaitForAHello(t *testing.T) {
 		require.Equal(t, time.Millisecond, time.Since(startTime))
 	})
 }
+
+// connectPastFirstServer leaves the client on a stable connection to its second server, before its first failback.
+func (m *mockCluster) connectPastFirstServer() {
+	first := m.servers[testURLs[0]]
+	first.isDown = true
+	m.connect(Options{URLs: testURLs})
+	m.advanceTime(stableConnectionAge)
+	require.Equal(m.t, testURLs[1], m.currentURL)
+	first.isDown = false
+}
+
+func TestFailoverPrefersARecoveredServerOfHigherRank(t *testing.T) {
+	for name, failServer := range map[string]func(*mockCluster){
+		"drain": func(m *mockCluster) { m.send(protocol.Response{Type: protocol.TypeDrain}) },
+		"move":  func(m *mockCluster) { m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 700}) },
+		"silence": func(m *mockCluster) {
+			m.silenceServers(testURLs[1:2])
+			m.send(protocol.Response{Type: protocol.TypeHeartbeat})
+			m.advanceTime(1500 * time.Millisecond)
+		},
+	} {
+		for state, expectedURL := range map[string]string{"recovered": testURLs[0], "down": testURLs[2], "silent": testURLs[2]} {
+			t.Run(name+"/"+state, func(t *testing.T) {
+				runWithMocks(t, testURLs, func(m *mockCluster) {
+					m.connectPastFirstServer()
+					if m.servers[testURLs[0]].isDown = state == "down"; state == "silent" {
+						m.silenceServers(testURLs[:1])
+					}
+					failServer(m)
+					m.advanceTime(probeHedgeDelay + minBackoff)
+					require.Equal(m.t, expectedURL, m.currentURL)
+				})
+			})
+		}
+	}
+}
+
+func TestMovePassesAServerThatIsSilentOrRefuses(t *testing.T) {
+	for _, isDown := range []bool{true, false} {
+		runWithMocks(t, testURLs, func(m *mockCluster) {
+			m.connect(Options{URLs: testURLs})
+			m.silenceServers(testURLs[1:2])
+			m.servers[testURLs[1]].isDown = isDown
+			m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 700})
+			m.advanceTime(probeHedgeDelay)
+			require.Equal(m.t, testURLs[2], m.currentURL)
+		})
+	}
+}

@@ -28,11 +28,11 @@ func getMaxBackoff(failureCount int) time.Duration {
 func getBackoff(failureCount int) time.Duration { return rand.N(getMaxBackoff(failureCount)) }
 
 func (c *Client) maintainConnection() {
-	failureCount := 0
+	failureCount, isFailback := 0, false
 	var probe *dialedSocket
 	for target := c.servers.getFirst(); c.lifetime.Err() == nil; {
 		startTime := time.Now()
-		dialed, token, err := c.prepareConnection(probe, target)
+		dialed, token, err := c.prepareConnection(probe, target, isFailback)
 		if probe = nil; err == nil {
 			target = dialed.server
 			probe, err = c.runConnection(dialed, token)
@@ -44,13 +44,18 @@ func (c *Client) maintainConnection() {
 		c.connectionError = err
 		c.mutex.Unlock()
 		c.reportConnectionChange(target.url, err)
-		if time.Since(startTime) >= stableConnectionAge {
+		isStable := time.Since(startTime) >= stableConnectionAge
+		if isStable {
 			failureCount = 0
 		}
+		// The servers that rank before target may have recovered, and then have the fewest clients.
+		isFailback = isStable && dialed != nil && target.name != c.servers.getFirst().name
 		if probe != nil {
 			target = probe.server
 		} else {
-			target = c.servers.getSuccessor(target, 0)
+			if !isFailback {
+				target = c.servers.getSuccessor(target)
+			}
 			select {
 			case <-time.After(getBackoff(failureCount)):
 			case <-c.lifetime.Done():
@@ -77,7 +82,7 @@ func (c *Client) reportConnectionChange(serverURL string, err error) {
 }
 
 // prepareConnection dials, unless probe is open already.
-func (c *Client) prepareConnection(probe *dialedSocket, target server) (dialed *dialedSocket, token string, err error) {
+func (c *Client) prepareConnection(probe *dialedSocket, target server, isFailback bool) (dialed *dialedSocket, token string, err error) {
 	if token, err = c.fetchToken(); err != nil {
 		probe.discard()
 		return nil, "", err
@@ -88,7 +93,7 @@ func (c *Client) prepareConnection(probe *dialedSocket, target server) (dialed *
 	if probe != nil {
 		return probe, token, nil
 	}
-	dialed, err = c.dialBestServer(target)
+	dialed, err = c.dialBestServer(target, isFailback)
 	return dialed, token, err
 }
 

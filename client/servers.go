@@ -111,15 +111,25 @@ func (l *serverList) listSuccessors(current server) []server {
 	return slices.Concat(ordered[index+1:], ordered[:max(index, 0)])
 }
 
+// listAlternatives returns the servers other than current by rank, rotated by skipCount. Without any it returns current, which
+// may be a load balancer.
+func (l *serverList) listAlternatives(current server, skipCount int) []server {
+	others := slices.DeleteFunc(slices.Clone(l.getOrder()), func(other server) bool { return other.name == current.name })
+	if len(others) == 0 {
+		return []server{current}
+	}
+	return slices.Concat(others[skipCount%len(others):], others[:skipCount%len(others)])
+}
+
 // listFrom returns first and its successors.
 func (l *serverList) listFrom(first server) []server {
 	return slices.Insert(l.listSuccessors(first), 0, first)
 }
 
-// getSuccessor skips skipCount other servers, cyclically. Without any it returns current, which may be a load balancer.
-func (l *serverList) getSuccessor(current server, skipCount int) server {
+// getSuccessor returns the server after current, cyclically.
+func (l *serverList) getSuccessor(current server) server {
 	if others := l.listSuccessors(current); len(others) > 0 {
-		return others[skipCount%len(others)]
+		return others[0]
 	}
 	return current
 }

@@ -92,6 +92,7 @@ type Gateway struct {
 	timeouts    timeouts
 	startTime   time.Time
 	limits      *limiter
+	descriptors descriptorQuota
 	metrics     *metrics
 	routes      *http.ServeMux
 	files       http.Handler // nil unless HandleFiles was called
@@ -121,6 +122,7 @@ func New(config Config) *Gateway {
 		timeouts:           defaultTimeouts,
 		startTime:          time.Now(),
 		limits:             &limiter{quotas: defaultQuotas, identities: map[identityKey]*usage{}},
+		descriptors:        newDescriptorQuota(getOpenFileLimit()),
 		promptFlushes:      flushQueue{pool: config.Pool, waitSeconds: stage.NewObserver(config.Registerer, "write")},
 		lowPriorityFlushes: flushQueue{pool: config.Pool, flow: &batch.Flow{}, waitSeconds: stage.NewObserver(config.Registerer, "low_priority_write")},
 		heartbeatFlushes:   flushQueue{pool: config.Pool, flow: &batch.Flow{}, waitSeconds: stage.NewObserver(config.Registerer, "heartbeat")},
@@ -151,7 +153,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	if g.config.MeasureDelays != nil {
 		go g.monitorDelays()
 	}
-	listener = socketListener{listener}
+	listener = &socketListener{Listener: listener, semaphore: g.descriptors.semaphore, closed: make(chan struct{})}
 	if g.config.TLSConfig != nil {
 		listener = tls.NewListener(listener, g.config.TLSConfig)
 	}
@@ -214,6 +216,9 @@ func (g *Gateway) admit(holder *account, amount usage) *function.Error {
 	}
 	if g.isRefusing.Load() {
 		return errNotAccepting
+	}
+	if failure := g.descriptors.checkPersistentSocket(); failure != nil {
+		return failure
 	}
 	return g.limits.acquire(holder, amount)
 }

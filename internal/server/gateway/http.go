@@ -53,6 +53,9 @@ func (g *Gateway) newHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		if g.descriptors.checkPersistentSocket() != nil {
+			writer.Header().Set("Connection", "close")
+		}
 		if request.ContentLength != 0 { // net/http reads the rest of the body before it answers, within the timeout of that write
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(g.timeouts.Write / 2)) // the read reports a closed socket
 		}

@@ -33,18 +33,7 @@ type socket struct {
 	// descriptor is -1 after Close, so that it is never used after the system has reassigned it.
 	descriptor int
 	backlog    []byte
-}
-
-// socketListener makes a socket of each accepted connection.
-type socketListener struct{ net.Listener }
-
-func (l socketListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	limitUnsentBytes(conn)
-	return &socket{Conn: conn}, nil
+	semaphore  chan struct{} // of the descriptorQuota, or nil after Close
 }
 
 // maxUnsentBytes bounds what the kernel queues beyond the data in flight. Updates coalesce only once it refuses more, and by
@@ -75,11 +64,15 @@ func (s *socket) detach() error {
 }
 
 func (s *socket) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if semaphore := s.semaphore; semaphore != nil {
+		s.semaphore = nil
+		defer func() { <-semaphore }()
+	}
 	if !s.isDetached {
 		return s.Conn.Close()
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	descriptor := s.descriptor
 	s.descriptor, s.backlog = -1, nil
 	return unix.Close(descriptor)

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { ClientOptions } from "readset/client";
+import { Path } from "../src/client/path";
 import { ServerList } from "../src/client/servers";
 import { api } from "./api";
 import { createClient, startMockServer, type MockConnection } from "./support/mock-server";
@@ -11,6 +12,7 @@ function waitUntilClosed({ socket }: MockConnection): Promise<boolean> {
 }
 
 async function connectToFirst(t: TestContext, hellos: object[], options: Partial<ClientOptions> = {}) {
+  t.mock.getter(Path.prototype, "roundTripMs", () => 60_000); // no dial is hedged on a busy machine
   const servers = await Promise.all(hellos.map((hello) => startMockServer(t, hello)));
   const client = createClient(t, { urls: servers.map(({ url }) => url), ...options });
   client.subscribe(api.logs.read, { id: "a" });
@@ -66,6 +68,30 @@ for (const [reason, move, worse, better] of [
     await waitUntilClosed(connection);
   });
 }
+
+for (const type of ["drain", "move"]) {
+  test(`after a ${type} line, a client prefers a recovered server of higher rank`, async (t) => {
+    const { servers } = await connectToFirst(t, [{}, {}, {}]);
+    const original = await servers[0]!.accept();
+    const subscribe = await original.receive();
+    await original.send({ type: "drain" });
+    const temporary = await servers[1]!.accept();
+    await temporary.receive();
+    const getRealTime = Date.now;
+    t.mock.method(Date, "now", () => getRealTime() + 5000);
+    await temporary.send({ type });
+    assert.deepEqual(await (await servers[0]!.accept()).receive(), subscribe);
+    assert.equal(servers[2]!.countConnections(), 0);
+  });
+}
+
+test("a move passes a server that refuses", async (t) => {
+  const { servers } = await connectToFirst(t, [{}, { version: 2 }, {}]);
+  const connection = await servers[0]!.accept();
+  const subscribe = await connection.receive();
+  await connection.send({ type: "move", maxDelayMs: 700 });
+  assert.deepEqual(await (await servers[2]!.accept()).receive(), subscribe);
+});
 
 test("a probe reports the delay of another server", async (t) => {
   const { servers } = await connectToFirst(t, [{}, { delayMs: 42 }]);

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type AddressInfo, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
-import { dialBestServer, probeSuccessors } from "../src/client/dial";
+import { dialBestServer, probeServers } from "../src/client/dial";
 import { Path } from "../src/client/path";
 import { ServerList } from "../src/client/servers";
 import { api } from "./api";
@@ -120,8 +120,8 @@ test("a dial and a probe reach a server behind silent ones before those time out
   const [path, signal] = [new Path(), AbortSignal.timeout(INTERVAL_MS)];
   t.mock.getter(path, "allowanceMs", () => 2 * INTERVAL_MS);
   const sockets = await Promise.all([
-    dialBestServer(servers, servers.first, path, signal),
-    probeSuccessors(servers, servers.first, path, signal, () => true),
+    dialBestServer(servers, servers.first, false, path, signal),
+    probeServers(servers.listAlternatives(servers.first, 0), path, signal),
   ]);
   assert.deepEqual(
     sockets.map((socket) => socket?.server.url),

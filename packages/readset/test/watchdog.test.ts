@@ -67,7 +67,7 @@ test("a fast ping ends the allowance of a slow handshake", async (t) => {
 test("three failed dials in a row allow a slower handshake", async () => {
   const [path, servers] = [new Path(), new ServerList(["http://127.0.0.1:1"], {})];
   for (const expectedMs of [0, 0, 6000]) {
-    await assert.rejects(dialBestServer(servers, servers.first, path, AbortSignal.abort()));
+    await assert.rejects(dialBestServer(servers, servers.first, false, path, AbortSignal.abort()));
     assert.equal(path.allowanceMs, expectedMs);
   }
   path.recordHandshake(10);

@@ -1,6 +1,6 @@
 import { getBackoffMs } from "./backoff.js";
 import { DelayMonitor } from "./delay.js";
-import { dialBestServer, DialedSocket, DIAL_TIMEOUT_MS, probeSuccessors } from "./dial.js";
+import { dialBestServer, DialedSocket, DIAL_TIMEOUT_MS, probeServers } from "./dial.js";
 import { ReadsetError, toError } from "./errors.js";
 import { Path } from "./path.js";
 import { decodeError, type AddressedLine, type ClientLine, type ConnectionLine, type HelloLine } from "./protocol.js";
@@ -71,6 +71,8 @@ export class Connection {
   /** The open probe that ended the last attempt, until the next attempt takes it. */
   #successor: DialedSocket | undefined;
   #server: Server;
+  /** Whether the next attempt starts at the first server, and omits `#server`. See `dialBestServer`. */
+  #isFailback = false;
   #failureCount = 0;
   #needsFreshToken = false;
 
@@ -114,7 +116,7 @@ export class Connection {
   setAffinityKey(affinityKey: string | undefined): void {
     this.#servers.setAffinityKey(affinityKey);
     if (this.#attempt) void this.#tryFailback(this.#attempt);
-    else this.#server = this.#servers.first;
+    else [this.#server, this.#isFailback] = [this.#servers.first, false];
   }
 
   close(): void {
@@ -140,6 +142,8 @@ export class Connection {
       isMoving: false,
     };
     this.#attempt = attempt;
+    const isFailback = this.#isFailback;
+    this.#isFailback = false;
     try {
       if (this.#getToken) {
         attempt.token = await fetchToken(this.#getToken, this.#needsFreshToken, attempt.lifetime.signal);
@@ -156,7 +160,7 @@ export class Connection {
       const successor = this.#successor?.isOpen ? this.#successor : undefined;
       this.#successor = undefined;
       const { signal } = attempt.lifetime;
-      const dialed = successor ?? (await dialBestServer(this.#servers, this.#server, this.#path, signal));
+      const dialed = successor ?? (await dialBestServer(this.#servers, this.#server, isFailback, this.#path, signal));
       if (this.#attempt === attempt) this.#useSocket(attempt, dialed);
       else dialed.close();
     } catch (cause) {
@@ -254,7 +258,7 @@ export class Connection {
       heartbeatIntervalMs,
       sendPing: () => this.send(this.#path.createPing()),
       probeNextServer: (isSilent) =>
-        probeSuccessors(this.#servers, this.#server, this.#path, attempt.lifetime.signal, isSilent),
+        probeServers(this.#servers.listAlternatives(this.#server, 0), this.#path, attempt.lifetime.signal, isSilent),
       leaveServer: (probe) => {
         const cause = new Error(`${this.url} sent nothing, and did not answer a ping`);
         if (probe) this.#reconnect(cause, 0, probe);
@@ -264,17 +268,12 @@ export class Connection {
     this.#listener.handleConnect();
   }
 
-  #probeServer(attempt: Attempt, server: Server): Promise<DialedSocket | undefined> {
-    const timeoutMs = DIAL_TIMEOUT_MS + this.#path.allowanceMs;
-    return DialedSocket.dial(server, timeoutMs, attempt.lifetime.signal).catch(() => undefined);
-  }
-
   /** Tells a late server the delay of a random other one. */
   async #reportOtherDelay(attempt: Attempt): Promise<void> {
     if (attempt.isProbing) return;
     attempt.isProbing = true;
-    const other = this.#servers.getSuccessor(this.#server, Math.floor(Math.random() * 2 ** 31));
-    const probe = await this.#probeServer(attempt, other);
+    const others = this.#servers.listAlternatives(this.#server, Math.floor(Math.random() * 2 ** 31));
+    const probe = await probeServers(others.slice(0, 1), this.#path, attempt.lifetime.signal);
     probe?.close();
     attempt.isProbing = false;
     if (probe && this.#attempt === attempt) this.send({ type: "probed", delayMs: probe.hello.delayMs ?? 0 });
@@ -284,8 +283,8 @@ export class Connection {
     if (attempt.isMoving) return;
     attempt.isMoving = true;
     const isBetter = maxDelayMs === undefined ? hasRoom : ({ delayMs = 0 }: HelloLine) => delayMs <= maxDelayMs;
-    const next = this.#servers.getSuccessor(this.#server, attempt.skipCount);
-    await this.#tryMove(attempt, next, isBetter, `moving to ${next.url}, as ${this.url} has asked`);
+    const candidates = this.#servers.listAlternatives(this.#server, attempt.skipCount);
+    await this.#tryMove(attempt, candidates, isBetter, (url) => `moving to ${url}, as ${this.url} has asked`);
     attempt.skipCount++;
     attempt.isMoving = false;
   }
@@ -302,19 +301,25 @@ export class Connection {
     this.#timers.delete("failback");
     this.#scheduleFailback(attempt);
     const { first } = this.#servers;
-    if (first.name !== this.#server.name) await this.#tryMove(attempt, first, hasRoom, `returning to ${first.url}`);
+    if (first.name === this.#server.name) return;
+    await this.#tryMove(attempt, [first], hasRoom, (url) => `returning to ${url}`);
   }
 
-  /** Ends the connection once it has another, to a `target` whose hello satisfies `isBetter`. */
-  async #tryMove(attempt: Attempt, target: Server, isBetter: (hello: HelloLine) => boolean, reason: string) {
+  /** Ends the connection once it has another, to the first of `candidates` to answer, if its hello satisfies `isBetter`. */
+  async #tryMove(
+    attempt: Attempt,
+    candidates: readonly Server[],
+    isBetter: (hello: HelloLine) => boolean,
+    formatReason: (url: string) => string,
+  ) {
     try {
       if (this.#getToken) await fetchToken(this.#getToken, false, attempt.lifetime.signal);
     } catch {
       return; // without a token, the client would lose a working connection
     }
-    const probe = await this.#probeServer(attempt, target);
-    if (probe && this.#attempt === attempt && isBetter(probe.hello)) this.#reconnect(new Error(reason), 0, probe);
-    else probe?.close();
+    const probe = await probeServers(candidates, this.#path, attempt.lifetime.signal);
+    if (!probe || this.#attempt !== attempt || !isBetter(probe.hello)) return probe?.close();
+    this.#reconnect(new Error(formatReason(probe.server.url)), 0, probe);
   }
 
   #scheduleTokenRefresh(attempt: Attempt, delayMs: number): void {
@@ -350,8 +355,12 @@ export class Connection {
 
   #failOver(attempt: Attempt, cause: Error, retryAfterMs?: number): void {
     if (this.#attempt !== attempt) return;
-    if (Date.now() - (attempt.connectedAt ?? Infinity) >= STABLE_CONNECTION_MS) this.#failureCount = 0;
-    this.#server = this.#servers.getSuccessor(this.#server, 0);
+    const isStable = Date.now() - (attempt.connectedAt ?? Infinity) >= STABLE_CONNECTION_MS;
+    if (isStable) this.#failureCount = 0;
+    // The servers that rank before this one may have recovered, and then have the fewest clients.
+    const { first } = this.#servers;
+    this.#isFailback = isStable && this.#server.name !== first.name;
+    if (!this.#isFailback) this.#server = this.#servers.listSuccessors(this.#server)[0] ?? first;
     this.#reconnect(cause, getBackoffMs(this.#failureCount++, retryAfterMs));
   }
 

@@ -165,24 +165,33 @@ function dialFirstAvailable(
   }).finally(stopDialing);
 }
 
-/** Connects to a successor of `silent`, or without any to that URL itself, which may be a load balancer. */
-export function probeSuccessors(
-  servers: ServerList,
-  silent: Server,
+/** Connects to the first of `candidates` to answer. It tries further ones while `shouldContinue`. */
+export function probeServers(
+  candidates: readonly Server[],
   path: Path,
   signal: AbortSignal,
-  isSilent: () => boolean,
+  shouldContinue = () => true,
 ): Promise<DialedSocket | undefined> {
-  const successors = servers.listSuccessors(silent);
-  const candidates = successors.length > 0 ? successors : [silent];
-  return dialFirstAvailable(candidates, path, signal, PROBE_HEDGE_DELAY_MS, isSilent).catch(() => undefined);
+  return dialFirstAvailable(candidates, path, signal, PROBE_HEDGE_DELAY_MS, shouldContinue).catch(() => undefined);
 }
 
-/** Connects to `preferred`, to a successor if that is silent, or to a better server that the hello reveals. */
-export async function dialBestServer(servers: ServerList, preferred: Server, path: Path, signal: AbortSignal) {
-  const candidates = [preferred, ...servers.listSuccessors(preferred)];
-  const isAnySilent = (pendingCount: number) => pendingCount > 0;
-  const first = await dialFirstAvailable(candidates, path, signal, DIAL_HEDGE_DELAY_MS, isAnySilent).catch(
+/**
+ * Connects to `preferred`, to a successor if that is silent, or to a better server that the hello reveals. With
+ * `isFailback`, `preferred` has just failed. The others are then probed by rank, since the first ones may still be down.
+ */
+export async function dialBestServer(
+  servers: ServerList,
+  preferred: Server,
+  isFailback: boolean,
+  path: Path,
+  signal: AbortSignal,
+) {
+  const candidates = isFailback
+    ? servers.listAlternatives(preferred, 0)
+    : [preferred, ...servers.listSuccessors(preferred)];
+  const hedgeDelayMs = isFailback ? PROBE_HEDGE_DELAY_MS : DIAL_HEDGE_DELAY_MS;
+  const shouldContinue = (pendingCount: number) => isFailback || pendingCount > 0;
+  const first = await dialFirstAvailable(candidates, path, signal, hedgeDelayMs, shouldContinue).catch(
     (cause: unknown) => {
       path.recordFailedDial();
       throw cause;

@@ -80,10 +80,14 @@ export class ServerList {
     return [...this.#ordered.slice(index + 1), ...this.#ordered.slice(0, Math.max(index, 0))];
   }
 
-  /** Skips `skipCount` other servers, cyclically. Without any it returns `current`, which may be a load balancer. */
-  getSuccessor(current: Server, skipCount: number): Server {
-    const others = this.listSuccessors(current);
-    return others[skipCount % others.length] ?? current;
+  /**
+   * Returns the servers other than `current` by rank, rotated by `skipCount`. Without any it returns `current`, which
+   * may be a load balancer.
+   */
+  listAlternatives(current: Server, skipCount: number): Server[] {
+    const others = this.#ordered.filter(({ name }) => name !== current.name);
+    if (others.length === 0) return [current];
+    return [...others.slice(skipCount % others.length), ...others.slice(0, skipCount % others.length)];
   }
 
   /** Puts proxies last, since they lead the clients of one key to different servers. */
