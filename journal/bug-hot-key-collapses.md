@@ -15,5 +15,24 @@ Storage refuses a reservation after 500 ms, and each then ran unprotected and co
 
 **Test.** `TestDividedGroupsOfAHotKeyMergeAgain`.
 
-**Open.** Writers that each increment three of 200 rows, in about 10 ms of TypeScript, commit 190 a second if they are 30, and 45 to 88 if they are 1,200. With 100,000 rows the 1,200 commit 300.
-Admission counts the mutations in progress, not their conflicts, and about four runs conflict for each commit. Three attempts to show this on the in-memory store, which has no locks or reservations, kept the full goodput, so it has no test.
+## Overlapping writers
+
+**Symptom.** Writers that each increment three of 200 rows, in about 15 ms of TypeScript on three servers and 4 cores, committed 186 to 234 a second if they were 30, and 23 to 49 if they were 1,200.
+
+**Cause.** A retry chose its snapshot and then waited for a worker, for longer than its reservation lasted. Every commit of its rows during that wait made it conflict again.
+
+**Fix.** A retry raises its snapshot when it gets its worker. The 1,200 then committed 146 to 168 a second, and the 30 committed 177 to 191. That is one run each, without the first 4 s of the 1,200.
+
+**Test.** `TestRetryReadsWhatCommittedWhileItWaitedForAWorker`.
+
+## Open: servers that share a core
+
+With the three servers, storage and the clients on one core, 1,200 writers of one row commit 0 to 6 a second, before and after that fix, where 30 commit 14 to 63. Four cores that other programs saturate give the same.
+On 200 rows they commit 11 to 37, where 30 commit 42 to 46.
+
+The cause is read from the code and the retry counters. A mutation runs once before it is known which key it waits for, and that run is discarded. The admission window never shrinks below 128 and its permits expire within 2 s,
+so each server may start 64 such runs a second however few commit, which is a core's worth. The one transaction that can commit waits for the processor behind them. A run that takes over 25 ms with that wait
+also joins no queue, and a group takes no further member.
+
+No fix was tried. Permits that do not expire would let a hot key or a lost region keep out all other mutations, so admission would have to learn a mutation's keys before its first run.
+`TestKnownIssueSlowWritersOfOneRowLoseGoodput` models the shared core in virtual time, and gets 9 commits a second instead of 62. With processors of their own, the same servers kept 60 of 61.

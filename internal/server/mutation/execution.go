@@ -88,6 +88,10 @@ func (e *execution) awaitAttempt(x *transaction) error {
 		if err == nil && x.getTimeout() <= 0 {
 			err = kv.ErrUnavailable
 		}
+		// Each commit during the wait for a worker would be a conflict, since a reservation does not last that long.
+		if recent := x.cache.GetRecentStamp(); recent.Timestamp > x.stamp.Timestamp {
+			x.stamp = recent
+		}
 		if err == nil {
 			err = e.prepareAttempt(w, x)
 		}

@@ -289,6 +289,27 @@ func TestRetryWaitsForAWorkerOnlyUntilTheTimeout(t *testing.T) {
 	}
 }
 
+func TestRetryReadsWhatCommittedWhileItWaitedForAWorker(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		request := newRequest("increment", "a")
+		request.Flow = &batch.Flow{IsNewWork: true}
+		f.store.interceptCommit = func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+			if number == 1 {
+				f.writeValue("a", "1")
+				f.pool.AddAdmitted(request.Flow, batch.JobFunc(func(*batch.Worker) {
+					time.Sleep(time.Second)
+					f.writeValue("a", "2")
+					time.Sleep(time.Second)
+				}))
+				time.Sleep(100 * time.Millisecond) // until that job has used the caller's share
+			}
+			return commit()
+		}
+		f.requireValue(t, request, "3")
+		require.EqualValues(t, 2, f.store.commitCount.Load())
+	})
+}
+
 func TestRetryThatRunsPastTheTimeoutIsAnsweredAndDoesNotCommit(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		var runCount atomic.Int64
