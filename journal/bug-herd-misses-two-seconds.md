@@ -22,6 +22,27 @@ On 4 oversubscribed cores (two servers, `GOMAXPROCS=32`, 16,000 results), two al
 The restored test then failed once in 30 runs under the race detector, with 1.2 s against 1.1 s. That did not recur in 760 runs, some with injected delays, so its cause is inferred: a pass resumed at a cyclic index, and a query that
 one pass had skipped could go to the end of the next. A pass now queues the oldest label first, and a run whose frontiers lack the newest write prefers the one before. It then passed 300 runs under the race detector. The figures above precede this change.
 
-**Cost.** A pass sorts its queries. A herd may now use more than half of the processors. While it uses all, the runtime polls the network only every 10 ms.
+**Cost.** A pass sorts its queries. While a herd uses all processors, the runtime polls the network only every 10 ms.
 
 **Test.** `TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd`, again on its original two processors.
+
+## That fix broke the promise of half of the processors
+
+**Found by** a review of it against the documents: every herd took all idle processors, also one that was in time on half.
+
+One server, 16,667 results, `--scale 0.01`, one run each on a shared machine. Last delivery and bystander p99, in ms:
+
+| Functions and cores | Half: single | Repeated | All idle: single | Repeated |
+|---|---|---|---|---|
+| Go, 2 of its own | 1,758, 68 | 1,553, 150 | 1,456, 68 | 1,370, 99 |
+| TypeScript, 2 of its own | 7,828, 46 | 8,142, 49 | 4,204, 46 | 4,333, 66 |
+| TypeScript, 4 shared with storage and the generator | 3,491, 56 | 4,129, 37 | 2,520, 38 | 2,676, 68 |
+
+Bystanders keep their 250 ms either way. Undoing the fix was rejected, since a herd that is late would take up to twice as long.
+
+**Fix.** A herd takes idle processors only while its queue, at the mean time of its recent runs, would not be done on half of them within 1 s. With 500 ms of throttling, that is when its results become stale.
+
+**Test.** `TestHerdThatIsInTimeGetsHalfOfTheProcessors`.
+
+**Open.** A herd that half of the processors cannot re-run in time must break one promise, and the 2 s come first: `TestKnownIssueLateHerdTakesOverHalfOfTheProcessors`.
+One that all of them cannot re-run in 2 s is late under any schedule: `TestKnownIssueHerdBeyondTheProcessorsMissesThePushDeadline`.

@@ -23,9 +23,9 @@ type Flow struct {
 	// IsCaller means that one caller can cause any number of the jobs. IsNewWork implies it, and subjects them to admission.
 	// Set both before the first job.
 	IsCaller, IsNewWork bool
-	// UsesIdleProcessors lets its jobs start before they are due on any processor, while no job is long. Set it before the
-	// first job. It does not apply to the flow's higher levels.
-	UsesIdleProcessors bool
+	// MaxDelay, unless 0, lets its jobs also use idle processors while the spare ones would not finish them that long after
+	// the first was queued. Set it before the first job. It does not apply to the flow's higher levels.
+	MaxDelay time.Duration
 	// Backlog is that of the caller whose flow this is.
 	Backlog Backlog
 
@@ -37,6 +37,7 @@ type Flow struct {
 	jobs         fifo.Queue[queuedJob]
 	dueTime      time.Duration // of the first job
 	requeueTime  time.Duration // when a job last came back from a Class, where its wait delayed no other flow
+	meanJobTime  time.Duration // of recent jobs, since they last blocked or overran
 	blockedCount int
 	position     int // 1 plus its index in a flowHeap, or 0
 }

@@ -4,7 +4,7 @@
 //     handles each event at once, and a busy one shares each system call among the events that arrived during the last.
 //   - Jobs run in the order in which they are due. A job is due on arrival, unless its Flow has used more than its share.
 //     Until then it runs only on processors that are spare.
-//     Callers share one half of the processors for that, and the other flows another. A herd also takes those that are idle.
+//     Callers share one half of the processors for that, and the other flows another. A herd that would be late also takes idle ones.
 //   - New work starts only when no other job is due, and while the admission window has room.
 package batch
 
@@ -132,8 +132,13 @@ func (p *Pool) hasSpareProcessor(flow *Flow) bool { return *p.getSpareUsage(flow
 
 // canStartEarly goes beyond the spare processors only with short jobs, after each of which a job that is due comes first. Jobs
 // also become long when other processes take the processors.
-func (p *Pool) canStartEarly(flow *Flow) bool {
-	return p.hasSpareProcessor(flow) || flow.UsesIdleProcessors && p.counts[runningLong] == 0
+func (p *Pool) canStartEarly(flow *Flow, now time.Duration) bool {
+	return p.hasSpareProcessor(flow) || flow.MaxDelay > 0 && p.counts[runningLong] == 0 && p.estimateDelay(flow, now) > flow.MaxDelay
+}
+
+// estimateDelay returns the time from the arrival of the first job of flow until the spare processors would have run the last.
+func (p *Pool) estimateDelay(flow *Flow, now time.Duration) time.Duration {
+	return now - flow.jobs.GetFirst().time + flow.meanJobTime*time.Duration(flow.jobs.GetLength()/p.getSpareCount())
 }
 
 func (p *Pool) hasQueuedJob() bool {
@@ -154,7 +159,7 @@ func (p *Pool) chooseFlow(now time.Duration) (chosen *Flow) {
 			continue
 		}
 		flow := flows[0]
-		dueTime, canStartEarly := flow.dueTime, p.canStartEarly(flow) && flow.blockedCount < maxBlockedCount
+		dueTime, canStartEarly := flow.dueTime, p.canStartEarly(flow, now) && flow.blockedCount < maxBlockedCount
 		if !p.isAdmitted(flow, now) {
 			dueTime, canStartEarly = dueTime+MaxWaitTime, false
 		}

@@ -103,6 +103,7 @@ func (w *Worker) takeJob(flow *Flow, now time.Duration) {
 
 func (w *Worker) endJob(now time.Duration) {
 	w.flow.getShare().runningCount--
+	w.flow.meanJobTime += (now - w.chargedTime - w.flow.meanJobTime) / meanSampleCount
 	w.setState(running, now)
 	w.job, w.flow, w.hasOutput = queuedJob{}, nil, true
 	w.class.Store(nil)

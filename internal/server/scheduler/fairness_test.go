@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
@@ -75,6 +77,46 @@ func measureHotWriteDelay(t *testing.T) (worstDelay time.Duration) {
 
 func TestRepeatedHotWritesDelayAResultByOnePassOverTheHerd(t *testing.T) {
 	require.LessOrEqual(t, measureHotWriteDelay(t), passTime+writeGap)
+}
+
+// countHerdResults returns how many of queryCount re-runs of 1 ms two processors have delivered at duration after one write.
+func countHerdResults(t *testing.T, queryCount int, duration time.Duration) (resultCount int) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		herd := f.subscribeHerd(queryCount)
+		timestamp := f.write("hot", "1")
+		sleepFor(duration)
+		for _, r := range herd {
+			if r.getLabel() >= timestamp {
+				resultCount++
+			}
+		}
+	})
+	return resultCount
+}
+
+func checkHerdGetsHalfOfTheProcessors(t *testing.T, queryCount int) error {
+	if resultCount := countHerdResults(t, queryCount, 300*time.Millisecond); resultCount > 330 {
+		return fmt.Errorf("a herd used %d ms of two processors in 300 ms", resultCount)
+	}
+	return nil
+}
+
+func TestHerdThatIsInTimeGetsHalfOfTheProcessors(t *testing.T) {
+	require.NoError(t, checkHerdGetsHalfOfTheProcessors(t, 900))
+}
+
+// Half of the processors would miss the push deadline, so no schedule keeps both promises.
+func TestKnownIssueLateHerdTakesOverHalfOfTheProcessors(t *testing.T) {
+	knownissue.ExpectFailure(t, checkHerdGetsHalfOfTheProcessors(t, 2500))
+}
+
+func TestKnownIssueHerdBeyondTheProcessorsMissesThePushDeadline(t *testing.T) {
+	const queryCount = 5000
+	var violation error
+	if resultCount := countHerdResults(t, queryCount, pushDeadline); resultCount < queryCount {
+		violation = fmt.Errorf("%d of %d results were pushed within %v", resultCount, queryCount, pushDeadline)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 // newWork is a job that the pool treats as it treats a mutation.

@@ -16,6 +16,8 @@ const (
 	minHerdSize = 256
 	// scheduleChunkSize is the number of queries that a pass looks up at a time.
 	scheduleChunkSize = 512
+	// maxPassTime is what a pass may take after its throttling, before its results are stale.
+	maxPassTime = staleDelay - maxThrottleDelay
 )
 
 // herd is the cause of the re-runs of many queries that one write invalidated. While its flow is in debt, it starts a pass at
@@ -52,7 +54,7 @@ func (s *Scheduler) chooseHerd(ids []uint32) *herd {
 			return previous
 		}
 	}
-	return &herd{size: size, flow: batch.Flow{UsesIdleProcessors: true}}
+	return &herd{size: size, flow: batch.Flow{MaxDelay: maxPassTime}}
 }
 
 // scheduleHerd has a pass schedule the marked queries. It requires s.mutex, and retains no argument.
