@@ -22,6 +22,11 @@ import (
 // retryEvent ends a stream that is moved. By default an EventSource would wait 3 s.
 const retryEvent = "retry: 250\n\n"
 
+const (
+	eventsPath      = "/v1/subscribe"
+	eventStreamType = "text/event-stream"
+)
+
 // eventStream is one subscription served as server-sent events, by the request's own goroutine.
 type eventStream struct {
 	gateway   *Gateway
@@ -62,13 +67,13 @@ func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request,
 	}
 	s, hasDeltas, failure := parseEventsRequest(request)
 	if failure != nil {
-		WriteError(writer, failure, principal.IsAdmin)
+		writeRefusal(writer, request, failure, principal.IsAdmin)
 		return
 	}
 	holder, amount := account{key: getIdentityKey(principal)}, s.getUsage()
 	amount[resourceConnections] = 1
 	if failure := g.admit(&holder, amount); failure != nil {
-		WriteError(writer, failure, principal.IsAdmin)
+		writeRefusal(writer, request, failure, principal.IsAdmin)
 		return
 	}
 	defer g.limits.release(&holder, amount)
@@ -78,12 +83,12 @@ func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request,
 	defer stream.memory.Release(&stream.charge)
 	var headerCharge budget.Charge // net/http retains request until the stream ends
 	if failure := stream.memory.Resize(&headerCharge, countHeaderBytes(request), budget.ForSubscription); failure != nil {
-		WriteError(writer, failure, principal.IsAdmin)
+		writeRefusal(writer, request, failure, principal.IsAdmin)
 		return
 	}
 	defer stream.memory.Release(&headerCharge)
 	if failure := s.chargeCalls(&stream.memory); failure != nil {
-		WriteError(writer, failure, principal.IsAdmin)
+		writeRefusal(writer, request, failure, principal.IsAdmin)
 		return
 	}
 	s.rebind(stream, principal)
@@ -93,6 +98,17 @@ func (g *Gateway) serveEvents(writer http.ResponseWriter, request *http.Request,
 		stream.end(s, nil)
 	}()
 	stream.writeEvents(writer, request)
+}
+
+// writeRefusal sends a retryable failure to an EventSource as an event, since any status but 200 closes that permanently.
+func writeRefusal(writer http.ResponseWriter, request *http.Request, failure *function.Error, isAdmin bool) {
+	if !failure.Code.IsRetryable() || request.URL.Path != eventsPath || request.Header.Get("Accept") != eventStreamType {
+		WriteError(writer, failure, isAdmin)
+		return
+	}
+	writer.Header().Set("Content-Type", eventStreamType)
+	events := fmt.Appendf(nil, "retry: %d\n", (minRetryDelay + rand.N(minRetryDelay)).Milliseconds())
+	_ = writeWithTimeout(writer, appendFinalEvent(events, failure, isAdmin), defaultTimeouts.Write) // the client has gone
 }
 
 func parseEventsRequest(request *http.Request) (s *subscription, hasDeltas bool, failure *function.Error) {
@@ -171,7 +187,7 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 			draining, drained = nil, time.After(rand.N(timeouts.DrainGrace/2))
 		case <-drained:
 			if !hasStarted {
-				WriteError(writer, errDraining, false)
+				writeRefusal(writer, request, errDraining, false)
 			}
 			return
 		case <-request.Context().Done():
@@ -179,18 +195,18 @@ func (e *eventStream) writeEvents(writer http.ResponseWriter, request *http.Requ
 		}
 		events, failure := e.appendUpdates(events)
 		if failure != nil && !hasStarted {
-			WriteError(writer, failure, e.principal.IsAdmin)
+			writeRefusal(writer, request, failure, e.principal.IsAdmin)
 			return
 		}
 		if failure != nil {
-			events = appendEvent(events, &protocol.Response{Type: protocol.TypeError, IsEnded: true, Error: toClientError(failure, e.principal.IsAdmin)})
+			events = appendFinalEvent(events, failure, e.principal.IsAdmin)
 		}
 		if len(events) == 0 {
 			continue
 		}
 		if !hasStarted {
 			hasStarted, moved = true, e.gateway.streamMoves
-			writer.Header().Set("Content-Type", "text/event-stream")
+			writer.Header().Set("Content-Type", eventStreamType)
 			writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold events back
 		}
 		if writeWithTimeout(writer, events, timeouts.Write) != nil || failure != nil {
@@ -226,6 +242,10 @@ func (e *eventStream) appendUpdates(events []byte) ([]byte, *function.Error) {
 		e.gateway.metrics.countUpdate(response.Type)
 	}
 	return events, e.finalFailure
+}
+
+func appendFinalEvent(events []byte, failure *function.Error, isAdmin bool) []byte {
+	return appendEvent(events, &protocol.Response{Type: protocol.TypeError, IsEnded: true, Error: toClientError(failure, isAdmin)})
 }
 
 func appendEvent(events []byte, response *protocol.Response) []byte {

@@ -40,7 +40,7 @@ func (g *Gateway) newHandler() http.Handler {
 	g.addClientRoute(http.MethodGet, protocol.SyncPath, g.serveSync)
 	g.addClientRoute(http.MethodGet, "/healthz", writeOK)
 	g.addClientRoute(http.MethodGet, "/readyz", g.serveReadiness)
-	g.HandleCaller(http.MethodGet, "/v1/subscribe", g.serveEvents)
+	g.HandleCaller(http.MethodGet, eventsPath, g.serveEvents)
 	g.HandleCaller(http.MethodPost, "/v1/query", g.serveQuery)
 	g.HandleCaller(http.MethodPost, "/v1/mutation", g.serveMutation)
 	g.routes.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
@@ -137,7 +137,7 @@ func (g *Gateway) HandleCaller(method, path string, handler func(http.ResponseWr
 			err = errNotAccepting
 		}
 		if err != nil {
-			WriteError(writer, err, false)
+			writeRefusal(writer, request, function.ToError(err), false)
 			return
 		}
 		handler(writer, request, principal)
