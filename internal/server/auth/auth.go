@@ -2,6 +2,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -163,6 +164,24 @@ func newPrincipal(claims jwt.MapClaims) (Principal, error) {
 	}
 	identity[function.AuthenticatedClaim] = "true"
 	return Principal{Identity: identity, ExpiresAt: expiration.Time}, nil
+}
+
+// IsExpiredTokenOf reports whether token has the iss and sub of principal, and an exp that has passed. It does not verify token.
+func IsExpiredTokenOf(token string, principal Principal) bool {
+	claims := jwt.MapClaims{}
+	if len(token) > MaxTokenBytes {
+		return false
+	}
+	if _, _, err := jwt.NewParser(jwt.WithJSONNumber()).ParseUnverified(token, claims); err != nil {
+		return false
+	}
+	for _, name := range []string{"iss", "sub"} {
+		if encoded, err := json.Marshal(claims[name]); err != nil || string(encoded) != cmp.Or(principal.Identity[name], "null") {
+			return false
+		}
+	}
+	expiration, err := claims.GetExpirationTime()
+	return err == nil && expiration != nil && !time.Now().Before(expiration.Time)
 }
 
 // AuthenticateRequest verifies the Authorization header of request.

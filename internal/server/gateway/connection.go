@@ -39,11 +39,12 @@ type connection struct {
 	// probeDelay is the server's delay when it sent the probe line that has no answer yet, or 0.
 	probeDelay time.Duration
 
-	lastReadTime atomic.Int64 // a time.Duration of Gateway.getTime
-	lastPongTime atomic.Int64 // the same, and the highest value once the connection is released
-	eventCount   atomic.Int64 // see recordEvent
-	account      account
-	pickTimes    [purposeCount]time.Duration // guarded by registry.mutex
+	lastReadTime   atomic.Int64 // a time.Duration of Gateway.getTime
+	lastPongTime   atomic.Int64 // the same, and the highest value once the connection is released
+	uploadDeadline atomic.Int64 // see isUploading
+	eventCount     atomic.Int64 // see recordEvent
+	account        account
+	pickTimes      [purposeCount]time.Duration // guarded by registry.mutex
 	input
 }
 
@@ -130,7 +131,7 @@ func (c *connection) release() {
 	g := c.gateway
 	c.closeSubscriptions()
 	c.lastPongTime.Store(math.MaxInt64)
-	c.reader = protocol.LineReader{}
+	c.reader, c.deferredLines = protocol.LineReader{}, nil
 	c.memory.Release(&c.inputCharge)
 	g.sockets.removeConnection(c)
 	_ = c.stream.Close()
@@ -164,7 +165,7 @@ func (c *connection) HandleLine(line []byte) error {
 	case failure != nil && (!isCall || !hasID):
 		return failure
 	case request.Type == protocol.TypeAuthenticate:
-		return c.authenticate(request.Token)
+		return c.handleToken(request.Token)
 	case request.Type == protocol.TypePing:
 		c.mutex.Lock()
 		c.queueResponse(&protocol.Response{Type: protocol.TypeHeartbeat, ID: min(request.ID, protocol.MaxInteger)})
@@ -176,6 +177,10 @@ func (c *connection) HandleLine(line []byte) error {
 		return newInvalidRequest("type must be authenticate, subscribe, unsubscribe, advance, query, mutation, ping or probed, got %.40q", request.Type)
 	case !hasID:
 		return newInvalidRequest("id must be an integer from 1 to %d", protocol.MaxInteger)
+	case hasExpired(c.principal) && c.isUploading():
+		return c.deferLine(line)
+	case c.deferredLines != nil: // the line must not overtake them
+		return errTokenExpired
 	case request.Type == protocol.TypeUnsubscribe:
 		c.unsubscribe(request.ID)
 	case request.Type == protocol.TypeAdvance:

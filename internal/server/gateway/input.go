@@ -26,7 +26,9 @@ type input struct {
 	worker      *batch.Worker // the one that runs the job
 	flow        batch.Flow    // for the jobs after the first of a large input
 	reader      protocol.LineReader
-	inputCharge budget.Charge // for the buffers of reader
+	inputCharge budget.Charge // for the buffers of reader, and deferredLines
+	// deferredLines arrived after the token had expired during an upload. Each ends with a line feed.
+	deferredLines []byte
 	// isDiscarding follows a failure. Closing with unread input would reset the connection, which may
 	// destroy the error line.
 	isDiscarding bool
@@ -84,11 +86,13 @@ func (c *connection) readInput() (err error) {
 		if c.isDiscarding {
 			count, err = c.stream.Read(buffer[:])
 		} else {
+			previousBytes := c.reader.GetBufferedBytes()
 			count, err = c.reader.ReadOnce(c.stream, buffer[:], c)
+			c.updateUploadDeadline(previousBytes)
 		}
 		readBytes += count
-		if failure := reserveInput(&c.memory, &c.inputCharge, c.reader.GetBufferedBytes()); failure != nil {
-			c.reader, err = protocol.LineReader{}, failure
+		if failure := reserveInput(&c.memory, &c.inputCharge, c.reader.GetBufferedBytes()+len(c.deferredLines)); failure != nil {
+			c.reader, c.deferredLines, err = protocol.LineReader{}, nil, failure
 			c.memory.Release(&c.inputCharge)
 		}
 	}

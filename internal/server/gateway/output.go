@@ -242,7 +242,7 @@ func (c *connection) checkWriteTimeout(now time.Duration) {
 
 func (c *connection) writeBatch() {
 	if hasExpired(c.principal) {
-		c.queueFailure(errTokenExpired, ws.StatusPolicyViolation)
+		c.enforceExpiry()
 	}
 	buffer := c.takeLines()
 	c.hasRemainder = false
