@@ -2,8 +2,8 @@ package client
 
 import "time"
 
-// The client pings once minPingedBytes have arrived since its last such ping, and at most once per minTimedPingInterval.
-// Fewer bytes make no backlog.
+// The client pings once minPingedBytes have arrived since its last such ping, or backlogMonitor.delayBound reaches the
+// highest allowed delay, and at most once per minTimedPingInterval.
 const (
 	minPingedBytes       = 4 << 10
 	minTimedPingInterval = 400 * time.Millisecond
@@ -15,6 +15,8 @@ type backlogMonitor struct {
 	now, lastPingTime time.Duration
 	unpingedBytes     int
 	pings             []timedPing // the unanswered ones, the oldest first
+	// delayBound is the last ping's round trip, plus the most by which the delay of lines can have grown since.
+	delayBound time.Duration
 	// hasBacklog lasts until a ping is answered in time, since the lines before that answer may be old.
 	hasBacklog bool
 	hasPongID  bool
@@ -29,11 +31,12 @@ func (m *backlogMonitor) recordRead(waitTime time.Duration, byteCount int) {
 	m.now, m.unpingedBytes = m.now+waitTime, m.unpingedBytes+byteCount
 }
 
-func (m *backlogMonitor) isPingDue() bool {
+func (m *backlogMonitor) isPingDue(maxDelay time.Duration) bool {
 	if m.hasBacklog {
 		return len(m.pings) == 0
 	}
-	return m.unpingedBytes >= minPingedBytes && m.now-m.lastPingTime >= minTimedPingInterval
+	mayBeLate := m.delayBound >= maxDelay && len(m.pings) == 0
+	return (mayBeLate || m.unpingedBytes >= minPingedBytes) && m.now-m.lastPingTime >= minTimedPingInterval
 }
 
 // recordPing takes the ping's id, or a lower one that is above those of earlier pings.
@@ -53,6 +56,7 @@ func (m *backlogMonitor) getPingAge() time.Duration {
 func (m *backlogMonitor) recordHeartbeat(id uint64, maxDelay time.Duration) {
 	m.hasPongID = m.hasPongID || id != 0
 	for len(m.pings) > 0 && (m.pings[0].id <= id || !m.hasPongID) {
-		m.hasBacklog, m.pings = m.getPingAge() >= maxDelay, m.pings[1:]
+		m.delayBound = m.getPingAge()
+		m.hasBacklog, m.pings = m.delayBound >= maxDelay, m.pings[1:]
 	}
 }

@@ -56,6 +56,11 @@ func (w *watchdog) getMaxDelay() time.Duration { return w.heartbeatInterval + pi
 
 // recordLine reports whether response ends the state of markStale.
 func (w *watchdog) recordLine(response *protocol.Response) (hasRecovered bool) {
+	addedDelay := w.lineWaitTime
+	if response.Type == protocol.TypeHeartbeat && response.ID == 0 {
+		addedDelay = max(addedDelay-w.heartbeatInterval, 0) // the server was silent for that long
+	}
+	w.backlog.delayBound += addedDelay
 	if response.Type == protocol.TypeHeartbeat {
 		w.backlog.recordHeartbeat(response.ID, w.getMaxDelay())
 	}
@@ -99,7 +104,7 @@ func (w *watchdog) Read(buffer []byte) (count int, err error) {
 		w.lastKeepalive = w.lineWaitTime
 		w.sendPing()
 	}
-	if w.backlog.isPingDue() {
+	if w.backlog.isPingDue(w.getMaxDelay()) {
 		w.backlog.recordPing(w.path.newPing().ID)
 		w.sendPing()
 	}

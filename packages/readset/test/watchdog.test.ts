@@ -97,3 +97,29 @@ test("a backlog is reported only if a ping is not answered in time", (t) => {
   receiveMessages(1700, false);
   assert.equal(monitor.isDelayed, true);
 });
+
+for (const [name, isHeartbeat, gapMs, messageCount, isDelayed] of [
+  ["punctual heartbeats", true, 800, 100, false],
+  ["heartbeats whose delay grows", true, 900, 13, true],
+  ["small updates", false, 300, 9, true],
+] as const) {
+  test(`a socket with only ${name} ${isDelayed ? "detects a backlog" : "sends no ping"}`, (t) => {
+    let [nowMs, pingCount] = [0, 0];
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    t.mock.method(performance, "now", () => nowMs);
+    const monitor = new DelayMonitor(
+      800,
+      new Path(),
+      () => pingCount++,
+      () => undefined,
+    );
+    while (nowMs < gapMs * messageCount) {
+      nowMs += STEP_MS;
+      t.mock.timers.tick(STEP_MS);
+      if (nowMs % gapMs !== 0) continue;
+      if (isHeartbeat) monitor.recordHeartbeat();
+      monitor.recordMessage(20);
+    }
+    assert.deepEqual([monitor.isDelayed, pingCount > 0], [isDelayed, isDelayed]);
+  });
+}

@@ -201,7 +201,10 @@ export class Connection {
     const line = JSON.parse(text) as AddressedLine | ConnectionLine;
     if (line.type === "heartbeat") {
       // The answer to a ping may precede a large result, and so says nothing about how long messages take.
-      if (line.id === undefined) return this.#watchdog.recordHeartbeat();
+      if (line.id === undefined) {
+        attempt.delayMonitor?.recordHeartbeat();
+        return this.#watchdog.recordHeartbeat();
+      }
       this.#path.recordPong(line.id);
       attempt.delayMonitor?.recordPong(line.id);
       return;

@@ -4,7 +4,7 @@ import { PING_DELAY_MS, PROBE_DELAY_MS, RECHECK_DELAY_MS } from "./watchdog.js";
 
 /** The server's own pings wait behind a long download, and it drops a client from which it reads nothing for 40 s. */
 const KEEPALIVE_INTERVAL_MS = 10_000;
-/** The client pings once this much text has arrived since its last ping. Less makes no backlog. */
+/** The client pings once this much text has arrived since its last ping. */
 const MIN_PINGED_LENGTH = 4096;
 const MIN_PING_INTERVAL_MS = 400;
 
@@ -28,9 +28,12 @@ export class DelayMonitor {
   #unpingedLength = 0;
   #lastPing = { id: 0, sentAt: 0 };
   #hasTimelyPong = false;
+  /** The last ping's round trip, plus the most by which the delay of messages can have grown since. */
+  #delayBoundMs = 0;
+  #lastMessageAt = performance.now();
 
   constructor(
-    heartbeatIntervalMs: number,
+    private readonly heartbeatIntervalMs: number,
     private readonly path: Path,
     private readonly send: (line: ClientLine) => void,
     private readonly onChange: () => void,
@@ -47,7 +50,16 @@ export class DelayMonitor {
     if (this.isDelayed && performance.now() - this.#lastPing.sentAt >= KEEPALIVE_INTERVAL_MS) this.#sendPing();
   }
 
+  /** The server was silent for an interval before it sent the heartbeat, so that part of the gap is no added delay. */
+  recordHeartbeat(): void {
+    this.#lastMessageAt = Math.min(this.#lastMessageAt + this.heartbeatIntervalMs, performance.now());
+  }
+
   recordPong(id: number): void {
+    if (id === this.#lastPing.id) {
+      this.#lastMessageAt = performance.now();
+      this.#delayBoundMs = this.#lastMessageAt - this.#lastPing.sentAt;
+    }
     clearTimeout(this.#pingTimers.get(id)?.handle);
     this.#pingTimers.delete(id);
     if (!this.isDelayed || id !== this.#lastPing.id) return;
@@ -59,9 +71,13 @@ export class DelayMonitor {
   recordMessage(length: number): void {
     if (this.isDelayed && !this.#hasTimelyPong) return;
     this.#unpingedLength += length;
+    const now = performance.now();
+    this.#delayBoundMs += now - this.#lastMessageAt;
+    this.#lastMessageAt = now;
+    const mayBeLate = this.#delayBoundMs >= this.#maxDelayMs && this.#pingTimers.size === 0;
     if (
-      this.#unpingedLength >= MIN_PINGED_LENGTH &&
-      performance.now() - this.#lastPing.sentAt >= MIN_PING_INTERVAL_MS
+      (mayBeLate || this.#unpingedLength >= MIN_PINGED_LENGTH) &&
+      now - this.#lastPing.sentAt >= MIN_PING_INTERVAL_MS
     ) {
       this.#sendPing();
       this.#pingTimers.set(this.#lastPing.id, this.#startTimeout());
