@@ -89,6 +89,30 @@ test("loadMore does not postpone the stale mark of pages that a mutation in flig
   assert.deepEqual([list.getState().results, list.getState().isStale], [["b"], true]);
 });
 
+test("loadMore does not postpone the server's stale mark", async (t) => {
+  const { connection, list, subscriptionId } = await openList(t);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  list.loadMore(1);
+  t.mock.timers.reset(); // discards the timer of the frozen pages
+  const { id } = await connection.receive();
+  await connection.send({ type: "stale", id: subscriptionId });
+  assert.deepEqual([list.getState().results, list.getState().isStale], [["a", "b"], true]);
+  const value = [{ value: makePage("a", "b") }, { value: makePage("c") }];
+  await connection.send({ type: "result", id, timestamp: 2, value });
+  assert.deepEqual([list.getState().results, list.getState().isStale], [["a", "b", "c"], false]);
+  assert.deepEqual(connection.unreadLines.at(-1), { type: "unsubscribe", id: subscriptionId });
+});
+
+test("pages that loadMore has frozen are stale soon after their query changes", async (t) => {
+  const { connection, list, subscriptionId } = await openList(t);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  list.loadMore(1);
+  t.mock.timers.reset(); // discards the timer of the frozen pages
+  await connection.send({ type: "result", id: subscriptionId, timestamp: 2, value: makePage("a", "c") });
+  await waitUntil(() => list.getState().isStale);
+  assert.deepEqual(list.getState().results, ["a", "b"]);
+});
+
 test("a subscription that opens while a mutation is in flight is never current without its update", async (t) => {
   const { client, connection, removeRow } = await openList(t);
   void removeRow("a");

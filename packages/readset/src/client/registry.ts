@@ -8,6 +8,8 @@ import { View, ViewObserver } from "./view.js";
 
 /** A subscription that is pinned for longer is stale. The server allows one that cannot advance the same time. */
 const MAX_PINNED_MS = 1500;
+/** A frozen subscription is stale this long after its source has changed, since the server may have used the time above. */
+const MAX_SUPERSEDED_MS = 400;
 
 /** The open subscriptions of a client, and the optimistic layers over them. */
 export class SubscriptionRegistry {
@@ -45,7 +47,10 @@ export class SubscriptionRegistry {
     });
   }
 
-  /** Returns a subscription that stays at the snapshot of `source`, but follows optimistic updates and becomes stale. */
+  /**
+   * Returns a subscription that stays at the snapshot of `source`, but follows optimistic updates and becomes stale.
+   * It keeps the stream of `source` open, since only the server knows for how long that has been unable to advance.
+   */
   freezeSubscription<Value>(source: ViewObserver<Value>, listener: () => void): ViewObserver<Value> {
     const { stream, snapshot, heldBackSince = performance.now() } = source.view;
     const view = new View(stream.createFrozenCopy(snapshot!));
@@ -55,12 +60,21 @@ export class SubscriptionRegistry {
     }
     this.#addView(view, source.getState().isStale);
     const staleDelayMs = Math.max(0, heldBackSince + MAX_PINNED_MS - performance.now());
-    const staleTimer = setTimeout(() => {
+    const markStale = () => {
       view.stream.markStale();
       this.#refreshViews([view]);
-    }, staleDelayMs);
+    };
+    const staleTimer = setTimeout(markStale, staleDelayMs);
+    let supersededTimer: ReturnType<typeof setTimeout> | undefined;
+    const sourceObserver = source.createSibling(({ isStale }) => {
+      if (isStale) markStale();
+      if (source.view.snapshot?.values !== snapshot?.values)
+        supersededTimer ??= setTimeout(markStale, MAX_SUPERSEDED_MS);
+    });
     return new ViewObserver(view, 0, source.select, listener, () => {
       clearTimeout(staleTimer);
+      clearTimeout(supersededTimer);
+      sourceObserver.close();
       this.#removeView(view);
     });
   }

@@ -149,6 +149,11 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
     return this.#state;
   }
 
+  /** Returns another observer of the same view, which stays open if this one closes. */
+  createSibling(listener: (state: QueryState<Value>) => void): ViewObserver<Value> {
+    return new ViewObserver(this.view, this.requiredGeneration, this.select, listener, this.closeView);
+  }
+
   refresh(): void {
     this.deliverState(LOADING_STATE);
   }
