@@ -41,6 +41,7 @@ type connection struct {
 	drainCause    error         // nil unless draining
 	successor     *dialedSocket // the next connection, set by tryMove
 	closeCause    error
+	token         string // the last that was sent
 	refreshTimer  *time.Timer
 	refreshDelay  time.Duration // for the last token that the server has answered
 	failbackTimer *time.Timer

@@ -1,6 +1,10 @@
 package client
 
-import "github.com/golang-jwt/jwt/v5"
+import (
+	"fmt"
+
+	"github.com/golang-jwt/jwt/v5"
+)
 
 // identity is what the server scopes request ids to. The zero value is an anonymous caller.
 type identity struct {
@@ -21,9 +25,9 @@ func (c *Client) setIdentity(token string) {
 
 // parseIdentity does not verify the token: the server closes the connection if it is invalid.
 func parseIdentity(token string) identity {
-	var claims jwt.RegisteredClaims
-	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
+	claims := jwt.MapClaims{} // like the server, it accepts any type in other claims
+	if _, _, err := jwt.NewParser(jwt.WithJSONNumber()).ParseUnverified(token, claims); err != nil {
 		return identity{opaqueToken: token}
 	}
-	return identity{issuer: claims.Issuer, subject: claims.Subject}
+	return identity{issuer: fmt.Sprintf("%#v", claims["iss"]), subject: fmt.Sprintf("%#v", claims["sub"])}
 }

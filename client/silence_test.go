@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -166,10 +167,39 @@ func TestResultsAreStaleWhileTheyWaitInABufferOfTheNetwork(t *testing.T) {
 	})
 }
 
+func TestResultsAreStaleOnceTheDelayOfAQuietSocketHasGrown(t *testing.T) {
+	const interval = 1200 * time.Millisecond
+	for lineType, gap := range map[string]time.Duration{protocol.TypeHeartbeat: interval + 90*time.Millisecond, protocol.TypeUnchanged: interval / 4} {
+		runWithMocks(t, testURLs, func(m *mockCluster) {
+			m.connect(Options{URLs: testURLs})
+			first := m.servers[testURLs[0]]
+			getLastKind := m.subscribeWithResult()
+			m.send(protocol.Response{Type: protocol.TypeHeartbeat, ID: 1}) // the server repeats the ids of pings
+			for range 20 {
+				m.advanceTime(interval - time.Millisecond) // send takes the rest
+				m.send(protocol.Response{Type: protocol.TypeHeartbeat})
+			}
+			require.Zero(m.t, first.pingCount)
+
+			first.delay = time.Minute
+			for index := range uint64(20) {
+				m.advanceTime(gap)
+				line := protocol.Response{Type: lineType}
+				if lineType == protocol.TypeUnchanged {
+					line.ID, line.Timestamp = 1, 6+index
+				}
+				m.send(line)
+			}
+			require.Equal(m.t, Stale, getLastKind(), lineType)
+			require.Empty(m.t, m.disconnects)
+		})
+	}
+}
+
 func TestTokenIsRefreshedWhileItsAnswerWaitsBehindADownload(t *testing.T) {
 	const lifetime = 10 * time.Second
 	runWithMocks(t, testURLs, func(m *mockCluster) {
-		m.connect(Options{URLs: testURLs, GetToken: getTestToken})
+		m.connect(Options{URLs: testURLs, GetToken: func(context.Context) (string, error) { return time.Now().String(), nil }})
 		first := m.servers[testURLs[0]]
 		m.send(protocol.Response{Type: protocol.TypeAuthenticated, ExpiresInMillis: lifetime.Milliseconds()})
 		for range 5 {
@@ -182,5 +212,22 @@ func TestTokenIsRefreshedWhileItsAnswerWaitsBehindADownload(t *testing.T) {
 		requestCount := len(first.requests)
 		m.advanceTime(2 * lifetime)
 		require.Len(m.t, first.requests, requestCount)
+	})
+}
+
+func TestCachedTokenIsReplacedBeforeItExpiresDuringADownload(t *testing.T) {
+	const lifetime = 24 * time.Second
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		expiryTime := time.Now().Add(lifetime)
+		m.connect(Options{URLs: testURLs, GetToken: func(context.Context) (string, error) {
+			if time.Until(expiryTime) > 5*time.Second {
+				return "cached", nil
+			}
+			return "new", nil
+		}})
+		m.send(protocol.Response{Type: protocol.TypeAuthenticated, ExpiresInMillis: time.Until(expiryTime).Milliseconds()})
+		m.advanceTime(time.Until(expiryTime) - 3*time.Second)
+		requests := m.servers[testURLs[0]].requests
+		require.Equal(m.t, "new", requests[len(requests)-1].Token)
 	})
 }

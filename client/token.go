@@ -67,7 +67,7 @@ func (c *connection) refreshToken() {
 	token, err := c.client.fetchToken()
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	if c.isRefreshing.Store(false); err != nil {
+	if c.isRefreshing.Store(false); err != nil || token == c.token { // GetToken may have a cache
 		c.scheduleTokenRefresh(time.Second)
 	} else if c.closeCause == nil {
 		c.client.setIdentity(token)
@@ -79,5 +79,6 @@ func (c *connection) refreshToken() {
 
 // authenticate makes later lines those of the token's caller. The caller holds Client.mutex.
 func (c *connection) authenticate(token string) {
+	c.token = token
 	c.send(&protocol.Request{Type: protocol.TypeAuthenticate, Token: token})
 }
