@@ -39,6 +39,7 @@ type keySet struct {
 
 	mutex     sync.Mutex
 	hasKeys   bool
+	lastFetch *keyFetch // has started
 	nextFetch *keyFetch // has not started
 }
 
@@ -83,7 +84,7 @@ func (s *keySet) refreshPeriodically(ctx context.Context, isCurrent bool) {
 func (s *keySet) refreshKeys(ctx context.Context) bool {
 	s.mutex.Lock()
 	fetch := s.nextFetch
-	s.nextFetch = &keyFetch{done: make(chan struct{})}
+	s.lastFetch, s.nextFetch = fetch, &keyFetch{done: make(chan struct{})}
 	select {
 	case <-s.requests: // this fetch answers it
 	default:
@@ -140,18 +141,27 @@ func (s *keySet) findKey(token *jwt.Token) (any, error) {
 		return key, err
 	}
 	s.mutex.Lock()
-	fetch := s.nextFetch
+	lastFetch, nextFetch := s.lastFetch, s.nextFetch
 	select {
 	case s.requests <- struct{}{}:
 	default:
 	}
 	s.mutex.Unlock()
+	timeout := time.After(providerTimeout)
 	select {
-	case <-fetch.done:
-		if fetch.err == nil {
+	case <-lastFetch.done:
+		if key, err := s.finder.Keyfunc(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
+			return key, err
+		}
+	case <-timeout:
+		return nil, errKeysUnavailable
+	}
+	select {
+	case <-nextFetch.done:
+		if nextFetch.err == nil {
 			return s.finder.Keyfunc(token)
 		}
-	case <-time.After(providerTimeout):
+	case <-timeout:
 	}
 	return nil, errKeysUnavailable
 }

@@ -41,6 +41,7 @@ type providerFixture struct {
 	authenticator *Authenticator
 	keys          atomic.Pointer[[]json.RawMessage] // nil while the provider is down
 	fetchCount    atomic.Int32
+	fetchDelay    atomic.Int64 // a time.Duration
 }
 
 func runProviderFixture(t *testing.T, firstKeys []string, test func(t *testing.T, f *providerFixture)) {
@@ -54,6 +55,7 @@ func runProviderFixture(t *testing.T, firstKeys []string, test func(t *testing.T
 		}
 		keys, err := newKeySet(ctx, func(context.Context) ([]json.RawMessage, error) {
 			f.fetchCount.Add(1)
+			time.Sleep(time.Duration(f.fetchDelay.Load()))
 			if published := f.keys.Load(); published != nil {
 				return *published, nil
 			}
@@ -101,6 +103,16 @@ func TestKeysOutlastAnOutage(t *testing.T) {
 		require.NoError(t, f.authenticator.CheckReady())
 		require.Empty(t, f.authenticate("a"))
 		require.Equal(t, errorcode.Unavailable, f.authenticate("b"), "the provider may have added it")
+	})
+}
+
+func TestTokenUsesTheKeyOfAFetchInProgress(t *testing.T) {
+	runProviderFixture(t, []string{formatKey("a")}, func(t *testing.T, f *providerFixture) {
+		f.publishKeys(formatKey("b"))
+		f.fetchDelay.Store(int64(3 * time.Second))
+		defer time.Sleep(time.Minute) // lets the requested fetch end
+		time.Sleep(keyRefreshInterval + time.Second)
+		require.Empty(t, f.authenticate("b"))
 	})
 }
 
