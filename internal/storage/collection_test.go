@@ -47,23 +47,29 @@ func TestVersionsFromBeforeASplitAreCollected(t *testing.T) {
 	})
 }
 
+// leaveLockInDoubt commits "new" to the keys b and z. The region of b learns the outcome only after resolve.
+func (c *testCluster) leaveLockInDoubt() (resolve func()) {
+	c.splitAt("m")
+	c.sleep(10 * time.Second)
+	for _, report := range c.getStatus().Regions {
+		c.moveRegion(report.Region.Id, 0, 1, 2)
+	}
+	c.moveRegion(c.findRegion("z").Region.Id, 3, 4, 5)
+	c.write("old", "b")
+	c.sleep(3 * time.Second) // until the removed replicas, which could answer, are gone
+	inDoubt := c.newTransaction("new", "b", "z")
+	resolve = c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+		return message.GetResolve().GetId().GetSnapshotTimestamp() == inDoubt.Snapshot.Timestamp || message.GetRecoveryAnswer() != nil
+	})
+	c.commit(inDoubt)
+	return resolve
+}
+
 func TestLockInDoubtKeepsNoOtherVersionsOrOutcomes(t *testing.T) {
 	const writeCount = 300
 	tuning := storage.Tuning{TransactionRetention: 2 * time.Second, VersionRetention: 3 * time.Second, CheckpointInterval: time.Second}
 	runCluster(t, 6, tuning, func(c *testCluster) {
-		c.splitAt("m")
-		c.sleep(10 * time.Second)
-		for _, report := range c.getStatus().Regions {
-			c.moveRegion(report.Region.Id, 0, 1, 2)
-		}
-		c.moveRegion(c.findRegion("z").Region.Id, 3, 4, 5)
-		c.write("old", "b")
-		c.sleep(3 * time.Second) // until the removed replicas, which could answer, are gone
-		inDoubt := c.newTransaction("new", "b", "z")
-		resolve := c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
-			return message.GetResolve().GetId().GetSnapshotTimestamp() == inDoubt.Snapshot.Timestamp || message.GetRecoveryAnswer() != nil
-		})
-		c.commit(inDoubt)
+		resolve := c.leaveLockInDoubt()
 		for index := range writeCount {
 			c.sleep(200 * time.Millisecond)
 			c.write(fmt.Sprint(index), "a")
@@ -74,6 +80,22 @@ func TestLockInDoubtKeepsNoOtherVersionsOrOutcomes(t *testing.T) {
 		require.Less(t, c.countOutcomes(0), writeCount/2, "outcomes")
 		resolve()
 		require.Equal(t, []string{"new", "new"}, []string{c.read("b"), c.read("z")})
+	})
+}
+
+// A split requires every prepare to stay in the first part; see region.State.ApplySplit.
+func TestKnownIssueLockInDoubtPreventsASplit(t *testing.T) {
+	const maxRegionBytes = 64 << 10
+	runCluster(t, 6, storage.Tuning{MaxRegionBytes: maxRegionBytes}, func(c *testCluster) {
+		resolve := c.leaveLockInDoubt()
+		for index := range 400 {
+			c.write(strings.Repeat("v", 1000), fmt.Sprintf("a%04d", index))
+		}
+		c.sleep(30 * time.Second)
+		require.Greater(t, c.findRegion("a0399").ByteCount, uint64(4*maxRegionBytes), "the region has split: remove this known issue from README.md")
+		resolve()
+		c.sleep(30 * time.Second)
+		require.LessOrEqual(t, c.findRegion("a0399").ByteCount, uint64(maxRegionBytes))
 	})
 }
 
