@@ -21,10 +21,13 @@ test("a failing getToken is retried, and the client never connects anonymously",
   const { getToken, forceRefreshes } = scriptTokens(new Error("offline"), ada, new Error("offline"), adaRefreshed);
   const { connection } = await connectToMock(t, { getToken });
   assert.deepEqual(await connection.receive(), { type: "authenticate", token: ada });
+  const startMs = performance.now();
   await connection.send({ type: "authenticated", expiresInMs: 20 });
   assert.deepEqual(await connection.receive(), { type: "authenticate", token: adaRefreshed });
   // The next refresh does not wait for the answer to this one.
   assert.deepEqual(forceRefreshes.slice(0, 4), [false, false, true, true]);
+  // The fourth call, and each after the fifth, follows a retry delay of 1 s.
+  assert.ok(forceRefreshes.length <= 4 + (performance.now() - startMs) / 1000, `${forceRefreshes.length} calls`);
 });
 
 test("a getToken that hangs times out, and its signal aborts", async (t) => {
