@@ -192,7 +192,6 @@ func (p *Pool) ReadTotals(ctx context.Context) (sum Totals, err error) {
 		sum.ChangedResults += totals.ChangedResults
 		sum.Retries += totals.Retries
 		sum.SocketLosses += totals.SocketLosses
-		sum.Failbacks += totals.Failbacks
 		sum.PendingMutations += totals.PendingMutations
 		sum.CPUTime += totals.CPUTime
 	}

@@ -69,7 +69,6 @@ func (u *user) HandleSocketLoss(isFailback bool) {
 	now := u.worker.getTime()
 	u.record.LossTimes = append(u.record.LossTimes, now)
 	if isFailback {
-		u.worker.failbackCount.Add(1)
 		u.record.FailbackTimes = append(u.record.FailbackTimes, now)
 	}
 }

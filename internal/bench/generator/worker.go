@@ -74,7 +74,6 @@ type Load struct {
 type Totals struct {
 	ReceivedBytes, ChangedResults, Retries int64
 	SocketLosses                           int64
-	Failbacks                              int64 // the SocketLosses by which clients returned to their first server
 	PendingMutations                       int64 // at present
 	CPUTime                                time.Duration
 }
@@ -105,7 +104,6 @@ type Worker struct {
 	load            atomic.Pointer[Load]
 	pendingCount    atomic.Int64
 	socketLossCount atomic.Int64
-	failbackCount   atomic.Int64
 	sharedSenders   []*user
 	stopTraffic     func() // returns once no more is scheduled
 	herdUsers       []*user
@@ -334,9 +332,8 @@ func (w *Worker) ReadTotals(_ None, totals *Totals) error {
 	}
 	*totals = Totals{
 		ReceivedBytes: w.counters.ReceivedBytes.Load(), ChangedResults: w.counters.ChangedResults.Load(),
-		Retries: w.counters.Retries.Load(), SocketLosses: w.socketLossCount.Load(), Failbacks: w.failbackCount.Load(),
-		PendingMutations: w.pendingCount.Load(),
-		CPUTime:          time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
+		Retries: w.counters.Retries.Load(), SocketLosses: w.socketLossCount.Load(), PendingMutations: w.pendingCount.Load(),
+		CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
 	}
 	return nil
 }

@@ -96,10 +96,7 @@ func (i *injection) evaluateSlowFault(findings *checker.Findings, name string, r
 		verdict.requireAtMost(name+"worst push delay after the first late period", result.LaterMaxPushDelay, checker.MaxPushDelay)
 	}
 	if i.fault.slowsClients {
-		// A client returns once to the server that it has left. Leaving was counted, for this fault or an earlier one.
-		failbackCount := i.whole.end.totals.Failbacks - i.whole.start.totals.Failbacks
-		i.addDetail("%d failbacks", failbackCount)
-		result.ReconnectsPerClientHour = divide(result.ReconnectCount-failbackCount, float64(i.setup.SocketCount)*i.getSlowFaultDuration().Hours())
+		result.ReconnectsPerClientHour = divide(result.ReconnectCount, float64(i.setup.SocketCount)*i.getSlowFaultDuration().Hours())
 		if i.addDetail("%.2f reconnects per client and hour", result.ReconnectsPerClientHour); result.ReconnectsPerClientHour > maxReconnectsPerClientHour {
 			i.missedBounds = append(i.missedBounds, i.detail+"; the bound is 0.5")
 		}
