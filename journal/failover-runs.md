@@ -1,0 +1,66 @@
+# Runs of `chaos` and `hot` around the fixes to failover
+
+The fixes are bug-descriptors-run-out.md and bug-second-failover-fills-one-server.md. Unless stated, the machine had 32 cores of an AMD EPYC, a limit
+of 20,000 open files and no other work, but its host had other tenants. Times are in seconds. The bounds are 2 for a push, 3 for an outage and 5 for resume p99.
+
+## Scale 0.1
+
+`chaos --preload 1 --scale 0.1 --sample 0.125 --faults kill-zone,isolate-zone,pause-server,isolate-server,empty-disk` has 34,000 sockets on 4 servers.
+Before the fixes, each of these failed three of three runs:
+
+| Commit | Result |
+|---|---|
+| `8c8bdf6` | `isolate-zone`: push 4.83, 4.46, 8.0; outage 5.2, 4.9, 8.0; resume 5.2 to 5.5. `pause-server`: push 1.98, 2.18, 1.56 |
+| `9c81c87` | `isolate-zone`: push 4.6, 1.16, 4.3. `isolate-server`: outages of 4.0 and 4.8 |
+| `5b1512e`, zone faults on a noisy host | 7.8 to 24 |
+| `0a9048b`, an experiment on that host | No better |
+
+These runs omit `empty-disk`, and sampled each server's connections. A cell has the worst push, the outage and resume p99:
+
+| | `kill-zone` | `isolate-zone` | `pause-server` | `isolate-server` | Violations |
+|---|---|---|---|---|---|
+| Before, 12 servers, noisy host | 0.43, 0.86, 2.62 | **3.45, 4.26, 7.31** | 1.41, 1.74, 2.67 | 1.12, 1.42, 2.38 | 4,224 |
+| Before, 6 servers | 0.18, 0.59, 2.34 | 1.59, 2.15, 4.95 | **3.15, 3.17**, 3.77 | 1.36, 1.52, 3.39 | 1,171 |
+| Before, 4 servers, scale 0.03, 6,000 files, 8 busy cores | 0.49, 0.69, 2.07 | **4.20, 4.67**, 4.88 | **3.45, 3.69**, 3.69 | 1.92, 2.31, 2.82 | 3,244 |
+| After, 4 servers | 1.35, 0.73, 4.62 | 1.19, 1.71, **6.55** | 1.25, 1.46, 4.10 | 1.43, 1.46, 3.24 | 0 |
+| After, 4 servers | 1.25, 0.76, 4.39 | 1.27, 1.70, **5.37** | 1.62, 1.64, 4.33 | 1.11, 1.29, 2.46 | 0 |
+
+**The command still fails**, on the resume of `isolate-zone`. About 100,000 subscriptions move, mostly to two servers that have just restarted with empty caches.
+These runs average 23 busy cores, so the likely limit is CPU, but no profile was taken. One server still reaches its 18,976 sockets, and refuses the rest.
+
+The limit of open files did not bind with 6 or 12 servers. The failure with 12 was not traced, and neither was repeated after the fixes.
+
+## A busy server looks like a slow path
+
+`chaos --scale 0.04 --subscription-servers 3 --faults pause-server` ran alternately on 8 cores of a busy machine, with a log of each slow probe:
+
+| Delay before a probe dials a second server | Worst push | Clients that left over 0.9 s after their ping |
+|---|---|---|
+| 250 ms, since `108fdbb` | 1.60, **2.09**, 1.30 | 17, 1,182, 0 |
+| 500 ms | 1.47, 1.18, 1.44 | 0, 0, 0 |
+
+The slowest client had a hello 0.39 s after its ping, and left 1.1 s later. Its estimate of the round trip was 67 ms, and each millisecond above 50 adds 50 to the wait.
+That is probably also the 3.15 s above. The earlier dials may add to the load; three pairs do not settle it, and 500 ms cannot pass a silent zone in time.
+
+This is open: `TestKnownIssueBusyNextServerDelaysAFailover`. No fix was built. A client needs the same measurement to stay on a path that has just become slow (slow-paths.md).
+
+## Scale 0.02, after the fixes
+
+`chaos --preload 1 --faults F`, three runs side by side on 10 cores each. All nine met every bound, with no violation.
+
+| Faults | Worst push | Worst outage | Worst resume p99 | Results checked |
+|---|---|---|---|---|
+| `minority` | 1.13, 1.29, 1.19 | 1.11, 1.30, 1.27 | 2.28, 2.56, 2.04 | 9.5 million |
+| `kill-zone,isolate-zone` | 1.05, 1.34, 1.03 | 1.56, 1.49, 1.58 | 2.13, 2.15, 2.20 | 1.8 million |
+| `slow-node`, whose pushes may take 5 s once, and whose outage has no bound | 3.37, 2.71, 2.32 | 3.15, 6.20, 4.96 | 2.84, 2.94, 3.04 | 13.9 million |
+
+During `slow-node` the cores waited for the host a tenth of the time.
+
+## `hot --preload 1` at `64d0a9c`
+
+One run in each language met every bound, with no violation. With 3 servers the bound for personalized results is 8 s. Cells are the last delivery:
+
+| | Shared: single, repeated, deploy | Personalized: single, repeated, deploy | Resume p99 of `reconnect`: shared, personalized |
+|---|---|---|---|
+| Go | 0.13, 0.63 | 1.24, 1.00 | 0.59, 2.85 |
+| TypeScript | 0.15, 0.56, 0.60 | 2.63, 3.08, 2.93 | 0.65, 6.75 |
