@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -117,6 +118,44 @@ func TestKnownIssueHerdBeyondTheProcessorsMissesThePushDeadline(t *testing.T) {
 		violation = fmt.Errorf("%d of %d results were pushed within %v", resultCount, queryCount, pushDeadline)
 	}
 	knownissue.ExpectFailure(t, violation)
+}
+
+// One query reads only one of the two rows, so no write marks the same queries as the one before.
+func TestWritesToSeveralHotRowsShareAPass(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const herdSize, writeCount, pointerBytes = 2000, 1000, 8
+		f.program["slow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			call.Arguments = []byte(`"hot"`)
+			outcome, err := listValues(call)
+			if len(outcome.Value) > 0 {
+				time.Sleep(time.Millisecond)
+			}
+			return outcome, err
+		}}
+		f.subscribe(newRequest("get", "hot0"))
+		var herd []*recorder
+		for index := range herdSize {
+			herd = append(herd, f.subscribe(newRequest("slow", strconv.Itoa(index))))
+		}
+		f.write("hot0", "first")
+		sleepFor(400 * time.Millisecond) // the herd is now throttled
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for index := range writeCount {
+			f.write("hot"+strconv.Itoa(index%2), strconv.Itoa(index))
+		}
+		herd[0].Close() // its id passes to the next query while it awaits the pass
+		herd[0] = f.subscribe(newRequest("slow", "new"))
+		sleepFor(maxThrottleDelay)
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(herdSize*writeCount*pointerBytes))
+		f.write("hot0", "last")
+		sleepFor(10 * time.Second)
+		for _, r := range herd {
+			events := r.getEvents()
+			require.Equal(t, "last,999", events[len(events)-1])
+		}
+	})
 }
 
 // newWork is a job that the pool treats as it treats a mutation.

@@ -14,7 +14,7 @@ import (
 const (
 	// minHerdSize is the number of queries from which a pass, and not the feed's task, schedules those of one write.
 	minHerdSize = 256
-	// scheduleChunkSize is the number of queries that a pass looks up at a time.
+	// scheduleChunkSize is the number of queries that a pass schedules at a time.
 	scheduleChunkSize = 512
 	// maxPassTime is what a pass may take after its throttling, before its results are stale.
 	maxPassTime = staleDelay - maxThrottleDelay
@@ -30,14 +30,8 @@ type herd struct {
 	newest, previous atomic.Pointer[kv.Stamp]
 
 	// Scheduler.mutex guards these.
-	passTime time.Duration // when the last began
-	deferred []herdChange  // for the next
-}
-
-// herdChange is a change and the queries that it has marked.
-type herdChange struct {
-	change
-	ids []uint32
+	passTime time.Duration  // when the last began
+	deferred []labeledQuery // for the next
 }
 
 // chooseHerd returns the herd that the queries formed before, if any. Repeated writes then share one
@@ -64,13 +58,15 @@ func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 	h.previous.Store(cmp.Or(h.newest.Load(), stamp))
 	h.newest.Store(stamp)
 	marked.key = bytes.Clone(marked.key)
-	// Of many writes to one row, only the first, for the metrics, and the newest are kept.
-	if last := len(h.deferred) - 1; last > 0 && slices.Equal(h.deferred[last].ids, ids) {
-		marked.firstTimestamp = cmp.Or(h.deferred[last].firstTimestamp, h.deferred[last].stamp.Timestamp)
-		h.deferred[last].change = marked
-		return
+	isPassScheduled := len(h.deferred) > 0
+	for _, id := range ids {
+		cell := s.cells.getCell(id)
+		if cell.lastDeferred = &marked; cell.firstDeferred == nil {
+			cell.firstDeferred = &marked
+			h.deferred = append(h.deferred, labeledQuery{query: s.queries[id]})
+		}
 	}
-	if h.deferred = append(h.deferred, herdChange{marked, slices.Clone(ids)}); len(h.deferred) > 1 {
+	if isPassScheduled || len(h.deferred) == 0 {
 		return
 	}
 	if delay := min(s.pool.GetDebt(&h.flow)-throttleAllowance, h.passTime+maxThrottleDelay-s.host.Now()); delay > 0 {
@@ -86,21 +82,35 @@ func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
 
 // startPass requires s.mutex. A pass is no job of the pool: monitorStaleness does not see a query until it is scheduled.
 func (s *Scheduler) startPass(h *herd) {
-	changes := h.deferred
+	queries := h.deferred
 	h.passTime, h.deferred = s.host.Now(), nil
 	s.host.Go(func() {
-		for _, marked := range changes {
-			for _, next := range s.listByLabel(marked.ids) {
-				// The id may have passed to another query meanwhile.
-				if q := next.query; q.cell.changedAt.Load() >= marked.stamp.Timestamp {
-					q.mutex.Lock()
-					q.herd = h
-					s.scheduleChange(q, marked.change, cause{&h.flow, herdPass, true})
-					q.mutex.Unlock()
-				}
+		sortByLabel(queries)
+		for chunk := range slices.Chunk(queries, scheduleChunkSize) {
+			s.mutex.Lock()
+			for _, next := range chunk {
+				s.scheduleDeferredChanges(next.query, h)
 			}
+			s.mutex.Unlock()
 		}
 	})
+}
+
+// scheduleDeferredChanges requires s.mutex.
+func (s *Scheduler) scheduleDeferredChanges(q *query, h *herd) {
+	if q.isRemoved.Load() {
+		return // its cell may have passed to another query
+	}
+	first, last := *q.cell.firstDeferred, *q.cell.lastDeferred
+	q.cell.firstDeferred, q.cell.lastDeferred = nil, nil
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.herd = h
+	reason := cause{&h.flow, herdPass, true}
+	if s.scheduleChange(q, first, reason); last.stamp != first.stamp {
+		last.firstTimestamp = first.stamp.Timestamp + 1
+		s.scheduleChange(q, last, reason)
+	}
 }
 
 type labeledQuery struct {
@@ -108,21 +118,10 @@ type labeledQuery struct {
 	label kv.Timestamp
 }
 
-// listByLabel returns the queries that still exist, the one that has waited longest for a run first.
-func (s *Scheduler) listByLabel(ids []uint32) []labeledQuery {
-	queries := make([]labeledQuery, 0, len(ids))
-	for chunk := range slices.Chunk(ids, scheduleChunkSize) {
-		s.mutex.Lock()
-		for _, id := range chunk {
-			if q := s.queries[id]; q != nil {
-				queries = append(queries, labeledQuery{query: q})
-			}
-		}
-		s.mutex.Unlock()
-	}
+// sortByLabel puts first the query that has waited longest for a run.
+func sortByLabel(queries []labeledQuery) {
 	for index := range queries {
 		queries[index].label = queries[index].query.getLabel()
 	}
 	slices.SortStableFunc(queries, func(a, b labeledQuery) int { return cmp.Compare(a.label, b.label) })
-	return queries
 }

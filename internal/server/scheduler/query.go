@@ -93,6 +93,9 @@ type queryCell struct {
 	changedAt atomic.Uint64
 	// isPending is false only if the query is idle and owes its members no label.
 	isPending atomic.Bool
+	// The oldest and the newest change that await the pass of a herd, or nil. A query is in one pass at a time, however many
+	// writes and herds mark it. Scheduler.mutex guards both.
+	firstDeferred, lastDeferred *change
 }
 
 type queryCells []*[cellPageSize]queryCell
@@ -233,6 +236,7 @@ func (s *Scheduler) removeQuery(q *query) {
 	if q.state == backingOff {
 		q.retryTimer.Stop()
 	}
+	q.cell.firstDeferred, q.cell.lastDeferred = nil, nil
 	s.index.Remove(q.id)
 	s.queries[q.id] = nil
 	s.freeIDs = append(s.freeIDs, q.id)
