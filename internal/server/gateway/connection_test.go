@@ -317,10 +317,17 @@ func TestSlowReaderSkipsToTheNewestValue(t *testing.T) {
 		slow := s.dial()
 		slow.send(formatSubscribe(1, "keys:get", "a"))
 		slow.expect(protocol.TypeResult)
+		startTime := time.Now()
 		fillSocket(t, s, iterationCount)
-		resultCount := 1
-		for string(slow.expect(protocol.TypeResult).Value) != formatLargeValue(iterationCount-1) {
-			resultCount++
+		resultCount := 0
+		for value := ""; value != formatLargeValue(iterationCount-1); {
+			response, err := slow.receive()
+			if require.NoError(t, err); response.Type == protocol.TypeStale {
+				require.Greater(t, time.Since(startTime), time.Second, "a stale notice before any update could be late")
+				continue
+			}
+			require.Equal(t, protocol.TypeResult, response.Type)
+			value, resultCount = string(response.Value), resultCount+1
 		}
 		require.Less(t, resultCount, iterationCount/2)
 	})
