@@ -64,3 +64,21 @@ One run in each language met every bound, with no violation. With 3 servers the 
 |---|---|---|---|
 | Go | 0.13, 0.63 | 1.24, 1.00 | 0.59, 2.85 |
 | TypeScript | 0.15, 0.56, 0.60 | 2.63, 3.08, 2.93 | 0.65, 6.75 |
+
+## `hot --preload 1` at `d308ac9`
+
+Three runs in each language, alternately, with no violation. **The first Go run failed:** beside repeated writes to a shared result, the bystanders' p99 was
+301 ms, and the bound is 250 ms. It was the first run on its machine and had the highest steady p99, 18 ms against 10 to 15, but the cause was not traced.
+The other five met every bound. The first two columns of figures are the last delivery:
+
+| | Shared: single, repeated, deploy | Personalized: single, repeated, deploy | Resume p99 of `reconnect`: shared, personalized | The same of `cold`, without a bound | Worst bystander p99 while no server fails | Wait for the host |
+|---|---|---|---|---|---|---|
+| Go 1 | 0.36, 0.82 | 1.20, 1.00 | 0.80, 2.61 | 4.19, 5.51 | **0.301** | 17 |
+| Go 2 | 0.16, 0.58 | 0.78, 0.87 | 0.61, 2.34 | 2.18, 5.08 | 0.115 | 2 |
+| Go 3 | 0.17, 0.59 | 0.82, 0.96 | 0.57, 2.44 | 2.36, 5.41 | 0.106 | 6 |
+| TypeScript 1 | 0.16, 0.59, 0.61 | 3.10, 3.16, 2.68 | 0.72, 7.24 | 3.03, 14.29 | 0.119 | 79 |
+| TypeScript 2 | 0.15, 0.56, 0.60 | 2.39, 2.58, 2.38 | 0.67, 6.09 | 2.42, 12.26 | 0.101 | 1 |
+| TypeScript 3 | 0.16, 0.66, 0.65 | 2.62, 2.87, 2.57 | 0.78, 6.23 | 2.64, 12.65 | 0.111 | 19 |
+
+A delivery counts as infinite if its subscription lost its socket and was closed before it resumed. Go had 4, 1 and 0 of those, and TypeScript 134, 114 and 163.
+All but one, in Go 1, were in periods that allow late updates. In TypeScript 3, the last delivery of personalized `cold` was infinite.

@@ -180,6 +180,26 @@ the median CPU times was 0.99. The runs of one commit differ more than the commi
 | `9c81c87` | 12.3 / 60.7, 8.5 / 15.7, 9.1 / 28.8 |
 | `c6e6cdd` | 10.0 / 49.2, 8.8 / 37.4, 8.8 / 22.4 |
 
+## The cost of the correctness fixes, at `d308ac9`
+
+`dispatch --preload 1 --scale 0.1` on 32 idle AMD EPYC cores, alternately with `9c81c87`, in the order below. No run had a violation, a refusal or a late update.
+The last two columns cover the whole run, with its setup and generator.
+
+| Commit | Claim p50 / p99 | Delivery p99 | Checkpoint answer p50 / p99 | Cores: storage, servers, generator | Peak MiB: storage, servers | CPU time, s | Wait for the host, s |
+|---|---|---|---|---|---|---|---|
+| `9c81c87` | 28.8 / 122.9 | 144 | 16.8 / 78 | 7.70, 6.78, 4.55 | 6,719, 6,005 | 1,117 | 277 |
+| `d308ac9` | 12.4 / 65.5 | 92 | 6.7 / 44 | 9.48, 7.60, 4.59 | 6,700, 5,852 | 1,145 | 15 |
+| `9c81c87` | 9.3 / 25.7 | 65 | 4.9 / 24 | 9.57, 7.14, 3.94 | 6,560, 5,951 | 1,081 | 4 |
+| `d308ac9` | 12.6 / 46.6 | 63 | 6.9 / 36 | 9.31, 7.72, 4.63 | 6,675, 5,962 | 1,139 | 14 |
+| `9c81c87` | 8.9 / 28.8 | 48 | 4.6 / 22 | 9.14, 6.92, 3.81 | 6,878, 6,032 | 1,071 | 6 |
+| `d308ac9` | 11.3 / 28.7 | 69 | 6.3 / 35 | 9.13, 7.54, 4.51 | 6,914, 5,862 | 1,118 | 6 |
+
+The host was oversubscribed during the first run. Against the other two of `9c81c87`, **the claim p50 is about 3 ms, or a third, higher**, and two of three runs
+miss the required 12 / 30 ms. Those two also waited longer for the host; the last pair waited equally, and differs by 2.4 ms. The servers use about 0.6 more cores,
+and the generator 0.7. The ratio of the median CPU times is 1.05, and memory is unchanged.
+
+The likely causes are the second sync of each log write, and clients that ping up to once a second. Neither was measured by itself.
+
 ## Not measured again
 
 These figures left the manual, because their code has changed since `b6ec3a1`. The pages at `a97cea8` have their full tables.
