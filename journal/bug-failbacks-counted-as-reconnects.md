@@ -8,3 +8,6 @@
 that the fault itself had caused. It is reverted.
 
 **Open.** `mobile-clients` must run alone, or before any fault that moves clients.
+
+**The collapse on shared cores** (slow-paths.md) has another cause. Six busy loops on the run's 4 cores for 20 s gave 115 reconnects per client and hour, and 114 with the shorter heartbeat interval. The process that
+delays the packets and the generator share those cores. After 6 s of such loops, mutations took up to 25 s, and were back under 4 s after 25 s, with the links still impaired. Without the loops, 60 s had 0.04.
