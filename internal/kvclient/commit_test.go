@@ -74,6 +74,7 @@ func (n *scriptedNode) processMessage(message *wire.Message) (*wire.Message, tim
 
 // listResolves returns the commit timestamp that each region was told.
 func (n *scriptedNode) listResolves() map[uint64]kv.Timestamp {
+	synctest.Wait() // another task may still be flushing the outbox
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	resolves := map[uint64]kv.Timestamp{}
