@@ -2,7 +2,6 @@
 
 Each file says who found the bug, its cause, its fix and its test. The other files of this directory record design decisions.
 The [README](../README.md#known-issues) lists what is open.
-
 - [A resumed import skipped rows that an operator had undone](bug-abandoned-import-skips-rows.md)
 - [`advance` to a future timestamp was never answered](bug-advance-future-timestamp.md)
 - [`localeCompare` sorted by Unicode 6.2](bug-apostrophe-collation.md)
@@ -10,12 +9,16 @@ The [README](../README.md#known-issues) lists what is open.
 - [One user's `authenticate` lines stalled other users](bug-authenticate-burst-stalls-others.md)
 - [A backfill followed the rows that writers appended](bug-backfill-never-ends.md)
 - [A cluster with many regions could not be backed up](bug-backup-fails-with-many-regions.md)
+- [`BigInt.asUintN` returned negative values](bug-bigint-as-uint.md)
+- [A comparison of a negative bigint and a negative float is reversed](bug-bigint-comparison.md)
 - [A storage operation that never returned blocked every mutation](bug-blocked-storage-hang.md)
+- [On Node.js 22 and later, a result could lose a U+FEFF, and later deltas corrupted it](bug-byte-order-mark-dropped.md)
 - [Cancellations postponed the takeover of a dead server's jobs](bug-cancels-postpone-job-takeover.md)
 - [A starting server needs the region of the catalog](bug-catalog-region-blocks-new-servers.md)
 - [A cleared storage dropped the queue of a running client](bug-cleared-storage-drops-live-queue.md)
 - [A short step of the clocks expired every request](bug-clock-step-expires-all-requests.md)
 - [No server took over a backfill after clocks were set back](bug-clock-step-stalls-deploy-takeover.md)
+- [A cold query never finished if storage was over 400 ms away](bug-cold-query-on-long-round-trip.md)
 - [Frequent changes of leader stopped the collection of versions](bug-collection-restarts-with-leader.md)
 - [A commit during a run was late without a stale notice](bug-commit-during-run-late-without-stale.md)
 - [A committed mutation was reported as rejected](bug-committed-mutation-reported-rejected.md)
@@ -29,6 +32,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A copy waited for a decommissioned node](bug-copy-waits-for-decommissioned-node.md)
 - [Mutations were refused after a wrong clock was corrected](bug-corrected-clock-refused.md)
 - [The exit for a corrupt file did not name it](bug-corrupt-log-not-named.md)
+- [A test of power losses deadlocked](bug-crash-clone-deadlock.md)
 - [A cron job lost runs when daylight saving began](bug-cron-skips-dst-day.md)
 - [A single replica opened a truncated write-ahead log](bug-damaged-dev-sweep.md)
 - [Each kind of damage to each file of a node](bug-damaged-file-sweep.md)
@@ -37,6 +41,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A Go upgrade whose server died in its last step kept failing writes](bug-dead-go-upgrade-stays-enforced.md)
 - [`node decommission` counted a dead node as remaining](bug-decommission-counts-dead-node.md)
 - [`node decommission` approved a node that had rejoined as a new store](bug-decommission-reports-replaced-store.md)
+- [An aborted lock in the job queue put the only server on standby](bug-deferred-lock-causes-standby.md)
 - [Delayed copies of requests for intents stopped a server's change feed](bug-delayed-poll-stops-feed.md)
 - [A deploy whose reply was lost took effect twice](bug-deploy-applied-twice.md)
 - [A deploy stopped all calls while the servers loaded its bundle](bug-deploy-stalls-all-servers.md)
@@ -44,6 +49,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Deploys made a recurring job skip occurrences](bug-deploys-skip-recurring-job.md)
 - [A deposed leader without followers kept its region unavailable for good](bug-deposed-leader-blocks-election.md)
 - [A deposed leader denied a committed request](bug-deposed-leader-denies-committed-request.md)
+- [A server at its limit of open files answered nobody](bug-descriptors-run-out.md)
 - [`readset dev` answered before it had deployed its app](bug-dev-ready-before-deploy.md)
 - [A drain counted a voter whose disk had stalled](bug-drain-counts-stalled-disk.md)
 - [Draining a leader removed the pins of its regions](bug-drain-removes-pin.md)
@@ -51,11 +57,13 @@ The [README](../README.md#known-issues) lists what is open.
 - [A move made a drained node a voter](bug-drained-learner-becomes-voter.md)
 - [A drained voter kept a region from regaining its zone spread](bug-drained-voter-blocks-zone-spread.md)
 - [A delayed deploy replaced a later one](bug-earlier-deploy-replaces-later.md)
+- [An election waited for its backoff after lost votes](bug-election-waits-after-lost-votes.md)
 - [A cluster captured empty nodes through a retired address](bug-empty-node-joins-unlisted-cluster.md)
 - [An empty node that was its own only seed was never rebuilt](bug-empty-seed-never-rejoins.md)
 - [Equal groups ran their members separately](bug-equal-groups-rerun-separately.md)
 - [A query got the failure of a run from before an acknowledged commit](bug-error-from-older-snapshot.md)
 - [Errors of the table API showed stored data to any caller](bug-error-message-quotes-stored-value.md)
+- [A graceful restart closed an `EventSource` for good](bug-event-source-closed-by-refusal.md)
 - [The header of an event stream was outside the memory budget](bug-event-stream-header-uncharged.md)
 - [A server that was cut off from storage kept its event streams](bug-event-stream-on-isolated-server.md)
 - [A lock in doubt on an evicted key delayed the pushes of other keys](bug-evicted-lock-blocks-herd.md)
@@ -63,7 +71,9 @@ The [README](../README.md#known-issues) lists what is open.
 - [One lock in doubt stopped the rescue of a healthy table](bug-export-blocked-by-lost-region.md)
 - [A finished export was gone after a power loss](bug-export-lost-at-power-loss.md)
 - [An export replaced a file that appeared while it ran](bug-export-overwrites-without-force.md)
+- [An export beside a lost region held half of a wide transaction](bug-export-splits-wide-transaction.md)
 - [A CSV export did not mark decimal text that a spreadsheet alters](bug-export-unmarked-numbers.md)
+- [`mobile-clients` counted the returns from earlier faults](bug-failbacks-counted-as-reconnects.md)
 - [A server did not start while its identity provider was down](bug-failed-discovery-ends-server.md)
 - [A storage that began to fail blocked the queue](bug-failed-storage-blocks-queue.md)
 - [A filter missed rows without a field named `constructor`](bug-filter-reads-inherited-property.md)
@@ -73,34 +83,46 @@ The [README](../README.md#known-issues) lists what is open.
 - [Import and export ignored the first signal while a pipe blocked](bug-first-signal-ignored.md)
 - [One node with another cluster's disk captured servers](bug-foreign-disk-captures-servers.md)
 - [With a full storage, a disconnect deleted a queue unsent](bug-full-storage-disconnect-drops-queue.md)
-- [On a full storage, a reload after a brief connection loses stored mutations (partly fixed)](bug-full-storage-reload-loses-queue.md)
+- [A full storage kept the last user after a sign-out](bug-full-storage-keeps-last-user.md)
+- [On a full storage, a reload after a brief connection loses stored mutations](bug-full-storage-reload-loses-queue.md)
 - [With a full storage, two tabs ran one queue twice](bug-full-storage-runs-twice.md)
 - [`GET /v1/function` reported an outage as a defect](bug-function-lookup-internal-error.md)
+- [`for await` does not await `return()`](bug-generator-close.md)
 - [Some Go arguments were not checked](bug-go-arguments-unchecked.md)
+- [A cached token expired during a download in the Go client](bug-go-cached-token-in-download.md)
 - [An embedded struct of an unexported type was not stored](bug-go-embedded-field-not-stored.md)
 - [`Get` refused a `readset.Key`](bug-go-key-refused.md)
 - [A narrower Go argument was not a breaking change](bug-go-narrower-argument-accepted.md)
+- [The Go client took a token with a numeric `jti` for another user](bug-go-numeric-jti.md)
 - [The Go client sent a queued mutation as the next user](bug-go-queued-mutation-changes-user.md)
 - [A Go upgrade could redefine a table of the TypeScript bundle](bug-go-redefines-shared-table.md)
 - [A Go version that never ran could replace a later one](bug-go-replaced-upgrade-returns.md)
 - [`--rollback` did not cancel a Go upgrade in progress](bug-go-rollback-during-backfill.md)
 - [A string type with only `UnmarshalText` was not decoded by it](bug-go-text-unmarshaler-skipped.md)
+- [A delay that grew gradually left results current on a quiet socket](bug-growing-delay-not-stale.md)
+- [A leader handed over to a follower that was behind](bug-handover-to-lagging-follower.md)
 - [`HEAD /v1/subscribe` leaked a subscription](bug-head-subscribe-leak.md)
 - [The header limit was reported in plain text](bug-header-limit-plain-text.md)
 - [`status` was healthy right after a disk was erased](bug-healthy-after-disk-replacement.md)
 - [A replica that awaited its snapshot counted as a voter](bug-healthy-while-replicas-lag.md)
 - [`status` was healthy with two voters of a region in one zone](bug-healthy-without-zone-spread.md)
-- [A large personalized herd misses the 2 s bound (open)](bug-herd-misses-two-seconds.md)
+- [A large personalized herd missed the 2 s bound while processors were idle](bug-herd-misses-two-seconds.md)
+- [The passes of a herd accumulated, and hid changes without a stale notice](bug-herd-passes-accumulate.md)
 - [A hidden React component reappeared with the previous user's data](bug-hidden-component-shows-previous-user.md)
+- [The goodput of a hot row collapsed under 1,200 writers](bug-hot-key-collapses.md)
 - [Two hot regions can keep one leader while a store leads none](bug-hot-leaders-local-optimum.md)
+- [Hydration used the live connection state](bug-hydration-uses-live-state.md)
 - [Idle stores pinged the system leader, and a test had been eased for it](bug-idle-pings.md)
 - [`--ignore-column Note` also dropped the field `note`](bug-ignore-column-drops-field.md)
 - [Some failures of the engine were retried without end, or panicked](bug-ignored-engine-errors.md)
+- [One caller's sockets could make a server shed all other clients](bug-ignored-pings-shed-clients.md)
 - [An import altered text without an error](bug-import-alters-text.md)
 - [An import batch committed twice](bug-import-batch-applied-twice.md)
+- [An import piped to `head -1` kept its progress](bug-import-dies-within-its-summary.md)
 - [An import merged its own rows after a deploy changed the primary key](bug-import-loses-rows-after-key-change.md)
+- [`cluster init` created a second cluster beside moved disks](bug-init-beside-moved-disks.md)
 - [A new cluster did not form while two of five seeds were silent](bug-init-with-silent-minority-never-forms.md)
-- [An import that was killed while it removed its progress looked interrupted](bug-interrupted-finish-undoes-writes.md)
+- [The repetition of an import that was killed at its end undid writes](bug-interrupted-finish-undoes-writes.md)
 - [An interrupted import could not be repeated](bug-interrupted-import-cannot-resume.md)
 - [A batch committed after its import had ended](bug-interrupted-import-commits-later.md)
 - [A time with the offset +24:00 was stored](bug-invalid-time-offset-breaks-queries.md)
@@ -109,19 +131,25 @@ The [README](../README.md#known-issues) lists what is open.
 - [A standby took over the jobs after up to 3 s](bug-job-takeover-late.md)
 - [Jobs that waited for a lost region stopped all jobs](bug-jobs-blocked-by-lost-region.md)
 - [`READSET_JOIN` overrode `--url` and `--data-dir`](bug-join-variable-overrides-argument.md)
-- [A copy that missed a move waits for a deleted replica (open)](bug-lagging-copy-after-move-has-no-leader.md)
+- [A token waited for a second fetch of a key that had arrived](bug-known-key-refused.md)
+- [A copy that missed a move waited for a deleted replica](bug-lagging-copy-after-move-has-no-leader.md)
 - [Overlapping large commits kept a region from splitting](bug-large-commits-prevent-split.md)
 - [Some large integers were stored as other integers](bug-large-integer-rounded.md)
 - [A result that was too large for a moment ended its subscription](bug-large-result-ends-subscription.md)
 - [A large value on slow links caused elections](bug-large-value-on-slow-link.md)
 - [A late batch undid writes after the import of an edited file](bug-late-batch-undoes-next-import.md)
 - [A copy that started late waited for a discarded copy](bug-late-copy-waits-for-discarded-copy.md)
+- [Results were late without a stale notice](bug-late-result-without-stale.md)
 - [A subscription without a first result could wait 3 s for its stale notice](bug-late-stale-before-first-result.md)
+- [A closed client's late write made a mutation run twice](bug-late-write-after-close-runs-twice.md)
 - [A new subscription first showed a value without an acknowledged commit](bug-later-subscription-misses-commit.md)
 - [Followers had no check of a leader on a live store](bug-leader-without-progress.md)
+- [`loadMore` postponed the stale mark of held-back pages](bug-load-more-delays-stale.md)
 - [`loadMore` undid the update of a mutation in flight](bug-load-more-drops-optimistic-update.md)
+- [`loadMore` restarted the server's stale timer](bug-load-more-restarts-server-timer.md)
 - [A sort of long strings with `localeCompare` timed out](bug-locale-sort-times-out.md)
 - [Runs that waited for a lock in doubt exhausted the server](bug-lock-in-doubt-exhausts-server.md)
+- [A lock in doubt keeps a healthy region from splitting](bug-lock-in-doubt-prevents-split.md)
 - [One lock in doubt stopped collection in a healthy region](bug-lock-in-doubt-stops-collection.md)
 - [Waiters for a lock in doubt blocked another server's mutations](bug-lock-waiters-block-mutations.md)
 - [One bit in a chunk header ended a Pebble log early](bug-log-number-bit-flip.md)
@@ -130,6 +158,8 @@ The [README](../README.md#known-issues) lists what is open.
 - [A download of over 40 s was dropped as silent](bug-long-download-dropped.md)
 - [One user's long first run blocked the other users of a query](bug-long-run-blocks-other-users.md)
 - [Validation outlasted the timeout of its locks](bug-long-validation-times-out.md)
+- [A closure in a loop sees the next iteration's variable](bug-loop-closure.md)
+- [A lost region of the job queue stopped all later jobs](bug-lost-queue-region-stops-jobs.md)
 - [One lost region turned off read-ahead for all keys](bug-lost-region-disables-read-ahead.md)
 - [A lost region of request records stalls mutations of other keys](bug-lost-request-region.md)
 - [A damaged MANIFEST dropped flushed rows](bug-manifest-bit-flip.md)
@@ -138,11 +168,14 @@ The [README](../README.md#known-issues) lists what is open.
 - [One file was read with both decimal separators](bug-mixed-decimal-separators.md)
 - [Balancing undid `region move` after a change of leader](bug-moved-region-loses-pin.md)
 - [A mutation failed for good on data that an acknowledged commit had replaced](bug-mutation-error-from-older-snapshot.md)
-- [A mutation waits for a locked key that only old data leads to (open)](bug-mutation-waits-for-replaced-key.md)
+- [An attempt of a mutation took far longer than 10 s](bug-mutation-outlasts-its-timeout.md)
+- [A mutation waited for a locked key that only old data led to](bug-mutation-waits-for-replaced-key.md)
 - [Invalid UTF-8 in a nested Go string was replaced](bug-nested-invalid-unicode.md)
 - [A Go upgrade did not check values whose type kept its name](bug-nested-struct-unchecked.md)
+- [Results that waited in a proxy or a router counted as current](bug-network-backlog-not-stale.md)
 - [The client after `close()` overtook the stored queue](bug-next-client-overtakes-queue.md)
 - [In Node, a group above 100 MiB never arrived](bug-node-large-group-livelock.md)
+- [A Node.js process loses its queued mutations when it ends (open)](bug-node-queue-in-memory.md)
 - [A queue from an offline start was deleted after a restart](bug-offline-queue-deleted-after-restart.md)
 - [A retry ran again after the restore of a version 1 backup](bug-old-backup-retry-runs-twice.md)
 - [An empty node ended the wait of an old copy](bug-old-copy-with-unmounted-witness.md)
@@ -156,6 +189,8 @@ The [README](../README.md#known-issues) lists what is open.
 - [The second Go upgrade checked no rows if an old server finished the first](bug-old-server-disables-upgrade-check.md)
 - [A pinned value from before an outage was shown as current](bug-optimistic-pin-clears-stale.md)
 - [An optimistic update was applied over its own commit](bug-optimistic-update-shown-twice.md)
+- [Without Web Locks, another tab overtakes a mutation that is only in memory (open)](bug-other-tab-overtakes-unstored-mutation.md)
+- [A token with an `nbf` of 1e19 was accepted](bug-overflowing-not-before.md)
 - [A result that could never fit made its client reconnect without end](bug-oversized-reply-reconnects-forever.md)
 - [`loadMore` in an outage cleared `isStale` and froze optimistic updates](bug-paginated-load-more-state.md)
 - [A paginated list showed duplicates after its order flipped](bug-pagination-order-change.md)
@@ -169,6 +204,9 @@ The [README](../README.md#known-issues) lists what is open.
 - [A one-shot query over HTTP got the final error of another caller's older run](bug-query-gets-failure-of-older-run.md)
 - [Tests in virtual time could crash under the race detector](bug-race-detector-crashes-on-due-timers.md)
 - [Inserts starved a mutation that read a range up to `Date.now()`](bug-range-until-now-starves.md)
+- [Recurring jobs kept their old schedules for a second after a deploy](bug-recurring-jobs-follow-deploy-late.md)
+- [A lost queue region stops all recurring jobs that a deploy changes](bug-recurring-jobs-share-an-update.md)
+- [One recurring run in doubt stopped all recurring jobs](bug-recurring-run-in-doubt-stops-others.md)
 - [After a restore, the retry of a committed mutation got `not_found`](bug-refusal-hides-restored-commit.md)
 - [A refused request for changes was repeated every 25 ms](bug-refused-fetch-no-backoff.md)
 - [After a reload, another user's first token did not cancel presumed mutations](bug-reload-hides-other-users-token.md)
@@ -183,13 +221,17 @@ The [README](../README.md#known-issues) lists what is open.
 - [A region of request records never split by size](bug-request-records-never-split.md)
 - [A large reservation blocked rows that its mutation never touched](bug-reservation-covers-unrelated-rows.md)
 - [A killed server's reservation blocked its rows for up to 10 s](bug-reservation-outlives-server.md)
+- [`import --restart` duplicates rows after a resumed import](bug-restart-duplicates-rows.md)
+- [A restored cluster skipped the rest of a backfill](bug-restore-skips-backfill.md)
 - [A resumed import rewrote its rows after a deploy](bug-resume-after-deploy-undoes-claims.md)
+- [The clients of a silent server got their next result after more than 2 s](bug-resume-after-silent-servers.md)
 - [A resume ended a subscription whose function was removed](bug-resume-ends-subscription.md)
 - [Resumed subscriptions were refused for load](bug-resumed-subscriptions-refused.md)
 - [A closed subscription subscribed again](bug-retry-timer-subscribes-after-close.md)
 - [Two processes on one storage ran a mutation twice](bug-runs-twice.md)
 - [A stalled S3 download hung a restore](bug-s3-read-without-timeout.md)
 - [A job that committed during an attempt on its lock never ran](bug-scheduled-job-never-runs.md)
+- [A second failure sent half of the clients to the fullest server, and their moves hung there](bug-second-failover-fills-one-server.md)
 - [Later mutations of a sequence committed after a malformed one](bug-sequence-skips-malformed-mutation.md)
 - [One server's clock stopped a recurring job on all servers](bug-server-clock-step-stops-recurring-jobs.md)
 - [A listener inside `setAuth` acted as the previous user](bug-set-auth-listener-old-identity.md)
@@ -199,18 +241,24 @@ The [README](../README.md#known-issues) lists what is open.
 - [On a slow path, old results stayed unmarked for up to 6 s longer](bug-slow-path-delays-stale.md)
 - [A slow reader got every old value, and was then dropped](bug-slow-reader-dropped.md)
 - [One caller's costly re-runs delayed another caller's cheap one](bug-slow-reruns-delay-bystander.md)
+- [A slow server kept its event streams, and shed its other clients too late](bug-slow-server-keeps-clients.md)
 - [A slow storage let a new mutation overtake the stored queue](bug-slow-storage-reorders-queue.md)
 - [A small disk received replicas with under 2 GiB free](bug-small-disk-has-no-reserve.md)
+- [The soak run judged the disk while request records still grew](bug-soak-keeps-request-records.md)
 - [A leader that was blocked in a write to Pebble kept its region](bug-stalled-pebble-sync.md)
 - [One user of a lost region blocked a per-user query for all users](bug-stalled-user-blocks-other-users.md)
 - [The starter page showed an old query error during an outage](bug-starter-error-hides-outage.md)
 - [A seed kept its vote after it had stopped](bug-stopped-seed-keeps-its-vote.md)
 - [Clients avoided a healthy server for a minute after an outage of storage](bug-storage-outage-sheds-clients.md)
+- [A damaged store of an earlier release opened unchecked (partly open)](bug-store-without-inventory.md)
 - [Rows between two stray quotes were dropped](bug-stray-quotes-drop-rows.md)
 - [10,000 tables could not be deployed](bug-table-limit-unreachable.md)
 - [An IP address set a file's decimal separator](bug-text-cell-sets-decimal-separator.md)
+- [Times before 1970 differed from Node.js in 95 zones](bug-time-zones-before-1970.md)
 - [A mutation that exceeded its time limit got `unavailable` on every retry](bug-timed-out-mutation-retries-forever.md)
 - [`region split --table` ignored `--timeout`](bug-timeout-flag-ignored.md)
+- [A token expired during a long download](bug-token-expires-in-download.md)
+- [An upload that outlasted a token was retried forever](bug-token-expires-in-upload.md)
 - [A token refresh restarted the wait for `stale`](bug-token-refresh-delays-stale.md)
 - [Totals were stored as rows](bug-total-row-imported.md)
 - [An internal transaction did not recognize its own commit](bug-transact-misses-own-commit.md)
@@ -218,9 +266,12 @@ The [README](../README.md#known-issues) lists what is open.
 - [A truncated CSV file is imported (open)](bug-truncated-csv.md)
 - [Two nodes of one region could both be drained](bug-two-drained-nodes-lose-majority.md)
 - [Clients waited for each silent server in turn](bug-two-silent-servers.md)
+- [Uncached queries wait once when a region fails (open)](bug-uncached-query-waits-for-lost-region.md)
 - [One socket held gigabytes outside the memory budget](bug-uncharged-request-fields.md)
 - [One undecodable job aborted `job list`](bug-undecodable-job-aborts-list.md)
+- [The checker did not judge a subscription that was closed without its update](bug-undelivered-updates-not-judged.md)
 - [A number in a union column ignored the decimal separator](bug-union-column-decimal.md)
+- [A token with an unknown key held back its socket's updates](bug-unknown-key-blocks-output.md)
 - [A killed server's unprepared locks lasted 5 s](bug-unprepared-locks.md)
 - [A refused request with an incomplete body held its connection for ever](bug-unread-body-no-timeout.md)
 - [A mutation that was never sent expired](bug-unsent-mutation-expires.md)
