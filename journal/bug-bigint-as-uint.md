@@ -3,6 +3,6 @@
 Found by an independent test that compared the TypeScript runtime with Node.js.
 `BigInt.asUintN(64, -1n)` was `-1n`: `js_bigint_asUintN` can return the signed value.
 
-Open. A wrapper that adds 2 ** bits to a negative result passes the comparison with a bit mask, but has had no independent test and is not merged.
+The runtime now wraps it and adds 2 ** bits to a negative result. This reaches stored bundles. The cost, one more call, was not measured.
 
-Test: `TestKnownIssueAsUintNIsNegative`.
+Test: `TestAsUintNEqualsABitMask`.

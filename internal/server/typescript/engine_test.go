@@ -11,8 +11,8 @@ func evaluateQuery(t *testing.T, body string) string {
 	return newTestApp(t, "export const run = query(async () => {"+body+"});").requireValue("app:run", "{}")
 }
 
-func TestKnownIssueAsUintNIsNegative(t *testing.T) {
-	require.NotEqual(t, "[]", evaluateQuery(t, `return [0, 1, 31, 32, 33, 63, 64, 65, 128, 200].flatMap((bits) =>
+func TestAsUintNEqualsABitMask(t *testing.T) {
+	require.Equal(t, "[]", evaluateQuery(t, `return [0, 1, 31, 32, 33, 63, 64, 65, 128, 200].flatMap((bits) =>
 		[0n, -1n, 3000000000n, 2n ** 63n, -(2n ** 70n), 2n ** 130n - 1n]
 			.filter((value) => BigInt.asUintN(bits, value) !== (value & (2n ** BigInt(bits) - 1n)))
 			.map((value) => bits + ":" + value));`))

@@ -6,6 +6,7 @@ export function installGlobals(host: Host): void {
   const globals = globalThis as Record<string, unknown>;
   for (const name of ["Atomics", "SharedArrayBuffer", "WeakRef", "FinalizationRegistry"]) delete globals[name];
   limitIteratorDepth(globals["Iterator"]);
+  correctAsUintN();
   globals["Date"] = createDate(host);
   installLocales(host, host.getTime);
   Math.random = host.getRandom;
@@ -33,6 +34,16 @@ function limitIteratorDepth(iteratorClass: any): void {
       };
     }
   }
+}
+
+/** The engine's `BigInt.asUintN` can return the signed value, which is too small by 2 ** `bits`. */
+function correctAsUintN(): void {
+  const nativeAsUintN = BigInt.asUintN.bind(BigInt);
+  BigInt.asUintN = function asUintN(bits, value) {
+    const bitCount = Math.trunc(bits);
+    const result = nativeAsUintN(bitCount, value);
+    return result < 0n ? result + (1n << BigInt(bitCount)) : result;
+  };
 }
 
 function createDate(host: Host): unknown {
