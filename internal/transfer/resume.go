@@ -13,11 +13,11 @@ import (
 // findRun sets source.run to the stored run that the source resumes or repeats, if there is one.
 func (i *Importer) findRun(ctx context.Context, source *Source) error {
 	var found bulk.StartResult
-	if err := i.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: source.run, IsDryRun: true}, nil, &found); err != nil {
+	if err := i.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: source.run, IsDryRun: true, File: source.describeFile()}, nil, &found); err != nil {
 		return err
 	}
-	if found.Run.IsFinished {
-		found.Run.KeyTime = source.run.KeyTime // the check must generate the keys that a new import would write
+	if found.Run.IsFinished || found.Run.StartTimestamp == 0 {
+		found.Run.KeyTime = found.FileKeyTime // the check must generate the keys that a new import would write
 	}
 	if source.run, source.isSuperseded = found.Run, found.Run.Epoch != found.TableEpoch; i.ShouldRestart {
 		source.discardedTimestamp, source.run.StartTimestamp, source.run.IsFinished = found.Run.StartTimestamp, 0, false
@@ -46,7 +46,8 @@ func (i *Importer) checkResumption(source *Source, checked ImportSummary) []prob
 func (i *Importer) startRun(ctx context.Context, source *Source, earlier []*Source) error {
 	isFirst := !slices.ContainsFunc(earlier, func(other *Source) bool { return other.TableName == source.TableName })
 	var started bulk.StartResult
-	err := i.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: source.run, RaisesEpoch: isFirst, DiscardedTimestamp: source.discardedTimestamp}, nil, &started)
+	request := bulk.StartRequest{Run: source.run, RaisesEpoch: isFirst, DiscardedTimestamp: source.discardedTimestamp, File: source.describeFile()}
+	err := i.postRequest(ctx, bulk.StartPath, request, nil, &started)
 	if err == nil && started.Run.IsFinished && !source.run.IsFinished {
 		return errors.New("another command has finished the import of this file")
 	}

@@ -259,3 +259,25 @@ func TestInterruptedRestartDoesNotAdviseAnother(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "the same command without --restart adds the others")
 }
+
+func TestFileKeepsTheGeneratedKeysOfTheImportThatItResumed(t *testing.T) {
+	const rowCount = 1100
+	d, loads := startLoads(t, nil, 0)
+	content := formatLoads(rowCount, "open")
+	d.interruptImport(bulk.Add, content, 1)
+	importFile := func(importer transfer.Importer, modificationTime time.Time) bulk.ImportResult {
+		importer.Send, importer.Report = d.send, func(transfer.Progress) {}
+		summaries, err := d.importAndFinish(&importer, &transfer.Source{
+			Name: "file", TableName: "loads", ModificationTime: modificationTime, Content: io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))),
+		})
+		require.NoError(t, err)
+		return summaries[0].ImportResult
+	}
+	downloadTime := time.Now().Add(time.Hour)
+	require.Positive(t, importFile(transfer.Importer{}, downloadTime).SkippedCount)
+	for _, importer := range []transfer.Importer{{Mode: bulk.Replace}, {ShouldRestart: true}, {}, {ShouldRestart: true}} {
+		require.Equal(t, bulk.ImportResult{UnchangedCount: rowCount}, importFile(importer, downloadTime))
+	}
+	require.Len(t, d.readPairs(loads.Primary), rowCount)
+	require.Equal(t, bulk.ImportResult{InsertedCount: rowCount}, importFile(transfer.Importer{ShouldRestart: true}, downloadTime.Add(time.Hour)))
+}

@@ -46,8 +46,7 @@ type Source struct {
 	Name      string // for messages
 	TableName string
 	Content   *io.SectionReader
-	// ModificationTime and Content determine the generated keys, so repeating an import adds no rows. An import
-	// that resumes an interrupted one keeps the time of that one.
+	// ModificationTime and Content determine the generated keys, so repeating an import adds no rows. See bulk.File.
 	ModificationTime time.Time
 	Format           Format      // if empty, a file that starts with "{" is JSON Lines
 	Encoding         string      // if empty, UTF-8; a byte order mark takes precedence
@@ -103,6 +102,11 @@ func (s *Source) describeRun(declared *schema.TableDefinition, earlier []*Source
 	}
 	s.run = bulk.Run{Table: s.TableName, PrimaryKey: declared.PrimaryKey, Digest: hash.Sum(nil), KeyTime: s.ModificationTime}
 	return err
+}
+
+// describeFile requires an earlier call of describeRun.
+func (s *Source) describeFile() bulk.File {
+	return bulk.File{ContentDigest: [sha256.Size]byte(s.contentDigest), ModificationTime: s.ModificationTime}
 }
 
 // checkOptions returns an error that names the first invalid flag.

@@ -47,6 +47,14 @@ type StartRequest struct {
 	RaisesEpoch bool `json:"raisesEpoch"`
 	// DiscardedTimestamp is the StartTimestamp of a stored run that Run replaces, or 0.
 	DiscardedTimestamp kv.Timestamp `json:"discardedTimestamp"`
+	File               File         `json:"file"`
+}
+
+// File determines the generated keys, whatever the options of the import. Their time is ModificationTime, unless the file has
+// resumed a run with another KeyTime, which it then keeps.
+type File struct {
+	ContentDigest    [sha256.Size]byte `json:"contentDigest"`
+	ModificationTime time.Time         `json:"modificationTime"`
 }
 
 // StartResult answers a StartRequest.
@@ -54,6 +62,8 @@ type StartResult struct {
 	Run Run `json:"run"`
 	// TableEpoch differs from Run.Epoch if another command has imported into the table since.
 	TableEpoch uint64 `json:"tableEpoch"`
+	// FileKeyTime is the KeyTime for a new run of the file.
+	FileKeyTime time.Time `json:"fileKeyTime"`
 }
 
 // BatchPart locates the rows of a request in their file. The parts of one batch are sent in order.
@@ -94,6 +104,10 @@ func (s *Service) locateRun(run *Run, at kv.Stamp) ([]byte, *schema.Table, error
 
 func getEpochKey(target *schema.Table) []byte {
 	return slices.Concat([]byte{kv.CatalogPrefix, 'i'}, target.Primary.GetSpan().Start)
+}
+
+func (f *File) getKey(target *schema.Table) []byte {
+	return binary.BigEndian.AppendUint64(slices.Concat(getEpochKey(target), f.ContentDigest[:]), uint64(f.ModificationTime.UnixMicro()))
 }
 
 func (r *Run) getBatchPrefix(runKey []byte) []byte {
@@ -142,9 +156,13 @@ func (s *Service) serveStart(writer http.ResponseWriter, request *http.Request) 
 			return nil, err
 		}
 		run, runErr := loadRecord[Run](snapshot, key)
+		fileKeyTime, fileErr := loadRecord[time.Time](snapshot, parameters.File.getKey(target))
 		epoch, err := loadRecord[uint64](snapshot, getEpochKey(target))
-		if err = cmp.Or(runErr, err); err != nil {
+		if err = cmp.Or(runErr, fileErr, err); err != nil {
 			return nil, err
+		}
+		if fileKeyTime.IsZero() {
+			fileKeyTime = parameters.File.ModificationTime
 		}
 		if !parameters.IsDryRun {
 			created.StartTimestamp = cmp.Or(created.StartTimestamp, at.Timestamp) // any attempt may be the one that commits
@@ -152,10 +170,17 @@ func (s *Service) serveStart(writer http.ResponseWriter, request *http.Request) 
 		if run.StartTimestamp == 0 || run.StartTimestamp == parameters.DiscardedTimestamp {
 			run = created
 		}
-		if result = (StartResult{run, epoch}); parameters.IsDryRun {
+		if result = (StartResult{run, epoch, fileKeyTime}); parameters.IsDryRun {
 			return nil, errNoCommit
 		}
 		var writes []kv.Pair
+		if target.HasGeneratedKey && !run.IsFinished && !run.KeyTime.Equal(fileKeyTime) {
+			encoded, err := json.Marshal(run.KeyTime)
+			if err != nil {
+				return nil, err
+			}
+			writes = append(writes, kv.Pair{Key: parameters.File.getKey(target), Value: encoded})
+		}
 		if parameters.RaisesEpoch {
 			epoch++
 			writes = append(writes, kv.Pair{Key: getEpochKey(target), Value: strconv.AppendUint(nil, epoch, 10)})
