@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
@@ -69,19 +72,24 @@ func (r *Runner) updateRecurrences(suspect *recurrences) error {
 		}
 		r.recurrences.Store(declared)
 	}
-	groups, err := r.listOutdatedIDs(declared, at)
-	for _, ids := range groups {
-		err = errors.Join(err, r.storeRecurrences(declared, ids))
+	ids, err := r.listOutdatedIDs(declared, at)
+	if err != nil {
+		return err
 	}
-	if err == nil {
+	var updates errgroup.Group // each job has its own transaction, since another's keys may be in doubt or in a lost region
+	updates.SetLimit(maxConcurrentCount)
+	for _, id := range ids {
+		updates.Go(func() error { return r.storeRecurrence(declared, id) })
+	}
+	if err = updates.Wait(); err == nil {
 		r.recurrences.Store(&recurrences{declared.catalogVersion, declared.byID, true})
 	}
 	return err
 }
 
-// listOutdatedIDs returns the jobs that may differ from declared, grouped by transaction. A locked one has its own, since its run may be in doubt.
-func (r *Runner) listOutdatedIDs(declared *recurrences, at kv.Stamp) ([][]jobstore.ID, error) {
-	groups, isOutdated := [][]jobstore.ID{nil}, map[jobstore.ID]bool{}
+// listOutdatedIDs returns the jobs that may differ from declared, as a locked one does.
+func (r *Runner) listOutdatedIDs(declared *recurrences, at kv.Stamp) ([]jobstore.ID, error) {
+	isOutdated := map[jobstore.ID]bool{}
 	for id := range declared.byID {
 		isOutdated[id] = true
 	}
@@ -98,40 +106,29 @@ func (r *Runner) listOutdatedIDs(declared *recurrences, at kv.Stamp) ([][]jobsto
 			isOutdated[job.ID] = !declared.isCurrent(job.ID, job)
 		}
 		for _, key := range results[0].LockedKeys {
-			id := jobstore.GetID(key)
-			groups, isOutdated[id] = append(groups, []jobstore.ID{id}), false
+			isOutdated[jobstore.GetID(key)] = true
 		}
 		span.Start = results[0].ResumeKey
 	}
-	for id := range isOutdated {
-		if isOutdated[id] {
-			groups[0] = append(groups[0], id)
-		}
-	}
-	return slices.DeleteFunc(groups, func(ids []jobstore.ID) bool { return len(ids) == 0 }), nil
+	return slices.DeleteFunc(slices.Collect(maps.Keys(isOutdated)), func(id jobstore.ID) bool { return !isOutdated[id] }), nil
 }
 
-// storeRecurrences gives the jobs with ids their declared form. Every server does this.
+// storeRecurrence gives the job with id its declared form. Every server does this.
 // Storage refuses a commit that ran under an earlier catalog version, so none can undo another's.
-func (r *Runner) storeRecurrences(declared *recurrences, ids []jobstore.ID) error {
+func (r *Runner) storeRecurrence(declared *recurrences, id jobstore.ID) error {
 	errUnchanged := errors.New("unchanged")
-	_, err := r.Transactor.TryTransact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, err error) {
+	_, err := r.Transactor.TryTransact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 		if at.CatalogVersion != declared.catalogVersion {
 			return nil, errRecurrencesOutdated
 		}
-		for _, id := range ids {
-			old, err := jobstore.LoadRecord(snapshot.Get, id)
-			if err != nil {
-				return nil, err
-			}
-			if !declared.isCurrent(id, old) {
-				writes = append(writes, jobstore.ListWrites(old, declared.deriveJob(id, old, newBoundedClock(at).getTime()))...)
-			}
+		old, err := jobstore.LoadRecord(snapshot.Get, id)
+		if err != nil {
+			return nil, err
 		}
-		if len(writes) == 0 {
-			err = errUnchanged
+		if declared.isCurrent(id, old) {
+			return nil, errUnchanged
 		}
-		return writes, err
+		return jobstore.ListWrites(old, declared.deriveJob(id, old, newBoundedClock(at).getTime())), nil
 	})
 	if errors.Is(err, errUnchanged) {
 		return nil

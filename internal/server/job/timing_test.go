@@ -418,6 +418,38 @@ func TestRecurringRunInDoubtStopsNoOtherAfterADeploy(t *testing.T) {
 	})
 }
 
+func TestRecurringJobInALostRegionStopsNoOtherOfItsDeploy(t *testing.T) {
+	for name, isLossKnown := range map[string]bool{"the loss is known": true, "only commits are stuck": false} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				laterJob := &jobstore.Job{ID: jobstore.NewID(time.Now().Add(30*time.Minute), uuid.New()), State: jobstore.Pending}
+				span := kv.Span{Start: jobstore.ListWrites(nil, laterJob)[0].Key, End: jobstore.QueueSpan.End}
+				var hasRecovered atomic.Bool
+				f.declareRecurringJobs(map[string]time.Duration{"changed": time.Minute})
+				f.startRunner(interceptedStore{f.store, func(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
+					if !hasRecovered.Load() && slices.ContainsFunc(transaction.Writes, func(write kv.Pair) bool { return span.Contains(write.Key) }) {
+						time.Sleep(timeout)
+						return kv.CommitResult{}, kv.ErrUnavailable
+					}
+					return f.store.Commit(transaction, timeout)
+				}})
+				resume := func() {}
+				if isLossKnown {
+					resume = f.store.StallSpan(span)
+				}
+				time.Sleep(2500 * time.Millisecond)
+				f.declareRecurringJobs(map[string]time.Duration{"lost": time.Hour, "changed": time.Second, "added": time.Second})
+				time.Sleep(20 * time.Second)
+				require.InDeltaSlice(f, []int{20, 20}, []int{f.countRows("changed"), f.countRows("added")}, 1)
+				hasRecovered.Store(true)
+				resume()
+				time.Sleep(storageTimeout + 2*maintenanceInterval)
+				require.Equal(f, 3, f.countRows(string(jobstore.RecurringSpan.Start)))
+			})
+		})
+	}
+}
+
 func TestSchedulesChangeAtTheTimeOfTheDeploy(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.declareRecurringJobs(map[string]time.Duration{"rare": 4 * time.Second, "frequent": 4 * time.Second})
