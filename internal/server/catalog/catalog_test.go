@@ -315,3 +315,43 @@ func TestNewerRecordFormatIsRefused(t *testing.T) {
 	_, err := c.startNode().Call("items:version", "")
 	require.ErrorContains(t, err, "format version 4")
 }
+
+// lostSpanStore counts the reads that would wait for span until a timeout of several seconds.
+type lostSpanStore struct {
+	kv.Store
+	span          kv.Span
+	longReadCount atomic.Int32
+}
+
+func (s *lostSpanStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	if timeout > time.Second && s.span.Contains(ranges[0].Span.Start) {
+		s.longReadCount.Add(1)
+	}
+	return s.Store.Read(at, ranges, timeout)
+}
+
+func TestDroppedIndexInALostRegionDelaysNoDeployAndNoOtherDeletion(t *testing.T) {
+	c := newCluster(t)
+	app := &readset.App{Version: "two indexes"}
+	items := readset.NewTable[item](app, "items", "id")
+	items.NewIndex("lost", "rate")
+	items.NewIndex("available", "rate", "id")
+	c.mustRegisterApp(app, false).Close()
+	current, err := catalog.ReadSchema(c.store)
+	require.NoError(t, err)
+	indexes := current.Tables[0].Indexes
+	for _, index := range indexes {
+		c.store.Write(kv.Pair{Key: append(slices.Clip(index.Prefix), 1), Value: []byte{1}})
+	}
+	store := &lostSpanStore{Store: c.store, span: indexes[0].GetSpan()}
+	node := catalogtest.Start(t, catalog.Config{Store: store, LoadBundle: loadBundle})
+	resume := c.store.StallSpan(store.span)
+	c.waitUntil(func() bool { return node.Cache.IsHeld(kv.Span{Start: store.span.Start}) })
+	for _, bundle := range []string{"plain", "plain2"} {
+		require.NoError(t, c.deploy(node, bundle))
+	}
+	require.Zero(t, store.longReadCount.Load())
+	c.waitUntil(func() bool { return c.countKeys(indexes[1].Prefix...) == 0 })
+	resume()
+	c.waitUntil(func() bool { return c.countKeys(indexes[0].Prefix...) == 0 })
+}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -52,32 +53,57 @@ func (c *Catalog) maintain(ctx context.Context) {
 // deleteUnused deletes older versions and dropped indexes. current must have no target. Snapshots
 // under the older versions still see them.
 func (c *Catalog) deleteUnused(ctx context.Context, current *program) error {
-	if err := c.deleteOldVersions(current); err != nil {
+	err := c.deleteOldVersions(current)
+	if err != nil {
 		return err
 	}
-	// Every server does this, and their deletes are blind: nothing writes a dropped index again.
 	for _, id := range current.record.DroppedIndexIDs {
-		for span := getIndexSpan(id); span.Start != nil; {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			batch, err := c.readFresh(span, deleteBatchSize)
-			if err == nil && len(batch.Pairs) > 0 {
-				err = c.transact(current, func(function.Snapshot, kv.Stamp) ([]kv.Pair, error) {
-					deletes := make([]kv.Pair, len(batch.Pairs))
-					for position, entry := range batch.Pairs {
-						deletes[position].Key = entry.Key
-					}
-					return deletes, nil
-				})
-			}
-			if err != nil {
-				return err
-			}
-			span.Start = batch.ResumeKey
+		err = errors.Join(err, c.deleteIndex(ctx, current, id))
+	}
+	return err
+}
+
+// deleteIndex runs on every server, and its deletes are blind: nothing writes a dropped index again.
+func (c *Catalog) deleteIndex(ctx context.Context, current *program, id uint64) error {
+	for span := getIndexSpan(id); span.Start != nil; {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
+		if isEmpty, err := c.probeSpan(span); err != nil || isEmpty {
+			return err
+		}
+		batch, err := c.readFresh(span, deleteBatchSize)
+		if err == nil && len(batch.Pairs) > 0 {
+			err = c.transact(current, func(function.Snapshot, kv.Stamp) ([]kv.Pair, error) {
+				deletes := make([]kv.Pair, len(batch.Pairs))
+				for position, entry := range batch.Pairs {
+					deletes[position].Key = entry.Key
+				}
+				return deletes, nil
+			})
+		}
+		if err != nil {
+			return err
+		}
+		span.Start = batch.ResumeKey
 	}
 	return nil
+}
+
+// probeSpan fails without waiting if the first pair of span may be in a stalled region or locked in doubt.
+func (c *Catalog) probeSpan(span kv.Span) (isEmpty bool, err error) {
+	errScanned := errors.New("scanned")
+	_, err = c.Transactor.TryTransact(storageTimeout, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+		isEmpty = true
+		return nil, cmp.Or(snapshot.Scan(span, false, 1, func(_, _ []byte) bool {
+			isEmpty = false
+			return false
+		}), errScanned)
+	})
+	if errors.Is(err, errScanned) {
+		return isEmpty, nil
+	}
+	return false, err
 }
 
 // deleteOldVersions keeps the records above current, which a deploy may be about to activate.
@@ -133,7 +159,7 @@ func (c *Catalog) listDroppedIndexes(previous, next *record) []uint64 {
 	usedIDs := next.listIndexIDs()
 	dropped := slices.DeleteFunc(previous.listIndexIDs(), func(id uint64) bool { return slices.Contains(usedIDs, id) })
 	for _, id := range previous.DroppedIndexIDs {
-		if first, err := c.readFresh(getIndexSpan(id), 1); err != nil || len(first.Pairs) > 0 {
+		if isEmpty, err := c.probeSpan(getIndexSpan(id)); err != nil || !isEmpty {
 			dropped = append(dropped, id)
 		}
 	}
