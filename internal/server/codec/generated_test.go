@@ -288,6 +288,25 @@ func TestValueThatWouldChangeIsRefused(t *testing.T) {
 	require.NoError(t, check([]any{"\ufffd", `\ufffd`, 1e18}))
 }
 
+func TestJSONNumberIsStoredOnlyIfItKeepsItsValue(t *testing.T) {
+	for number, isExact := range map[json.Number]bool{
+		"": true, "-0.0": true, "1234.560": true, "0.1": true, "12.5E-1": true, "0.30000000000000004": true, "9007199254740991": true, "1e22": true, "5e-324": true,
+		"9007199254740993.0": false, "9007199254740993e0": false, "12345678901234567.89": false, "1.000000000000000001": false, "1e-400": false, "4e-324": false,
+	} {
+		for _, source := range []any{number, []json.Number{number}, struct{ Amount *json.Number }{&number}, map[string]any{"amount": number}, json.RawMessage("[" + number + "]")} {
+			_, rowErr := ConvertValue(source)
+			_, argumentErr := MarshalStored(source)
+			for _, err := range []error{rowErr, argumentErr} {
+				if isExact {
+					require.NoError(t, err, number)
+				} else {
+					require.ErrorContains(t, err, "more digits than a number holds", number)
+				}
+			}
+		}
+	}
+}
+
 func TestUnreadableTypeIsRefusedWhenDeclared(t *testing.T) {
 	_, err := For[struct{ Field struct{ *audit } }]().BuildRowFields()
 	require.ErrorContains(t, err, "embeds a pointer to the unexported type")

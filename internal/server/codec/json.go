@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
 	stdjson "encoding/json"
 	"errors"
 	"fmt"
@@ -95,11 +96,11 @@ func (c *Codec) storeFlatObject(text string, target unsafe.Pointer) bool {
 // Marshal encodes a value whose type is not known in advance.
 func Marshal(source any) ([]byte, error) { return json.Marshal(source, libraryOptions) }
 
-// MarshalStored is Marshal for a value that is stored. It refuses invalid UTF-8, which Marshal replaces.
+// MarshalStored is Marshal for a value that is stored. It refuses invalid UTF-8, which Marshal replaces, and numbers that would be rounded.
 func MarshalStored(source any) ([]byte, error) {
 	encoded, err := Marshal(source)
 	if err == nil {
-		err = checkUnicode(source, encoded)
+		err = cmp.Or(checkUnicode(source, encoded), value.CheckExactNumbers(encoded))
 	}
 	return encoded, err
 }

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -252,7 +253,7 @@ func (c *Codec) load(source unsafe.Pointer) (value.Value, error) {
 	}
 	encoded, err := c.appendJSON(nil, source, 0)
 	if err == nil {
-		err = checkUnicode(reflect.NewAt(c.goType, source).Interface(), encoded)
+		err = cmp.Or(checkUnicode(reflect.NewAt(c.goType, source).Interface(), encoded), value.CheckExactNumbers(encoded))
 	}
 	if err != nil {
 		return value.Value{}, err

@@ -79,22 +79,49 @@ func parseTree(text []byte, maxDepth int) (Tree, error) {
 	return tree, checkIntegers(text)
 }
 
+// maxExactDigitCount is the number of decimal digits that every normal float64 keeps.
+const maxExactDigitCount = 15
+
+// hasLongRun reports whether text has over maxExactDigitCount consecutive characters from first to '9'.
+func hasLongRun(text []byte, first byte) bool {
+	count := 0
+	return slices.ContainsFunc(text, func(character byte) bool {
+		if count++; character < first || character > '9' {
+			count = 0
+		}
+		return count > maxExactDigitCount
+	})
+}
+
 // checkIntegers requires valid JSON.
 func checkIntegers(text []byte) error {
-	const maxExactDigitCount = 15
-	digitCount := 0
-	if !slices.ContainsFunc(text, func(character byte) bool {
-		if digitCount++; character < '0' || character > '9' {
-			digitCount = 0
-		}
-		return digitCount > maxExactDigitCount
-	}) {
+	if !hasLongRun(text, '0') {
 		return nil
 	}
+	return checkLiterals(text, "the integer in ", IsRoundedInteger)
+}
+
+// CheckExactNumbers refuses valid JSON with a number that would read back with another decimal value.
+func CheckExactNumbers(text []byte) error {
+	if !hasLongRun(text, '.') && !bytes.Contains(text, []byte("e-")) && !bytes.Contains(text, []byte("E-")) {
+		return nil
+	}
+	return checkLiterals(text, "the number in ", func(literal string) bool {
+		number, err := strconv.ParseFloat(literal, 64)
+		return err == nil && getSignificantDigits(literal) != getSignificantDigits(strconv.FormatFloat(number, 'e', -1, 64))
+	})
+}
+
+func getSignificantDigits(literal string) string {
+	mantissa, _, _ := strings.Cut(strings.ToLower(literal), "e")
+	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
+}
+
+func checkLiterals(text []byte, errorPrefix string, isRounded func(literal string) bool) error {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
 	for token, err := decoder.ReadToken(); err == nil; token, err = decoder.ReadToken() {
-		if token.Kind() == '0' && IsRoundedInteger(token.String()) {
-			return &PointerError{"the integer in ", decoder.StackPointer(), " has more digits than a number holds; use a string"}
+		if token.Kind() == '0' && isRounded(token.String()) {
+			return &PointerError{errorPrefix, decoder.StackPointer(), " has more digits than a number holds; use a string"}
 		}
 	}
 	return nil
