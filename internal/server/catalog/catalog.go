@@ -32,6 +32,10 @@ import (
 // retainedProgramCount covers the versions of one schema change, and the one before it.
 const retainedProgramCount = 4
 
+// goSemanticsVersion is part of each Go version. Raise it in a release under which an unchanged app may read, write or
+// return other values, so that the servers of earlier releases stop answering.
+const goSemanticsVersion = 1
+
 // Config holds the dependencies of a Catalog.
 type Config struct {
 	Store      kv.Store
@@ -73,7 +77,7 @@ func New(config Config) *Catalog {
 		c.goComponent = newComponent(app.Version, app)
 		c.goComponent.HasExactTypes = true
 		c.goComponent.Signatures, c.goErr = listSignatures(app)
-		c.goComponent.Version += "+" + hashContent(encodeJSON([]any{app.GetDefinition(), c.goComponent.Signatures}))[:8]
+		c.goComponent.Version += "+" + hashContent(encodeJSON([]any{goSemanticsVersion, app.GetDefinition(), c.goComponent.Signatures}))[:8]
 	}
 	c.maintainer.Go(func() { c.maintain(ctx) })
 	return c

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/schema"
@@ -132,4 +133,15 @@ func TestSecondGoUpgradeChecksRowsIfAnOldServerActivatedTheFirst(t *testing.T) {
 	})
 	require.NoError(t, node.RegisterGoApp(t.Context(), false))
 	c.requireRefusedApp(newItemApp[typedItem[email]]("3", "id", "id"), "does not fit the Go type")
+}
+
+func TestUnchangedAppVersionReplacesTheServersOfAnEarlierRelease(t *testing.T) {
+	const legacyVersion = `"1+70fe0cbe"` // what release 9c81c87 derives from this app
+	c := newCluster(t)
+	c.store.Write(kv.Pair{Key: []byte{kv.CatalogPrefix, 'v', 0, 0, 0, 0, 0, 0, 0, 1}, Value: []byte(`{"formatVersion":2,"active":{"id":1,"go":{"version":` + legacyVersion + `}}}`)})
+	require.NoError(t, c.store.ActivateCatalog(0, 1, catalogtest.Timeout))
+	node := c.startGoNode(&readset.App{Version: "1"})
+	require.ErrorContains(t, node.CheckReady(), "the cluster runs Go app version "+legacyVersion)
+	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	require.NoError(t, node.CheckReady())
 }
