@@ -45,8 +45,7 @@ func registerAllowBreaking(command *cobra.Command, isAllowed *bool) {
 		"allow the app to remove functions, recurring jobs, tables, fields and indexes, and to refuse calls that the current version accepts")
 }
 
-func fetchStartTime(ctx context.Context, target *serverTarget) (fresh kv.Timestamp, err error) {
-	requestTime := time.Now()
+func fetchTimestamp(ctx context.Context, target *serverTarget) (fresh kv.Timestamp, err error) {
 	body, err := target.sendRequest(ctx, http.MethodGet, server.DeployTimestampPath, nil)
 	if err != nil {
 		return 0, describeFailure(err)
@@ -55,7 +54,7 @@ func fetchStartTime(ctx context.Context, target *serverTarget) (fresh kv.Timesta
 	if err := json.NewDecoder(body).Decode(&fresh); err != nil {
 		return 0, fmt.Errorf("read the start time of the deploy: %w", err)
 	}
-	return catalog.BackdateTimestamp(fresh, time.Since(requestTime)), nil
+	return fresh, nil
 }
 
 // deployApp returns once the app in appDirectory is live, and writes its progress to output.
@@ -64,7 +63,7 @@ func deployApp(ctx context.Context, appDirectory string, target *serverTarget, o
 	if err != nil {
 		return err
 	}
-	startTime, err := fetchStartTime(ctx, target)
+	startTime, err := catalog.EstimateStartTime(time.Now(), func() (kv.Timestamp, error) { return fetchTimestamp(ctx, target) })
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ type DeployOptions struct {
 	AllowsBreakingChanges bool
 	// IsDryRun stops before anything is stored, and so before the rows are checked.
 	IsDryRun bool
-	// StartTime orders the deploy among others. It is a result of BackdateTimestamp, or 0 for the time of the call.
+	// StartTime orders the deploy among others. It is a result of EstimateStartTime, or 0 for the time of the call.
 	StartTime kv.Timestamp
 	// Report, if set, is called as existing rows are checked and indexed.
 	Report func(Progress)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,24 +19,68 @@ type deployOrder struct {
 
 var errReplacedDeploy = function.NewError(errorcode.Conflict, "a later deploy replaced this one")
 
-// BackdateTimestamp returns the start of a deploy that got the fresh timestamp after delay. It ignores the first second of
-// the delay, because timestamps may advance more slowly than clocks, and consecutive deploys must keep their order.
-func BackdateTimestamp(fresh kv.Timestamp, delay time.Duration) kv.Timestamp {
-	return fresh - min(fresh-1, uint64(max(0, delay-time.Second).Microseconds()))
+const (
+	// ignoredDelay is not subtracted from a timestamp, because timestamps may advance more slowly than clocks, and
+	// consecutive deploys must keep their order.
+	ignoredDelay = time.Second
+	// maxFetchCount bounds the requests of EstimateStartTime on a path that is always slow.
+	maxFetchCount = 3
+)
+
+// EstimateStartTime returns the timestamp of localStartTime, or one that is later by up to ignoredDelay or the shortest round trip.
+// fetchTimestamp returns a fresh one. A slow call is repeated, since its timestamp may be from any moment of the call.
+func EstimateStartTime(localStartTime time.Time, fetchTimestamp func() (kv.Timestamp, error)) (kv.Timestamp, error) {
+	estimate := kv.Timestamp(math.MaxUint64)
+	for range maxFetchCount {
+		requestTime := time.Now()
+		fresh, err := fetchTimestamp()
+		if err != nil {
+			return 0, err
+		}
+		roundTripTime := time.Since(requestTime)
+		delay := requestTime.Sub(localStartTime) + min(0, roundTripTime-ignoredDelay)
+		if estimate = min(estimate, fresh-min(fresh-1, uint64(max(0, delay).Microseconds()))); roundTripTime <= ignoredDelay {
+			break
+		}
+	}
+	return estimate, nil
 }
 
-// setStartTime takes the first fresh stamp of the rollout.
-func (r *rollout) setStartTime(at kv.Stamp) {
+// setStartTime replaces a StartTime that is missing, or later than the fresh stamp at.
+func (r *rollout) setStartTime(at kv.Stamp) (err error) {
 	if r.StartTime == 0 || r.StartTime > at.Timestamp {
-		r.StartTime = BackdateTimestamp(at.Timestamp, time.Since(r.localStartTime))
+		r.StartTime, err = EstimateStartTime(r.localStartTime, func() (kv.Timestamp, error) {
+			fresh, err := r.Store.GetFreshStamp(storageTimeout)
+			return fresh.Timestamp, err
+		})
 	}
+	return err
+}
+
+// yieldsToTarget reports whether this Go server must wait for a pending TypeScript deploy, which it would otherwise replace
+// although it started earlier. It stops waiting after MaxOutage without progress, since no server may be left to make any.
+func (r *rollout) yieldsToTarget(stored *record, at kv.Stamp) (bool, error) {
+	if r.bundle != nil || stored.Target == nil || stored.isUpgradingGo() || stored.Active.Go.Version == r.goComponent.Version ||
+		!r.isRestart(stored) && r.StartTime > stored.TypeScriptStartTime {
+		return false, nil
+	}
+	if r.targetStall == (stallTimer{}) {
+		r.Logger.Info("waiting for a TypeScript deploy in progress")
+	}
+	progress, err := readKey(r.Store, at, getProgressKey(stored.Target.ID))
+	return r.targetStall.measure(at, progress) < MaxOutage, err
+}
+
+// isRestart reports whether this server's Go version has started before, and is neither active nor replaced.
+func (r *rollout) isRestart(stored *record) bool {
+	return !r.isRollback && slices.Contains(stored.getGoHistory().CandidateGoVersions, r.goComponent.Version)
 }
 
 // recordStartTime updates the order in next. It reports false, and changes nothing, if that has this deploy or a later one.
 func (r *rollout) recordStartTime(next *record) bool {
 	latest := &next.TypeScriptStartTime
 	if r.bundle == nil {
-		if !r.isRollback && slices.Contains(next.getGoHistory().CandidateGoVersions, r.goComponent.Version) {
+		if r.isRestart(next) {
 			return true // a restart is no new deploy, and goHistory has the version's order
 		}
 		latest = &next.GoStartTime

@@ -1,17 +1,23 @@
 package catalog_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset"
 	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/server/value"
 )
 
 func TestDelayedDeployCannotReplaceALaterOne(t *testing.T) {
@@ -82,4 +88,71 @@ func TestKnownIssueStartingServerNeedsTheRegionOfTheCatalog(t *testing.T) {
 	_, err := catalogtest.Start(t, catalog.Config{LoadBundle: loadBundle, Store: storeWithoutCatalog{c.store}}).Call("items:version", "")
 	require.True(t, err == nil || errors.Is(err, kv.ErrUnavailable), err)
 	knownissue.ExpectFailure(t, err)
+}
+
+func TestEarlierGoServerWaitsForAPendingTypeScriptDeploy(t *testing.T) {
+	for name, isRestart := range map[string]bool{"restart of a refused version": true, "delayed first start": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			oldApp, newApp := &readset.App{Version: "1"}, &readset.App{Version: "2"}
+			readset.NewTable[item](oldApp, "trucks", "id")
+			readset.NewTable[integerItem](newApp, "trucks", "id")
+			previous := c.buildApp(oldApp)
+			previous.StartTime = time.Now().Add(-time.Hour)
+			require.NoError(t, c.startHookedNode(previous, func(int) {}).RegisterGoApp(t.Context(), false))
+			row := []value.Value{value.NewNumber(1), value.NewNumber(0.5)}
+			c.store.Write(kv.Pair{Key: row[0].AppendKey(schema.GetIndexPrefix(1)), Value: value.AppendRow(nil, row)})
+			refused := c.buildApp(newApp)
+			if refused.AllowsBreakingChanges = true; isRestart {
+				require.ErrorContains(t, c.startHookedNode(refused, func(int) {}).RegisterGoApp(t.Context(), false), "the schema is refused")
+			} else {
+				refused.StartTime = time.Now().Add(-time.Minute)
+			}
+			deployer := c.startHookedNode(previous, func(int) {})
+			require.NoError(t, c.deploy(deployer, "plain"))
+			node := c.startHookedNode(refused, func(int) { // before the deploy, which its first maintenance could advance
+				version, err := deployer.Call("items:version", "")
+				assert.NoError(t, err)
+				assert.Equal(t, `"indexed"`, version, "the Go server must publish nothing before this bundle is active")
+			})
+			ctx, cancel := context.WithCancel(t.Context())
+			_, err := c.startHookedNode(previous, func(int) { cancel() }).Deploy(ctx, []byte("indexed"), catalog.DeployOptions{AllowsBreakingChanges: true})
+			require.ErrorIs(t, err, context.Canceled)
+
+			registered := make(chan error, 1)
+			go func() { registered <- node.RegisterGoApp(t.Context(), false) }()
+			time.Sleep(200 * time.Millisecond) // lets it see the pending deploy
+			assert.NoError(t, c.deploy(deployer, "indexed"))
+			require.ErrorContains(t, <-registered, "the schema is refused")
+		})
+	}
+}
+
+func TestStartTimeIsNeverBeforeTheStart(t *testing.T) {
+	const delay = 5 * time.Second
+	for name, test := range map[string]struct {
+		requestDelay, replyDelay time.Duration
+		slowCount                int
+		maxLateness              time.Duration
+	}{
+		"a slow request":    {delay, 0, 1, time.Second},
+		"a slow reply":      {0, delay, 1, 0},
+		"only slow replies": {0, delay, 100, 0},
+		"a slow path":       {delay, delay, 100, delay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				startTime, fetchCount := time.Now(), 0
+				estimate, err := catalog.EstimateStartTime(startTime, func() (kv.Timestamp, error) {
+					if fetchCount++; fetchCount <= test.slowCount {
+						time.Sleep(test.requestDelay)
+						defer time.Sleep(test.replyDelay)
+					}
+					return kv.Timestamp(time.Now().UnixMicro()), nil
+				})
+				require.NoError(t, err)
+				require.WithinRange(t, time.UnixMicro(int64(estimate)), startTime, startTime.Add(test.maxLateness))
+			})
+		})
+	}
 }

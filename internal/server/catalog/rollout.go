@@ -40,6 +40,7 @@ type rollout struct {
 	isDone      bool
 	// hasSeenPause means that the servers may be paused for this rollout.
 	hasSeenPause bool
+	targetStall  stallTimer // see yieldsToTarget
 }
 
 // run proposes the release, and advances it until it is active, refused or replaced.
@@ -69,7 +70,9 @@ func (r *rollout) advance() (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	r.setStartTime(at)
+	if err := r.setStartTime(at); err != nil {
+		return 0, err
+	}
 	current, err := r.getProgram(at)
 	if err != nil {
 		return 0, err
@@ -77,6 +80,9 @@ func (r *rollout) advance() (time.Duration, error) {
 	r.hasSeenPause = r.hasSeenPause || current.record.isPaused()
 	switch stored := current.record; {
 	case r.releaseID == 0:
+		if yields, err := r.yieldsToTarget(stored, at); yields || err != nil {
+			return retryDelay, err
+		}
 		err = r.propose(current, at)
 		if err != nil && r.bundle == nil && (errors.Is(err, errReplacedDeploy) || function.ToError(err).Code == errorcode.InvalidRequest) {
 			err = cmp.Or(r.recordRefusedVersion(current), err)
