@@ -1,9 +1,11 @@
-# A comparison of a negative bigint and a negative float is reversed
+# A comparison of a negative bigint and a negative float was reversed
 
 Found by an independent test that compared the TypeScript runtime with Node.js.
-`-500n < -99.5` is false: `js_bigint_float64_cmp` ignores the sign when the exponents differ.
+`-500n < -99.5` was false: `js_bigint_float64_cmp` ignores the sign when the exponents differ.
 
-Open. libquickjs v0.14.0 is the newest version. No fix was tried. An untested design rewrites the bytecode between
-`js_parse_program` and `js_create_function`, where labels are symbolic and source positions are instructions: call a function that negates and swaps such operands.
+The interpreter has no hook for an operator, so the [rewrite of the parser's output](bug-loop-closure.md) replaces `<`, `<=`, `>` and `>=` with a call
+(`quickjs/comparison.go`), unless the right operand is a 32-bit integer literal. The call converts the operands to primitives, and negates and swaps
+a bigint and a negative float. An inline check of the types would miss an object whose `valueOf` returns a bigint.
+The first version was an ordinary native function, with which an empty counting loop took 3.6 times as long. The call handler of a class needs no frame.
 
-Test: `TestKnownIssueNegativeBigIntComparisonIsReversed`.
+Tests: `TestComparisonsFollowTheOrderOfValues`, `TestComparisonConvertsEachOperandOnceFromLeftToRight`.

@@ -1,9 +1,17 @@
-# `for await` does not await `return()`
+# `for await` did not await `return()`
 
-Found by an independent test that compared the TypeScript runtime with Node.js.
-`js_parse_for_in_of` and `emit_break` emit the synchronous `iterator_close` for async iterators too.
+Found by an independent test that compared the TypeScript runtime with Node.js: the code after a `break` missed the writes of the generator's `finally` block.
+QuickJS closes async iterators with the synchronous `iterator_close`, and so does its unwinder. Its parser has three related mistakes:
+it calls `return()` after the last iteration too, an async generator awaits the `return()` of a synchronous iterator, and a generator that returns
+at a `yield` in the binding of a `for…of` loop does not close that loop's iterator, or fails to compile.
 
-Open. libquickjs v0.14.0 is the newest version. No fix was tried. An untested design rewrites the bytecode between
-`js_parse_program` and `js_create_function`, where labels are symbolic and source positions are instructions: await `return()` on each exit, with a handler for exceptions.
+The [rewrite of the parser's output](bug-loop-closure.md) fixes all four (`quickjs/forawait.go`). It follows the control flow to find the iterator of each
+`iterator_close`, awaits those that are async, and gives each such loop an exception handler.
 
-Test: `TestKnownIssueForAwaitDoesNotAwaitReturn`.
+Failed attempts:
+
+- esbuild 0.28.2 with `Supported: {"for-await": false}` keeps the body's exception in a `var` that it never resets. A loop that threw once throws
+  that exception again after its next, successful execution in the same call. The case "second execution" of the test covers this.
+- The first rewrite took `yield*` for a loop, since it starts with the same instruction. The engine's verifier refused the result.
+
+Test: `TestForAwaitClosesItsIterator`.

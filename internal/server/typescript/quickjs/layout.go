@@ -59,6 +59,97 @@ func callPromiseResolve(tls *libc.TLS, context uintptr, this engine.TJSValue, ar
 //go:linkname callPromiseAllInEngine modernc.org/libquickjs._js_promise_all
 func callPromiseAllInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, variant int32) engine.TJSValue
 
+//go:linkname initializeParser modernc.org/libquickjs._js_parse_init
+func initializeParser(tls *libc.TLS, context, parser, source uintptr, sourceBytes engine.Tsize_t, fileName uintptr)
+
+//go:linkname skipShebang modernc.org/libquickjs._skip_shebang
+func skipShebang(tls *libc.TLS, position, end uintptr)
+
+//go:linkname pushScope modernc.org/libquickjs._push_scope
+func pushScope(tls *libc.TLS, parser uintptr) int32
+
+//go:linkname parseProgram modernc.org/libquickjs._js_parse_program
+func parseProgram(tls *libc.TLS, parser uintptr) int32
+
+//go:linkname freeToken modernc.org/libquickjs._free_token
+func freeToken(tls *libc.TLS, parser, token uintptr)
+
+//go:linkname createModule modernc.org/libquickjs._js_new_module_def
+func createModule(tls *libc.TLS, context uintptr, name engine.TJSAtom) uintptr
+
+//go:linkname createFunctionDefinition modernc.org/libquickjs._js_new_function_def
+func createFunctionDefinition(tls *libc.TLS, context, parent uintptr, isEval, isExpression int32, fileName, source, positionCache uintptr) uintptr
+
+//go:linkname freeFunctionDefinition modernc.org/libquickjs._js_free_function_def
+func freeFunctionDefinition(tls *libc.TLS, context, definition uintptr)
+
+//go:linkname addClosureVariables modernc.org/libquickjs._add_closure_variables
+func addClosureVariables(tls *libc.TLS, context, definition, callerBytecode uintptr, callerScope int32) int32
+
+//go:linkname addVariable modernc.org/libquickjs._add_var
+func addVariable(tls *libc.TLS, context, definition uintptr, name engine.TJSAtom) int32
+
+//go:linkname captureVariable modernc.org/libquickjs._capture_var
+func captureVariable(tls *libc.TLS, definition, variable uintptr)
+
+//go:linkname createLabel modernc.org/libquickjs._new_label_fd
+func createLabel(tls *libc.TLS, definition uintptr) int32
+
+//go:linkname generateCode modernc.org/libquickjs._js_create_function
+func generateCode(tls *libc.TLS, context, definition uintptr) engine.TJSValue
+
+//go:linkname evaluateFunction modernc.org/libquickjs._JS_EvalFunctionInternal
+func evaluateFunction(tls *libc.TLS, context uintptr, function, this engine.TJSValue, callerVariables, callerFrame uintptr) engine.TJSValue
+
+//go:linkname convertToPrimitive modernc.org/libquickjs._JS_ToPrimitive
+func convertToPrimitive(tls *libc.TLS, context uintptr, value engine.TJSValue, hint int32) engine.TJSValue
+
+// compareOperands replaces the two values below stackTop with the result of the opcode.
+//
+//go:linkname compareOperands modernc.org/libquickjs._js_relational_slow
+func compareOperands(tls *libc.TLS, context, stackTop uintptr, opcode engine.TOPCodeEnum) int32
+
+// applyUnaryOperator replaces the value below stackTop with the result of the opcode.
+//
+//go:linkname applyUnaryOperator modernc.org/libquickjs._js_unary_arith_slow
+func applyUnaryOperator(tls *libc.TLS, context, stackTop uintptr, opcode engine.TOPCodeEnum) int32
+
+// opcodeTable is indexed by the opcodes of the parser.
+//
+//go:linkname opcodeTable modernc.org/libquickjs._opcode_info
+var opcodeTable [263]engine.TJSOpCode
+
+// exceptionMarker is the result of an engine function that has thrown.
+var exceptionMarker = Value{tag: engine.EJS_TAG_EXCEPTION}
+
+// closure is the member of JSObject.Fu that a function with bytecode uses.
+type closure struct{ bytecode, variables uintptr }
+
+func getClosure(function Value) closure {
+	return *at[closure](getAddress(&at[engine.TJSObject](function.getAddress()).Fu))
+}
+
+// declareModuleBody marks the root function of a module, which is strict and may await.
+func declareModuleBody(root *engine.TJSFunctionDef) {
+	root.Fjs_mode, root.Fin_function_body = engine.MJS_MODE_STRICT, 1
+	root.F__ccgo128 |= engine.EJS_FUNC_ASYNC // func_kind
+}
+
+func setModuleBody(module *engine.TJSModuleDef, body engine.TJSValue, hasAwait int32) {
+	module.Ffunc_obj = body
+	module.F__ccgo144 |= uint32(hasAwait) // has_tla
+}
+
+// inheritSyntaxRules gives the root function of a direct eval the mode of caller, and its this, new.target, super and arguments.
+func inheritSyntaxRules(root *engine.TJSFunctionDef, caller *engine.TJSFunctionBytecode) {
+	root.Fjs_mode, root.Fhas_this_binding = caller.Fjs_mode, 0
+	root.Fnew_target_allowed, root.Fsuper_call_allowed = int32(caller.F__ccgo17>>6&1), int32(caller.F__ccgo17>>7)
+	root.Fsuper_allowed, root.Farguments_allowed = int32(caller.F__ccgo18&1), int32(caller.F__ccgo18>>1&1)
+}
+
+// getAddress is the inverse of at.
+func getAddress[T any](pointer *T) uintptr { return uintptr(unsafe.Pointer(pointer)) }
+
 // at interprets an address outside the Go heap.
 func at[T any](address uintptr) *T { return (*T)(unsafe.Add(nil, address)) }
 

@@ -121,6 +121,7 @@ func New(limits Limits) (*VM, error) {
 		vm.context = engine.XJS_NewContext(vm.tls, vm.runtime)
 		engine.XJS_SetContextOpaque(vm.tls, vm.context, memory.getBase())
 		vm.promiseShape = fromEngine(engine.XJS_NewObjectClass(vm.tls, vm.context, engine.EJS_CLASS_PROMISE)).getShape()
+		vm.installCompiler()
 		vm.installContinuations()
 		vm.limitNativeClosureDepth()
 		return nil

@@ -1,0 +1,138 @@
+package quickjs
+
+import (
+	"encoding/binary"
+	"slices"
+	"unsafe"
+
+	engine "modernc.org/libquickjs"
+)
+
+// The engine compiles three constructs wrongly: see scope.go, comparison.go and forawait.go. Each corrects the output
+// of the parser, in which jumps name labels and source positions are instructions, so insertions invalidate neither.
+// The engine then optimizes the result and verifies its use of the stack.
+
+// instruction is an opcode followed by its operands.
+type instruction []byte
+
+// label is an index in JSFunctionDef.label_slots.
+type label uint32
+
+func (i instruction) getOpcode() byte { return i[0] }
+
+// getLabel returns the operand of a jump, or of the definition of a label.
+func (i instruction) getLabel() label { return label(binary.NativeEndian.Uint32(i[1:])) }
+
+// getScope returns the operand of enter_scope or leave_scope.
+func (i instruction) getScope() uint32 { return uint32(binary.NativeEndian.Uint16(i[1:])) }
+
+// findLabels returns the index of the definition of each label in code.
+func findLabels(code []instruction) map[label]int {
+	indexes := map[label]int{}
+	for index, current := range code {
+		if current.getOpcode() == engine.EOP_label {
+			indexes[current.getLabel()] = index
+		}
+	}
+	return indexes
+}
+
+// correctProgram rewrites the parsed functions of one source. If it returns false, an exception is pending.
+func (vm *VM) correctProgram(root *engine.TJSFunctionDef) bool {
+	output := assembler{vm: vm}
+	output.correctFunction(root)
+	return !output.hasFailed
+}
+
+// assembler rewrites the functions of one source, and reuses its buffers for them.
+type assembler struct {
+	vm        *VM
+	function  *engine.TJSFunctionDef
+	input     []instruction // views of the code of function
+	hasOpcode [256]bool     // in input
+	code      []byte        // the output
+	hasFailed bool          // with a pending exception
+}
+
+// correctFunction rewrites a parsed function and those nested in it.
+func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
+	for link := function.Fchild_list.Fnext; link != getAddress(&function.Fchild_list); link = at[engine.Tlist_head](link).Fnext {
+		a.correctFunction(at[engine.TJSFunctionDef](link - unsafe.Offsetof(function.Flink)))
+	}
+	a.function = function
+	a.decodeFunction()
+	if a.hasOpcode[engine.EOP_for_await_of_start] || a.hasOpcode[engine.EOP_initial_yield] {
+		a.rewriteFunction(correctForAwait)
+	}
+	if !isListEmpty(&function.Fchild_list) || function.Fhas_eval_call != 0 {
+		a.rewriteFunction(correctScopes)
+	}
+	if slices.Contains(a.hasOpcode[engine.EOP_lt:engine.EOP_gte+1], true) {
+		a.rewriteFunction(correctComparisons)
+	}
+}
+
+func (a *assembler) decodeFunction() {
+	a.input, a.hasOpcode = a.input[:0], [256]bool{}
+	for remainder := getBytes(a.function.Fbyte_code.Fbuf, int(a.function.Fbyte_code.Fsize)); len(remainder) > 0; {
+		opcode, size := remainder[0], opcodeTable[remainder[0]].Fsize
+		a.input, a.hasOpcode[opcode], remainder = append(a.input, remainder[:size]), true, remainder[size:]
+	}
+}
+
+// rewriteFunction replaces the code of the function with what correct emits.
+func (a *assembler) rewriteFunction(correct func(output *assembler, code []instruction)) {
+	a.code = a.code[:0]
+	correct(a, a.input)
+	buffer := &a.function.Fbyte_code
+	buffer.Fsize = 0
+	engine.Xdbuf_claim(a.vm.tls, getAddress(buffer), engine.Tsize_t(len(a.code))) // a failure to allocate ends the run
+	buffer.Fsize = engine.Tsize_t(copy(getBytes(buffer.Fbuf, len(a.code)), a.code))
+	a.decodeFunction()
+}
+
+func (a *assembler) getLabelSlot(target label) *engine.TLabelSlot {
+	return &getSlice[engine.TLabelSlot](a.function.Flabel_slots, int(a.function.Flabel_count))[target]
+}
+
+func (a *assembler) createLabel() label { return label(createLabel(a.vm.tls, getAddress(a.function))) }
+
+// createVariable returns the index of a new local variable that JavaScript cannot name.
+func (a *assembler) createVariable() uint32 {
+	index := addVariable(a.vm.tls, a.vm.context, getAddress(a.function), engine.EJS_ATOM__ret_)
+	a.hasFailed = a.hasFailed || index < 0
+	return uint32(index)
+}
+
+// copyInstruction appends an instruction of the old code.
+func (a *assembler) copyInstruction(original instruction) {
+	if original.getOpcode() == engine.EOP_label {
+		a.defineLabel(original.getLabel())
+		return
+	}
+	a.code = append(a.code, original...)
+}
+
+// emit appends instructions that have no operands.
+func (a *assembler) emit(opcodes ...byte) { a.code = append(a.code, opcodes...) }
+
+// emitWithOperand appends an instruction with one operand of 16 or 32 bits.
+func (a *assembler) emitWithOperand(opcode byte, operand uint32) {
+	if a.emit(opcode); opcodeTable[opcode].Fsize == 3 {
+		a.code = binary.NativeEndian.AppendUint16(a.code, uint16(operand))
+	} else {
+		a.code = binary.NativeEndian.AppendUint32(a.code, operand)
+	}
+}
+
+// emitJump counts the reference to target. A jump that is omitted needs no counterpart: a count that is too high
+// only keeps unreachable code.
+func (a *assembler) emitJump(opcode byte, target label) {
+	a.emitWithOperand(opcode, uint32(target))
+	a.getLabelSlot(target).Fref_count++
+}
+
+func (a *assembler) defineLabel(target label) {
+	a.emitWithOperand(engine.EOP_label, uint32(target))
+	a.getLabelSlot(target).Fpos = int32(len(a.code))
+}

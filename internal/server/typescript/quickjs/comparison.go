@@ -1,0 +1,93 @@
+package quickjs
+
+import (
+	"unsafe"
+
+	"modernc.org/libc"
+	engine "modernc.org/libquickjs"
+)
+
+// comparisonKey is the property of Boolean.prototype that holds compareValues, since serialized bytecode cannot hold
+// a native function. It is a private symbol, which JavaScript can neither list nor change.
+const comparisonKey = engine.EJS_ATOM_Private_brand
+
+// installComparison makes compareValues the call handler of a new class, which needs no stack frame.
+func (vm *VM) installComparison() {
+	class, definition := at[engine.TJSRuntime](vm.runtime).Fclass_count, vm.allocate(int(unsafe.Sizeof(engine.TJSClassDef{})))
+	*at[engine.TJSClassDef](definition) = engine.TJSClassDef{Fclass_name: vm.newCString("Comparison"), Fcall: getFunctionPointer(compareValues)}
+	engine.XJS_NewClass(vm.tls, vm.runtime, engine.TJSClassID(class), definition)
+	function := engine.XJS_NewObjectClass(vm.tls, vm.context, class)
+	engine.XJS_DefinePropertyValue(vm.tls, vm.context, vm.getClassPrototype(engine.EJS_CLASS_BOOLEAN).toEngine(), comparisonKey, function, 0)
+}
+
+// correctComparisons replaces <, <=, > and >= with calls of compareValues, because the engine can reverse the order of
+// a negative bigint and a negative float. A right operand that is a 32-bit integer literal is neither.
+func correctComparisons(output *assembler, code []instruction) {
+	var previousOpcode byte
+	for _, current := range code {
+		opcode := current.getOpcode()
+		if engine.EOP_lt <= opcode && opcode <= engine.EOP_gte && previousOpcode != engine.EOP_push_i32 {
+			output.emit(engine.EOP_push_true)
+			output.emitWithOperand(engine.EOP_get_field, comparisonKey)
+			output.emit(engine.EOP_rot3r) // function left right
+			output.emitWithOperand(engine.EOP_push_i32, uint32(opcode))
+			output.emitWithOperand(engine.EOP_call, 3)
+		} else {
+			output.copyInstruction(current)
+		}
+		if opcode != engine.EOP_line_num {
+			previousOpcode = opcode
+		}
+	}
+}
+
+// compareValues takes the left operand, the right operand and the opcode of a comparison.
+func compareValues(tls *libc.TLS, context uintptr, _, _ engine.TJSValue, _ int32, address uintptr, _ int32) engine.TJSValue {
+	arguments := at[[3]Value](address)
+	opcode := engine.TOPCodeEnum(arguments[2].bits)
+	if arguments[0].Kind() == KindNumber && arguments[1].Kind() == KindNumber {
+		return NewBoolean(compareNumbers(arguments[0].GetNumber(), arguments[1].GetNumber(), opcode)).toEngine()
+	}
+	left := fromEngine(convertToPrimitive(tls, context, arguments[0].toEngine(), engine.MHINT_NUMBER))
+	if left == exceptionMarker {
+		return left.toEngine()
+	}
+	right := fromEngine(convertToPrimitive(tls, context, arguments[1].toEngine(), engine.MHINT_NUMBER))
+	if right == exceptionMarker {
+		getVM(context).release(left)
+		return right.toEngine()
+	}
+	stack := tls.Alloc(2 * valueBytes)
+	defer tls.Free(2 * valueBytes)
+	operands, stackTop := getSlice[Value](stack, 2), stack+uintptr(2*valueBytes)
+	operands[0], operands[1] = left, right
+	if left.isBigInt() && right.isNegativeFloat() || left.isNegativeFloat() && right.isBigInt() {
+		// left < right equals -right < -left, in which the float is positive.
+		operands[0], operands[1] = right, left
+		if applyUnaryOperator(tls, context, stackTop-uintptr(valueBytes), engine.EOP_neg) != 0 || applyUnaryOperator(tls, context, stackTop, engine.EOP_neg) != 0 {
+			return exceptionMarker.toEngine()
+		}
+	}
+	if compareOperands(tls, context, stackTop, opcode) != 0 {
+		return exceptionMarker.toEngine()
+	}
+	return operands[0].toEngine()
+}
+
+func compareNumbers(left, right float64, opcode engine.TOPCodeEnum) bool {
+	switch opcode {
+	case engine.EOP_lt:
+		return left < right
+	case engine.EOP_lte:
+		return left <= right
+	case engine.EOP_gt:
+		return left > right
+	}
+	return left >= right
+}
+
+func (v Value) isBigInt() bool {
+	return v.tag == engine.EJS_TAG_BIG_INT || v.tag == engine.EJS_TAG_SHORT_BIG_INT
+}
+
+func (v Value) isNegativeFloat() bool { return v.tag == engine.EJS_TAG_FLOAT64 && v.GetNumber() < 0 }

@@ -1,0 +1,65 @@
+package quickjs
+
+import (
+	"unsafe"
+
+	"modernc.org/libc"
+	engine "modernc.org/libquickjs"
+)
+
+// installCompiler routes modules, eval and the Function constructor through evaluateSource.
+func (vm *VM) installCompiler() {
+	at[engine.TJSContext](vm.context).Feval_internal = getFunctionPointer(evaluateSource)
+	vm.installComparison()
+}
+
+// evaluateSource implements JSContext.eval_internal. The engine has no hook between its parser and its code generator,
+// so this function calls both, and correctProgram in between. callerScope is the scope of a direct eval.
+// A module is only compiled, whatever flags says.
+func evaluateSource(
+	tls *libc.TLS, context uintptr, this engine.TJSValue, source uintptr, sourceBytes engine.Tsize_t, fileName uintptr, flags, callerScope int32,
+) engine.TJSValue {
+	const parserBytes = int(unsafe.Sizeof(engine.TJSParseState{}))
+	vm, parserAddress := getVM(context), tls.Alloc(parserBytes)
+	defer tls.Free(parserBytes)
+	parser := at[engine.TJSParseState](parserAddress)
+	initializeParser(tls, context, parserAddress, source, sourceBytes, fileName)
+	skipShebang(tls, getAddress(&parser.Fbuf_ptr), parser.Fbuf_end)
+	parser.Fcur_func = createFunctionDefinition(tls, context, 0, 1, 0, fileName, source, getAddress(&parser.Fget_line_col_cache))
+	root := at[engine.TJSFunctionDef](parser.Fcur_func)
+	root.Feval_type, root.Ffunc_name = flags&engine.MJS_EVAL_TYPE_MASK, engine.EJS_ATOM__eval_
+	root.Fhas_this_binding, root.Farguments_allowed, parser.Fallow_html_comments = 1, 1, 1
+
+	var callerFrame, callerVariables uintptr
+	switch root.Feval_type {
+	case engine.MJS_EVAL_TYPE_MODULE:
+		root.Fmodule = createModule(tls, context, engine.XJS_NewAtom(tls, context, fileName))
+		declareModuleBody(root)
+		parser.Fis_module, parser.Fallow_html_comments = 1, 0
+	case engine.MJS_EVAL_TYPE_DIRECT:
+		callerFrame = at[engine.TJSRuntime](vm.runtime).Fcurrent_stack_frame
+		caller := getClosure(fromEngine(at[engine.TJSStackFrame](callerFrame).Fcur_func))
+		callerVariables = caller.variables
+		inheritSyntaxRules(root, at[engine.TJSFunctionBytecode](caller.bytecode))
+		if addClosureVariables(tls, context, getAddress(root), caller.bytecode, callerScope) != 0 {
+			return exceptionMarker.toEngine()
+		}
+	}
+	root.Fbody_scope = pushScope(tls, parserAddress)
+	if parseProgram(tls, parserAddress) != 0 || !vm.correctProgram(root) {
+		freeToken(tls, parserAddress, getAddress(&parser.Ftoken))
+		freeFunctionDefinition(tls, context, getAddress(root))
+		return exceptionMarker.toEngine()
+	}
+
+	module, hasAwait := root.Fmodule, root.Fhas_await
+	function := generateCode(tls, context, getAddress(root)) // it frees root
+	switch {
+	case fromEngine(function) == exceptionMarker:
+		return function
+	case module == 0:
+		return evaluateFunction(tls, context, function, this, callerVariables, callerFrame)
+	}
+	setModuleBody(at[engine.TJSModuleDef](module), function, hasAwait)
+	return newReference(engine.EJS_TAG_MODULE, module).retain().toEngine()
+}
