@@ -24,6 +24,19 @@ func TestWriteReadsInheritedFieldsOrFails(t *testing.T) {
 	require.JSONEq(t, `{"id":"L1","depot":"A","rate":2,"truck":"T7"}`, app.requireValue("app:inherited", "{}"))
 }
 
+func TestWriteFailsIfToJSONGivesAnotherValue(t *testing.T) {
+	app := newTestApp(t, `const insertLoad = (json) => mutation(async (ctx) => {
+			await ctx.db.insert("loads", new (class { id = "L1"; depot = "A"; rate = 1; extra = [new Date(0)]; toJSON() { return json; } })());
+			return ctx.db.get("loads", "L1");
+		});
+		export const additional = insertLoad({ id: "L1", truck: "T7" });
+		export const different = insertLoad({ id: "L1", rate: 100 });
+		export const consistent = insertLoad({ id: "L1", extra: [new Date(0).toJSON()], truck: undefined, label: "derived" });`)
+	assert.Contains(t, app.requireThrown("app:additional").Detail, `different values for the field "truck"`)
+	assert.Contains(t, app.requireThrown("app:different").Detail, `different values for the field "rate"`)
+	require.JSONEq(t, `{"id":"L1","depot":"A","rate":1,"extra":["1970-01-01T00:00:00.000Z"]}`, app.requireValue("app:consistent", "{}"))
+}
+
 func newAppWithTable(t *testing.T, fields, source string) *testApp {
 	app, err := loadApp(t, writeApp(t, map[string]string{
 		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";

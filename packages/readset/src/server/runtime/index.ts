@@ -85,7 +85,19 @@ export function copyFields(fields: Record<string, unknown>, declaredNames: strin
     if (declaredNames.includes(name)) copy[name] = fields[name];
   }
   if (Object.keys(copy).length === 0) checkSerializable("", fields, true);
+  if (typeof fields["toJSON"] === "function") checkJsonFields(Object(fields["toJSON"]("")), copy, declaredNames);
   return copy;
+}
+
+/** Refuses a row whose `toJSON` gives a declared field a value that a write of `properties` would lose. */
+function checkJsonFields(json: object, properties: Record<string, unknown>, declaredNames: string[]): void {
+  for (const [name, value] of Object.entries(json)) {
+    if (value === undefined || !declaredNames.includes(name)) continue;
+    if (nativeStringify(value) !== nativeStringify(properties[name]))
+      throw new TypeError(
+        `toJSON() and the properties of the row give different values for the field "${name}"; pass a plain object`,
+      );
+  }
 }
 
 /** Lists what an object's prototypes define as its content: getters, enumerable values and `toJSON`. */
