@@ -199,6 +199,20 @@ func TestMisuseNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestEncodingErrorsQuoteNoValue(t *testing.T) {
+	const secret = "GB29NWBK"
+	f := newFixture(t)
+	for _, field := range []any{json.Number(secret), map[string]json.Number{secret: "1e-400"}} {
+		_, err := f.run(func(ctx *readset.MutationContext) (any, error) {
+			return nil, f.stops.Patch(ctx, readset.Fields{"route": field}, "t", 1)
+		})
+		failure := function.ToError(err)
+		require.Contains(t, failure.Message, `table "stops": field "route"`)
+		require.NotContains(t, failure.Message, secret)
+		require.Contains(t, failure.Detail, secret)
+	}
+}
+
 func TestOnlyApplicationErrorsReachTheCaller(t *testing.T) {
 	f := newFixture(t)
 	type cycle struct{ Next *cycle }

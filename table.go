@@ -3,6 +3,7 @@ package readset
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/server/codec"
@@ -199,5 +200,9 @@ func (a *tableAccess[Row]) describeError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return function.NewError(errorcode.FunctionError, "table %q: %v", a.table.Name, err)
+	failure := function.NewError(errorcode.FunctionError, "table %q: %v", a.table.Name, err)
+	if cause, hasData := errors.AsType[*codec.DataError](err); hasData { // each wrapper only adds a prefix
+		failure.Message, failure.Detail = strings.TrimSuffix(failure.Message, cause.Error())+cause.Redacted, failure.Message
+	}
+	return failure
 }

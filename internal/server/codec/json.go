@@ -165,8 +165,20 @@ func (c *Codec) appendJSON(dst []byte, source unsafe.Pointer, depth int) ([]byte
 		return strconv.AppendUint(dst, variable.Elem().Uint(), 10), nil
 	}
 	encoded, err := Marshal(variable.Interface())
-	return append(dst, encoded...), err
+	if err != nil {
+		return nil, &DataError{err, fmt.Sprintf("the value of the Go type %v cannot be encoded as JSON", c.goType)}
+	}
+	return append(dst, encoded...), nil
 }
+
+// DataError is an error whose text may quote a value or a key of a map.
+type DataError struct {
+	error
+	// Redacted replaces that text for a caller.
+	Redacted string
+}
+
+func (e *DataError) Unwrap() error { return e.error }
 
 func (c *Codec) appendSlice(dst []byte, slice *sliceHeader, depth int) (_ []byte, err error) {
 	dst = append(dst, '[')

@@ -255,6 +255,9 @@ func (c *Codec) load(source unsafe.Pointer) (value.Value, error) {
 	if err == nil {
 		err = cmp.Or(checkUnicode(reflect.NewAt(c.goType, source).Interface(), encoded), value.CheckExactNumbers(encoded))
 	}
+	if located, isLocated := errors.AsType[*value.PointerError](err); isLocated {
+		err = &DataError{err, located.Describe("*")}
+	}
 	if err != nil {
 		return value.Value{}, err
 	}
