@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -137,7 +138,7 @@ func (s *keySet) findKey(token *jwt.Token) (any, error) {
 	if err := s.checkReady(); err != nil {
 		return nil, err
 	}
-	if key, err := s.finder.Keyfunc(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
+	if key, err := s.findStoredKey(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
 		return key, err
 	}
 	s.mutex.Lock()
@@ -150,7 +151,7 @@ func (s *keySet) findKey(token *jwt.Token) (any, error) {
 	timeout := time.After(providerTimeout)
 	select {
 	case <-lastFetch.done:
-		if key, err := s.finder.Keyfunc(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
+		if key, err := s.findStoredKey(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
 			return key, err
 		}
 	case <-timeout:
@@ -159,9 +160,25 @@ func (s *keySet) findKey(token *jwt.Token) (any, error) {
 	select {
 	case <-nextFetch.done:
 		if nextFetch.err == nil {
-			return s.finder.Keyfunc(token)
+			return s.findStoredKey(token)
 		}
 	case <-timeout:
 	}
 	return nil, errKeysUnavailable
+}
+
+// findStoredKey also returns jwkset.ErrKeyNotFound for a token that names no key, if none verifies it.
+func (s *keySet) findStoredKey(token *jwt.Token) (any, error) {
+	found, err := s.finder.Keyfunc(token)
+	candidates, isSet := found.(jwt.VerificationKeySet)
+	if err != nil || !isSet {
+		return found, err
+	}
+	signedText := token.Raw[:strings.LastIndexByte(token.Raw, '.')]
+	for _, key := range candidates.Keys {
+		if token.Method.Verify(signedText, token.Signature, key) == nil {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("no key verifies the signature: %w", jwkset.ErrKeyNotFound)
 }

@@ -116,6 +116,23 @@ func TestTokenUsesTheKeyOfAFetchInProgress(t *testing.T) {
 	})
 }
 
+func TestRotationIsFollowedForTokensWithoutAKeyID(t *testing.T) {
+	runProviderFixture(t, []string{formatKey("a")}, func(t *testing.T, f *providerFixture) {
+		authenticate := func(keyID string) error {
+			token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"sub": "alice", "exp": time.Now().Add(time.Hour).Unix()})
+			signed, err := token.SignedString(getPrivateKey(keyID))
+			require.NoError(t, err)
+			_, err = f.authenticator.Authenticate(signed)
+			return err
+		}
+		require.NoError(t, authenticate("a"))
+		require.EqualValues(t, 1, f.fetchCount.Load())
+		f.publishKeys(formatKey("b"))
+		require.NoError(t, authenticate("b"))
+		require.Equal(t, errorcode.Unauthenticated, function.ToError(authenticate("a")).Code)
+	})
+}
+
 func TestBadKeysDoNotBlockARotation(t *testing.T) {
 	runProviderFixture(t, []string{formatKey("a")}, func(t *testing.T, f *providerFixture) {
 		f.publishKeys(`{"kty":"RSA","kid":"c","n":"!"}`, `{"kty":7}`, `null`, `{"kty":"OKP","crv":"Ed25519","kid":"d","x":"AA"}`, `{"kty":"new"}`,

@@ -27,10 +27,15 @@ func newProviderKeySet(ctx context.Context, config Config, logger *slog.Logger) 
 	if err := checkProviderURL(cmp.Or(keysURL, config.Issuer)); err != nil {
 		return nil, err
 	}
-	return newKeySet(ctx, func(ctx context.Context) (_ []json.RawMessage, err error) {
-		if keysURL == "" {
-			if keysURL, err = discoverKeysURL(ctx, config.Issuer); err != nil {
+	return newKeySet(ctx, func(ctx context.Context) ([]json.RawMessage, error) {
+		if config.JWKSURL == "" { // each time, since the provider may move its keys
+			switch discovered, err := discoverKeysURL(ctx, config.Issuer); {
+			case err == nil:
+				keysURL = discovered
+			case keysURL == "":
 				return nil, fmt.Errorf("OpenID Connect discovery of %s: %w", config.Issuer, err)
+			default:
+				logger.Warn("OpenID Connect discovery failed; using the last URL of the keys", "issuer", config.Issuer, "error", err)
 			}
 		}
 		return fetchKeys(ctx, keysURL)
