@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -68,11 +69,23 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		}
 		return completeRelease(next, current, definition, next.Go.Tables)
 	}
-	deployment, err := (&rollout{
+	started := &rollout{
 		Catalog: c, DeployOptions: options, bundle: code, extraWrites: chunks, needsPreload: needsPreload, localStartTime: startTime, plan: plan,
-	}).run(ctx)
+	}
+	deployment, err := started.run(ctx)
+	if IsOutage(err) && started.hasProposed {
+		err = function.NewError(errorcode.Unavailable, "the deploy has begun, and may finish by itself once storage is available; "+
+			"deploy again to wait for it, or deploy another version to replace it: %v", err)
+	} else if IsOutage(err) {
+		err = function.NewError(errorcode.Unavailable, "nothing was deployed: %v", err)
+	}
 	deployment.Functions, deployment.Tables = deployed.Functions, deployed.Tables
 	return deployment, err
+}
+
+// IsOutage reports whether err means that storage did not answer.
+func IsOutage(err error) bool {
+	return errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrOutcomeUnknown)
 }
 
 func newRefusal(format string, arguments ...any) error {

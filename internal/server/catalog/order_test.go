@@ -12,10 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/host"
 	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kv/kvtest"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
@@ -155,4 +159,20 @@ func TestStartTimeIsNeverBeforeTheStart(t *testing.T) {
 			})
 		})
 	}
+}
+
+type unavailableStore struct{ kv.Store }
+
+func (unavailableStore) GetFreshStamp(time.Duration) (kv.Stamp, error) {
+	return kv.Stamp{}, kv.ErrUnavailable
+}
+
+func TestDeployDuringAnOutageIsUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := catalog.New(catalog.Config{Store: unavailableStore{kvtest.NewStore(host.NewSystem())}, LoadBundle: loadBundle})
+		defer node.Close()
+		_, err := node.Deploy(t.Context(), []byte("plain"), catalog.DeployOptions{})
+		require.Equal(t, errorcode.Unavailable, function.ToError(err).Code)
+		require.ErrorContains(t, err, "nothing was deployed")
+	})
 }
