@@ -28,6 +28,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -97,12 +98,20 @@ func (a *App) recordFailure(subject, name string, err error) {
 	}
 }
 
-func hashExecutable() (string, error) {
+// openExecutable opens the file that this process runs. By now its path may name another build, or none.
+func openExecutable() (*os.File, error) {
+	if runtime.GOOS == "linux" {
+		return os.Open("/proc/self/exe")
+	}
 	path, err := os.Executable()
 	if err != nil {
-		return "", fmt.Errorf("derive App.Version: %w", err)
+		return nil, err
 	}
-	executable, err := os.Open(path)
+	return os.Open(path)
+}
+
+func hashExecutable() (string, error) {
+	executable, err := openExecutable()
 	if err != nil {
 		return "", fmt.Errorf("derive App.Version: %w", err)
 	}
