@@ -173,8 +173,13 @@ func (s *Server) Run(lifetime context.Context) error {
 	defer s.scheduler.Close()
 	ctx, stopTasks := context.WithCancel(context.WithoutCancel(lifetime))
 	tasks, ctx := errgroup.WithContext(ctx)
+	// A stopping server must not make its Go version current, since the previous servers would stop answering.
+	registration, cancelRegistration := context.WithCancel(lifetime)
+	defer cancelRegistration()
+	context.AfterFunc(ctx, cancelRegistration)
+	context.AfterFunc(registration, s.catalog.Close)
 	tasks.Go(func() error { return s.gateway.Serve(s.listener) })
-	tasks.Go(func() error { return s.maintainGoApp(ctx) })
+	tasks.Go(func() error { return s.maintainGoApp(ctx, registration) })
 	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
 	tasks.Go(func() error { s.monitorIsolation(ctx); return nil })
 	tasks.Go(func() error { return s.dashboard.Run(ctx) })
@@ -193,15 +198,15 @@ func (s *Server) Run(lifetime context.Context) error {
 }
 
 // maintainGoApp makes the compiled-in functions current. Whenever they are not, as after another
-// server has registered a later version, it sends the clients to other servers.
-func (s *Server) maintainGoApp(ctx context.Context) error {
+// server has registered a later version, it sends the clients to other servers. It stops trying once registration ends.
+func (s *Server) maintainGoApp(ctx, registration context.Context) error {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for isRegistered := false; ctx.Err() == nil; {
-		if !isRegistered {
-			err := s.catalog.RegisterGoApp(ctx, s.config.IsRollbackAllowed)
-			if isRegistered = err == nil; !isRegistered && ctx.Err() == nil {
-				if !errors.Is(err, kv.ErrUnavailable) {
+		if !isRegistered && registration.Err() == nil {
+			err := s.catalog.RegisterGoApp(registration, s.config.IsRollbackAllowed)
+			if isRegistered = err == nil; !isRegistered && registration.Err() == nil {
+				if !catalog.IsOutage(err) {
 					return fmt.Errorf("register the Go functions: %w", err)
 				}
 				s.config.Logger.Warn("waiting for storage to register the Go functions", "error", err)

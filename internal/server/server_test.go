@@ -25,8 +25,10 @@ import (
 	"github.com/readset/readset"
 	"github.com/readset/readset/client"
 	"github.com/readset/readset/internal/certs"
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/servertest"
 )
 
@@ -242,6 +244,43 @@ func TestClientsLeaveAServerWhoseGoCodeWasReplaced(t *testing.T) {
 	restarted, err := server.New(t.Context(), restartedConfig)
 	require.NoError(t, err)
 	require.ErrorContains(t, restarted.Run(t.Context()), "--rollback")
+}
+
+// hookedStore calls beforeActivation ahead of each change of the catalog version.
+type hookedStore struct {
+	kv.Store
+	beforeActivation func()
+}
+
+func (s hookedStore) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
+	s.beforeActivation()
+	return s.Store.ActivateCatalog(expectedVersion, version, timeout)
+}
+
+func TestServerThatIsStoppedDuringItsUpgradeDoesNotActivateIt(t *testing.T) {
+	t.Parallel()
+	type load struct {
+		ID   string `json:"id"`
+		Rate int    `json:"rate"`
+	}
+	oldApp, newApp := &readset.App{Version: "old"}, &readset.App{Version: "new"}
+	readset.NewTable[load](oldApp, "loads", "id")
+	readset.NewTable[load](newApp, "loads", "id").NewIndex("by_rate", "rate")
+	config := servertest.NewConfig()
+	oldNode := catalogtest.StartApp(t, config.Store, oldApp)
+	ctx, cancel := context.WithCancel(t.Context())
+	config.Store = hookedStore{config.Store, func() {
+		cancel()
+		time.Sleep(200 * time.Millisecond) // lets the server see that before its target is stored
+	}}
+	config.DrainDelay = 2 * time.Second // outlasts the delay between two rounds of maintenance
+	var err error
+	config.GoApp, err = newApp.Build()
+	require.NoError(t, err)
+	stopping, err := server.New(ctx, config)
+	require.NoError(t, err)
+	require.NoError(t, stopping.Run(ctx))
+	require.NoError(t, oldNode.CheckReady())
 }
 
 // A metric that was renamed would leave its plot at zero.

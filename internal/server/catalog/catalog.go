@@ -279,8 +279,8 @@ func (c *Catalog) transact(base *program, body func(function.Snapshot, kv.Stamp)
 var errVersionTaken = errors.New("another record has this catalog version")
 
 // publish makes next the successor of base, and returns its version. A release without an ID gets
-// that version. extraWrites are committed with the record.
-func (c *Catalog) publish(base *program, next record, extraWrites []kv.Pair) (version uint64, err error) {
+// that version. extraWrites are committed with the record. If ctx ends while storage delays that commit, base stays current.
+func (c *Catalog) publish(ctx context.Context, base *program, next record, extraWrites []kv.Pair) (version uint64, err error) {
 	if base.record.isPaused() && next.isPaused() && !next.isUpgradingGo() {
 		next.FormatVersion, next.UnpausedFormatVersion = next.UnpausedFormatVersion, 0
 	}
@@ -300,7 +300,7 @@ func (c *Catalog) publish(base *program, next record, extraWrites []kv.Pair) (ve
 		}
 		return append([]kv.Pair{written}, extraWrites...), err
 	})
-	if err != nil {
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return 0, err
 	}
 	return version, c.Store.ActivateCatalog(base.version, version, storageTimeout)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -77,7 +78,7 @@ var (
 )
 
 // advanceChange takes one step toward the target of current, unless another server is doing so.
-func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOwner bool, err error) {
+func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Stamp) (_ Progress, isOwner bool, err error) {
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
 	step := backfillStep{
@@ -92,7 +93,7 @@ func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOw
 	if slices.ContainsFunc(step.tables, func(changed *schema.Table) bool {
 		return changed.Change.Successor != nil && changed.Change.Successor.LacksGoCode()
 	}) {
-		return Progress{}, false, c.relaxStalledChange(current, at) // only a server with the target's Go code can check the rows
+		return Progress{}, false, c.relaxStalledChange(ctx, current, at) // only a server with the target's Go code can check the rows
 	}
 	err = c.transact(current, step.run)
 	violation, isViolation := errors.AsType[*table.RowViolation](err)
@@ -108,7 +109,7 @@ func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOw
 	case !errors.Is(err, errBackfillEnded):
 		return Progress{}, false, err
 	case next.isUpgradingGo() && next.Target.Go.Version != c.goComponent.Version:
-		return Progress{}, false, c.relaxStalledChange(current, at) // no server with that version may be left
+		return Progress{}, false, c.relaxStalledChange(ctx, current, at) // no server with that version may be left
 	case !c.canActivate(current, at):
 		return Progress{}, false, nil
 	case next.IsEnforced:
@@ -116,12 +117,12 @@ func (c *Catalog) advanceChange(current *program, at kv.Stamp) (_ Progress, isOw
 	default:
 		next.IsEnforced = true
 	}
-	_, err = c.publish(current, next, nil)
+	_, err = c.publish(ctx, current, next, nil)
 	return Progress{}, true, err
 }
 
 // relaxStalledChange ends the burden on writers of a change that no server advances, and that this one cannot.
-func (c *Catalog) relaxStalledChange(current *program, at kv.Stamp) error {
+func (c *Catalog) relaxStalledChange(ctx context.Context, current *program, at kv.Stamp) error {
 	next := *current.record
 	encoded, err := readKey(c.Store, at, getProgressKey(next.Target.ID))
 	if err != nil {
@@ -136,7 +137,7 @@ func (c *Catalog) relaxStalledChange(current *program, at kv.Stamp) error {
 	default:
 		return nil
 	}
-	_, err = c.publish(current, next, nil)
+	_, err = c.publish(ctx, current, next, nil)
 	return err
 }
 

@@ -105,7 +105,7 @@ func (r *rollout) planGoRelease(ctx context.Context, base *program) (release, er
 		return release{}, err
 	}
 	if isActive {
-		return release{}, cmp.Or(r.confirmActiveVersion(base), errAlreadyActive)
+		return release{}, cmp.Or(r.confirmActiveVersion(ctx, base), errAlreadyActive)
 	}
 	definition := r.GoApp.GetDefinition()
 	if previous := &current.Active.Go; !previous.HasExactTypes {
@@ -139,24 +139,24 @@ func listAppDecoderFields(definition schema.Definition) map[string][]string {
 }
 
 // confirmActiveVersion lets a pending upgrade go on, unless this is a rollback.
-func (r *rollout) confirmActiveVersion(base *program) error {
+func (r *rollout) confirmActiveVersion(ctx context.Context, base *program) error {
 	next := *base.record
 	if !r.isRollback || !r.recordStartTime(&next) {
-		return r.recordExactTypes(base)
+		return r.recordExactTypes(ctx, base)
 	}
 	next.goHistory = next.getGoHistory().retireCandidates(r.goComponent.Version)
 	if next.isUpgradingGo() {
 		next.Target, next.IsEnforced = nil, false
 	}
-	_, err := r.publish(base, next.markExactTypes(), nil)
+	_, err := r.publish(ctx, base, next.markExactTypes(), nil)
 	return err
 }
 
 // recordExactTypes requires that this server's version is active. A server of a release up to 9c81c87 omits HasExactTypes
 // from each record that it publishes, including one that activates this version.
-func (r *rollout) recordExactTypes(base *program) (err error) {
+func (r *rollout) recordExactTypes(ctx context.Context, base *program) (err error) {
 	if !base.record.Active.Go.HasExactTypes {
-		_, err = r.publish(base, base.record.markExactTypes(), nil)
+		_, err = r.publish(ctx, base, base.record.markExactTypes(), nil)
 	}
 	return err
 }
@@ -173,7 +173,7 @@ func (r record) markExactTypes() record {
 
 // recordRefusedVersion retires this server's version, or lets a later one do so. Its restarts would otherwise make it current
 // as soon as the reason for the refusal has gone.
-func (r *rollout) recordRefusedVersion(base *program) error {
+func (r *rollout) recordRefusedVersion(ctx context.Context, base *program) error {
 	next, version := *base.record, r.goComponent.Version
 	if next.goHistory = next.getGoHistory(); slices.Contains(next.RetiredGoVersions, version) || slices.Contains(next.CandidateGoVersions, version) {
 		return nil
@@ -183,6 +183,6 @@ func (r *rollout) recordRefusedVersion(base *program) error {
 	} else {
 		next.CandidateGoVersions = appendVersions(next.CandidateGoVersions, version)
 	}
-	_, err := r.publish(base, next, nil)
+	_, err := r.publish(ctx, base, next, nil)
 	return err
 }

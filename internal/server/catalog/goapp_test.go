@@ -278,3 +278,24 @@ func TestFirstGoUpgradeRefusesAChangedType(t *testing.T) {
 		})
 	}
 }
+
+// commitHookedStore calls beforeCommit ahead of each commit.
+type commitHookedStore struct {
+	kv.Store
+	beforeCommit func()
+}
+
+func (s commitHookedStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+	s.beforeCommit()
+	s.Store.StartCommit(transaction, timeout, done)
+}
+
+func TestServerThatIsStoppedWhileStorageDelaysItsRecordDoesNotActivateIt(t *testing.T) {
+	c := newCluster(t)
+	old := c.mustRegisterApp(bundles["plain"], false)
+	ctx, cancel := context.WithCancel(t.Context())
+	node := catalogtest.Start(t, catalog.Config{GoApp: c.buildApp(bundles["plain2"]), Store: commitHookedStore{c.store, cancel}})
+	node.Close()
+	require.ErrorIs(t, node.RegisterGoApp(ctx, false), context.Canceled)
+	require.Equal(t, `"plain"`, old.MustCall(t, "items:version", ""))
+}

@@ -74,11 +74,11 @@ func (c *Catalog) scanLegacyRows(ctx context.Context, stored *schema.Table, fiel
 }
 
 // pauseServers also drops a pending target, as the proposal would.
-func (c *Catalog) pauseServers(base *program) error {
+func (c *Catalog) pauseServers(ctx context.Context, base *program) error {
 	next := *base.record
 	next.goHistory, next.Target, next.IsEnforced = next.getGoHistory(), nil, false
 	next.FormatVersion, next.UnpausedFormatVersion = pausedFormatVersion, next.FormatVersion
-	_, err := c.publish(base, next, nil)
+	_, err := c.publish(ctx, base, next, nil)
 	return err
 }
 
@@ -96,7 +96,7 @@ func (c *Catalog) resumeServers() error {
 		case !current.record.isPaused():
 			return c.deleteOldVersions(current)
 		}
-		if _, err := c.publish(current, *current.record, nil); err != nil && !errors.Is(err, kv.ErrCatalogChanged) {
+		if _, err := c.publish(context.Background(), current, *current.record, nil); err != nil && !errors.Is(err, kv.ErrCatalogChanged) {
 			return err
 		}
 	}

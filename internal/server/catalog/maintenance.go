@@ -36,7 +36,7 @@ func (c *Catalog) maintain(ctx context.Context) {
 		switch {
 		case err != nil:
 		case current.record.Target != nil:
-			_, isOwner, err = c.advanceChange(current, at)
+			_, isOwner, err = c.advanceChange(ctx, current, at)
 		default:
 			if err = c.deleteUnused(ctx, current); err == nil {
 				maintainedVersion = current.version

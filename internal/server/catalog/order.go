@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -91,9 +92,9 @@ func (r *rollout) recordStartTime(next *record) bool {
 }
 
 // confirmRelease records a deploy whose release is active or pending already.
-func (r *rollout) confirmRelease(base *program) (err error) {
+func (r *rollout) confirmRelease(ctx context.Context, base *program) (err error) {
 	if next := *base.record; !r.IsDryRun && r.recordStartTime(&next) && next.deployOrder != base.record.deployOrder {
-		_, err = r.publish(base, next, nil)
+		_, err = r.publish(ctx, base, next, nil)
 	}
 	return err
 }

@@ -46,7 +46,7 @@ type rollout struct {
 // run proposes the release, and advances it until it is active, refused or replaced.
 func (r *rollout) run(ctx context.Context) (Deployment, error) {
 	for lastSuccessTime := time.Now(); ; {
-		delay, err := r.advance()
+		delay, err := r.advance(ctx)
 		_, isRefusal := errors.AsType[*function.Error](err)
 		switch {
 		case r.isDone:
@@ -65,7 +65,7 @@ func (r *rollout) run(ctx context.Context) (Deployment, error) {
 }
 
 // advance takes one step, and returns the delay before the next.
-func (r *rollout) advance() (time.Duration, error) {
+func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	at, err := r.Store.GetFreshStamp(storageTimeout)
 	if err != nil {
 		return 0, err
@@ -83,14 +83,14 @@ func (r *rollout) advance() (time.Duration, error) {
 		if yields, err := r.yieldsToTarget(stored, at); yields || err != nil {
 			return retryDelay, err
 		}
-		err = r.propose(current, at)
+		err = r.propose(ctx, current, at)
 		if err != nil && r.bundle == nil && (errors.Is(err, errReplacedDeploy) || function.ToError(err).Code == errorcode.InvalidRequest) {
-			err = cmp.Or(r.recordRefusedVersion(current), err)
+			err = cmp.Or(r.recordRefusedVersion(ctx, current), err)
 		}
 		return 0, err
 	case stored.Active.ID == r.releaseID:
 		if r.bundle == nil {
-			err = r.recordExactTypes(current)
+			err = r.recordExactTypes(ctx, current)
 		}
 		r.isDone = err == nil
 		return 0, err
@@ -99,7 +99,7 @@ func (r *rollout) advance() (time.Duration, error) {
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
 		return 0, errReplacedDeploy
 	}
-	progress, isOwner, err := r.advanceChange(current, at)
+	progress, isOwner, err := r.advanceChange(ctx, current, at)
 	if err == nil && progress.Table != "" && r.Report != nil {
 		r.Report(progress)
 	}
@@ -111,7 +111,7 @@ func (r *rollout) advance() (time.Duration, error) {
 
 // propose publishes the release only as the successor of the version that it was compared with, so
 // it cannot remove what a concurrent deploy added.
-func (r *rollout) propose(current *program, at kv.Stamp) error {
+func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) error {
 	stored := current.record
 	active, err := current.bundle.load(at)
 	if err != nil {
@@ -125,7 +125,7 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 	case err != nil:
 		return err
 	case stored.Target == nil && next.hasSameCode(&stored.Active):
-		if err = r.confirmRelease(current); err == nil {
+		if err = r.confirmRelease(ctx, current); err == nil {
 			r.releaseID, r.isDone = stored.Active.ID, true
 		}
 		return err
@@ -141,7 +141,7 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 		r.hasProposed, r.isDone = true, true
 		return nil
 	case isJoining:
-		if err = r.confirmRelease(current); err == nil {
+		if err = r.confirmRelease(ctx, current); err == nil {
 			r.releaseID, r.hasProposed = stored.Target.ID, true
 		}
 		return err
@@ -154,7 +154,7 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 	if r.bundle == nil && len(r.listLegacyChecks(stored)) > 0 {
 		if !stored.isPaused() {
 			r.hasSeenPause = true
-			return r.pauseServers(current)
+			return r.pauseServers(ctx, current)
 		}
 		successor.FormatVersion, successor.UnpausedFormatVersion = stored.FormatVersion, stored.UnpausedFormatVersion
 	}
@@ -170,7 +170,7 @@ func (r *rollout) propose(current *program, at kv.Stamp) error {
 		successor = successor.activateTarget()
 	}
 	r.hasProposed = true
-	version, err := r.publish(current, successor, r.extraWrites)
+	version, err := r.publish(ctx, current, successor, r.extraWrites)
 	if err == nil {
 		r.releaseID, r.isDone = version, !isPending
 	}
