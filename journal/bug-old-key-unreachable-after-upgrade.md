@@ -12,6 +12,7 @@
   A single scan under the pause: each restart of a refused server would stop the cluster.
 - **Cost.** Two scans of those tables, once. The second is an outage: 1.2 s in that run, on two cores. It also covers a backfill of the same upgrade,
   and lasts until a restart if the new server is killed. Such an app must correct its rows before it upgrades.
+- **Later.** A [refusal by the new schema](bug-refused-go-upgrade-pauses-servers.md) still came during the pause.
 - **Also fixed.** The record of a refused version had format version 2, which stopped the running servers of a97cea8. A copy of a record now keeps its format.
 - **Tests.** `TestFirstGoUpgradeRefusesAKeyThatItsUnmarshalerChanges`, `TestFirstGoUpgradeChecksEveryKeyThatAnOldServerCanWrite`,
   `TestInterruptedFirstGoUpgradeResumesTheOldServers`, `TestGoAppOfFormatVersion1UpgradesWithoutAScan`.

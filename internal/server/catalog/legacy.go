@@ -46,10 +46,7 @@ func (r *rollout) checkLegacyRows(ctx context.Context, base *program) error {
 			return err
 		}
 		r.Logger.Info("checking the rows against their Go types", "table", name, "are_servers_paused", base.record.isPaused())
-		err = r.scanLegacyRows(ctx, stored, checks[name])
-		if violation, isViolation := errors.AsType[*table.RowViolation](err); isViolation {
-			return newRefusal("the schema is refused: %s", violation.Text)
-		}
+		err = r.scanLegacyRows(ctx, stored, func(row kv.Pair) error { return table.CheckLegacyRow(stored, checks[name], row) })
 		if err != nil {
 			return err
 		}
@@ -57,14 +54,36 @@ func (r *rollout) checkLegacyRows(ctx context.Context, base *program) error {
 	return nil
 }
 
-func (c *Catalog) scanLegacyRows(ctx context.Context, stored *schema.Table, fields []schema.Field) error {
+// checkTargetRows applies the checks of the backfill of proposed.Target, which would otherwise refuse it only during the pause.
+func (c *Catalog) checkTargetRows(ctx context.Context, proposed *record) error {
+	pending := &program{record: proposed, schema: proposed.compileSchema()}
+	c.bindGoChecks(pending)
+	for _, changed := range listChangedTables(pending.schema) {
+		c.Logger.Info("checking the rows against the new schema", "table", changed.Name)
+		err := c.scanLegacyRows(ctx, changed, func(row kv.Pair) error {
+			_, err := table.BackfillRow(nil, changed, row)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanLegacyRows returns a refusal if checkRow returns a *table.RowViolation.
+func (c *Catalog) scanLegacyRows(ctx context.Context, stored *schema.Table, checkRow func(kv.Pair) error) error {
 	for span := stored.Primary.GetSpan(); span.Start != nil; {
 		batch, err := c.readFresh(span, backfillRowCount)
 		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
 		for _, row := range batch.Pairs {
-			if err := table.CheckLegacyRow(stored, fields, row); err != nil {
+			err := checkRow(row)
+			if violation, isViolation := errors.AsType[*table.RowViolation](err); isViolation {
+				return newRefusal("the schema is refused: %s", violation.Text)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -82,7 +101,8 @@ func (c *Catalog) pauseServers(ctx context.Context, base *program) error {
 	return err
 }
 
-// resumeServers ends a pause that has no pending target. It deletes the paused records, since the maintenance of an earlier release fails on them.
+// resumeServers ends a pause, unless the target of another version is pending. It deletes the paused records, since the maintenance
+// of an earlier release fails on them.
 func (c *Catalog) resumeServers() error {
 	for {
 		at, err := c.Store.GetFreshStamp(storageTimeout)
@@ -90,13 +110,20 @@ func (c *Catalog) resumeServers() error {
 			return err
 		}
 		current, err := c.getProgram(at)
-		switch {
-		case err != nil || current.record.Target != nil || current.record.Active.Go.HasExactTypes:
+		if err != nil {
 			return err
-		case !current.record.isPaused():
+		}
+		next := *current.record
+		if next.isPaused() && next.isUpgradingGo() && next.Target.Go.Version == c.goComponent.Version {
+			next.Target, next.IsEnforced = nil, false
+		}
+		switch {
+		case next.Target != nil || next.Active.Go.HasExactTypes:
+			return nil
+		case !next.isPaused():
 			return c.deleteOldVersions(current)
 		}
-		if _, err := c.publish(context.Background(), current, *current.record, nil); err != nil && !errors.Is(err, kv.ErrCatalogChanged) {
+		if _, err := c.publish(context.Background(), current, next, nil); err != nil && !errors.Is(err, kv.ErrCatalogChanged) {
 			return err
 		}
 	}

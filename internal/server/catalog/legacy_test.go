@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -114,12 +115,46 @@ func TestFirstGoUpgradeChecksEveryKeyThatAnOldServerCanWrite(t *testing.T) {
 }
 
 func TestInterruptedFirstGoUpgradeResumesTheOldServers(t *testing.T) {
+	for position, step := range []string{"scan", "backfill", "enforcement"} {
+		t.Run(step, func(t *testing.T) {
+			c := newCluster(t)
+			c.registerLegacyEmailApp("value")
+			app := newItemApp[typedItem[email]]("2", "value", "id")
+			c.interruptUpgrade(app, position+1)
+			require.Equal(t, 2, c.readFormatVersion())
+			c.mustRegisterApp(app, false)
+		})
+	}
+}
+
+func TestFirstGoUpgradeContinuesIfAnotherServerOfItsVersionIsStopped(t *testing.T) {
 	c := newCluster(t)
 	c.registerLegacyEmailApp("value")
-	app := newItemApp[typedItem[email]]("2", "value")
-	c.interruptUpgrade(app, 1)
-	require.Equal(t, 2, c.readFormatVersion())
-	c.mustRegisterApp(app, false)
+	app := newItemApp[typedItem[email]]("2", "value", "id")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	node := c.startHookedNode(c.buildApp(app), func(activationNumber int) {
+		if activationNumber == 3 { // the target is pending
+			require.ErrorIs(t, c.startHookedNode(c.buildApp(app), func(int) {}).RegisterGoApp(ctx, false), context.Canceled)
+			require.Equal(t, 2, c.readFormatVersion())
+		}
+	})
+	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	require.NoError(t, node.CheckReady())
+}
+
+func TestFirstGoUpgradeThatItsSchemaRefusesPausesNoServer(t *testing.T) {
+	type narrowerItem struct {
+		ID    int8  `json:"id"`
+		Value email `json:"value"`
+	}
+	c := newCluster(t)
+	c.registerLegacyEmailApp("id", "value")
+	c.writeEmailRow(1000, "bob@example.com")
+	goApp := c.buildApp(newItemApp[narrowerItem]("2", "id", "value"))
+	goApp.AllowsBreakingChanges = true
+	node := c.startHookedNode(goApp, func(int) { require.Equal(t, 2, c.readFormatVersion()) })
+	require.ErrorContains(t, node.RegisterGoApp(t.Context(), false), `field "id": expected an integer between -128 and 127`)
 }
 
 func TestSecondGoUpgradeChecksRowsIfAnOldServerActivatedTheFirst(t *testing.T) {

@@ -97,6 +97,10 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
 		return 0, newRefusal("the schema is refused: %s", stored.Refusal.Reason)
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
+		if r.bundle == nil && r.hasSeenPause && r.isRestart(stored) {
+			r.releaseID = 0 // another server of this version was stopped; see resumeServers
+			return 0, nil
+		}
 		return 0, errReplacedDeploy
 	}
 	progress, isOwner, err := r.advanceChange(ctx, current, at)
@@ -153,6 +157,9 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	successor := record{Active: stored.Active, Target: &next, goHistory: stored.getGoHistory(), deployOrder: ordered.deployOrder}
 	if r.bundle == nil && len(r.listLegacyChecks(stored)) > 0 {
 		if !stored.isPaused() {
+			if err := r.checkTargetRows(ctx, &successor); err != nil {
+				return err
+			}
 			r.hasSeenPause = true
 			return r.pauseServers(ctx, current)
 		}
