@@ -8,6 +8,9 @@
 
 **Fix.** Rows and job arguments that Go encodes are refused if a number has other significant digits than its float64.
 
-**Cost.** JSON that pads a float, as `0.10000000000000001` does, is refused too. A field with long numbers is tokenized once more on each write.
+**Second fix.** A test of that fix found that arguments and imports were rounded before Go code saw them. They are now checked as text, wherever
+a type with its own JSON decoder reads the number. A float field still takes any digits.
 
-**Test.** `TestJSONNumberIsStoredOnlyIfItKeepsItsValue`.
+**Cost.** JSON that pads a float, as `0.10000000000000001` does, is refused too, and in an import also inside a recursive type. A field with long numbers is tokenized once more on each write.
+
+**Tests.** `TestJSONNumberIsStoredOnlyIfItKeepsItsValue`, `TestArgumentIsRoundedOnlyForAFloat`, `TestNumberForAGoDecoderIsImportedOnlyIfItKeepsItsValue`.

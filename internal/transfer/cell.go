@@ -149,6 +149,19 @@ func (f cellFormat) parse(cell string, parseNumeric func(cell string, allowsText
 	return value.ConvertTree(tree), nil
 }
 
+// checkExactNumbers is Validator.CheckExactNumbers for a cell that parse converted to parsed.
+func (f cellFormat) checkExactNumbers(cell string, parsed value.Value) error {
+	if parsed.Kind == value.Number && f.Validator.DecodesOwnNumbers() && !value.HasSameDigits(cell, parsed.Number) {
+		return errors.New(schema.RoundingProblem)
+	}
+	if parsed.Kind == value.Composite {
+		if violation := f.Validator.CheckExactNumbers([]byte(cell)); violation != nil {
+			return violation
+		}
+	}
+	return nil
+}
+
 func parseBoolean(cell string) (value.Value, error) {
 	switch strings.ToLower(cell) {
 	case "true", "t", "yes", "y", "1":

@@ -176,7 +176,10 @@ func (r *csvReader) convertCells(cells []string, lineNumber int) row {
 			err = r.source.newEncodingError()
 		case format.Column != nil:
 			field := &converted.fields[format.ID]
-			if *field, err = format.parse(cell, r.parseNumeric); err != nil {
+			if *field, err = format.parse(cell, r.parseNumeric); err == nil {
+				err = format.checkExactNumbers(cell, *field)
+			}
+			if err != nil {
 				*field, err = value.Value{}, fmt.Errorf("field %q: %w", format.Name, err)
 			} else {
 				err = r.source.checkField(format.Column, field)

@@ -294,3 +294,27 @@ func TestBatchesDoNotDependOnTheSchema(t *testing.T) {
 	require.Less(t, rowCounts[0], batchRowCount)
 	require.Equal(t, rowCounts[0], rowCounts[1])
 }
+
+func TestNumberForAGoDecoderIsImportedOnlyIfItKeepsItsValue(t *testing.T) {
+	const exact = `{"type":"any","go":{"decoder":"json.Number"}}`
+	definition := defineTable(t, `,{"name":"amount","optional":true,"validator":`+exact+`},
+		{"name":"parts","optional":true,"validator":{"type":"array","element":`+exact+`}},
+		{"name":"ignored","optional":true,"validator":`+exact+`},{"name":"rate","optional":true,"validator":{"type":"number"}}`)
+	for template, isChecked := range map[string]bool{
+		`{"id":"a","amount":%s}`: true, `{"id":"a","parts":[1,%s]}`: true, `{"id":"a","rate":%s}`: false, `{"id":"a","ignored":%s}`: false,
+		"id,amount\na,%s\n": true, "id,parts\na,[%s]\n": true, "id,rate\na,%s\n": false,
+	} {
+		for number, isExact := range map[string]bool{"-1234.560": true, "0.30000000000000004": true, "12345678901234567.89": false, "1e-400": false} {
+			content := fmt.Sprintf(template, number)
+			if _, err := readRows(definition, Source{IgnoredColumns: []string{"ignored"}}, content); isExact || !isChecked {
+				require.NoError(t, err, content)
+			} else {
+				require.ErrorContains(t, err, schema.RoundingProblem, content)
+			}
+		}
+	}
+	_, err := readRows(definition, Source{DecimalSeparator: ","}, "id;amount\na;1.234,50\n")
+	require.NoError(t, err)
+	_, err = readRows(definition, Source{DecimalSeparator: ","}, "id;amount\na;12.345.678.901.234.567,89\n")
+	require.ErrorContains(t, err, schema.RoundingProblem)
+}

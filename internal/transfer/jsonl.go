@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/readset/readset/internal/server/bulk"
+	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
 )
 
@@ -16,6 +17,18 @@ type jsonReader struct {
 	source     *Source
 	lines      *bufio.Scanner
 	lineNumber int
+	imported   schema.Validator // of the fields that are not ignored
+}
+
+func newJSONReader(source *Source, input io.Reader) *jsonReader {
+	reader := &jsonReader{source: source, lines: bufio.NewScanner(input), imported: schema.Validator{Type: schema.TypeObject}}
+	reader.lines.Buffer(nil, maxLineBytes)
+	for _, column := range source.table.Columns {
+		if !source.isIgnored(column.Name, &column) {
+			reader.imported.Fields = append(reader.imported.Fields, column.Field)
+		}
+	}
+	return reader
 }
 
 func (r *jsonReader) readRow() (row, error) {
@@ -45,6 +58,9 @@ func (r *jsonReader) convertLine(line []byte) row {
 		return row{problems: []problem{newProblem(r.lineNumber, "%v", err)}}
 	}
 	converted := row{lineNumber: r.lineNumber, byteCount: len(line), fields: make([]value.Value, len(table.Columns))}
+	if violation := r.imported.CheckExactNumbers(line); violation != nil {
+		converted.problems = append(converted.problems, newProblem(r.lineNumber, "%v", violation))
+	}
 	for _, member := range members {
 		switch column := table.FindColumn(member.Name); {
 		case r.source.isIgnored(member.Name, column):

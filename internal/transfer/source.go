@@ -3,7 +3,6 @@
 package transfer
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/sha256"
 	"errors"
@@ -147,9 +146,7 @@ func (s *Source) openRows() (rowReader, error) {
 	case bytes.HasPrefix(start, []byte("[")):
 		return nil, errors.New("the file is a JSON array; JSON Lines has one object per line, as `jq -c '.[]'` writes it")
 	}
-	lines := bufio.NewScanner(input)
-	lines.Buffer(nil, maxLineBytes)
-	return &jsonReader{source: s, lines: lines}, nil
+	return newJSONReader(s, input), nil
 }
 
 // findIgnored returns the entry of IgnoredColumns that is name, or else one that differs from it only in case, or "".

@@ -307,6 +307,30 @@ func TestJSONNumberIsStoredOnlyIfItKeepsItsValue(t *testing.T) {
 	}
 }
 
+func TestArgumentIsRoundedOnlyForAFloat(t *testing.T) {
+	type invoice struct {
+		Amount *json.Number               `json:"amount"`
+		Extras map[string]json.RawMessage `json:"extras,omitempty"`
+		Rate   float64                    `json:"rate,omitempty"`
+		Note   any                        `json:"note,omitempty"`
+		Parts  []invoice                  `json:"parts,omitempty"`
+	}
+	validator, err := For[invoice]().BuildArgumentValidator()
+	require.NoError(t, err)
+	for template, expectedPath := range map[string]string{
+		`{"amount":%s}`: "amount", `{"extras":{"a":{"b":[%s]}}}`: "extras.a", `{"parts":[{"rate":%[1]s},{"amount":%[1]s}]}`: "parts[1].amount",
+		`{"amount":1.50,"rate":%s}`: "", `{"amount":null,"note":[%s]}`: "",
+	} {
+		for _, number := range []string{"12345678901234567.89", "9007199254740993.0", "1e-400"} {
+			if _, err := validator.CanonicalizeArguments(fmt.Appendf(nil, template, number)); expectedPath == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, fmt.Sprintf("field %q: the number has more digits", expectedPath))
+			}
+		}
+	}
+}
+
 func TestUnreadableTypeIsRefusedWhenDeclared(t *testing.T) {
 	_, err := For[struct{ Field struct{ *audit } }]().BuildRowFields()
 	require.ErrorContains(t, err, "embeds a pointer to the unexported type")

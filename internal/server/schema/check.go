@@ -34,6 +34,9 @@ func (v *Validator) CanonicalizeArguments(arguments []byte) (canonical []byte, e
 		canonical, err = v.canonicalizeObject(arguments)
 	}
 	if err == nil && v.CheckGoArguments != nil {
+		if violation := v.CheckExactNumbers(arguments); violation != nil {
+			return nil, newArgumentError(violation)
+		}
 		if err := v.CheckGoArguments(canonical); err != nil {
 			return nil, newArgumentError(&Violation{Problem: err.Error(), redactedProblem: "a value does not fit its Go type"})
 		}

@@ -1,13 +1,17 @@
 package schema
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/readset/readset/internal/server/value"
 )
@@ -94,6 +98,65 @@ func (c GoConstraint) includes(other GoConstraint) bool {
 func (v *Validator) NeedsGoCode() bool {
 	return v != nil && (v.Go.Decoder != "" || v.Element.NeedsGoCode() || slices.ContainsFunc(v.Members, (*Validator).NeedsGoCode) ||
 		slices.ContainsFunc(v.Fields, func(field Field) bool { return field.Validator.NeedsGoCode() }))
+}
+
+// RoundingProblem describes a number that a Go type with its own decoder would get with other digits.
+const RoundingProblem = "the number has more digits than a 64-bit float holds; round it, or use a string"
+
+// DecodesOwnNumbers reports whether a Go type that may keep every digit, such as json.Number, reads the numbers in a value.
+func (v *Validator) DecodesOwnNumbers() bool {
+	v = v.unwrapGoType()
+	return v.Type == TypeAny && v.Go.Decoder != ""
+}
+
+// unwrapGoType returns the validator of the Go type behind any pointers and recursion.
+func (v *Validator) unwrapGoType() *Validator {
+	switch {
+	case v.Recursion != nil:
+		return v.Recursion.unwrapGoType()
+	case v.Type == TypeUnion && v.Members[0].NeedsGoCode():
+		return v.Members[0].unwrapGoType()
+	}
+	return v
+}
+
+// CheckExactNumbers refuses valid JSON if parsing would round a number in a part that DecodesOwnNumbers.
+func (v *Validator) CheckExactNumbers(text []byte) *Violation {
+	if !v.NeedsGoCode() || !value.MayHaveRoundedNumber(text) {
+		return nil
+	}
+	return v.checkNextNumbers(jsontext.NewDecoder(bytes.NewBuffer(text)))
+}
+
+// checkNextNumbers consumes one value. The text is valid, so no read fails.
+func (v *Validator) checkNextNumbers(decoder *jsontext.Decoder) *Violation {
+	v = v.unwrapGoType()
+	kind := decoder.PeekKind()
+	if v.Type == TypeAny || kind != '[' && kind != '{' {
+		if text, _ := decoder.ReadValue(); v.DecodesOwnNumbers() && value.CheckExactNumbers(text) != nil {
+			return &Violation{Problem: RoundingProblem}
+		}
+		return nil
+	}
+	_, _ = decoder.ReadToken()
+	for index := 0; !slices.Contains([]jsontext.Kind{']', '}', 0}, decoder.PeekKind()); index++ {
+		step, child := "["+strconv.Itoa(index)+"]", v.Element
+		redactedStep := step
+		if kind == '{' {
+			name, _ := decoder.ReadToken()
+			step, redactedStep = name.String(), redactedName
+			if field := findField(v.Fields, step); field != nil {
+				child, redactedStep = field.Validator, step
+			}
+		}
+		if child == nil {
+			_ = decoder.SkipValue()
+		} else if violation := child.checkNextNumbers(decoder); violation != nil {
+			return violation.prependSteps(step, redactedStep)
+		}
+	}
+	_, _ = decoder.ReadToken()
+	return nil
 }
 
 // RemoveGoConstraints returns a copy of the validator as TypeScript would declare it.

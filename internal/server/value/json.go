@@ -103,18 +103,29 @@ func checkIntegers(text []byte) error {
 
 // CheckExactNumbers refuses valid JSON with a number that would read back with another decimal value.
 func CheckExactNumbers(text []byte) error {
-	if !hasLongRun(text, '.') && !bytes.Contains(text, []byte("e-")) && !bytes.Contains(text, []byte("E-")) {
+	if !MayHaveRoundedNumber(text) {
 		return nil
 	}
 	return checkLiterals(text, "the number in ", func(literal string) bool {
 		number, err := strconv.ParseFloat(literal, 64)
-		return err == nil && getSignificantDigits(literal) != getSignificantDigits(strconv.FormatFloat(number, 'e', -1, 64))
+		return err == nil && !HasSameDigits(literal, number)
 	})
+}
+
+// MayHaveRoundedNumber is false for most JSON that CheckExactNumbers accepts, and for none that it refuses.
+func MayHaveRoundedNumber(text []byte) bool {
+	return hasLongRun(text, '.') || bytes.Contains(text, []byte("e-")) || bytes.Contains(text, []byte("E-"))
+}
+
+// HasSameDigits reports whether number is written with the significant digits of literal, which may have any separators.
+func HasSameDigits(literal string, number float64) bool {
+	return getSignificantDigits(literal) == getSignificantDigits(strconv.FormatFloat(number, 'e', -1, 64))
 }
 
 func getSignificantDigits(literal string) string {
 	mantissa, _, _ := strings.Cut(strings.ToLower(literal), "e")
-	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
+	digits := slices.DeleteFunc([]byte(mantissa), func(character byte) bool { return character < '0' || character > '9' })
+	return string(bytes.Trim(digits, "0"))
 }
 
 func checkLiterals(text []byte, errorPrefix string, isRounded func(literal string) bool) error {
