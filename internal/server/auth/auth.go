@@ -64,8 +64,8 @@ type Authenticator struct {
 	config         Config
 	adminTokenHash [sha256.Size]byte
 	parser         *jwt.Parser // nil without an identity provider
-	findKey        jwt.Keyfunc
-	keys           *keySet // nil unless findKey uses it
+	verifyToken    func(parse func(jwt.Keyfunc) error) error
+	keys           *keySet // nil unless verifyToken uses it
 }
 
 // New returns an Authenticator, which refreshes a provider's keys until ctx ends.
@@ -83,14 +83,16 @@ func New(ctx context.Context, config Config, logger *slog.Logger) (*Authenticato
 		if a.keys, err = newProviderKeySet(ctx, config, logger); err != nil {
 			return nil, err
 		}
-		a.findKey = a.keys.findKey
+		a.verifyToken = a.keys.verifyToken
 		algorithms = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA"}
 	case config.JWKSURL != "":
 		return nil, errors.New("set either a JWT secret or a JWKS URL, not both")
 	case len(config.JWTSecret) < minJWTSecretBytes:
 		return nil, fmt.Errorf("the JWT secret has %d bytes; the minimum is %d", len(config.JWTSecret), minJWTSecretBytes)
 	default:
-		a.findKey = func(*jwt.Token) (any, error) { return []byte(config.JWTSecret), nil }
+		a.verifyToken = func(parse func(jwt.Keyfunc) error) error {
+			return parse(func(*jwt.Token) (any, error) { return []byte(config.JWTSecret), nil })
+		}
 		algorithms = []string{"HS256", "HS384", "HS512"}
 	}
 	options := []jwt.ParserOption{
@@ -128,7 +130,11 @@ func (a *Authenticator) Authenticate(token string) (Principal, error) {
 		return Principal{}, newRefusal("token is not the admin token, and this server has no JWT secret or identity provider")
 	}
 	claims := jwt.MapClaims{}
-	if _, err := a.parser.ParseWithClaims(token, claims, a.findKey); errors.Is(err, errKeysUnavailable) {
+	err := a.verifyToken(func(findKey jwt.Keyfunc) error {
+		_, err := a.parser.ParseWithClaims(token, claims, findKey)
+		return err
+	})
+	if errors.Is(err, errKeysUnavailable) {
 		return Principal{}, errKeysUnavailable
 	} else if err != nil {
 		return Principal{}, newRefusal("%s", strings.ReplaceAll(err.Error(), "\n", ": "))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,7 +20,7 @@ import (
 const (
 	// keyRefreshInterval bounds how long a withdrawn key stays valid.
 	keyRefreshInterval = 5 * time.Minute
-	// minFetchInterval bounds the fetches that tokens with unknown key ids can cause. It is also the
+	// minFetchInterval bounds the fetches that tokens with unknown keys can cause. It is also the
 	// delay after a failed fetch.
 	minFetchInterval = 2 * time.Second
 )
@@ -133,13 +132,19 @@ func (s *keySet) checkReady() error {
 	return nil
 }
 
-// findKey is a jwt.Keyfunc. It calls a key unknown only if a fetch that began after the call lacks it.
-func (s *keySet) findKey(token *jwt.Token) (any, error) {
-	if err := s.checkReady(); err != nil {
-		return nil, err
-	}
-	if key, err := s.findStoredKey(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
-		return key, err
+// verifyToken returns the result of parse. It refuses a token for its key or signature only if a fetch that began after the call
+// has no key for it, since a rotation may also keep the key id, or have none.
+func (s *keySet) verifyToken(parse func(jwt.Keyfunc) error) error {
+	needsKey := false
+	err := parse(func(token *jwt.Token) (any, error) {
+		if err := s.checkReady(); err != nil {
+			return nil, err
+		}
+		needsKey = true
+		return s.finder.Keyfunc(token)
+	})
+	if !needsKey || !isKeyMismatch(err) {
+		return err
 	}
 	s.mutex.Lock()
 	lastFetch, nextFetch := s.lastFetch, s.nextFetch
@@ -151,34 +156,22 @@ func (s *keySet) findKey(token *jwt.Token) (any, error) {
 	timeout := time.After(providerTimeout)
 	select {
 	case <-lastFetch.done:
-		if key, err := s.findStoredKey(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
-			return key, err
+		if err := parse(s.finder.Keyfunc); !isKeyMismatch(err) {
+			return err
 		}
 	case <-timeout:
-		return nil, errKeysUnavailable
+		return errKeysUnavailable
 	}
 	select {
 	case <-nextFetch.done:
 		if nextFetch.err == nil {
-			return s.findStoredKey(token)
+			return parse(s.finder.Keyfunc)
 		}
 	case <-timeout:
 	}
-	return nil, errKeysUnavailable
+	return errKeysUnavailable
 }
 
-// findStoredKey also returns jwkset.ErrKeyNotFound for a token that names no key, if none verifies it.
-func (s *keySet) findStoredKey(token *jwt.Token) (any, error) {
-	found, err := s.finder.Keyfunc(token)
-	candidates, isSet := found.(jwt.VerificationKeySet)
-	if err != nil || !isSet {
-		return found, err
-	}
-	signedText := token.Raw[:strings.LastIndexByte(token.Raw, '.')]
-	for _, key := range candidates.Keys {
-		if token.Method.Verify(signedText, token.Signature, key) == nil {
-			return key, nil
-		}
-	}
-	return nil, fmt.Errorf("no key verifies the signature: %w", jwkset.ErrKeyNotFound)
+func isKeyMismatch(err error) bool {
+	return errors.Is(err, jwt.ErrTokenUnverifiable) || errors.Is(err, jwt.ErrTokenSignatureInvalid)
 }

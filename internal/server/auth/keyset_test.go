@@ -62,7 +62,7 @@ func runProviderFixture(t *testing.T, firstKeys []string, test func(t *testing.T
 			return nil, errors.New("the provider is down")
 		}, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
-		f.authenticator = &Authenticator{parser: jwt.NewParser(), keys: keys, findKey: keys.findKey}
+		f.authenticator = &Authenticator{parser: jwt.NewParser(), keys: keys, verifyToken: keys.verifyToken}
 		test(t, f)
 	})
 }
@@ -130,6 +130,15 @@ func TestRotationIsFollowedForTokensWithoutAKeyID(t *testing.T) {
 		f.publishKeys(formatKey("b"))
 		require.NoError(t, authenticate("b"))
 		require.Equal(t, errorcode.Unauthenticated, function.ToError(authenticate("a")).Code)
+	})
+}
+
+func TestRotationThatKeepsTheKeyIDIsFollowed(t *testing.T) {
+	runProviderFixture(t, []string{formatKey("a")}, func(t *testing.T, f *providerFixture) {
+		f.publishKeys(strings.Replace(formatKey("b"), `"kid":"b"`, `"kid":"a"`, 1))
+		_, err := f.authenticator.Authenticate(signToken(t, jwt.SigningMethodEdDSA, getPrivateKey("b"), "a", nil))
+		require.NoError(t, err)
+		require.Equal(t, errorcode.Unauthenticated, f.authenticate("a"))
 	})
 }
 
