@@ -16,7 +16,7 @@ func (i *Importer) findRun(ctx context.Context, source *Source) error {
 	if err := i.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: source.run, IsDryRun: true, File: source.describeFile()}, nil, &found); err != nil {
 		return err
 	}
-	if found.Run.IsFinished || found.Run.StartTimestamp == 0 {
+	if found.Run.IsFinished && !i.ShouldResume || found.Run.StartTimestamp == 0 {
 		found.Run.KeyTime = found.FileKeyTime // the check must generate the keys that a new import would write
 	}
 	if source.run, source.isSuperseded = found.Run, found.Run.Epoch != found.TableEpoch; i.ShouldRestart {

@@ -278,6 +278,9 @@ func TestFileKeepsTheGeneratedKeysOfTheImportThatItResumed(t *testing.T) {
 	for _, importer := range []transfer.Importer{{Mode: bulk.Replace}, {ShouldRestart: true}, {}, {ShouldRestart: true}} {
 		require.Equal(t, bulk.ImportResult{UnchangedCount: rowCount}, importFile(importer, downloadTime))
 	}
+	for _, importer := range []transfer.Importer{{ShouldResume: true}, {Mode: bulk.Erase}} { // another copy resumes the finished import
+		require.Equal(t, bulk.ImportResult{UnchangedCount: rowCount}, importFile(importer, downloadTime.Add(time.Minute)))
+	}
 	require.Len(t, d.readPairs(loads.Primary), rowCount)
 	require.Equal(t, bulk.ImportResult{InsertedCount: rowCount}, importFile(transfer.Importer{ShouldRestart: true}, downloadTime.Add(time.Hour)))
 }

@@ -174,7 +174,8 @@ func (s *Service) serveStart(writer http.ResponseWriter, request *http.Request) 
 			return nil, errNoCommit
 		}
 		var writes []kv.Pair
-		if target.HasGeneratedKey && !run.IsFinished && !run.KeyTime.Equal(fileKeyTime) {
+		isResumed := !run.IsFinished || run.KeyTime.Equal(created.KeyTime)
+		if target.HasGeneratedKey && isResumed && !run.KeyTime.Equal(fileKeyTime) {
 			encoded, err := json.Marshal(run.KeyTime)
 			if err != nil {
 				return nil, err
