@@ -124,6 +124,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: metrics})
 	s.catalog = catalog.New(catalog.Config{
 		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp,
+		CheckServing:        authenticator.CheckReady,
 		BindSystemFunctions: dashboard.BindFunctions,
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
 	})

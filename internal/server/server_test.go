@@ -283,6 +283,28 @@ func TestServerThatIsStoppedDuringItsUpgradeDoesNotActivateIt(t *testing.T) {
 	require.NoError(t, oldNode.CheckReady())
 }
 
+func TestServerWithoutTheKeysOfItsProviderDoesNotReplaceAGoVersion(t *testing.T) {
+	t.Parallel()
+	config := servertest.NewConfig()
+	oldNode := catalogtest.StartApp(t, config.Store, &readset.App{Version: "old"})
+	var requestCount atomic.Int32
+	provider := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) > 1 { // the first retry
+			assert.NoError(t, oldNode.CheckReady())
+			fmt.Fprintf(writer, `{"keys":[{"kty":"OKP","crv":"Ed25519","kid":"a","x":%q}]}`, strings.Repeat("A", 43))
+		}
+	}))
+	t.Cleanup(provider.Close)
+	config.Auth = auth.Config{Issuer: provider.URL, JWKSURL: provider.URL, Audience: "app"}
+	var err error
+	config.GoApp, err = (&readset.App{Version: "new"}).Build()
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), catalogtest.Timeout)
+	defer cancel()
+	require.NoError(t, servertest.Start(t, config).WaitUntilReady(ctx))
+	require.Greater(t, requestCount.Load(), int32(1), "the version became current before the provider had keys")
+}
+
 // A metric that was renamed would leave its plot at zero.
 func TestDashboardPlotsFollowTheMetrics(t *testing.T) {
 	app := readset.NewApp()

@@ -45,6 +45,8 @@ type Config struct {
 	LoadBundle func(bundle []byte) (Code, error)
 	// GoApp is the code compiled into this server, or nil.
 	GoApp *GoApp
+	// CheckServing, if set, returns an error while this server could not take over the callers of another Go version.
+	CheckServing func() error
 	// BindSystemFunctions, if set, returns the server's own functions for a schema. Their names start
 	// with an underscore.
 	BindSystemFunctions func(*schema.Schema) map[string]function.Function

@@ -108,7 +108,7 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 		next.Refusal = &refusal{ReleaseID: step.release.ID, Reason: violation.Text}
 	case !errors.Is(err, errBackfillEnded):
 		return Progress{}, false, err
-	case next.isUpgradingGo() && next.Target.Go.Version != c.goComponent.Version:
+	case next.isUpgradingGo() && (next.Target.Go.Version != c.goComponent.Version || c.checkCanReplace(&next) != nil):
 		return Progress{}, false, c.relaxStalledChange(ctx, current, at) // no server with that version may be left
 	case !c.canActivate(current, at):
 		return Progress{}, false, nil

@@ -62,6 +62,14 @@ func (r *record) isUpgradingGo() bool {
 	return r.Target != nil && r.Target.Go.Version != "" && r.Target.Go.Version != r.Active.Go.Version
 }
 
+// checkCanReplace returns an error if this server's Go version must not yet become current, which ends the service of the other servers.
+func (c *Catalog) checkCanReplace(stored *record) error {
+	if c.CheckServing == nil || stored.Active.ID == 0 || stored.Active.Go.Version == c.goComponent.Version {
+		return nil
+	}
+	return c.CheckServing()
+}
+
 // RegisterGoApp makes this server's Go app and its schema current, and returns when they are.
 // Servers with another version then refuse its functions. A version that has been replaced is
 // refused without allowRollback, or an old server that restarts would undo an upgrade. A

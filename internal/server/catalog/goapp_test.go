@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -85,6 +86,23 @@ func TestOnlyAServerOfTheNewGoVersionActivatesIt(t *testing.T) {
 	time.Sleep(500 * time.Millisecond) // for its first round of maintenance
 	require.Equal(t, `"plain"`, old.MustCall(t, "items:version", ""))
 	require.Equal(t, `"indexed"`, c.mustRegisterApp(bundles["indexed"], false).MustCall(t, "items:version", ""))
+}
+
+func TestServerThatCannotServeDoesNotActivateAPendingGoVersion(t *testing.T) {
+	c := newCluster(t)
+	old := c.mustRegisterApp(bundles["plain"], false)
+	c.interruptUpgrade(bundles["indexed"], 2)
+	checked := make(chan struct{})
+	node := catalogtest.Start(t, catalog.Config{Store: c.store, GoApp: c.buildApp(bundles["indexed"]), CheckServing: sync.OnceValue(func() error {
+		close(checked)
+		return errors.New("no keys")
+	})})
+	select {
+	case <-checked:
+	case <-time.After(catalogtest.Timeout):
+	}
+	node.Close()
+	require.Equal(t, `"plain"`, old.MustCall(t, "items:version", ""))
 }
 
 func TestVersionThatNeverRanCannotReplaceALaterOne(t *testing.T) {

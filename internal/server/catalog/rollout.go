@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/readset/readset/internal/errorcode"
@@ -41,6 +42,7 @@ type rollout struct {
 	// hasSeenPause means that the servers may be paused for this rollout.
 	hasSeenPause bool
 	targetStall  stallTimer // see yieldsToTarget
+	logWaiting   sync.Once
 }
 
 // run proposes the release, and advances it until it is active, refused or replaced.
@@ -80,6 +82,10 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	r.hasSeenPause = r.hasSeenPause || current.record.isPaused()
 	switch stored := current.record; {
 	case r.releaseID == 0:
+		if cause := r.checkCanReplace(stored); cause != nil && r.bundle == nil {
+			r.logWaiting.Do(func() { r.Logger.Warn("the Go version will become current once this server is ready", "cause", cause) })
+			return retryDelay, nil
+		}
 		if yields, err := r.yieldsToTarget(stored, at); yields || err != nil {
 			return retryDelay, err
 		}
