@@ -121,6 +121,35 @@ func TestFlowsShareSpareProcessorsByTime(t *testing.T) {
 	})
 }
 
+func TestLateFlowKeepsHalfOfTheProcessorsBesideJobsThatAreDue(t *testing.T) {
+	for processorCount, expectedCount := range map[int]int{1: 1000 / shareDivisor, 4: 2000} {
+		runPool(t, processorCount, func() {}, func(t *testing.T, pool *Pool) {
+			late := (&workload{pool: pool, flow: &Flow{MaxDelay: time.Second}, computeTime: time.Millisecond}).addJobs(5000)
+			due := &workload{pool: pool, computeTime: time.Millisecond}
+			for range 1000 {
+				due.addJobs(processorCount)
+				sleepFor(time.Millisecond)
+			}
+			require.InEpsilon(t, expectedCount, late.getStatistics().endedCount, 0.25)
+			require.InEpsilon(t, 1000*processorCount-expectedCount, due.getStatistics().endedCount, 0.25)
+		})
+	}
+}
+
+func TestLateFlowBehindAnotherLeavesNoProcessorIdle(t *testing.T) {
+	runPool(t, 8, func() {}, func(t *testing.T, pool *Pool) {
+		other := &workload{pool: pool, computeTime: time.Millisecond}
+		late := (&workload{pool: pool, flow: &Flow{MaxDelay: time.Second}, computeTime: time.Millisecond}).addJobs(10_000)
+		for range 10 {
+			other.flow = &Flow{} // without debt, and so the first of the heap
+			other.addJobs(400)
+			sleepFor(100 * time.Millisecond)
+		}
+		require.Greater(t, late.getStatistics().endedCount, 3700)
+		require.Greater(t, late.getStatistics().endedCount+other.getStatistics().endedCount, 7700)
+	})
+}
+
 func TestDebtIsBoundedAndExcludesBlockedTime(t *testing.T) {
 	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
 		caller := (&workload{pool: pool, flow: &Flow{}, blockTime: time.Second, computeTime: 100 * time.Millisecond}).addJobs(1)

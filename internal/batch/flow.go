@@ -23,8 +23,9 @@ type Flow struct {
 	// IsCaller means that one caller can cause any number of the jobs. IsNewWork implies it, and subjects them to admission.
 	// Set both before the first job.
 	IsCaller, IsNewWork bool
-	// MaxDelay, unless 0, lets its jobs also use idle processors while the spare ones would not finish them that long after
-	// the first was queued. Set it before the first job. It does not apply to the flow's higher levels.
+	// MaxDelay, unless 0, makes the flow late while the spare processors would not finish its jobs that long after the first
+	// was queued. Those then run it before jobs that are due, and the flows that are no caller's also use idle ones.
+	// Set it before the first job, and not for a caller. It does not apply to MaxLevel, where one caller can have any amount of work.
 	MaxDelay time.Duration
 	// Backlog is that of the caller whose flow this is.
 	Backlog Backlog
@@ -93,6 +94,9 @@ func (p *Pool) updatePosition(flow *Flow) {
 	if flow.jobs.GetLength() == 0 || flow.blockedCount >= maxBlockedCount && flow.getKind() == systemKind && flow != &p.plain {
 		if flow.position > 0 {
 			heap.Remove(flows, flow.position-1)
+		}
+		if flow == p.lateFlow {
+			p.lateFlow = nil
 		}
 		return
 	}

@@ -17,17 +17,26 @@ const (
 )
 
 // Backlog is the jobs of one caller in flows that it shares with others. It is safe for concurrent use.
+// Its use counts from 0 again once as many jobs have ended as it has had at one time. Under repeated writes even a caller with
+// a few cheap jobs always has one, and would otherwise reach MaxLevel.
 type Backlog struct {
-	jobCount atomic.Int64
-	usedTime atomic.Int64 // since jobCount was last 0
+	jobCount                        atomic.Int64
+	peakCount, endedCount, usedTime atomic.Int64 // since the last reset
 }
 
 // AddJob counts a job until its EndJob.
-func (b *Backlog) AddJob() { b.jobCount.Add(1) }
+func (b *Backlog) AddJob() {
+	if jobCount := b.jobCount.Add(1); jobCount > b.peakCount.Load() {
+		b.peakCount.Store(jobCount) // a race only moves the next reset
+	}
+}
 
 // EndJob charges the caller for a job that ran for runTime.
 func (b *Backlog) EndJob(runTime time.Duration) {
-	if b.usedTime.Add(int64(runTime)); b.jobCount.Add(-1) == 0 {
+	b.usedTime.Add(int64(runTime))
+	if jobCount := b.jobCount.Add(-1); jobCount == 0 || b.endedCount.Add(1) >= b.peakCount.Load() {
+		b.peakCount.Store(jobCount)
+		b.endedCount.Store(0)
 		b.usedTime.Store(0)
 	}
 }
@@ -46,9 +55,11 @@ func (p *Pool) AddToLevel(flow *Flow, level int, job Job) {
 	now := p.host.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for range level {
+	for previousLevel := range level {
 		if flow.nextLevel == nil {
-			flow.nextLevel = &Flow{}
+			if flow.nextLevel = new(Flow); previousLevel+1 < MaxLevel {
+				flow.nextLevel.MaxDelay = flow.MaxDelay
+			}
 		}
 		flow = flow.nextLevel
 	}

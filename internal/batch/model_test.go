@@ -173,7 +173,7 @@ func runModel(t *testing.T, h host.Host, seed uint64, isSerial bool) {
 	p := NewPool(h, 1<<m.drawInt(4), m.flush)
 	m.pool, m.flows = p, []*Flow{&p.plain}
 	for range 1 + m.drawInt(12) {
-		m.flows = append(m.flows, &Flow{IsCaller: m.drawInt(2) == 0, IsNewWork: m.drawInt(2) == 0})
+		m.flows = append(m.flows, &Flow{IsCaller: m.drawInt(2) == 0, IsNewWork: m.drawInt(2) == 0, MaxDelay: time.Duration(len(m.flows)%2) * LongJobTime})
 		if caller := m.flows[len(m.flows)-1]; m.drawInt(2) == 0 {
 			p.AddAdmitted(caller, JobFunc(func(*Worker) {}))
 			m.flows = append(m.flows, caller.admitted)

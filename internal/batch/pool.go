@@ -4,7 +4,8 @@
 //     handles each event at once, and a busy one shares each system call among the events that arrived during the last.
 //   - Jobs run in the order in which they are due. A job is due on arrival, unless its Flow has used more than its share.
 //     Until then it runs only on processors that are spare.
-//     Callers share one half of the processors for that, and the other flows another. A herd that would be late also takes idle ones.
+//     Callers share one half of the processors for that, and the other flows another. A herd that would be late comes first on
+//     that half, and also takes idle processors.
 //   - New work starts only when no other job is due, and while the admission window has room.
 package batch
 
@@ -53,6 +54,7 @@ type Pool struct {
 	// plain holds the jobs that belong to no flow. It is never charged.
 	plain    Flow
 	queues   [kindCount]flowHeap
+	lateFlow *Flow // nil, or one of queues that was late at the last check
 	window   window
 	busy     []*Worker
 	resuming []*Worker       // of those, the ones that wait in EndBlocking
@@ -130,10 +132,25 @@ func (p *Pool) getSpareUsage(flow *Flow) *int {
 
 func (p *Pool) hasSpareProcessor(flow *Flow) bool { return *p.getSpareUsage(flow) < p.getSpareCount() }
 
-// canStartEarly goes beyond the spare processors only with short jobs, after each of which a job that is due comes first. Jobs
-// also become long when other processes take the processors.
+// canStartEarly goes beyond the spare processors only beside a late flow, and with short jobs, after each of which a job that is
+// due comes first. Jobs also become long when other processes take the processors.
 func (p *Pool) canStartEarly(flow *Flow, now time.Duration) bool {
-	return p.hasSpareProcessor(flow) || flow.MaxDelay > 0 && p.counts[runningLong] == 0 && p.estimateDelay(flow, now) > flow.MaxDelay
+	return p.hasSpareProcessor(flow) || flow.getKind() == systemKind && p.counts[runningLong] == 0 && p.isLate(p.lateFlow, now)
+}
+
+// isLate reports whether the spare processors would not run the jobs of flow within its MaxDelay.
+func (p *Pool) isLate(flow *Flow, now time.Duration) bool {
+	return flow != nil && flow.MaxDelay > 0 && p.estimateDelay(flow, now) > flow.MaxDelay
+}
+
+// findLateFlow returns the late flow with the oldest job, or nil.
+func (p *Pool) findLateFlow(now time.Duration) (found *Flow) {
+	for _, flow := range p.queues[systemKind] {
+		if p.isLate(flow, now) && (found == nil || flow.jobs.GetFirst().time < found.jobs.GetFirst().time) {
+			found = flow
+		}
+	}
+	return found
 }
 
 // estimateDelay returns the time from the arrival of the first job of flow until the spare processors would have run the last.
@@ -153,9 +170,16 @@ func (p *Pool) isAdmitted(flow *Flow, now time.Duration) bool {
 
 // chooseFlow returns the flow whose first job may start now, or nil.
 func (p *Pool) chooseFlow(now time.Duration) (chosen *Flow) {
+	if p.isClosed {
+		return nil
+	}
+	// Each commit and caller has a share, so their jobs that are due can take all processors for good. They keep half, rounded up.
+	if p.isLate(p.lateFlow, now) && p.systemSpareUsage < p.processorCount/2 {
+		return p.lateFlow
+	}
 	chosenTime := host.Forever
 	for _, flows := range &p.queues {
-		if len(flows) == 0 || p.isClosed {
+		if len(flows) == 0 {
 			continue
 		}
 		flow := flows[0]
@@ -205,7 +229,8 @@ func (p *Pool) startWorker() {
 	p.counts[running]++
 }
 
-// checkWorkers finds the long jobs. It repeats while jobs wait or are long, or one may be holding back the output of others.
+// checkWorkers finds the long jobs and a late flow. It repeats while jobs wait or are long, or one may be holding back the
+// output of others.
 func (p *Pool) checkWorkers() {
 	now, needsFlush := p.host.Now(), false
 	p.mutex.Lock()
@@ -216,7 +241,7 @@ func (p *Pool) checkWorkers() {
 		needsFlush = needsFlush || w.hasOutput
 		w.hasOutput = false
 	}
-	p.isCheckPending = false
+	p.isCheckPending, p.lateFlow = false, p.findLateFlow(now)
 	if p.resumeWorkers(now); len(p.resuming)+p.counts[runningLong] > 0 {
 		p.armCheck()
 	}

@@ -89,9 +89,10 @@ func (w *Worker) runJobs() {
 
 func (w *Worker) takeJob(flow *Flow, now time.Duration) {
 	p := w.pool
+	isEarly := flow.dueTime > now || flow == p.lateFlow
 	w.job, w.flow, w.chargedTime = flow.jobs.Pop(), flow, now
 	w.dueTime, w.isOverdue = flow.dueTime, !p.isAdmitted(flow, now)
-	w.setOnSpare(flow.dueTime > now && p.hasSpareProcessor(flow))
+	w.setOnSpare(isEarly && p.hasSpareProcessor(flow))
 	used := flow.getShare()
 	used.clock = max(used.clock, w.job.time)
 	used.runningCount++

@@ -63,8 +63,8 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 				l.markedIDs = append(l.markedIDs, id)
 			}
 		}
-		if l.recentWrites.add(l.keys[index], stamp.Timestamp, len(ids)); len(l.markedIDs) >= minHerdSize {
-			l.scheduleHerd(change{stamp: stamp, key: l.keys[index]}, l.markedIDs)
+		if l.recentWrites.add(l.keys[index], stamp.Timestamp, len(ids)); len(ids) >= minHerdSize && len(l.markedIDs) > 0 {
+			l.scheduleHerd(l.chooseHerd(ids), change{stamp: stamp, key: l.keys[index]}, l.markedIDs)
 			continue
 		}
 		for _, id := range l.markedIDs {
@@ -93,7 +93,7 @@ func (l *feedListener) FinishUpdate() {
 // ObserveReset marks the queries that read any of spans. One that replaces its read set meanwhile finds the
 // reset in the log.
 func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
-	reason, frontier, resolved := cause{&batch.Flow{}, herdPass, true}, l.cache.GetFrontier(), stamp.Timestamp-1
+	reason, frontier, resolved := cause{&batch.Flow{MaxDelay: maxPassTime}, herdPass, true}, l.cache.GetFrontier(), stamp.Timestamp-1
 	for _, span := range spans {
 		resolved = min(resolved, frontier.Get(span))
 	}

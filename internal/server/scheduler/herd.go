@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// minHerdSize is the number of queries from which a pass, and not the feed's task, schedules those of one write.
+	// minHerdSize is the number of readers of a key from which a pass, and not the feed's task, schedules them.
 	minHerdSize = 256
 	// scheduleChunkSize is the number of queries that a pass schedules at a time.
 	scheduleChunkSize = 512
@@ -34,8 +34,9 @@ type herd struct {
 	deferred []labeledQuery // for the next
 }
 
-// chooseHerd returns the herd that the queries formed before, if any. Repeated writes then share one
+// chooseHerd returns the herd that the readers of a key formed before, if any. Repeated writes then share one
 // queue. With a queue each, the queries that ran first would run again before the last had run once.
+// ids includes those that a later commit or another key has marked, or else each remainder would be a new herd without debt.
 // It requires s.mutex.
 func (s *Scheduler) chooseHerd(ids []uint32) *herd {
 	size := len(ids)
@@ -51,9 +52,8 @@ func (s *Scheduler) chooseHerd(ids []uint32) *herd {
 	return &herd{size: size, flow: batch.Flow{MaxDelay: maxPassTime}}
 }
 
-// scheduleHerd has a pass schedule the marked queries. It requires s.mutex, and retains no argument.
-func (s *Scheduler) scheduleHerd(marked change, ids []uint32) {
-	h := s.chooseHerd(ids)
+// scheduleHerd has a pass of h schedule the marked queries. It requires s.mutex, and retains neither the key nor ids.
+func (s *Scheduler) scheduleHerd(h *herd, marked change, ids []uint32) {
 	stamp := new(marked.stamp)
 	h.previous.Store(cmp.Or(h.newest.Load(), stamp))
 	h.newest.Store(stamp)

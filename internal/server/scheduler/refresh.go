@@ -36,7 +36,7 @@ type refresh struct {
 	isResolved      bool // the frontiers of readSet have reached stamp
 	wasAborted      bool
 	isProbe         bool        // the run starts even if they have not
-	newerStamps     [2]kv.Stamp // preferred to stamp, in this order
+	newerStamps     [3]kv.Stamp // preferred to stamp, in this order
 }
 
 // RunJob refreshes the query, by running it or by relabeling its result.
@@ -134,14 +134,14 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 		needsRun:        q.needsRun(),
 		claimNames:      q.claimNames,
 		wasAborted:      q.wasAborted,
-		newerStamps:     [2]kv.Stamp{chooseNewer(q.target, recent), recent},
+		newerStamps:     [3]kv.Stamp{chooseNewer(q.target, recent), {}, recent},
 	}
 	if q.herd != nil {
 		r.newerStamps[0] = chooseNewer(r.newerStamps[0], *q.herd.newest.Load())
 		r.newerStamps[1] = chooseNewer(recent, *q.herd.previous.Load())
 	}
 	if q.isProbing {
-		r.stamp, r.newerStamps, r.isProbe = chooseNewer(r.stamp, recent), [2]kv.Stamp{}, true
+		r.stamp, r.newerStamps, r.isProbe = chooseNewer(r.stamp, recent), [3]kv.Stamp{}, true
 	}
 	q.state, q.isProbing, q.cause.urgency = running, false, served
 	q.changedBeforeRun, q.nextChangedAt = q.cell.changedAt.Load(), 0

@@ -41,7 +41,7 @@ const (
 )
 
 // newCause returns the cause of the few refreshes that one commit or request needs.
-func newCause() cause { return cause{flow: &batch.Flow{}, urgency: prompt} }
+func newCause() cause { return cause{flow: &batch.Flow{MaxDelay: maxPassTime}, urgency: prompt} }
 
 // The state transitions of a query. They all require its mutex.
 

@@ -1,0 +1,154 @@
+package scheduler
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
+)
+
+// hotRowLoad is queries that each read a few rows, and a commit in every period. A re-run takes 1 ms.
+type hotRowLoad struct {
+	queryCount, queriesPerCaller int
+	period, frontierDelay        time.Duration
+	listReadKeys                 func(queryIndex int) []string
+	listWrittenKeys              func(commitIndex int) []string
+}
+
+// measureDelays returns the longest time for which each query lacked a commit to its rows.
+func (l hotRowLoad) measureDelays(t *testing.T) []time.Duration {
+	const duration, samplePeriod = 5 * time.Second, 100 * time.Millisecond
+	delays := make([]time.Duration, l.queryCount)
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		readKeys, loadStartTime := make([][]string, l.queryCount), time.Now().Add(time.Second)
+		f.program["rows"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			for key := range strings.FieldsSeq(string(parseKey(call))) {
+				_, _ = call.Snapshot.Get([]byte(key)) // the snapshot keeps the error
+			}
+			if !time.Now().Before(loadStartTime) {
+				time.Sleep(time.Millisecond)
+			}
+			return function.Outcome{}, nil
+		}}
+		var recorders []*recorder
+		callers := make([]batch.Flow, l.queryCount/l.queriesPerCaller)
+		for index := range readKeys {
+			readKeys[index] = l.listReadKeys(index)
+			request := newRequest("rows", strings.Join(readKeys[index], " ")+" "+strconv.Itoa(index))
+			request.Flow = &callers[index%len(callers)]
+			request.Flow.IsNewWork = true
+			recorders = append(recorders, f.subscribe(request))
+		}
+		sleepFor(time.Second)
+		f.store.frontierDelay.Store(int64(l.frontierDelay))
+		timestamps, commitTimes := map[string][]kv.Timestamp{}, map[kv.Timestamp]time.Time{}
+		for commitIndex := range int(duration / l.period) {
+			var keysAndValues []string
+			keys := slices.Sorted(slices.Values(l.listWrittenKeys(commitIndex)))
+			for _, key := range keys {
+				keysAndValues = append(keysAndValues, key, strconv.Itoa(commitIndex))
+			}
+			timestamp := f.write(keysAndValues...)
+			commitTimes[timestamp] = time.Now()
+			for _, key := range keys {
+				timestamps[key] = append(timestamps[key], timestamp)
+			}
+			if sleepFor(l.period); commitIndex%int(samplePeriod/l.period) != 0 {
+				continue
+			}
+			for index, r := range recorders {
+				for _, key := range readKeys[index] {
+					if count, _ := slices.BinarySearch(timestamps[key], r.getLabel()+1); count < len(timestamps[key]) {
+						delays[index] = max(delays[index], time.Since(commitTimes[timestamps[key][count]]))
+					}
+				}
+			}
+		}
+	})
+	t.Logf("longest delay: %v", slices.Max(delays))
+	return delays
+}
+
+// newSingleRowLoad returns a herd that needs passTime on two processors, and whose row is written every 10 ms.
+func newSingleRowLoad() hotRowLoad {
+	listKeys := func(int) []string { return []string{"hot"} }
+	return hotRowLoad{queryCount: 2 * int(passTime/time.Millisecond), queriesPerCaller: 1, period: 10 * time.Millisecond, listReadKeys: listKeys, listWrittenKeys: listKeys}
+}
+
+// newMixedLoad returns four rows that have readerCount queries each and are written in turn, and after them a herd of 1,200
+// queries whose row is written in every 21st period.
+func newMixedLoad(readerCount int, period time.Duration) hotRowLoad {
+	return hotRowLoad{
+		queryCount: 4*readerCount + 1200, queriesPerCaller: 1, period: period,
+		listReadKeys: func(index int) []string { return []string{"row" + strconv.Itoa(min(index/readerCount, 4))} },
+		listWrittenKeys: func(index int) []string {
+			if index%21 == 0 {
+				return []string{"row4"}
+			}
+			return []string{"row" + strconv.Itoa(index%4)}
+		},
+	}
+}
+
+// The second and third key of a commit mark only the queries that did not read its first.
+func TestCommitsToSeveralHotRowsFormOneHerd(t *testing.T) {
+	generator := rand.New(rand.NewPCG(1, 2))
+	chooseRows := func(count int) (keys []string) {
+		for _, row := range generator.Perm(8)[:count] {
+			keys = append(keys, "row"+strconv.Itoa(row))
+		}
+		return keys
+	}
+	load := hotRowLoad{
+		queryCount: 1500, queriesPerCaller: 1, period: 10 * time.Millisecond,
+		listReadKeys:    func(int) []string { return chooseRows(6) },
+		listWrittenKeys: func(int) []string { return chooseRows(1 + generator.IntN(3)) },
+	}
+	require.Less(t, slices.Max(load.measureDelays(t)), staleDelay)
+}
+
+// The frontiers never have either of the last two writes.
+func TestHerdReadsARecentSnapshotBehindALaggingFrontier(t *testing.T) {
+	load := newSingleRowLoad()
+	load.frontierDelay = 3 * load.period
+	require.Less(t, slices.Max(load.measureDelays(t)), staleDelay)
+}
+
+func TestCheapCallersOfAHerdKeepTheirLevelUnderRepeatedWrites(t *testing.T) {
+	load := newSingleRowLoad()
+	load.queriesPerCaller = 10
+	require.LessOrEqual(t, slices.Max(load.measureDelays(t)), passTime+writeGap)
+}
+
+func TestSmallCommitsDoNotStarveAHerd(t *testing.T) {
+	const readerCount = 10
+	delays := newMixedLoad(readerCount, 2*time.Millisecond).measureDelays(t)
+	require.Less(t, slices.Max(delays), pushDeadline)
+	require.Less(t, slices.Max(delays[:4*readerCount]), 250*time.Millisecond)
+}
+
+func TestSmallHerdsDoNotStarveALargeOne(t *testing.T) {
+	require.Less(t, slices.Max(newMixedLoad(300, 10*time.Millisecond).measureDelays(t)), pushDeadline)
+}
+
+// Both processors could re-run all queries in 1.2 s.
+func TestKnownIssueHerdOfCostlyCallersIsLateBesideOtherHotRows(t *testing.T) {
+	load := newMixedLoad(300, 10*time.Millisecond)
+	load.queriesPerCaller = 200
+	var violation error
+	if delay := slices.Max(load.measureDelays(t)); delay > pushDeadline {
+		violation = fmt.Errorf("a commit was pushed after %v", delay)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
