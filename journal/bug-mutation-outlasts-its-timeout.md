@@ -16,5 +16,5 @@ A read-and-patch of 100,000 rows, which [once took 98 s](rows-and-go-api.md), to
 
 **Cost.** A waiter of a key has 9.5 s.
 
-**Open.** A first run is not interrupted, and its time limit does not count waits for a CPU. An earlier answer would be retryable, so a function that times out that late would never get its final error. A group's waits for storage
-can add 0.9 s each. `TestKnownIssueFirstRunOutlastsTheTimeoutOfItsMutation` is expected to fail.
+**Open.** A first run is not interrupted, and its time limit does not count waits for a CPU. An earlier answer would be retryable, so a function that times out that late would never get its final error.
+`TestKnownIssueFirstRunOutlastsTheTimeoutOfItsMutation` is expected to fail.

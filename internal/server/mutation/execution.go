@@ -25,6 +25,7 @@ type execution struct {
 	startTime  time.Duration
 	done       func(Reply, error)
 	isAnswered atomic.Bool
+	groupTimer host.Timer // nil unless the member is in a group
 }
 
 // RunJob implements batch.Job.
@@ -128,6 +129,16 @@ func (e *execution) awaitAttempt(x *transaction) error {
 	return cmp.Or(err, kv.ErrUnavailable)
 }
 
+// setGrouped answers the caller at the deadline, since a group does not shorten its waits for one member.
+func (e *execution) setGrouped(isGrouped bool) {
+	if h := e.executor.transactor.host; isGrouped && e.groupTimer == nil {
+		e.groupTimer = h.AfterFunc(max(e.member.deadline-h.Now(), time.Nanosecond), func() { e.sendAnswer(Reply{}, kv.ErrOutcomeUnknown) })
+	} else if !isGrouped && e.groupTimer != nil {
+		e.groupTimer.Stop()
+		e.groupTimer = nil
+	}
+}
+
 func (e *execution) receiveOutcome(result kv.CommitResult, err error) {
 	x := &e.first
 	if err = x.recordOutcome(result, err); err != nil {
@@ -162,6 +173,7 @@ func (e *execution) handleFailure(err error) {
 
 func (e *execution) finish(reply Reply, err error) {
 	e.permit.Release(err == nil)
+	e.setGrouped(false)
 	e.sendAnswer(reply, err)
 }
 

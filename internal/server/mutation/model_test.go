@@ -30,8 +30,8 @@ import (
 
 const (
 	modelTimeout = 6 * time.Second
-	// maxOverrun is how long a call may outlast its timeout: a wait in a queue, and then each wait of one attempt of a group.
-	maxOverrun = keyWaitTimeout + 3*groupTimeout
+	// maxOverrun is how long a call may outlast its timeout: a run that ends about then, and the commit of its refusal.
+	maxOverrun = minRefusalTimeout
 )
 
 // remoteSpan is the region that stalls.

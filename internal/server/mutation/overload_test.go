@@ -311,19 +311,23 @@ func TestRetryReadsWhatCommittedWhileItWaitedForAWorker(t *testing.T) {
 }
 
 func TestRetryThatRunsPastTheTimeoutIsAnsweredAndDoesNotCommit(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		var runCount atomic.Int64
-		f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) {
-			if runCount.Add(1) == 1 {
-				f.writeValue("a", "1")
-			} else {
-				time.Sleep(3 * testTimeout)
-			}
-		}))
-		require.Equal(t, testTimeout+minRefusalTimeout, f.measureFailure(t, newRequest("slow", "a"), errorcode.OutcomeUnknown))
-		time.Sleep(3 * testTimeout)
-		f.requireValue(t, newRequest("increment", "a"), "2")
-	})
+	// After a first run above maxGroupRunTime the retry is no group, and may still end with a final error.
+	for firstRunTime, expected := range map[time.Duration]time.Duration{0: testTimeout, 2 * maxGroupRunTime: testTimeout + minRefusalTimeout} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			var runCount atomic.Int64
+			f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) {
+				if runCount.Add(1) == 1 {
+					f.writeValue("a", "1")
+					time.Sleep(firstRunTime)
+				} else {
+					time.Sleep(3 * testTimeout)
+				}
+			}))
+			require.Equal(t, expected, f.measureFailure(t, newRequest("slow", "a"), errorcode.OutcomeUnknown))
+			time.Sleep(3 * testTimeout)
+			f.requireValue(t, newRequest("increment", "a"), "2")
+		})
+	}
 }
 
 // An earlier answer would be retryable, so a function that times out this late would never get its final error.
@@ -335,6 +339,30 @@ func TestKnownIssueFirstRunOutlastsTheTimeoutOfItsMutation(t *testing.T) {
 			violation = fmt.Errorf("the attempt took %v, and its timeout is %v", duration, testTimeout)
 		}
 		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+// The first conflict makes the retry a group. Its reservation and its commit then each take nearly their whole timeout.
+func TestMemberOfAGroupIsAnsweredAtItsDeadline(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const waitTime = groupTimeout - 10*time.Millisecond
+		f.store.interceptCommit = func(number int64, commit func() (kv.CommitResult, error)) (kv.CommitResult, error) {
+			if number == 1 {
+				time.Sleep(testTimeout - groupTimeout)
+				return kv.CommitResult{}, kv.ErrConflict
+			}
+			time.Sleep(waitTime)
+			return commit()
+		}
+		f.store.interceptReserve = func(_ *kv.Transaction, duration time.Duration) error {
+			if duration > 0 {
+				time.Sleep(waitTime)
+			}
+			return nil
+		}
+		request := newRequest("increment", "a")
+		require.LessOrEqual(t, f.measureFailure(t, request, errorcode.OutcomeUnknown), testTimeout)
+		f.requireValue(t, request, "1")
 	})
 }
 

@@ -161,6 +161,9 @@ func (x *transaction) prepareRetry(reason string) error {
 		x.sleepBeforeRetry(first.failureCount, maxRetryDelay)
 		lowest = math.MaxUint64
 	}
+	for _, m := range x.members {
+		m.setGrouped(x.isGroup)
+	}
 	if last := cmp.Or(x.attempt, first.soloAttempt); x.isContended && last != nil {
 		x.reservation = new(*last)
 		x.reservation.Priority, x.reservation.Reads = first.priority, predictReads(x.swapReservedReads(last.Reads), last.Reads)

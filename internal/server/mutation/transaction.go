@@ -31,6 +31,8 @@ type operation interface {
 	awaitAttempt(x *transaction) error
 	// runBody returns the writes of one run, and the reply to store with them.
 	runBody(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, reply []byte, err error)
+	// setGrouped reports whether the next waits of the member are those of a group, which ignore its deadline.
+	setGrouped(isGrouped bool)
 	// handleCommit reports that the last run has committed.
 	handleCommit(timestamp kv.Timestamp)
 	// handleDuplicate reports that an earlier run has.
@@ -222,6 +224,7 @@ func (x *transaction) runGroup(attempt *kv.Transaction, snapshot *cache.Snapshot
 			next.fail(kv.ErrConflict)
 			continue
 		}
+		next.setGrouped(true)
 		writes, err := next.appendRun(attempt, view)
 		switch {
 		case snapshot.Err() != nil:

@@ -102,6 +102,8 @@ type transactCall struct {
 
 func (*transactCall) awaitAttempt(x *transaction) error { return x.prepareAttempt(nil) }
 
+func (*transactCall) setGrouped(bool) {}
+
 func (c *transactCall) runBody(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, []byte, error) {
 	writes, err := c.body(snapshot, at)
 	return writes, nil, err
