@@ -6,6 +6,6 @@
 - **Fix:** If a message is arriving at expiry, the server ends the subscriptions and keeps later lines unhandled. Only a valid token of the same
   caller runs them. Tokens of that caller that have expired on the way are skipped.
 - **Rejected:** Running a message that began before the expiry: a caller could extend a token without bound by sending slowly.
-- **Cost:** Such a socket stays open while messages make progress, with no subscription and no new call. It holds up to 32 MiB of lines, charged to
+- **Cost:** Such a socket stays open while messages make progress, for up to an hour, with no subscription and no new call. It holds up to 32 MiB of lines, charged to
   its caller. With more than that ahead of the token it closes, and the client sends them again.
 - **Test:** `TestUploadThatOutlastsItsTokenRunsOnlyWithANewTokenOfItsCaller`, `TestStalledUploadDoesNotKeepAnExpiredConnectionOpen`.

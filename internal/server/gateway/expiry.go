@@ -12,14 +12,18 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
-// maxDeferredBytes bounds input.deferredLines: the message that delayed the token, and those between it and the token.
-const maxDeferredBytes = 2 * protocol.MaxRequestBytes
+const (
+	// maxDeferredBytes bounds input.deferredLines: the message that delayed the token, and those between it and the token.
+	maxDeferredBytes = 2 * protocol.MaxRequestBytes
+	// maxExpiredTime bounds how long an expired token holds its caller's quotas. The largest message takes that long at 5 kB/s.
+	maxExpiredTime = time.Hour
+)
 
-var errAwaitingToken = function.NewError(errorcode.Unavailable, "token has expired during an upload; subscribe again with a new token")
+var errAwaitingToken = function.NewError(errorcode.Unavailable, "token has expired during an upload; send the call again after a new token")
 
-// isUploading reports whether a new token may be waiting behind a message.
+// isUploading reports whether a new token may be waiting behind a message. It requires that the current one has expired.
 func (c *connection) isUploading() bool {
-	return c.gateway.getTime() < time.Duration(c.uploadDeadline.Load())
+	return c.gateway.getTime() < time.Duration(c.uploadDeadline.Load()) && time.Since(c.principal.ExpiresAt) < maxExpiredTime
 }
 
 // updateUploadDeadline follows each read, before which the reader held previousBytes.

@@ -112,6 +112,9 @@ func (c *connection) advanceSequenceAndUnlock(number uint64) {
 		if c.isClosing || s.isAborted(number) {
 			first.refusal = errSequenceAborted
 		}
+		if first.refusal == nil && hasExpired(c.principal) { // an upload keeps the connection open
+			first.refusal = errAwaitingToken
+		}
 		if first.refusal == nil {
 			next = first
 			continue
