@@ -6,9 +6,11 @@
 
 **Fix.** The gateway checks its limit of 256 KiB itself, below the library's default of 1 MiB, and checks a handshake before the upgrade.
 
-**Cost.** A connection may buffer 1 MiB of header instead of 256 KiB. Above that, the answer is still the library's.
+That left headers above 1 MiB. A wrapper above TLS could replace the library's answer, but net/http would no longer recognize the `*tls.Conn`, for which it does the handshake.
 
-**Open.** net/http writes that answer straight to the connection. Replacing it needs a wrapper above TLS, and net/http then no longer recognizes the `*tls.Conn`, from which it
-sets `Request.TLS` and does the handshake. A higher `MaxHeaderBytes` only moves the limit, and lets each connection hold more: `TestKnownIssueHeaderAboveOneMebibyteGetsAPlainTextError`.
+**Second fix.** The socket below TLS counts the bytes that it reads while a header is awaited, and ends the input at 512 KiB. net/http calls `ConnState` with the TLS connection after
+that failed read and before its own answer, so the gateway writes the JSON error there and closes.
 
-**Tests.** `TestHeaderLimitIsReportedAsJSON`, `TestIncompleteHandshakeIsReportedAsJSON`.
+**Cost.** A connection may buffer 512 KiB of header instead of 256 KiB. After a refusal it discards input for up to 1 s.
+
+**Tests.** `TestHeaderLimitIsReportedAsJSON`, `TestHeaderAboveTheLimitOfTheLibraryIsReportedAsJSON`, `TestIncompleteHandshakeIsReportedAsJSON`.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"errors"
 	"math"
 	"net"
@@ -96,10 +95,7 @@ func (c *connection) open(stream net.Conn) error {
 	g := c.gateway
 	c.stream = stream
 	c.reader = protocol.LineReader{Side: ws.StateServerSide, MaxMessageBytes: protocol.MaxRequestBytes}
-	if secure, ok := stream.(*tls.Conn); ok {
-		stream = secure.NetConn()
-	}
-	c.socket = stream.(*socket)
+	c.socket = getSocket(stream)
 	if err := c.socket.detach(); err != nil {
 		return err
 	}

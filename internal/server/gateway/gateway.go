@@ -137,6 +137,7 @@ func New(config Config) *Gateway {
 	g.registry.connections = map[*connection]struct{}{}
 	g.httpServer = &http.Server{
 		Handler:           g.newHandler(),
+		ConnState:         g.observeConnectionState,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"crypto/ed25519"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
@@ -71,24 +71,41 @@ func TestHeaderLimitIsReportedAsJSON(t *testing.T) {
 	require.Contains(t, reply.Error.Message, "the limit is 262144")
 }
 
-// net/http answers before any handler runs, and above TLS its answer cannot be replaced.
-func TestKnownIssueHeaderAboveOneMebibyteGetsAPlainTextError(t *testing.T) {
-	socket, err := net.Dial("tcp", strings.TrimPrefix(startServer(t, newStore()).url, "http://"))
-	require.NoError(t, err)
-	defer socket.Close()
-	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
-	// The server reads 4 KiB beyond its limit. Any unread byte would make its close reset the connection.
-	const prefix, headerBytes = "GET /v1/subscribe?args=", http.DefaultMaxHeaderBytes + 4<<10
-	_, err = io.WriteString(socket, prefix+strings.Repeat("1", headerBytes-len(prefix)))
-	require.NoError(t, err)
-	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	var violation error
-	if contentType := response.Header.Get("Content-Type"); contentType != "application/json" {
-		violation = fmt.Errorf("the response has the status %d and the type %q", response.StatusCode, contentType)
+func TestHeaderAboveTheLimitOfTheLibraryIsReportedAsJSON(t *testing.T) {
+	for name, adjustments := range map[string][]func(*Gateway){"TCP": nil, "TLS": {enableTLS}} {
+		t.Run(name, func(t *testing.T) {
+			s := startServer(t, newStore(), adjustments...)
+			_, address, _ := strings.Cut(s.url, "://")
+			stream, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			defer stream.Close()
+			if s.config.TLSConfig != nil {
+				stream = tls.Client(stream, &tls.Config{InsecureSkipVerify: true})
+			}
+			require.NoError(t, stream.SetDeadline(time.Now().Add(testTimeout)))
+			reader := bufio.NewReader(stream)
+			sendRequest := func(headerBytes, bodyBytes int) (status int, body string) {
+				const format = "POST /v1/query HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nPadding: %s\r\nContent-Length: %d\r\n\r\n%s"
+				call := `{"function":"keys:get"}` + strings.Repeat(" ", bodyBytes)
+				_, _ = fmt.Fprintf(stream, format, address, strings.Repeat("1", headerBytes), len(call), call) // the server may stop reading
+				response, err := http.ReadResponse(reader, nil)
+				require.NoError(t, err)
+				defer response.Body.Close()
+				require.Equal(t, "application/json", response.Header.Get("Content-Type"))
+				text, err := io.ReadAll(response.Body)
+				require.NoError(t, err)
+				return response.StatusCode, string(text)
+			}
+			for range 3 { // neither bodies nor earlier headers count
+				status, body := sendRequest(maxHTTPHeaderBytes-1000, maxRawHeaderBytes)
+				require.Equal(t, http.StatusOK, status, body)
+			}
+			status, body := sendRequest(2*http.DefaultMaxHeaderBytes, 0)
+			require.Equal(t, http.StatusRequestEntityTooLarge, status)
+			require.Contains(t, body, `"code":"limit_exceeded"`)
+			require.Contains(t, body, "the limit is 262144")
+		})
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestOutputContinuesWhileATokenWaitsForItsKey(t *testing.T) {

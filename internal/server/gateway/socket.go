@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +25,7 @@ var errWouldBlock error = syscall.EAGAIN
 type socket struct {
 	net.Conn
 	isDetached bool // set before the socket is shared
+	header     headerState
 
 	// One goroutine at a time reads a detached socket, and only that one closes it.
 	isDrained bool // a read would block, unless there was an event since
@@ -34,6 +36,14 @@ type socket struct {
 	descriptor int
 	backlog    []byte
 	semaphore  chan struct{} // of the descriptorQuota, or nil after Close
+}
+
+// getSocket returns the socket of an accepted connection, which may be below TLS.
+func getSocket(stream net.Conn) *socket {
+	if secure, ok := stream.(*tls.Conn); ok {
+		stream = secure.NetConn()
+	}
+	return stream.(*socket)
 }
 
 // maxUnsentBytes bounds what the kernel queues beyond the data in flight. Updates coalesce only once it refuses more, and by
@@ -93,7 +103,7 @@ func (s *socket) CloseWrite() error {
 func (s *socket) Read(buffer []byte) (int, error) {
 	switch {
 	case !s.isDetached:
-		return s.Conn.Read(buffer)
+		return s.readWithinHeaderLimit(buffer)
 	case s.isDrained:
 		return 0, errWouldBlock
 	}
