@@ -93,6 +93,7 @@ type Gateway struct {
 	startTime   time.Time
 	limits      *limiter
 	descriptors descriptorQuota
+	idleSockets idleSockets
 	metrics     *metrics
 	routes      *http.ServeMux
 	files       http.Handler // nil unless HandleFiles was called
@@ -154,7 +155,7 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	if g.config.MeasureDelays != nil {
 		go g.monitorDelays()
 	}
-	listener = &socketListener{Listener: listener, semaphore: g.descriptors.semaphore, closed: make(chan struct{})}
+	listener = &socketListener{Listener: listener, semaphore: g.descriptors.semaphore, idle: &g.idleSockets, closed: make(chan struct{})}
 	if g.config.TLSConfig != nil {
 		listener = tls.NewListener(listener, g.config.TLSConfig)
 	}

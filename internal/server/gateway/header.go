@@ -39,11 +39,11 @@ func (s *socket) readWithinHeaderLimit(buffer []byte) (int, error) {
 // observeConnectionState is the ConnState of the HTTP server. That reports StateActive once it has stopped reading a header,
 // also after a failure, and before it answers.
 func (g *Gateway) observeConnectionState(stream net.Conn, state http.ConnState) {
-	s := getSocket(stream)
-	switch state {
-	case http.StateNew, http.StateIdle:
+	s, isIdle := getSocket(stream), state == http.StateNew || state == http.StateIdle
+	g.idleSockets.setIdle(s, isIdle)
+	if isIdle {
 		s.header = headerState{isAwaited: true}
-	case http.StateActive:
+	} else if state == http.StateActive {
 		if s.header.isAwaited = false; s.header.isTooLarge {
 			refuseHeader(stream)
 		}

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"container/list"
 	"math"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -11,8 +13,12 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
-// maxReservedDescriptors bounds each of the two reserves of a descriptorQuota, which is otherwise an eighth of the limit.
-const maxReservedDescriptors = 512
+const (
+	// maxReservedDescriptors bounds each of the two reserves of a descriptorQuota, which is otherwise an eighth of the limit.
+	maxReservedDescriptors = 512
+	// minIdleTime is how long a socket has for its next HTTP header while no descriptor is free.
+	minIdleTime = time.Second
+)
 
 // descriptorQuota keeps the sockets of clients below the process's limit of open files. One reserve is for the server's own
 // connections, such as those to storage. A second is for sockets that serve one request, such as a health check or a refusal.
@@ -42,18 +48,53 @@ func (q *descriptorQuota) checkPersistentSocket() *function.Error {
 		q.maxPersistentCount, q.openFileLimit)
 }
 
-// socketListener makes a socket of each accepted connection. While semaphore is full, connections wait in the kernel.
+// idleSockets holds the sockets that await an HTTP header, oldest first. It is safe for concurrent use.
+type idleSockets struct {
+	mutex   sync.Mutex
+	sockets list.List
+}
+
+func (q *idleSockets) setIdle(s *socket, isIdle bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if s.idleElement != nil {
+		q.sockets.Remove(s.idleElement)
+		s.idleElement = nil
+	}
+	if isIdle {
+		s.idleElement, s.idleSince = q.sockets.PushBack(s), time.Now()
+	}
+}
+
+// closeOldest closes the oldest socket if it has been idle for minIdleTime. It returns the delay until the next call.
+func (q *idleSockets) closeOldest() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.sockets.Len() == 0 {
+		return minIdleTime
+	}
+	s := q.sockets.Front().Value.(*socket)
+	if remaining := minIdleTime - time.Since(s.idleSince); remaining > 0 {
+		return remaining
+	}
+	q.sockets.Remove(s.idleElement)
+	s.idleElement = nil
+	_ = s.Close() // fails only if it is already closed
+	return 0
+}
+
+// socketListener makes a socket of each accepted connection. While semaphore is full, connections wait in the kernel, and
+// idle sockets are closed for them.
 type socketListener struct {
 	net.Listener
 	semaphore chan struct{}
+	idle      *idleSockets
 	closed    chan struct{}
 	closeOnce sync.Once
 }
 
 func (l *socketListener) Accept() (net.Conn, error) {
-	select {
-	case l.semaphore <- struct{}{}:
-	case <-l.closed:
+	if !l.acquireDescriptor() {
 		return nil, net.ErrClosed
 	}
 	conn, err := l.Listener.Accept()
@@ -63,6 +104,23 @@ func (l *socketListener) Accept() (net.Conn, error) {
 	}
 	limitUnsentBytes(conn)
 	return &socket{Conn: conn, semaphore: l.semaphore}, nil
+}
+
+// acquireDescriptor fails only after Close. Only Accept adds to semaphore.
+func (l *socketListener) acquireDescriptor() bool {
+	for {
+		var retry <-chan time.Time
+		if len(l.semaphore) == cap(l.semaphore) {
+			retry = time.After(l.idle.closeOldest())
+		}
+		select {
+		case l.semaphore <- struct{}{}:
+			return true
+		case <-l.closed:
+			return false
+		case <-retry:
+		}
+	}
 }
 
 func (l *socketListener) Close() error {

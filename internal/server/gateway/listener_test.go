@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,11 +46,29 @@ func TestServerRefusesSubscribersBeforeItsDescriptorsRunOut(t *testing.T) {
 	s.dial()
 }
 
+func TestSocketsWithoutARequestDoNotKeepOthersOut(t *testing.T) {
+	s := startServer(t, newStore(), limitOpenFiles, func(g *Gateway) { g.httpServer.ReadHeaderTimeout = time.Hour })
+	subscriber := s.dial()
+	for index := range 2 * cap(s.descriptors.semaphore) {
+		idle, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = idle.Close() })
+		_, err = idle.Write([]byte("GET /"[:index%5]))
+		require.NoError(t, err)
+	}
+	response, err := (&http.Client{Timeout: testTimeout}).Get(s.url + "/readyz")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	subscriber.send(formatSubscribe(1, "keys:get", "a"))
+	subscriber.expect(protocol.TypeResult)
+}
+
 func TestListenerAcceptsOnlyWithAFreeDescriptor(t *testing.T) {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer inner.Close()
-	listener := &socketListener{Listener: inner, semaphore: make(chan struct{}, 1), closed: make(chan struct{})}
+	listener := &socketListener{Listener: inner, semaphore: make(chan struct{}, 1), idle: new(idleSockets), closed: make(chan struct{})}
 	for range 3 {
 		conn, err := net.Dial("tcp", inner.Addr().String())
 		require.NoError(t, err)

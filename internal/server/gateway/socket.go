@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"container/list"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -26,6 +28,10 @@ type socket struct {
 	net.Conn
 	isDetached bool // set before the socket is shared
 	header     headerState
+
+	// idleSockets.mutex guards these.
+	idleElement *list.Element
+	idleSince   time.Time
 
 	// One goroutine at a time reads a detached socket, and only that one closes it.
 	isDrained bool // a read would block, unless there was an event since
