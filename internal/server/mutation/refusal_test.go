@@ -96,6 +96,24 @@ func TestMutationDoesNotWaitForAKeyThatOnlyOldDataLeadsTo(t *testing.T) {
 	})
 }
 
+func TestStalledMutationChecksItsReadsAtDoublingIntervals(t *testing.T) {
+	for _, pollCount := range []time.Duration{4, 32} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.catalog.SetProgram(0, newSlowProgram(func(call *function.Call) {
+				target, _ := call.Snapshot.Get([]byte("pointer")) // an error voids the snapshot
+				_, _ = call.Snapshot.Get(target)
+			}))
+			f.store.StallSpan(kv.Span{Start: []byte("x")})
+			f.writeValue("pointer", "x")
+			time.Sleep(time.Second)
+			time.AfterFunc((pollCount+1)*stallPollPeriod/2, func() { f.writeValue("pointer", "healthy") })
+			startTime := time.Now()
+			f.requireValue(t, newRequest("slow", "a"), "1")
+			require.Equal(t, pollCount, time.Since(startTime)/stallPollPeriod)
+		})
+	}
+}
+
 func TestStalledMutationRunsAgainOnlyOnceForChangesOfItsReads(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		var runCount atomic.Int64

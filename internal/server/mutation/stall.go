@@ -3,6 +3,7 @@ package mutation
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"time"
 
 	"github.com/readset/readset/internal/batch"
@@ -85,7 +86,12 @@ func (x *transaction) awaitStalledKey(stalled *cache.StalledError) error {
 		change, _ := x.cache.FindChange(reads, x.stamp.Timestamp)
 		return change.Timestamp != 0
 	}
-	for x.transferKeys(); x.IsBlocked(cause) && x.getTimeout() > 0 && !isOutdated(); {
+	x.transferKeys()
+	for pollCount := uint(0); x.IsBlocked(cause) && x.getTimeout() > 0; pollCount++ {
+		// A check of a range searches all writes since x.stamp under the mutex that the feed needs, so the interval doubles.
+		if bits.OnesCount(pollCount) <= 1 && isOutdated() {
+			break
+		}
 		host.Sleep(x.host, min(stallPollPeriod, x.getTimeout()))
 	}
 	if timeout := x.getTimeout(); timeout > 0 && !isOutdated() {
