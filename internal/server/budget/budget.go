@@ -26,6 +26,8 @@ const (
 	maxAccountBytes = 512 << 20
 	// accountBytes is the memory of an idle connection.
 	accountBytes = 2 << 10
+	// maxSmallAccountBytes holds about 100 calls with small results; see GetFlow.
+	maxSmallAccountBytes = 128 << 10
 	// reserveDivisor sets the part of a Budget that only updates may use.
 	reserveDivisor = 8
 )
@@ -54,13 +56,18 @@ type Budget struct {
 }
 
 // CallerKey names the connections that share one part of a Budget.
-type CallerKey struct{ Namespace, Name string }
+type CallerKey struct {
+	Namespace, Name string
+	// IsShared means that the connections may belong to different clients, as behind a proxy.
+	IsShared bool
+}
 
 type caller struct {
 	key                CallerKey
 	budget             *Budget
 	usedBytes          atomic.Int64
 	flow, identityFlow batch.Flow
+	largeAccountFlow   batch.Flow // see GetFlow
 }
 
 // New returns a Budget of limitBytes.
@@ -91,6 +98,7 @@ func (b *Budget) addAccount(key CallerKey) *caller {
 	found := b.callers[key]
 	if found == nil {
 		found = &caller{key: key, budget: b, flow: batch.Flow{IsNewWork: true}, identityFlow: batch.Flow{IsCaller: true}}
+		found.largeAccountFlow.IsNewWork = true
 		b.callers[key] = found
 	}
 	found.addBytes(accountBytes)
@@ -133,8 +141,15 @@ func (a *Account) SetCaller(key CallerKey) {
 	}
 }
 
-// GetFlow returns the flow that pays for the processor time of the caller's new work.
-func (a *Account) GetFlow() *batch.Flow { return &a.caller.Load().flow }
+// GetFlow returns the flow that pays for the processor time of the caller's new work. A flow is served in order, so a
+// shared caller has a second one for its large accounts. A flow for each account would give one client any number of shares.
+func (a *Account) GetFlow() *batch.Flow {
+	payer := a.caller.Load()
+	if payer.key.IsShared && a.usedBytes.Load() > maxSmallAccountBytes {
+		return &payer.largeAccountFlow
+	}
+	return &payer.flow
+}
 
 // GetIdentityFlow returns the flow that pays for moving open subscriptions to the caller. They do not wait behind its new work.
 func (a *Account) GetIdentityFlow() *batch.Flow { return &a.caller.Load().identityFlow }

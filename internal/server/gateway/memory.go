@@ -44,7 +44,7 @@ func getCallerKey(principal auth.Principal, remoteAddress string) budget.CallerK
 	if address, err := netip.ParseAddr(host); err == nil && address.Is6() {
 		host = netip.PrefixFrom(address, 64).Masked().String()
 	}
-	return budget.CallerKey{Namespace: "address", Name: host}
+	return budget.CallerKey{Namespace: "address", Name: host, IsShared: true}
 }
 
 func estimateCallBytes(call protocol.Call) int {

@@ -15,6 +15,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/batch"
 	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
@@ -307,15 +308,31 @@ func TestKnownIssueMemoryOfARunIsNotCharged(t *testing.T) {
 	knownissue.ExpectFailure(t, violation)
 }
 
+// dialWithSubscriptions returns the flow of the new work of another anonymous connection, which has subscriptionCount open.
+func (s *testServer) dialWithSubscriptions(subscriptionCount int) *batch.Flow {
+	previous, socket := s.registry.listConnections(), s.dial()
+	for id := 1; id <= subscriptionCount; id++ {
+		socket.send(formatSubscribe(id, "keys:get", "a"))
+		socket.expect(protocol.TypeResult)
+	}
+	added := slices.DeleteFunc(s.registry.listConnections(), func(c *connection) bool { return slices.Contains(previous, c) })
+	require.Len(s.t, added, 1)
+	return added[0].memory.GetFlow()
+}
+
 // The pool serves a flow in order, and refuses its new work by its delay.
+func TestAnonymousClientDoesNotQueueBehindALargeOneAtItsAddress(t *testing.T) {
+	s := startServer(t, newStore())
+	small := s.dialWithSubscriptions(20)
+	require.NotSame(t, small, s.dialWithSubscriptions(200))
+	require.Same(t, small, s.dialWithSubscriptions(1), "each connection would add a share of the processors")
+}
+
 func TestKnownIssueAnonymousClientsOfOneAddressShareARunQueue(t *testing.T) {
-	s := startSmallServer(t)
-	s.dial()
-	s.dial()
-	waitUntil(t, func() bool { return s.registry.countConnections() == 2 })
+	s := startServer(t, newStore())
 	var violation error
-	if connections := s.registry.listConnections(); connections[0].memory.GetFlow() == connections[1].memory.GetFlow() {
-		violation = errors.New("the queries of one connection wait behind all subscriptions that the other opens")
+	if first, second := s.dialWithSubscriptions(200), s.dialWithSubscriptions(200); first == second {
+		violation = errors.New("the queries of one large connection wait behind all subscriptions that the other opens")
 	}
 	knownissue.ExpectFailure(t, violation)
 }
