@@ -313,17 +313,17 @@ func fillSocket(t *testing.T, s *testServer, iterationCount int) {
 func TestSlowReaderSkipsToTheNewestValue(t *testing.T) {
 	forEachTransport(t, func(t *testing.T, adjust func(*Gateway)) {
 		const iterationCount = 100
+		startTime := time.Now() // the server may date a change earlier than its commit, but not before its own start
 		s := startServer(t, newStore(), adjust)
 		slow := s.dial()
 		slow.send(formatSubscribe(1, "keys:get", "a"))
 		slow.expect(protocol.TypeResult)
-		startTime := time.Now()
 		fillSocket(t, s, iterationCount)
 		resultCount := 0
 		for value := ""; value != formatLargeValue(iterationCount-1); {
 			response, err := slow.receive()
 			if require.NoError(t, err); response.Type == protocol.TypeStale {
-				require.Greater(t, time.Since(startTime), time.Second, "a stale notice before any update could be late")
+				require.Greater(t, time.Since(startTime), 1400*time.Millisecond, "a stale notice before any update could be late")
 				continue
 			}
 			require.Equal(t, protocol.TypeResult, response.Type)
