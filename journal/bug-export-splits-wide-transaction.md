@@ -11,9 +11,14 @@
 
 **Rejected.** Listing a few neighbors in each prepare, which fails when those are lost too. A search by every region in doubt, which is quadratic again. Failing the export, which may be the only rescue.
 
-**Open.** A region with a partial list forgets a commit after 20 s, once the first participant has logged it. If another region was cut off for that long, and the first is then lost, no available region knows the outcome.
-Keeping such outcomes until every region of the cluster has passed them would close this, but they would then grow without bound while any region is lost. That was not built.
+**Second cause.** A region with a partial list forgot a commit after 20 s, once the first participant had logged it. If another region was cut off for that long, and the first was then lost, no available region knew the outcome.
+
+**Second fix.** Each leader also reports a *settled* watermark, below which every participant that it lists has resolved. A region with a partial list keeps a commit until that of the first has passed it.
+Outcomes that stay unsettled are excluded by a partial watermark, so a lost region keeps only those of its own time.
+Waiting for every region of the cluster was rejected: outcomes would grow without bound while any region is lost. So was waiting until the first has dropped the outcome:
+two regions that are each the first of one transaction in a chunk would wait for each other.
 
 **Cost.** One message to each region for each page with new transactions in doubt. The messages and the field are new; a node without them names no transaction, as before. Until an export runs, queries of those rows still wait for the first participant.
+The answers with watermarks are twice as large, and the outcome of a wide commit stays for one or two more checkpoints.
 
-**Tests.** `TestExportIncludesATransactionThatAnyRegionHasCommitted`, `TestCommitOfAWideTransactionIsFoundWithoutItsFirstParticipant`, `TestKnownIssueExportMissesAWideCommitThatOnlyALostRegionRemembers`.
+**Tests.** `TestExportIncludesATransactionThatAnyRegionHasCommitted`, `TestCommitOfAWideTransactionIsFoundWithoutItsFirstParticipant`, `TestLostParticipantOfAWideCommitKeepsNoLaterOutcomes`, and the model `internal/model/outcome`.

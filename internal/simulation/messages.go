@@ -83,7 +83,9 @@ var (
 		return message.GetRecoveryAnswer().GetState().GetState() == wire.TransactionState_TOO_OLD
 	}}
 	splitCommands = newEntryKind("split commands", func(entry *wire.LogEntry) bool {
-		return slices.ContainsFunc(listCommands(entry), func(command *format.Command) bool { return command.GetSplit() != nil })
+		return slices.ContainsFunc(listCommands(entry), func(command *format.Command) bool {
+			return command.GetSplit() != nil || command.GetSplitWithPrepares() != nil
+		})
 	})
 
 	messageKinds = []messageKind{

@@ -17,6 +17,7 @@ var scriptedScenarios = []scenario{
 	{"split-with-lagging-replica", useFixedLayout, runSplitWithLaggingReplica},
 	{"split-with-lagging-leader", useFixedLayout, runSplitWithLaggingLeader},
 	{"split-with-orphaned-lock", useFixedLayout, runSplitWithOrphanedLock},
+	{"splits-with-locks-in-doubt", useSmallLimits, runSplitsWithLocksInDoubt},
 	{"splits-under-load", nil, runSplitsUnderLoad},
 	{"parked-write", useFixedLayout, runParkedWrite},
 	{"idle-reelection", useFixedLayout, runIdleReelection},

@@ -63,6 +63,23 @@ func runSplitWithOrphanedLock(w *world) {
 	w.completeRequest(r)
 }
 
+// runSplitsWithLocksInDoubt divides prepares twice, and keeps some regions in doubt for longer than outcomes are usually kept.
+func runSplitsWithLocksInDoubt(w *world) {
+	w.separateRegions()
+	defer w.beginOutage(history.Outage{})()
+	restoreResolves := w.interceptMessages(messageFilter{kind: resolves}, dropVerdict)
+	restoreQueries := w.interceptMessages(messageFilter{kind: recoveryQueries}, dropVerdict)
+	w.sleep(time.Second)
+	for range 2 {
+		w.splitRegions(w.drawSplitKey(), w.drawSplitKey(), application.GetRowKey(1, 1+w.Random.IntN(application.RowCount-1)))
+	}
+	defer w.interceptMessages(messageFilter{recoveryQueries, w.chooseNode().address, anyAddress}, dropVerdict)()
+	restoreResolves()
+	restoreQueries()
+	w.runAnyFault(w.DrawDuration(0, time.Second))
+	w.sleep(3*w.config.tuning.TransactionRetention + 3*time.Second)
+}
+
 func runSplitsUnderLoad(w *world) {
 	for range 10 {
 		w.splitRegions(w.drawSplitKey(), w.drawSplitKey())

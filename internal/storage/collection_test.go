@@ -83,19 +83,47 @@ func TestLockInDoubtKeepsNoOtherVersionsOrOutcomes(t *testing.T) {
 	})
 }
 
-// A split requires every prepare to stay in the first part; see region.State.ApplySplit.
-func TestKnownIssueLockInDoubtPreventsASplit(t *testing.T) {
+func TestRegionWithALockInDoubtSplits(t *testing.T) {
 	const maxRegionBytes = 64 << 10
-	runCluster(t, 6, storage.Tuning{MaxRegionBytes: maxRegionBytes}, func(c *testCluster) {
+	tuning := storage.Tuning{MaxRegionBytes: maxRegionBytes, TransactionRetention: 2 * time.Second, CheckpointInterval: time.Second}
+	runCluster(t, 6, tuning, func(c *testCluster) {
 		resolve := c.leaveLockInDoubt()
+		firstRegionID := c.findRegion("b").Region.Id
 		for index := range 400 {
 			c.write(strings.Repeat("v", 1000), fmt.Sprintf("a%04d", index))
 		}
 		c.sleep(30 * time.Second)
-		require.Greater(t, c.findRegion("a0399").ByteCount, uint64(4*maxRegionBytes), "the region has split: remove this known issue from README.md")
+		for _, report := range c.getStatus().Regions {
+			require.LessOrEqual(t, report.ByteCount, uint64(maxRegionBytes))
+		}
+		require.NotEqual(t, firstRegionID, c.findRegion("b").Region.Id)
+		c.restartAllNodes(true)
+		_, err := c.client.Read(c.getStamp(), []kv.ReadRange{{Span: kv.Span{Start: []byte("b")}}}, 5*time.Second)
+		require.ErrorIs(t, err, kv.ErrUnavailable, "the key must still be locked")
 		resolve()
-		c.sleep(30 * time.Second)
-		require.LessOrEqual(t, c.findRegion("a0399").ByteCount, uint64(maxRegionBytes))
+		require.Equal(t, []string{"new", "new"}, []string{c.read("b"), c.read("z")})
+		c.waitUntil("all outcomes are dropped", 30*time.Second, func() bool { return c.countOutcomes(0)+c.countOutcomes(3) == 0 })
+	})
+}
+
+func TestOutcomeLastsUntilTheChildOfASplitHasResolved(t *testing.T) {
+	runCluster(t, 6, storage.Tuning{TransactionRetention: 2 * time.Second, CheckpointInterval: time.Second}, func(c *testCluster) {
+		resolveParent := c.leaveLockInDoubt()
+		c.splitAt("b")
+		childID := c.findRegion("b").Region.Id
+		resolveChild := c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+			return message.GetQueryTransaction().GetAskingRegionId() == childID
+		})
+		c.moveRegion(childID, 3, 4, 5) // a store that has the parent answers without the network
+		resolveParent()
+		c.sleep(time.Minute)
+		results, err := c.client.Read(c.getStamp(), []kv.ReadRange{{Span: kv.Span{Start: []byte("b")}, IgnoresLocks: true}}, timeout)
+		require.NoError(t, err)
+		require.Len(t, results[0].LockOwners, 1)
+		require.Positive(t, c.countOutcomes(0), "the parent")
+		require.Positive(t, c.countOutcomes(3), "the other participant")
+		resolveChild()
+		require.Equal(t, "new", c.read("b"))
 	})
 }
 

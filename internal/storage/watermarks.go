@@ -7,6 +7,7 @@ import (
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/actor"
+	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/system"
 	"github.com/readset/readset/internal/wire"
 )
@@ -17,6 +18,10 @@ type watermarkTable struct {
 	isNeeded atomic.Bool
 	askTime  time.Duration
 
+	resolved, settled watermarkSet
+}
+
+type watermarkSet struct {
 	mutex             sync.Mutex
 	byRegionID        map[uint64]kv.Timestamp
 	partialByRegionID map[uint64]*wire.PartialWatermark
@@ -24,6 +29,20 @@ type watermarkTable struct {
 
 func (t *watermarkTable) get(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp {
 	t.isNeeded.Store(true)
+	return t.resolved.get(regionID, minSnapshot)
+}
+
+func (t *watermarkTable) getSettled(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp {
+	t.isNeeded.Store(true)
+	return t.settled.get(regionID, minSnapshot)
+}
+
+func (t *watermarkTable) observe(watermarks *wire.Watermarks) {
+	t.resolved.observe(watermarks)
+	t.settled.observe(watermarks.GetSettled())
+}
+
+func (t *watermarkSet) get(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if partial := t.partialByRegionID[regionID]; partial != nil && minSnapshot >= partial.MinSnapshotTimestamp {
@@ -32,7 +51,7 @@ func (t *watermarkTable) get(regionID uint64, minSnapshot kv.Timestamp) kv.Times
 	return t.byRegionID[regionID]
 }
 
-func (t *watermarkTable) observe(watermarks *wire.Watermarks) {
+func (t *watermarkSet) observe(watermarks *wire.Watermarks) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byRegionID == nil {
@@ -65,14 +84,20 @@ func (t *watermarkTable) tick(e *actor.Environment, send func(address string, me
 }
 
 func newWatermarksMessage(replicas []*system.ReplicaStatus) *wire.Message {
-	watermarks := &wire.Watermarks{}
+	watermarks := &wire.Watermarks{Settled: &wire.Watermarks{}}
 	for _, replica := range replicas {
-		if replica.PartialWatermark != nil {
-			watermarks.PartialWatermarks = append(watermarks.PartialWatermarks, replica.PartialWatermark)
-		}
-		if replica.Watermark != 0 {
-			watermarks.RegionIds, watermarks.Timestamps = append(watermarks.RegionIds, replica.RegionID), append(watermarks.Timestamps, replica.Watermark)
-		}
+		appendWatermark(watermarks, replica.RegionID, replica.Watermark)
+		appendWatermark(watermarks.Settled, replica.RegionID, replica.SettledWatermark)
 	}
 	return &wire.Message{Body: &wire.Message_Watermarks{Watermarks: watermarks}}
+}
+
+func appendWatermark(watermarks *wire.Watermarks, regionID uint64, watermark region.Watermark) {
+	if watermark.MinSnapshot != 0 {
+		partial := &wire.PartialWatermark{RegionId: regionID, Timestamp: watermark.PartialTimestamp, MinSnapshotTimestamp: watermark.MinSnapshot}
+		watermarks.PartialWatermarks = append(watermarks.PartialWatermarks, partial)
+	}
+	if watermark.Timestamp != 0 {
+		watermarks.RegionIds, watermarks.Timestamps = append(watermarks.RegionIds, regionID), append(watermarks.Timestamps, watermark.Timestamp)
+	}
 }

@@ -1,14 +1,12 @@
 package storage_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
@@ -85,25 +83,43 @@ func (c *testCluster) commitWideWithLockInDoubt(delay time.Duration) (locked kv.
 }
 
 func TestCommitOfAWideTransactionIsFoundWithoutItsFirstParticipant(t *testing.T) {
-	runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
-		locked := c.commitWideWithLockInDoubt(0)
-		key, owner := locked.LockedKeys[0], locked.LockOwners[0]
-		timestamps, err := c.client.FindCommits([]kv.TransactionID{owner, {Nonce: 1}}, timeout)
-		require.NoError(t, err)
-		require.Len(t, timestamps, 1)
-		c.client.SendCommit(key, owner, timestamps[owner])
-		require.Equal(t, "v", c.read(string(key)))
-	})
+	for _, delay := range []time.Duration{0, 2 * time.Minute} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
+				locked := c.commitWideWithLockInDoubt(delay)
+				key, owner := locked.LockedKeys[0], locked.LockOwners[0]
+				timestamps, err := c.client.FindCommits([]kv.TransactionID{owner, {Nonce: 1}}, timeout)
+				require.NoError(t, err)
+				require.Len(t, timestamps, 1)
+				c.client.SendCommit(key, owner, timestamps[owner])
+				require.Equal(t, "v", c.read(string(key)))
+			})
+		})
+	}
 }
 
-func TestKnownIssueExportMissesAWideCommitThatOnlyALostRegionRemembers(t *testing.T) {
-	var violation error
-	runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
-		timestamps, err := c.client.FindCommits(c.commitWideWithLockInDoubt(2*time.Minute).LockOwners, timeout)
-		require.NoError(t, err)
-		if len(timestamps) == 0 {
-			violation = errors.New("19 available regions have applied the transaction, but none reports its commit")
+func TestLostParticipantOfAWideCommitKeepsNoLaterOutcomes(t *testing.T) {
+	const regionCount, writeCount = 20, 120
+	runCluster(t, 6, storage.Tuning{TransactionRetention: 2 * time.Second, CheckpointInterval: time.Second}, func(c *testCluster) {
+		c.split(regionCount)
+		c.sleep(10 * time.Second)
+		keys := listSplitKeys(regionCount)
+		for _, report := range c.getStatus().Regions {
+			c.moveRegion(report.Region.Id, 0, 1, 2)
 		}
+		c.moveRegion(c.findRegion(keys[regionCount-1]).Region.Id, 3, 4, 5)
+		c.sleep(3 * time.Second)
+		c.writeWithoutRecord("v", keys...)
+		for _, node := range c.nodes[3:] {
+			node.Kill()
+		}
+		c.sleep(30 * time.Second)
+		require.Equal(t, regionCount-1, c.countOutcomes(0))
+		for range writeCount {
+			c.writeWithoutRecord("v", keys[:regionCount-1]...)
+			c.sleep(250 * time.Millisecond)
+		}
+		c.sleep(30 * time.Second)
+		require.Equal(t, regionCount-1, c.countOutcomes(0))
 	})
-	knownissue.ExpectFailure(t, violation)
 }

@@ -35,6 +35,7 @@ type PeerBatch struct {
 	IsHearing         bool                   `protobuf:"varint,6,opt,name=is_hearing,json=isHearing,proto3" json:"is_hearing,omitempty"`                      // the sender has heard from the recipient recently
 	IsShedding        bool                   `protobuf:"varint,7,opt,name=is_shedding,json=isShedding,proto3" json:"is_shedding,omitempty"`
 	HasJointConsensus bool                   `protobuf:"varint,20,opt,name=has_joint_consensus,json=hasJointConsensus,proto3" json:"has_joint_consensus,omitempty"` // the sender's release can apply Replica.is_incoming and is_outgoing
+	CanSplitPrepares  bool                   `protobuf:"varint,23,opt,name=can_split_prepares,json=canSplitPrepares,proto3" json:"can_split_prepares,omitempty"`    // the sender's release can apply a split that divides prepares
 	RaftMessages      []*RaftMessage         `protobuf:"bytes,8,rep,name=raft_messages,json=raftMessages,proto3" json:"raft_messages,omitempty"`
 	SnapshotChunks    []*SnapshotChunk       `protobuf:"bytes,9,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
 	SnapshotAcks      []*SnapshotAck         `protobuf:"bytes,10,rep,name=snapshot_acks,json=snapshotAcks,proto3" json:"snapshot_acks,omitempty"`
@@ -137,6 +138,13 @@ func (x *PeerBatch) GetIsShedding() bool {
 func (x *PeerBatch) GetHasJointConsensus() bool {
 	if x != nil {
 		return x.HasJointConsensus
+	}
+	return false
+}
+
+func (x *PeerBatch) GetCanSplitPrepares() bool {
+	if x != nil {
+		return x.CanSplitPrepares
 	}
 	return false
 }
@@ -714,7 +722,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\areadset\x1a\n" +
-	"data.proto\"\xf0\x06\n" +
+	"data.proto\"\x9e\a\n" +
 	"\tPeerBatch\x12\"\n" +
 	"\rfrom_store_id\x18\x01 \x01(\x06R\vfromStoreId\x12\x1e\n" +
 	"\vto_store_id\x18\x02 \x01(\x06R\ttoStoreId\x12!\n" +
@@ -725,7 +733,8 @@ const file_peer_proto_rawDesc = "" +
 	"is_hearing\x18\x06 \x01(\bR\tisHearing\x12\x1f\n" +
 	"\vis_shedding\x18\a \x01(\bR\n" +
 	"isShedding\x12.\n" +
-	"\x13has_joint_consensus\x18\x14 \x01(\bR\x11hasJointConsensus\x129\n" +
+	"\x13has_joint_consensus\x18\x14 \x01(\bR\x11hasJointConsensus\x12,\n" +
+	"\x12can_split_prepares\x18\x17 \x01(\bR\x10canSplitPrepares\x129\n" +
 	"\rraft_messages\x18\b \x03(\v2\x14.readset.RaftMessageR\fraftMessages\x12?\n" +
 	"\x0fsnapshot_chunks\x18\t \x03(\v2\x16.readset.SnapshotChunkR\x0esnapshotChunks\x129\n" +
 	"\rsnapshot_acks\x18\n" +

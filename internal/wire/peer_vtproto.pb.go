@@ -33,6 +33,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.IsHearing = m.IsHearing
 	r.IsShedding = m.IsShedding
 	r.HasJointConsensus = m.HasJointConsensus
+	r.CanSplitPrepares = m.CanSplitPrepares
 	r.NeedsHeartbeats = m.NeedsHeartbeats
 	r.WallClockMicros = m.WallClockMicros
 	r.SendMicros = m.SendMicros
@@ -264,6 +265,18 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CanSplitPrepares {
+		i--
+		if m.CanSplitPrepares {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.MovedStores) > 0 {
 		for iNdEx := len(m.MovedStores) - 1; iNdEx >= 0; iNdEx-- {
@@ -978,6 +991,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CanSplitPrepares {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1763,6 +1779,26 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanSplitPrepares", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanSplitPrepares = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

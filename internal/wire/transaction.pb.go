@@ -1324,14 +1324,17 @@ func (*WatermarksRequest) Descriptor() ([]byte, []int) {
 }
 
 // Watermarks says that every transaction that committed at or below timestamps[i] has its resolve in the log
-// of region_ids[i].
+// of region_ids[i], and of every region to which a split has given a part of that region's prepare.
 type Watermarks struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	RegionIds         []uint64               `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
 	Timestamps        []uint64               `protobuf:"fixed64,2,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
 	PartialWatermarks []*PartialWatermark    `protobuf:"bytes,3,rep,name=partial_watermarks,json=partialWatermarks,proto3" json:"partial_watermarks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The same of every participant that the region's prepare lists. A region with a partial list keeps a commit until those
+	// that it lists have settled it, and so for as long as any participant is in doubt.
+	Settled       *Watermarks `protobuf:"bytes,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watermarks) Reset() {
@@ -1381,6 +1384,13 @@ func (x *Watermarks) GetTimestamps() []uint64 {
 func (x *Watermarks) GetPartialWatermarks() []*PartialWatermark {
 	if x != nil {
 		return x.PartialWatermarks
+	}
+	return nil
+}
+
+func (x *Watermarks) GetSettled() *Watermarks {
+	if x != nil {
+		return x.Settled
 	}
 	return nil
 }
@@ -1559,7 +1569,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12!\n" +
 	"\ffloor_millis\x18\x03 \x01(\x04R\vfloorMillis\x12+\n" +
 	"\x11unrecorded_millis\x18\x04 \x01(\x04R\x10unrecordedMillis\"\x13\n" +
-	"\x11WatermarksRequest\"\x95\x01\n" +
+	"\x11WatermarksRequest\"\xc4\x01\n" +
 	"\n" +
 	"Watermarks\x12\x1d\n" +
 	"\n" +
@@ -1567,7 +1577,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"timestamps\x18\x02 \x03(\x06R\n" +
 	"timestamps\x12H\n" +
-	"\x12partial_watermarks\x18\x03 \x03(\v2\x19.readset.PartialWatermarkR\x11partialWatermarks\"\x83\x01\n" +
+	"\x12partial_watermarks\x18\x03 \x03(\v2\x19.readset.PartialWatermarkR\x11partialWatermarks\x12-\n" +
+	"\asettled\x18\x04 \x01(\v2\x13.readset.WatermarksR\asettled\"\x83\x01\n" +
 	"\x10PartialWatermark\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x124\n" +
@@ -1628,11 +1639,12 @@ var file_transaction_proto_depIdxs = []int32{
 	2,  // 14: readset.RenewLease.reservation_priority:type_name -> readset.Priority
 	12, // 15: readset.Requests.requests:type_name -> readset.CommittedRequest
 	20, // 16: readset.Watermarks.partial_watermarks:type_name -> readset.PartialWatermark
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 17: readset.Watermarks.settled:type_name -> readset.Watermarks
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }

@@ -271,6 +271,8 @@ func (a *actor) applyCommand(command *format.Command, effects *entryEffects) *wi
 	switch body := command.Body.(type) {
 	case *format.Command_Split:
 		effects.split, effects.created = body.Split, created
+	case *format.Command_SplitWithPrepares:
+		effects.split, effects.created = body.SplitWithPrepares, created
 	case *format.Command_Collect:
 		a.observeCollect(body.Collect)
 		effects.startsSweep = effects.startsSweep || body.Collect.Sweep

@@ -44,8 +44,8 @@ type Environment struct {
 	Send           func(address string, message *wire.Message)
 	GetClusterInfo func() *wire.ClusterInfo
 	// GetWatermark returns the highest timestamp that a leader of a region has reported in wire.Watermarks, for the
-	// transactions with a snapshot at or above minSnapshot.
-	GetWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp
+	// transactions with a snapshot at or above minSnapshot. GetSettledWatermark does the same for its field settled.
+	GetWatermark, GetSettledWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp
 	// AllocateRegionIDs asks the system region once. onDone must not block.
 	AllocateRegionIDs func(count int, onDone func(firstID uint64))
 	// OnPlacementChange follows a change of a replica's status, other than of its figures.

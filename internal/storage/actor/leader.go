@@ -248,7 +248,7 @@ func (l *leader) proposeQueued() {
 		entry, commands := l.queued, l.queued.proposal.Commands
 		count, isRoutine := 0, true
 		for byteCount := 0; count < len(commands) && byteCount < maxEntryBytes; count++ {
-			if commands[count].GetSplit() != nil {
+			if commands[count].GetSplit() != nil || commands[count].GetSplitWithPrepares() != nil {
 				isRoutine = false
 			}
 			prepare := commands[count].GetPrepare()

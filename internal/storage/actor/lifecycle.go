@@ -168,7 +168,7 @@ func (a *actor) writePeriodicCheckpoint() {
 	a.transfers.backlogBytes = min(a.transfers.backlogBytes, r.Log.GetByteCount())
 	hasOutcomes := r.State != nil && r.State.HasOutcomes()
 	if hasOutcomes {
-		r.State.DropOutcomes(a.table.GetWatermark)
+		r.State.DropOutcomes(a.table.GetWatermark, a.table.GetSettledWatermark)
 	}
 	if a.checkpoint != previous || hasOutcomes || r.Log.State.TruncatedIndex > truncatedIndex {
 		a.writeCheckpoint()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/system"
 	"github.com/readset/readset/internal/wire"
 )
@@ -135,7 +136,9 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 		status.LiveVoterCount, status.TransactionCount = len(r.GetVoterPeers())-len(r.ListLaggingVoters()), l.transactions.GetTransactionCount()
 	}
 	if l != nil && l.system == nil {
-		status.Watermark, status.PartialWatermark, status.Hold = l.computeWatermark()
+		watermark, hold := l.computeWatermark()
+		status.Watermark, status.SettledWatermark = l.state.LimitWatermark(watermark)
+		status.Hold = hold
 	}
 	if isLeading {
 		report := status.Report
@@ -150,8 +153,9 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 	return status
 }
 
-// computeWatermark returns the values of wire.Watermarks, and what has kept reads waiting for a while, if anything.
-func (l *leader) computeWatermark() (watermark kv.Timestamp, partial *wire.PartialWatermark, hold *wire.FrontierHold) {
+// computeWatermark returns how far the region's own log has resolved, and what has kept reads waiting for a while, if anything.
+func (l *leader) computeWatermark() (_ region.Watermark, hold *wire.FrontierHold) {
+	var watermark kv.Timestamp
 	clock := l.table.Clock
 	if watermark = clock.GetStamp().GetTimestamp(); !l.closed.IsConfirmed(clock.GetRequiredConfirmation(watermark)) {
 		watermark = l.closed.GetConfirmed()
@@ -165,8 +169,6 @@ func (l *leader) computeWatermark() (watermark kv.Timestamp, partial *wire.Parti
 	case l.split != nil && l.split.blocks(l.split.leavingSpan, oldBound):
 		hold = &wire.FrontierHold{Reason: wire.FrontierHold_SPLIT, Bound: l.split.lowerBound, RegionId: l.regionID}
 	}
-	if minSnapshot, recentBound := l.transactions.GetRecentLowerBound(); minSnapshot != 0 {
-		partial = &wire.PartialWatermark{RegionId: l.regionID, Timestamp: min(watermark, recentBound), MinSnapshotTimestamp: minSnapshot}
-	}
-	return min(watermark, lowerBound), partial, hold
+	minSnapshot, recentBound := l.transactions.GetRecentLowerBound()
+	return region.Watermark{Timestamp: min(watermark, lowerBound), PartialTimestamp: min(watermark, recentBound), MinSnapshot: minSnapshot}, hold
 }

@@ -52,7 +52,7 @@ func (l *leader) startSplit(to wire.Requester, keys [][]byte) {
 		l.postIfLeading(func() {
 			if l.split == split {
 				split.firstRegionID, split.deadline = firstID, l.now+splitDrainTimeout
-				l.transactions.BeginSplit(kv.Span{Start: span.Start, End: keys[0]})
+				l.transactions.BeginSplit(kv.Span{Start: span.Start, End: keys[0]}, l.replica.CanSplitPrepares())
 				l.WakeBy(split.deadline)
 			}
 		})
@@ -80,7 +80,7 @@ func (l *leader) checkSplitKeys(keys [][]byte) *wire.Failure {
 	return nil
 }
 
-// advanceSplit proposes the split once no transaction has a lock on a key that leaves.
+// advanceSplit proposes the split once no transaction has a lock on a key that leaves, except those that the split divides.
 func (l *leader) advanceSplit() {
 	split := l.split
 	if split.firstRegionID == 0 || split.isProposed {
@@ -91,8 +91,12 @@ func (l *leader) advanceSplit() {
 	}
 	split.isProposed, split.lowerBound = true, l.table.Clock.GetTimestamp()
 	l.hasSplitTimedOut = false
-	command := &format.Split{Generation: l.state.Region.Generation, Keys: split.keys, FirstRegionId: split.firstRegionID, LeaderStoreId: l.table.Peers.GetStoreID()}
-	l.Propose(&format.Command{Body: &format.Command_Split{Split: command}}, true, l.endSplit)
+	body := &format.Split{Generation: l.state.Region.Generation, Keys: split.keys, FirstRegionId: split.firstRegionID, LeaderStoreId: l.table.Peers.GetStoreID()}
+	command := &format.Command{Body: &format.Command_Split{Split: body}}
+	if l.transactions.HasLeavingLocks() {
+		command.Body = &format.Command_SplitWithPrepares{SplitWithPrepares: body}
+	}
+	l.Propose(command, true, l.endSplit)
 }
 
 func (l *leader) tickSplit() {

@@ -1135,6 +1135,7 @@ type Command struct {
 	//	*Command_Split
 	//	*Command_Collect
 	//	*Command_System
+	//	*Command_SplitWithPrepares
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1231,6 +1232,15 @@ func (x *Command) GetSystem() *SystemChange {
 	return nil
 }
 
+func (x *Command) GetSplitWithPrepares() *Split {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SplitWithPrepares); ok {
+			return x.SplitWithPrepares
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -1259,6 +1269,10 @@ type Command_System struct {
 	System *SystemChange `protobuf:"bytes,6,opt,name=system,proto3,oneof"`
 }
 
+type Command_SplitWithPrepares struct {
+	SplitWithPrepares *Split `protobuf:"bytes,7,opt,name=split_with_prepares,json=splitWithPrepares,proto3,oneof"` // also divides the prepares among the parts
+}
+
 func (*Command_Prepare) isCommand_Body() {}
 
 func (*Command_Resolve) isCommand_Body() {}
@@ -1270,6 +1284,8 @@ func (*Command_Split) isCommand_Body() {}
 func (*Command_Collect) isCommand_Body() {}
 
 func (*Command_System) isCommand_Body() {}
+
+func (*Command_SplitWithPrepares) isCommand_Body() {}
 
 type TransactionID struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1497,6 +1513,7 @@ type Participant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	StoreIds      []uint64               `protobuf:"fixed64,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"` // where recovery looks first
+	IsChild       bool                   `protobuf:"varint,3,opt,name=is_child,json=isChild,proto3" json:"is_child,omitempty"`            // a split has given it some keys of this prepare
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1543,6 +1560,13 @@ func (x *Participant) GetStoreIds() []uint64 {
 		return x.StoreIds
 	}
 	return nil
+}
+
+func (x *Participant) GetIsChild() bool {
+	if x != nil {
+		return x.IsChild
+	}
+	return false
 }
 
 type RequestRecord struct {
@@ -1697,6 +1721,7 @@ type Outcomes struct {
 	Nonces               []uint64               `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	CommitTimestamps     []uint64               `protobuf:"fixed64,3,rep,packed,name=commit_timestamps,json=commitTimestamps,proto3" json:"commit_timestamps,omitempty"`              // 0: aborted or refused
 	ParticipantRegionIds []uint64               `protobuf:"varint,4,rep,packed,name=participant_region_ids,json=participantRegionIds,proto3" json:"participant_region_ids,omitempty"` // of all the commits together
+	ChildRegionIds       []uint64               `protobuf:"varint,5,rep,packed,name=child_region_ids,json=childRegionIds,proto3" json:"child_region_ids,omitempty"`                   // those of them with Participant.is_child
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1755,6 +1780,13 @@ func (x *Outcomes) GetCommitTimestamps() []uint64 {
 func (x *Outcomes) GetParticipantRegionIds() []uint64 {
 	if x != nil {
 		return x.ParticipantRegionIds
+	}
+	return nil
+}
+
+func (x *Outcomes) GetChildRegionIds() []uint64 {
+	if x != nil {
+		return x.ChildRegionIds
 	}
 	return nil
 }
@@ -3023,14 +3055,15 @@ const file_format_proto_rawDesc = "" +
 	"\rlegacy_refuse\x18\x04 \x01(\v2\x1c.readset.format.LegacyRefuseR\flegacyRefuse\x128\n" +
 	"\flegacy_split\x18\x05 \x01(\v2\x15.readset.format.SplitR\vlegacySplit\x12>\n" +
 	"\x0elegacy_collect\x18\x06 \x01(\v2\x17.readset.format.CollectR\rlegacyCollect\x12A\n" +
-	"\rlegacy_system\x18\a \x01(\v2\x1c.readset.format.SystemChangeR\flegacySystem\"\xd0\x02\n" +
+	"\rlegacy_system\x18\a \x01(\v2\x1c.readset.format.SystemChangeR\flegacySystem\"\x99\x03\n" +
 	"\aCommand\x123\n" +
 	"\aprepare\x18\x01 \x01(\v2\x17.readset.format.PrepareH\x00R\aprepare\x123\n" +
 	"\aresolve\x18\x02 \x01(\v2\x17.readset.format.ResolveH\x00R\aresolve\x127\n" +
 	"\x06refuse\x18\x03 \x01(\v2\x1d.readset.format.TransactionIDH\x00R\x06refuse\x12-\n" +
 	"\x05split\x18\x04 \x01(\v2\x15.readset.format.SplitH\x00R\x05split\x123\n" +
 	"\acollect\x18\x05 \x01(\v2\x17.readset.format.CollectH\x00R\acollect\x126\n" +
-	"\x06system\x18\x06 \x01(\v2\x1c.readset.format.SystemChangeH\x00R\x06systemB\x06\n" +
+	"\x06system\x18\x06 \x01(\v2\x1c.readset.format.SystemChangeH\x00R\x06system\x12G\n" +
+	"\x13split_with_prepares\x18\a \x01(\v2\x15.readset.format.SplitH\x00R\x11splitWithPreparesB\x06\n" +
 	"\x04body\"T\n" +
 	"\rTransactionID\x12-\n" +
 	"\x12snapshot_timestamp\x18\x01 \x01(\x04R\x11snapshotTimestamp\x12\x14\n" +
@@ -3051,10 +3084,11 @@ const file_format_proto_rawDesc = "" +
 	"part_index\x18\t \x01(\rR\tpartIndex\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\n" +
-	" \x01(\rR\tpartCount\"G\n" +
+	" \x01(\rR\tpartCount\"b\n" +
 	"\vParticipant\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1b\n" +
-	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\"\xd5\x01\n" +
+	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x19\n" +
+	"\bis_child\x18\x03 \x01(\bR\aisChild\"\xd5\x01\n" +
 	"\rRequestRecord\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
 	"routingKey\x12\x12\n" +
@@ -3068,12 +3102,13 @@ const file_format_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\v2\x1d.readset.format.TransactionIDR\x02id\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\x12\x1d\n" +
 	"\n" +
-	"part_index\x18\x04 \x01(\rR\tpartIndex\"\xb6\x01\n" +
+	"part_index\x18\x04 \x01(\rR\tpartIndex\"\xe0\x01\n" +
 	"\bOutcomes\x12/\n" +
 	"\x13snapshot_timestamps\x18\x01 \x03(\x06R\x12snapshotTimestamps\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12+\n" +
 	"\x11commit_timestamps\x18\x03 \x03(\x06R\x10commitTimestamps\x124\n" +
-	"\x16participant_region_ids\x18\x04 \x03(\x04R\x14participantRegionIds\"P\n" +
+	"\x16participant_region_ids\x18\x04 \x03(\x04R\x14participantRegionIds\x12(\n" +
+	"\x10child_region_ids\x18\x05 \x03(\x04R\x0echildRegionIds\"P\n" +
 	"\rStoredRequest\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\"\x8b\x01\n" +
@@ -3252,38 +3287,39 @@ var file_format_proto_depIdxs = []int32{
 	24, // 21: readset.format.Command.split:type_name -> readset.format.Split
 	25, // 22: readset.format.Command.collect:type_name -> readset.format.Collect
 	27, // 23: readset.format.Command.system:type_name -> readset.format.SystemChange
-	16, // 24: readset.format.Prepare.id:type_name -> readset.format.TransactionID
-	17, // 25: readset.format.Prepare.priority:type_name -> readset.format.Priority
-	20, // 26: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
-	19, // 27: readset.format.Prepare.participants:type_name -> readset.format.Participant
-	16, // 28: readset.format.Resolve.id:type_name -> readset.format.TransactionID
-	13, // 29: readset.format.Collect.floors:type_name -> readset.format.Floors
-	26, // 30: readset.format.Collect.measurement:type_name -> readset.format.Measurement
-	12, // 31: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
-	29, // 32: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
-	29, // 33: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
-	28, // 34: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
-	30, // 35: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
-	29, // 36: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
-	30, // 37: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	8,  // 38: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
-	29, // 39: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
-	30, // 40: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	34, // 41: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
-	16, // 42: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
-	17, // 43: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
-	35, // 44: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
-	35, // 45: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
-	20, // 46: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
-	19, // 47: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
-	16, // 48: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
-	16, // 49: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
-	19, // 50: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	24, // 24: readset.format.Command.split_with_prepares:type_name -> readset.format.Split
+	16, // 25: readset.format.Prepare.id:type_name -> readset.format.TransactionID
+	17, // 26: readset.format.Prepare.priority:type_name -> readset.format.Priority
+	20, // 27: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
+	19, // 28: readset.format.Prepare.participants:type_name -> readset.format.Participant
+	16, // 29: readset.format.Resolve.id:type_name -> readset.format.TransactionID
+	13, // 30: readset.format.Collect.floors:type_name -> readset.format.Floors
+	26, // 31: readset.format.Collect.measurement:type_name -> readset.format.Measurement
+	12, // 32: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
+	29, // 33: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
+	29, // 34: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
+	28, // 35: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
+	30, // 36: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
+	29, // 37: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
+	30, // 38: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	8,  // 39: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
+	29, // 40: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
+	30, // 41: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	34, // 42: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
+	16, // 43: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
+	17, // 44: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
+	35, // 45: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
+	35, // 46: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
+	20, // 47: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
+	19, // 48: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
+	16, // 49: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
+	16, // 50: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
+	19, // 51: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_format_proto_init() }
@@ -3298,6 +3334,7 @@ func file_format_proto_init() {
 		(*Command_Split)(nil),
 		(*Command_Collect)(nil),
 		(*Command_System)(nil),
+		(*Command_SplitWithPrepares)(nil),
 	}
 	file_format_proto_msgTypes[25].OneofWrappers = []any{}
 	file_format_proto_msgTypes[27].OneofWrappers = []any{

@@ -35,6 +35,7 @@ type Peer struct {
 	useCount    atomic.Int64
 
 	hasJointConsensus atomic.Bool
+	canSplitPrepares  atomic.Bool
 	hasVerifiedDisk   atomic.Bool
 	isOutdated        atomic.Bool // its last known boot has sent wire.PeerBatch.IsOutdated
 
@@ -80,6 +81,9 @@ func (p *Peer) HasVerifiedDisk() bool { return p.hasVerifiedDisk.Load() }
 
 // HasJointConsensus reports whether the peer, when last heard, ran a release that can apply a joint configuration.
 func (p *Peer) HasJointConsensus() bool { return p.hasJointConsensus.Load() }
+
+// CanSplitPrepares reports whether the peer, when last heard, ran a release that can apply a split that divides prepares.
+func (p *Peer) CanSplitPrepares() bool { return p.canSplitPrepares.Load() }
 
 // EstimateWallClock returns the peer's time of day at now, in microseconds, or 0 if it is not live.
 func (p *Peer) EstimateWallClock(now time.Duration) uint64 {
@@ -134,6 +138,7 @@ func (p *Peer) receiveHeader(identity *Identity, batch *wire.PeerBatch) (h heade
 	identity.recordHeard(p.heard, batch.Boot)
 	p.isShedding.Store(batch.IsShedding)
 	p.hasJointConsensus.Store(batch.HasJointConsensus)
+	p.canSplitPrepares.Store(batch.CanSplitPrepares)
 	h.isValid = true
 	return h
 }
@@ -146,7 +151,7 @@ func (p *Peer) writeHeader(identity *Identity, batch *wire.PeerBatch, isUnverifi
 		batch.Reset()
 		boot = &wire.Boot{Number: boot.Number, Id: boot.Id}
 	}
-	batch.HasJointConsensus = true
+	batch.HasJointConsensus, batch.CanSplitPrepares = true, true
 	batch.FromStoreId, batch.ToStoreId, batch.Boot = identity.GetStoreID(), p.StoreID, boot
 	batch.Heard, batch.RecipientBootId, batch.IsHearing = p.heard.boot, p.boot.GetId(), p.silentTicks < suspectTicks
 }

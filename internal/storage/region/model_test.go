@@ -209,7 +209,7 @@ func (m *regionModel) checkpoint(t *rapid.T) {
 		}
 	}
 	m.watermark = max(m.watermark, watermark)
-	r.DropOutcomes(func(uint64, kv.Timestamp) kv.Timestamp { return watermark })
+	r.DropOutcomes(func(uint64, kv.Timestamp) kv.Timestamp { return watermark }, nil)
 	r.writeCheckpoint()
 	require.Len(t, listPairs(r.disk, keys.GetStateSpan(testRegionID)), 2+storedPartCount+len(r.outcomes.chunks))
 }

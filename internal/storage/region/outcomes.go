@@ -31,6 +31,11 @@ type outcomeChunk struct {
 	maxCommit        kv.Timestamp
 	minSnapshot      kv.Timestamp
 	maxSnapshot      kv.Timestamp // of this and all earlier chunks
+
+	// unresolvedChildIDs are the children among the participants whose watermarks were below maxCommit at the last DropOutcomes.
+	unresolvedChildIDs []uint64
+	// The last DropOutcomes found the chunk below the floor, and resolved by all the participants that it lists, or else overdue.
+	isSettled, isOverdue bool
 }
 
 func (t *outcomeTable) startChunk(number uint64) *outcomeChunk {
@@ -60,6 +65,7 @@ func (t *outcomeTable) loadChunk(key, value []byte) {
 	for _, regionID := range stored.ParticipantRegionIds {
 		chunk.participantIDs[regionID] = struct{}{}
 	}
+	chunk.unresolvedChildIDs = stored.ChildRegionIds
 }
 
 func (t *outcomeTable) add(id kv.TransactionID, commitTimestamp kv.Timestamp, participants []*format.Participant) {
@@ -69,6 +75,7 @@ func (t *outcomeTable) add(id kv.TransactionID, commitTimestamp kv.Timestamp, pa
 	}
 	chunk := t.chunks[len(t.chunks)-1]
 	chunk.index(id, commitTimestamp)
+	chunk.isSettled = false
 	stored := chunk.unsaved
 	stored.SnapshotTimestamps, stored.Nonces = append(stored.SnapshotTimestamps, id.SnapshotTimestamp), append(stored.Nonces, id.Nonce)
 	stored.CommitTimestamps = append(stored.CommitTimestamps, commitTimestamp)
@@ -76,6 +83,9 @@ func (t *outcomeTable) add(id kv.TransactionID, commitTimestamp kv.Timestamp, pa
 		if _, isListed := chunk.participantIDs[participant.RegionId]; !isListed {
 			chunk.participantIDs[participant.RegionId] = struct{}{}
 			stored.ParticipantRegionIds = append(stored.ParticipantRegionIds, participant.RegionId)
+		}
+		if participant.IsChild {
+			stored.ChildRegionIds, chunk.unresolvedChildIDs = append(stored.ChildRegionIds, participant.RegionId), append(chunk.unresolvedChildIDs, participant.RegionId)
 		}
 	}
 }
@@ -107,17 +117,63 @@ func (s *State) HasOutcomesAboveFloor() bool {
 // DropOutcomes forgets the outcomes that nobody can still need: those below the floor, where a missing record means
 // an abort to a participant in doubt, unless they are commits that some participant has yet to resolve. Those
 // are facts about the whole cluster, so each replica decides by itself. A checkpoint has to follow.
-func (s *State) DropOutcomes(getWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp) {
+//
+// A partial list also waits for getSettledWatermark of those that it lists, which covers the unlisted participants.
+func (s *State) DropOutcomes(getWatermark, getSettledWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp) {
 	s.outcomes.chunks = slices.DeleteFunc(s.outcomes.chunks, func(chunk *outcomeChunk) bool {
+		chunk.unresolvedChildIDs = slices.DeleteFunc(chunk.unresolvedChildIDs, func(regionID uint64) bool {
+			return getWatermark(regionID, chunk.minSnapshot) >= chunk.maxCommit
+		})
 		if chunk.maxSnapshot >= s.Floors.GetTransaction() {
 			return false
 		}
-		for regionID := range chunk.participantIDs {
-			if regionID != wire.UnlistedRegionID && getWatermark(regionID, chunk.minSnapshot) < chunk.maxCommit {
-				return false
-			}
+		chunk.isSettled = chunk.isSettled || chunk.isBelowWatermarks(getWatermark)
+		if chunk.isOverdue = !chunk.isSettled; chunk.isOverdue {
+			return false
+		}
+		if _, hasPartialList := chunk.participantIDs[wire.UnlistedRegionID]; hasPartialList && !chunk.isBelowWatermarks(getSettledWatermark) {
+			return false
 		}
 		s.obsoleteKeys = append(s.obsoleteKeys, keys.GetOutcomes(s.Region.Id, chunk.number))
 		return true
 	})
+}
+
+func (c *outcomeChunk) isBelowWatermarks(getWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp) bool {
+	for regionID := range c.participantIDs {
+		if regionID != wire.UnlistedRegionID && getWatermark(regionID, c.minSnapshot) < c.maxCommit {
+			return false
+		}
+	}
+	return true
+}
+
+// Watermark is a region's entry in wire.Watermarks.
+type Watermark struct {
+	Timestamp kv.Timestamp
+	// PartialTimestamp applies to the transactions with a snapshot at or above MinSnapshot, which is 0 if none is excluded.
+	PartialTimestamp, MinSnapshot kv.Timestamp
+}
+
+// LimitWatermark takes how far the region's own log has resolved. It lowers that below the commits that a child may not have
+// resolved, and for settled below those that any listed participant may not have.
+func (s *State) LimitWatermark(own Watermark) (resolved, settled Watermark) {
+	resolved, settled = own, own
+	for _, chunk := range s.outcomes.chunks {
+		if len(chunk.unresolvedChildIDs) > 0 {
+			resolved.excludeChunk(chunk)
+		}
+		if !chunk.isSettled {
+			settled.excludeChunk(chunk)
+		}
+	}
+	return resolved, settled
+}
+
+func (w *Watermark) excludeChunk(chunk *outcomeChunk) {
+	if w.Timestamp = min(w.Timestamp, chunk.minSnapshot); chunk.isOverdue {
+		w.MinSnapshot = max(w.MinSnapshot, chunk.maxSnapshot+1)
+	} else {
+		w.PartialTimestamp = min(w.PartialTimestamp, chunk.minSnapshot)
+	}
 }

@@ -169,6 +169,8 @@ func (s *State) ApplyCommand(command *format.Command) (created []*State, failure
 		s.ApplyRefuse(body.Refuse.ToKV())
 	case *format.Command_Split:
 		created, failure = s.ApplySplit(body.Split)
+	case *format.Command_SplitWithPrepares:
+		created, failure = s.applySplit(body.SplitWithPrepares, true)
 	case *format.Command_Collect:
 		s.ApplyCollect(body.Collect)
 	case *format.Command_System:

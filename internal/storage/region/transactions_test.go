@@ -86,7 +86,7 @@ func TestOutcomesAreDroppedBelowTheFloorOnceEveryParticipantHasResolved(t *testi
 		state.ApplyCollect(&format.Collect{Floors: &format.Floors{Transaction: floor}})
 		state.DropOutcomes(func(id uint64, _ kv.Timestamp) kv.Timestamp {
 			return map[uint64]kv.Timestamp{testRegionID: ownWatermark, otherRegionID: otherWatermark}[id]
-		})
+		}, nil)
 		state.WriteCheckpoint()
 		for _, checked := range []*State{state, Load(state.disk, testRegionID)} {
 			var actual []kv.Timestamp

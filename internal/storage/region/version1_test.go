@@ -84,7 +84,7 @@ func TestStateAndLogOfVersion1GiveTheSameResults(t *testing.T) {
 		data.ApplyCollect(&format.Collect{Floors: &format.Floors{Transaction: 1000}})
 		data.DropOutcomes(func(regionID uint64, _ kv.Timestamp) kv.Timestamp {
 			return map[uint64]kv.Timestamp{2: 1000, 5: 249}[regionID]
-		})
+		}, nil)
 		require.EqualValues(t, 250, data.FindTransaction(kv.TransactionID{SnapshotTimestamp: 102, Nonce: 2}).Timestamp)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -40,8 +41,7 @@ type ReplicaStatus struct {
 	// Of a leader:
 	Route                            *wire.Route
 	Hold                             *wire.FrontierHold // its oldest, or nil
-	Watermark                        kv.Timestamp
-	PartialWatermark                 *wire.PartialWatermark // or nil
+	Watermark, SettledWatermark      region.Watermark
 	LiveVoterCount, TransactionCount int
 }
 

@@ -92,6 +92,8 @@ type Manager struct {
 	// stayingSpan is set while a split keeps new transactions from the other keys.
 	stayingSpan  *kv.Span
 	splitWaiters []func()
+	// canSplitPrepares lets that split divide the prepares in doubt.
+	canSplitPrepares bool
 	// meanResolveDelay is how long prepares have recently waited for their coordinators.
 	meanResolveDelay time.Duration
 }
@@ -290,10 +292,22 @@ func (m *Manager) findOldest(minSnapshot kv.Timestamp) (id kv.TransactionID, low
 }
 
 // BeginSplit makes new transactions wait that have keys outside stayingSpan, until EndSplit.
-func (m *Manager) BeginSplit(stayingSpan kv.Span) { m.stayingSpan = &stayingSpan }
+func (m *Manager) BeginSplit(stayingSpan kv.Span, canSplitPrepares bool) {
+	m.stayingSpan, m.canSplitPrepares = &stayingSpan, canSplitPrepares
+}
 
-// IsReadyForSplit reports whether no transaction has had a lock outside the span of BeginSplit.
-func (m *Manager) IsReadyForSplit() bool { return !slices.ContainsFunc(m.transactions, m.blocksSplit) }
+// IsReadyForSplit reports whether no transaction has had a lock outside the span of BeginSplit, except those that the split divides.
+// The locks of these keep their keys here until the outcome, which is harmless: no request for a key that has left is accepted.
+func (m *Manager) IsReadyForSplit() bool {
+	return !slices.ContainsFunc(m.transactions, func(t *transaction) bool { return m.blocksSplit(t) && (!m.canSplitPrepares || !m.isLongInDoubt(t)) })
+}
+
+// HasLeavingLocks reports whether some transaction has had a lock outside the span of BeginSplit.
+func (m *Manager) HasLeavingLocks() bool { return slices.ContainsFunc(m.transactions, m.blocksSplit) }
+
+func (m *Manager) isLongInDoubt(t *transaction) bool {
+	return t.phase == phasePrepared && m.Leader.Now()-t.phaseTime >= maxSplitDoubtTime
+}
 
 func (m *Manager) blocksSplit(t *transaction) bool {
 	return slices.ContainsFunc(t.parts, func(part *lock) bool {
@@ -305,9 +319,8 @@ func (m *Manager) blocksSplit(t *transaction) bool {
 // await the split.
 func (m *Manager) IsSplitStalled() bool {
 	return slices.ContainsFunc(m.transactions, func(t *transaction) bool {
-		isInDoubt := t.phase == phasePrepared && m.Leader.Now()-t.phaseTime >= maxSplitDoubtTime
 		isQueued := slices.ContainsFunc(t.parts, func(part *lock) bool { return part != nil && part.serial != 0 && !part.isHeld })
-		return (isInDoubt || isQueued) && m.blocksSplit(t)
+		return (m.isLongInDoubt(t) && !m.canSplitPrepares || isQueued) && m.blocksSplit(t)
 	})
 }
 

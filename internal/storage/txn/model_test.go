@@ -296,7 +296,7 @@ func (c *cluster) runStep() {
 		l.newest = max(l.newest, safeTimestamp)
 		r.watermark = max(r.watermark, min(safeTimestamp, l.getLowerBound()))
 		l.ForgetAnswers()
-		l.State.DropOutcomes(func(regionID uint64, _ kv.Timestamp) kv.Timestamp { return c.regions[regionID-leftRegionID].watermark })
+		l.State.DropOutcomes(func(regionID uint64, _ kv.Timestamp) kv.Timestamp { return c.regions[regionID-leftRegionID].watermark }, nil)
 		l.State.WriteCheckpoint()
 	}
 	for index := range c.regions {

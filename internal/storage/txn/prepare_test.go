@@ -11,6 +11,7 @@ import (
 
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/format"
+	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -369,7 +370,7 @@ func TestSplitWaitsForTheLeavingKeysAndThenRefusesThem(t *testing.T) {
 	l := newLeftLeader(t)
 	holder := newPrepare(3, withRead("h", ""), withTwoRegions)
 	l.prepare(200, holder)
-	l.BeginSplit(kv.Span{Start: []byte("a"), End: []byte("g")})
+	l.BeginSplit(kv.Span{Start: []byte("a"), End: []byte("g")}, false)
 	staying, leaving := newPrepare(4, withWrites("b")), newPrepare(5, withWrites("i"))
 	l.send(staying, leaving)
 	require.NotNil(t, l.findGrantRequest(staying))
@@ -390,7 +391,7 @@ func TestSplitWaitsForTheLeavingKeysAndThenRefusesThem(t *testing.T) {
 func TestSplitLetsATransactionThatItAwaitsLockItsOtherParts(t *testing.T) {
 	l, parts := newLeftLeader(t), newParts(1, "hi", withTwoRegions)
 	l.send(parts[0])
-	l.BeginSplit(kv.Span{Start: []byte("a"), End: []byte("g")})
+	l.BeginSplit(kv.Span{Start: []byte("a"), End: []byte("g")}, false)
 	l.prepare(200, parts[1])
 	require.False(t, l.IsReadyForSplit())
 	require.False(t, l.IsSplitStalled())
@@ -401,10 +402,42 @@ func TestSplitLetsATransactionThatItAwaitsLockItsOtherParts(t *testing.T) {
 	require.True(t, l.IsReadyForSplit())
 }
 
+func TestSplitDividesOnlyPreparesThatAreLongInDoubt(t *testing.T) {
+	l, parts := newLeftLeader(t), newParts(1, "bi", withTwoRegions)
+	l.send(parts[0])
+	l.prepare(200, parts[1])
+	l.BeginSplit(kv.Span{Start: []byte("a"), End: []byte("g")}, true)
+	require.False(t, l.IsReadyForSplit())
+	l.advanceTime(maxSplitDoubtTime)
+	require.True(t, l.IsReadyForSplit())
+	require.True(t, l.HasLeavingLocks())
+	require.False(t, l.IsSplitStalled())
+
+	// The outcome arrives between the proposal of the split and its application.
+	l.resolve(parts[0], 200)
+	require.False(t, l.IsReadyForSplit())
+	split := &format.Split{Generation: 1, Keys: [][]byte{[]byte("g")}, FirstRegionId: 9}
+	created, failure := l.State.ApplyCommand(&format.Command{Body: &format.Command_SplitWithPrepares{SplitWithPrepares: split}})
+	require.Nil(t, failure)
+	l.applyAll()
+	require.Zero(t, l.GetTransactionCount())
+	id := parts[0].Id.ToKV()
+	require.Equal(t, wire.TransactionState_PREPARED, created[0].FindTransaction(id).State)
+	for partIndex := range uint32(len(parts)) {
+		created[0].ApplyResolve(&format.Resolve{Id: format.NewTransactionID(id), CommitTimestamp: 200, PartIndex: partIndex})
+	}
+	for expectedKey, state := range map[string]*region.State{"b": l.State, "i": created[0]} {
+		require.Empty(t, state.Prepares)
+		commits, _ := state.History.Find(kv.KeySpace, 0, 200, 1<<10)
+		require.Len(t, commits, 1)
+		require.Equal(t, expectedKey, string(commits[0].FirstKey))
+	}
+}
+
 func TestSplitIsStalledByAWaitCycle(t *testing.T) {
 	l, younger, older := newLeftLeader(t), newParts(2, "bi"), newParts(1, "hb")
 	l.send(younger[0], older[0])
-	l.BeginSplit(kv.Span{Start: []byte("a"), End: []byte("g")})
+	l.BeginSplit(kv.Span{Start: []byte("a"), End: []byte("g")}, false)
 	l.send(younger[1])
 	require.False(t, l.IsSplitStalled())
 	l.send(older[1])

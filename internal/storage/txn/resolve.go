@@ -94,6 +94,11 @@ func (m *Manager) recoverTransaction(t *transaction) {
 	regionID := m.State.Region.Id
 	if t.recovery == nil {
 		t.recovery = &recovery{timestamps: map[uint64]kv.Timestamp{regionID: t.lowerBound + 1}}
+		for _, participant := range t.parts[0].prepare.Participants {
+			if participant.IsChild { // it has had the prepare since its first state
+				t.recovery.timestamps[participant.RegionId] = t.lowerBound + 1
+			}
+		}
 		m.Metrics.RecoveryCount.Inc()
 	}
 	t.recovery.attemptCount++
