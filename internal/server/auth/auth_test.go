@@ -188,6 +188,19 @@ func TestOriginPolicy(t *testing.T) {
 	}
 }
 
+func TestLoadOrCreateSecretReplacesAnEmptyFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(path, nil, 0o644))
+	created, err := LoadOrCreateSecret(path)
+	require.NoError(t, err)
+	loaded, err := ReadSecret(path)
+	require.NoError(t, err)
+	require.Equal(t, created, loaded)
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), info.Mode())
+}
+
 func TestLoadOrCreateSecretKeepsAPrivateSecret(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "data", "secret")
 	created, err := LoadOrCreateSecret(path)
