@@ -103,6 +103,9 @@ func newRegionMoveCommand() *cobra.Command {
 				return fmt.Errorf("--leader %s must be an active node with a replica of region %d; see --to", leader.Address, region.Id)
 			}
 		}
+		if len(*voterNames) == 0 {
+			voters = nil
+		}
 		if err := session.MoveRegion(region.Id, voters, leader.GetId(), session.getRemainingTimeout()); err != nil {
 			return err
 		}

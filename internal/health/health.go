@@ -35,7 +35,7 @@ type Cluster struct {
 	// UnsafeRegionCount counts the regions without a majority of voters that are live, caught up, and neither draining nor slow.
 	UnsafeRegionCount int `json:"-"`
 
-	laggingRegionCount, drainingRegionCount, unspreadRegionCount int
+	laggingRegionCount, drainingRegionCount, unspreadRegionCount, pinnedUnspreadRegionCount int
 
 	FrontierHolders []FrontierHolder `json:"frontierHolders"` // the longest lag first
 	Nodes           []Node           `json:"nodes"`
@@ -161,6 +161,9 @@ func Assess(status *wire.Status) *Cluster {
 	if count := health.unspreadRegionCount; count > 0 {
 		health.addProblem("%d of %d regions have more voters in one zone than necessary", count, health.RegionCount)
 	}
+	if count := health.pinnedUnspreadRegionCount; count > 0 {
+		health.addProblem("%d of those keep their voters for up to ten minutes, since `region move --to` has set them", count)
+	}
 	health.IsHealthy = len(health.Problems) == 0
 	return health
 }
@@ -198,7 +201,9 @@ func (h *Cluster) addRegion(report *wire.RegionReport, nodesByID map[uint64]*Nod
 	}
 	h.assessMajority(voters, caughtUpVoters)
 	if spread.CanImprove(zones) {
-		h.unspreadRegionCount++
+		if h.unspreadRegionCount++; report.HasPinnedVoters() {
+			h.pinnedUnspreadRegionCount++
+		}
 	}
 	if hasLeader {
 		leader.LeaderCount++

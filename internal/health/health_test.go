@@ -9,6 +9,7 @@ import (
 
 	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -84,11 +85,11 @@ func TestProbesTellALostMajorityFromAMissingLeader(t *testing.T) {
 		info.Stores = append(info.Stores, store.Record)
 	}
 	require.Equal(t, []string{"no leader of the system region answers, although 2 of its 3 voters do", "node n3 does not answer"},
-		assessProbes(info, map[string]bool{"n1": true, "n2": true, "n4": true}).Problems)
+		assessProbes(info, map[string]kvclient.ProbeResult{"n1": kvclient.ProbeAnswered, "n2": kvclient.ProbeAnswered, "n4": kvclient.ProbeAnswered}).Problems)
 
 	info.Stores[1].State, info.Stores[3].Address = wire.StoreRecord_REPLACED, "n2" // its successor is no voter
 	require.Equal(t, []string{"the system region has no majority, so nothing can be read or committed: 1 of its 3 voters answer", "node n3 does not answer"},
-		assessProbes(info, map[string]bool{"n1": true, "n2": true}).Problems)
+		assessProbes(info, map[string]kvclient.ProbeResult{"n1": kvclient.ProbeAnswered, "n2": kvclient.ProbeAnswered}).Problems)
 }
 
 func TestDrainingNodeIsNoPartOfAMajority(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kvclient"
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -14,7 +16,7 @@ const probeTimeout = 500 * time.Millisecond
 // Source is the part of a kvclient.Client that describes nodes and regions.
 type Source interface {
 	GetStatus(timeout time.Duration) (*wire.Status, error)
-	ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, hasAnswered map[string]bool)
+	ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, results map[string]kvclient.ProbeResult)
 }
 
 // Inspect assesses the status of the cluster. If the system region gives none within timeout, it asks the
@@ -27,19 +29,19 @@ func Inspect(source Source, timeout time.Duration) (*Cluster, error) {
 	if !errors.Is(err, kv.ErrUnavailable) {
 		return nil, err
 	}
-	info, hasAnswered := source.ProbeStores(probeTimeout)
+	info, results := source.ProbeStores(probeTimeout)
 	if info == nil {
 		return nil, err
 	}
-	return assessProbes(info, hasAnswered), nil
+	return assessProbes(info, results), nil
 }
 
-func assessProbes(info *wire.ClusterInfo, hasAnswered map[string]bool) *Cluster {
+func assessProbes(info *wire.ClusterInfo, results map[string]kvclient.ProbeResult) *Cluster {
 	health := newCluster(info)
 	voterCount, liveVoterCount := 0, 0
 	for _, replica := range info.SystemRegion.GetReplicas() {
 		if store := info.FindStore(replica.StoreId); !replica.IsLearner {
-			if voterCount++; hasAnswered[store.GetAddress()] && store.State != wire.StoreRecord_REPLACED {
+			if voterCount++; results[store.GetAddress()].HasStore() && store.State != wire.StoreRecord_REPLACED {
 				liveVoterCount++
 			}
 		}
@@ -54,8 +56,16 @@ func assessProbes(info *wire.ClusterInfo, hasAnswered map[string]bool) *Cluster 
 			continue
 		}
 		node := newNode(record)
-		if node.IsLive = hasAnswered[record.Address]; !node.IsLive {
+		node.IsLive = results[record.Address].HasStore()
+		switch results[record.Address] {
+		case kvclient.ProbeUnanswered:
 			health.addProblem("node %s does not answer", node.Address)
+		case kvclient.ProbeOtherStore:
+			health.addProblem("node %s no longer has store %s: it started with an empty or outdated data directory, or that of another node", node.Address, node.StoreID)
+		case kvclient.ProbeWaitingCopy:
+			health.addProblem("node %s runs on a copy of its store, which may be outdated, and waits for the other stores: start them with their data; "+
+				"or, only if the original has not run since it was copied, delete store/%s there and restart", node.Address, engine.CopyMarkerName)
+		case kvclient.ProbeAnswered:
 		}
 		health.Nodes = append(health.Nodes, node)
 	}

@@ -209,7 +209,8 @@ func (c *Client) SplitRegions(keys [][]byte, timeout time.Duration) error {
 }
 
 // MoveRegion moves a region's replicas to voterStoreIDs, and its leadership to leaderStoreID unless
-// that is 0. Automatic balancing then leaves the region alone for ten minutes.
+// that is 0. Automatic balancing then leaves the region alone for ten minutes. Without voterStoreIDs the region keeps its
+// voters, and placement may still spread them over zones.
 func (c *Client) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStoreID uint64, timeout time.Duration) error {
 	return c.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {
 		report := FindRegion(status, regionID)
@@ -223,12 +224,26 @@ func (c *Client) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStore
 				return "", nil, fmt.Errorf("%w: node %s is draining, so it cannot become a voter of region %d; undrain it first", kv.ErrInvalid, store.Address, regionID)
 			}
 		}
-		if report.Region.HasMembership(voterStoreIDs) && report.IsPinned && !report.IsChanging && (leaderStoreID == 0 || report.LeaderStoreId == leaderStoreID) {
+		isLeaderOnly, targetStoreIDs := len(voterStoreIDs) == 0, voterStoreIDs
+		hasVoters := report.Region.HasMembership(voterStoreIDs) && report.HasPinnedVoters() && !report.IsChanging
+		switch {
+		case (hasVoters || isLeaderOnly && report.IsPinned) && (leaderStoreID == 0 || report.LeaderStoreId == leaderStoreID):
 			return "", nil, nil
+		case !isLeaderOnly:
+		case !report.Region.HasVoter(leaderStoreID):
+			return "", nil, fmt.Errorf("%w: store %016x is no voter of region %d", kv.ErrInvalid, leaderStoreID, regionID)
+		case report.IsChanging: // an operation with the current voters would cancel a repair
+			return fmt.Sprintf("region %d is still moving", regionID), nil, nil
+		default:
+			for _, replica := range report.Region.Replicas {
+				if !replica.IsLearner {
+					targetStoreIDs = append(targetStoreIDs, replica.StoreId)
+				}
+			}
 		}
 		message := &wire.Message{Body: &wire.Message_Operation{Operation: &wire.Operation{
 			RegionId: regionID, Generation: report.Region.Generation,
-			VoterStoreIds: voterStoreIDs, LeaderStoreId: leaderStoreID, IsManual: true,
+			VoterStoreIds: targetStoreIDs, LeaderStoreId: leaderStoreID, IsManual: true, IsLeaderOnly: isLeaderOnly,
 		}}}
 		return fmt.Sprintf("region %d is still moving", regionID), []regionCommand{{report, message}}, nil
 	})

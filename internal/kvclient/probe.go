@@ -6,12 +6,38 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
+// ProbeResult is how a node answered for the store that is registered at its address.
+type ProbeResult uint8
+
+// The values of ProbeResult.
+const (
+	ProbeUnanswered ProbeResult = iota
+	ProbeAnswered
+	ProbeWaitingCopy // see wire.ClusterInfo.IsWaitingCopy
+	ProbeOtherStore
+)
+
+// HasStore reports whether the registered store answered.
+func (r ProbeResult) HasStore() bool { return r == ProbeAnswered || r == ProbeWaitingCopy }
+
+func classifyProbeAnswer(answer *wire.Message, clusterID uint64) ProbeResult {
+	switch info := answer.GetClusterInfo(); {
+	case answer.GetFailure() != nil:
+		return ProbeOtherStore
+	case info.GetClusterId() != clusterID:
+		return ProbeUnanswered
+	case info.GetIsWaitingCopy():
+		return ProbeWaitingCopy
+	}
+	return ProbeAnswered
+}
+
 // ProbeStores asks every storage node directly, and so needs no majority. It returns the newest description
-// of the cluster, which is nil if the seeds name none, and the addresses whose stores answered within timeout.
-func (c *Client) ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, hasAnswered map[string]bool) {
+// of the cluster, which is nil if the seeds name none, and the result for each address after at most timeout.
+func (c *Client) ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, results map[string]ProbeResult) {
 	operation := c.beginOperation(timeout)
 	defer operation.end()
-	probes, hasAnswered := map[string]*request{}, map[string]bool{}
+	probes, results := map[string]*request{}, map[string]ProbeResult{}
 	for isWaiting := true; isWaiting; {
 		isWaiting, info = false, c.getProbableCluster()
 		for _, store := range info.GetStores() {
@@ -23,12 +49,12 @@ func (c *Client) ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, has
 				probes[address] = operation.newRequest(newClusterInfoQuery())
 				probes[address].message.GetClusterInfoRequest().StoreId = store.Id
 			}
-			if hasAnswered[address] = probes[address].answer.GetClusterInfo().GetClusterId() == info.ClusterId; !hasAnswered[address] {
+			if results[address] = classifyProbeAnswer(probes[address].answer, info.ClusterId); !results[address].HasStore() {
 				isWaiting = true
 				c.queueMessage(address, probes[address].message)
 			}
 		}
 		isWaiting = isWaiting && operation.sleepUntil(operation.now+adminRetryInterval)
 	}
-	return info, hasAnswered
+	return info, results
 }

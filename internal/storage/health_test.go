@@ -3,12 +3,14 @@ package storage_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/health"
+	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/wire"
@@ -91,7 +93,26 @@ func TestProbeIsNotAnsweredByANewStoreAtTheSameAddress(t *testing.T) {
 		c.startNode(2, nil)
 		c.sleep(time.Second)
 		require.NotZero(t, c.nodes[2].node.GetClusterInfo().ClusterId)
-		_, hasAnswered := c.client.ProbeStores(time.Second)
-		require.Equal(t, map[string]bool{"node0": true, "node1": true, "node2": false}, hasAnswered)
+		_, results := c.client.ProbeStores(time.Second)
+		require.Equal(t, map[string]kvclient.ProbeResult{"node0": kvclient.ProbeAnswered, "node1": kvclient.ProbeAnswered, "node2": kvclient.ProbeOtherStore}, results)
+	})
+}
+
+func TestStatusNamesACopyThatWaitsForADiscardedStore(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.waitUntilHealthy()
+		outdatedCopy, outdatedStoreID := c.copyDisk(2), c.getStoreID(2)
+		c.writeAndStopNodes()
+		c.startNode(0, c.nodes[0].engine.GetImage())
+		c.startOutdatedNode(2, outdatedCopy)
+		c.sleep(time.Second)
+		c.startNode(1, c.copyDisk(1))
+		c.sleep(5 * time.Second)
+		cluster, err := health.Inspect(c.client, time.Second)
+		require.NoError(t, err)
+		problems := strings.Join(cluster.Problems, "\n")
+		require.Contains(t, problems, "node node1 runs on a copy of its store")
+		require.Contains(t, problems, "node node2 no longer has store "+health.FormatStoreID(outdatedStoreID))
+		require.Len(t, cluster.Problems, 3)
 	})
 }

@@ -140,6 +140,33 @@ func TestPinOutlastsLeadersAndSplitsButNotARepair(t *testing.T) {
 	})
 }
 
+func TestOnlyAChoiceOfVotersDelaysTheSpreadOverZones(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.splitAt("m")
+		c.waitUntilHealthy()
+		c.moveRegion(c.findRegion("a").Region.Id, 0, 1, 2)
+		for _, key := range []string{"a", "z"} {
+			require.NoError(t, c.client.MoveRegion(c.findRegion(key).Region.Id, nil, c.getStoreID(1), timeout))
+		}
+		for nodeIndex, zone := range []string{"first", "first", "second"} {
+			c.zone = zone
+			c.startNode(nodeIndex, c.nodes[nodeIndex].kill(false))
+			c.sleep(2 * time.Second)
+		}
+		c.zone = "third"
+		c.addNode()
+		c.sleep(30 * time.Second)
+		require.True(t, c.findRegion("z").Region.HasVoter(c.getStoreID(3)))
+		require.False(t, c.findRegion("a").Region.HasVoter(c.getStoreID(3)))
+		require.Equal(t, []string{
+			"1 of 3 regions have more voters in one zone than necessary",
+			"1 of those keep their voters for up to ten minutes, since `region move --to` has set them",
+		}, c.getHealth().Problems)
+		c.sleep(10 * time.Minute)
+		c.waitUntilHealthy()
+	})
+}
+
 func TestPinOutlastsADrainOfTheLeader(t *testing.T) {
 	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
 		c.moveRegion(c.findRegion("a").Region.Id, 1, 0, 2)

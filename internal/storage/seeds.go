@@ -11,8 +11,12 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// seedWarningInterval is how often a store logs why its seeds have not decided on a cluster.
-const seedWarningInterval = 10 * time.Second
+const (
+	// seedWarningInterval is how often a store logs why its seeds have not decided on a cluster.
+	seedWarningInterval = 10 * time.Second
+	// announcementInterval is how often a store at an unregistered address announces itself to its seeds.
+	announcementInterval = time.Second
+)
 
 // ErrForeignDisk is the failure of a node whose disk belongs to another cluster than its Config.JoinAddresses.
 var ErrForeignDisk = errors.New("the data directory belongs to another cluster than the nodes of --join")
@@ -27,6 +31,8 @@ type seedCheck struct {
 	// isAskingPeer means that vote has a former peer in place of seeds. nextPeerTime is when another may be asked.
 	isAskingPeer bool
 	nextPeerTime time.Duration
+
+	announcementTime time.Duration // of the next
 }
 
 func (m *member) startSeedCheck(seeds []string) {
@@ -101,4 +107,16 @@ func (m *member) tickSeedCheck(now time.Duration) {
 		m.Logger.Warn("the nodes of --join do not establish one running cluster", "answers", s.vote.DescribeSeeds())
 	}
 	s.vote.SendQueries(m.Send)
+}
+
+// announceNewAddress lets stores find each other when none is at its registered address. Registering needs a majority of them.
+func (m *member) announceNewAddress(now time.Duration) {
+	storeID := m.Peers.GetStoreID()
+	if record := m.info.Load().FindStore(storeID); record == nil || record.Address == m.Address || now < m.seeds.announcementTime {
+		return
+	}
+	m.seeds.announcementTime = now + announcementInterval
+	for _, address := range m.reporter.JoinAddresses {
+		m.Send(address, &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: &wire.PeerBatch{FromStoreId: storeID}}})
+	}
 }

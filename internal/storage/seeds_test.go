@@ -11,6 +11,7 @@ import (
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -172,4 +173,37 @@ func TestClusterFormsWhileAMinorityOfTheSeedsIsSilent(t *testing.T) {
 		require.NoError(t, client.Bootstrap(3, timeout))
 		c.waitUntil("the cluster is formed", timeout, func() bool { return c.nodes[3].node.GetClusterInfo().IsFormed })
 	})
+}
+
+func TestStoresFindEachOtherWhenAllAddressesChange(t *testing.T) {
+	for name, nodeIndexes := range map[string][]int{"rotated": {1, 2, 0}, "new": {3, 4, 5}} {
+		for _, disks := range []string{"originals", "copies", "one empty"} {
+			t.Run(name+"/"+disks, func(t *testing.T) {
+				runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+					c.waitUntilHealthy()
+					c.write("acknowledged", "a")
+					c.sleep(time.Minute) // until a checkpoint holds the stores' records
+					var images []*engine.Image
+					c.joinAddresses = nil
+					for diskIndex, n := range c.nodes {
+						images, c.joinAddresses = append(images, n.kill(false)), append(c.joinAddresses, getAddress(nodeIndexes[diskIndex]))
+						if disks == "copies" {
+							images[diskIndex].MarkCopied()
+						}
+					}
+					if disks == "one empty" {
+						images[0] = nil
+					}
+					c.nodes = append(c.nodes, nil, nil, nil)
+					for diskIndex, image := range images {
+						c.startNode(nodeIndexes[diskIndex], image)
+					}
+					c.client, _ = c.newClientWithSeeds("late", c.joinAddresses)
+					require.Equal(t, "acknowledged", c.read("a"))
+					c.write("later", "a")
+					c.waitUntil("every region has three live voters", 2*time.Minute, func() bool { return c.getHealth().UnderReplicatedRegionCount == 0 })
+				})
+			})
+		}
+	}
 }

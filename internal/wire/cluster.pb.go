@@ -245,8 +245,10 @@ type ClusterInfo struct {
 	FounderAddress    string   `protobuf:"bytes,11,opt,name=founder_address,json=founderAddress,proto3" json:"founder_address,omitempty"` // the first that was proposed since it started
 	JoinAddresses     []string `protobuf:"bytes,12,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
 	AdvertisedAddress string   `protobuf:"bytes,13,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in the answer to a request with a store id: the store is a copy that is unverified, or has a replica that has not caught up.
+	IsWaitingCopy bool `protobuf:"varint,14,opt,name=is_waiting_copy,json=isWaitingCopy,proto3" json:"is_waiting_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -368,6 +370,13 @@ func (x *ClusterInfo) GetAdvertisedAddress() string {
 		return x.AdvertisedAddress
 	}
 	return ""
+}
+
+func (x *ClusterInfo) GetIsWaitingCopy() bool {
+	if x != nil {
+		return x.IsWaitingCopy
+	}
+	return false
 }
 
 // StoreRecord is one formatted disk. Its id is random.
@@ -789,6 +798,7 @@ type Operation struct {
 	VoterStoreIds []uint64               `protobuf:"fixed64,3,rep,packed,name=voter_store_ids,json=voterStoreIds,proto3" json:"voter_store_ids,omitempty"`
 	LeaderStoreId uint64                 `protobuf:"fixed64,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"` // 0: any voter
 	IsManual      bool                   `protobuf:"varint,5,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`                   // the region reports is_pinned for ten minutes
+	IsLeaderOnly  bool                   `protobuf:"varint,6,opt,name=is_leader_only,json=isLeaderOnly,proto3" json:"is_leader_only,omitempty"`     // with is_manual: the operator has not chosen the voters
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +864,13 @@ func (x *Operation) GetLeaderStoreId() uint64 {
 func (x *Operation) GetIsManual() bool {
 	if x != nil {
 		return x.IsManual
+	}
+	return false
+}
+
+func (x *Operation) GetIsLeaderOnly() bool {
+	if x != nil {
+		return x.IsLeaderOnly
 	}
 	return false
 }
@@ -1238,6 +1255,7 @@ type RegionReport struct {
 	IsPinned               bool                   `protobuf:"varint,7,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	LaggingStoreIds        []uint64               `protobuf:"fixed64,8,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`                      // of the voters that the leader finds down or behind
 	MaxLegacyRequestMillis *uint64                `protobuf:"varint,9,opt,name=max_legacy_request_millis,json=maxLegacyRequestMillis,proto3,oneof" json:"max_legacy_request_millis,omitempty"` // that of the leader's Route
+	IsLeaderPin            bool                   `protobuf:"varint,10,opt,name=is_leader_pin,json=isLeaderPin,proto3" json:"is_leader_pin,omitempty"`                                         // with is_pinned: the voters may still be spread over zones
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1333,6 +1351,13 @@ func (x *RegionReport) GetMaxLegacyRequestMillis() uint64 {
 		return *x.MaxLegacyRequestMillis
 	}
 	return 0
+}
+
+func (x *RegionReport) GetIsLeaderPin() bool {
+	if x != nil {
+		return x.IsLeaderPin
+	}
+	return false
 }
 
 // StatusRequest asks the leader of the system region. Answer: Status.
@@ -1510,7 +1535,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12replication_factor\x18\x01 \x01(\rR\x11replicationFactor\"X\n" +
 	"\x12ClusterInfoRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12'\n" +
-	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xd5\x04\n" +
+	"\x0ffounder_address\x18\x02 \x01(\tR\x0efounderAddress\"\xfd\x04\n" +
 	"\vClusterInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1527,7 +1552,8 @@ const file_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x16maxLegacyRequestMillis\x12'\n" +
 	"\x0ffounder_address\x18\v \x01(\tR\x0efounderAddress\x12%\n" +
 	"\x0ejoin_addresses\x18\f \x03(\tR\rjoinAddresses\x12-\n" +
-	"\x12advertised_address\x18\r \x01(\tR\x11advertisedAddress\"\xc3\x01\n" +
+	"\x12advertised_address\x18\r \x01(\tR\x11advertisedAddress\x12&\n" +
+	"\x0fis_waiting_copy\x18\x0e \x01(\bR\risWaitingCopy\"\xc3\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1560,7 +1586,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
 	"\x05Split\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xb5\x01\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xdb\x01\n" +
 	"\tOperation\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x1e\n" +
 	"\n" +
@@ -1568,7 +1594,8 @@ const file_cluster_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x0fvoter_store_ids\x18\x03 \x03(\x06R\rvoterStoreIds\x12&\n" +
 	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12\x1b\n" +
-	"\tis_manual\x18\x05 \x01(\bR\bisManual\"\xa3\x04\n" +
+	"\tis_manual\x18\x05 \x01(\bR\bisManual\x12$\n" +
+	"\x0eis_leader_only\x18\x06 \x01(\bR\fisLeaderOnly\"\xa3\x04\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tinfo_term\x18\x02 \x01(\x04R\binfoTerm\x12!\n" +
@@ -1605,7 +1632,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\"A\n" +
 	"\rRemovalNotice\x120\n" +
-	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\"\x86\x03\n" +
+	"\breplicas\x18\x01 \x03(\v2\x14.readset.ReplicaNameR\breplicas\"\xaa\x03\n" +
 	"\fRegionReport\x12'\n" +
 	"\x06region\x18\x01 \x01(\v2\x0f.readset.RegionR\x06region\x12&\n" +
 	"\x0fleader_store_id\x18\x02 \x01(\x06R\rleaderStoreId\x12\x12\n" +
@@ -1617,7 +1644,9 @@ const file_cluster_proto_rawDesc = "" +
 	"isChanging\x12\x1b\n" +
 	"\tis_pinned\x18\a \x01(\bR\bisPinned\x12*\n" +
 	"\x11lagging_store_ids\x18\b \x03(\x06R\x0flaggingStoreIds\x12>\n" +
-	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x00R\x16maxLegacyRequestMillis\x88\x01\x01B\x1c\n" +
+	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x00R\x16maxLegacyRequestMillis\x88\x01\x01\x12\"\n" +
+	"\ris_leader_pin\x18\n" +
+	" \x01(\bR\visLeaderPinB\x1c\n" +
 	"\x1a_max_legacy_request_millis\"\x0f\n" +
 	"\rStatusRequest\"\xaf\x01\n" +
 	"\x06Status\x12(\n" +

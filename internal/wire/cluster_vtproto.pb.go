@@ -71,6 +71,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.MaxLegacyRequestMillis = m.MaxLegacyRequestMillis
 	r.FounderAddress = m.FounderAddress
 	r.AdvertisedAddress = m.AdvertisedAddress
+	r.IsWaitingCopy = m.IsWaitingCopy
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -279,6 +280,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.Generation = m.Generation
 	r.LeaderStoreId = m.LeaderStoreId
 	r.IsManual = m.IsManual
+	r.IsLeaderOnly = m.IsLeaderOnly
 	if rhs := m.VoterStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -438,6 +440,7 @@ func (m *RegionReport) CloneVT() *RegionReport {
 	r.WritesPerSecond = m.WritesPerSecond
 	r.IsChanging = m.IsChanging
 	r.IsPinned = m.IsPinned
+	r.IsLeaderPin = m.IsLeaderPin
 	if rhs := m.LaggingStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -638,6 +641,16 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsWaitingCopy {
+		i--
+		if m.IsWaitingCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.AdvertisedAddress) > 0 {
 		i -= len(m.AdvertisedAddress)
@@ -1149,6 +1162,16 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLeaderOnly {
+		i--
+		if m.IsLeaderOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsManual {
 		i--
 		if m.IsManual {
@@ -1566,6 +1589,16 @@ func (m *RegionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLeaderPin {
+		i--
+		if m.IsLeaderPin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.MaxLegacyRequestMillis != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxLegacyRequestMillis))
 		i--
@@ -1886,6 +1919,9 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsWaitingCopy {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2088,6 +2124,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.IsManual {
 		n += 2
 	}
+	if m.IsLeaderOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2262,6 +2301,9 @@ func (m *RegionReport) SizeVT() (n int) {
 	}
 	if m.MaxLegacyRequestMillis != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxLegacyRequestMillis))
+	}
+	if m.IsLeaderPin {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2857,6 +2899,26 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AdvertisedAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWaitingCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWaitingCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3758,6 +3820,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsManual = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaderOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4853,6 +4935,26 @@ func (m *RegionReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxLegacyRequestMillis = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderPin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaderPin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,7 +28,7 @@ const (
 type PeerBatch struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	FromStoreId       uint64                 `protobuf:"fixed64,1,opt,name=from_store_id,json=fromStoreId,proto3" json:"from_store_id,omitempty"`
-	ToStoreId         uint64                 `protobuf:"fixed64,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
+	ToStoreId         uint64                 `protobuf:"fixed64,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`                   // 0 in an announcement of the sender's address, which has no further field
 	Boot              *Boot                  `protobuf:"bytes,3,opt,name=boot,proto3" json:"boot,omitempty"`                                                  // the sender's; sync_count is 0 until the recipient has verified the sender's disk
 	Heard             *Boot                  `protobuf:"bytes,4,opt,name=heard,proto3" json:"heard,omitempty"`                                                // the newest durable position that the sender has heard from the recipient
 	RecipientBootId   uint64                 `protobuf:"fixed64,5,opt,name=recipient_boot_id,json=recipientBootId,proto3" json:"recipient_boot_id,omitempty"` // proves that `heard` is not from before the recipient started

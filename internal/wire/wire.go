@@ -58,6 +58,9 @@ func (r *Region) HasMembership(voterStoreIDs []uint64) bool {
 	return len(r.GetReplicas()) == len(voterStoreIDs) && !slices.ContainsFunc(voterStoreIDs, func(storeID uint64) bool { return !r.HasVoter(storeID) })
 }
 
+// HasPinnedVoters reports whether an operator has chosen the region's voters within the last ten minutes.
+func (r *RegionReport) HasPinnedVoters() bool { return r.GetIsPinned() && !r.GetIsLeaderPin() }
+
 // FindStore returns the record of a store, or nil.
 func (c *ClusterInfo) FindStore(storeID uint64) *StoreRecord {
 	for _, store := range c.GetStores() {

@@ -93,16 +93,17 @@ func (a *actor) isPinned() bool {
 }
 
 // proposePin precedes an operation. An automatic one that changes the replicas of a pinned region is a repair, which replaces the
-// operator's choice.
+// operator's choice of voters.
 func (l *leader) proposePin(operation *wire.Operation) {
 	var untilMillis uint64
+	areVotersPinned := l.isPinned() && !l.state.Floors.IsLeaderPin
 	if operation.IsManual {
 		untilMillis = uint64(l.table.Host.WallClock().Add(pinDuration).UnixMilli())
-	} else if !l.isPinned() || l.state.Region.HasMembership(operation.VoterStoreIds) {
+	} else if !areVotersPinned || l.state.Region.HasMembership(operation.VoterStoreIds) {
 		return
 	}
 	l.proposedPinCount++
-	l.proposeCollect(&format.Collect{PinnedUntilMillis: &untilMillis}, func(*wire.Failure) {
+	l.proposeCollect(&format.Collect{PinnedUntilMillis: &untilMillis, IsLeaderPin: operation.IsLeaderOnly && !areVotersPinned}, func(*wire.Failure) {
 		l.proposedPinCount--
 		l.isStatusChanged = true
 	})
@@ -132,6 +133,7 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 	}
 	status.IsSmall = a.isSmall()
 	status.Report = &wire.RegionReport{Region: r.State.Region, Term: r.Term, ByteCount: r.State.GetByteCount(), IsPinned: a.isPinned()}
+	status.Report.IsLeaderPin = r.State.Floors.GetIsLeaderPin()
 	if l != nil {
 		status.LiveVoterCount, status.TransactionCount = len(r.GetVoterPeers())-len(r.ListLaggingVoters()), l.transactions.GetTransactionCount()
 	}

@@ -954,6 +954,7 @@ type Floors struct {
 	RequestMillis           uint64                 `protobuf:"varint,3,opt,name=request_millis,json=requestMillis,proto3" json:"request_millis,omitempty"`                                 // requests with a lower time are refused
 	UnrecordedRequestMillis uint64                 `protobuf:"varint,4,opt,name=unrecorded_request_millis,json=unrecordedRequestMillis,proto3" json:"unrecorded_request_millis,omitempty"` // see wire.ExpireRequests
 	PinnedUntilMillis       uint64                 `protobuf:"varint,5,opt,name=pinned_until_millis,json=pinnedUntilMillis,proto3" json:"pinned_until_millis,omitempty"`                   // the time of day until which balancing leaves the region alone
+	IsLeaderPin             bool                   `protobuf:"varint,6,opt,name=is_leader_pin,json=isLeaderPin,proto3" json:"is_leader_pin,omitempty"`                                     // see wire.RegionReport
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1021,6 +1022,13 @@ func (x *Floors) GetPinnedUntilMillis() uint64 {
 		return x.PinnedUntilMillis
 	}
 	return 0
+}
+
+func (x *Floors) GetIsLeaderPin() bool {
+	if x != nil {
+		return x.IsLeaderPin
+	}
+	return false
 }
 
 // Proposal is the payload of a log entry.
@@ -1920,6 +1928,7 @@ type Collect struct {
 	PinnedUntilMillis *uint64                `protobuf:"varint,5,opt,name=pinned_until_millis,json=pinnedUntilMillis,proto3,oneof" json:"pinned_until_millis,omitempty"` // replaces that of the floors
 	SweepProgress     *SweepProgress         `protobuf:"bytes,6,opt,name=sweep_progress,json=sweepProgress,proto3" json:"sweep_progress,omitempty"`                      // replaces that of the region
 	PassesPrepares    bool                   `protobuf:"varint,7,opt,name=passes_prepares,json=passesPrepares,proto3" json:"passes_prepares,omitempty"`                  // otherwise the floor of versions stays below every prepare
+	IsLeaderPin       bool                   `protobuf:"varint,8,opt,name=is_leader_pin,json=isLeaderPin,proto3" json:"is_leader_pin,omitempty"`                         // with pinned_until_millis
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1992,6 +2001,13 @@ func (x *Collect) GetSweepProgress() *SweepProgress {
 func (x *Collect) GetPassesPrepares() bool {
 	if x != nil {
 		return x.PassesPrepares
+	}
+	return false
+}
+
+func (x *Collect) GetIsLeaderPin() bool {
+	if x != nil {
+		return x.IsLeaderPin
 	}
 	return false
 }
@@ -3040,13 +3056,14 @@ const file_format_proto_rawDesc = "" +
 	"\vtime_millis\x18\x01 \x01(\x04R\n" +
 	"timeMillis\x12&\n" +
 	"\x0faged_byte_count\x18\x02 \x01(\x04R\ragedByteCount\x12(\n" +
-	"\x10swept_byte_count\x18\x03 \x01(\x04R\x0esweptByteCount\"\xd7\x01\n" +
+	"\x10swept_byte_count\x18\x03 \x01(\x04R\x0esweptByteCount\"\xfb\x01\n" +
 	"\x06Floors\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequest_millis\x18\x03 \x01(\x04R\rrequestMillis\x12:\n" +
 	"\x19unrecorded_request_millis\x18\x04 \x01(\x04R\x17unrecordedRequestMillis\x12.\n" +
-	"\x13pinned_until_millis\x18\x05 \x01(\x04R\x11pinnedUntilMillis\"\xe5\x03\n" +
+	"\x13pinned_until_millis\x18\x05 \x01(\x04R\x11pinnedUntilMillis\x12\"\n" +
+	"\ris_leader_pin\x18\x06 \x01(\bR\visLeaderPin\"\xe5\x03\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x123\n" +
 	"\bcommands\x18\b \x03(\v2\x17.readset.format.CommandR\bcommands\x12P\n" +
@@ -3118,14 +3135,15 @@ const file_format_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12&\n" +
 	"\x0ffirst_region_id\x18\x03 \x01(\x04R\rfirstRegionId\x12&\n" +
-	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\"\xd0\x02\n" +
+	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\"\xf4\x02\n" +
 	"\aCollect\x12.\n" +
 	"\x06floors\x18\x01 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12=\n" +
 	"\vmeasurement\x18\x03 \x01(\v2\x1b.readset.format.MeasurementR\vmeasurement\x12\x14\n" +
 	"\x05sweep\x18\x04 \x01(\bR\x05sweep\x123\n" +
 	"\x13pinned_until_millis\x18\x05 \x01(\x04H\x00R\x11pinnedUntilMillis\x88\x01\x01\x12D\n" +
 	"\x0esweep_progress\x18\x06 \x01(\v2\x1d.readset.format.SweepProgressR\rsweepProgress\x12'\n" +
-	"\x0fpasses_prepares\x18\a \x01(\bR\x0epassesPreparesB\x16\n" +
+	"\x0fpasses_prepares\x18\a \x01(\bR\x0epassesPrepares\x12\"\n" +
+	"\ris_leader_pin\x18\b \x01(\bR\visLeaderPinB\x16\n" +
 	"\x14_pinned_until_millisJ\x04\b\x02\x10\x03\"\x7f\n" +
 	"\vMeasurement\x12\x1e\n" +
 	"\n" +

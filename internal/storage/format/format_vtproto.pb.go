@@ -336,6 +336,7 @@ func (m *Floors) CloneVT() *Floors {
 	r.RequestMillis = m.RequestMillis
 	r.UnrecordedRequestMillis = m.UnrecordedRequestMillis
 	r.PinnedUntilMillis = m.PinnedUntilMillis
+	r.IsLeaderPin = m.IsLeaderPin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -718,6 +719,7 @@ func (m *Collect) CloneVT() *Collect {
 	r.Sweep = m.Sweep
 	r.SweepProgress = m.SweepProgress.CloneVT()
 	r.PassesPrepares = m.PassesPrepares
+	r.IsLeaderPin = m.IsLeaderPin
 	if rhs := m.PinnedUntilMillis; rhs != nil {
 		tmpVal := *rhs
 		r.PinnedUntilMillis = &tmpVal
@@ -1941,6 +1943,16 @@ func (m *Floors) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLeaderPin {
+		i--
+		if m.IsLeaderPin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.PinnedUntilMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinnedUntilMillis))
 		i--
@@ -2892,6 +2904,16 @@ func (m *Collect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLeaderPin {
+		i--
+		if m.IsLeaderPin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.PassesPrepares {
 		i--
@@ -4199,6 +4221,9 @@ func (m *Floors) SizeVT() (n int) {
 	if m.PinnedUntilMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PinnedUntilMillis))
 	}
+	if m.IsLeaderPin {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4609,6 +4634,9 @@ func (m *Collect) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.PassesPrepares {
+		n += 2
+	}
+	if m.IsLeaderPin {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7051,6 +7079,26 @@ func (m *Floors) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderPin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaderPin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9494,6 +9542,26 @@ func (m *Collect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PassesPrepares = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderPin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaderPin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -151,7 +151,12 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if batch.GetToStoreId() != t.GetStoreID() { // meant for the store that had this address before
+	// Such a batch is an announcement, or meant for the store that had this address before. It still shows where its sender is.
+	if batch.GetToStoreId() != t.GetStoreID() {
+		if p := t.byStoreID[batch.GetFromStoreId()]; p != nil && p.silentTicks >= downTicks {
+			p.setAddress(from)
+			p.neededUntilTick = t.tickCount + downTicks
+		}
 		return nil, false, nil
 	}
 	p := t.getPeer(batch.FromStoreId)

@@ -9,7 +9,7 @@ import (
 )
 
 // repairRegions restores the replication factor, replaces the voters on stores that must vacate,
-// removes learners that an interrupted operation left behind, and spreads voters over zones. Only the last respects pins.
+// removes learners that an interrupted operation left behind, and spreads voters over zones. Only the last respects pinned voters.
 func (c *cluster) repairRegions() {
 	for index := range c.regions {
 		r := &c.regions[index]
@@ -22,7 +22,7 @@ func (c *cluster) repairRegions() {
 				continue
 			}
 			target = c.chooseRepairTarget(r)
-		} else if !target.isWellFormed && !r.report.IsPinned && r.leader.sendCost < maxCopyCost {
+		} else if !target.isWellFormed && !r.report.HasPinnedVoters() && r.leader.sendCost < maxCopyCost {
 			target = c.chooseSpreadTarget(r)
 		}
 		hasLearner := slices.ContainsFunc(r.report.Region.Replicas, func(replica *wire.Replica) bool { return replica.IsLearner })

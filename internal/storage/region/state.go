@@ -224,9 +224,10 @@ func (s *State) ApplyCollect(collect *format.Collect) {
 
 		UnrecordedRequestMillis: max(s.Floors.GetUnrecordedRequestMillis(), collect.Floors.GetUnrecordedRequestMillis()),
 		PinnedUntilMillis:       s.Floors.GetPinnedUntilMillis(),
+		IsLeaderPin:             s.Floors.GetIsLeaderPin(),
 	}
 	if collect.PinnedUntilMillis != nil {
-		s.Floors.PinnedUntilMillis = *collect.PinnedUntilMillis
+		s.Floors.PinnedUntilMillis, s.Floors.IsLeaderPin = *collect.PinnedUntilMillis, collect.IsLeaderPin
 	}
 	if measurement := collect.Measurement; measurement.GetGeneration() == s.Region.Generation {
 		s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = measurement.ByteCount, measurement.AtWrittenByteCount

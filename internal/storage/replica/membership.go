@@ -98,7 +98,7 @@ func (r *Replica) AdvanceOperation() (successor *peer.Peer, remainder *wire.Oper
 		return nil, nil
 	}
 	r.operation = nil
-	return target.peer, &wire.Operation{RegionId: r.RegionID, VoterStoreIds: op.VoterStoreIds, LeaderStoreId: op.LeaderStoreId, IsManual: op.IsManual}
+	return target.peer, &wire.Operation{RegionId: r.RegionID, VoterStoreIds: op.VoterStoreIds, LeaderStoreId: op.LeaderStoreId, IsManual: op.IsManual, IsLeaderOnly: op.IsLeaderOnly}
 }
 
 // changeMembers reports false if no change is left that this leader could make.

@@ -213,7 +213,7 @@ func (r *Reporter) finishReport(report *wire.StoreReport) {
 // hasSamePlacement reports whether two entries of one region differ at most in size and load.
 func hasSamePlacement(a, b *wire.RegionReport) bool {
 	return a.Region.GetGeneration() == b.Region.GetGeneration() && a.LeaderStoreId == b.LeaderStoreId && a.Term == b.Term &&
-		a.IsChanging == b.IsChanging && a.IsPinned == b.IsPinned && slices.Equal(a.LaggingStoreIds, b.LaggingStoreIds)
+		a.IsChanging == b.IsChanging && a.IsPinned == b.IsPinned && a.IsLeaderPin == b.IsLeaderPin && slices.Equal(a.LaggingStoreIds, b.LaggingStoreIds)
 }
 
 // HasSamePlacement reports whether two statuses of one region differ at most in their figures.
