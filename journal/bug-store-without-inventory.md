@@ -15,9 +15,16 @@ A first attempt, which checked only that the logs exist and are not empty, left 
 
 **Cost.** The engine decodes the leading fields of Pebble's MANIFEST records itself, and the first start reads the unflushed logs once more.
 
-**Cannot be fixed.** A segment that has lost its last frames is, byte for byte, the file of a node that was killed before it wrote them, and that node must start.
-Likewise a copy has the bytes of its original. Treating every such store as a copy would stop a rolling upgrade while one node is down, and would not help a single replica.
-Peers still detect both by the sync count (`TestKnownIssueDamagedStoreWithoutAnInventoryOpens`).
+**Second fix: copies.** An outdated `cp -a` of a store of 9c81c87, started by this release while its witness was down, still made a query return 0 of 20 acknowledged rows.
+A copy has the bytes of its original, but not the birth times. If the file that was written last was born over 2 s after that write, the store is now
+[treated as a copy](bug-old-disk.md), and the same steps give an error. Copies of running clusters of 9c81c87, node by node, and of stopped ones of both releases start as before.
+The cost is that such a store waits for every other node. So may an original whose clock stepped back while that file was open.
 
-**Tests.** `TestStoreWithoutAnInventoryNeedsItsUnflushedLogs`, `TestStoreWithAGapAfterItsCheckpointIsRefused`. `TestStoreOpensAfterAPowerLossAtEveryPoint` also opens
+A copy with new modification times is not recognized. Comparing its birth times with the timestamps in its logs was rejected: those follow another machine's clock, and an idle store has no recent one.
+
+**Cannot be fixed.** A segment that has lost its last frames is, byte for byte, the file of a node that was killed before it wrote them, and that node must start.
+Treating every store without an inventory as a copy would stop a rolling upgrade while one node is down, and would not help a single replica.
+Peers still detect the loss by the sync count (`TestKnownIssueDamagedStoreWithoutAnInventoryOpens`).
+
+**Tests.** `TestCopyWithoutAnInventoryIsRecognizedByItsFileTimes`, `TestStoreWithoutAnInventoryNeedsItsUnflushedLogs`, `TestStoreWithAGapAfterItsCheckpointIsRefused`. `TestStoreOpensAfterAPowerLossAtEveryPoint` also opens
 each state without its inventory, and `TestStoreWithoutAnInventoryOpensAfterIngestionsBetweenItsBatches` one with gaps.

@@ -2,10 +2,12 @@ package engine
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,4 +79,34 @@ func TestCopyOpensAfterAReleaseWithoutInventoriesHasOpenedIt(t *testing.T) {
 	require.True(t, e.IsCopy())
 	require.Equal(t, expected, readContents(t, e))
 	require.NoError(t, e.Close())
+}
+
+func TestCopyWithoutAnInventoryIsRecognizedByItsFileTimes(t *testing.T) {
+	// restore imitates cp -a of a store that was last written an hour ago.
+	restore := func(directory string) {
+		require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+			return errors.Join(err, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+		}))
+	}
+	runOldRelease := func(directory string) {
+		checkIsCopy(t, directory)
+		for _, name := range []string{inventoryName, tailName, CopyMarkerName} {
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
+		}
+	}
+	original, restored, usedSinceRestore := t.TempDir(), t.TempDir(), t.TempDir()
+	for _, directory := range []string{original, restored, usedSinceRestore} {
+		runOldRelease(directory)
+	}
+	restore(restored)
+	restore(usedSinceRestore)
+	runOldRelease(usedSinceRestore)
+	require.False(t, checkIsCopy(t, original))
+	require.False(t, checkIsCopy(t, usedSinceRestore))
+
+	file, err := vfs.Default.Open(restored)
+	require.NoError(t, err)
+	birthTime, err := getBirthTime(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	require.Equal(t, !birthTime.IsZero(), checkIsCopy(t, restored), "a copy is recognized if the file system records birth times")
 }

@@ -111,7 +111,7 @@ func (v *inventory) verify() error {
 	}
 	isOriginal, err := v.hasFileID(stored.FileID)
 	if err == nil && !isOriginal {
-		err = v.replaceFile(CopyMarkerName, func(string) []byte { return nil })
+		err = v.markCopy()
 	}
 	if err != nil {
 		return err
@@ -310,6 +310,10 @@ func (v *inventory) readCopyMarker() (isCopy bool, state CopyState, _ error) {
 		err = v.readRecord(CopyMarkerName, &state)
 	}
 	return true, state, err
+}
+
+func (v *inventory) markCopy() error {
+	return v.replaceFile(CopyMarkerName, func(string) []byte { return nil })
 }
 
 func (v *inventory) writeCopyMarker(state CopyState) error {

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -32,6 +33,9 @@ const (
 // one ingestion out of the MANIFEST.
 const maxSequenceGap = 16
 
+// maxFileTimeError is how far a file's modification time may precede its birth time in an original. Some file systems round it.
+const maxFileTimeError = 2 * time.Second
+
 // verifyWithoutInventory checks what the files of a store show by themselves. It accepts whatever a crash can leave.
 func (v *inventory) verifyWithoutInventory(names []string) error {
 	description, err := pebble.Peek(v.directory, v.fileSystem)
@@ -39,11 +43,36 @@ func (v *inventory) verifyWithoutInventory(names []string) error {
 	case err != nil:
 		return err
 	case description.Exists:
-		return v.verifyUnflushedLogs(names, description.ManifestFilename)
+		if err := v.verifyUnflushedLogs(names, description.ManifestFilename); err != nil {
+			return err
+		}
+		return v.markIfBornAfterLastWrite(names)
 	case slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") }):
 		return fmt.Errorf("%s is missing", v.getPath("marker.manifest.*")) // Pebble would create a database, and delete the tables
 	}
 	return nil
+}
+
+// markIfBornAfterLastWrite recognizes a copy that has kept the modification times, as those of cp -a, rsync -a and tar do. It
+// checks the file that was written last, since the older files of a store that has run since it was copied look the same.
+func (v *inventory) markIfBornAfterLastWrite(names []string) error {
+	var writeTime, birthTime time.Time
+	for _, name := range names {
+		if err := v.useFile(name, func(file vfs.File) error {
+			info, err := file.Stat()
+			if err == nil && info.ModTime().After(writeTime) {
+				writeTime = info.ModTime()
+				birthTime, err = getBirthTime(file)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	if birthTime.Sub(writeTime) <= maxFileTimeError {
+		return nil
+	}
+	return v.markCopy()
 }
 
 // verifyUnflushedLogs fails if the logs do not continue where the MANIFEST ends, or lack batches in their middle.
