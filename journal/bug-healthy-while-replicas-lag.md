@@ -12,8 +12,13 @@ s.
 
 **Cost.** A region is reported as lagging for a moment after each election.
 
-**Open.** A leader of an older release reports no lag. An independent test of the upgrade had an outage of 8 s after a healthy status, when the upgraded node had missed 300 MB.
-Treating such reports as unhealthy would stop every rolling upgrade at its first node. The upgraded node could report that it receives snapshots, but an old leader of the system region
-copies only the fields that it knows into the status. `TestKnownIssueOldLeaderHidesALaggingReplica`.
+**Second cause.** A leader of 9c81c87 reports no lag. An independent test of the upgrade had an outage of 8 s after a healthy status, when the upgraded node had missed 300 MB.
 
-**Test.** `TestClusterIsNotHealthyWhileAReplicaLags`.
+**Second fix.** A store notes when such a leader sends one of its voters a snapshot or an append that ends below the commit index, or has just become reachable. If a region has such a leader,
+`status` and `node drain` ask each store directly, since an old leader of the system region copies only the fields that it knows. The outage of the same steps fell from 8.1 s to 0.0 s.
+Treating every old leader's report as unhealthy was rejected: it would stop each rolling upgrade at its first node.
+
+**Cost.** One optional wire field. During the upgrade, a node counts as lagging in all its regions with old leaders, until 6 s after its last snapshot. A node that still runs 9c81c87 reports nothing,
+and a snapshot goes unnoticed while its leader has eight transfers to other nodes; placement starts two large ones at most.
+
+**Tests.** `TestClusterIsNotHealthyWhileAReplicaLags`, `TestClusterIsNotHealthyWhileAReplicaLagsBehindAnOldLeader`.

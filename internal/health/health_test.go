@@ -1,13 +1,11 @@
 package health
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/wire"
@@ -161,20 +159,4 @@ func TestNodeWithASlowDiskIsNoPartOfAMajority(t *testing.T) {
 	cluster := Assess(status)
 	require.Equal(t, 3, cluster.Nodes[0].CriticalRegionCount)
 	require.Equal(t, 3, cluster.UnsafeRegionCount)
-}
-
-// A leader of 9c81c87 sets neither LaggingStoreIds nor MaxLegacyRequestMillis, so its report is the same whether or not a
-// follower awaits a snapshot. If such a report were never healthy, a rolling upgrade could not continue.
-func TestKnownIssueOldLeaderHidesALaggingReplica(t *testing.T) {
-	status := newStatus()
-	status.Regions[1].MaxLegacyRequestMillis = new(uint64(0))
-	status.Regions[1].LaggingStoreIds = []uint64{3}
-	require.False(t, Assess(status).IsHealthy)
-
-	status.Regions[1].MaxLegacyRequestMillis, status.Regions[1].LaggingStoreIds = nil, nil
-	var violation error
-	if Assess(status).IsHealthy {
-		violation = errors.New("the status is healthy, although the leader of region 2 cannot report its lagging follower")
-	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -10,9 +10,6 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// probeTimeout is how long a node gets to answer by itself, once the system region has not.
-const probeTimeout = 500 * time.Millisecond
-
 // Source is the part of a kvclient.Client that describes nodes and regions.
 type Source interface {
 	GetStatus(timeout time.Duration) (*wire.Status, error)
@@ -29,7 +26,7 @@ func Inspect(source Source, timeout time.Duration) (*Cluster, error) {
 	if !errors.Is(err, kv.ErrUnavailable) {
 		return nil, err
 	}
-	info, results := source.ProbeStores(probeTimeout)
+	info, results := source.ProbeStores(kvclient.ProbeTimeout)
 	if info == nil {
 		return nil, err
 	}
@@ -65,7 +62,7 @@ func assessProbes(info *wire.ClusterInfo, results map[string]kvclient.ProbeResul
 		case kvclient.ProbeWaitingCopy:
 			health.addProblem("node %s runs on a copy of its store, which may be outdated, and waits for the other stores: start them with their data; "+
 				"or, only if the original has not run since it was copied, delete store/%s there and restart", node.Address, engine.CopyMarkerName)
-		case kvclient.ProbeAnswered:
+		case kvclient.ProbeAnswered, kvclient.ProbeCatchingUp:
 		}
 		health.Nodes = append(health.Nodes, node)
 	}

@@ -6,6 +6,9 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
+// ProbeTimeout is how long a node gets to answer for itself.
+const ProbeTimeout = 500 * time.Millisecond
+
 // ProbeResult is how a node answered for the store that is registered at its address.
 type ProbeResult uint8
 
@@ -14,11 +17,12 @@ const (
 	ProbeUnanswered ProbeResult = iota
 	ProbeAnswered
 	ProbeWaitingCopy // see wire.ClusterInfo.IsWaitingCopy
+	ProbeCatchingUp  // see wire.ClusterInfo.IsCatchingUp
 	ProbeOtherStore
 )
 
 // HasStore reports whether the registered store answered.
-func (r ProbeResult) HasStore() bool { return r == ProbeAnswered || r == ProbeWaitingCopy }
+func (r ProbeResult) HasStore() bool { return r != ProbeUnanswered && r != ProbeOtherStore }
 
 func classifyProbeAnswer(answer *wire.Message, clusterID uint64) ProbeResult {
 	switch info := answer.GetClusterInfo(); {
@@ -28,6 +32,8 @@ func classifyProbeAnswer(answer *wire.Message, clusterID uint64) ProbeResult {
 		return ProbeUnanswered
 	case info.GetIsWaitingCopy():
 		return ProbeWaitingCopy
+	case info.GetIsCatchingUp():
+		return ProbeCatchingUp
 	}
 	return ProbeAnswered
 }

@@ -58,9 +58,9 @@ func (n *Node) answerClusterInfoRequest(request *wire.ClusterInfoRequest, info *
 			n.member.founderAddress.CompareAndSwap(nil, &request.FounderAddress)
 		}
 		info = &wire.ClusterInfo{FounderAddress: *cmp.Or(n.member.founderAddress.Load(), new("")), JoinAddresses: n.config.JoinAddresses, AdvertisedAddress: n.Address}
-	} else if request.GetStoreId() != 0 && (n.Peers.IsUnverifiedCopy() || n.Peers.RecoveringReplicaCount.Load() > 0) {
+	} else if request.GetStoreId() != 0 {
 		info = info.CloneVT()
-		info.IsWaitingCopy = true
+		info.IsWaitingCopy, info.IsCatchingUp = n.Peers.IsUnverifiedCopy() || n.Peers.RecoveringReplicaCount.Load() > 0, n.regions.IsCatchingUp()
 	}
 	return &wire.Message{Body: &wire.Message_ClusterInfo{ClusterInfo: info}}
 }

@@ -72,6 +72,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.FounderAddress = m.FounderAddress
 	r.AdvertisedAddress = m.AdvertisedAddress
 	r.IsWaitingCopy = m.IsWaitingCopy
+	r.IsCatchingUp = m.IsCatchingUp
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
 		for k, v := range rhs {
@@ -641,6 +642,16 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCatchingUp {
+		i--
+		if m.IsCatchingUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsWaitingCopy {
 		i--
@@ -1922,6 +1933,9 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	if m.IsWaitingCopy {
 		n += 2
 	}
+	if m.IsCatchingUp {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2919,6 +2933,26 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWaitingCopy = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCatchingUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
