@@ -7,6 +7,11 @@
 **Fix.** A batch for another store still gives the address of its sender, if that store is silent, and the recipient then sends it heartbeats. A store at an unregistered address sends an empty batch to its seeds
 each second, which covers addresses that are all new. Disks are verified by store id, as before.
 
-**Cost.** One message a second to each seed, until the address is registered. An earlier release ignores it.
+**Second cause.** A second independent test started six nodes at new addresses with three seeds, none of them a voter of the system region. The voters never learned each other's addresses.
+And stores asked for the system leader only at registered addresses, so nobody found one that was not a seed.
 
-**Test.** `TestStoresFindEachOtherWhenAllAddressesChange`.
+**Second fix.** A seed answers each announcement with the stores that it hears at unregistered addresses. A store asks for the system leader where it last heard each voter.
+
+**Cost.** One message a second to each seed, answered by that list and by heartbeats, until the address is registered. An earlier release ignores it.
+
+**Tests.** `TestStoresFindEachOtherWhenAllAddressesChange`, `TestStoresAtNewAddressesFindEachOtherThroughOneSeed`.

@@ -59,7 +59,7 @@ func newMember(environment *actor.Environment, config Config, regions *actor.Tab
 		routes:       system.RoutePublisher{Send: o.queue, Routes: &wire.Routes{BootId: bootID, StoreId: storeID}},
 		reporter: system.Reporter{
 			Record: &wire.StoreRecord{Id: storeID, Address: config.Address, Zone: config.Zone}, JoinAddresses: config.JoinAddresses,
-			Random: config.Host, Send: o.queue, SendUnmonitored: o.sendUnmonitored,
+			FindAddress: environment.Peers.FindAddress, Random: config.Host, Send: o.queue, SendUnmonitored: o.sendUnmonitored,
 			Monitor: func(address string) {
 				if address != config.Address {
 					config.Mesh.Send(address)

@@ -8,15 +8,12 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/discovery"
+	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/wire"
 )
 
-const (
-	// seedWarningInterval is how often a store logs why its seeds have not decided on a cluster.
-	seedWarningInterval = 10 * time.Second
-	// announcementInterval is how often a store at an unregistered address announces itself to its seeds.
-	announcementInterval = time.Second
-)
+// seedWarningInterval is how often a store logs why its seeds have not decided on a cluster.
+const seedWarningInterval = 10 * time.Second
 
 // ErrForeignDisk is the failure of a node whose disk belongs to another cluster than its Config.JoinAddresses.
 var ErrForeignDisk = errors.New("the data directory belongs to another cluster than the nodes of --join")
@@ -115,7 +112,7 @@ func (m *member) announceNewAddress(now time.Duration) {
 	if record := m.info.Load().FindStore(storeID); record == nil || record.Address == m.Address || now < m.seeds.announcementTime {
 		return
 	}
-	m.seeds.announcementTime = now + announcementInterval
+	m.seeds.announcementTime = now + peer.AnnouncementInterval
 	for _, address := range m.reporter.JoinAddresses {
 		m.Send(address, &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: &wire.PeerBatch{FromStoreId: storeID}}})
 	}

@@ -207,3 +207,34 @@ func TestStoresFindEachOtherWhenAllAddressesChange(t *testing.T) {
 		}
 	}
 }
+
+func TestStoresAtNewAddressesFindEachOtherThroughOneSeed(t *testing.T) {
+	const nodeCount = 6
+	for name, test := range map[string]struct{ seedIndex, firstMovedIndex int }{
+		"seed is no voter": {0, 0}, "seed keeps its address": {0, 1}, "seed is a voter": {5, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, nodeCount, storage.Tuning{}, func(c *testCluster) {
+				c.write("acknowledged", "a")
+				c.moveRegion(wire.SystemRegionID, 3, 4, 5)
+				c.sleep(time.Minute)
+				var images []*engine.Image
+				var nodeIndexes []int
+				for diskIndex, n := range c.nodes {
+					images, nodeIndexes = append(images, n.kill(false)), append(nodeIndexes, diskIndex)
+					if diskIndex >= test.firstMovedIndex {
+						nodeIndexes[diskIndex] += nodeCount
+					}
+				}
+				c.nodes, c.joinAddresses = append(c.nodes, make([]*testNode, nodeCount)...), []string{getAddress(nodeIndexes[test.seedIndex])}
+				for diskIndex, image := range images {
+					c.startNode(nodeIndexes[diskIndex], image)
+					c.sleep(6*time.Second + 300*time.Millisecond) // longer than a starting store contacts all others
+				}
+				c.client, _ = c.newClientWithSeeds("late", c.joinAddresses)
+				require.Equal(t, "acknowledged", c.read("a"))
+				c.waitUntilHealthy()
+			})
+		})
+	}
+}

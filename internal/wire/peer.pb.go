@@ -51,7 +51,7 @@ type PeerBatch struct {
 	UnledRegionIds    []uint64        `protobuf:"varint,17,rep,packed,name=unled_region_ids,json=unledRegionIds,proto3" json:"unled_region_ids,omitempty"`
 	IsCopy            bool            `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`               // the sender runs on a copy of its store, which is unverified or has synced no Raft state since its start
 	IsOutdated        bool            `protobuf:"varint,21,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`   // the sender is a copy that has failed the verification, and is about to stop
-	MovedStores       []*StoreAddress `protobuf:"bytes,22,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"` // for a copy: the stores that the sender hears at unregistered addresses
+	MovedStores       []*StoreAddress `protobuf:"bytes,22,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"` // for a copy, or after an announcement: the stores that the sender hears at unregistered addresses
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }

@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// AnnouncementInterval is how often a store at an unregistered address announces itself to its seeds.
+	AnnouncementInterval = time.Second
 	// verificationTicks is how long a starting store waits for every other store to verify its disk,
 	// before it proceeds with those that have.
 	verificationTicks = int(500 * time.Millisecond / TickInterval)
@@ -111,6 +113,16 @@ func (t *Table) SetClusterInfo(info *wire.ClusterInfo) {
 	}
 }
 
+// FindAddress returns where a store was last heard, or else is registered.
+func (t *Table) FindAddress(storeID uint64) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p := t.byStoreID[storeID]; p != nil {
+		return p.GetAddress()
+	}
+	return t.info.FindStore(storeID).GetAddress()
+}
+
 // GetZone returns the failure domain of a store, or "" if it has none or is unknown.
 func (t *Table) GetZone(storeID uint64) string {
 	t.mutex.Lock()
@@ -153,9 +165,8 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	defer t.mutex.Unlock()
 	// Such a batch is an announcement, or meant for the store that had this address before. It still shows where its sender is.
 	if batch.GetToStoreId() != t.GetStoreID() {
-		if p := t.byStoreID[batch.GetFromStoreId()]; p != nil && p.silentTicks >= downTicks {
-			p.setAddress(from)
-			p.neededUntilTick = t.tickCount + downTicks
+		if p := t.byStoreID[batch.GetFromStoreId()]; p != nil {
+			t.receiveMisaddressed(p, from, batch.ToStoreId == 0)
 		}
 		return nil, false, nil
 	}
@@ -170,7 +181,7 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	h := p.receiveHeader(t.config.Identity, batch)
 	p.setAddress(from)
 	if batch.NeedsHeartbeats {
-		p.neededUntilTick = t.tickCount + downTicks
+		p.neededUntilTick = max(p.neededUntilTick, t.tickCount+downTicks)
 	}
 	if t.receiveMovedStores(batch.MovedStores); t.outdatedError != nil {
 		if h.isValid { // p is an original, or a copy that has heard every store in service
@@ -196,6 +207,17 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 		t.config.OnChange(change)
 	}
 	return p, h.isValid && t.updateDiskVerification(), nil
+}
+
+// receiveMisaddressed starts heartbeats to p. After an announcement they last until the next, and one lists the moved stores.
+func (t *Table) receiveMisaddressed(p *Peer, from string, isAnnouncement bool) {
+	if p.silentTicks >= downTicks {
+		p.setAddress(from)
+		p.neededUntilTick = max(p.neededUntilTick, t.tickCount+downTicks)
+	}
+	if isAnnouncement {
+		p.hasAnnounced, p.neededUntilTick = true, t.tickCount+int(AnnouncementInterval/TickInterval)+downTicks
+	}
 }
 
 func (t *Table) updateDiskVerification() bool {
@@ -314,8 +336,8 @@ func (t *Table) Flush() {
 			p.writeHeader(t.config.Identity, batch, t.IsUnverifiedCopy())
 			batch.IsOutdated = t.outdatedError != nil
 			t.writeTimes(p, batch, now)
-			if batch.IsCopy = t.isUnusedCopy(); p.needsAddresses {
-				batch.MovedStores = t.listMovedStores()
+			if batch.IsCopy = t.isUnusedCopy(); p.needsAddresses || p.hasAnnounced {
+				batch.MovedStores, p.hasAnnounced = t.listMovedStores(), false
 			}
 			batch.IsShedding, batch.NeedsHeartbeats, batch.WallClockMicros = t.IsShedding(), t.tickCount < p.usedUntilTick, wallClock
 			t.config.Send(p.GetAddress(), &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: batch}})

@@ -71,7 +71,8 @@ func newReporter(info *wire.ClusterInfo, storeID uint64) *testReporter {
 			r.sent.send(address, message)
 			r.sentUnmonitored.send(address, message)
 		},
-		Monitor: func(address string) { r.monitoredAddresses = append(r.monitoredAddresses, address) },
+		FindAddress: getAddress,
+		Monitor:     func(address string) { r.monitoredAddresses = append(r.monitoredAddresses, address) },
 	}
 	r.state = StoreState{Info: info, OracleAddress: info.SystemLeaderAddress, IsDiskVerified: true, ListReplicas: func() []*ReplicaStatus { return r.replicas }}
 	return r

@@ -75,8 +75,10 @@ type Reporter struct {
 	Record *wire.StoreRecord
 	// JoinAddresses are storage nodes that may know of a newer system leader.
 	JoinAddresses []string
-	Random        rand.Source
-	Send          func(address string, message *wire.Message)
+	// FindAddress returns where a store was last heard, or else is registered.
+	FindAddress func(storeID uint64) string
+	Random      rand.Source
+	Send        func(address string, message *wire.Message)
 	// SendUnmonitored causes no pings, which spares the system leader those of every store. Monitor starts them.
 	SendUnmonitored func(address string, message *wire.Message)
 	Monitor         func(address string)
@@ -147,10 +149,10 @@ func (r *Reporter) requestClusterInfo(oracleAddress string) {
 		addresses = append(addresses, r.JoinAddresses[0]) // on which a cluster is bootstrapped
 	}
 	for _, replica := range r.info.SystemRegion.GetReplicas() {
-		addresses = append(addresses, r.info.FindStore(replica.StoreId).GetAddress())
+		addresses = append(addresses, r.FindAddress(replica.StoreId))
 	}
 	if stores := r.info.Stores; len(stores) > 0 {
-		addresses = append(addresses, stores[r.Random.Uint64()%uint64(len(stores))].Address)
+		addresses = append(addresses, r.FindAddress(stores[r.Random.Uint64()%uint64(len(stores))].Id))
 	}
 	for _, address := range addresses {
 		r.Send(address, &wire.Message{RequestId: 1, Body: &wire.Message_ClusterInfoRequest{ClusterInfoRequest: &wire.ClusterInfoRequest{}}})
