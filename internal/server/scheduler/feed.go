@@ -10,6 +10,9 @@ import (
 	"github.com/readset/readset/internal/memory"
 )
 
+// chooseEarlier returns the lower timestamp that is not 0, if any.
+func chooseEarlier(a, b kv.Timestamp) kv.Timestamp { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
 // raiseTimestamp reports whether cell was below timestamp.
 func raiseTimestamp(cell *atomic.Uint64, timestamp kv.Timestamp) bool {
 	for current := cell.Load(); current < timestamp; current = cell.Load() {
@@ -59,7 +62,8 @@ func (l *feedListener) ObserveIntents(intents []kv.Intent) {
 		}
 		l.markedIDs = l.markedIDs[:0]
 		for _, id := range ids {
-			if raiseTimestamp(&l.cells.getCell(id).changedAt, stamp.Timestamp) {
+			// The commit of a cached key is reported with its value, and so may follow a newer one. The query is late by its age.
+			if changedAt := &l.cells.getCell(id).changedAt; raiseTimestamp(changedAt, stamp.Timestamp) || changedAt.Load() > stamp.Timestamp {
 				l.markedIDs = append(l.markedIDs, id)
 			}
 		}
@@ -103,7 +107,7 @@ func (l *feedListener) ObserveReset(spans []kv.Span, stamp kv.Stamp) {
 		if !q.isRemoved.Load() && q.readSet.OverlapsAny(spans) {
 			raiseTimestamp(&q.cell.changedAt, stamp.Timestamp)
 			if label := q.current.label.Timestamp; label < stamp.Timestamp {
-				q.firstChangedAt = cmp.Or(q.firstChangedAt, max(resolved, label)+1) // the earliest commit that may have been missed
+				q.firstChangedAt = chooseEarlier(q.firstChangedAt, max(resolved, label)+1) // the earliest commit that may have been missed
 			}
 			l.scheduleChange(q, change{stamp: stamp}, reason)
 		}
@@ -136,6 +140,25 @@ func (q *query) advanceUnresolved(frontier kv.Frontier) bool {
 	return len(q.unresolved) == 0 || q.isRemoved.Load()
 }
 
+// maxDeployCount exceeds the deploys that fit in staleDelay.
+const maxDeployCount = 32
+
+// deploy is a change of the catalog version at a timestamp from minTimestamp to that of firstStamp.
+type deploy struct {
+	minTimestamp kv.Timestamp
+	firstStamp   kv.Stamp
+}
+
+// getFirstDeployAbove returns a lower bound of the known deploys that labeled lacks, or 0.
+func (s *Scheduler) getFirstDeployAbove(labeled *labeledResult) kv.Timestamp {
+	for _, known := range *s.deploys.Load() {
+		if label := labeled.label; labeled.result != nil && known.firstStamp.Timestamp > label.Timestamp && known.firstStamp.CatalogVersion != label.CatalogVersion {
+			return max(known.minTimestamp, label.Timestamp+1)
+		}
+	}
+	return 0
+}
+
 // observeCatalog makes every query check its function if stamp has a new catalog version.
 func (s *Scheduler) observeCatalog(stamp kv.Stamp) {
 	isDeployed := func() bool {
@@ -150,6 +173,8 @@ func (s *Scheduler) observeCatalog(stamp kv.Stamp) {
 	if !isDeployed() {
 		return
 	}
+	deploys := *s.deploys.Load()
+	s.deploys.Store(new(append(slices.Clone(deploys[max(0, len(deploys)+1-maxDeployCount):]), deploy{s.catalogCheckedAt.Load() + 1, stamp})))
 	s.deployed.Store(new(stamp))
 	reason := cause{&batch.Flow{}, background, true}
 	for _, q := range s.queries {

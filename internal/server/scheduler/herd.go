@@ -54,16 +54,21 @@ func (s *Scheduler) chooseHerd(ids []uint32) *herd {
 
 // scheduleHerd has a pass of h schedule the marked queries. It requires s.mutex, and retains neither the key nor ids.
 func (s *Scheduler) scheduleHerd(h *herd, marked change, ids []uint32) {
-	stamp := new(marked.stamp)
-	h.previous.Store(cmp.Or(h.newest.Load(), stamp))
-	h.newest.Store(stamp)
+	if stamp, newest := new(marked.stamp), h.newest.Load(); newest == nil || stamp.Timestamp > newest.Timestamp {
+		h.previous.Store(cmp.Or(newest, stamp))
+		h.newest.Store(stamp)
+	}
 	marked.key = bytes.Clone(marked.key)
 	isPassScheduled := len(h.deferred) > 0
 	for _, id := range ids {
-		cell := s.cells.getCell(id)
-		if cell.lastDeferred = &marked; cell.firstDeferred == nil {
-			cell.firstDeferred = &marked
+		switch cell := s.cells.getCell(id); {
+		case cell.firstDeferred == nil:
+			cell.firstDeferred, cell.lastDeferred = &marked, &marked
 			h.deferred = append(h.deferred, labeledQuery{query: s.queries[id]})
+		case marked.stamp.Timestamp < cell.firstDeferred.stamp.Timestamp:
+			cell.firstDeferred = &marked
+		case marked.stamp.Timestamp > cell.lastDeferred.stamp.Timestamp:
+			cell.lastDeferred = &marked
 		}
 	}
 	if isPassScheduled || len(h.deferred) == 0 {

@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -459,5 +461,92 @@ func TestTimeLeftForASinkCountsFromTheCommit(t *testing.T) {
 			require.GreaterOrEqual(t, r.getLabel(), timestamp)
 			require.WithinRange(t, r.staleTimes[1], latest.Add(-oracleProbePeriod-staleCheckPeriod), latest)
 		}
+	})
+}
+
+// The value of the older commit arrives after the newer commit, and before its frontier is overdue.
+func TestOlderCommitThatArrivesSecondKeepsItsAge(t *testing.T) {
+	for queryCount, isSamePass := range map[int]bool{1: false, minHerdSize: false, minHerdSize + 1: true} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			const valueDelay = 1100 * time.Millisecond
+			f.program["both"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+				value, _ := call.Snapshot.Get([]byte("a")) // the snapshot keeps the error
+				_, err := call.Snapshot.Get([]byte("b"))
+				if len(value) > 0 {
+					time.Sleep(3 * time.Second / time.Duration(min(queryCount, 50)))
+				}
+				return function.Outcome{Value: value}, err
+			}}
+			var recorders []*recorder
+			for index := range queryCount {
+				recorders = append(recorders, f.subscribe(newRequest("both", strconv.Itoa(index))))
+			}
+			resumeValues, older := f.store.PauseValues(), f.write("a", "1")
+			sleepFor(valueDelay - 100*time.Millisecond)
+			listener := &feedListener{Scheduler: f.Scheduler}
+			intents := []kv.Intent{{Stamp: kv.Stamp{Timestamp: f.write("b", "1")}, Key: []byte("b")}}
+			if isSamePass {
+				intents = append(intents, kv.Intent{Stamp: kv.Stamp{Timestamp: older}, Key: []byte("a")})
+			}
+			listener.ObserveIntents(intents)
+			listener.FinishUpdate()
+			if sleepFor(100 * time.Millisecond); isSamePass { // the value reports the older commit a second time
+				q := recorders[0].query
+				q.mutex.Lock()
+				firstChangedAt := q.firstChangedAt
+				q.mutex.Unlock()
+				require.Equal(t, older, firstChangedAt)
+			}
+			resumeValues()
+			sleepFor(pushDeadline - valueDelay)
+			for _, r := range recorders {
+				if r.getLabel() < older {
+					r.requireEvents("", "stale")
+				}
+			}
+			require.True(t, slices.ContainsFunc(recorders, func(r *recorder) bool { return r.getLabel() < older }))
+		})
+	}
+}
+
+func TestDeployDuringARunIsPushedOrReportedAsStaleWithinTheDeadline(t *testing.T) {
+	for _, runTime := range []time.Duration{1110 * time.Millisecond, 1810 * time.Millisecond} {
+		for _, deployCount := range []uint64{1, 2} {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				f.addSlowQuery(runTime)
+				single, grouped := f.subscribe(newRequest("slow", "a")), &recorder{t: t}
+				_, err := f.SubscribeGroup([]Request{newRequest("slow", "a"), newRequest("get", "b")}, grouped)
+				require.NoError(t, err)
+				sleepFor(10 * time.Second)
+				oldLabel, deadline := f.write("a", "1"), time.Now().Add(pushDeadline)
+				for version := range deployCount {
+					program := maps.Clone(f.program)
+					program["slow"] = &functiontest.Function{CodeVersion: version + 1, Body: f.program["slow"].Body}
+					f.catalog.SetProgram(version+1, program)
+					require.NoError(t, f.store.ActivateCatalog(version, version+1, time.Second))
+					sleepFor(900 * time.Millisecond)
+				}
+				sleepFor(time.Until(deadline))
+				for _, r := range []*recorder{single, grouped} {
+					require.LessOrEqual(t, r.getLabel(), oldLabel)
+					require.Equal(t, "stale", r.getEvents()[len(r.getEvents())-1], "%d deploys with runs of %v", deployCount, runTime)
+				}
+			})
+		}
+	}
+}
+
+func TestDeployOfAQueryWithAnOldLabelIsNotLateAtOnce(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.addSlowQuery(900 * time.Millisecond)
+		r := f.subscribe(newRequest("slow", "a"))
+		sleepFor(time.Minute)
+		deployTime := time.Now()
+		f.deploy(1, functiontest.Program{"slow": {CodeVersion: 1, Body: f.program["slow"].Body}})
+		first := f.subscribe(newRequest("slow", "b"))
+		sleepFor(time.Minute)
+		r.requireEvents("", "")
+		first.requireEvents("")
+		require.WithinRange(t, r.staleTimes[1], deployTime.Add(time.Second), deployTime.Add(staleDelay+monitorPeriod))
 	})
 }

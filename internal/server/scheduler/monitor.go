@@ -53,6 +53,7 @@ func (s *Scheduler) monitorParked() {
 	for ; !s.isClosed.Load(); host.Sleep(s.host, monitorPeriod) {
 		now, newest := s.host.Now(), s.store.GetNewestStamp()
 		s.observeCatalog(newest)
+		s.catalogCheckedAt.Store(newest.Timestamp)
 		if s.cache.GetFrontier().GetMinimum() >= candidate.Timestamp || now-candidateTime >= recentStampDelay {
 			s.recent.Store(new(candidate))
 			candidate, candidateTime = newest, now
@@ -187,9 +188,10 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	}
 }
 
-// hasOverdueChange reports whether a commit above label and at or below overdue awaits a push. It requires q.mutex.
+// hasOverdueChange reports whether a commit or deploy above label and at or below overdue awaits a push. It requires q.mutex,
+// and that label is that of q.
 func (q *query) hasOverdueChange(label, overdue kv.Timestamp) bool {
-	changedAt := q.getFirstChangeAbove(label)
+	changedAt := chooseEarlier(q.getFirstChangeAbove(label), q.scheduler.getFirstDeployAbove(&q.current))
 	return changedAt != 0 && changedAt <= overdue
 }
 

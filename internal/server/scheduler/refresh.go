@@ -230,6 +230,9 @@ func (s *Scheduler) relabelResult(r *refresh) {
 func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome, runTime time.Duration) {
 	q := r.query
 	labeled := labeledResult{r.previous.result, r.stamp.Timestamp, r.stamp, r.pendingSince, r.firstChangedAt}
+	if r.stamp.CatalogVersion != r.previous.label.CatalogVersion {
+		labeled.firstChangedAt = chooseEarlier(r.firstChangedAt, s.getFirstDeployAbove(&r.previous))
+	}
 	if readSetBytes := len(w.snapshot.GetReadSet()); labeled.result == nil || !labeled.result.isEqual(outcome) || labeled.result.isOutgrown(readSetBytes) {
 		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsLowPriority: r.isLowPriority, readSetBytes: readSetBytes}
 		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)

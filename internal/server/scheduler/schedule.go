@@ -48,10 +48,12 @@ func newCause() cause { return cause{flow: &batch.Flow{MaxDelay: maxPassTime}, u
 // scheduleChange makes q re-run for a change that is already recorded in q.cell.changedAt.
 func (s *Scheduler) scheduleChange(q *query, marked change, reason cause) {
 	if timestamp := marked.stamp.Timestamp; timestamp > q.current.label.Timestamp {
-		q.lastChange = Change{Timestamp: timestamp, Key: append(q.lastChange.Key[:0], marked.key...)}
+		if timestamp >= q.lastChange.Timestamp {
+			q.lastChange = Change{Timestamp: timestamp, Key: append(q.lastChange.Key[:0], marked.key...)}
+		}
 		first := max(cmp.Or(marked.firstTimestamp, timestamp), q.current.label.Timestamp+1)
-		if q.firstChangedAt = cmp.Or(q.firstChangedAt, first); timestamp > q.changedBeforeRun {
-			q.nextChangedAt = cmp.Or(q.nextChangedAt, first)
+		if q.firstChangedAt = chooseEarlier(q.firstChangedAt, first); timestamp > q.changedBeforeRun {
+			q.nextChangedAt = chooseEarlier(q.nextChangedAt, first)
 		}
 		s.raiseTarget(q, marked.stamp, reason)
 	}

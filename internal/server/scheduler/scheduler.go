@@ -72,6 +72,9 @@ type Scheduler struct {
 	recent atomic.Pointer[kv.Stamp]
 	// deployed is the first stamp seen with the current catalog version.
 	deployed atomic.Pointer[kv.Stamp]
+	// deploys are the last changes of deployed, oldest first. The next is above catalogCheckedAt.
+	deploys          atomic.Pointer[[]deploy]
+	catalogCheckedAt atomic.Uint64
 
 	// The lock order is mutex, query.mutex, then parkMutex or a pool's. None is held while a function
 	// runs or a sink is called. A re-run that keeps its read set does not take mutex, which guards
@@ -115,6 +118,7 @@ func New(config Config) *Scheduler {
 	s.samples.Store(&[]*timestampSample{s.lastProbe.Load()})
 	s.recent.Store(&kv.Stamp{})
 	s.deployed.Store(&kv.Stamp{})
+	s.deploys.Store(new([]deploy))
 	s.stampRequests.signal = s.host.NewSignal()
 	s.metrics = newMetrics(config.Registerer, s)
 	s.cache.SetListener(&feedListener{Scheduler: s})
