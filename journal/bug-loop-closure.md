@@ -27,7 +27,6 @@ It depends on the instruction sequences of the pinned engine version, and on 17 
 
 The generator of the original test went from 546 differences in 4,000 programs to 0. A second one also varies scopes, iterators, comparisons and generators,
 and records the job in which each event happens. 9c81c87 differs from Node.js 20 in 593 of 2,000 of its programs, and the fix in 0 of 35,000.
-That count leaves out `yield*` in async generators, which the fix does not touch. It differs from Node.js 20 in two ways: a `return()` through it settles one job later,
-and a `throw()` into a synchronous iterator without that method is a `TypeError`.
+That count leaves out `yield*` in async generators, which has [its own fix](bug-async-yield-star.md).
 
 Tests: `TestClosuresKeepTheVariablesOfTheirIteration`. `TestEvalHasTheContextOfItsCaller` and `TestStackHasThePositionsOfCorrectedCode` pass with the engine's own compiler too.

@@ -1,14 +1,26 @@
 package typescript
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/knownissue"
 )
 
 // evaluateQuery returns the result of an async query with the body, as JSON.
 func evaluateQuery(t *testing.T, body string) string {
 	return newTestApp(t, "export const run = query(async () => {"+body+"});").requireValue("app:run", "{}")
+}
+
+// checkQueryResult returns an error unless evaluateQuery returns expected.
+func checkQueryResult(t *testing.T, expected, body string) error {
+	t.Helper()
+	if actual := evaluateQuery(t, body); actual != expected {
+		return fmt.Errorf("the query returned %s instead of %s", actual, expected)
+	}
+	return nil
 }
 
 func TestAsUintNEqualsABitMask(t *testing.T) {
@@ -37,6 +49,71 @@ func TestClosuresKeepTheVariablesOfTheirIteration(t *testing.T) {
 			require.Equal(t, "[0,1,2]", evaluateQuery(t, `const closures = [], keep = (closure) => closures.push(closure);`+loop+`return closures.map((get) => get());`))
 		})
 	}
+}
+
+func TestParameterExpressionsShareTheParametersWithTheBody(t *testing.T) {
+	for name, expression := range map[string]string{
+		"assignment":                `((rate, first = rate++) => rate)(1)`,
+		"assignment and var":        `((rate, first = rate++) => { var rate; return rate; })(1)`,
+		"closure":                   `((rate, read = () => rate) => { var factor = 2; rate *= factor; return read(); })(1)`,
+		"closure that assigns":      `((rate, double = () => (rate *= 2)) => (double(), rate))(1)`,
+		"pattern":                   `(({ rate, read = () => rate }) => { rate *= 2; return read(); })({ rate: 1 })`,
+		"rest":                      `((read = () => rates[0], ...rates) => { rates = [2]; return read(); })()`,
+		"pattern of rest":           `((...[rate, read = () => rate]) => { rate *= 2; return read(); })(1)`,
+		"arguments":                 `(function (rate, read = () => rate + arguments[0]) { rate = 2; return read() + arguments[0]; })(0)`,
+		"generator":                 `(function* (rate, read = () => rate) { rate *= 2; yield read(); })(1).next().value`,
+		"async function":            `(async (rate, read = () => rate) => { rate *= await 2; return read(); })(1)`,
+		"computed method name":      `(async () => ({ [await String(0)](rate, read = () => rate) { rate *= 2; return read(); } })[0](1))()`,
+		"derived constructor":       `new (class extends Object { #factor = 2; constructor(rate, read = () => rate) { super(); rate *= this.#factor; this.rate = read(); } })(1).rate`,
+		"eval in a default value":   `(function (rate, read = eval("() => rate")) { rate *= 2; return read(); })(1)`,
+		"eval in the body":          `(function (rate, read = () => rate) { var factor = 2; eval("rate = factor * arguments[0]"); return read(); })(1)`,
+		"hoisted function":          `((rate, read = () => rate) => { double(); return read(); function double() { rate *= 2; } })(1)`,
+		"var in other code":         `((rate, read = () => /[)}]/.test("}") * rate) => { "var rate"; (() => { var rate; })(); rate *= 2; return read(); })(1)`,
+		"var of a parameter":        `((rate, read = () => rate) => { rate += 2; return rate - read(); { var rate; } })(1)`,
+		"var of a pattern's name":   `(([rate], read = () => rate) => { var rate = rate + 2; return rate - read(); })([1])`,
+		"var copied before a yield": `((keep) => { const generator = (function* (rate, _ = (keep.set = () => rate++)) { var rate; yield rate; })(2); keep.set(); return generator.next().value; })({})`,
+		"function of a parameter":   `((rate, read = () => rate) => { function rate() { return 1; } return rate() + read(); })(1)`,
+		"var of an outer name":      `((rate) => ((read = () => rate) => { var rate = 3; return read(); })())(2)`,
+		"var of a computed key":     `((key) => (({ [key]: rate }) => { var key; return rate; })({ id: 2 }))("id")`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The bundler renames variables, but not in the source of the Function constructor.
+			require.Equal(t, "[2,2]", evaluateQuery(t, fmt.Sprintf(`return [await %s, await new Function(%q)()];`, expression, `"use strict"; return `+expression)))
+		})
+	}
+}
+
+func TestParameterScopesOutsideStrictMode(t *testing.T) {
+	for name, expression := range map[string]string{
+		"function in a block": `(function (rate, read = () => rate) { { function double() { rate *= 2; } } double(); return read(); })(1)`,
+		"var arguments":       `(function (rate, read = () => rate) { var arguments; rate += arguments[0]; return read(); })(1)`,
+		"var in eval":         `(function (rate, first = rate++) { eval("var rate"); return rate; })(1)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, "2", evaluateQuery(t, fmt.Sprintf(`return (0, eval)(%q);`, expression)))
+		})
+	}
+}
+
+func TestKnownIssueDefaultClosureOutsideStrictModeSeesACopy(t *testing.T) {
+	for _, statement := range []string{`eval("");`, `{ function rate() {} }`} {
+		knownissue.ExpectFailure(t, checkQueryResult(t, "2",
+			fmt.Sprintf(`return new Function("rate", "read = () => rate", %q)(1);`, statement+`rate *= 2; return read();`)))
+	}
+}
+
+func TestKnownIssueBundlerCausesAReferenceError(t *testing.T) {
+	for _, statements := range []string{
+		`let get; class Item { [(get = () => Item, "key")] = 1; } return get() === Item;`,
+		`return ((rate, copy = eval("rate")) => { var rate; return copy; })(true);`,
+	} {
+		knownissue.ExpectFailure(t, checkQueryResult(t, "true", `try {`+statements+`} catch (error) { return error.name; }`))
+	}
+}
+
+func TestKnownIssuePowerOfTwoPrintsAnExtraDigit(t *testing.T) {
+	require.Equal(t, "[]", evaluateQuery(t, `return Array.from({ length: 2098 }, (_, index) => 2 ** (index - 1074)).filter((value) => Number(String(value)) !== value);`))
+	knownissue.ExpectFailure(t, checkQueryResult(t, `"5.960464477539063e-8"`, `return [-24].map((exponent) => String(2 ** exponent))[0];`))
 }
 
 func TestComparisonsFollowTheOrderOfValues(t *testing.T) {
@@ -98,6 +175,23 @@ func TestForAwaitClosesItsIterator(t *testing.T) {
 				events.push(await (async () => {`+test.body+`})().catch((error) => error.name ?? error));
 				for (let n = 0; n < 10; n++) await 0; // for a return() that was not awaited
 				return events.join();`))
+		})
+	}
+}
+
+func TestReturnThroughAsyncYieldStar(t *testing.T) {
+	const prelude = `const events = [], start = async (inner) => { const outer = (async function* () { yield* inner; })(); await outer.next(); return outer; };
+		const iterate = (methods) => ({ [Symbol.asyncIterator]: () => ({ next: () => ({}), ...methods }) });`
+	for _, test := range []struct{ name, body, expected string }{
+		{"rejected argument", `const outer = await start((async function* () { try { yield; } finally { events.push("finally"); } })());
+			await outer.return(Promise.reject("error")).catch((error) => events.push(error));`, `["finally","error"]`},
+		{"last value is a promise", `const outer = await start(iterate({ return: (value) => ({ done: true, value: Promise.resolve(value) }) }));
+			const { value } = await outer.return(Promise.resolve(1));
+			events.push(value instanceof Promise, await value);`, `[true,1]`},
+		{"no return method", `events.push((await (await start(iterate({}))).return(Promise.resolve(1))).value);`, `[1]`},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			require.Equal(t, test.expected, evaluateQuery(t, prelude+test.body+`return events;`))
 		})
 	}
 }

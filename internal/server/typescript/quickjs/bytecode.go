@@ -2,14 +2,15 @@ package quickjs
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 	"unsafe"
 
 	engine "modernc.org/libquickjs"
 )
 
-// The engine compiles three constructs wrongly: see scope.go, comparison.go and forawait.go. Each corrects the output
-// of the parser, in which jumps name labels and source positions are instructions, so insertions invalidate neither.
+// The engine compiles some constructs wrongly: see scope.go, parameters.go, comparison.go, forawait.go and yield.go. Each corrects
+// the output of the parser, in which jumps name labels and source positions are instructions, so insertions invalidate neither.
 // The engine then optimizes the result and verifies its use of the stack.
 
 // instruction is an opcode followed by its operands.
@@ -38,8 +39,8 @@ func findLabels(code []instruction) map[label]int {
 }
 
 // correctProgram rewrites the parsed functions of one source. If it returns false, an exception is pending.
-func (vm *VM) correctProgram(root *engine.TJSFunctionDef) bool {
-	output := assembler{vm: vm}
+func (vm *VM) correctProgram(parser *engine.TJSParseState, root *engine.TJSFunctionDef) bool {
+	output := assembler{vm: vm, parser: parser}
 	output.correctFunction(root)
 	return !output.hasFailed
 }
@@ -47,6 +48,7 @@ func (vm *VM) correctProgram(root *engine.TJSFunctionDef) bool {
 // assembler rewrites the functions of one source, and reuses its buffers for them.
 type assembler struct {
 	vm        *VM
+	parser    *engine.TJSParseState // has reached the end of the source
 	function  *engine.TJSFunctionDef
 	input     []instruction // views of the code of function
 	hasOpcode [256]bool     // in input
@@ -56,13 +58,20 @@ type assembler struct {
 
 // correctFunction rewrites a parsed function and those nested in it.
 func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
-	for link := function.Fchild_list.Fnext; link != getAddress(&function.Fchild_list); link = at[engine.Tlist_head](link).Fnext {
-		a.correctFunction(at[engine.TJSFunctionDef](link - unsafe.Offsetof(function.Flink)))
+	for child := range listChildren(function) {
+		a.correctFunction(child)
 	}
 	a.function = function
 	a.decodeFunction()
+	// The pattern of a rest parameter is not counted as an argument.
+	if function.Farg_count > 0 && function.Fhas_simple_parameter_list == 0 || a.hasOpcode[engine.EOP_rest] {
+		a.correctParameters()
+	}
 	if a.hasOpcode[engine.EOP_for_await_of_start] || a.hasOpcode[engine.EOP_initial_yield] {
 		a.rewriteFunction(correctForAwait)
+	}
+	if a.hasOpcode[engine.EOP_async_yield_star] {
+		a.rewriteFunction(correctDelegatedReturn)
 	}
 	if !isListEmpty(&function.Fchild_list) || function.Fhas_eval_call != 0 {
 		a.rewriteFunction(correctScopes)
@@ -70,6 +79,21 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	if slices.Contains(a.hasOpcode[engine.EOP_lt:engine.EOP_gte+1], true) {
 		a.rewriteFunction(correctComparisons)
 	}
+}
+
+func listChildren(function *engine.TJSFunctionDef) iter.Seq[*engine.TJSFunctionDef] {
+	return func(yield func(*engine.TJSFunctionDef) bool) {
+		for link := function.Fchild_list.Fnext; link != getAddress(&function.Fchild_list); link = at[engine.Tlist_head](link).Fnext {
+			if !yield(at[engine.TJSFunctionDef](link - unsafe.Offsetof(function.Flink))) {
+				return
+			}
+		}
+	}
+}
+
+// getVariables returns a view that is valid until a variable is added.
+func getVariables(function *engine.TJSFunctionDef) []engine.TJSVarDef {
+	return getSlice[engine.TJSVarDef](function.Fvars, int(function.Fvar_count))
 }
 
 func (a *assembler) decodeFunction() {
@@ -98,10 +122,17 @@ func (a *assembler) getLabelSlot(target label) *engine.TLabelSlot {
 func (a *assembler) createLabel() label { return label(createLabel(a.vm.tls, getAddress(a.function))) }
 
 // createVariable returns the index of a new local variable that JavaScript cannot name.
-func (a *assembler) createVariable() uint32 {
-	index := addVariable(a.vm.tls, a.vm.context, getAddress(a.function), engine.EJS_ATOM__ret_)
+func (a *assembler) createVariable() uint32 { return a.createNamedVariable(engine.EJS_ATOM__ret_) }
+
+func (a *assembler) createNamedVariable(name engine.TJSAtom) uint32 {
+	index := addVariable(a.vm.tls, a.vm.context, getAddress(a.function), name)
 	a.hasFailed = a.hasFailed || index < 0
 	return uint32(index)
+}
+
+// findVariable returns the index of a variable of scope 0, or that of an argument plus ARGUMENT_VAR_OFFSET. One must have the name.
+func (a *assembler) findVariable(name engine.TJSAtom) uint32 {
+	return uint32(findVariable(a.vm.tls, a.vm.context, getAddress(a.function), name))
 }
 
 // copyInstruction appends an instruction of the old code.

@@ -46,7 +46,7 @@ func evaluateSource(
 		}
 	}
 	root.Fbody_scope = pushScope(tls, parserAddress)
-	if parseProgram(tls, parserAddress) != 0 || !vm.correctProgram(root) {
+	if parseProgram(tls, parserAddress) != 0 || !vm.correctProgram(parser, root) {
 		freeToken(tls, parserAddress, getAddress(&parser.Ftoken))
 		freeFunctionDefinition(tls, context, getAddress(root))
 		return exceptionMarker.toEngine()

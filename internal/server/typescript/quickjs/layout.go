@@ -71,6 +71,18 @@ func pushScope(tls *libc.TLS, parser uintptr) int32
 //go:linkname parseProgram modernc.org/libquickjs._js_parse_program
 func parseProgram(tls *libc.TLS, parser uintptr) int32
 
+//go:linkname readToken modernc.org/libquickjs._next_token
+func readToken(tls *libc.TLS, parser uintptr) int32
+
+//go:linkname parseSourceElement modernc.org/libquickjs._js_parse_source_element
+func parseSourceElement(tls *libc.TLS, parser uintptr) int32
+
+//go:linkname parseAssignment modernc.org/libquickjs._js_parse_assign_expr
+func parseAssignment(tls *libc.TLS, parser uintptr) int32
+
+//go:linkname parsePattern modernc.org/libquickjs._js_parse_destructuring_element
+func parsePattern(tls *libc.TLS, parser uintptr, keyword, isParameter, hasValue, hasEllipsis, allowsInitializer, isExported int32) int32
+
 //go:linkname freeToken modernc.org/libquickjs._free_token
 func freeToken(tls *libc.TLS, parser, token uintptr)
 
@@ -88,6 +100,9 @@ func addClosureVariables(tls *libc.TLS, context, definition, callerBytecode uint
 
 //go:linkname addVariable modernc.org/libquickjs._add_var
 func addVariable(tls *libc.TLS, context, definition uintptr, name engine.TJSAtom) int32
+
+//go:linkname findVariable modernc.org/libquickjs._find_var
+func findVariable(tls *libc.TLS, context, definition uintptr, name engine.TJSAtom) int32
 
 //go:linkname captureVariable modernc.org/libquickjs._capture_var
 func captureVariable(tls *libc.TLS, definition, variable uintptr)
@@ -145,6 +160,14 @@ func inheritSyntaxRules(root *engine.TJSFunctionDef, caller *engine.TJSFunctionB
 	root.Fjs_mode, root.Fhas_this_binding = caller.Fjs_mode, 0
 	root.Fnew_target_allowed, root.Fsuper_call_allowed = int32(caller.F__ccgo17>>6&1), int32(caller.F__ccgo17>>7)
 	root.Fsuper_allowed, root.Farguments_allowed = int32(caller.F__ccgo18&1), int32(caller.F__ccgo18>>1&1)
+}
+
+// copySyntaxRules makes the parser accept in target what it accepts in the body of source.
+func copySyntaxRules(target, source *engine.TJSFunctionDef) {
+	target.Fjs_mode, target.F__ccgo128, target.Fin_function_body = source.Fjs_mode, source.F__ccgo128, 1 // func_kind and func_type
+	target.Fnew_target_allowed, target.Fsuper_call_allowed = source.Fnew_target_allowed, source.Fsuper_call_allowed
+	target.Fsuper_allowed, target.Farguments_allowed = source.Fsuper_allowed, source.Farguments_allowed
+	target.Fhas_arguments_binding = source.Fhas_arguments_binding
 }
 
 // getAddress is the inverse of at.

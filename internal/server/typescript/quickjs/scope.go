@@ -11,7 +11,7 @@ import engine "modernc.org/libquickjs"
 func correctScopes(output *assembler, code []instruction) {
 	if function := output.function; function.Fhas_eval_call != 0 {
 		// The engine marks these only when it reaches the eval, after the entry to their scope.
-		variables := getSlice[engine.TJSVarDef](function.Fvars, int(function.Fvar_count))
+		variables := getVariables(function)
 		for index := range variables {
 			captureVariable(output.vm.tls, getAddress(function), getAddress(&variables[index]))
 		}
