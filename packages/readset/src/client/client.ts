@@ -169,11 +169,12 @@ export class ReadsetClient {
     const call = copyCalls(this.#createCall(query, args));
     const paginator: Paginator<ItemOf<Query>> = new Paginator(
       {
-        subscribePages: (pages, onChange) =>
+        subscribePages: (pages, onChange, resumeTimestamp) =>
           this.#registry.subscribe(
             pages.map((paginationOpts) => ({ ...call, args: { ...(call.args as object), paginationOpts } })),
             (values) => values as PaginationResult<ItemOf<Query>>[],
             onChange,
+            resumeTimestamp,
           ),
         freezePages: (group, onChange) => this.#registry.freezeSubscription(group, onChange),
       },

@@ -36,7 +36,7 @@ export const FIRST_PAGE_STATE: PaginatedState<never> = /* @__PURE__ */ Object.fr
 type PageGroup<Item> = ViewObserver<PaginationResult<Item>[]>;
 
 interface PageSource<Item> {
-  subscribePages(pages: PaginationOptions[], listener: () => void): PageGroup<Item>;
+  subscribePages(pages: PaginationOptions[], listener: () => void, resumeTimestamp: number): PageGroup<Item>;
   freezePages(group: PageGroup<Item>, listener: () => void): PageGroup<Item>;
 }
 
@@ -69,7 +69,7 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     const current = this.#group.getState();
     // A group that another paginator opened earlier may be at an older label than this one has shown.
     const isLoading = !this.#isGroupReady();
-    const shown = isLoading ? (this.#previous?.getState() ?? LOADING_STATE) : current;
+    const shown = isLoading ? this.#getPreviousState() : current;
     const { value: pages, error, timestamp: label, isOptimistic } = shown;
     const timestamp = Math.max(label, this.#state.timestamp);
     let status: PaginatedState<Item>["status"] = pages?.at(-1)?.isDone ? "Exhausted" : "CanLoadMore";
@@ -83,11 +83,12 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
   }
 
   loadMore(numItems: number): void {
-    const current = this.#group.getState();
-    if (this.isClosed || !current.value || this.getState().status !== "CanLoadMore") return;
-    const cursor = current.value.at(-1)!.continueCursor;
+    // An optimistic update may have changed the cursors.
+    const results = this.#group.view.snapshot?.values as readonly PaginationResult<Item>[] | undefined;
+    if (this.isClosed || !results || this.getState().status !== "CanLoadMore") return;
+    const cursor = results.at(-1)!.continueCursor;
     const pages = [...this.#pages.slice(0, -1), { ...this.#pages.at(-1)!, endCursor: cursor }];
-    if (pages.length === MAX_GROUP_SIZE) mergeSmallestNeighbors(pages, current.value);
+    if (pages.length === MAX_GROUP_SIZE) mergeSmallestNeighbors(pages, results);
     this.#replaceGroup([...pages, { cursor, numItems }], true);
   }
 
@@ -122,6 +123,12 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     return this.#group.hasOutcomeAt(this.#state.timestamp);
   }
 
+  /** An error of the current group may have been shown at a later label, at which the previous pages are not exact. */
+  #getPreviousState(): QueryState<PaginationResult<Item>[]> {
+    const previous = this.#previous?.getState();
+    return previous && previous.timestamp >= this.#state.timestamp ? previous : LOADING_STATE;
+  }
+
   #setPrevious(previous: PageGroup<Item> | undefined): void {
     this.#previous?.close();
     this.#previous = previous;
@@ -139,7 +146,8 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
     if (!Number.isInteger(numItems) || numItems < 1) {
       throw new RangeError(`numItems must be a positive integer, got ${numItems}`);
     }
-    const group = this.source.subscribePages(pages, () => this.#handleChange());
+    // The server keeps a resumed subscription open while a deploy has removed or changed its function.
+    const group = this.source.subscribePages(pages, () => this.#handleChange(), this.#state.timestamp);
     this.#pages = pages;
     return group;
   }
@@ -155,7 +163,7 @@ export class Paginator<Item> extends Observer<PaginatedState<Item>> implements P
   }
 }
 
-function mergeSmallestNeighbors(pages: PaginationOptions[], results: PaginationResult<unknown>[]): void {
+function mergeSmallestNeighbors(pages: PaginationOptions[], results: readonly PaginationResult<unknown>[]): void {
   const pairLengths = results.slice(1).map(({ page }, index) => page.length + results[index]!.page.length);
   const index = pairLengths.indexOf(Math.min(...pairLengths));
   pages.splice(index, 2, { ...pages[index]!, endCursor: pages[index + 1]!.endCursor });

@@ -26,10 +26,12 @@ export class SubscriptionRegistry {
     private readonly allocateId: () => number,
   ) {}
 
+  /** `resumeTimestamp` is the last label of a subscription that this one replaces. */
   subscribe<Value>(
     requestedCalls: Call[],
     select: (values: readonly unknown[]) => Value,
     listener: (state: QueryState<Value>) => void,
+    resumeTimestamp = 0,
   ): ViewObserver<Value> {
     if (requestedCalls.length < 1 || requestedCalls.length > MAX_GROUP_SIZE) {
       const message = `a group has ${requestedCalls.length} queries; expected 1 to ${MAX_GROUP_SIZE}`;
@@ -41,7 +43,7 @@ export class SubscriptionRegistry {
       this.#viewsByKey.get(key) ?? new View(new Stream(calls, this.connection, this.allocateId, this.#streamsById));
     this.#viewsByKey.set(key, view);
     this.#addView(view, this.#isOffline);
-    return new ViewObserver(view, view.stream.requestFreshSnapshot(), select, listener, () => {
+    return new ViewObserver(view, view.stream.requestFreshSnapshot(resumeTimestamp), select, listener, () => {
       this.#viewsByKey.delete(key);
       this.#removeView(view);
     });

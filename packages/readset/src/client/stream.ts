@@ -41,6 +41,8 @@ export class Stream {
   #id: number;
   /** The newest label, which outlives `snapshot` when the identity changes. */
   #timestamp = 0;
+  /** The newest label of the subscriptions that this one replaces. */
+  #resumeTimestamp = 0;
   /** The newest label at which the stream was stale. */
   #staleTimestamp = -1;
   /** The exact text of the value of `snapshot`. */
@@ -76,7 +78,8 @@ export class Stream {
   }
 
   /** Asks for a snapshot that includes every commit acknowledged so far, to any client, and returns its generation. */
-  requestFreshSnapshot(): number {
+  requestFreshSnapshot(resumeTimestamp: number): number {
+    this.#resumeTimestamp = Math.max(this.#resumeTimestamp, resumeTimestamp);
     this.#requiredGeneration = this.#generation + (this.#isGenerationCurrent ? 0 : 1);
     // The function of a refused subscription may have been deployed since.
     this.isEnded = false;
@@ -150,12 +153,13 @@ export class Stream {
     this.#generation++;
     this.#isGenerationCurrent = true;
     queueMicrotask(() => (this.#isGenerationCurrent = false));
-    const resume = { timestamp: this.#timestamp, ...(this.#valueBytes && { hash: hashValue(this.#valueBytes) }) };
+    const timestamp = this.#timestamp || this.#resumeTimestamp;
+    const resume = { timestamp, ...(this.#valueBytes && { hash: hashValue(this.#valueBytes) }) };
     this.connection.send({
       type: "subscribe",
       id,
       ...(this.calls.length === 1 ? this.calls[0]! : { group: [...this.calls] }),
-      ...(this.#timestamp > 0 && { resume }),
+      ...(timestamp > 0 && { resume }),
     });
   }
 

@@ -42,12 +42,20 @@ interface RequestLine {
   sequence?: number;
 }
 
+/** The server's side of one socket. It gets every line but `ping` and `authenticate`. */
+export interface ModelSession {
+  handleLine(line: unknown): void;
+  close(): void;
+}
+
 export class Simulation {
   /** Every run of a mutation, in the order of the commits. A token is the name of its user. */
   readonly commits: { functionName: string; user: string }[] = [];
   readonly items = new Map<string, string>();
   storageFault: StorageFault = "none";
   isOnline = true;
+  /** Replaces the model of a server that has only mutations. */
+  openSession: ((sendLine: (line: object) => void) => ModelSession) | undefined;
   /** Added to the wall clock of every page and of the server, but not to timers, as after a suspension. */
   clockOffsetMs = 1_800_000_000_000;
 
@@ -89,6 +97,11 @@ export class Simulation {
       await setImmediate();
     }
     this.#timeMs = endMs;
+  }
+
+  /** Runs an event of the server. */
+  runAfter(delayMs: number, run: () => void): void {
+    this.#schedule({ timeMs: this.#timeMs + delayMs, page: undefined, run });
   }
 
   disconnectAll(): void {
@@ -203,7 +216,9 @@ export class Simulation {
     let user = "";
     const sendLine = (line: object) =>
       sendDown(() => socket.readyState === ModelSocket.OPEN && socket.onmessage?.({ data: JSON.stringify(line) }));
+    const session = this.openSession?.(sendLine);
     const disconnect = () => {
+      session?.close();
       this.#disconnects.delete(disconnect);
       socket.readyState = ModelSocket.CLOSED;
       sendDown(() => socket.onclose?.());
@@ -214,6 +229,7 @@ export class Simulation {
         user = line.token;
         return sendLine({ type: "authenticated" });
       }
+      if (session) return session.handleLine(line);
       const isAborted = line.sequence !== undefined && abortedSequences.has(line.sequence);
       const answer = isAborted ? makeError("sequence_aborted", true) : this.#runMutation(line, user);
       if ("error" in answer && line.sequence !== undefined) abortedSequences.add(line.sequence);
