@@ -114,11 +114,12 @@ func (d *dialedSocket) discard() {
 }
 
 // dialBestServer connects to target, to a successor if target is silent, or to a better server that the hello reveals.
-// With isFailback, target has just failed. The others are then probed by rank, since the first ones may still be down.
+// With isFailback, target has just failed. The others are then probed by rank, since the first ones may still be down, and
+// target last, since only its connection may have failed.
 func (c *Client) dialBestServer(target server, isFailback bool) (*dialedSocket, error) {
 	candidates, hedgeDelay := c.servers.listFrom(target), dialHedgeDelay
 	if isFailback {
-		candidates, hedgeDelay = c.servers.listAlternatives(target, 0), probeHedgeDelay
+		candidates, hedgeDelay = append(c.servers.listAlternatives(target, 0), target), probeHedgeDelay
 	}
 	first, err := c.dialFirstAvailable(candidates, hedgeDelay, func(pendingCount int) bool { return isFailback || pendingCount > 0 })
 	if err != nil {

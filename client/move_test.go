@@ -177,3 +177,16 @@ func TestMovePassesAServerThatIsSilentOrRefuses(t *testing.T) {
 		})
 	}
 }
+
+func TestFailoverReturnsToTheLostServerIfNoOtherAnswers(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.connectPastFirstServer()
+		m.silenceServers([]string{testURLs[0], testURLs[2]})
+		for socket := range m.servers[testURLs[1]].sockets {
+			require.NoError(m.t, socket.Close())
+		}
+		m.advanceTime(minBackoff + 2*probeHedgeDelay)
+		require.Len(m.t, m.disconnects, 2)
+		require.Equal(m.t, testURLs[1], m.currentURL)
+	})
+}

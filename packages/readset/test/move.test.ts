@@ -85,6 +85,24 @@ for (const type of ["drain", "move"]) {
   });
 }
 
+test("a client returns to the server that it has lost if no other answers", async (t) => {
+  const firstHello = { version: 1 };
+  const { servers, client } = await connectToFirst(t, [firstHello, {}]);
+  const original = await servers[0]!.accept();
+  const subscribe = await original.receive();
+  firstHello.version = 2;
+  await original.send({ type: "drain" });
+  const lost = await servers[1]!.accept();
+  await lost.receive();
+  const getRealTime = Date.now;
+  t.mock.method(Date, "now", () => getRealTime() + 5000);
+  const errors: string[] = [];
+  client.subscribeConnectionState(({ error }) => error && errors.push(error.message));
+  lost.socket.terminate();
+  assert.deepEqual(await (await servers[1]!.accept()).receive(), subscribe);
+  assert.deepEqual(errors, [`lost the connection to ${servers[1]!.url}`]);
+});
+
 test("a move passes a server that refuses", async (t) => {
   const { servers } = await connectToFirst(t, [{}, { version: 2 }, {}]);
   const connection = await servers[0]!.accept();

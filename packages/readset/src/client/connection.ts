@@ -71,7 +71,7 @@ export class Connection {
   /** The open probe that ended the last attempt, until the next attempt takes it. */
   #successor: DialedSocket | undefined;
   #server: Server;
-  /** Whether the next attempt starts at the first server, and omits `#server`. See `dialBestServer`. */
+  /** Whether the next attempt starts at the first server, and ends at `#server`. See `dialBestServer`. */
   #isFailback = false;
   #failureCount = 0;
   #needsFreshToken = false;

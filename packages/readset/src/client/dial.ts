@@ -177,7 +177,8 @@ export function probeServers(
 
 /**
  * Connects to `preferred`, to a successor if that is silent, or to a better server that the hello reveals. With
- * `isFailback`, `preferred` has just failed. The others are then probed by rank, since the first ones may still be down.
+ * `isFailback`, `preferred` has just failed. The others are then probed by rank, since the first ones may still be down,
+ * and `preferred` last, since only its connection may have failed.
  */
 export async function dialBestServer(
   servers: ServerList,
@@ -187,7 +188,7 @@ export async function dialBestServer(
   signal: AbortSignal,
 ) {
   const candidates = isFailback
-    ? servers.listAlternatives(preferred, 0)
+    ? [...servers.listAlternatives(preferred, 0), preferred]
     : [preferred, ...servers.listSuccessors(preferred)];
   const hedgeDelayMs = isFailback ? PROBE_HEDGE_DELAY_MS : DIAL_HEDGE_DELAY_MS;
   const shouldContinue = (pendingCount: number) => isFailback || pendingCount > 0;
