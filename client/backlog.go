@@ -2,11 +2,15 @@ package client
 
 import "time"
 
-// The client pings once minPingedBytes have arrived since its last such ping, or backlogMonitor.delayBound reaches the
-// highest allowed delay, and at most once per minTimedPingInterval.
+// The client pings once minPingedBytes have arrived since its last such ping, or backlogMonitor.delayBound reaches
+// minPingedDelay, and at most once per minTimedPingInterval.
 const (
 	minPingedBytes       = 4 << 10
+	minPingedDelay       = 700 * time.Millisecond
 	minTimedPingInterval = 400 * time.Millisecond
+	// maxExcessDelay is how far the delay of lines may exceed the timeout of a silence before they count as a backlog. With the
+	// default heartbeat interval that is at 1.9 s, and leaves 400 ms for a ping that follows minPingedDelay and one interval.
+	maxExcessDelay = 850 * time.Millisecond
 )
 
 // backlogMonitor detects lines that arrive steadily but late, since they wait in a proxy or a router. The answer to a ping
@@ -23,40 +27,45 @@ type backlogMonitor struct {
 }
 
 type timedPing struct {
-	id   uint64
-	time time.Duration
+	id            uint64
+	time, timeout time.Duration
 }
 
 func (m *backlogMonitor) recordRead(waitTime time.Duration, byteCount int) {
 	m.now, m.unpingedBytes = m.now+waitTime, m.unpingedBytes+byteCount
 }
 
-func (m *backlogMonitor) isPingDue(maxDelay time.Duration) bool {
+func (m *backlogMonitor) isPingDue() bool {
 	if m.hasBacklog {
 		return len(m.pings) == 0
 	}
-	mayBeLate := m.delayBound >= maxDelay && len(m.pings) == 0
+	mayBeLate := m.delayBound >= minPingedDelay && len(m.pings) == 0
 	return (mayBeLate || m.unpingedBytes >= minPingedBytes) && m.now-m.lastPingTime >= minTimedPingInterval
 }
 
-// recordPing takes the ping's id, or a lower one that is above those of earlier pings.
-func (m *backlogMonitor) recordPing(id uint64) {
-	m.pings, m.lastPingTime, m.unpingedBytes = append(m.pings, timedPing{id, m.now}), m.now, 0
+// recordPing takes the ping's id, or a lower one that is above those of earlier pings, and the time since the last line.
+func (m *backlogMonitor) recordPing(id uint64, lineWaitTime, maxDelay time.Duration) {
+	bound := m.delayBound + lineWaitTime
+	if len(m.pings) > 0 { // the timeout matters only once the previous ping is answered, which lowers the bound
+		bound = m.now - m.lastPingTime
+	}
+	timeout := min(max(maxDelay+maxExcessDelay-bound, probeDelay), maxDelay)
+	m.pings, m.lastPingTime, m.unpingedBytes = append(m.pings, timedPing{id, m.now, timeout}), m.now, 0
 }
 
-// getPingAge returns the age of the oldest unanswered ping, or 0.
-func (m *backlogMonitor) getPingAge() time.Duration {
-	if len(m.pings) == 0 {
-		return 0
+// getRemainingTime returns the time until an unanswered ping is overdue, or limit if that is less.
+func (m *backlogMonitor) getRemainingTime(limit time.Duration) time.Duration {
+	for _, ping := range m.pings {
+		limit = min(limit, ping.time+ping.timeout-m.now)
 	}
-	return m.now - m.pings[0].time
+	return limit
 }
 
 // recordHeartbeat takes a heartbeat without an id for an answer, until the server has shown that it repeats ids.
 func (m *backlogMonitor) recordHeartbeat(id uint64, maxDelay time.Duration) {
 	m.hasPongID = m.hasPongID || id != 0
 	for len(m.pings) > 0 && (m.pings[0].id <= id || !m.hasPongID) {
-		m.delayBound = m.getPingAge()
+		m.delayBound = m.now - m.pings[0].time
 		m.hasBacklog, m.pings = m.delayBound >= maxDelay, m.pings[1:]
 	}
 }

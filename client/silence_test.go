@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -103,6 +104,7 @@ func TestResultsOnASlowPathAreStaleBeforeTheClientLeaves(t *testing.T) {
 		m.connect(Options{URLs: testURLs})
 		first := m.servers[testURLs[0]]
 		first.delay = time.Minute
+		m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // the silence since the hello is no delay
 		getLastKind := m.subscribeWithResult()
 		m.advanceTime(1400 * time.Millisecond)
 		require.Equal(m.t, Changed, getLastKind())
@@ -120,6 +122,7 @@ func TestClientPingsAndMarksResultsStaleDuringALongDownload(t *testing.T) {
 		m.connect(Options{URLs: testURLs})
 		first := m.servers[testURLs[0]]
 		first.delay = 10 * time.Minute
+		m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // the silence since the hello is no delay
 		getLastKind := m.subscribeWithResult()
 		frame := ws.MustCompileFrame(ws.NewTextFrame([]byte(strings.Repeat(" ", 100))))
 		for index := range 35 {
@@ -173,6 +176,7 @@ func TestResultsAreStaleOnceTheDelayOfAQuietSocketHasGrown(t *testing.T) {
 		runWithMocks(t, testURLs, func(m *mockCluster) {
 			m.connect(Options{URLs: testURLs})
 			first := m.servers[testURLs[0]]
+			m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // the silence since the hello is no delay
 			getLastKind := m.subscribeWithResult()
 			m.send(protocol.Response{Type: protocol.TypeHeartbeat, ID: 1}) // the server repeats the ids of pings
 			for range 20 {
@@ -229,5 +233,43 @@ func TestCachedTokenIsReplacedBeforeItExpiresDuringADownload(t *testing.T) {
 		m.advanceTime(time.Until(expiryTime) - 3*time.Second)
 		requests := m.servers[testURLs[0]].requests
 		require.Equal(m.t, "new", requests[len(requests)-1].Token)
+	})
+}
+
+// connectWithDefaultInterval returns right after a result, on a server that repeats the ids of pings.
+func (m *mockCluster) connectWithDefaultInterval() (getLastKind func() UpdateKind) {
+	m.servers[testURLs[0]].hello.HeartbeatIntervalMillis = gateway.DefaultHeartbeatInterval.Milliseconds()
+	m.connect(Options{URLs: testURLs})
+	m.send(protocol.Response{Type: protocol.TypeHeartbeat, ID: 1})
+	m.advanceTime(m.roundTrip + pingDelay)
+	return m.subscribeWithResult()
+}
+
+func TestResultsBehindAThrottledLinkAreStaleWithinThePushDeadline(t *testing.T) {
+	const staleDeadline = 1950 * time.Millisecond
+	for gap := 50 * time.Millisecond; gap <= time.Second; gap += 50 * time.Millisecond {
+		runWithMocks(t, testURLs, func(m *mockCluster) {
+			getLastKind := m.connectWithDefaultInterval()
+			m.silenceServers(testURLs) // all lines below were sent by now, and pings wait behind them
+			for index := range uint64(staleDeadline / gap) {
+				m.advanceTime(gap - time.Millisecond)
+				m.send(protocol.Response{Type: protocol.TypeUnchanged, ID: 1, Timestamp: 6 + index})
+			}
+			m.advanceTime(staleDeadline % gap)
+			require.Equal(m.t, Stale, getLastKind(), gap)
+		})
+	}
+}
+
+func TestIrregularUpdatesOnAMobilePathAreNotStale(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.roundTrip = 350 * time.Millisecond
+		m.connectWithDefaultInterval()
+		random := rand.New(rand.NewPCG(1, 1))
+		for index := range uint64(500) {
+			m.advanceTime(time.Duration(random.Int64N(int64(gateway.DefaultHeartbeatInterval))))
+			m.send(protocol.Response{Type: protocol.TypeUnchanged, ID: 1, Timestamp: 6 + index})
+		}
+		require.Equal(m.t, protocol.TypeSubscribe, m.listRequestTypes(testURLs[0]), "an advance line ends each stale state")
 	})
 }

@@ -37,7 +37,7 @@ type watchdog struct {
 	path     *path
 	sendPing func()
 	// markStale is called once no line has been completed for a heartbeat interval, pingDelay and probeDelay, because the
-	// server is silent or a large message is in the way, or once a ping of backlog is that old. A slow path adds nothing to that.
+	// server is silent or a large message is in the way, or once a ping of backlog is overdue. A slow path adds nothing to that.
 	markStale func()
 	// probeNextServer connects to the server that the client would move to.
 	probeNextServer func() (*dialedSocket, error)
@@ -72,8 +72,8 @@ func (w *watchdog) recordLine(response *protocol.Response) (hasRecovered bool) {
 func (w *watchdog) readWithTimeout(buffer []byte, timeout time.Duration) (count int, err error) {
 	for {
 		step := timeout
-		w.backlog.hasBacklog = w.backlog.hasBacklog || w.backlog.getPingAge() >= w.getMaxDelay()
-		if remaining := w.getMaxDelay() - max(w.lineWaitTime, w.backlog.getPingAge()); remaining > 0 && !w.backlog.hasBacklog {
+		w.backlog.hasBacklog = w.backlog.hasBacklog || w.backlog.getRemainingTime(w.getMaxDelay()) <= 0
+		if remaining := w.backlog.getRemainingTime(w.getMaxDelay() - w.lineWaitTime); remaining > 0 && !w.backlog.hasBacklog {
 			step = min(step, remaining)
 		} else if !w.isStale {
 			w.isStale = true
@@ -104,8 +104,8 @@ func (w *watchdog) Read(buffer []byte) (count int, err error) {
 		w.lastKeepalive = w.lineWaitTime
 		w.sendPing()
 	}
-	if w.backlog.isPingDue(w.getMaxDelay()) {
-		w.backlog.recordPing(w.path.newPing().ID)
+	if w.backlog.isPingDue() {
+		w.backlog.recordPing(w.path.newPing().ID, w.lineWaitTime, w.getMaxDelay())
 		w.sendPing()
 	}
 	if !isSilent(w.heartbeatInterval + pingDelay) {

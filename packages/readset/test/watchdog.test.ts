@@ -123,3 +123,38 @@ for (const [name, isHeartbeat, gapMs, messageCount, isDelayed] of [
     assert.deepEqual([monitor.isDelayed, pingCount > 0], [isDelayed, isDelayed]);
   });
 }
+
+/** Delivers a message of `length` after each of `gapsMs`, and returns the time of the first delayed state, if any. */
+function findDelayTime(t: TestContext, gapsMs: number[], roundTripMs: number, length: number): number | undefined {
+  let nowMs = 0;
+  let delayTimeMs: number | undefined;
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const clock = t.mock.method(performance, "now", () => nowMs);
+  const answerPing = (id: number) => (monitor.recordPong(id), monitor.recordMessage(20));
+  const monitor = new DelayMonitor(
+    800,
+    new Path(),
+    (line) => line.type === "ping" && setTimeout(answerPing, roundTripMs, line.id),
+    () => (delayTimeMs ??= nowMs),
+  );
+  for (const gapMs of gapsMs) {
+    for (const endMs = nowMs + gapMs; nowMs < endMs; t.mock.timers.tick(STEP_MS)) nowMs += STEP_MS;
+    monitor.recordMessage(length);
+  }
+  t.mock.timers.reset();
+  clock.mock.restore();
+  return delayTimeMs;
+}
+
+test("messages behind a throttled link are reported as delayed within 2 s", (t) => {
+  for (let gapMs = 50; gapMs <= 1000; gapMs += 50) {
+    const delayTimeMs = findDelayTime(t, Array<number>(4000 / 50).fill(gapMs), 100_000, 20);
+    assert.ok(delayTimeMs! <= 1950, `delayed after ${delayTimeMs} ms with gaps of ${gapMs} ms`);
+  }
+});
+
+test("irregular or large updates on a mobile path are not reported as delayed", (t) => {
+  const gapsMs = Array.from({ length: 200 }, (_, index) => STEP_MS * ((index * index * 37) % 160));
+  assert.equal(findDelayTime(t, gapsMs, 350, 20), undefined);
+  assert.equal(findDelayTime(t, Array<number>(200).fill(100), 900, 5000), undefined);
+});

@@ -1,4 +1,4 @@
-import type { Path } from "./path.js";
+import { getPingAgeMs, type Path } from "./path.js";
 import type { ClientLine } from "./protocol.js";
 import { PING_DELAY_MS, PROBE_DELAY_MS, RECHECK_DELAY_MS } from "./watchdog.js";
 
@@ -6,7 +6,14 @@ import { PING_DELAY_MS, PROBE_DELAY_MS, RECHECK_DELAY_MS } from "./watchdog.js";
 const KEEPALIVE_INTERVAL_MS = 10_000;
 /** The client pings once this much text has arrived since its last ping. */
 const MIN_PINGED_LENGTH = 4096;
+/** It also pings once the delay of messages may have reached this. */
+const MIN_PINGED_DELAY_MS = 700;
 const MIN_PING_INTERVAL_MS = 400;
+/**
+ * How far the delay of messages may exceed the timeout of a silence before it is reported. With the default heartbeat
+ * interval that is at 1.9 s, and leaves 400 ms for a ping that follows `MIN_PINGED_DELAY_MS` and one interval.
+ */
+const MAX_EXCESS_DELAY_MS = 850;
 
 interface Timer {
   handle?: ReturnType<typeof setTimeout>;
@@ -29,7 +36,7 @@ export class DelayMonitor {
   #lastPing = { id: 0, sentAt: 0 };
   #hasTimelyPong = false;
   /** The last ping's round trip, plus the most by which the delay of messages can have grown since. */
-  #delayBoundMs = 0;
+  #delayBoundMs: number;
   #lastMessageAt = performance.now();
 
   constructor(
@@ -39,6 +46,7 @@ export class DelayMonitor {
     private readonly onChange: () => void,
   ) {
     this.#maxDelayMs = heartbeatIntervalMs + PING_DELAY_MS + PROBE_DELAY_MS;
+    this.#delayBoundMs = path.roundTripMs;
   }
 
   stop(): void {
@@ -56,10 +64,8 @@ export class DelayMonitor {
   }
 
   recordPong(id: number): void {
-    if (id === this.#lastPing.id) {
-      this.#lastMessageAt = performance.now();
-      this.#delayBoundMs = this.#lastMessageAt - this.#lastPing.sentAt;
-    }
+    this.#lastMessageAt = performance.now();
+    this.#delayBoundMs = getPingAgeMs(id);
     clearTimeout(this.#pingTimers.get(id)?.handle);
     this.#pingTimers.delete(id);
     if (!this.isDelayed || id !== this.#lastPing.id) return;
@@ -74,20 +80,23 @@ export class DelayMonitor {
     const now = performance.now();
     this.#delayBoundMs += now - this.#lastMessageAt;
     this.#lastMessageAt = now;
-    const mayBeLate = this.#delayBoundMs >= this.#maxDelayMs && this.#pingTimers.size === 0;
+    const mayBeLate = this.#delayBoundMs >= MIN_PINGED_DELAY_MS && this.#pingTimers.size === 0;
     if (
       (mayBeLate || this.#unpingedLength >= MIN_PINGED_LENGTH) &&
       now - this.#lastPing.sentAt >= MIN_PING_INTERVAL_MS
     ) {
+      // The timeout of this ping matters only once the one before it is answered, which lowers the bound.
+      const boundMs = this.#pingTimers.size > 0 ? now - this.#lastPing.sentAt : this.#delayBoundMs;
+      const remainingMs = Math.max(this.#maxDelayMs + MAX_EXCESS_DELAY_MS - boundMs, PROBE_DELAY_MS);
       this.#sendPing();
-      this.#pingTimers.set(this.#lastPing.id, this.#startTimeout());
+      this.#pingTimers.set(this.#lastPing.id, this.#startTimeout(Math.min(remainingMs, this.#maxDelayMs)));
     }
     clearTimeout(this.#silenceTimer.handle);
-    this.#silenceTimer = this.#startTimeout();
+    this.#silenceTimer = this.#startTimeout(this.#maxDelayMs);
     if (this.isDelayed) this.#setDelayed(false);
   }
 
-  #startTimeout(): Timer {
+  #startTimeout(timeoutMs: number): Timer {
     const timer: Timer = {};
     timer.handle = setTimeout(() => {
       timer.handle = setTimeout(() => {
@@ -95,7 +104,7 @@ export class DelayMonitor {
         this.#sendPing();
         this.#setDelayed(true);
       }, RECHECK_DELAY_MS);
-    }, this.#maxDelayMs);
+    }, timeoutMs);
     return timer;
   }
 

@@ -51,7 +51,7 @@ export class Path {
   }
 
   recordPong(id: number): void {
-    this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - (id - 1));
+    this.#roundTripMs = Math.min(this.#roundTripMs, getPingAgeMs(id));
   }
 
   /** Returns whether the caller must send a ping. */
@@ -61,4 +61,9 @@ export class Path {
     this.#pingIntervalMs = Math.min(2 * this.#pingIntervalMs, MAX_PING_INTERVAL_MS);
     return true;
   }
+}
+
+/** Returns the time since `Path.createPing` returned `id`. */
+export function getPingAgeMs(id: number): number {
+  return performance.now() - (id - 1);
 }
