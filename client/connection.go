@@ -36,7 +36,8 @@ type connection struct {
 	isRefreshing        atomic.Bool
 
 	// Client.mutex guards these fields.
-	frames        []ws.Frame // not yet written
+	output        []outputItem // not yet written
+	urgentIndex   int          // no item overtakes those before this index of output
 	isWriting     bool
 	drainCause    error         // nil unless draining
 	successor     *dialedSocket // the next connection, set by tryMove
@@ -45,6 +46,13 @@ type connection struct {
 	refreshTimer  *time.Timer
 	refreshDelay  time.Duration // for the last token that the server has answered
 	failbackTimer *time.Timer
+}
+
+// outputItem is an encoded line, or the payload of a pong frame.
+type outputItem struct {
+	payload []byte
+	isPong  bool
+	request *request // if set, the line is dropped once that has ended
 }
 
 // close records the first cause. The caller holds Client.mutex.
@@ -81,7 +89,7 @@ func closeSocket(socket net.Conn, status ws.StatusCode) {
 func (c *connection) sendPing() {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	c.send(c.client.path.newPing())
+	c.sendUrgent(outputItem{payload: encodeLine(c.client.path.newPing())})
 }
 
 func encodeLine(line *protocol.Request) []byte {
@@ -92,31 +100,58 @@ func encodeLine(line *protocol.Request) []byte {
 	return encoded
 }
 
-// send queues a line. The caller holds Client.mutex.
+// send queues a line behind all others. The caller holds Client.mutex.
 func (c *connection) send(line *protocol.Request) {
-	encoded := encodeLine(line)
-	if last := len(c.frames) - 1; last >= 0 && c.frames[last].Header.OpCode == ws.OpText && len(c.frames[last].Payload)+len(encoded) < maxBatchBytes {
-		c.frames[last] = ws.NewTextFrame(append(append(c.frames[last].Payload, '\n'), encoded...))
-		return
-	}
-	c.sendFrame(ws.NewTextFrame(encoded))
+	c.enqueue(len(c.output), outputItem{payload: encodeLine(line)})
 }
 
-func (c *connection) sendFrame(frame ws.Frame) {
-	c.frames = append(c.frames, frame)
+// sendUrgent queues item ahead of the calls and subscriptions that may be overtaken. The caller holds Client.mutex.
+func (c *connection) sendUrgent(item outputItem) {
+	c.enqueue(c.urgentIndex, item)
+	c.urgentIndex++
+}
+
+func (c *connection) enqueue(index int, item outputItem) {
+	c.output = slices.Insert(c.output, index, item)
 	if !c.isWriting {
 		c.isWriting = true
 		go c.writeFrames()
 	}
 }
 
+// takeFrame removes a pong or the lines of one message from the output. The frame is empty if all that remained were abandoned
+// requests. The caller holds Client.mutex.
+func (c *connection) takeFrame() ws.Frame {
+	frame, count := ws.NewTextFrame(nil), 0
+	if first := c.output[0]; first.isPong {
+		frame, count = ws.NewPongFrame(first.payload), 1
+	}
+	for ; frame.Header.OpCode == ws.OpText && count < len(c.output) && !c.output[count].isPong; count++ {
+		item := c.output[count]
+		if item.request != nil && c.client.requests[item.request.line.ID] != item.request {
+			continue
+		}
+		if frame.Payload == nil {
+			frame = ws.NewTextFrame(item.payload)
+		} else if len(frame.Payload)+len(item.payload) < maxBatchBytes {
+			frame = ws.NewTextFrame(append(append(frame.Payload, '\n'), item.payload...))
+		} else {
+			break
+		}
+	}
+	c.output, c.urgentIndex = slices.Delete(c.output, 0, count), max(0, c.urgentIndex-count)
+	return frame
+}
+
 func (c *connection) writeFrames() {
 	mutex := &c.client.mutex
 	mutex.Lock()
 	defer mutex.Unlock()
-	for len(c.frames) > 0 && c.closeCause == nil {
-		frame := c.frames[0]
-		c.frames = slices.Delete(c.frames, 0, 1)
+	for len(c.output) > 0 && c.closeCause == nil {
+		frame := c.takeFrame()
+		if frame.Header.OpCode == ws.OpText && frame.Payload == nil {
+			continue
+		}
 		mutex.Unlock()
 		_, err := c.socket.Write(ws.MustCompileFrame(ws.MaskFrameInPlace(frame)))
 		mutex.Lock()
@@ -132,7 +167,7 @@ func (c *connection) writeFrames() {
 func (c *connection) HandlePing(payload []byte) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	c.sendFrame(ws.NewPongFrame(slices.Clone(payload)))
+	c.sendUrgent(outputItem{payload: slices.Clone(payload), isPong: true})
 }
 
 // HandlePong implements protocol.LineHandler.

@@ -41,10 +41,12 @@ type mockServer struct {
 	isDown         bool
 	delay          time.Duration // of each answer, besides the round trip
 	handshakeDelay time.Duration
-	pingCount      int
-	sockets        map[net.Conn]bool
-	dialCount      int
-	requests       []protocol.Request // without pings
+	// readBytesPerSecond limits the link from the client on new sockets, unless it is 0.
+	readBytesPerSecond int
+	pingCount          int
+	sockets            map[net.Conn]bool
+	dialCount          int
+	requests           []protocol.Request // without pings
 }
 
 // runWithMocks runs test with servers at urls, and checks that Close leaves no socket open.
@@ -109,9 +111,35 @@ func (m *mockCluster) dial(_ context.Context, _, address string) (net.Conn, erro
 		return nil, errors.New("connection refused")
 	}
 	local, remote := net.Pipe()
+	if server.readBytesPerSecond > 0 {
+		local, remote = serializedSocket{local, make(chan struct{}, 1)}, throttledSocket{remote, server.readBytesPerSecond}
+	}
 	server.sockets[remote] = true
 	go m.serve(server, remote)
 	return local, nil
+}
+
+// serializedSocket makes concurrent writes wait on a channel. A wait on the mutex of net.Pipe would stop the bubble's clock.
+type serializedSocket struct {
+	net.Conn
+	writeSemaphore chan struct{}
+}
+
+func (s serializedSocket) Write(buffer []byte) (int, error) {
+	s.writeSemaphore <- struct{}{}
+	defer func() { <-s.writeSemaphore }()
+	return s.Conn.Write(buffer)
+}
+
+type throttledSocket struct {
+	net.Conn
+	bytesPerSecond int
+}
+
+func (s throttledSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer[:min(len(buffer), 1<<10)])
+	time.Sleep(time.Duration(count) * time.Second / time.Duration(s.bytesPerSecond))
+	return count, err
 }
 
 func (m *mockCluster) serve(server *mockServer, socket net.Conn) {

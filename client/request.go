@@ -111,7 +111,7 @@ func (c *Client) sendRequest(pending *request) {
 		go c.abandonRequest(pending, protocol.NewError(errorcode.Unauthenticated, "GetToken returned another caller's token before the request was answered"))
 	default:
 		pending.isInFlight = true
-		current.send(&pending.line)
+		current.enqueue(len(current.output), outputItem{payload: encodeLine(&pending.line), request: pending})
 	}
 }
 

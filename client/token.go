@@ -77,8 +77,12 @@ func (c *connection) refreshToken() {
 	}
 }
 
-// authenticate makes later lines those of the token's caller. The caller holds Client.mutex.
+// authenticate makes later lines those of the token's caller. A token of the same caller precedes the lines that are not yet
+// written, since it could expire behind them. The caller holds Client.mutex.
 func (c *connection) authenticate(token string) {
+	if parseIdentity(token) != parseIdentity(c.token) {
+		c.urgentIndex = len(c.output)
+	}
 	c.token = token
-	c.send(&protocol.Request{Type: protocol.TypeAuthenticate, Token: token})
+	c.sendUrgent(outputItem{payload: encodeLine(&protocol.Request{Type: protocol.TypeAuthenticate, Token: token})})
 }

@@ -6,7 +6,14 @@ import { test, type TestContext } from "node:test";
 import { ReadsetClient } from "readset/client";
 import { applySplices } from "../src/client/protocol";
 import { api } from "./api";
-import { connectToMock, createClient, makeErrorLine, startMockServer } from "./support/mock-server";
+import {
+  connectToMock,
+  createClient,
+  makeErrorLine,
+  makeReplyLine,
+  startMockServer,
+  type Line,
+} from "./support/mock-server";
 import { waitUntil } from "./support/wait";
 
 test("deltas edit UTF-8 bytes, and an unchanged value keeps its identity", async (t) => {
@@ -120,6 +127,21 @@ test("a query is retried through a refusal and a reconnect", async (t) => {
   const next = await server.accept();
   await next.send({ type: "reply", id: (await next.receive()).id, timestamp: 3, value: "x" });
   assert.deepEqual(await reply, { value: "x", timestamp: 3 });
+});
+
+test("large queries wait for earlier ones, so that a new token has few bytes ahead of it", async (t) => {
+  const { client, server, connection } = await connectToMock(t);
+  const text = "x".repeat(3 * 1024 * 1024);
+  const replies = [text, text, text, ""].map((argument, index) => client.query(`m:q${index}`, { argument }));
+  const listFunctions = (lines: Line[]) => lines.map((line) => line["function"]);
+  assert.deepEqual(listFunctions(await connection.receiveMany(3)), ["m:q0", "m:q1", "m:q3"]);
+  connection.socket.terminate();
+  const next = await server.accept();
+  const lines = await next.receiveMany(3);
+  assert.deepEqual(listFunctions(lines), ["m:q0", "m:q1", "m:q3"]);
+  await next.send(...lines.map(({ id }) => makeReplyLine(id)));
+  await next.send(makeReplyLine((await next.receive()).id));
+  await Promise.all(replies);
 });
 
 test("a server with a newer protocol is refused with the cause", async (t) => {

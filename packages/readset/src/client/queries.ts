@@ -5,6 +5,13 @@ import { decodeError, type AddressedLine, type Call } from "./protocol.js";
 import { isSameUser, type Identity } from "./token.js";
 import type { Reply } from "./types.js";
 
+/**
+ * A large query waits while the large ones in flight have arguments of `MAX_WINDOW_LENGTH`. A new token is sent behind
+ * them, and the server keeps only 32 MiB of lines after the old one has expired.
+ */
+const MIN_LARGE_LENGTH = 16 * 1024;
+const MAX_WINDOW_LENGTH = 4 * 1024 * 1024;
+
 export interface QueryRequest {
   id: number;
   call: Call;
@@ -14,6 +21,8 @@ export interface QueryRequest {
 }
 
 interface PendingQuery extends QueryRequest {
+  /** Of the arguments' JSON. */
+  readonly length: number;
   failureCount: number;
   retryTimer?: ReturnType<typeof setTimeout>;
   handleAbort: () => void;
@@ -22,6 +31,10 @@ interface PendingQuery extends QueryRequest {
 /** Runs one-time queries concurrently, and retries each until it has an answer. */
 export class QueryRunner {
   readonly #queries = new Map<number, PendingQuery>();
+  /** The large queries that wait, oldest first. */
+  readonly #waiting = new Set<PendingQuery>();
+  /** The lengths of the large queries in flight, by id. An aborted one counts until its answer. */
+  readonly #window = new Map<number, number>();
 
   constructor(private readonly connection: Connection) {}
 
@@ -31,17 +44,21 @@ export class QueryRunner {
 
   add(request: QueryRequest): void {
     const handleAbort = () => this.#settle(query, toError(request.signal?.reason));
-    const query: PendingQuery = { ...request, failureCount: 0, handleAbort };
+    const { length } = JSON.stringify(request.call.args);
+    const query: PendingQuery = { ...request, length, failureCount: 0, handleAbort };
     this.#queries.set(query.id, query);
     query.signal?.addEventListener("abort", handleAbort);
     this.#send(query);
   }
 
   handleConnect(): void {
+    this.#waiting.clear();
+    this.#window.clear();
     for (const query of this.#queries.values()) this.#send(query);
   }
 
   handleLine(line: AddressedLine): void {
+    if (this.#window.delete(line.id)) this.#sendWindow();
     const query = this.#queries.get(line.id);
     if (!query) return;
     if (line.type === "reply") {
@@ -63,13 +80,29 @@ export class QueryRunner {
     }
   }
 
-  #send({ id, call, retryTimer }: PendingQuery): void {
-    clearTimeout(retryTimer);
+  #send(query: PendingQuery): void {
+    clearTimeout(query.retryTimer);
+    if (query.length < MIN_LARGE_LENGTH) return this.#sendLine(query);
+    this.#waiting.add(query);
+    this.#sendWindow();
+  }
+
+  #sendWindow(): void {
+    for (const query of this.#waiting) {
+      if ([...this.#window.values()].reduce((sum, length) => sum + length, 0) >= MAX_WINDOW_LENGTH) return;
+      this.#waiting.delete(query);
+      this.#window.set(query.id, query.length);
+      this.#sendLine(query);
+    }
+  }
+
+  #sendLine({ id, call }: PendingQuery): void {
     this.connection.send({ type: "query", id, ...call });
   }
 
   #settle(query: PendingQuery, outcome: Reply<unknown> | Error): void {
     this.#queries.delete(query.id);
+    this.#waiting.delete(query);
     clearTimeout(query.retryTimer);
     query.signal?.removeEventListener("abort", query.handleAbort);
     query.onSettled(outcome);
