@@ -223,8 +223,9 @@ func TestCachedTokenIsReplacedBeforeItExpiresDuringADownload(t *testing.T) {
 	const lifetime = 24 * time.Second
 	runWithMocks(t, testURLs, func(m *mockCluster) {
 		expiryTime := time.Now().Add(lifetime)
+		var callCount atomic.Int32
 		m.connect(Options{URLs: testURLs, GetToken: func(context.Context) (string, error) {
-			if time.Until(expiryTime) > 5*time.Second {
+			if callCount.Add(1); time.Until(expiryTime) > 5*time.Second {
 				return "cached", nil
 			}
 			return "new", nil
@@ -233,6 +234,7 @@ func TestCachedTokenIsReplacedBeforeItExpiresDuringADownload(t *testing.T) {
 		m.advanceTime(time.Until(expiryTime) - 3*time.Second)
 		requests := m.servers[testURLs[0]].requests
 		require.Equal(m.t, "new", requests[len(requests)-1].Token)
+		require.LessOrEqual(m.t, int(callCount.Load()), 1+int(lifetime/2/time.Second), "an unchanged token is fetched again once a second")
 	})
 }
 
