@@ -10,4 +10,5 @@
   have acted on the record, and the clearing erases the only evidence. The creator may have aborted a restored one, with the promise
   that it never runs. An old one may have been sent under a new id, which every mutation needs at some age, since ids expire. A longer
   period for the initial id only moves that age, and takes as much from the 24 hours of retries.
+  A lock made of IndexedDB is cleared with the records: see bug-other-tab-overtakes-unstored-mutation.md.
 - **Test:** claims.test.ts, "after the storage is cleared", "a restored mutation whose record is gone", and the two known issues.

@@ -207,6 +207,24 @@ test("known issue, expected to fail: another process sends a stored mutation bef
   assert.throws(() => assert.notEqual(line["function"], "m:b"));
 });
 
+test("a mutation keeps its position if the storage is unreadable for it, but not for the next", async (t) => {
+  const { storage, startProcess } = await startMachine(t);
+  const previous = await startProcess();
+  previous.client.mutate("m:a").catch(() => undefined);
+  await waitForStored(previous.client, 1);
+  previous.client.close();
+  let failListing: (error: Error) => void;
+  const failedListing = new Promise<string[]>((_resolve, reject) => (failListing = reject));
+  t.mock.method(storage, "getAllKeys", () => failedListing, { times: 1 });
+  const { client, connection, connect } = await startProcess();
+  client.mutate("m:b").catch(() => undefined);
+  await connect(); // starts a second restore
+  client.mutate("m:c").catch(() => undefined);
+  failListing!(new Error("disk failure"));
+  const functionNames = (await connection.receiveMany(3)).map((line) => line["function"]);
+  assert.deepEqual(functionNames, ["m:a", "m:b", "m:c"]);
+});
+
 for (const isRestored of [false, true]) {
   test(`with a full storage, a mutation survives a disconnect before its first attempt (isRestored: ${isRestored})`, async (t) => {
     const { storage, startProcess, acceptReconnect } = await startMachine(t);

@@ -714,3 +714,13 @@ test("format version 1 is restored, and a damaged record is reported and kept", 
   assert.deepEqual([functionName, args, queuedAt, storage.listRecords().length], ["m:a", { n: 1 }, 5, 2]);
   assert.match(client.getConnectionState().storageError!.message, /decode the record .*1799377200001/);
 });
+
+test("a client of format version 1 finds none of the records, whose ids and users it would misread", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  await storeMutations((await startClient()).client, "m:a");
+  const recordKeys = [...storage.items].filter(([, value]) => value.includes("m:a")).map(([key]) => key);
+  assert.deepEqual(
+    recordKeys.map((key) => key.startsWith("readset/1/")),
+    [false],
+  );
+});

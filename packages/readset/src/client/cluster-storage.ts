@@ -1,6 +1,7 @@
-// The stored form of pending mutations. Format version 1 has these keys, in which USER and SERVERS are hashes:
+// The stored form of pending mutations. It has these keys, in which USER and SERVERS are hashes:
 //
-//   readset/1/USER/SERVERS/QUEUE/POSITION   a MutationRecord as JSON
+//   readset/2/USER/SERVERS/QUEUE/POSITION   a MutationRecord as JSON
+//   readset/1/USER/SERVERS/QUEUE/POSITION   the same, from a client of format version 1
 //   readset/1/last-user/SERVERS             the USER who was last signed in; absent or empty after a sign-out
 //   readset/1/claim/RECORD/QUEUE/REQUEST    a claim (see OutboxEntry), in which RECORD is the hash of a record's key
 //   readset/1/claim/RECORD/MARKER/UUID      a Marker, with a UUIDv7 for its age

@@ -82,6 +82,8 @@ export class OutboxEntry {
   /** Set if the shared record is gone and cannot be sent. "finished" means that another client has its outcome. */
   removalCause: "finished" | "unknown" | undefined;
 
+  /** It is kept if the first write fails, so that a later mutation is not stored before this one. */
+  #position: number | undefined;
   #key: string | undefined;
   #record: MutationRecord | undefined;
   /** `#record`, and the records of later writes that may have taken effect. */
@@ -106,6 +108,7 @@ export class OutboxEntry {
     },
   ) {
     this.#key = restored?.key;
+    this.#position = restored && Number(restored.key.slice(restored.key.lastIndexOf("/") + 1));
     this.#record = restored?.record;
     this.#possibleRecords = restored ? [restored.record] : [];
     this.isClaimedElsewhere = restored?.isClaimed ?? false;
@@ -142,7 +145,7 @@ export class OutboxEntry {
   }
 
   get position(): number {
-    return this.#key === undefined ? Number.MAX_SAFE_INTEGER : Number(this.#key.slice(this.#key.lastIndexOf("/") + 1));
+    return this.#position ?? Number.MAX_SAFE_INTEGER;
   }
 
   /** Reports whether a `save` with `context` can get further than the last one. A restored entry needs a first one. */
@@ -311,7 +314,8 @@ export class OutboxEntry {
 
   async #writeRecord(record: MutationRecord): Promise<void> {
     const { claims, isShared, storage } = this.outbox;
-    const key = (this.#key ??= await this.outbox.allocateKey());
+    this.#position ??= await this.outbox.allocatePosition();
+    const key = (this.#key ??= await this.outbox.getWritableKey(this.#position));
     const mayBeSent = isShared ? this.#isRequestIdPinned : record.mayBeSent;
     const hasMarker = !mayBeSent && record.requestId !== undefined;
     if (hasMarker) this.#markerKey = claims.getMarkerKey(key, "unused", record.requestId!);

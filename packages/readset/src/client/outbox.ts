@@ -5,6 +5,11 @@ import { toError } from "./errors.js";
 import { acquireFreeLocks, areLocksExclusive, type ReleaseLock } from "./locks.js";
 import { decodeRecord, OutboxEntry } from "./outbox-entry.js";
 
+/**
+ * New records get the first. A client of format version 1 must not find them: it would send an initial request id that
+ * has expired, and ignore claims and presumed users.
+ */
+const RECORD_PREFIXES = ["readset/2", KEY_PREFIX];
 const RESERVE_PREFIX = `${KEY_PREFIX}/reserve/`;
 const RESERVE_LENGTH = 8192;
 
@@ -24,7 +29,8 @@ export class Outbox {
   readonly isShared = !areLocksExclusive();
   /** A restore has succeeded, so the stored queue is known. */
   hasRestored = false;
-  readonly #userPrefix: string;
+  /** Of the user's records, for each of `RECORD_PREFIXES`. */
+  readonly #userPrefixes: readonly string[];
   readonly #queueName: string;
   readonly #locks = new Map<string, ReleaseLock>();
   readonly #operations = new Set<Promise<unknown>>();
@@ -42,8 +48,8 @@ export class Outbox {
   ) {
     const queueId = createQueueId();
     this.claims = new ClaimTable(storage.items, queueId);
-    this.#userPrefix = `${KEY_PREFIX}/${identityKey || "anonymous"}/`;
-    this.#queueName = `${this.#userPrefix}${storage.serverHashes.join()}/${queueId}`;
+    this.#userPrefixes = RECORD_PREFIXES.map((prefix) => `${prefix}/${identityKey || "anonymous"}/`);
+    this.#queueName = `${this.#userPrefixes[0]}${storage.serverHashes.join()}/${queueId}`;
     this.#lastRestore = this.track(this.#lockOwnQueue());
   }
 
@@ -65,15 +71,20 @@ export class Outbox {
     return this.track(entries);
   }
 
-  /** Returns a position after every other, in this client's own queue. */
-  async allocateKey(): Promise<string> {
+  /** Returns a position after every other. */
+  async allocatePosition(): Promise<number> {
+    await this.#lastRestore;
+    // The time orders the queues of several tabs.
+    return (this.#lastPosition = Math.max(this.#lastPosition + 1, Date.now()));
+  }
+
+  /** Returns the key of `position` in this client's own queue. It rejects if no record may be written there yet. */
+  async getWritableKey(position: number): Promise<string> {
     await this.#lastRestore;
     if (!this.#locks.has(this.#queueName)) throw new Error("the queue could not be locked");
     // A record cannot be sent until its claims have been read.
     if (this.isShared && this.#restoreError) throw this.#restoreError;
-    // The time orders the queues of several tabs.
-    this.#lastPosition = Math.max(this.#lastPosition + 1, Date.now());
-    return `${this.#queueName}/${this.#lastPosition}`;
+    return `${this.#queueName}/${position}`;
   }
 
   /** Reports whether the last restore found that the first token of the session `sessionId` was another user's. */
@@ -150,7 +161,8 @@ export class Outbox {
 
   #isRestorable(key: string): boolean {
     const { serverHashes } = this.storage;
-    return key.startsWith(this.#userPrefix) && serverHashes.some((hash) => key.split("/")[3]?.includes(hash));
+    const isOfUser = this.#userPrefixes.some((prefix) => key.startsWith(prefix));
+    return isOfUser && serverHashes.some((hash) => key.split("/")[3]?.includes(hash));
   }
 
   #selectNewKeys(keys: readonly string[]): string[] {
