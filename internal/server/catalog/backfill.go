@@ -18,6 +18,7 @@ type backfillStep struct {
 	store       kv.Store
 	stall       *stallTimer
 	isEnforced  bool
+	isGoUpgrade bool
 	ownerID     uint64
 	release     *release
 	tables      []*schema.Table
@@ -35,8 +36,9 @@ func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, 
 	}
 	progressKey := getProgressKey(s.release.ID)
 	encoded, err := snapshot.Get(progressKey)
-	if s.progress = (storedProgress{OwnerID: s.ownerID}); encoded != nil {
-		err = json.Unmarshal(encoded, &s.progress)
+	s.progress = storedProgress{OwnerID: s.ownerID}
+	if untagged := bytes.TrimPrefix(encoded, []byte(goProgressTag)); len(untagged) > 0 {
+		err = json.Unmarshal(untagged, &s.progress)
 	}
 	switch {
 	case err != nil:
@@ -56,7 +58,10 @@ func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, 
 	}
 	s.maxRowCount = max(1, s.maxRowCount/4) // another attempt means a conflict, which fewer rows make rarer
 	s.progress.OwnerID, s.progress.UpdateTime = s.ownerID, at.Timestamp
-	return append(writes, kv.Pair{Key: progressKey, Value: encodeJSON(s.progress)}), err
+	if encoded = encodeJSON(s.progress); s.isGoUpgrade {
+		encoded = append([]byte(goProgressTag), encoded...)
+	}
+	return append(writes, kv.Pair{Key: progressKey, Value: encoded}), err
 }
 
 // listRows returns the next rows of span as of progress.SnapshotTime. It reads outside the transaction, which thus

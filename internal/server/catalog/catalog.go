@@ -284,7 +284,7 @@ var errVersionTaken = errors.New("another record has this catalog version")
 // that version. extraWrites are committed with the record. If ctx ends while storage delays that commit, base stays current.
 func (c *Catalog) publish(ctx context.Context, base *program, next record, extraWrites []kv.Pair) (version uint64, err error) {
 	if base.record.isPaused() && next.isPaused() && !next.isUpgradingGo() {
-		next.FormatVersion, next.UnpausedFormatVersion = next.UnpausedFormatVersion, 0
+		next.FormatVersion, next.UnpausedFormatVersion, next.PauseOwner = next.UnpausedFormatVersion, 0, ""
 	}
 	next.FormatVersion = cmp.Or(next.FormatVersion, recordFormatVersion) // a copy of a record stays readable for the servers that wrote it
 	next.DroppedIndexIDs = c.listDroppedIndexes(base.record, &next)
@@ -294,6 +294,9 @@ func (c *Catalog) publish(ctx context.Context, base *program, next record, extra
 		return 0, err
 	}
 	version = at.Timestamp
+	if next.isUpgradingGo() && next.Target.ID == 0 {
+		extraWrites = append(slices.Clip(extraWrites), kv.Pair{Key: getProgressKey(version), Value: []byte(goProgressTag)})
+	}
 	written := kv.Pair{Key: getRecordKey(version), Value: encodeRecord(next.assignIDs(version))}
 	err = c.transact(base, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
 		existing, err := snapshot.Get(written.Key)

@@ -56,6 +56,10 @@ type storedProgress struct {
 	Queue queueProgress `json:"queue,omitzero"`
 }
 
+// goProgressTag precedes the progress of a Go upgrade, from its proposal on. A server of release 9c81c87 cannot decode that,
+// and so does not activate a version that may have no server.
+const goProgressTag = "go"
+
 type queueProgress struct {
 	CatalogVersion uint64 `json:"catalogVersion"`
 	ResumeKey      []byte `json:"resumeKey,omitempty"` // nil at the end
@@ -85,6 +89,7 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 		store:       c.Store,
 		stall:       &c.stall,
 		isEnforced:  current.record.IsEnforced,
+		isGoUpgrade: current.record.isUpgradingGo(),
 		ownerID:     c.ownerID,
 		release:     current.record.Target,
 		tables:      listChangedTables(current.schema),

@@ -90,9 +90,7 @@ func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
 	registration.plan = func(base *program) (release, error) { return registration.planGoRelease(ctx, base) }
 	deployment, err := registration.run(ctx)
 	if err != nil && registration.hasSeenPause {
-		if resumeErr := c.resumeServers(); resumeErr != nil {
-			c.Logger.Error("the servers may still be paused; start this server again", "error", resumeErr)
-		}
+		registration.resumeServers()
 	}
 	for _, change := range deployment.Changes {
 		c.Logger.Info("registered the Go app", "change", change.String())

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"
 )
@@ -92,38 +95,60 @@ func (c *Catalog) scanLegacyRows(ctx context.Context, stored *schema.Table, chec
 	return nil
 }
 
+// getPauseOwner is equal for the rollouts that the same rows refuse. So one that is refused can end the pause of another that has
+// died, but not of one that may succeed.
+func (r *rollout) getPauseOwner() string {
+	return fmt.Sprintf("%s --allow-breaking=%t", r.goComponent.Version, r.AllowsBreakingChanges)
+}
+
 // pauseServers also drops a pending target, as the proposal would.
-func (c *Catalog) pauseServers(ctx context.Context, base *program) error {
+func (r *rollout) pauseServers(ctx context.Context, base *program) error {
 	next := *base.record
 	next.goHistory, next.Target, next.IsEnforced = next.getGoHistory(), nil, false
-	next.FormatVersion, next.UnpausedFormatVersion = pausedFormatVersion, next.FormatVersion
-	_, err := c.publish(ctx, base, next, nil)
+	next.FormatVersion, next.UnpausedFormatVersion, next.PauseOwner = pausedFormatVersion, next.FormatVersion, r.getPauseOwner()
+	_, err := r.publish(ctx, base, next, nil)
 	return err
 }
 
-// resumeServers ends a pause, unless the target of another version is pending. It deletes the paused records, since the maintenance
-// of an earlier release fails on them.
-func (c *Catalog) resumeServers() error {
+// resumeServers ends this rollout's pause, and waits for storage as long as that takes: no other server may be left to do it.
+func (r *rollout) resumeServers() {
 	for {
-		at, err := c.Store.GetFreshStamp(storageTimeout)
+		err := r.endPause()
+		if err == nil {
+			return
+		}
+		if _, isRefusal := errors.AsType[*function.Error](err); isRefusal || errors.Is(err, kv.ErrInvalid) {
+			r.Logger.Error("the servers may still be paused; start this server again", "error", err)
+			return
+		}
+		if !errors.Is(err, kv.ErrCatalogChanged) {
+			r.Logger.Warn("waiting for storage to end the pause of the servers", "error", err)
+			time.Sleep(retryDelay)
+		}
+	}
+}
+
+// endPause also withdraws the target, and deletes the paused records, since the maintenance of an earlier release fails on them.
+func (r *rollout) endPause() error {
+	for {
+		at, err := r.Store.GetFreshStamp(storageTimeout)
 		if err != nil {
 			return err
 		}
-		current, err := c.getProgram(at)
+		current, err := r.getProgram(at)
 		if err != nil {
 			return err
 		}
 		next := *current.record
-		if next.isPaused() && next.isUpgradingGo() && next.Target.Go.Version == c.goComponent.Version {
-			next.Target, next.IsEnforced = nil, false
-		}
 		switch {
-		case next.Target != nil || next.Active.Go.HasExactTypes:
+		case next.PauseOwner == r.getPauseOwner():
+			next.Target, next.IsEnforced = nil, false
+		case next.isPaused() || next.Target != nil || next.Active.Go.HasExactTypes:
 			return nil
-		case !next.isPaused():
-			return c.deleteOldVersions(current)
+		default:
+			return r.deleteOldVersions(current)
 		}
-		if _, err := c.publish(context.Background(), current, next, nil); err != nil && !errors.Is(err, kv.ErrCatalogChanged) {
+		if _, err := r.publish(context.Background(), current, next, nil); err != nil {
 			return err
 		}
 	}

@@ -7,13 +7,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
@@ -37,8 +42,9 @@ func (c *cluster) removeExactTypes() {
 	span := kv.Span{Start: binary.BigEndian.AppendUint64(prefix, at.CatalogVersion+1), End: kv.GetPrefixEnd(prefix)}
 	results, err := c.store.Read(at, []kv.ReadRange{{Span: span}}, catalogtest.Timeout)
 	require.NoError(c, err)
-	require.Len(c, results[0].Pairs, 1)
-	stored := results[0].Pairs[0]
+	records := slices.DeleteFunc(results[0].Pairs, func(pair kv.Pair) bool { return len(pair.Key) != len(span.Start) })
+	require.Len(c, records, 1)
+	stored := records[0]
 	c.store.Write(kv.Pair{Key: stored.Key, Value: bytes.ReplaceAll(stored.Value, []byte(`,"hasExactTypes":true`), nil)})
 }
 
@@ -143,6 +149,56 @@ func TestFirstGoUpgradeContinuesIfAnotherServerOfItsVersionIsStopped(t *testing.
 	require.NoError(t, node.CheckReady())
 }
 
+func TestRestartOfARefusedServerKeepsThePauseOfAnother(t *testing.T) {
+	for name, refusedVersion := range map[string]string{"another version": "2", "the same version without permission": "3"} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.registerLegacyEmailApp("value", "id")
+			refusedApp := newItemApp[typedItem[email]](refusedVersion, "value") // removes the index
+			c.requireRefusedApp(refusedApp, "--allow-breaking")
+			goApp := c.buildApp(newItemApp[typedItem[email]]("3", "value"))
+			goApp.AllowsBreakingChanges = true
+			formatVersion := 0
+			node := c.startHookedNode(goApp, func(activationNumber int) {
+				if activationNumber == 2 { // the proposal
+					c.requireRefusedApp(refusedApp, "--allow-breaking")
+					formatVersion = c.readFormatVersion()
+				}
+			})
+			require.NoError(t, node.RegisterGoApp(t.Context(), false))
+			require.Equal(t, 3, formatVersion)
+		})
+	}
+}
+
+// outageStore refuses the next failureCount requests for a stamp.
+type outageStore struct {
+	kv.Store
+	failureCount atomic.Int32
+}
+
+func (s *outageStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
+	if s.failureCount.Add(-1) >= 0 {
+		return kv.Stamp{}, kv.ErrUnavailable
+	}
+	return s.Store.GetFreshStamp(timeout)
+}
+
+func TestServerThatIsStoppedDuringAnOutageEndsItsPauseAfterwards(t *testing.T) {
+	c := newCluster(t)
+	c.registerLegacyEmailApp("value")
+	ctx, cancel := context.WithCancel(t.Context())
+	store := &outageStore{}
+	store.Store = hookedStore{c.store, sync.OnceFunc(func() {
+		cancel()
+		store.failureCount.Store(3)
+	})}
+	node := catalogtest.Start(t, catalog.Config{Store: store, GoApp: c.buildApp(newItemApp[typedItem[email]]("2", "value"))})
+	node.Close()
+	require.ErrorIs(t, node.RegisterGoApp(ctx, false), context.Canceled)
+	require.Equal(t, 2, c.readFormatVersion())
+}
+
 func TestFirstGoUpgradeThatItsSchemaRefusesPausesNoServer(t *testing.T) {
 	type narrowerItem struct {
 		ID    int8  `json:"id"`
@@ -155,6 +211,24 @@ func TestFirstGoUpgradeThatItsSchemaRefusesPausesNoServer(t *testing.T) {
 	goApp.AllowsBreakingChanges = true
 	node := c.startHookedNode(goApp, func(int) { require.Equal(t, 2, c.readFormatVersion()) })
 	require.ErrorContains(t, node.RegisterGoApp(t.Context(), false), `field "id": expected an integer between -128 and 127`)
+}
+
+func TestServerOfAnEarlierReleaseCannotReadTheProgressOfAGoUpgrade(t *testing.T) {
+	for position, step := range []string{"proposed", "enforced"} {
+		t.Run(step, func(t *testing.T) {
+			c := newCluster(t)
+			c.mustRegisterApp(bundles["plain"], false)
+			c.interruptUpgrade(bundles["indexed"], position+1)
+			at, err := c.store.GetFreshStamp(catalogtest.Timeout)
+			require.NoError(t, err)
+			prefix := []byte{kv.CatalogPrefix, 'v'}
+			results, err := c.store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: prefix, End: kv.GetPrefixEnd(prefix)}}}, catalogtest.Timeout)
+			require.NoError(t, err)
+			progress := slices.DeleteFunc(results[0].Pairs, func(pair kv.Pair) bool { return len(pair.Key) == len(prefix)+8 })
+			require.Len(t, progress, 1, "release 9c81c87 would start a backfill that has no progress")
+			require.False(t, json.Valid(progress[0].Value))
+		})
+	}
 }
 
 func TestSecondGoUpgradeChecksRowsIfAnOldServerActivatedTheFirst(t *testing.T) {

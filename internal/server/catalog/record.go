@@ -39,6 +39,8 @@ type record struct {
 	Active        release `json:"active"`
 	// UnpausedFormatVersion replaces pausedFormatVersion if the upgrade is abandoned.
 	UnpausedFormatVersion int `json:"unpausedFormatVersion,omitzero"`
+	// PauseOwner is the getPauseOwner of the rollout that needs the pause.
+	PauseOwner string `json:"pauseOwner,omitzero"`
 	// Target becomes active once the existing rows are checked and its indexes are backfilled.
 	Target *release `json:"target,omitzero"`
 	// IsEnforced means that the rows are ready, and that a write which violates Target now fails.

@@ -79,7 +79,7 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	r.hasSeenPause = r.hasSeenPause || current.record.isPaused()
+	r.hasSeenPause = r.hasSeenPause || current.record.PauseOwner == r.getPauseOwner()
 	switch stored := current.record; {
 	case r.releaseID == 0:
 		if cause := r.checkCanReplace(stored); cause != nil && r.bundle == nil {
@@ -103,7 +103,7 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
 		return 0, newRefusal("the schema is refused: %s", stored.Refusal.Reason)
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
-		if r.bundle == nil && r.hasSeenPause && r.isRestart(stored) {
+		if r.bundle == nil && r.isRestart(stored) && len(r.listLegacyChecks(stored)) > 0 {
 			r.releaseID = 0 // another server of this version was stopped; see resumeServers
 			return 0, nil
 		}
@@ -169,7 +169,8 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 			r.hasSeenPause = true
 			return r.pauseServers(ctx, current)
 		}
-		successor.FormatVersion, successor.UnpausedFormatVersion = stored.FormatVersion, stored.UnpausedFormatVersion
+		r.hasSeenPause = true
+		successor.FormatVersion, successor.UnpausedFormatVersion, successor.PauseOwner = stored.FormatVersion, stored.UnpausedFormatVersion, r.getPauseOwner()
 	}
 	if r.isRollback {
 		successor.goHistory = successor.retireCandidates(next.Go.Version)
