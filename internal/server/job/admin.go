@@ -97,7 +97,11 @@ func (r *Runner) changeJob(idText string, derive func(job jobstore.Job, now time
 		if job == nil {
 			return nil, errors.New("there is no such job; it may have committed or been canceled")
 		}
-		next, err := derive(*job, newBoundedClock(at).getTime())
+		clock, err := r.measureClock(at)
+		if err != nil {
+			return nil, err
+		}
+		next, err := derive(*job, clock.getTime())
 		return jobstore.ListWrites(job, next), err
 	})
 	return err

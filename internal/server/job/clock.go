@@ -18,8 +18,18 @@ type boundedClock struct {
 	excessLead time.Duration
 }
 
-func newBoundedClock(at kv.Stamp) boundedClock {
-	return boundedClock{max(0, time.Since(time.UnixMicro(int64(at.Timestamp)))-maxClockLead)}
+// measureClock fetches a fresh stamp if the clock seems ahead of at, which may only be old, as after a pause of this server.
+func (r *Runner) measureClock(at kv.Stamp) (clock boundedClock, err error) {
+	now := time.Now() // before the request, so that no delay counts as a lead
+	if clock = newBoundedClock(now, at); clock.excessLead > 0 {
+		at, err = r.Watcher.GetFreshStamp(storageTimeout)
+		clock = newBoundedClock(now, at)
+	}
+	return clock, err
+}
+
+func newBoundedClock(now time.Time, at kv.Stamp) boundedClock {
+	return boundedClock{max(0, now.Sub(time.UnixMicro(int64(at.Timestamp)))-maxClockLead)}
 }
 
 func (c boundedClock) getTime() time.Time { return time.Now().Add(-c.excessLead) }

@@ -117,7 +117,11 @@ func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
 	if job == nil {
 		return errJobGone
 	}
-	if a.job, a.clock = job, newBoundedClock(at); job.State != jobstore.Pending && job.DueTime.After(a.clock.getTime()) {
+	a.job = job
+	if a.clock, err = a.measureClock(at); err != nil {
+		return err
+	}
+	if job.State != jobstore.Pending && job.DueTime.After(a.clock.getTime()) {
 		return errClockAhead
 	}
 	if job.State == jobstore.Recurring {

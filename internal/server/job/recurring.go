@@ -128,7 +128,11 @@ func (r *Runner) storeRecurrence(declared *recurrences, id jobstore.ID) error {
 		if declared.isCurrent(id, old) {
 			return nil, errUnchanged
 		}
-		return jobstore.ListWrites(old, declared.deriveJob(id, old, newBoundedClock(at).getTime())), nil
+		clock, err := r.measureClock(at)
+		if err != nil {
+			return nil, err
+		}
+		return jobstore.ListWrites(old, declared.deriveJob(id, old, clock.getTime())), nil
 	})
 	if errors.Is(err, errUnchanged) {
 		return nil

@@ -502,3 +502,29 @@ func TestServerClockThatIsAheadStoresNoLateDueTime(t *testing.T) {
 		require.LessOrEqual(f, delays[jobstore.Retrying], defaultRetryDelays[2]+maxClockLead)
 	})
 }
+
+// delayedStampStore returns the stamps after startTime no earlier than endTime, as a server that is paused meanwhile sees them.
+type delayedStampStore struct {
+	kv.Store
+	startTime, endTime time.Time
+}
+
+func (s delayedStampStore) GetFreshStamp(timeout time.Duration) (kv.Stamp, error) {
+	at, err := s.Store.GetFreshStamp(timeout)
+	if now := time.Now(); now.After(s.startTime) && now.Before(s.endTime) {
+		time.Sleep(s.endTime.Sub(now))
+	}
+	time.Sleep(time.Millisecond) // so a scan at startTime precedes the pause, and its attempt does not
+	return at, err
+}
+
+func TestRecurringJobRunsOnceAfterAPauseAtItsStart(t *testing.T) {
+	const interval = 2 * time.Second
+	runFixture(t, func(f *fixture) {
+		f.declareRecurringJob(interval)
+		dueTime := time.Now().Truncate(interval).Add(2 * interval)
+		f.startRunner(delayedStampStore{f.store, dueTime, dueTime.Add(4300 * time.Millisecond)})
+		time.Sleep(5*interval - time.Millisecond)
+		require.Equal(f, 2, f.countRows("tick"), "one run before the pause, and one after it")
+	})
+}
