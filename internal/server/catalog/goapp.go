@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/schema"
 )
 
@@ -178,8 +179,8 @@ func (r record) markExactTypes() record {
 }
 
 // recordRefusedVersion retires this server's version, or lets a later one do so. Its restarts would otherwise make it current
-// as soon as the reason for the refusal has gone.
-func (r *rollout) recordRefusedVersion(ctx context.Context, base *program) error {
+// as soon as the reason for the refusal has gone. goStartTime is stored with it.
+func (r *rollout) recordRefusedVersion(ctx context.Context, base *program, goStartTime kv.Timestamp) error {
 	next, version := *base.record, r.goComponent.Version
 	if next.goHistory = next.getGoHistory(); slices.Contains(next.RetiredGoVersions, version) || slices.Contains(next.CandidateGoVersions, version) {
 		return nil
@@ -187,8 +188,16 @@ func (r *rollout) recordRefusedVersion(ctx context.Context, base *program) error
 	if r.StartTime <= next.GoStartTime {
 		next.RetiredGoVersions = appendVersions(next.RetiredGoVersions, version)
 	} else {
-		next.CandidateGoVersions = appendVersions(next.CandidateGoVersions, version)
+		next.CandidateGoVersions, next.GoStartTime = appendVersions(next.CandidateGoVersions, version), goStartTime
 	}
 	_, err := r.publish(ctx, base, next, nil)
 	return err
+}
+
+// recordWaitingVersion fixes the order of this server's version, whose proposal then counts as a restart.
+func (r *rollout) recordWaitingVersion(ctx context.Context, base *program) error {
+	if r.isRollback {
+		return nil
+	}
+	return r.recordRefusedVersion(ctx, base, r.StartTime)
 }

@@ -105,6 +105,23 @@ func TestServerThatCannotServeDoesNotActivateAPendingGoVersion(t *testing.T) {
 	require.Equal(t, `"plain"`, old.MustCall(t, "items:version", ""))
 }
 
+func TestVersionThatWaitedToServeCannotReplaceALaterOne(t *testing.T) {
+	c := newCluster(t)
+	c.mustRegisterApp(bundles["plain"], false)
+	ctx, cancel := context.WithCancel(t.Context())
+	checkCount := 0
+	waiting := catalogtest.Start(t, catalog.Config{Store: c.store, GoApp: c.buildApp(bundles["indexed"]), CheckServing: func() error {
+		if checkCount++; checkCount == 2 {
+			cancel()
+		}
+		return errors.New("no keys")
+	}})
+	waiting.Close()
+	require.ErrorIs(t, waiting.RegisterGoApp(ctx, false), context.Canceled)
+	c.mustRegisterApp(bundles["plain2"], false)
+	c.requireRefusedApp(bundles["indexed"], "--rollback")
+}
+
 func TestVersionThatNeverRanCannotReplaceALaterOne(t *testing.T) {
 	c := newCluster(t)
 	old := c.mustRegisterApp(bundles["plain"], false)

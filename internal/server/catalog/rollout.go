@@ -84,14 +84,14 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	case r.releaseID == 0:
 		if cause := r.checkCanReplace(stored); cause != nil && r.bundle == nil {
 			r.logWaiting.Do(func() { r.Logger.Warn("the Go version will become current once this server is ready", "cause", cause) })
-			return retryDelay, nil
+			return retryDelay, r.recordWaitingVersion(ctx, current)
 		}
 		if yields, err := r.yieldsToTarget(stored, at); yields || err != nil {
 			return retryDelay, err
 		}
 		err = r.propose(ctx, current, at)
 		if err != nil && r.bundle == nil && (errors.Is(err, errReplacedDeploy) || function.ToError(err).Code == errorcode.InvalidRequest) {
-			err = cmp.Or(r.recordRefusedVersion(ctx, current), err)
+			err = cmp.Or(r.recordRefusedVersion(ctx, current, stored.GoStartTime), err)
 		}
 		return 0, err
 	case stored.Active.ID == r.releaseID:
