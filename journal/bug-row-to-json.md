@@ -7,4 +7,6 @@ The write now fails if `toJSON` gives a declared field a value that the properti
 would silently change what deployed apps store: a `toJSON` that omits or masks a password hash is common. The cost is one call of `toJSON` for each such row,
 and an error for an app that relied on the difference.
 
-Test: `TestWriteFailsIfToJSONGivesAnotherValue`.
+A test of that fix found that it also refused equal objects whose members were in another order. The comparison now sorts them.
+
+Tests: `TestWriteFailsIfToJSONGivesAnotherValue`, `TestToJSONMayOrderMembersDifferently`.

@@ -37,6 +37,14 @@ func TestWriteFailsIfToJSONGivesAnotherValue(t *testing.T) {
 	require.JSONEq(t, `{"id":"L1","depot":"A","rate":1,"extra":["1970-01-01T00:00:00.000Z"]}`, app.requireValue("app:consistent", "{}"))
 }
 
+func TestToJSONMayOrderMembersDifferently(t *testing.T) {
+	app := newTestApp(t, `export const insert = mutation((ctx) => ctx.db.insert("loads", new (class {
+		id = "L1"; depot = "A"; rate = 1; extra = [{ lng: 1, lat: 2 }];
+		toJSON() { return { extra: [{ lat: 2, lng: 1 }] }; }
+	})()));`)
+	app.requireValue("app:insert", "{}")
+}
+
 func newAppWithTable(t *testing.T, fields, source string) *testApp {
 	app, err := loadApp(t, writeApp(t, map[string]string{
 		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";

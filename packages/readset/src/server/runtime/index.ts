@@ -93,11 +93,21 @@ export function copyFields(fields: Record<string, unknown>, declaredNames: strin
 function checkJsonFields(json: object, properties: Record<string, unknown>, declaredNames: string[]): void {
   for (const [name, value] of Object.entries(json)) {
     if (value === undefined || !declaredNames.includes(name)) continue;
-    if (nativeStringify(value) !== nativeStringify(properties[name]))
+    if (stringifySorted(value) !== stringifySorted(properties[name]))
       throw new TypeError(
         `toJSON() and the properties of the row give different values for the field "${name}"; pass a plain object`,
       );
   }
+}
+
+/** Returns JSON that does not depend on the order of members, as a stored value does not. */
+function stringifySorted(value: unknown): string | undefined {
+  const text: string | undefined = nativeStringify(value);
+  const sortMembers = (_name: string, part: unknown) =>
+    typeof part !== "object" || part === null || Array.isArray(part)
+      ? part
+      : Object.fromEntries(Object.entries(part).sort(([a], [b]) => (a < b ? -1 : 1)));
+  return text && nativeStringify(JSON.parse(text), sortMembers);
 }
 
 /** Lists what an object's prototypes define as its content: getters, enumerable values and `toJSON`. */
