@@ -139,9 +139,10 @@ func TestFirstGoUpgradeContinuesIfAnotherServerOfItsVersionIsStopped(t *testing.
 	app := newItemApp[typedItem[email]]("2", "value", "id")
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
+	stopped := c.startHookedNode(c.buildApp(app), func(int) {}) // before the upgrade, which its first maintenance could finish
 	node := c.startHookedNode(c.buildApp(app), func(activationNumber int) {
 		if activationNumber == 3 { // the target is pending
-			require.ErrorIs(t, c.startHookedNode(c.buildApp(app), func(int) {}).RegisterGoApp(ctx, false), context.Canceled)
+			require.ErrorIs(t, stopped.RegisterGoApp(ctx, false), context.Canceled)
 			require.Equal(t, 2, c.readFormatVersion())
 		}
 	})
