@@ -6,6 +6,6 @@
 
 **Fix.** Only the newest unanswered ping of each caller counts.
 
-**Cost.** Anonymous clients behind one proxy are one caller, so a slow link to that proxy no longer moves them. A caller with many sockets can hide a slow link, as it could by answering.
+**Cost.** Anonymous clients behind one proxy are one caller, so a slow link to that proxy no longer moved them: see bug-slow-link-of-one-caller.md. A caller with many sockets can hide a slow link, as it could by answering.
 
 **Test.** `TestSocketsOfOneCallerThatIgnorePingsDoNotMakeAServerLate`. The sockets of `TestServerWhosePingsGoUnansweredIsLate` now have a user each.

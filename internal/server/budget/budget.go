@@ -91,6 +91,13 @@ func (b *Budget) GetLimitBytes() int { return int(b.limitBytes) }
 // GetUsedBytes returns the sum of all charges.
 func (b *Budget) GetUsedBytes() int { return int(b.usedBytes.Load()) }
 
+// CountCallers returns the number of callers that hold memory, as each with an open connection does.
+func (b *Budget) CountCallers() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.callers)
+}
+
 // addAccount charges accountBytes to the caller of key, which keeps it in b.callers.
 func (b *Budget) addAccount(key CallerKey) *caller {
 	b.mutex.Lock()

@@ -34,7 +34,7 @@ func (g *Gateway) monitorDelays() {
 	defer ticker.Stop()
 	for pings := new(pingLog); ; {
 		now, delays, clientCount, wasImpaired := g.getTime(), g.config.MeasureDelays(), g.registry.countConnections(), g.IsImpaired()
-		delays.Link = pings.measureDelay(now)
+		delays.Link = pings.measureDelay(now, g.config.Memory.CountCallers())
 		pings.add(g.pingClient(now, clientCount))
 		streamCount := max(0, g.CountConnections()-clientCount)
 		delay, moveCount := g.shedder.addSample(now, delays, clientCount+streamCount)
@@ -93,16 +93,18 @@ func (l *pingLog) add(ping sentPing) {
 }
 
 // measureDelay returns the age of the oldest unanswered ping from which on two thirds are unanswered. A minority of slow
-// clients thus does not count. Neither does one caller with many sockets, since only its newest ping counts as unanswered.
-func (l *pingLog) measureDelay(now time.Duration) (delay time.Duration) {
-	pings, lateCallers := l.pings.GetElements(), map[budget.CallerKey]bool{}
+// clients thus does not count. Neither does one caller with many sockets beside other callers: the unanswered pings must also
+// be those of as many callers as two thirds of the pings, or of the server's callerCount if that is less.
+func (l *pingLog) measureDelay(now time.Duration, callerCount int) (delay time.Duration) {
+	pings, unansweredCount, lateCallers := l.pings.GetElements(), 0, map[budget.CallerKey]bool{}
 	for index, ping := range slices.Backward(pings) {
 		if ping.connection == nil || time.Duration(ping.connection.lastPongTime.Load()) >= ping.time {
 			pings[index].connection = nil
-		} else if !lateCallers[ping.caller] {
-			if lateCallers[ping.caller] = true; 3*len(lateCallers) >= 2*(len(pings)-index) {
-				delay = now - ping.time
-			}
+			continue
+		}
+		unansweredCount, lateCallers[ping.caller] = unansweredCount+1, true
+		if pingCount := len(pings) - index; 3*unansweredCount >= 2*pingCount && 3*len(lateCallers) >= 2*min(pingCount, callerCount) {
+			delay = now - ping.time
 		}
 	}
 	return delay

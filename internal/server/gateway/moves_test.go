@@ -77,6 +77,18 @@ func TestServerWhosePingsGoUnansweredIsLate(t *testing.T) {
 	waitUntil(t, func() bool { return s.shedder.getReportedDelay() >= lateDelay })
 }
 
+func TestServerWhoseOnlyCallerAnswersNoPingIsLate(t *testing.T) {
+	for _, token := range []string{"", signToken(t, "service", time.Hour)} { // anonymous sockets of one address are one caller too
+		s, _ := startLateServer(t, newStore())
+		for range 4 * minPingedCount {
+			socket := s.dial()
+			socket.send(fmt.Sprintf(`{"type":"authenticate","token":%q}`, token))
+			socket.expect(protocol.TypeAuthenticated)
+		}
+		waitUntil(t, func() bool { return s.shedder.getReportedDelay() >= lateDelay })
+	}
+}
+
 func TestSocketsOfOneCallerThatIgnorePingsDoNotMakeAServerLate(t *testing.T) {
 	s := startServer(t, newStore())
 	for range 2 * minPingedCount {
@@ -89,7 +101,10 @@ func TestSocketsOfOneCallerThatIgnorePingsDoNotMakeAServerLate(t *testing.T) {
 		now += shedInterval
 		pings.add(s.pingClient(now, 2*minPingedCount))
 	}
-	require.Less(t, pings.measureDelay(now), lateDelay)
+	other := s.dial() // a single other caller, which has not been pinged
+	other.send(fmt.Sprintf(`{"type":"authenticate","token":%q}`, signToken(t, "other", time.Hour)))
+	other.expect(protocol.TypeAuthenticated)
+	require.Less(t, pings.measureDelay(now, s.config.Memory.CountCallers()), lateDelay)
 }
 
 func TestProbeResultCountsOnlyIfItWasRequested(t *testing.T) {

@@ -92,7 +92,7 @@ func TestLinkDelayIgnoresAMinorityOfSlowClients(t *testing.T) {
 				c.lastPongTime.Store(int64(now))
 			}
 		}
-		require.InDelta(t, expectedDelay, pings.measureDelay((pingCount+1)*shedInterval), float64(2*shedInterval), answeredStride)
+		require.InDelta(t, expectedDelay, pings.measureDelay((pingCount+1)*shedInterval, pingCount), float64(2*shedInterval), answeredStride)
 	}
 }
 
