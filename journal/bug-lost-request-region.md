@@ -16,5 +16,10 @@ quorum is unreachable, a server cannot tell a new request from one that committe
 | Use a second region while the first is down | A request that committed in the first runs twice |
 | Let the client mark its first attempt | A proxy may repeat that attempt, or delay it beyond the retry |
 | Write each record to two of three regions | It tolerates one lost region, but the nodes whose loss stops one can stop two. Every commit gets another participant |
+| Keep all records on the stores of the system region | No further stores could stall all keys, but three would replicate a record of every mutation, whatever the cluster's size |
+
+**Not built.** A request id contains its time, so the system region could assign the ids after some time to another region. That is safe only above every id that the lost region may have
+accepted, and ids may be dated 24 hours ahead. Each region would need a durable ceiling on them, and one client with a fast clock would raise it and so defeat the scheme.
+Routing, splits, backups and servers of earlier releases all assume that the hash alone selects the region.
 
 **Test.** `TestKnownIssueLostRequestRegionStallsCommitsOfOtherKeys` is expected to fail.
