@@ -18,7 +18,12 @@ Outcomes that stay unsettled are excluded by a partial watermark, so a lost regi
 Waiting for every region of the cluster was rejected: outcomes would grow without bound while any region is lost. So was waiting until the first has dropped the outcome:
 two regions that are each the first of one transaction in a chunk would wait for each other.
 
-**Cost.** One message to each region for each page with new transactions in doubt. The messages and the field are new; a node without them names no transaction, as before. Until an export runs, queries of those rows still wait for the first participant.
-The answers with watermarks are twice as large, and the outcome of a wide commit stays for one or two more checkpoints.
+**Third cause.** A second independent test split a region after it had committed, and then stopped the part that kept the id. The new region served the rows, but had not got the outcome, so the export had half of the transaction.
 
-**Tests.** `TestExportIncludesATransactionThatAnyRegionHasCommitted`, `TestCommitOfAWideTransactionIsFoundWithoutItsFirstParticipant`, `TestLostParticipantOfAWideCommitKeepsNoLaterOutcomes`, and the model `internal/model/outcome`.
+**Third fix.** A split copies the outcomes to each new region that can have rows. That drops them by the same watermarks as its parent. A replica of an earlier release makes no copy.
+
+**Cost.** One message to each region for each page with new transactions in doubt. The messages and the field are new; a node without them names no transaction, as before. Until an export runs, queries of those rows still wait for the first participant.
+The answers with watermarks are twice as large, and the outcome of a wide commit stays for one or two more checkpoints. A split writes 24 bytes for each recent outcome to each such region.
+
+**Tests.** `TestExportIncludesATransactionThatAnyRegionHasCommitted`, `TestCommitOfAWideTransactionIsFoundWithoutItsFirstParticipant`, `TestLostParticipantOfAWideCommitKeepsNoLaterOutcomes`,
+`TestCommitIsFoundInTheChildOfALostParticipant`, `TestChildOfASplitDropsTheOutcomesOfItsParent`, and the model `internal/model/outcome`.

@@ -193,3 +193,51 @@ func TestRegionOfRequestRecordsSplitsBySize(t *testing.T) {
 		}
 	})
 }
+
+func TestCommitIsFoundInTheChildOfALostParticipant(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, time.Minute} { // the outcome is in memory, or in a checkpoint
+		t.Run(delay.String(), func(t *testing.T) {
+			runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
+				c.splitAt("a", "m")
+				c.sleep(10 * time.Second)
+				for _, report := range c.getStatus().Regions {
+					c.moveRegion(report.Region.Id, 0, 1, 2)
+				}
+				parentID, inDoubtID := c.findRegion("b").Region.Id, c.findRegion("z").Region.Id
+				c.moveRegion(parentID, 3, 4, 5)
+				c.sleep(3 * time.Second)
+				c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+					return message.GetResolve().GetRegionId() == inDoubtID || message.GetQueryTransaction().GetAskingRegionId() == inDoubtID
+				})
+				c.writeWithoutRecord("v", "b", "z")
+				c.sleep(delay)
+				c.splitAt("b")
+				c.moveRegion(c.findRegion("b").Region.Id, 0, 1, 2)
+				for _, node := range c.nodes[3:] {
+					node.Kill()
+				}
+				c.sleep(time.Minute)
+				require.Equal(t, "v", c.read("b"))
+				results, err := c.client.Read(c.getStamp(), []kv.ReadRange{{Span: kv.Span{Start: []byte("z")}, IgnoresLocks: true}}, timeout)
+				require.NoError(t, err)
+				require.Len(t, results[0].LockOwners, 1)
+				timestamps, err := c.client.FindCommits(results[0].LockOwners, timeout)
+				require.NoError(t, err)
+				require.Len(t, timestamps, 1)
+			})
+		})
+	}
+}
+
+func TestChildOfASplitDropsTheOutcomesOfItsParent(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.splitAt("a", "m")
+		c.writeWithoutRecord("v", "b", "z")
+		c.sleep(11 * time.Second)
+		countBefore := c.countOutcomes(0)
+		c.splitAt("b")
+		c.sleep(time.Second)
+		require.Equal(t, countBefore+1, c.countOutcomes(0))
+		c.waitUntil("all outcomes are dropped", time.Minute, func() bool { return c.countOutcomes(0) == 0 })
+	})
+}

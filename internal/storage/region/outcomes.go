@@ -58,7 +58,11 @@ func (t *outcomeTable) loadChunk(key, value []byte) {
 	if count := len(stored.Nonces); len(stored.SnapshotTimestamps) != count || len(stored.CommitTimestamps) != count {
 		disk.Check(fmt.Errorf("corrupt outcomes at engine key %q: the lists differ in length", key))
 	}
-	chunk := t.startChunk(binary.BigEndian.Uint64(key[len(key)-8:]))
+	t.addChunk(binary.BigEndian.Uint64(key[len(key)-8:]), stored)
+}
+
+func (t *outcomeTable) addChunk(number uint64, stored *format.Outcomes) *outcomeChunk {
+	chunk := t.startChunk(number)
 	for index, nonce := range stored.Nonces {
 		chunk.index(kv.TransactionID{SnapshotTimestamp: stored.SnapshotTimestamps[index], Nonce: nonce}, stored.CommitTimestamps[index])
 	}
@@ -66,6 +70,21 @@ func (t *outcomeTable) loadChunk(key, value []byte) {
 		chunk.participantIDs[regionID] = struct{}{}
 	}
 	chunk.unresolvedChildIDs = stored.ChildRegionIds
+	return chunk
+}
+
+// copyOutcomes gives child, which has some of the region's committed rows, the outcomes too. An export beside a lost region looks for
+// them in every region that is available. No transaction among them has child as a participant, so they decide nothing there.
+func (s *State) copyOutcomes(child *State) {
+	for _, chunk := range s.outcomes.chunks {
+		stored := chunk.unsaved.CloneVT()
+		if stored == nil {
+			stored = &format.Outcomes{}
+			s.disk.Load(keys.GetOutcomes(s.Region.Id, chunk.number), stored)
+		}
+		stored.ChildRegionIds = nil // the watermark of this region covers them
+		child.outcomes.addChunk(chunk.number, stored).unsaved = stored
+	}
 }
 
 func (t *outcomeTable) add(id kv.TransactionID, commitTimestamp kv.Timestamp, participants []*format.Participant) {
