@@ -6,4 +6,5 @@
 - **Fix.** For writes and scheduled arguments, the message has `*` for keys of records, undeclared nested names and JSON pointers. The admin
   and the log get the whole path. Messages about ids, counts and times do not quote them. An undeclared top-level name is shown only if it
   is a valid field name, since it is nearly always a typing error.
-- **Test.** `TestErrorMessagesQuoteNoData`.
+- **Second fix.** A later test found that the JSON library's error for an unpaired surrogate in a nested string quotes the next six characters. That text is replaced.
+- **Tests.** `TestErrorMessagesQuoteNoData`, `TestErrorForAnUnpairedSurrogateQuotesNoText`.

@@ -45,6 +45,20 @@ func TestToJSONMayOrderMembersDifferently(t *testing.T) {
 	app.requireValue("app:insert", "{}")
 }
 
+func TestErrorForAnUnpairedSurrogateQuotesNoText(t *testing.T) {
+	for _, extra := range []string{`["\ud800secret"]`, `["\udc00secret"]`, `{ "\ud800secret": 1 }`} {
+		app := newTestApp(t, `export const insert = mutation((ctx) => ctx.db.insert("loads", { id: "L1", depot: "A", rate: 1, extra: `+extra+` }));`)
+		message := app.requireThrown("app:insert").Message
+		require.Contains(t, message, "surrogate")
+		require.NotContains(t, message, "sec")
+	}
+}
+
+func TestDateReadsALowercaseTimestamp(t *testing.T) {
+	require.Equal(t, "[]", evaluateQuery(t, `return ["2027-01-07t09:30:00z", "2027-01-07T09:30:00.000z", "2027-01-07t11:30:00+02:00"]
+		.filter((text) => Date.parse(text) !== 1799314200000 || new Date(text).getTime() !== 1799314200000);`))
+}
+
 func newAppWithTable(t *testing.T, fields, source string) *testApp {
 	app, err := loadApp(t, writeApp(t, map[string]string{
 		"schema.ts": `import { defineSchema, defineTable, v } from "readset/server";

@@ -148,10 +148,14 @@ func IsRoundedInteger(literal string) bool {
 
 func describeParseError(err error) error {
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		if syntax.JSONPointer == "" {
-			return fmt.Errorf("invalid JSON at byte %d: %w", syntax.ByteOffset, syntax.Err)
+		cause := syntax.Err
+		if strings.HasPrefix(cause.Error(), "invalid surrogate pair") { // it quotes the text after it, which may be stored data
+			cause = errors.New("a string has an unpaired surrogate")
 		}
-		return &PointerError{fmt.Sprintf("invalid JSON at byte %d, in ", syntax.ByteOffset), syntax.JSONPointer, ": " + syntax.Err.Error()}
+		if syntax.JSONPointer == "" {
+			return fmt.Errorf("invalid JSON at byte %d: %w", syntax.ByteOffset, cause)
+		}
+		return &PointerError{fmt.Sprintf("invalid JSON at byte %d, in ", syntax.ByteOffset), syntax.JSONPointer, ": " + cause.Error()}
 	}
 	if semantic, ok := errors.AsType[*json.SemanticError](err); ok {
 		return &PointerError{"the number in ", semantic.JSONPointer, " is outside the range of a 64-bit float"}

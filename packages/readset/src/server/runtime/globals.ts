@@ -46,15 +46,23 @@ function correctAsUintN(): void {
   };
 }
 
+/** RFC 3339 allows a lowercase `t` and `z`, which the engine refuses. */
+function capitalizeTimestamp(text: string): string {
+  const hasLowercase = text.includes("t") || text.endsWith("z");
+  return hasLowercase && /^[-+\d]+t[-+\d:.]+z?$/i.test(text) ? text.toUpperCase() : text;
+}
+
 function createDate(host: Host): unknown {
   const NativeDate = globalThis.Date;
   function GuardedDate(...parts: unknown[]) {
     if (new.target === undefined) return new NativeDate(host.getTime()).toString();
+    if (parts.length === 1 && typeof parts[0] === "string") parts[0] = capitalizeTimestamp(parts[0]);
     return Reflect.construct(NativeDate, parts.length === 0 ? [host.getTime()] : parts, new.target);
   }
   GuardedDate.prototype = NativeDate.prototype;
   NativeDate.prototype.constructor = Object.defineProperty(GuardedDate, "name", { value: "Date" });
-  return Object.assign(GuardedDate, { now: host.getTime, parse: NativeDate.parse, UTC: NativeDate.UTC });
+  const parse = (text: unknown) => NativeDate.parse(capitalizeTimestamp(`${text}`));
+  return Object.assign(GuardedDate, { now: host.getTime, parse, UTC: NativeDate.UTC });
 }
 
 function generateUuid(host: Host): string {
