@@ -31,6 +31,7 @@ import (
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
 	"github.com/readset/readset/internal/server/typescript"
+	"github.com/readset/readset/internal/server/typescript/quickjs"
 )
 
 const (
@@ -124,6 +125,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: metrics})
 	s.catalog = catalog.New(catalog.Config{
 		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp,
+		EngineErr:           quickjs.CheckBinary(),
 		CheckServing:        authenticator.CheckReady,
 		BindSystemFunctions: dashboard.BindFunctions,
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },

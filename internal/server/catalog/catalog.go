@@ -43,6 +43,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// LoadBundle evaluates a TypeScript bundle. Beside an error, it returns the part that loaded, or nil.
 	LoadBundle func(bundle []byte) (Code, error)
+	// EngineErr is why LoadBundle can load no bundle in this binary, or nil.
+	EngineErr error
 	// GoApp is the code compiled into this server, or nil.
 	GoApp *GoApp
 	// CheckServing, if set, returns an error while this server could not take over the callers of another Go version.

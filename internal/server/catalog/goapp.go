@@ -108,6 +108,9 @@ func (r *rollout) planGoRelease(ctx context.Context, base *program) (release, er
 		return release{}, newRefusal("Go app version %q has been replaced, and the cluster runs %q; start the latest binary, "+
 			"or pass --rollback to make this one current", version, current.Active.Go.Version)
 	}
+	if !isActive && !r.isRollback && r.EngineErr != nil && len(current.Active.TypeScript.Functions) > 0 {
+		return release{}, newRefusal("this version would stop the deployed TypeScript functions: %v", r.EngineErr)
+	}
 	if err := r.checkLegacyRows(ctx, base); err != nil {
 		return release{}, err
 	}

@@ -122,6 +122,17 @@ func TestVersionThatWaitedToServeCannotReplaceALaterOne(t *testing.T) {
 	c.requireRefusedApp(bundles["indexed"], "--rollback")
 }
 
+func TestBinaryThatCannotRunTypeScriptIsRefusedBesideABundle(t *testing.T) {
+	c := newCluster(t)
+	registerVersion := func(version string) error {
+		config := catalog.Config{Store: c.store, GoApp: c.buildApp(&readset.App{Version: version}), LoadBundle: loadBundle, EngineErr: errors.New("another libc")}
+		return catalogtest.Start(t, config).RegisterGoApp(t.Context(), false)
+	}
+	require.NoError(t, registerVersion("1"))
+	require.NoError(t, c.deploy(c.mustRegisterApp(&readset.App{Version: "2"}, false), "plain"))
+	require.ErrorContains(t, registerVersion("3"), "would stop the deployed TypeScript functions: another libc")
+}
+
 func TestVersionThatNeverRanCannotReplaceALaterOne(t *testing.T) {
 	c := newCluster(t)
 	old := c.mustRegisterApp(bundles["plain"], false)

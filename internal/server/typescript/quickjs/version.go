@@ -22,6 +22,9 @@ var checkLinkedVersions = sync.OnceValue(func() error {
 	return checkVersions(info)
 })
 
+// CheckBinary returns an error if this binary can run no JavaScript.
+func CheckBinary() error { return checkLinkedVersions() }
+
 // checkVersions accepts a binary that lists no modules, as a test binary does. info may be nil.
 func checkVersions(info *debug.BuildInfo) error {
 	for _, module := range cmp.Or(info, &debug.BuildInfo{}).Deps {
