@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,4 +51,15 @@ func TestNewStoreAtTheAddressEndsTheWaitWithAnError(t *testing.T) {
 	require.NoError(t, checkStoreIsCurrent(&wire.ClusterInfo{Stores: []*wire.StoreRecord{old}}, old))
 	old.State = wire.StoreRecord_REPLACED
 	require.ErrorContains(t, checkStoreIsCurrent(&wire.ClusterInfo{Stores: []*wire.StoreRecord{old, successor}}, old), "has rejoined as a new store")
+}
+
+func TestIncompleteListOfRegionsHasAWarning(t *testing.T) {
+	status, warnings := &wire.Status{Info: &wire.ClusterInfo{}}, &strings.Builder{}
+	require.NotNil(t, assessRegions(status, warnings).Regions, "--json would print null")
+	require.Contains(t, warnings.String(), "incomplete")
+
+	warnings.Reset()
+	status.Regions = []*wire.RegionReport{{Region: &wire.Region{Id: wire.SystemRegionID}}, {Region: &wire.Region{Id: 2, Start: kv.KeySpace.Start, End: kv.KeySpace.End}}}
+	require.Len(t, assessRegions(status, warnings).Regions, 2)
+	require.Empty(t, warnings.String())
 }

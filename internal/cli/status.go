@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -110,5 +111,14 @@ func (s *adminSession) getHealth() (*health.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return health.Assess(status), nil
+	return assessRegions(status, s.command.ErrOrStderr()), nil
+}
+
+// assessRegions writes a line to warnings if status lacks some regions.
+func assessRegions(status *wire.Status, warnings io.Writer) *health.Cluster {
+	cluster := health.Assess(status)
+	if !cluster.HasAllRegions {
+		fmt.Fprintln(warnings, "The list is incomplete: some regions have not reported, and all their replicas may be down.")
+	}
+	return cluster
 }

@@ -91,7 +91,7 @@ func FormatStoreID(id uint64) string { return fmt.Sprintf("%016x", id) }
 func newCluster(info *wire.ClusterInfo) *Cluster {
 	return &Cluster{
 		ClusterID: FormatStoreID(info.GetClusterId()), ReplicationFactor: int(info.GetReplicationFactor()),
-		Problems: []string{}, FrontierHolders: []FrontierHolder{},
+		Problems: []string{}, FrontierHolders: []FrontierHolder{}, Regions: []Region{},
 	}
 }
 
