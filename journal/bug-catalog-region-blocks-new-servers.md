@@ -7,4 +7,6 @@
 - **Not fixed.** Servers have no durable state, and the list of other servers is in the same region. The remaining option is to keep records
   of 4 MiB and bundles of 24 MiB in the system region. That is a new stored format, and would put large Raft entries in front of every
   timestamp; it was not attempted.
+- **Another option,** also not attempted. Records and bundles are immutable, so one surviving replica could serve them. Storage has no read without
+  a majority, so that needs a new request, and it fails if the survivor lags behind the deploy.
 - **Test.** `TestKnownIssueStartingServerNeedsTheRegionOfTheCatalog`.

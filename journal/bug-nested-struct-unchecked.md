@@ -16,6 +16,8 @@
 - **Not fixed.** The catalog of a97cea8 has no ranges or formats, and that release accepted rows outside them. An unchanged `time.Time` with
   the stored text `soon`, which must open, has the same catalog and rows as a `string` that becomes a `time.Time`. No check can accept only the
   first. Both are accepted, because the effect is an error when the row is read, and the row stays as it is.
+- **Failed attempt.** The upgrade from a97cea8 checked the rows against all Go constraints, and so refused the narrower type. It also refused an unchanged app with a `time.Time`, into which
+  a97cea8 had imported `2027-01-07`. That upgrade stops the whole cluster, so no server was left to correct the row.
 - **Tests.** `TestRenamedFieldOfAStructWithTagOptionsIsRefused`, `TestDecoderThatKeepsItsNameChecksStoredAndConcurrentValues`,
   `TestWritesResumeIfTheNewVersionDiesInItsLastCheck`, `TestAppWithOpaqueValidatorsOpensAndIsScannedByItsNextUpgrade`,
   `TestFirstGoUpgradeRefusesAChangedType`, `TestKnownIssueUpgradeOfFormatVersion1MissesANarrowerType`.
