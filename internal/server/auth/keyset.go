@@ -141,7 +141,7 @@ func (s *keySet) verifyToken(parse func(jwt.Keyfunc) error) error {
 			return nil, err
 		}
 		needsKey = true
-		return s.finder.Keyfunc(token)
+		return s.findKeys(token)
 	})
 	if !needsKey || !isKeyMismatch(err) {
 		return err
@@ -156,7 +156,7 @@ func (s *keySet) verifyToken(parse func(jwt.Keyfunc) error) error {
 	timeout := time.After(providerTimeout)
 	select {
 	case <-lastFetch.done:
-		if err := parse(s.finder.Keyfunc); !isKeyMismatch(err) {
+		if err := parse(s.findKeys); !isKeyMismatch(err) {
 			return err
 		}
 	case <-timeout:
@@ -165,11 +165,30 @@ func (s *keySet) verifyToken(parse func(jwt.Keyfunc) error) error {
 	select {
 	case <-nextFetch.done:
 		if nextFetch.err == nil {
-			return parse(s.finder.Keyfunc)
+			return parse(s.findKeys)
 		}
 	case <-timeout:
 	}
 	return errKeysUnavailable
+}
+
+// findKeys is a jwt.Keyfunc. The library's would return only the first of the keys that share an id, as during a rotation.
+func (s *keySet) findKeys(token *jwt.Token) (any, error) {
+	keyID, hasKeyID := token.Header[jwkset.HeaderKID].(string)
+	if !hasKeyID {
+		return s.finder.Keyfunc(token)
+	}
+	keys, err := s.storage.KeyReadAll(context.Background())
+	var found jwt.VerificationKeySet
+	for _, key := range keys {
+		if fields := key.Marshal(); fields.KID == keyID && (fields.ALG == "" || fields.ALG.String() == token.Method.Alg()) {
+			found.Keys = append(found.Keys, key.Key())
+		}
+	}
+	if err == nil && found.Keys == nil {
+		err = fmt.Errorf("%w for its kid and alg", jwkset.ErrKeyNotFound)
+	}
+	return found, err
 }
 
 func isKeyMismatch(err error) bool {

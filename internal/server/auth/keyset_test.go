@@ -142,6 +142,15 @@ func TestRotationThatKeepsTheKeyIDIsFollowed(t *testing.T) {
 	})
 }
 
+func TestKeysThatShareAnIDAreAllValid(t *testing.T) {
+	runProviderFixture(t, []string{formatKey("a"), strings.Replace(formatKey("b"), `"kid":"b"`, `"kid":"a"`, 1)}, func(t *testing.T, f *providerFixture) {
+		require.Empty(t, f.authenticate("a"))
+		_, err := f.authenticator.Authenticate(signToken(t, jwt.SigningMethodEdDSA, getPrivateKey("b"), "a", nil))
+		require.NoError(t, err)
+		require.Equal(t, errorcode.Unauthenticated, f.authenticate("b"), "no key has that id")
+	})
+}
+
 func TestBadKeysDoNotBlockARotation(t *testing.T) {
 	runProviderFixture(t, []string{formatKey("a")}, func(t *testing.T, f *providerFixture) {
 		f.publishKeys(`{"kty":"RSA","kid":"c","n":"!"}`, `{"kty":7}`, `null`, `{"kty":"OKP","crv":"Ed25519","kid":"d","x":"AA"}`, `{"kty":"new"}`,
