@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -23,6 +24,8 @@ const (
 	maxQueueDelay = 100 * time.Millisecond
 	// releaseInterval is the precision of delays. The runtime's timers have about 1 ms.
 	releaseInterval = 100 * time.Microsecond
+	// queueCount threads release packets. A write runs the kernel's receive path, so one manages only about 60,000 a second.
+	queueCount = 4
 )
 
 // AllHosts covers the nodes and the clients of a cluster with Options.HasOwnAddresses.
@@ -71,7 +74,7 @@ type packet struct {
 type tunnel struct {
 	device      *os.File
 	startTime   time.Time
-	queue       *btree.BTreeG[packet]
+	queues      [queueCount]*btree.BTreeG[packet] // all packets of a connection take the same one
 	packetCount atomic.Int64
 	isClosed    atomic.Bool
 }
@@ -83,12 +86,15 @@ func ImpairLinks(ctx context.Context, hosts, peers netip.Prefix, conditions Link
 	if err != nil {
 		return nil, fmt.Errorf("create the TUN device that slow links need: %w", err)
 	}
-	t := &tunnel{device: device, startTime: time.Now(), queue: btree.NewBTreeG(func(a, b packet) bool {
-		return a.arrival < b.arrival || a.arrival == b.arrival && a.number < b.number
-	})}
+	t := &tunnel{device: device, startTime: time.Now()}
 	var running sync.WaitGroup
+	for index := range t.queues {
+		t.queues[index] = btree.NewBTreeG(func(a, b packet) bool {
+			return a.arrival < b.arrival || a.arrival == b.arrival && a.number < b.number
+		})
+		running.Go(func() { t.releasePackets(t.queues[index]) })
+	}
 	running.Go(func() { t.queuePackets(hosts, conditions) })
-	running.Go(t.releasePackets)
 	closeTunnel := func() {
 		t.isClosed.Store(true)
 		_ = device.Close()
@@ -155,7 +161,7 @@ func openTunnelDevice() (*os.File, error) {
 }
 
 func (t *tunnel) queuePackets(hosts netip.Prefix, conditions LinkConditions) {
-	const ipv4HeaderBytes, sourceOffset = 20, 12
+	const sourceOffset, portsOffset, portsEnd = 12, 20, 24
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	outbound, inbound := &linkModel{LinkConditions: conditions, random: random}, &linkModel{LinkConditions: conditions, random: random}
 	for buffer := make([]byte, tunnelMTU); ; {
@@ -163,7 +169,7 @@ func (t *tunnel) queuePackets(hosts netip.Prefix, conditions LinkConditions) {
 		if err != nil {
 			return
 		}
-		if byteCount < ipv4HeaderBytes || buffer[0]>>4 != 4 {
+		if byteCount < portsEnd || buffer[0]>>4 != 4 {
 			continue
 		}
 		model, number := inbound, t.packetCount.Add(1)
@@ -171,18 +177,21 @@ func (t *tunnel) queuePackets(hosts netip.Prefix, conditions LinkConditions) {
 			model = outbound
 		}
 		if arrival, isDropped := model.schedulePacket(time.Since(t.startTime), byteCount); !isDropped {
-			t.queue.Set(packet{arrival, number, append([]byte(nil), buffer[:byteCount]...)})
+			queue := t.queues[crc32.ChecksumIEEE(buffer[portsOffset:portsEnd])%queueCount]
+			queue.Set(packet{arrival, number, append([]byte(nil), buffer[:byteCount]...)})
 		}
 	}
 }
 
-func (t *tunnel) releasePackets() {
+func (t *tunnel) releasePackets(queue *btree.BTreeG[packet]) {
+	raw, _ := t.device.SyscallConn() // it fails only for a nil file
 	for !t.isClosed.Load() {
-		if next, exists := t.queue.Min(); !exists || next.arrival > time.Since(t.startTime) {
+		if next, exists := queue.Min(); !exists || next.arrival > time.Since(t.startTime) {
 			_ = unix.Nanosleep(&unix.Timespec{Nsec: releaseInterval.Nanoseconds()}, nil) // a signal only shortens it
 			continue
 		}
-		next, _ := t.queue.PopMin()
-		_, _ = t.device.Write(next.bytes) // a failure is one more lost packet
+		next, _ := queue.PopMin()
+		// File.Write would admit one thread at a time. A failure is one more lost packet.
+		_ = raw.Control(func(descriptor uintptr) { _, _ = unix.Write(int(descriptor), next.bytes) })
 	}
 }

@@ -92,12 +92,14 @@ func (n *Node) getIP() string {
 
 // CutLinks silently drops the packets of links until HealLinks. Clients' sockets are not affected.
 func CutLinks(ctx context.Context, links []Link) error {
-	var rules strings.Builder
+	var pairs []string
 	for _, link := range links {
-		fmt.Fprintf(&rules, "ip saddr %s ip daddr %s counter drop; ", link.From.getIP(), link.To.getIP())
+		pairs = append(pairs, link.From.getIP()+" . "+link.To.getIP())
 	}
+	// One set takes one lookup. With a rule for each link, every packet of the run would pass all of them.
+	rule := fmt.Sprintf("ip saddr . ip daddr { %s } counter drop", strings.Join(pairs, ", "))
 	// A drop on input is silent. On output, the sender's system call would fail.
-	_, err := runNetworkTool(ctx, "nft", fmt.Sprintf("table %s { chain input { type filter hook input priority 0; %s}; }", filterTable, rules.String()))
+	_, err := runNetworkTool(ctx, "nft", fmt.Sprintf("table %s { chain input { type filter hook input priority 0; %s; }; }", filterTable, rule))
 	return err
 }
 
