@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"time"
 )
 
@@ -20,13 +21,15 @@ func (c *Client) dialFirstAvailable(candidates []server, hedgeDelay time.Duratio
 		err    error
 	}
 	outcomes, pendingCount := make(chan outcome, len(candidates)), 0
+	ctx, cancelOtherDials := context.WithCancel(c.lifetime)
+	defer cancelOtherDials()
 	var hedgeTimeout <-chan time.Time
 	dialNext := func(delay time.Duration) {
 		target := candidates[0]
 		candidates, hedgeTimeout = candidates[1:], time.After(delay+2*c.path.getRoundTrip())
 		pendingCount++
 		go func() {
-			dialed, err := c.dialServer(c.lifetime, target)
+			dialed, err := c.dialServer(ctx, target)
 			outcomes <- outcome{dialed, err}
 		}()
 	}

@@ -92,7 +92,8 @@ func (c *connection) tryMove(candidates []server, isBetter func(*protocol.Respon
 	if _, err := c.client.fetchToken(); err != nil {
 		return false // without a token, the client would lose a working connection
 	}
-	probe, err := c.client.dialFirstAvailable(candidates, probeHedgeDelay, func(int) bool { return true })
+	// All clients of a server may move at once, which makes the others slow. Early hedges would multiply that load.
+	probe, err := c.client.dialFirstAvailable(candidates, dialHedgeDelay, func(int) bool { return true })
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	if err != nil || !isBetter(&probe.hello) || c.closeCause != nil || c.successor != nil {

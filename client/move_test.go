@@ -157,6 +157,9 @@ func TestFailoverPrefersARecoveredServerOfHigherRank(t *testing.T) {
 						m.silenceServers(testURLs[:1])
 					}
 					failServer(m)
+					if name == "move" && state == "silent" {
+						m.advanceTime(dialHedgeDelay - probeHedgeDelay)
+					}
 					m.advanceTime(probeHedgeDelay + minBackoff)
 					require.Equal(m.t, expectedURL, m.currentURL)
 				})
@@ -172,10 +175,29 @@ func TestMovePassesAServerThatIsSilentOrRefuses(t *testing.T) {
 			m.silenceServers(testURLs[1:2])
 			m.servers[testURLs[1]].isDown = isDown
 			m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 700})
-			m.advanceTime(probeHedgeDelay)
+			if !isDown {
+				m.advanceTime(dialHedgeDelay)
+			}
 			require.Equal(m.t, testURLs[2], m.currentURL)
 		})
 	}
+}
+
+func TestMoveDialsOneOfManyBusyServers(t *testing.T) {
+	const handshakeDelay = 900 * time.Millisecond
+	urls := listZoneURLs(t)
+	runWithMocks(t, urls, func(m *mockCluster) {
+		m.connect(Options{URLs: urls})
+		for _, server := range m.servers {
+			server.handshakeDelay = handshakeDelay
+		}
+		m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 700})
+		m.advanceTime(handshakeDelay)
+		require.Equal(m.t, urls[1], m.currentURL)
+		for _, serverURL := range urls[2:] {
+			require.Zero(m.t, m.servers[serverURL].dialCount, serverURL)
+		}
+	})
 }
 
 func TestFailoverReturnsToTheLostServerIfNoOtherAnswers(t *testing.T) {

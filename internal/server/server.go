@@ -37,9 +37,6 @@ import (
 const (
 	// storageTimeout bounds the storage round trip of a readiness check or a function look-up.
 	storageTimeout = 2 * time.Second
-	// minorityDelay is added to the delay of a server that reaches no majority of the oracle's voters. Its feed will stop, and
-	// its clients need about that long to move.
-	minorityDelay = time.Second
 	// maxIsolation is how long a server that reaches no storage node keeps its clients.
 	maxIsolation  = 500 * time.Millisecond
 	checkInterval = 100 * time.Millisecond
@@ -250,13 +247,9 @@ func (s *Server) measureDelays() gateway.Delays {
 	}
 	delays := s.scheduler.GetDelays()
 	store, isRemote := s.config.Store.(interface{ IsInMinority() bool })
-	isInMinority := isRemote && store.IsInMinority()
-	if isInMinority {
-		delays.Feed += minorityDelay
-	}
 	return gateway.Delays{
 		Local: delays.Feed, Pool: s.pool.GetDelay(), Shared: max(delays.Frontier, s.pool.GetAdmission(nil).Delay), Resume: delays.Resume,
-		IsInMinority: isInMinority,
+		IsInMinority: isRemote && store.IsInMinority(),
 	}
 }
 

@@ -55,7 +55,12 @@ type Delays struct {
 	IsInMinority bool
 }
 
-func (d Delays) getLocalTotal() time.Duration { return min(max(d.Local+d.Pool, d.Link), maxDelay) }
+func (d Delays) getLocalTotal() time.Duration {
+	if d.IsInMinority {
+		return maxDelay // the feed has stopped, so a busy server is better too
+	}
+	return min(max(d.Local+d.Pool, d.Link), maxDelay)
+}
 
 // shedder decides how many clients a late server asks to move. Servers cannot reach each other, and a late one may be unable
 // to read storage, so the evidence that another is better comes from clients that probe it. It does no I/O, and is safe for

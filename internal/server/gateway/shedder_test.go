@@ -111,6 +111,15 @@ func TestServerThatFirstDetectsAStorageOutageIsNotAvoidedAfterIt(t *testing.T) {
 	require.False(t, s.isImpaired(time.Second))
 }
 
+func TestServerInAMinorityPrefersABusyServer(t *testing.T) {
+	var own, busy, sameZone shedder
+	delay, _ := own.addSample(0, Delays{Local: 300 * time.Millisecond, Pool: time.Millisecond, IsInMinority: true}, 100)
+	busy.addSample(0, Delays{Pool: 1200 * time.Millisecond}, 100)
+	sameZone.addSample(0, Delays{IsInMinority: true}, 100)
+	require.LessOrEqual(t, busy.getReportedDelay(), delay/betterFactor)
+	require.Greater(t, sameZone.getReportedDelay(), delay/betterFactor)
+}
+
 func TestServerThatRecoversLastFromAStorageOutageIsNotAvoidedAfterIt(t *testing.T) {
 	for _, lateDelays := range []Delays{{Local: 5 * time.Second}, {Shared: 5 * time.Second}} {
 		var s shedder
@@ -136,7 +145,7 @@ func TestServerThatRecoversLastFromAStorageOutageIsNotAvoidedAfterIt(t *testing.
 func TestKnownIssueServerThatFirstDetectsAStorageOutageMovesClients(t *testing.T) {
 	const feedDelay = 300 * time.Millisecond
 	var own, other shedder
-	delays := Delays{Local: feedDelay + time.Second, IsInMinority: true}
+	delays := Delays{Local: feedDelay, IsInMinority: true}
 	other.addSample(0, Delays{Local: feedDelay}, 100)
 	delay, _ := own.addSample(0, delays, 100)
 	own.addVerdict(0, other.getReportedDelay() <= delay/betterFactor)

@@ -7,12 +7,14 @@ import { api } from "./api";
 import { createClient, startMockServer, type MockConnection } from "./support/mock-server";
 import { waitUntil } from "./support/wait";
 
+const MOCK_ROUND_TRIP_MS = 60_000; // no dial is hedged on a busy machine
+
 function waitUntilClosed({ socket }: MockConnection): Promise<boolean> {
   return waitUntil(() => socket.readyState === socket.CLOSED);
 }
 
 async function connectToFirst(t: TestContext, hellos: object[], options: Partial<ClientOptions> = {}) {
-  t.mock.getter(Path.prototype, "roundTripMs", () => 60_000); // no dial is hedged on a busy machine
+  t.mock.getter(Path.prototype, "roundTripMs", () => MOCK_ROUND_TRIP_MS);
   const servers = await Promise.all(hellos.map((hello) => startMockServer(t, hello)));
   const client = createClient(t, { urls: servers.map(({ url }) => url), ...options });
   client.subscribe(api.logs.read, { id: "a" });
@@ -109,6 +111,17 @@ test("a move passes a server that refuses", async (t) => {
   const subscribe = await connection.receive();
   await connection.send({ type: "move", maxDelayMs: 700 });
   assert.deepEqual(await (await servers[2]!.accept()).receive(), subscribe);
+});
+
+test("a move gives a server a second before it dials another", async (t) => {
+  const { servers } = await connectToFirst(t, [{}, {}, {}]);
+  const connection = await servers[0]!.accept();
+  await connection.receive();
+  const timers = t.mock.method(globalThis, "setTimeout");
+  await connection.send({ type: "move", maxDelayMs: 700 });
+  await servers[1]!.accept();
+  const delays = timers.mock.calls.map((call) => call.arguments[1]);
+  assert.ok(delays.includes(1000 + 2 * MOCK_ROUND_TRIP_MS), `no hedge of 1 s among the timers ${delays.join(", ")}`);
 });
 
 test("a probe reports the delay of another server", async (t) => {

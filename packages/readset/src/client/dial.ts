@@ -165,14 +165,18 @@ function dialFirstAvailable(
   }).finally(stopDialing);
 }
 
-/** Connects to the first of `candidates` to answer. It tries further ones while `shouldContinue`. */
+/**
+ * Connects to the first of `candidates` to answer. With `isSilent`, it tries further ones early and only while that holds.
+ * A move must not: all clients of a server may move at once, and early hedges would multiply the load on the others.
+ */
 export function probeServers(
   candidates: readonly Server[],
   path: Path,
   signal: AbortSignal,
-  shouldContinue = () => true,
+  isSilent?: () => boolean,
 ): Promise<DialedSocket | undefined> {
-  return dialFirstAvailable(candidates, path, signal, PROBE_HEDGE_DELAY_MS, shouldContinue).catch(() => undefined);
+  const hedgeDelayMs = isSilent ? PROBE_HEDGE_DELAY_MS : DIAL_HEDGE_DELAY_MS;
+  return dialFirstAvailable(candidates, path, signal, hedgeDelayMs, isSilent ?? (() => true)).catch(() => undefined);
 }
 
 /**
