@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { ReadsetClient, type ClientOptions } from "readset/client";
+import { ClusterStorage } from "../src/client/cluster-storage";
 import { getRequestTimeMs } from "../src/client/protocol";
 import { makeToken } from "./support/cluster";
 import {
@@ -485,6 +486,18 @@ test("the stored queue is sent first if the storage is unreadable for its first 
 test("known issue, expected to fail: a new mutation overtakes a stored queue that stays unreadable", async (t) => {
   const functionName = await receiveFirstAfterOpen(t, () => Promise.reject(new Error("disk failure")));
   assert.throws(() => assert.equal(functionName, "m:a"));
+});
+
+test("the repetition of a failed sign-out does not remove a later sign-in", async () => {
+  const items = new MemoryStorage();
+  const storage = new ClusterStorage(items, ["http://127.0.0.1:1"], () => undefined);
+  items.beforeWrite = () => Promise.reject(new Error("disk failure"));
+  storage.recordSignOut(undefined);
+  await storage.getLastUser();
+  items.beforeWrite = () => undefined;
+  storage.recordUser(() => ben, "ben");
+  storage.repeatFailedSignOut();
+  assert.equal(await storage.getLastUser(), "ben");
 });
 
 function hasLastUser({ items }: MemoryStorage): boolean {

@@ -121,7 +121,10 @@ export class ClusterStorage {
 
   /** It only removes the last user, since another client may have recorded a later one. */
   repeatFailedSignOut(): void {
-    if (this.#hasLastUserWriteFailed) this.#setLastUser("");
+    // A write that is still queued may succeed.
+    this.#lastUserWrite = this.#lastUserWrite.then(() =>
+      this.#hasLastUserWriteFailed ? this.#writeLastUser("") : undefined,
+    );
   }
 
   reportFailure(action: string, cause: unknown): void {
@@ -129,16 +132,18 @@ export class ClusterStorage {
   }
 
   #setLastUser(userKey: string): void {
-    this.#lastUserWrite = this.#lastUserWrite.then(async () => {
-      try {
-        // A full storage still takes a removal, which keeps later mutations from being stored for the previous user.
-        if (userKey === "" || !(await this.#tryStoreLastUser(userKey))) await this.items.removeItem(this.#lastUserKey);
-        this.#hasLastUserWriteFailed = false;
-      } catch (cause) {
-        this.#hasLastUserWriteFailed = true;
-        this.reportFailure("remove the last user", cause);
-      }
-    });
+    this.#lastUserWrite = this.#lastUserWrite.then(() => this.#writeLastUser(userKey));
+  }
+
+  async #writeLastUser(userKey: string): Promise<void> {
+    try {
+      // A full storage still takes a removal, which keeps later mutations from being stored for the previous user.
+      if (userKey === "" || !(await this.#tryStoreLastUser(userKey))) await this.items.removeItem(this.#lastUserKey);
+      this.#hasLastUserWriteFailed = false;
+    } catch (cause) {
+      this.#hasLastUserWriteFailed = true;
+      this.reportFailure("remove the last user", cause);
+    }
   }
 
   /** Compares with the stored value, which other clients write too. */
