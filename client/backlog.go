@@ -13,8 +13,9 @@ const (
 	maxExcessDelay = 850 * time.Millisecond
 )
 
-// backlogMonitor detects lines that arrive steadily but late, since they wait in a proxy or a router. The answer to a ping
-// waits there too. Its clock runs only while a read waits, so a stall of this process is no backlog. It does no I/O.
+// backlogMonitor detects lines that arrive steadily but late, since they wait in a proxy, in a router or for slow callbacks.
+// The answer to a ping waits there too. Its clock omits the time by which a read outlasts its timeout, so a stall of an idle
+// process is no backlog. It does no I/O.
 type backlogMonitor struct {
 	now, lastPingTime time.Duration
 	unpingedBytes     int
@@ -33,6 +34,11 @@ type timedPing struct {
 
 func (m *backlogMonitor) recordRead(waitTime time.Duration, byteCount int) {
 	m.now, m.unpingedBytes = m.now+waitTime, m.unpingedBytes+byteCount
+}
+
+func (m *backlogMonitor) recordBusyTime(busyTime, maxDelay time.Duration) {
+	m.now, m.delayBound = m.now+busyTime, m.delayBound+busyTime
+	m.hasBacklog = m.hasBacklog || m.getRemainingTime(maxDelay+maxExcessDelay-m.delayBound) <= 0
 }
 
 func (m *backlogMonitor) isPingDue() bool {

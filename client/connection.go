@@ -175,8 +175,10 @@ func (*connection) HandlePong() {}
 
 // HandleLine implements protocol.LineHandler.
 func (c *connection) HandleLine(line []byte) error {
+	defer c.watchdog.finishCallbacks()
 	response, err := protocol.ParseResponse(line)
 	if c.watchdog.recordLine(&response) {
+		c.watchdog.deliverWithheld()
 		defer c.client.advanceDelayed()
 	}
 	switch {
@@ -214,12 +216,12 @@ func (c *connection) routeResponse(response *protocol.Response) error {
 	c.client.mutex.Lock()
 	subscription, pending := c.client.subscriptions[response.ID], c.client.requests[response.ID]
 	c.client.mutex.Unlock()
+	if subscription != nil && response.Timestamp != 0 && c.watchdog.backlog.hasBacklog {
+		c.watchdog.withheld = append(c.watchdog.withheld, subscription)
+		return subscription.withholdResponse(response)
+	}
 	if subscription != nil {
-		err := subscription.handleResponse(response)
-		if err == nil && response.Timestamp != 0 && c.watchdog.backlog.hasBacklog {
-			subscription.markDelayed() // the label is old
-		}
-		return err
+		return subscription.handleResponse(response)
 	}
 	if pending != nil {
 		c.client.handleReply(pending, response)

@@ -104,6 +104,7 @@ func (c *Client) runConnection(dialed *dialedSocket, token string) (*dialedSocke
 	current.watchdog = watchdog{
 		socket: dialed.socket, path: &c.path, sendPing: current.sendPing, markStale: c.markDelayed,
 		heartbeatInterval: time.Duration(dialed.hello.HeartbeatIntervalMillis) * time.Millisecond,
+		busySince:         time.Now(),
 		backlog:           backlogMonitor{delayBound: c.path.getRoundTrip()},
 		probeNextServer:   current.probeNextServer,
 	}

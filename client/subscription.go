@@ -72,6 +72,7 @@ type Subscription struct {
 	isSent           bool // the current connection knows the subscription
 	failureCount     int
 	waiters          []waiter
+	withheld         *Update // the newest labeled update that onUpdate has not got because of a backlog
 }
 
 type waiter struct {
@@ -222,16 +223,51 @@ func (s *Subscription) markStale() {
 
 // handleResponse returns an error if the server broke the protocol, which ends the connection.
 func (s *Subscription) handleResponse(response *protocol.Response) error {
+	s.deliverWithheld()
 	s.client.mutex.Lock()
-	kind, err := s.applyResponse(response)
-	update := Update{Kind: kind, Timestamp: s.timestamp, Value: s.value, Err: response.Error}
+	update, err := s.computeUpdate(response)
 	s.client.mutex.Unlock()
+	if update.Kind != 0 {
+		s.deliverUpdate(update)
+	}
+	return err
+}
+
+// withholdResponse is handleResponse for a labeled response that is late. A later one replaces it until deliverWithheld.
+func (s *Subscription) withholdResponse(response *protocol.Response) error {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	update, err := s.computeUpdate(response)
+	if update.Kind == Unchanged && s.withheld != nil {
+		update.Kind = s.withheld.Kind
+	}
+	if update.Kind != 0 {
+		s.withheld = &update
+	}
+	return err
+}
+
+func (s *Subscription) deliverWithheld() {
+	s.client.mutex.Lock()
+	update, isOpen := s.withheld, s.isOpen()
+	s.withheld = nil
+	s.client.mutex.Unlock()
+	if update != nil && isOpen {
+		s.deliverUpdate(*update)
+		s.markDelayed() // the label is old
+	}
+}
+
+// computeUpdate applies response. Kind is 0 if there is nothing to report, or an error. The caller holds Client.mutex.
+func (s *Subscription) computeUpdate(response *protocol.Response) (Update, error) {
+	kind, err := s.applyResponse(response)
 	if err != nil {
-		return fmt.Errorf("%w: subscription %d: %w", ErrProtocolViolation, s.id, err)
+		return Update{}, fmt.Errorf("%w: subscription %d: %w", ErrProtocolViolation, s.id, err)
 	}
-	if kind == 0 {
-		return nil
-	}
+	return Update{Kind: kind, Timestamp: s.timestamp, Value: s.value, Err: response.Error}, nil
+}
+
+func (s *Subscription) deliverUpdate(update Update) {
 	s.onUpdate(update)
 
 	s.client.mutex.Lock()
@@ -243,7 +279,6 @@ func (s *Subscription) handleResponse(response *protocol.Response) error {
 		}
 		return waiting.timestamp <= update.Timestamp
 	})
-	return nil
 }
 
 // applyResponse returns kind 0 if there is nothing to report.

@@ -24,6 +24,9 @@ const (
 	// keepaliveInterval is the time between pings during a long download. The server's own pings wait behind that, and it
 	// drops a client from which it reads nothing for 40 s.
 	keepaliveInterval = 10 * time.Second
+	// maxWithheldWaitTime is how long reads may wait while updates are withheld. A backlog in this machine's buffers is read
+	// without a wait, so that slow callbacks get only the newest values.
+	maxWithheldWaitTime = 20 * time.Millisecond
 )
 
 // watchdog reads a socket, and fails when the server has been silent for too long: a black-holed
@@ -50,6 +53,11 @@ type watchdog struct {
 	lineWaitTime, lastKeepalive time.Duration
 	isStale                     bool
 	backlog                     backlogMonitor
+	// busySince is the end of the last read, or of the last line after it.
+	busySince time.Time
+	// withheld may have late updates to deliver. Reads have waited for withheldWaitTime since the first.
+	withheld         []*Subscription
+	withheldWaitTime time.Duration
 }
 
 func (w *watchdog) getMaxDelay() time.Duration { return w.heartbeatInterval + pingDelay + probeDelay }
@@ -69,15 +77,54 @@ func (w *watchdog) recordLine(response *protocol.Response) (hasRecovered bool) {
 	return hasRecovered
 }
 
+// finishCallbacks follows the callbacks of a line, or of withheld updates.
+// Later lines wait for those, in buffers from which a read never has to wait.
+func (w *watchdog) finishCallbacks() {
+	now := time.Now()
+	w.backlog.recordBusyTime(now.Sub(w.busySince), w.getMaxDelay())
+	w.busySince = now
+	if w.backlog.hasBacklog {
+		w.enterStaleState()
+	}
+	w.sendDuePing()
+}
+
+func (w *watchdog) deliverWithheld() {
+	for _, subscription := range w.withheld {
+		subscription.deliverWithheld()
+	}
+	w.withheld, w.withheldWaitTime = nil, 0
+}
+
+func (w *watchdog) enterStaleState() {
+	if !w.isStale {
+		w.isStale = true
+		w.markStale()
+	}
+}
+
+func (w *watchdog) sendDuePing() {
+	if w.backlog.isPingDue() {
+		w.backlog.recordPing(w.path.newPing().ID, w.lineWaitTime, w.getMaxDelay())
+		w.sendPing()
+	}
+}
+
 func (w *watchdog) readWithTimeout(buffer []byte, timeout time.Duration) (count int, err error) {
 	for {
 		step := timeout
+		if w.withheldWaitTime >= maxWithheldWaitTime {
+			w.busySince = time.Now()
+			w.deliverWithheld()
+			w.finishCallbacks()
+		} else if w.withheld != nil {
+			step = min(step, maxWithheldWaitTime-w.withheldWaitTime)
+		}
 		w.backlog.hasBacklog = w.backlog.hasBacklog || w.backlog.getRemainingTime(w.getMaxDelay()) <= 0
 		if remaining := w.backlog.getRemainingTime(w.getMaxDelay() - w.lineWaitTime); remaining > 0 && !w.backlog.hasBacklog {
 			step = min(step, remaining)
-		} else if !w.isStale {
-			w.isStale = true
-			w.markStale()
+		} else {
+			w.enterStaleState()
 		}
 		if timeout == 0 {
 			return count, err
@@ -87,7 +134,9 @@ func (w *watchdog) readWithTimeout(buffer []byte, timeout time.Duration) (count 
 		count, err = w.socket.Read(buffer)
 		// Any time beyond step is a stall of this process.
 		waitTime := min(time.Since(startTime), step)
-		w.lineWaitTime += waitTime
+		if w.lineWaitTime += waitTime; w.withheld != nil {
+			w.withheldWaitTime += waitTime
+		}
 		w.backlog.recordRead(waitTime, count)
 		if timeout -= step; !isTimeout(count, err) {
 			return count, err
@@ -96,6 +145,7 @@ func (w *watchdog) readWithTimeout(buffer []byte, timeout time.Duration) (count 
 }
 
 func (w *watchdog) Read(buffer []byte) (count int, err error) {
+	defer func() { w.busySince = time.Now() }()
 	isSilent := func(timeout time.Duration) bool {
 		count, err = w.readWithTimeout(buffer, timeout)
 		return isTimeout(count, err)
@@ -104,11 +154,7 @@ func (w *watchdog) Read(buffer []byte) (count int, err error) {
 		w.lastKeepalive = w.lineWaitTime
 		w.sendPing()
 	}
-	if w.backlog.isPingDue() {
-		w.backlog.recordPing(w.path.newPing().ID, w.lineWaitTime, w.getMaxDelay())
-		w.sendPing()
-	}
-	if !isSilent(w.heartbeatInterval + pingDelay) {
+	if w.sendDuePing(); !isSilent(w.heartbeatInterval + pingDelay) {
 		return count, err
 	}
 	pingTime := time.Now()

@@ -31,6 +31,24 @@ async function connectAfterSilence(t: TestContext) {
   };
 }
 
+test("a slow listener gets a stale state and then only the newest value, although no timer can fire", async (t) => {
+  const server = await startMockServer(t, { heartbeatIntervalMs: 60_000 });
+  const client = createClient(t, { urls: server.url });
+  const getRealTime = performance.now.bind(performance);
+  let listenerTimeMs = 0;
+  t.mock.method(performance, "now", () => getRealTime() + listenerTimeMs);
+  const states: string[] = [];
+  client.subscribe("m:q", {}, ({ isStale, timestamp }) => {
+    states.push(`${timestamp}${isStale ? " stale" : ""}`);
+    listenerTimeMs += 40_000;
+  });
+  const connection = await server.accept();
+  const { id } = await connection.receive();
+  await connection.send(...[1, 2, 3, 4, 5].map((timestamp) => ({ type: "result", id, timestamp, value: timestamp })));
+  await waitUntil(() => states.length >= 4);
+  assert.deepEqual(states, ["1", "2", "2 stale", "5 stale"]);
+});
+
 test("a busy connection, which gets no heartbeat, returns to the normal silence timeout", async (t) => {
   const sendResultAfter = await connectAfterSilence(t);
   assert.deepEqual([await sendResultAfter(0.1), await sendResultAfter(0.6), await sendResultAfter(0.6)], [2, 2, 1]);

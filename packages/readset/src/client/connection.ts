@@ -211,7 +211,8 @@ export class Connection {
     }
     if (line.id !== undefined) {
       this.#watchdog.recordUpdate();
-      this.#listener.handleLine(line, text);
+      attempt.delayMonitor?.checkDelay(); // it may call listeners, which may end the attempt
+      if (this.#attempt === attempt) this.#listener.handleLine(line, text);
       return;
     }
     switch (line.type) {

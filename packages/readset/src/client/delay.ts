@@ -21,7 +21,7 @@ interface Timer {
 
 /**
  * Tells when the updates of one connection may be late, because the server is silent, a large message is in their way,
- * or they wait in a proxy or a router. The answer to a ping waits there too.
+ * or they wait in a proxy, in a router or for slow listeners. The answer to a ping waits there too.
  * Unlike the decision to leave a server, this gets no allowance for a slow path.
  */
 export class DelayMonitor {
@@ -73,6 +73,12 @@ export class DelayMonitor {
     if (!this.#hasTimelyPong) this.#sendPing();
   }
 
+  /** Precedes each update and reply. No timer fires while buffered messages wait for slow listeners. */
+  checkDelay(): void {
+    const boundMs = this.#delayBoundMs + performance.now() - this.#lastMessageAt;
+    if (!this.isDelayed && boundMs >= this.#maxDelayMs + MAX_EXCESS_DELAY_MS) this.#markDelayed();
+  }
+
   /** Follows the lines of each complete message. */
   recordMessage(length: number): void {
     if (this.isDelayed && !this.#hasTimelyPong) return;
@@ -99,13 +105,15 @@ export class DelayMonitor {
   #startTimeout(timeoutMs: number): Timer {
     const timer: Timer = {};
     timer.handle = setTimeout(() => {
-      timer.handle = setTimeout(() => {
-        this.stop();
-        this.#sendPing();
-        this.#setDelayed(true);
-      }, RECHECK_DELAY_MS);
+      timer.handle = setTimeout(() => this.#markDelayed(), RECHECK_DELAY_MS);
     }, timeoutMs);
     return timer;
+  }
+
+  #markDelayed(): void {
+    this.stop();
+    this.#sendPing();
+    this.#setDelayed(true);
   }
 
   #setDelayed(isDelayed: boolean): void {

@@ -10,6 +10,8 @@ import { View, ViewObserver } from "./view.js";
 const MAX_PINNED_MS = 1500;
 /** A frozen subscription is stale this long after its source has changed, since the server may have used the time above. */
 const MAX_SUPERSEDED_MS = 400;
+/** Late updates reach listeners after this time, in which buffered ones replace them. A slow listener thus catches up. */
+const LATE_NOTIFICATION_DELAY_MS = 20;
 
 /** The open subscriptions of a client, and the optimistic layers over them. */
 export class SubscriptionRegistry {
@@ -20,6 +22,7 @@ export class SubscriptionRegistry {
   #isOffline = false;
   /** In the order of their mutations. */
   #layers: OptimisticLayer[] = [];
+  #lateNotificationTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
     private readonly connection: Connection,
@@ -85,7 +88,14 @@ export class SubscriptionRegistry {
     const stream = this.#streamsById.get(line.id);
     if (!stream) return;
     stream.handleLine(line, text);
-    this.#refreshViews([this.#viewsByStream.get(stream)!]);
+    const view = this.#viewsByStream.get(stream)!;
+    if (!this.connection.isDelayed) return this.#refreshViews([view]);
+    view.updateState(this.#layers);
+    this.#lateNotificationTimer ??= setTimeout(() => {
+      this.#lateNotificationTimer = undefined;
+      this.notifyObservers();
+      this.#pruneLayers();
+    }, LATE_NOTIFICATION_DELAY_MS);
   }
 
   handleDelayChange(): void {
@@ -120,6 +130,7 @@ export class SubscriptionRegistry {
   }
 
   close(): void {
+    clearTimeout(this.#lateNotificationTimer);
     for (const view of this.#viewsByStream.values()) view.observers.forEach((observer) => observer.close());
   }
 
