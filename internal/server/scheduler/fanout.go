@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/host"
 )
 
 // fanOutChunkSize is the number of sinks that one job calls.
@@ -17,13 +18,28 @@ func (s *Scheduler) fanOut(q *query, recipients []*Subscription, labeled labeled
 		s.submitChunks(q, recipients, labeled, pending)
 		return
 	}
-	for _, u := range recipients {
-		u.deliverResult(labeled)
-	}
+	s.deliverChunk(q, recipients, labeled)
 	if pending != nil {
 		s.registerReadSet(pending)
 	} else {
 		s.endRefresh(q, labeled.label, change{})
+	}
+}
+
+// deliverChunk delivers labeled, which is the current result of q. That ends the staleness of a subscription, so a notice
+// follows at once if the next change is already late.
+func (s *Scheduler) deliverChunk(q *query, recipients []*Subscription, labeled labeledResult) {
+	label, isOutdated := labeled.label, false
+	if len(recipients) > 0 && (q.cell.changedAt.Load() > label.Timestamp || s.deployed.Load().Timestamp > label.Timestamp) {
+		q.mutex.Lock()
+		isOutdated = s.getTimeLeft(pendingChange{host.Forever, q.getOldestChange()}) <= 0
+		q.needsBroadcast = q.needsBroadcast || isOutdated // a deploy may only relabel the result
+		q.mutex.Unlock()
+	}
+	for _, u := range recipients {
+		if u.deliverResult(labeled); isOutdated {
+			u.deliverStale(nil, label.Timestamp, "the query is waiting for the delivery of its last result")
+		}
 	}
 }
 
@@ -36,14 +52,7 @@ func (s *Scheduler) submitChunks(q *query, recipients []*Subscription, labeled l
 	flow := &batch.Flow{}
 	for chunk := range slices.Chunk(recipients, fanOutChunkSize) {
 		s.pool.AddTo(flow, batch.JobFunc(func(*batch.Worker) {
-			q.mutex.Lock()
-			isOutdated := q.hasOverdueChange(label, s.overdue.Load())
-			q.mutex.Unlock()
-			for _, u := range chunk {
-				if u.deliverResult(labeled); isOutdated {
-					u.deliverStale(nil, label, "the query is waiting for the delivery of its last result")
-				}
-			}
+			s.deliverChunk(q, chunk, labeled)
 			if remainingCount.Add(-int64(len(chunk))) == 0 {
 				lateTimer.Stop()
 				s.fanOut(q, nil, labeled, pending)

@@ -143,6 +143,11 @@ func (g *Group) checkStaleness() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.isCheckScheduled = false
+	g.reportDelay()
+}
+
+// reportDelay is checkStaleness for a caller that holds g.mutex.
+func (g *Group) reportDelay() {
 	switch s, oldest := g.scheduler, g.barrierChange.merge(g.requiredChange); {
 	case g.isInterrupted || g.isClosed.Load() || s.isClosed.Load():
 	case oldest.since <= s.host.Now()-staleDelay || oldest.commitTimestamp <= s.overdue.Load():
@@ -233,7 +238,7 @@ func (g *Group) advanceBarriers() {
 		for _, member := range g.members {
 			g.reportStatus(member) // the barrier may have begun before the member's report
 		}
-		g.scheduleCheck()
+		g.reportDelay()
 	}
 }
 

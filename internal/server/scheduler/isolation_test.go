@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -548,5 +549,98 @@ func TestDeployOfAQueryWithAnOldLabelIsNotLateAtOnce(t *testing.T) {
 		r.requireEvents("", "")
 		first.requireEvents("")
 		require.WithinRange(t, r.staleTimes[1], deployTime.Add(time.Second), deployTime.Add(staleDelay+monitorPeriod))
+	})
+}
+
+func TestOutdatedResultDoesNotEndStalenessWithoutAnOracle(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const writePeriod = 100 * time.Millisecond
+		f.addSlowQuery(2310 * time.Millisecond)
+		r := f.subscribe(newRequest("slow", "a"))
+		sleepFor(10 * time.Second)
+		f.store.stampDelay.Store(int64(20 * time.Second))
+		var timestamps []kv.Timestamp
+		for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += time.Millisecond {
+			if elapsed%writePeriod == 0 {
+				timestamps = append(timestamps, f.write("a", strconv.Itoa(len(timestamps))))
+			}
+			if elapsed >= pushDeadline && r.getLabel() < timestamps[(elapsed-pushDeadline)/writePeriod] {
+				require.Equal(t, "stale", r.getEvents()[len(r.getEvents())-1], "after %v", elapsed)
+			}
+			sleepFor(time.Millisecond)
+		}
+	})
+}
+
+// The first barrier waits for three runs of "b". The next waits for a run of "c", which is not late.
+func TestOutdatedBarrierDoesNotEndTheStalenessOfAGroup(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const runTime = 1210 * time.Millisecond
+		f.addSlowQuery(runTime)
+		_, r := f.subscribeGroup(newRequest("get", "a"), newRequest("slow", "b"), newRequest("slow", "c"))
+		sleepFor(10 * time.Second)
+		runCount, label := &f.program["slow"].RunCount, r.getLabel()
+		runCount.Store(0)
+		for index, key := range []string{"b", "a", "b"} {
+			f.write(key, strconv.Itoa(index))
+			sleepFor(10 * time.Millisecond)
+		}
+		for runCount.Load() < 2 {
+			sleepFor(time.Millisecond)
+		}
+		sleepFor(runTime / 2)
+		f.write("c", "3")
+		f.write("a", "4")
+		for r.getLabel() == label {
+			sleepFor(time.Millisecond)
+		}
+		require.Equal(t, []string{"1|0|", "stale"}, r.getEvents()[len(r.getEvents())-2:])
+	})
+}
+
+// The run after the late value reads a claim, and so answers only one of the two members.
+func TestMemberThatChangesQueriesKeepsTheAgeOfItsCommit(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const valueDelay = 1100 * time.Millisecond
+		var runCount atomic.Int64
+		f.program["own"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			outcome, err := getValue(call)
+			if len(outcome.Value) > 0 {
+				outcome.ClaimsRead = []string{"sub"}
+				if runCount.Add(1) > 1 {
+					time.Sleep(3 * time.Second)
+				}
+			}
+			return outcome, err
+		}}
+		var recorders []*recorder
+		for _, subject := range []string{"alice", "bob"} {
+			request := newRequest("own", "a")
+			request.Identity = function.Identity{"sub": subject}
+			recorders = append(recorders, f.subscribe(request))
+		}
+		resumeValues := f.store.PauseValues()
+		f.write("a", "1")
+		sleepFor(valueDelay)
+		resumeValues()
+		sleepFor(pushDeadline - valueDelay)
+		require.ElementsMatch(t, [][]string{{"", "1"}, {"", "stale"}}, [][]string{recorders[0].getEvents(), recorders[1].getEvents()})
+	})
+}
+
+// If the server freezes now, its clients mark their results after clientSilence.
+func TestKnownIssueDelaysOfAServerAndOfItsSilenceAddUp(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const clientSilence = 1050 * time.Millisecond
+		f.addSlowQuery(3 * time.Second)
+		r := f.subscribe(newRequest("slow", "a"))
+		sleepFor(10 * time.Second)
+		f.write("a", "1")
+		sleepFor(pushDeadline - clientSilence)
+		var violation error
+		if events := r.getEvents(); events[len(events)-1] != "stale" {
+			violation = fmt.Errorf("the subscriber has no notice %v after the commit", pushDeadline-clientSilence)
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }

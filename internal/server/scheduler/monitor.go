@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -127,7 +128,12 @@ func (s *Scheduler) monitorStaleness() {
 // getTimeLeft returns the time until pending may be older than staleDelay.
 func (s *Scheduler) getTimeLeft(pending pendingChange) time.Duration {
 	now := s.host.Now()
-	since := min(pending.since, now)
+	return min(s.getChangeTime(pending), now) + staleDelay - now
+}
+
+// getChangeTime returns a time at or before that of pending.
+func (s *Scheduler) getChangeTime(pending pendingChange) time.Duration {
+	since := pending.since
 	if pending.commitTimestamp != math.MaxUint64 {
 		samples := *s.samples.Load()
 		for len(samples) > 1 && samples[1].timestamp < pending.commitTimestamp {
@@ -135,7 +141,7 @@ func (s *Scheduler) getTimeLeft(pending pendingChange) time.Duration {
 		}
 		since = min(since, samples[0].time)
 	}
-	return since + staleDelay - now
+	return since
 }
 
 // checkStaleness notifies the members of q if it cannot advance, and gives them a label once it can
@@ -144,7 +150,7 @@ func (s *Scheduler) getTimeLeft(pending pendingChange) time.Duration {
 func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Frontier, overdue kv.Timestamp) {
 	q.mutex.Lock()
 	label, readSet, waiting := q.current.label.Timestamp, q.readSet, q.waiting
-	isLate := q.state != idle && (now-q.pendingSince >= staleDelay || q.hasOverdueChange(label, overdue))
+	isLate := q.state != idle && (now-q.pendingSince >= staleDelay || q.getOldestChange() <= overdue)
 	var undelivered []*Subscription
 	if q.state == running && q.firstChangedAt != 0 && q.firstChangedAt <= min(label, overdue) {
 		undelivered = q.members
@@ -188,11 +194,10 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	}
 }
 
-// hasOverdueChange reports whether a commit or deploy above label and at or below overdue awaits a push. It requires q.mutex,
-// and that label is that of q.
-func (q *query) hasOverdueChange(label, overdue kv.Timestamp) bool {
-	changedAt := chooseEarlier(q.getFirstChangeAbove(label), q.scheduler.getFirstDeployAbove(&q.current))
-	return changedAt != 0 && changedAt <= overdue
+// getOldestChange returns a lower bound of the commits and deploys above the label of q that await a push, or
+// math.MaxUint64. It requires q.mutex.
+func (q *query) getOldestChange() kv.Timestamp {
+	return cmp.Or(chooseEarlier(q.getFirstChangeAbove(q.current.label.Timestamp), q.scheduler.getFirstDeployAbove(&q.current)), math.MaxUint64)
 }
 
 // notifyUndelivered tells the subscriptions that have yet to get a label which their query has.

@@ -314,6 +314,7 @@ func (s *Scheduler) regroupMembers(q *query, claimNames []string, identity funct
 	if s.queriesByKey[q.key] == nil {
 		s.queriesByKey[q.key] = q
 	}
+	pendingSince := s.getChangeTime(pendingChange{q.pendingSince, q.getOldestChange()})
 	var matching []*Subscription
 	for _, u := range q.filterMembers(q.members) {
 		destination := s.findQueryByClaims(q.invocation, claimNames, u.request.Identity)
@@ -330,7 +331,7 @@ func (s *Scheduler) regroupMembers(q *query, claimNames []string, identity funct
 		}
 		if destination.key != q.key { // u has waited since then for the result that it still lacks
 			destination.mutex.Lock()
-			destination.pendingSince = min(destination.pendingSince, q.pendingSince)
+			destination.pendingSince = min(destination.pendingSince, pendingSince)
 			destination.mutex.Unlock()
 		}
 	}
