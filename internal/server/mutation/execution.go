@@ -129,10 +129,13 @@ func (e *execution) awaitAttempt(x *transaction) error {
 	return cmp.Or(err, kv.ErrUnavailable)
 }
 
+// groupAnswerDelay lets a wait that ends at the deadline answer first, since it knows that nothing has committed.
+const groupAnswerDelay = time.Millisecond
+
 // setGrouped answers the caller at the deadline, since a group does not shorten its waits for one member.
 func (e *execution) setGrouped(isGrouped bool) {
 	if h := e.executor.transactor.host; isGrouped && e.groupTimer == nil {
-		e.groupTimer = h.AfterFunc(max(e.member.deadline-h.Now(), time.Nanosecond), func() { e.sendAnswer(Reply{}, kv.ErrOutcomeUnknown) })
+		e.groupTimer = h.AfterFunc(max(e.member.deadline-h.Now(), 0)+groupAnswerDelay, func() { e.sendAnswer(Reply{}, kv.ErrOutcomeUnknown) })
 	} else if !isGrouped && e.groupTimer != nil {
 		e.groupTimer.Stop()
 		e.groupTimer = nil

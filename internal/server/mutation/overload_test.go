@@ -312,7 +312,7 @@ func TestRetryReadsWhatCommittedWhileItWaitedForAWorker(t *testing.T) {
 
 func TestRetryThatRunsPastTheTimeoutIsAnsweredAndDoesNotCommit(t *testing.T) {
 	// After a first run above maxGroupRunTime the retry is no group, and may still end with a final error.
-	for firstRunTime, expected := range map[time.Duration]time.Duration{0: testTimeout, 2 * maxGroupRunTime: testTimeout + minRefusalTimeout} {
+	for firstRunTime, expected := range map[time.Duration]time.Duration{0: testTimeout + groupAnswerDelay, 2 * maxGroupRunTime: testTimeout + minRefusalTimeout} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			var runCount atomic.Int64
 			f.catalog.SetProgram(0, newSlowProgram(func(*function.Call) {
@@ -361,7 +361,7 @@ func TestMemberOfAGroupIsAnsweredAtItsDeadline(t *testing.T) {
 			return nil
 		}
 		request := newRequest("increment", "a")
-		require.LessOrEqual(t, f.measureFailure(t, request, errorcode.OutcomeUnknown), testTimeout)
+		require.LessOrEqual(t, f.measureFailure(t, request, errorcode.OutcomeUnknown), testTimeout+groupAnswerDelay)
 		f.requireValue(t, request, "1")
 	})
 }
