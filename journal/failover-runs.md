@@ -28,7 +28,23 @@ These runs omit `empty-disk`, and sampled each server's connections. A cell has 
 **The command still fails**, on the resume of `isolate-zone`. About 100,000 subscriptions move, mostly to two servers that have just restarted with empty caches.
 These runs average 23 busy cores, so the likely limit is CPU, but no profile was taken. One server still reaches its 18,976 sockets, and refuses the rest.
 
-The limit of open files did not bind with 6 or 12 servers. The failure with 12 was not traced, and neither was repeated after the fixes.
+The limit of open files did not bind with 6 or 12 servers.
+
+## With 6 and 12 servers
+
+At `9a9a74f` and `238896e`, `isolate-zone` failed six of six runs: pushes took 10.6, 3.9 and 4.0 with 6 servers, and 9.1, 9.7 and 8.2 with 12. The other three faults met their bounds.
+bug-moves-dial-every-server.md has the cause, and the runs with 12 servers after its fix.
+
+With 4 servers, the command above without `empty-disk` **still fails** after that fix, at `17d5f4b`. Half of the servers are then in the failed zone:
+
+| Wait for the host | `kill-zone` | `isolate-zone` | `pause-server` | `isolate-server` | Violations |
+|---|---|---|---|---|---|
+| 254 | 0.57, 0.96, **5.47** | **3.95, 3.74, 9.96** | **2.57**, 2.80, **8.65** | 1.18, 1.77, 3.59 | 5,277 |
+| 188 | 0.69, 0.96, **6.06** | **2.55, 4.94, 12.19** | 1.18, 1.34, 2.70 | 1.71, **3.02**, 4.59 | 18,026 |
+| 11 | 1.90, 0.92, 4.59 | 0.78, 1.33, **5.60** | 1.50, 1.64, 4.75 | 1.13, 1.37, 2.72 | 0 |
+
+The kinds of those violations were not kept. A profile of the fault with 12 servers had 8 to 17% idle time, and no single large cost.
+`TestKnownIssueMassResumeMissesItsDeadline` shows the limit in virtual time.
 
 ## A busy server looks like a slow path
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/server/function/functiontest"
 )
 
 func newResumedRequest(name, key string) Request {
@@ -102,4 +105,31 @@ func TestAdvanceOfAQueuedResumedSubscriptionIsNotLost(t *testing.T) {
 		sleepFor(time.Second)
 		require.GreaterOrEqual(t, resumed.getLabel(), timestamp)
 	})
+}
+
+// checkResumeDeadline resumes different queries that take 1 ms each, on two processors.
+func checkResumeDeadline(t *testing.T, queryCount int) (violation error) {
+	const resumeDeadline = 5 * time.Second
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		f.program["slow"] = &functiontest.Function{Body: func(call *function.Call) (function.Outcome, error) {
+			outcome, err := listValues(call)
+			time.Sleep(time.Millisecond)
+			return outcome, err
+		}}
+		var resumed []*recorder
+		for index := range queryCount {
+			resumed = append(resumed, f.subscribe(newResumedRequest("slow", strconv.Itoa(index))))
+		}
+		sleepFor(resumeDeadline)
+		if resultCount := countResults(resumed); resultCount < queryCount {
+			violation = fmt.Errorf("%d of %d subscriptions resumed within %v", resultCount, queryCount, resumeDeadline)
+		}
+	})
+	return violation
+}
+
+// Resumes get half of the processors, so that they do not delay the existing subscriptions.
+func TestKnownIssueMassResumeMissesItsDeadline(t *testing.T) {
+	require.NoError(t, checkResumeDeadline(t, 3000))
+	knownissue.ExpectFailure(t, checkResumeDeadline(t, 8000))
 }
