@@ -196,6 +196,29 @@ func TestReturnThroughAsyncYieldStar(t *testing.T) {
 	}
 }
 
+func TestAsyncGeneratorSettlesEveryQueuedRequest(t *testing.T) {
+	const prelude = `const events = [], request = (...methods) => methods.forEach((method) =>
+		generator[method](method).then(({ value, done }) => events.push(done ? value ?? "done" : value), (error) => events.push("rejected " + error)));`
+	for _, test := range []struct{ name, body, statements, expected string }{
+		{"after the end", `yield 1;`, `request("next", "next", "next", "next", "next");`, "1,done,done,done,done"},
+		{"after an exception", `await 0; throw "body";`, `request("next", "throw", "next", "throw");`, "rejected body,rejected throw,done,rejected throw"},
+		{"after return at the start", ``, `request("return", "next", "return", "throw", "next");`, "return,done,return,rejected throw,done"},
+		{"after return at a yield", `yield 1;`, `request("next", "return", "next", "next", "return");`, "1,return,done,done,return"},
+		{"after a rejected return", ``, `generator.return(Promise.reject()).catch(() => {}); request("next", "next");`, "done,done"},
+		{"from the body during next", `request("next", "next", "next"); throw "body";`, `request("next");`, "done,done,done,rejected body"},
+		{"from the body during throw", `try { yield; } finally { request("next", "next"); }`, `await generator.next(); request("throw");`, "done,done,rejected throw"},
+		{"workers", `for (let n = 0; n < 3; n++) yield n;`,
+			`await Promise.all([1, 2, 3, 4].map(async () => { for await (const n of generator) events.push(n); }));`, "0,1,2"},
+		{"receiver that is no generator", ``, `await generator.next.call(1).catch((error) => events.push(error.name));`, "TypeError"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			require.Equal(t, `"`+test.expected+`"`, evaluateQuery(t, prelude+`const generator = (async function* () {`+test.body+`})();`+test.statements+`
+				for (let n = 0; n < 20; n++) await 0;
+				return events.join();`))
+		})
+	}
+}
+
 func TestEvalHasTheContextOfItsCaller(t *testing.T) {
 	require.Equal(t, `[1,2,3,true,"undefined","SyntaxError","SyntaxError",true,true]`, evaluateQuery(t, `
 		const getErrorName = (source) => { try { (0, eval)(source); } catch (error) { return error.name; } };

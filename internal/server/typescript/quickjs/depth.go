@@ -31,5 +31,9 @@ func callNativeClosureWithinLimit(
 	if vm := getVM(context); tls.StackSlots() >= int(at[engine.TJSRuntime](vm.runtime).Fstack_size) {
 		return engine.XJS_ThrowInternalError(tls, context, vm.newCString("stack overflow"), 0)
 	}
-	return callNativeClosure(tls, context, callee, this, argumentCount, arguments, flags)
+	result := callNativeClosure(tls, context, callee, this, argumentCount, arguments, flags)
+	if generator, isCallback := getAwaitingGenerator(fromEngine(callee)); isCallback {
+		drainGeneratorQueue(tls, context, generator)
+	}
+	return result
 }

@@ -59,6 +59,15 @@ func callPromiseResolve(tls *libc.TLS, context uintptr, this engine.TJSValue, ar
 //go:linkname callPromiseAllInEngine modernc.org/libquickjs._js_promise_all
 func callPromiseAllInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, variant int32) engine.TJSValue
 
+//go:linkname enqueueGeneratorRequest modernc.org/libquickjs._js_async_generator_next
+func enqueueGeneratorRequest(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, variant int32) engine.TJSValue
+
+//go:linkname resumeGenerator modernc.org/libquickjs._js_async_generator_resume_next
+func resumeGenerator(tls *libc.TLS, context, state uintptr)
+
+//go:linkname resumeGeneratorAfterAwait modernc.org/libquickjs._js_async_generator_resolve_function
+func resumeGeneratorAfterAwait(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr, variant int32, captured uintptr) engine.TJSValue
+
 //go:linkname initializeParser modernc.org/libquickjs._js_parse_init
 func initializeParser(tls *libc.TLS, context, parser, source uintptr, sourceBytes engine.Tsize_t, fileName uintptr)
 
@@ -144,6 +153,13 @@ func getClosure(function Value) closure {
 	return *at[closure](getAddress(&at[engine.TJSObject](function.getAddress()).Fu))
 }
 
+// nativeFunction is the start of the member of JSObject.Fu that a built-in function uses.
+type nativeFunction struct{ _, implementation uintptr }
+
+func getNativeFunction(function Value) *nativeFunction {
+	return at[nativeFunction](getAddress(&at[engine.TJSObject](function.getAddress()).Fu))
+}
+
 // declareModuleBody marks the root function of a module, which is strict and may await.
 func declareModuleBody(root *engine.TJSFunctionDef) {
 	root.Fjs_mode, root.Fin_function_body = engine.MJS_MODE_STRICT, 1
@@ -182,6 +198,9 @@ func getBytes(address uintptr, length int) []byte { return getSlice[byte](addres
 
 // getFunctionPointer returns the engine's representation of a top-level function.
 func getFunctionPointer[F any](function F) uintptr { return *(*uintptr)(unsafe.Pointer(&function)) }
+
+// isSameFunction compares two function pointers by their entry addresses. A go:linkname declaration has a pointer of its own.
+func isSameFunction(left, right uintptr) bool { return *at[uintptr](left) == *at[uintptr](right) }
 
 func getReferenceCount(address uintptr) *int32 {
 	return &at[engine.TJSMallocBlockHeader](address - engineHeaderBytes).Fref_count

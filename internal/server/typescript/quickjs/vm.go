@@ -123,6 +123,7 @@ func New(limits Limits) (*VM, error) {
 		vm.promiseShape = fromEngine(engine.XJS_NewObjectClass(vm.tls, vm.context, engine.EJS_CLASS_PROMISE)).getShape()
 		vm.installCompiler()
 		vm.installContinuations()
+		vm.installGeneratorMethods()
 		vm.limitNativeClosureDepth()
 		return nil
 	})
