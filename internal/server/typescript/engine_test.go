@@ -85,9 +85,12 @@ func TestParameterExpressionsShareTheParametersWithTheBody(t *testing.T) {
 
 func TestParameterScopesOutsideStrictMode(t *testing.T) {
 	for name, expression := range map[string]string{
-		"function in a block": `(function (rate, read = () => rate) { { function double() { rate *= 2; } } double(); return read(); })(1)`,
-		"var arguments":       `(function (rate, read = () => rate) { var arguments; rate += arguments[0]; return read(); })(1)`,
-		"var in eval":         `(function (rate, first = rate++) { eval("var rate"); return rate; })(1)`,
+		"function in a block":              `(function (rate, read = () => rate) { { function double() { rate *= 2; } } double(); return read(); })(1)`,
+		"function in a block before let":   `((rate) => (function (read = () => rate) { { function rate() {} } let rate = 3; return rate - read(); })())(1)`,
+		"function in a block before const": `(function (read = () => 1) { { function rate() {} } const rate = 2; return rate; })()`,
+		"labeled function of a parameter":  `(function (rate, read = () => rate) { label: function rate() { return 1; } return rate() + read(); })(1)`,
+		"var arguments":                    `(function (rate, read = () => rate) { var arguments; rate += arguments[0]; return read(); })(1)`,
+		"var in eval":                      `(function (rate, first = rate++) { eval("var rate"); return rate; })(1)`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.Equal(t, "2", evaluateQuery(t, fmt.Sprintf(`return (0, eval)(%q);`, expression)))
@@ -95,10 +98,22 @@ func TestParameterScopesOutsideStrictMode(t *testing.T) {
 	}
 }
 
+func TestLengthExcludesARestParameter(t *testing.T) {
+	require.Equal(t, "[0,1,2,1,1]", evaluateQuery(t, `
+		return [(...[a]) => a, (a, ...{ b }) => b, (a, [b], ...[c = 1]) => c, (a, b = 1, ...[c]) => c, (a, ...b) => b].map(({ length }) => length);`))
+}
+
 func TestKnownIssueDefaultClosureOutsideStrictModeSeesACopy(t *testing.T) {
 	for _, statement := range []string{`eval("");`, `{ function rate() {} }`} {
 		knownissue.ExpectFailure(t, checkQueryResult(t, "2",
 			fmt.Sprintf(`return new Function("rate", "read = () => rate", %q)(1);`, statement+`rate *= 2; return read();`)))
+	}
+}
+
+func TestKnownIssueNonStrictFunctionHasTheWrongScope(t *testing.T) {
+	for _, source := range []string{`{ { function rate() {} } let rate; }`, `label: function rate() {} var rate = undefined;`} {
+		knownissue.ExpectFailure(t, checkQueryResult(t, `"undefined"`,
+			fmt.Sprintf(`try { return new Function(%q)(); } catch (error) { return error.name; }`, source+`return typeof rate;`)))
 	}
 }
 

@@ -63,7 +63,8 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	}
 	a.function = function
 	a.decodeFunction()
-	// The pattern of a rest parameter is not counted as an argument.
+	// The pattern of a rest parameter is not counted as an argument, but the parser adds it to the function's length.
+	function.Fdefined_arg_count = min(function.Fdefined_arg_count, function.Farg_count)
 	if function.Farg_count > 0 && function.Fhas_simple_parameter_list == 0 || a.hasOpcode[engine.EOP_rest] {
 		a.correctParameters()
 	}

@@ -84,15 +84,31 @@ func separateBodyScope(output *assembler, code []instruction) {
 			output.copyInstruction(current)
 		}
 	}
+	// Outside strict mode, a function declaration in a block also declares and assigns to its name in scope 0.
+	// It must not if the body has a let, const or class of that name, but the parser checks only those that precede it.
+	// A labeled function is also in the scope of the body, and may have the name of a parameter.
+	isLexical := map[engine.TJSAtom]bool{}
+	for _, variable := range getVariables(function) {
+		if variable.Fscope_level == function.Fbody_scope {
+			isLexical[variable.Fvar_name] = true
+		}
+	}
 	for _, declaration := range output.parseDeclarations() {
-		output.declareInBody(declaration, outerScope)
+		if !isLexical[declaration.name] {
+			output.declareInBody(declaration, outerScope)
+		} else if slot := output.findVariable(declaration.name); slot&engine.MARGUMENT_VAR_OFFSET == 0 && !declaration.isInPattern {
+			getVariables(function)[slot].Fvar_name = engine.EJS_ATOM__ret_
+		}
 	}
 	if isGenerator {
 		output.emit(engine.EOP_initial_yield)
 	}
 	for _, current := range code[bodyStart+1:] {
-		// Outside strict mode, a function declaration in a block also assigns to its name in scope 0.
 		if current.getOpcode() == engine.EOP_scope_put_var && binary.NativeEndian.Uint16(current[5:]) == 0 {
+			if isLexical[binary.NativeEndian.Uint32(current[1:])] {
+				output.emit(engine.EOP_drop)
+				continue
+			}
 			binary.NativeEndian.PutUint16(current[5:], uint16(function.Fbody_scope))
 		}
 		output.copyInstruction(current)
