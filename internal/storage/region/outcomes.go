@@ -13,7 +13,11 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-const maxChunkOutcomeCount = 4096
+const (
+	maxChunkOutcomeCount = 4096
+	// maxCopiedOutcomeCount bounds the copies that one split makes in all, which take about 170 bytes of memory each.
+	maxCopiedOutcomeCount = 1 << 19
+)
 
 // outcomeTable holds how the region's recent transactions ended. Nearly every commit leaves an outcome that nobody
 // asks for, so they are stored and dropped in chunks.
@@ -73,17 +77,28 @@ func (t *outcomeTable) addChunk(number uint64, stored *format.Outcomes) *outcome
 	return chunk
 }
 
-// copyOutcomes gives child, which has some of the region's committed rows, the outcomes too. An export beside a lost region looks for
-// them in every region that is available. No transaction among them has child as a participant, so they decide nothing there.
-func (s *State) copyOutcomes(child *State) {
+// copyOutcomes gives the children that can have some of the region's committed rows the outcomes too. An export beside a lost region
+// looks for them in every region that is available. No transaction among them has a child as a participant, so they decide nothing there.
+//
+// The oldest chunks go first, since those that have outlasted the retention are the ones that some participant awaits.
+func (s *State) copyOutcomes(children []*State) {
+	children = slices.DeleteFunc(slices.Clone(children), func(child *State) bool { return kv.RequestRecordSpan.Covers(child.Region.GetSpan()) })
+	remainingCount := maxCopiedOutcomeCount
 	for _, chunk := range s.outcomes.chunks {
+		copyCount := len(chunk.commitTimestamps) * len(children)
+		if copyCount == 0 || copyCount > remainingCount {
+			continue
+		}
+		remainingCount -= copyCount
 		stored := chunk.unsaved.CloneVT()
 		if stored == nil {
 			stored = &format.Outcomes{}
 			s.disk.Load(keys.GetOutcomes(s.Region.Id, chunk.number), stored)
 		}
 		stored.ChildRegionIds = nil // the watermark of this region covers them
-		child.outcomes.addChunk(chunk.number, stored).unsaved = stored
+		for _, child := range children {
+			child.outcomes.addChunk(chunk.number, stored).unsaved = stored // the child's first checkpoint precedes any addition
+		}
 	}
 }
 

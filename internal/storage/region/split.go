@@ -44,11 +44,9 @@ func (s *State) applySplit(split *format.Split, dividesPrepares bool) ([]*State,
 		part.disk, part.Floors, part.MeasuredByteCount = s.disk, s.Floors, byteCount
 		part.Applied.MaxCommitTimestamp, part.Applied.MaxRequestMillis = s.Applied.MaxCommitTimestamp, s.Applied.MaxRequestMillis
 		part.History, part.Load = s.History.Restrict(descriptor.GetSpan()), s.Load.restrictTo(descriptor.GetSpan())
-		if !kv.RequestRecordSpan.Covers(descriptor.GetSpan()) { // it may have rows
-			s.copyOutcomes(part)
-		}
 		created[index] = part
 	}
+	s.copyOutcomes(created)
 	whole.End = split.Keys[0]
 	s.Region, s.MeasuredByteCount, s.MeasuredAtWrittenByteCount, s.hasUnsavedRegionState = whole, byteCount, s.Applied.WrittenByteCount, true
 	s.History, s.Load = s.History.Restrict(stayingSpan), s.Load.restrictTo(stayingSpan)

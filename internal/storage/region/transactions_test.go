@@ -2,12 +2,15 @@ package region
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
@@ -157,4 +160,38 @@ func TestMembershipChangeAppliesOnlyToItsGeneration(t *testing.T) {
 	members := GetConfState(Load(state.disk, testRegionID).Region)
 	require.Equal(t, [][]uint64{{1}, {2}}, [][]uint64{members.Voters, members.Learners})
 	require.Nil(t, Load(state.disk, otherRegionID))
+}
+
+// splitWithOutcomes returns the children of a split with childCount keys, after outcomeCount commits whose nonces count from 1.
+func splitWithOutcomes(t *testing.T, outcomeCount uint64, childCount int) []*State {
+	state := New(&wire.Region{Id: testRegionID, Start: []byte("a"), End: []byte("z")}, nil)
+	for number := uint64(1); number <= outcomeCount; number++ {
+		state.outcomes.add(kv.TransactionID{Nonce: number}, number, nil)
+	}
+	split := &format.Split{FirstRegionId: 100}
+	for index := range childCount {
+		split.Keys = append(split.Keys, fmt.Appendf(nil, "b%04d", index))
+	}
+	children, failure := state.ApplySplit(split)
+	require.Nil(t, failure)
+	return children
+}
+
+func TestSplitCopiesABoundedNumberOfOutcomes(t *testing.T) {
+	copyCount := 0
+	for _, child := range splitWithOutcomes(t, 3*maxChunkOutcomeCount, 100) {
+		require.NotNil(t, child.FindTransaction(kv.TransactionID{Nonce: 1}), "the oldest outcome")
+		for _, chunk := range child.outcomes.chunks {
+			copyCount += len(chunk.commitTimestamps)
+		}
+	}
+	require.LessOrEqual(t, copyCount, maxCopiedOutcomeCount)
+}
+
+func TestKnownIssueSplitWithManyKeysOmitsOutcomes(t *testing.T) {
+	var violation error
+	if splitWithOutcomes(t, maxChunkOutcomeCount, 500)[0].FindTransaction(kv.TransactionID{Nonce: 1}) == nil {
+		violation = errors.New("a new region has the rows of a commit, but cannot report it to an export")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
