@@ -16,9 +16,11 @@ A first attempt, which checked only that the logs exist and are not empty, left 
 **Cost.** The engine decodes the leading fields of Pebble's MANIFEST records itself, and the first start reads the unflushed logs once more.
 
 **Second fix: copies.** An outdated `cp -a` of a store of 9c81c87, started by this release while its witness was down, still made a query return 0 of 20 acknowledged rows.
-A copy has the bytes of its original, but not the birth times. If the file that was written last was born over 2 s after that write, the store is now
+A copy has the bytes of its original, but not the birth times. If the file that was written last, or the OPTIONS file of the last start, was born after its last write, the store is now
 [treated as a copy](bug-old-disk.md), and the same steps give an error. Copies of running clusters of 9c81c87, node by node, and of stopped ones of both releases start as before.
 The cost is that such a store waits for every other node. So may an original whose clock stepped back while that file was open.
+
+A first version checked only the former, with a tolerance of 2 s, and an independent test lost rows with a copy made right after a stop. The tolerance is now 20 ms unless the time is a whole second.
 
 A copy with new modification times is not recognized. Comparing its birth times with the timestamps in its logs was rejected: those follow another machine's clock, and an idle store has no recent one.
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,31 +83,47 @@ func TestCopyOpensAfterAReleaseWithoutInventoriesHasOpenedIt(t *testing.T) {
 }
 
 func TestCopyWithoutAnInventoryIsRecognizedByItsFileTimes(t *testing.T) {
-	// restore imitates cp -a of a store that was last written an hour ago.
-	restore := func(directory string) {
-		require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
-			return errors.Join(err, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
-		}))
-	}
-	runOldRelease := func(directory string) {
+	runOldRelease := func(t *testing.T, directory string) {
 		checkIsCopy(t, directory)
 		for _, name := range []string{inventoryName, tailName, CopyMarkerName} {
 			require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
 		}
 	}
-	original, restored, usedSinceRestore := t.TempDir(), t.TempDir(), t.TempDir()
-	for _, directory := range []string{original, restored, usedSinceRestore} {
-		runOldRelease(directory)
+	// getAge returns how long before its birth a file was written.
+	for name, test := range map[string]struct {
+		getAge                  func(name string) time.Duration
+		hasRunSince, isExpected bool
+	}{
+		"original":            {func(string) time.Duration { return 0 }, false, false},
+		"old copy":            {func(string) time.Duration { return time.Hour }, false, true},
+		"copy after a stop":   {func(string) time.Duration { return 100 * time.Millisecond }, false, true},
+		"copy that has run":   {func(string) time.Duration { return time.Hour }, true, false},
+		"copy during writing": {getOptionsAge, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, hasBirthTimes := t.TempDir(), false
+			runOldRelease(t, directory)
+			require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, _ error) error {
+				file, err := vfs.Default.Open(path)
+				require.NoError(t, err)
+				birthTime, err := getBirthTime(file)
+				require.NoError(t, errors.Join(err, file.Close()))
+				if hasBirthTimes = !birthTime.IsZero(); !hasBirthTimes {
+					return nil
+				}
+				return os.Chtimes(path, time.Time{}, birthTime.Add(-test.getAge(entry.Name())))
+			}))
+			if test.hasRunSince {
+				runOldRelease(t, directory)
+			}
+			require.Equal(t, test.isExpected && hasBirthTimes, checkIsCopy(t, directory))
+		})
 	}
-	restore(restored)
-	restore(usedSinceRestore)
-	runOldRelease(usedSinceRestore)
-	require.False(t, checkIsCopy(t, original))
-	require.False(t, checkIsCopy(t, usedSinceRestore))
+}
 
-	file, err := vfs.Default.Open(restored)
-	require.NoError(t, err)
-	birthTime, err := getBirthTime(file)
-	require.NoError(t, errors.Join(err, file.Close()))
-	require.Equal(t, !birthTime.IsZero(), checkIsCopy(t, restored), "a copy is recognized if the file system records birth times")
+func getOptionsAge(name string) time.Duration {
+	if strings.HasPrefix(name, "OPTIONS") {
+		return time.Hour
+	}
+	return 0
 }

@@ -33,9 +33,6 @@ const (
 // one ingestion out of the MANIFEST.
 const maxSequenceGap = 16
 
-// maxFileTimeError is how far a file's modification time may precede its birth time in an original. Some file systems round it.
-const maxFileTimeError = 2 * time.Second
-
 // verifyWithoutInventory checks what the files of a store show by themselves. It accepts whatever a crash can leave.
 func (v *inventory) verifyWithoutInventory(names []string) error {
 	description, err := pebble.Peek(v.directory, v.fileSystem)
@@ -53,26 +50,41 @@ func (v *inventory) verifyWithoutInventory(names []string) error {
 	return nil
 }
 
-// markIfBornAfterLastWrite recognizes a copy that has kept the modification times, as those of cp -a, rsync -a and tar do. It
-// checks the file that was written last, since the older files of a store that has run since it was copied look the same.
+// markIfBornAfterLastWrite recognizes a copy that has kept the modification times, as those of cp -a, rsync -a and tar do. It checks
+// only files of the last run, since the older ones of a store that has run since it was copied look the same. The OPTIONS file
+// shows a copy that followed the last write at once, and the file that was written last shows a restore of only the changed files.
 func (v *inventory) markIfBornAfterLastWrite(names []string) error {
-	var writeTime, birthTime time.Time
+	optionsName := fmt.Sprintf("OPTIONS-%06d", findOptionsNumber(slices.Values(names)))
+	var lastWriteTime time.Time
+	var isLastWrittenCopied, areOptionsCopied bool
 	for _, name := range names {
 		if err := v.useFile(name, func(file vfs.File) error {
 			info, err := file.Stat()
-			if err == nil && info.ModTime().After(writeTime) {
-				writeTime = info.ModTime()
-				birthTime, err = getBirthTime(file)
+			if err != nil {
+				return err
+			}
+			birthTime, err := getBirthTime(file)
+			isCopied := birthTime.Sub(info.ModTime()) > getFileTimeTolerance(info.ModTime())
+			if areOptionsCopied = areOptionsCopied || isCopied && name == optionsName; info.ModTime().After(lastWriteTime) {
+				lastWriteTime, isLastWrittenCopied = info.ModTime(), isCopied
 			}
 			return err
 		}); err != nil {
 			return err
 		}
 	}
-	if birthTime.Sub(writeTime) <= maxFileTimeError {
+	if !isLastWrittenCopied && !areOptionsCopied {
 		return nil
 	}
 	return v.markCopy()
+}
+
+// getFileTimeTolerance returns how far modificationTime may precede the birth time of an original file. Some file systems round it.
+func getFileTimeTolerance(modificationTime time.Time) time.Duration {
+	if modificationTime.Nanosecond() == 0 {
+		return 2 * time.Second
+	}
+	return 20 * time.Millisecond
 }
 
 // verifyUnflushedLogs fails if the logs do not continue where the MANIFEST ends, or lack batches in their middle.
