@@ -238,3 +238,23 @@ func TestStoresAtNewAddressesFindEachOtherThroughOneSeed(t *testing.T) {
 		})
 	}
 }
+
+func TestOriginalsFindEachOtherAfterTheirCopiesHaveStopped(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.waitUntilHealthy()
+		c.sleep(time.Minute)
+		images := []*engine.Image{c.copyDisk(0), c.copyDisk(1), c.copyDisk(2)}
+		c.write("later", "a")
+		c.nodes, c.joinAddresses = append(c.nodes, nil, nil, nil), []string{"node3", "node4", "node5"}
+		for diskIndex, image := range images {
+			c.startNode(3+diskIndex, image)
+			c.nodes[3+diskIndex].onFailure = func(error) {}
+		}
+		c.sleep(5 * time.Second)
+		for _, n := range c.nodes[3:] {
+			n.Kill()
+		}
+		c.write("last", "a")
+		c.waitUntilHealthy()
+	})
+}

@@ -19,6 +19,8 @@ const (
 	// verificationTicks is how long a starting store waits for every other store to verify its disk,
 	// before it proceeds with those that have.
 	verificationTicks = int(500 * time.Millisecond / TickInterval)
+	// addressResetTicks is how often a silent peer returns to its registered address. Several announcements fit between.
+	addressResetTicks = int(3 * AnnouncementInterval / TickInterval)
 	// maxBatchBytes starts a new batch. One entry may exceed it.
 	maxBatchBytes = 256 << 10
 )
@@ -257,7 +259,13 @@ func (t *Table) countSilentTick(p *Peer) {
 	if p.silentTicks >= heartbeatTicks && p.IsLive() && !p.isBacklogged && t.config.IsReceiving != nil && t.config.IsReceiving(p.GetAddress()) {
 		return
 	}
-	if p.silentTicks++; p.unheardTicks.Add(1) == downTicks {
+	// The address at which the peer was last heard may be that of a copy of its store.
+	if p.silentTicks++; p.silentTicks%addressResetTicks == downTicks {
+		if store := t.info.FindStore(p.StoreID); store != nil {
+			p.setAddress(store.Address)
+		}
+	}
+	if p.unheardTicks.Add(1) == downTicks {
 		if t.tickCount < p.usedUntilTick { // otherwise no region is shared, and silence is expected
 			t.config.Logger.Warn("peer is down", "address", p.GetAddress())
 		}
