@@ -173,6 +173,11 @@ func (m *member) adoptClusterInfo(info *wire.ClusterInfo) {
 	if info.GetClusterId() == 0 || old.ClusterId != 0 && info.ClusterId != old.ClusterId || !info.IsNewer(old) {
 		return
 	}
+	// A store counts as replaced once another has had its address. It then joins again in the state that it had.
+	if own := old.FindStore(m.reporter.Record.Id); own != nil && own.State != wire.StoreRecord_REPLACED {
+		m.reporter.Record = m.reporter.Record.CloneVT()
+		m.reporter.Record.State = own.State
+	}
 	m.disk.Put(keys.ClusterInfo, format.NewClusterInfo(info))
 	if old.ClusterId == 0 { // no replica may become durable before the store's cluster does
 		store := m.disk.Flush()

@@ -258,3 +258,18 @@ func TestOriginalsFindEachOtherAfterTheirCopiesHaveStopped(t *testing.T) {
 		c.waitUntilHealthy()
 	})
 }
+
+func TestStoreKeepsItsStateWhenAddressesAreSwapped(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.waitUntilHealthy()
+		drainedID := c.getStoreID(1)
+		require.NoError(t, c.client.SetStoreState(drainedID, wire.StoreRecord_DRAINING, timeout))
+		c.sleep(time.Second)
+		drainedImage, otherImage := c.nodes[1].kill(false), c.nodes[2].kill(false)
+		c.startNode(1, otherImage)
+		c.waitUntil("the store is replaced", time.Minute, func() bool { return c.getStatus().Info.FindStore(drainedID).State == wire.StoreRecord_REPLACED })
+		c.startNode(2, drainedImage)
+		c.waitUntil("the store has joined", time.Minute, func() bool { return c.getStatus().Info.FindStore(drainedID).Address == "node2" })
+		require.Equal(t, wire.StoreRecord_DRAINING, c.getStatus().Info.FindStore(drainedID).State)
+	})
+}

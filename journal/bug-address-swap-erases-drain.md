@@ -1,0 +1,11 @@
+# A drained node became active after a swap of addresses
+
+**Found by** an independent test of the storage tier. Two nodes restarted at each other's addresses. The drained one was then active, and `node drain` called a second of three nodes drained.
+
+**Cause.** The first to join overwrote the other's state with `REPLACED`, and that one then joined as active.
+
+**Fix.** A store joins with the last other state that it has seen for itself. Keeping the state in the system region would change what existing log entries mean, and replicas of two releases would diverge.
+
+**Cost.** None. A change of state that the store had not heard of or stored before the swap is still lost.
+
+**Test.** `TestStoreKeepsItsStateWhenAddressesAreSwapped`.
