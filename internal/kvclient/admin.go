@@ -99,8 +99,8 @@ func (c *Client) SkipToTimestamp(timestamp kv.Timestamp, timeout time.Duration) 
 func (c *Client) GetStatus(timeout time.Duration) (*wire.Status, error) {
 	operation := c.beginOperation(timeout)
 	defer operation.end()
-	for endTime := operation.now + min(timeout/2, reportCollectionTime); ; {
-		status, err := operation.getStatus()
+	status, err := operation.getStatus() // which may wait for an election
+	for endTime := operation.now + min((operation.deadline-operation.now)/2, reportCollectionTime); ; status, err = operation.getStatus() {
 		if err != nil || HasAllRegions(status) || operation.now >= endTime || !operation.sleepUntil(operation.getRetryTime()) {
 			return status, err
 		}

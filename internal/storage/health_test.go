@@ -14,6 +14,7 @@ import (
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -165,5 +166,27 @@ func TestStatusNamesACopyThatWaitsForADiscardedStore(t *testing.T) {
 		require.Contains(t, problems, "node node1 runs on a copy of its store")
 		require.Contains(t, problems, "node node2 no longer has store "+health.FormatStoreID(outdatedStoreID))
 		require.Len(t, cluster.Problems, 3)
+	})
+}
+
+func TestStatusWaitsForReportsAfterALateElection(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.split(8)
+		c.waitUntilHealthy()
+		images := []*engine.Image{c.nodes[0].kill(false), c.nodes[1].kill(false), c.nodes[2].kill(false)}
+		hasAnswered := false
+		c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+			hasAnswered = hasAnswered || message.GetStatus() != nil
+			return !hasAnswered && message.GetStoreReport() != nil
+		})
+		c.host.Go(func() {
+			c.sleep(3 * time.Second)
+			for nodeIndex, image := range images {
+				c.startNode(nodeIndex, image)
+			}
+		})
+		status, err := c.client.GetStatus(20 * time.Second)
+		require.NoError(t, err)
+		require.True(t, kvclient.HasAllRegions(status))
 	})
 }
