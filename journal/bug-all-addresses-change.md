@@ -12,6 +12,10 @@ And stores asked for the system leader only at registered addresses, so nobody f
 
 **Second fix.** A seed answers each announcement with the stores that it hears at unregistered addresses. A store asks for the system leader where it last heard each voter.
 
-**Cost.** One message a second to each seed, answered by that list and by heartbeats, until the address is registered. An earlier release ignores it.
+**Regression.** Announcements also let the copies of a whole cluster verify each other. A third independent test started such copies during a pause of 2.3 s of the originals. Their description of the cluster
+replaced that of the originals, a server returned 0 of 20 acknowledged rows, and original stores were discarded as outdated. So an unverified copy no longer announces itself, and waits as it did before.
+A clone of a volume cannot be recognized, so any store waits 10 s before its first announcement, which lets running originals answer first. As in 9c81c87, that contact can make an original discard its store.
 
-**Tests.** `TestStoresFindEachOtherWhenAllAddressesChange`, `TestStoresAtNewAddressesFindEachOtherThroughOneSeed`.
+**Cost.** Those 10 s. One message a second to each seed, answered by that list and by heartbeats, until the address is registered. An earlier release ignores it.
+
+**Tests.** `TestStoresFindEachOtherWhenAllAddressesChange`, `TestStoresAtNewAddressesFindEachOtherThroughOneSeed`, `TestCopiesAtNewAddressesDoNotReplaceTheirOriginals`.

@@ -6,6 +6,6 @@
 
 **Fix.** A store tells an unverified copy which stores it hears at unregistered addresses. Registering earlier would not help copies that are the majority of the system region.
 
-**Cost.** One optional wire field. If no node keeps its address, see [bug-all-addresses-change.md](bug-all-addresses-change.md).
+**Cost.** One optional wire field. One node must keep its address until the copies are verified; see [bug-all-addresses-change.md](bug-all-addresses-change.md).
 
 **Test.** `TestCopiesAtNewAddressesVerifyEachOther`.

@@ -170,9 +170,11 @@ func TestStatusNamesACopyThatWaitsForADiscardedStore(t *testing.T) {
 }
 
 func TestStatusWaitsForReportsAfterALateElection(t *testing.T) {
-	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
-		c.split(8)
-		c.waitUntilHealthy()
+	runCluster(t, 6, storage.Tuning{}, func(c *testCluster) {
+		c.sleep(10 * time.Second)
+		c.moveRegion(wire.SystemRegionID, 0, 1, 2)
+		c.moveRegion(c.findRegion("k").Region.Id, 3, 4, 5)
+		c.sleep(3 * time.Second)
 		images := []*engine.Image{c.nodes[0].kill(false), c.nodes[1].kill(false), c.nodes[2].kill(false)}
 		hasAnswered := false
 		c.dropMessages(func(_ network.Packet, message *wire.Message) bool {

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -178,6 +179,9 @@ func TestClusterFormsWhileAMinorityOfTheSeedsIsSilent(t *testing.T) {
 func TestStoresFindEachOtherWhenAllAddressesChange(t *testing.T) {
 	for name, nodeIndexes := range map[string][]int{"rotated": {1, 2, 0}, "new": {3, 4, 5}} {
 		for _, disks := range []string{"originals", "copies", "one empty"} {
+			if name == "new" && disks == "copies" {
+				continue // see TestCopiesAtNewAddressesDoNotReplaceTheirOriginals
+			}
 			t.Run(name+"/"+disks, func(t *testing.T) {
 				runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 					c.waitUntilHealthy()
@@ -198,6 +202,7 @@ func TestStoresFindEachOtherWhenAllAddressesChange(t *testing.T) {
 					for diskIndex, image := range images {
 						c.startNode(nodeIndexes[diskIndex], image)
 					}
+					c.sleep(10 * time.Second) // until the first announcement
 					c.client, _ = c.newClientWithSeeds("late", c.joinAddresses)
 					require.Equal(t, "acknowledged", c.read("a"))
 					c.write("later", "a")
@@ -231,6 +236,7 @@ func TestStoresAtNewAddressesFindEachOtherThroughOneSeed(t *testing.T) {
 					c.startNode(nodeIndexes[diskIndex], image)
 					c.sleep(6*time.Second + 300*time.Millisecond) // longer than a starting store contacts all others
 				}
+				c.sleep(10 * time.Second) // until the first announcement
 				c.client, _ = c.newClientWithSeeds("late", c.joinAddresses)
 				require.Equal(t, "acknowledged", c.read("a"))
 				c.waitUntilHealthy()
@@ -245,6 +251,7 @@ func TestOriginalsFindEachOtherAfterTheirCopiesHaveStopped(t *testing.T) {
 		c.sleep(time.Minute)
 		images := []*engine.Image{c.copyDisk(0), c.copyDisk(1), c.copyDisk(2)}
 		c.write("later", "a")
+		c.sleep(time.Second) // until every store has heard that the copies are outdated
 		c.nodes, c.joinAddresses = append(c.nodes, nil, nil, nil), []string{"node3", "node4", "node5"}
 		for diskIndex, image := range images {
 			c.startNode(3+diskIndex, image)
@@ -272,4 +279,47 @@ func TestStoreKeepsItsStateWhenAddressesAreSwapped(t *testing.T) {
 		c.waitUntil("the store has joined", time.Minute, func() bool { return c.getStatus().Info.FindStore(drainedID).Address == "node2" })
 		require.Equal(t, wire.StoreRecord_DRAINING, c.getStatus().Info.FindStore(drainedID).State)
 	})
+}
+
+func TestCopiesAtNewAddressesDoNotReplaceTheirOriginals(t *testing.T) {
+	for name, test := range map[string]struct {
+		isMarked bool
+		outage   time.Duration
+	}{"copied files": {true, time.Minute}, "cloned volumes": {false, 5 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.waitUntilHealthy()
+				c.sleep(time.Minute)
+				var copies, originals []*engine.Image
+				for _, n := range c.nodes {
+					if copies = append(copies, n.engine.GetImage()); test.isMarked {
+						copies[len(copies)-1].MarkCopied()
+					}
+				}
+				c.write("acknowledged", "a")
+				for _, n := range c.nodes {
+					originals = append(originals, n.kill(false))
+				}
+				originalSeeds := c.joinAddresses
+				c.nodes, c.joinAddresses = append(c.nodes, nil, nil, nil), []string{"node3", "node4", "node5"}
+				messageCount := 0
+				c.observeMessages(func(packet network.Packet, message *wire.Message) {
+					if message.GetPeerBatch() != nil && slices.Contains([]string{"node3", "node4", "node5"}, packet.To) {
+						messageCount++
+					}
+				})
+				for diskIndex, image := range copies {
+					c.startNode(3+diskIndex, image)
+				}
+				c.sleep(test.outage)
+				require.Zero(t, messageCount, "the copies must not reach each other")
+				c.joinAddresses = originalSeeds
+				for diskIndex, image := range originals {
+					c.nodes[3+diskIndex].Kill()
+					c.startNode(diskIndex, image)
+				}
+				require.Equal(t, "acknowledged", c.read("a"))
+			})
+		})
+	}
 }
