@@ -92,8 +92,8 @@ func (s *Service) serveExport(writer http.ResponseWriter, request *http.Request)
 // snapshotReader reads past the cache, which an export would only flush.
 //
 // A lock that outlasts storageTimeout waits for a region without a majority, which may never return. The reader then finishes
-// each transaction with such a lock that some available region has committed, and leaves out the others. Nothing has read
-// their writes, so the remaining transactions are a consistent snapshot.
+// each transaction with such a lock that some available region has committed, and leaves out the others. A region that is now lost
+// may have committed one of those, so a transaction that is included may have read its writes there.
 type snapshotReader struct {
 	store        kv.Store
 	at           kv.Stamp
