@@ -6,7 +6,7 @@
 
 **Cause.** A group waits up to 900 ms for each of its reservation, stamp, reads and commit, whatever the deadlines of its members.
 
-**Fix.** A timer answers a member with `outcome_unknown` 1 ms after its deadline. At the deadline itself it raced with the `unavailable` of a wait for a worker. The group continues, and a retry with the same id gets the outcome.
+**Fix.** A timer answers a member with `outcome_unknown` 100 ms after its deadline. At the deadline itself it raced with the `unavailable` of a wait for a worker. The group continues, and a retry with the same id gets the outcome.
 
 **Rejected.** Shortening the group's waits to its earliest deadline. On an overloaded key the first member always has little time left, so commits would time out for all members.
 

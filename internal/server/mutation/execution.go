@@ -130,7 +130,8 @@ func (e *execution) awaitAttempt(x *transaction) error {
 }
 
 // groupAnswerDelay lets a wait that ends at the deadline answer first, since it knows that nothing has committed.
-const groupAnswerDelay = time.Millisecond
+// It also covers the run and the commit of a group that started just before the deadline.
+const groupAnswerDelay = 100 * time.Millisecond
 
 // setGrouped answers the caller at the deadline, since a group does not shorten its waits for one member.
 func (e *execution) setGrouped(isGrouped bool) {
