@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
 )
 
@@ -211,4 +213,22 @@ func TestFailoverReturnsToTheLostServerIfNoOtherAnswers(t *testing.T) {
 		require.Len(m.t, m.disconnects, 2)
 		require.Equal(m.t, testURLs[1], m.currentURL)
 	})
+}
+
+// The rest of the push deadline is for the server to notice its isolation, and for the resume.
+func TestKnownIssueMovePastSilentServersMissesThePushDeadline(t *testing.T) {
+	const silentCount, moveDeadline = 2, time.Second
+	urls := listZoneURLs(t)
+	var violation error
+	runWithMocks(t, urls, func(m *mockCluster) {
+		m.connect(Options{URLs: urls})
+		m.silenceServers(urls[1 : 1+silentCount])
+		m.send(protocol.Response{Type: protocol.TypeMove, MaxDelayMillis: 700})
+		if m.advanceTime(moveDeadline); m.currentURL != urls[1+silentCount] {
+			violation = fmt.Errorf("the client has not passed %d silent servers within %v", silentCount, moveDeadline)
+		}
+		m.advanceTime(dialHedgeDelay / 2)
+		require.Equal(m.t, urls[1+silentCount], m.currentURL)
+	})
+	knownissue.ExpectFailure(t, violation)
 }
