@@ -10,7 +10,13 @@ import (
 // maxClockLead is how far a server's clock may be ahead of a transaction's stamp and still determine due times.
 const maxClockLead = time.Second
 
-var errClockAhead = errors.New("the job is due only by this server's clock, which is ahead of the storage nodes' clocks")
+// leadSampleInterval separates the two measurements of confirmLead.
+const leadSampleInterval = 250 * time.Millisecond
+
+var (
+	errClockAhead   = errors.New("the job is due only by this server's clock, which is ahead of the storage nodes' clocks")
+	errUnstableLead = errors.New("the timestamps are behind this server's clock and do not advance at its rate, as just after an outage")
+)
 
 // boundedClock is the server's clock, less its lead beyond maxClockLead over a stamp, which follows a quorum of clocks.
 // A due time from a clock that is far ahead would stop its job on every server.
@@ -26,6 +32,22 @@ func (r *Runner) measureClock(at kv.Stamp) (clock boundedClock, err error) {
 		clock = newBoundedClock(now, at)
 	}
 	return clock, err
+}
+
+// confirmLead measures the lead of first again, and fails unless it is gone or stable. After an outage even fresh stamps
+// stay at the time of its start until the oracle has logged a new ceiling.
+func (r *Runner) confirmLead(first boundedClock) (boundedClock, error) {
+	if first.excessLead == 0 {
+		return first, nil
+	}
+	time.Sleep(leadSampleInterval)
+	now := time.Now()
+	at, err := r.Watcher.GetFreshStamp(storageTimeout)
+	second := newBoundedClock(now, at)
+	if err == nil && second.excessLead > 0 && (second.excessLead-first.excessLead).Abs() > leadSampleInterval/2 {
+		err = errUnstableLead
+	}
+	return second, err
 }
 
 func newBoundedClock(now time.Time, at kv.Stamp) boundedClock {

@@ -125,6 +125,9 @@ func (a *attempt) loadJob(snapshot function.Snapshot, at kv.Stamp) error {
 		return errClockAhead
 	}
 	if job.State == jobstore.Recurring {
+		if a.clock, err = a.confirmLead(a.clock); err != nil { // a false lead would put the next due time in the past
+			return err
+		}
 		a.usedRecurrences = a.recurrences.Load()
 		a.schedule, err = a.usedRecurrences.findSchedule(job, at)
 	}

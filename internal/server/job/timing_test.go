@@ -528,3 +528,31 @@ func TestRecurringJobRunsOnceAfterAPauseAtItsStart(t *testing.T) {
 		require.Equal(f, 2, f.countRows("tick"), "one run before the pause, and one after it")
 	})
 }
+
+// stalledHost keeps the time of day at startTime until endTime, as an oracle at its ceiling does.
+type stalledHost struct {
+	host.Host
+	startTime, endTime time.Time
+}
+
+func (h stalledHost) WallClock() time.Time {
+	if now := time.Now(); now.Before(h.startTime) || now.After(h.endTime) {
+		return now
+	}
+	return h.startTime
+}
+
+func TestRecurringJobRunsOnceIfTimestampsStallAfterAnOutage(t *testing.T) {
+	const interval = 2 * time.Second
+	for _, stallDuration := range []time.Duration{20 * time.Millisecond, 400 * time.Millisecond} {
+		runFixture(t, func(f *fixture) {
+			dueTime := time.Now().Truncate(interval).Add(2 * interval)
+			resumeTime := dueTime.Add(4100 * time.Millisecond)
+			f.store = kvtest.NewStore(stalledHost{host.NewSystem(), dueTime, resumeTime.Add(stallDuration)})
+			f.declareRecurringJob(interval)
+			f.startRunner(delayedStampStore{f.store, dueTime, resumeTime})
+			time.Sleep(5*interval - time.Millisecond)
+			require.Equal(f, 2, f.countRows("tick"), "one run before the outage, and one after a stall of %v", stallDuration)
+		})
+	}
+}
