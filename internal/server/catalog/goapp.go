@@ -108,8 +108,8 @@ func (r *rollout) planGoRelease(ctx context.Context, base *program) (release, er
 		return release{}, newRefusal("Go app version %q has been replaced, and the cluster runs %q; start the latest binary, "+
 			"or pass --rollback to make this one current", version, current.Active.Go.Version)
 	}
-	if !isActive && !r.isRollback && r.EngineErr != nil && len(current.Active.TypeScript.Functions) > 0 {
-		return release{}, newRefusal("this version would stop the deployed TypeScript functions: %v", r.EngineErr)
+	if !r.isRollback && r.EngineErr != nil && current.Active.TypeScript.Version != "" {
+		return release{}, newRefusal("this binary cannot load the deployed bundle, so it would stop the recurring jobs and the TypeScript functions: %v", r.EngineErr)
 	}
 	if err := r.checkLegacyRows(ctx, base); err != nil {
 		return release{}, err
@@ -181,13 +181,20 @@ func (r record) markExactTypes() record {
 	return r
 }
 
+// isVersionRecorded reports whether this server's Go version is active, retired or a candidate.
+func (r *rollout) isVersionRecorded(stored *record) bool {
+	history, version := stored.getGoHistory(), r.goComponent.Version
+	return stored.Active.Go.Version == version || slices.Contains(history.RetiredGoVersions, version) || slices.Contains(history.CandidateGoVersions, version)
+}
+
 // recordRefusedVersion retires this server's version, or lets a later one do so. Its restarts would otherwise make it current
 // as soon as the reason for the refusal has gone. goStartTime is stored with it.
 func (r *rollout) recordRefusedVersion(ctx context.Context, base *program, goStartTime kv.Timestamp) error {
-	next, version := *base.record, r.goComponent.Version
-	if next.goHistory = next.getGoHistory(); slices.Contains(next.RetiredGoVersions, version) || slices.Contains(next.CandidateGoVersions, version) {
+	if r.isVersionRecorded(base.record) {
 		return nil
 	}
+	next, version := *base.record, r.goComponent.Version
+	next.goHistory = next.getGoHistory()
 	if r.StartTime <= next.GoStartTime {
 		next.RetiredGoVersions = appendVersions(next.RetiredGoVersions, version)
 	} else {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
@@ -130,7 +132,37 @@ func TestBinaryThatCannotRunTypeScriptIsRefusedBesideABundle(t *testing.T) {
 	}
 	require.NoError(t, registerVersion("1"))
 	require.NoError(t, c.deploy(c.mustRegisterApp(&readset.App{Version: "2"}, false), "plain"))
-	require.ErrorContains(t, registerVersion("3"), "would stop the deployed TypeScript functions: another libc")
+	for _, version := range []string{"2", "3"} {
+		require.ErrorContains(t, registerVersion(version), "the TypeScript functions: another libc")
+	}
+	c.mustRegisterApp(&readset.App{Version: "2"}, false)
+}
+
+func TestBinaryThatCannotRunTypeScriptIsRefusedBesideABundleWithoutFunctions(t *testing.T) {
+	c := newCluster(t)
+	code := c.buildApp(newTableApp[item]("id", nil))
+	loadSchema := func([]byte) (catalog.Code, error) { return code, nil }
+	require.NoError(t, c.deploy(catalogtest.Start(t, catalog.Config{Store: c.store, LoadBundle: loadSchema}), "schema"))
+	config := catalog.Config{Store: c.store, GoApp: c.buildApp(&readset.App{Version: "1"}), LoadBundle: loadSchema, EngineErr: errors.New("another libc")}
+	require.ErrorContains(t, catalogtest.Start(t, config).RegisterGoApp(t.Context(), false), "would stop the recurring jobs")
+}
+
+func TestKnownIssueVersionThatNeverReachedStorageReplacesALaterOne(t *testing.T) {
+	c := newCluster(t)
+	c.mustRegisterApp(&readset.App{Version: "1"}, false)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	store := &outageStore{Store: c.store}
+	stopped := catalogtest.Start(t, catalog.Config{Store: store, GoApp: c.buildApp(&readset.App{Version: "2"})})
+	stopped.Close()
+	store.failureCount.Store(math.MaxInt32)
+	require.ErrorIs(t, stopped.RegisterGoApp(ctx, false), context.Canceled)
+	c.mustRegisterApp(&readset.App{Version: "3"}, false)
+	var violation error
+	if _, err := c.registerApp(&readset.App{Version: "2"}, false); err == nil {
+		violation = errors.New("the restart of version 2 replaced version 3")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestVersionThatNeverRanCannotReplaceALaterOne(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -93,7 +92,7 @@ func (c *cluster) readFormatVersion() int {
 }
 
 func TestFirstGoUpgradeChecksEveryKeyThatAnOldServerCanWrite(t *testing.T) {
-	for writeNumber, expected := range []string{"must be stored as it decodes", "", "", ""} {
+	for writeNumber, expected := range []string{"must be stored as it decodes", "must be stored as it decodes", "", "", ""} {
 		t.Run(fmt.Sprint("before activation ", writeNumber+1), func(t *testing.T) {
 			c := newCluster(t)
 			c.registerLegacyEmailApp("value")
@@ -121,7 +120,7 @@ func TestFirstGoUpgradeChecksEveryKeyThatAnOldServerCanWrite(t *testing.T) {
 }
 
 func TestInterruptedFirstGoUpgradeResumesTheOldServers(t *testing.T) {
-	for position, step := range []string{"scan", "backfill", "enforcement"} {
+	for position, step := range []string{"first scan", "second scan", "backfill", "enforcement"} {
 		t.Run(step, func(t *testing.T) {
 			c := newCluster(t)
 			c.registerLegacyEmailApp("value")
@@ -129,6 +128,19 @@ func TestInterruptedFirstGoUpgradeResumesTheOldServers(t *testing.T) {
 			c.interruptUpgrade(app, position+1)
 			require.Equal(t, 2, c.readFormatVersion())
 			c.mustRegisterApp(app, false)
+		})
+	}
+}
+
+func TestVersionThatWasStoppedInTheFirstGoUpgradeCannotReplaceALaterOne(t *testing.T) {
+	for position, step := range []string{"first scan", "second scan"} {
+		t.Run(step, func(t *testing.T) {
+			c := newCluster(t)
+			c.registerLegacyEmailApp("value")
+			stopped := newItemApp[typedItem[email]]("2", "value")
+			c.interruptUpgrade(stopped, position+1)
+			c.mustRegisterApp(newItemApp[typedItem[email]]("3", "value"), false)
+			c.requireRefusedApp(stopped, "--rollback")
 		})
 	}
 }
@@ -141,7 +153,7 @@ func TestFirstGoUpgradeContinuesIfAnotherServerOfItsVersionIsStopped(t *testing.
 	cancel()
 	stopped := c.startHookedNode(c.buildApp(app), func(int) {}) // before the upgrade, which its first maintenance could finish
 	node := c.startHookedNode(c.buildApp(app), func(activationNumber int) {
-		if activationNumber == 3 { // the target is pending
+		if activationNumber == 4 { // the target is pending
 			require.ErrorIs(t, stopped.RegisterGoApp(ctx, false), context.Canceled)
 			require.Equal(t, 2, c.readFormatVersion())
 		}
@@ -160,8 +172,8 @@ func TestRestartOfARefusedServerKeepsThePauseOfAnother(t *testing.T) {
 			goApp := c.buildApp(newItemApp[typedItem[email]]("3", "value"))
 			goApp.AllowsBreakingChanges = true
 			formatVersion := 0
-			node := c.startHookedNode(goApp, func(activationNumber int) {
-				if activationNumber == 2 { // the proposal
+			node := c.startHookedNode(goApp, func(int) {
+				if formatVersion == 0 && c.readFormatVersion() == 3 { // the proposal
 					c.requireRefusedApp(refusedApp, "--allow-breaking")
 					formatVersion = c.readFormatVersion()
 				}
@@ -190,10 +202,13 @@ func TestServerThatIsStoppedDuringAnOutageEndsItsPauseAfterwards(t *testing.T) {
 	c.registerLegacyEmailApp("value")
 	ctx, cancel := context.WithCancel(t.Context())
 	store := &outageStore{}
-	store.Store = hookedStore{c.store, sync.OnceFunc(func() {
-		cancel()
-		store.failureCount.Store(3)
-	})}
+	activationCount := 0
+	store.Store = hookedStore{c.store, func() {
+		if activationCount++; activationCount == 2 { // the pause
+			cancel()
+			store.failureCount.Store(3)
+		}
+	}}
 	node := catalogtest.Start(t, catalog.Config{Store: store, GoApp: c.buildApp(newItemApp[typedItem[email]]("2", "value"))})
 	node.Close()
 	require.ErrorIs(t, node.RegisterGoApp(ctx, false), context.Canceled)
@@ -237,7 +252,7 @@ func TestSecondGoUpgradeChecksRowsIfAnOldServerActivatedTheFirst(t *testing.T) {
 	c.registerLegacyEmailApp("id")
 	c.writeEmailRow(1, "")
 	node := c.startHookedNode(c.buildApp(newItemApp[typedItem[email]]("2", "id", "id")), func(activationNumber int) {
-		if activationNumber <= 3 {
+		if activationNumber <= 4 {
 			c.removeExactTypes()
 		}
 	})

@@ -114,10 +114,13 @@ func TestEarlierGoServerWaitsForAPendingTypeScriptDeploy(t *testing.T) {
 			}
 			deployer := c.startHookedNode(previous, func(int) {})
 			require.NoError(t, c.deploy(deployer, "plain"))
-			node := c.startHookedNode(refused, func(int) { // before the deploy, which its first maintenance could advance
+			node := c.startHookedNode(refused, func(activationNumber int) { // before the deploy, which its first maintenance could advance
+				if !isRestart && activationNumber == 1 {
+					return // it records its version, and keeps the target
+				}
 				version, err := deployer.Call("items:version", "")
 				assert.NoError(t, err)
-				assert.Equal(t, `"indexed"`, version, "the Go server must publish nothing before this bundle is active")
+				assert.Equal(t, `"indexed"`, version, "the Go server must propose nothing before this bundle is active")
 			})
 			ctx, cancel := context.WithCancel(t.Context())
 			_, err := c.startHookedNode(previous, func(int) { cancel() }).Deploy(ctx, []byte("indexed"), catalog.DeployOptions{AllowsBreakingChanges: true})
@@ -130,6 +133,28 @@ func TestEarlierGoServerWaitsForAPendingTypeScriptDeploy(t *testing.T) {
 			require.ErrorContains(t, <-registered, "the schema is refused")
 		})
 	}
+}
+
+func TestVersionThatWaitedForATypeScriptDeployCannotReplaceALaterOne(t *testing.T) {
+	c := newCluster(t)
+	previous, delayed := c.buildApp(&readset.App{Version: "1"}), c.buildApp(&readset.App{Version: "2"})
+	previous.StartTime, delayed.StartTime = time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
+	deployer := c.startHookedNode(previous, func(int) {})
+	require.NoError(t, deployer.RegisterGoApp(t.Context(), false))
+	require.NoError(t, c.deploy(deployer, "plain"))
+	waitContext, cancelWait := context.WithTimeout(t.Context(), catalog.MaxOutage/2)
+	defer cancelWait()
+	waiting := c.startHookedNode(delayed, func(int) { cancelWait() })
+	ctx, cancel := context.WithCancel(t.Context())
+	_, err := c.startHookedNode(previous, func(int) { cancel() }).Deploy(ctx, []byte("indexed"), catalog.DeployOptions{})
+	require.ErrorIs(t, err, context.Canceled)
+	require.Error(t, waiting.RegisterGoApp(waitContext, false))
+	pending, err := catalog.ReadSchema(c.store)
+	require.NoError(t, err)
+	require.NotNil(t, pending.Tables[0].Change, "the TypeScript deploy is still pending")
+	require.NoError(t, c.deploy(deployer, "indexed"))
+	c.mustRegisterApp(&readset.App{Version: "3"}, false)
+	c.requireRefusedApp(&readset.App{Version: "2"}, "--rollback")
 }
 
 func TestStartTimeIsNeverBeforeTheStart(t *testing.T) {

@@ -86,7 +86,11 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 			r.logWaiting.Do(func() { r.Logger.Warn("the Go version will become current once this server is ready", "cause", cause) })
 			return retryDelay, r.recordWaitingVersion(ctx, current)
 		}
-		if yields, err := r.yieldsToTarget(stored, at); yields || err != nil {
+		yields, err := r.yieldsToTarget(stored, at)
+		if r.bundle == nil && !r.isRollback && !r.isVersionRecorded(stored) && (yields || len(r.listLegacyChecks(stored)) > 0) {
+			return 0, r.recordWaitingVersion(ctx, current) // this server may end during the wait or the scans that precede its proposal
+		}
+		if yields || err != nil {
 			return retryDelay, err
 		}
 		err = r.propose(ctx, current, at)
