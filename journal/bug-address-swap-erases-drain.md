@@ -6,6 +6,9 @@
 
 **Fix.** A store joins with the last other state that it has seen for itself. Keeping the state in the system region would change what existing log entries mean, and replicas of two releases would diverge.
 
-**Cost.** None. A change of state that the store had not heard of or stored before the swap is still lost.
+**Cost.** None.
 
-**Test.** `TestStoreKeepsItsStateWhenAddressesAreSwapped`.
+**Still open.** A change of state that the store had not heard of or stored before the swap is lost, as when the node was down during `node drain`. By then `REPLACED` has overwritten the only record of it.
+A fix needs a second state in the record of a store, which the system region may write only once every replica runs a release that has it. That was not attempted.
+
+**Tests.** `TestStoreKeepsItsStateWhenAddressesAreSwapped`, `TestKnownIssueStoreThatMissedItsDrainIsActiveAfterAnAddressSwap`.

@@ -4,7 +4,7 @@
 
 **Cause.** A store writes to a peer where it last heard it. Each original heard the copies last, so none wrote to another again. Only a new description of the cluster, which needs a system leader, restored the registered addresses.
 
-**Fix.** A peer returns to its registered address when it falls silent, and every 3 s while it stays so. One that has really moved announces itself again.
+**Fix.** A peer returns to its registered address when it falls silent, and every 3 s while it stays so. One that has really moved is found again by its next batch.
 
 **Rejected.** Ignoring a copy while its original is live: the copies would not learn that they are outdated, and would form a second cluster with the same store ids.
 

@@ -107,7 +107,6 @@ func (m *member) tick() {
 			m.Fail(err)
 			return
 		}
-		m.announceNewAddress(now)
 		m.reporter.Tick(system.StoreState{
 			Info: m.info.Load(), OracleAddress: m.OracleClient.GetLeaderAddress(), Timestamp: m.Clock.GetTimestamp(),
 			IsDiskVerified: m.Peers.IsDiskVerified(), IsShedding: m.Peers.IsShedding(), IsDiskFull: m.isDiskFull.Load(),

@@ -2,11 +2,13 @@ package storage_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/storage/engine"
 )
 
 // Nodes 0 and 2 have the disks that they would have if both had lost power before the write, and must then recover without node 1.
@@ -27,6 +29,29 @@ func TestKnownIssueRestoredVolumeSnapshotVotesWhileItsWitnessIsDown(t *testing.T
 			if err == nil && len(results[0].Pairs) == 0 {
 				violation = errors.New("a read lacks an acknowledged write")
 			}
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+// Nodes 0 and 1 acknowledge a write. During their outage, an earlier clone of the volume of node 0 forms a majority with node 2.
+func TestKnownIssueVolumeCloneReplacesItsOriginal(t *testing.T) {
+	runOnOneLeader(t, 3, func(c *testCluster) {
+		c.sleep(time.Minute)
+		laggingImage := c.nodes[2].kill(false)
+		c.sleep(time.Second)
+		clone := c.nodes[0].engine.GetImage()
+		c.write("acknowledged", "a")
+		originals := []*engine.Image{c.nodes[0].kill(false), c.nodes[1].kill(false)}
+		c.startNodesAt([]*engine.Image{clone, laggingImage}, 3, 2)
+		c.sleep(10 * time.Second)
+		for nodeIndex, image := range originals {
+			c.startOutdatedNode(nodeIndex, image)
+		}
+		c.sleep(time.Minute)
+		var violation error
+		if value := c.read("a"); value != "acknowledged" {
+			violation = fmt.Errorf("the acknowledged key has the value %q after both originals have returned", value)
 		}
 		knownissue.ExpectFailure(t, violation)
 	})

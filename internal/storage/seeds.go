@@ -8,16 +8,11 @@ import (
 	"time"
 
 	"github.com/readset/readset/internal/discovery"
-	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/wire"
 )
 
-const (
-	// seedWarningInterval is how often a store logs why its seeds have not decided on a cluster.
-	seedWarningInterval = 10 * time.Second
-	// firstAnnouncementDelay gives the stores at the registered addresses time to expose a cloned volume as outdated.
-	firstAnnouncementDelay = 10 * time.Second
-)
+// seedWarningInterval is how often a store logs why its seeds have not decided on a cluster.
+const seedWarningInterval = 10 * time.Second
 
 // ErrForeignDisk is the failure of a node whose disk belongs to another cluster than its Config.JoinAddresses.
 var ErrForeignDisk = errors.New("the data directory belongs to another cluster than the nodes of --join")
@@ -32,8 +27,6 @@ type seedCheck struct {
 	// isAskingPeer means that vote has a former peer in place of seeds. nextPeerTime is when another may be asked.
 	isAskingPeer bool
 	nextPeerTime time.Duration
-
-	announcementTime time.Duration // of the next
 }
 
 func (m *member) startSeedCheck(seeds []string) {
@@ -42,7 +35,6 @@ func (m *member) startSeedCheck(seeds []string) {
 		seeds = append(slices.Clone(seeds), m.Address) // the disk has a vote
 	}
 	m.seeds.vote, m.seeds.warningTime = discovery.NewVote(seeds, m.outbox.newRequestID), m.Host.Now()+seedWarningInterval
-	m.seeds.announcementTime = m.Host.Now() + firstAnnouncementDelay
 	record := info.FindStore(m.Peers.GetStoreID())
 	m.seeds.isUnconfirmed.Store(record != nil && record.Address != m.Address)
 }
@@ -109,19 +101,4 @@ func (m *member) tickSeedCheck(now time.Duration) {
 		m.Logger.Warn("the nodes of --join do not establish one running cluster", "answers", s.vote.DescribeSeeds())
 	}
 	s.vote.SendQueries(m.Send)
-}
-
-// announceNewAddress lets stores find each other when none is at its registered address. Registering needs a majority of them.
-//
-// An unverified copy announces nothing. The copies of a whole cluster would verify each other while their originals may run.
-func (m *member) announceNewAddress(now time.Duration) {
-	storeID := m.Peers.GetStoreID()
-	record := m.info.Load().FindStore(storeID)
-	if record == nil || record.Address == m.Address || now < m.seeds.announcementTime || m.Peers.IsUnverifiedCopy() {
-		return
-	}
-	m.seeds.announcementTime = now + peer.AnnouncementInterval
-	for _, address := range m.reporter.JoinAddresses {
-		m.Send(address, &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: &wire.PeerBatch{FromStoreId: storeID}}})
-	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kvclient"
 	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
@@ -176,34 +177,47 @@ func TestClusterFormsWhileAMinorityOfTheSeedsIsSilent(t *testing.T) {
 	})
 }
 
-func TestStoresFindEachOtherWhenAllAddressesChange(t *testing.T) {
-	for name, nodeIndexes := range map[string][]int{"rotated": {1, 2, 0}, "new": {3, 4, 5}} {
+// stopAllNodes returns the disks of the nodes, once a checkpoint holds the stores' records.
+func (c *testCluster) stopAllNodes() (images []*engine.Image) {
+	c.sleep(time.Minute)
+	for _, n := range c.nodes {
+		images = append(images, n.kill(false))
+	}
+	return images
+}
+
+// startNodesAt starts images[i] at the address of nodeIndexes[i], and a client. All of those addresses are their seeds.
+func (c *testCluster) startNodesAt(images []*engine.Image, nodeIndexes ...int) {
+	c.joinAddresses = nil
+	for _, nodeIndex := range nodeIndexes {
+		c.joinAddresses = append(c.joinAddresses, getAddress(nodeIndex))
+		for len(c.nodes) <= nodeIndex {
+			c.nodes = append(c.nodes, nil)
+		}
+	}
+	for diskIndex, image := range images {
+		c.startNode(nodeIndexes[diskIndex], image)
+	}
+	c.client, _ = c.newClientWithSeeds(fmt.Sprint("client", nodeIndexes), c.joinAddresses)
+}
+
+func TestStoresFindEachOtherWhenAddressesChange(t *testing.T) {
+	for name, nodeIndexes := range map[string][]int{"rotated": {1, 2, 0}, "one kept": {3, 4, 2}} {
 		for _, disks := range []string{"originals", "copies", "one empty"} {
-			if name == "new" && disks == "copies" {
-				continue // see TestCopiesAtNewAddressesDoNotReplaceTheirOriginals
-			}
 			t.Run(name+"/"+disks, func(t *testing.T) {
 				runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 					c.waitUntilHealthy()
 					c.write("acknowledged", "a")
-					c.sleep(time.Minute) // until a checkpoint holds the stores' records
-					var images []*engine.Image
-					c.joinAddresses = nil
-					for diskIndex, n := range c.nodes {
-						images, c.joinAddresses = append(images, n.kill(false)), append(c.joinAddresses, getAddress(nodeIndexes[diskIndex]))
+					images := c.stopAllNodes()
+					for _, image := range images {
 						if disks == "copies" {
-							images[diskIndex].MarkCopied()
+							image.MarkCopied()
 						}
 					}
 					if disks == "one empty" {
 						images[0] = nil
 					}
-					c.nodes = append(c.nodes, nil, nil, nil)
-					for diskIndex, image := range images {
-						c.startNode(nodeIndexes[diskIndex], image)
-					}
-					c.sleep(10 * time.Second) // until the first announcement
-					c.client, _ = c.newClientWithSeeds("late", c.joinAddresses)
+					c.startNodesAt(images, nodeIndexes...)
 					require.Equal(t, "acknowledged", c.read("a"))
 					c.write("later", "a")
 					c.waitUntil("every region has three live voters", 2*time.Minute, func() bool { return c.getHealth().UnderReplicatedRegionCount == 0 })
@@ -213,36 +227,19 @@ func TestStoresFindEachOtherWhenAllAddressesChange(t *testing.T) {
 	}
 }
 
-func TestStoresAtNewAddressesFindEachOtherThroughOneSeed(t *testing.T) {
-	const nodeCount = 6
-	for name, test := range map[string]struct{ seedIndex, firstMovedIndex int }{
-		"seed is no voter": {0, 0}, "seed keeps its address": {0, 1}, "seed is a voter": {5, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, nodeCount, storage.Tuning{}, func(c *testCluster) {
-				c.write("acknowledged", "a")
-				c.moveRegion(wire.SystemRegionID, 3, 4, 5)
-				c.sleep(time.Minute)
-				var images []*engine.Image
-				var nodeIndexes []int
-				for diskIndex, n := range c.nodes {
-					images, nodeIndexes = append(images, n.kill(false)), append(nodeIndexes, diskIndex)
-					if diskIndex >= test.firstMovedIndex {
-						nodeIndexes[diskIndex] += nodeCount
-					}
-				}
-				c.nodes, c.joinAddresses = append(c.nodes, make([]*testNode, nodeCount)...), []string{getAddress(nodeIndexes[test.seedIndex])}
-				for diskIndex, image := range images {
-					c.startNode(nodeIndexes[diskIndex], image)
-					c.sleep(6*time.Second + 300*time.Millisecond) // longer than a starting store contacts all others
-				}
-				c.sleep(10 * time.Second) // until the first announcement
-				c.client, _ = c.newClientWithSeeds("late", c.joinAddresses)
-				require.Equal(t, "acknowledged", c.read("a"))
-				c.waitUntilHealthy()
-			})
-		})
-	}
+func TestKnownIssueStoresAtNewAddressesDoNotFindEachOther(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.waitUntilHealthy()
+		c.write("acknowledged", "a")
+		c.startNodesAt(c.stopAllNodes(), 3, 4, 5)
+		_, violation := c.client.GetFreshStamp(time.Minute)
+		knownissue.ExpectFailure(t, violation)
+
+		// The documented remedy: one voter of the system region returns to its registered address.
+		c.startNodesAt([]*engine.Image{c.nodes[3].kill(false), c.nodes[4].kill(false), c.nodes[5].kill(false)}, 0, 4, 5)
+		require.Equal(t, "acknowledged", c.read("a"))
+		c.waitUntilHealthy()
+	})
 }
 
 func TestOriginalsFindEachOtherAfterTheirCopiesHaveStopped(t *testing.T) {
@@ -281,18 +278,41 @@ func TestStoreKeepsItsStateWhenAddressesAreSwapped(t *testing.T) {
 	})
 }
 
+func TestKnownIssueStoreThatMissedItsDrainIsActiveAfterAnAddressSwap(t *testing.T) {
+	for _, state := range []wire.StoreRecord_State{wire.StoreRecord_DRAINING, wire.StoreRecord_DECOMMISSIONING} {
+		t.Run(state.String(), func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.waitUntilHealthy()
+				drainedID := c.getStoreID(1)
+				findRecord := func() *wire.StoreRecord { return c.getStatus().Info.FindStore(drainedID) }
+				drainedImage := c.nodes[1].kill(false)
+				c.sleep(5 * time.Second)
+				require.NoError(t, c.client.SetStoreState(drainedID, state, timeout))
+				c.sleep(time.Second)
+				require.Equal(t, state, findRecord().State)
+				c.startNode(1, c.nodes[2].kill(false))
+				c.waitUntil("the store is replaced", time.Minute, func() bool { return findRecord().State == wire.StoreRecord_REPLACED })
+				c.startNode(2, drainedImage)
+				c.waitUntil("the store has joined", time.Minute, func() bool { return findRecord().Address == "node2" })
+				var violation error
+				if actual := findRecord().State; actual != state {
+					violation = fmt.Errorf("the store has the state %v, expected %v", actual, state)
+				}
+				knownissue.ExpectFailure(t, violation)
+			})
+		})
+	}
+}
+
 func TestCopiesAtNewAddressesDoNotReplaceTheirOriginals(t *testing.T) {
-	for name, test := range map[string]struct {
-		isMarked bool
-		outage   time.Duration
-	}{"copied files": {true, time.Minute}, "cloned volumes": {false, 5 * time.Second}} {
+	for name, isMarked := range map[string]bool{"copied files": true, "cloned volumes": false} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 				c.waitUntilHealthy()
 				c.sleep(time.Minute)
 				var copies, originals []*engine.Image
 				for _, n := range c.nodes {
-					if copies = append(copies, n.engine.GetImage()); test.isMarked {
+					if copies = append(copies, n.engine.GetImage()); isMarked {
 						copies[len(copies)-1].MarkCopied()
 					}
 				}
@@ -311,7 +331,7 @@ func TestCopiesAtNewAddressesDoNotReplaceTheirOriginals(t *testing.T) {
 				for diskIndex, image := range copies {
 					c.startNode(3+diskIndex, image)
 				}
-				c.sleep(test.outage)
+				c.sleep(time.Minute)
 				require.Zero(t, messageCount, "the copies must not reach each other")
 				c.joinAddresses = originalSeeds
 				for diskIndex, image := range originals {

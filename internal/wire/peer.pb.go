@@ -28,7 +28,7 @@ const (
 type PeerBatch struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	FromStoreId       uint64                 `protobuf:"fixed64,1,opt,name=from_store_id,json=fromStoreId,proto3" json:"from_store_id,omitempty"`
-	ToStoreId         uint64                 `protobuf:"fixed64,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`                   // 0 in an announcement of the sender's address, which has no further field
+	ToStoreId         uint64                 `protobuf:"fixed64,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
 	Boot              *Boot                  `protobuf:"bytes,3,opt,name=boot,proto3" json:"boot,omitempty"`                                                  // the sender's; sync_count is 0 until the recipient has verified the sender's disk
 	Heard             *Boot                  `protobuf:"bytes,4,opt,name=heard,proto3" json:"heard,omitempty"`                                                // the newest durable position that the sender has heard from the recipient
 	RecipientBootId   uint64                 `protobuf:"fixed64,5,opt,name=recipient_boot_id,json=recipientBootId,proto3" json:"recipient_boot_id,omitempty"` // proves that `heard` is not from before the recipient started
@@ -51,7 +51,7 @@ type PeerBatch struct {
 	UnledRegionIds    []uint64        `protobuf:"varint,17,rep,packed,name=unled_region_ids,json=unledRegionIds,proto3" json:"unled_region_ids,omitempty"`
 	IsCopy            bool            `protobuf:"varint,18,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`               // the sender runs on a copy of its store, which is unverified or has synced no Raft state since its start
 	IsOutdated        bool            `protobuf:"varint,21,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`   // the sender is a copy that has failed the verification, and is about to stop
-	MovedStores       []*StoreAddress `protobuf:"bytes,22,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"` // for a copy, or after an announcement: the stores that the sender hears at unregistered addresses
+	MovedStores       []*StoreAddress `protobuf:"bytes,22,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"` // for a copy: the stores that the sender hears at unregistered addresses
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }

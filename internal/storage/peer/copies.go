@@ -97,7 +97,7 @@ func (t *Table) contactMissingWitnesses() {
 	}
 }
 
-// listMovedStores lets stores at new addresses find each other. Registering an address needs a verified disk and a system leader.
+// listMovedStores lets copies at new addresses find each other. A store registers its address only once it is verified.
 func (t *Table) listMovedStores() (moved []*wire.StoreAddress) {
 	for _, p := range t.all {
 		if p.silentTicks < downTicks && p.GetAddress() != t.info.FindStore(p.StoreID).GetAddress() {

@@ -44,7 +44,6 @@ type Peer struct {
 	boot  *wire.Boot // its current one, as far as known
 	// isCopy means that its current boot has sent wire.PeerBatch.IsCopy, and needsAddresses that its last batch has.
 	isCopy, needsAddresses bool
-	hasAnnounced           bool // its address, since the last batch to it
 
 	silentTicks     int // since any batch
 	sendTick        int

@@ -14,13 +14,11 @@ import (
 )
 
 const (
-	// AnnouncementInterval is how often a store at an unregistered address announces itself to its seeds.
-	AnnouncementInterval = time.Second
 	// verificationTicks is how long a starting store waits for every other store to verify its disk,
 	// before it proceeds with those that have.
 	verificationTicks = int(500 * time.Millisecond / TickInterval)
-	// addressResetTicks is how often a silent peer returns to its registered address. Several announcements fit between.
-	addressResetTicks = int(3 * AnnouncementInterval / TickInterval)
+	// addressResetTicks is how often a silent peer returns to its registered address.
+	addressResetTicks = int(3 * time.Second / TickInterval)
 	// maxBatchBytes starts a new batch. One entry may exceed it.
 	maxBatchBytes = 256 << 10
 )
@@ -165,10 +163,11 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	// Such a batch is an announcement, or meant for the store that had this address before. It still shows where its sender is.
+	// Such a batch is meant for the store that had this address before. It still shows where its sender is.
 	if batch.GetToStoreId() != t.GetStoreID() {
-		if p := t.byStoreID[batch.GetFromStoreId()]; p != nil {
-			t.receiveMisaddressed(p, from, batch.ToStoreId == 0)
+		if p := t.byStoreID[batch.GetFromStoreId()]; p != nil && p.silentTicks >= downTicks {
+			p.setAddress(from)
+			p.neededUntilTick = t.tickCount + downTicks
 		}
 		return nil, false, nil
 	}
@@ -183,7 +182,7 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 	h := p.receiveHeader(t.config.Identity, batch)
 	p.setAddress(from)
 	if batch.NeedsHeartbeats {
-		p.neededUntilTick = max(p.neededUntilTick, t.tickCount+downTicks)
+		p.neededUntilTick = t.tickCount + downTicks
 	}
 	if t.receiveMovedStores(batch.MovedStores); t.outdatedError != nil {
 		if h.isValid { // p is an original, or a copy that has heard every store in service
@@ -209,17 +208,6 @@ func (t *Table) Receive(from string, batch *wire.PeerBatch) (sender *Peer, isVal
 		t.config.OnChange(change)
 	}
 	return p, h.isValid && t.updateDiskVerification(), nil
-}
-
-// receiveMisaddressed starts heartbeats to p. After an announcement they last until the next, and one lists the moved stores.
-func (t *Table) receiveMisaddressed(p *Peer, from string, isAnnouncement bool) {
-	if p.silentTicks >= downTicks {
-		p.setAddress(from)
-		p.neededUntilTick = max(p.neededUntilTick, t.tickCount+downTicks)
-	}
-	if isAnnouncement {
-		p.hasAnnounced, p.neededUntilTick = true, t.tickCount+int(AnnouncementInterval/TickInterval)+downTicks
-	}
 }
 
 func (t *Table) updateDiskVerification() bool {
@@ -344,8 +332,8 @@ func (t *Table) Flush() {
 			p.writeHeader(t.config.Identity, batch, t.IsUnverifiedCopy())
 			batch.IsOutdated = t.outdatedError != nil
 			t.writeTimes(p, batch, now)
-			if batch.IsCopy = t.isUnusedCopy(); p.needsAddresses || p.hasAnnounced {
-				batch.MovedStores, p.hasAnnounced = t.listMovedStores(), false
+			if batch.IsCopy = t.isUnusedCopy(); p.needsAddresses {
+				batch.MovedStores = t.listMovedStores()
 			}
 			batch.IsShedding, batch.NeedsHeartbeats, batch.WallClockMicros = t.IsShedding(), t.tickCount < p.usedUntilTick, wallClock
 			t.config.Send(p.GetAddress(), &wire.Message{Body: &wire.Message_PeerBatch{PeerBatch: batch}})
