@@ -215,6 +215,9 @@ func (c *connection) HandleLine(line []byte) error {
 func (c *connection) routeResponse(response *protocol.Response) error {
 	c.client.mutex.Lock()
 	subscription, pending := c.client.subscriptions[response.ID], c.client.requests[response.ID]
+	if subscription != nil && subscription.isStale && response.Type == protocol.TypeUnchanged {
+		defer c.watchdog.limitBusyTime()
+	}
 	c.client.mutex.Unlock()
 	if subscription != nil && response.Timestamp != 0 && c.watchdog.backlog.hasBacklog {
 		c.watchdog.withheld = append(c.watchdog.withheld, subscription)

@@ -114,6 +114,7 @@ func (m *mockCluster) dial(_ context.Context, _, address string) (net.Conn, erro
 	if server.readBytesPerSecond > 0 {
 		local, remote = serializedSocket{local, make(chan struct{}, 1)}, throttledSocket{remote, server.readBytesPerSecond}
 	}
+	remote = serializedSocket{remote, make(chan struct{}, 1)}
 	server.sockets[remote] = true
 	go m.serve(server, remote)
 	return local, nil

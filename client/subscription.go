@@ -73,6 +73,8 @@ type Subscription struct {
 	failureCount     int
 	waiters          []waiter
 	withheld         *Update // the newest labeled update that onUpdate has not got because of a backlog
+	// The durations of the last such callbacks predict that of the one which ends the state of markDelayed.
+	staleCallbackTime, unchangedCallbackTime time.Duration
 }
 
 type waiter struct {
@@ -191,6 +193,7 @@ func (s *Subscription) WaitForTimestamp(ctx context.Context, timestamp uint64) e
 // markDelayed marks the current results stale, although the connection stays.
 func (c *Client) markDelayed() {
 	c.mutex.Lock()
+	c.advanceTimer = nil
 	current := slices.DeleteFunc(slices.Collect(maps.Values(c.subscriptions)), func(s *Subscription) bool { return s.isStale || s.timestamp == 0 })
 	c.mutex.Unlock()
 	for _, s := range current {
@@ -209,8 +212,28 @@ func (s *Subscription) markDelayed() {
 func (c *Client) advanceDelayed() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.advanceNextBatch()
+}
+
+// advanceNextBatch asks for as many labels as callbacks handle in maxRecoveryBatchTime, and for more after twice their time.
+// All at once could be a new backlog, which would mark the subscriptions stale again. The caller holds Client.mutex.
+func (c *Client) advanceNextBatch() {
+	var batchTime time.Duration
 	for _, s := range c.subscriptions {
 		if s.isDelayed && s.isStale && s.isSent {
+			if batchTime >= maxRecoveryBatchTime {
+				var timer *time.Timer
+				timer = time.AfterFunc(2*batchTime, func() {
+					c.mutex.Lock()
+					defer c.mutex.Unlock()
+					if c.advanceTimer == timer {
+						c.advanceNextBatch()
+					}
+				})
+				c.advanceTimer = timer
+				return
+			}
+			batchTime += max(s.staleCallbackTime, s.unchangedCallbackTime)
 			c.send(&protocol.Request{Type: protocol.TypeAdvance, ID: s.id, Timestamp: s.timestamp + 1})
 		}
 		s.isDelayed = false
@@ -268,10 +291,17 @@ func (s *Subscription) computeUpdate(response *protocol.Response) (Update, error
 }
 
 func (s *Subscription) deliverUpdate(update Update) {
+	startTime := time.Now()
 	s.onUpdate(update)
 
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
+	switch update.Kind {
+	case Stale:
+		s.staleCallbackTime = time.Since(startTime)
+	case Unchanged:
+		s.unchangedCallbackTime = time.Since(startTime)
+	}
 	s.handledTimestamp = update.Timestamp
 	s.waiters = slices.DeleteFunc(s.waiters, func(waiting waiter) bool {
 		if waiting.timestamp <= update.Timestamp {

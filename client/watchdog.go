@@ -27,6 +27,8 @@ const (
 	// maxWithheldWaitTime is how long reads may wait while updates are withheld. A backlog in this machine's buffers is read
 	// without a wait, so that slow callbacks get only the newest values.
 	maxWithheldWaitTime = 20 * time.Millisecond
+	// maxRecoveryBatchTime is how long the callbacks that end a stale state may keep other lines waiting.
+	maxRecoveryBatchTime = 100 * time.Millisecond
 )
 
 // watchdog reads a socket, and fails when the server has been silent for too long: a black-holed
@@ -87,6 +89,13 @@ func (w *watchdog) finishCallbacks() {
 		w.enterStaleState()
 	}
 	w.sendDuePing()
+}
+
+// limitBusyTime follows a callback that only ends a stale state. If one such callback could start the next, that would never end.
+func (w *watchdog) limitBusyTime() {
+	if earliest := time.Now().Add(-minTimedPingInterval); w.busySince.Before(earliest) {
+		w.busySince = earliest
+	}
 }
 
 func (w *watchdog) deliverWithheld() {

@@ -49,6 +49,33 @@ test("a slow listener gets a stale state and then only the newest value, althoug
   assert.deepEqual(states, ["1", "2", "2 stale", "5 stale"]);
 });
 
+test("the listeners that end a stale state do not start another", async (t) => {
+  const server = await startMockServer(t, { heartbeatIntervalMs: 60_000 });
+  let blockedTimeMs = 0;
+  let listenerTimeMs = 0;
+  t.mock.method(performance, "now", () => blockedTimeMs);
+  const client = createClient(t, { urls: server.url });
+  const states: string[] = [];
+  const subscriptions = [0, 1, 2, 3].map((index) =>
+    client.subscribe("m:q", { index }, ({ isStale }) => {
+      states.push(isStale ? "stale" : "current");
+      if (isStale || listenerTimeMs === 0) return;
+      blockedTimeMs += listenerTimeMs;
+      queueMicrotask(() => states.push("yield"));
+    }),
+  );
+  const connection = await server.accept();
+  const ids = (await connection.receiveMany(4)).map(({ id }) => id);
+  await connection.send(...ids.map((id) => ({ type: "result", id, timestamp: 1, value: 1 })));
+  await Promise.all(subscriptions.map((subscription) => subscription.waitForTimestamp(1)));
+  states.length = 0;
+  [blockedTimeMs, listenerTimeMs] = [70_000, 20_000];
+  await connection.send({ type: "result", id: ids[0], timestamp: 2, value: 2 });
+  await connection.send({ type: "heartbeat", id: connection.lastPingId });
+  await waitUntil(() => states.filter((state) => state === "yield").length === 4);
+  assert.equal(states.slice(states.indexOf("current")).join(" "), "current yield ".repeat(4).trim());
+});
+
 test("a busy connection, which gets no heartbeat, returns to the normal silence timeout", async (t) => {
   const sendResultAfter = await connectAfterSilence(t);
   assert.deepEqual([await sendResultAfter(0.1), await sendResultAfter(0.6), await sendResultAfter(0.6)], [2, 2, 1]);

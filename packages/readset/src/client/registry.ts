@@ -12,6 +12,8 @@ const MAX_PINNED_MS = 1500;
 const MAX_SUPERSEDED_MS = 400;
 /** Late updates reach listeners after this time, in which buffered ones replace them. A slow listener thus catches up. */
 const LATE_NOTIFICATION_DELAY_MS = 20;
+/** Listeners of late updates and of a recovery yield after this time. Otherwise they could cause the next stale state. */
+const MAX_NOTIFICATION_BATCH_MS = 100;
 
 /** The open subscriptions of a client, and the optimistic layers over them. */
 export class SubscriptionRegistry {
@@ -22,6 +24,8 @@ export class SubscriptionRegistry {
   #isOffline = false;
   /** In the order of their mutations. */
   #layers: OptimisticLayer[] = [];
+  /** Their observers await `#notifyNextBatch`. */
+  readonly #pendingViews = new Set<View>();
   #lateNotificationTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
@@ -91,15 +95,17 @@ export class SubscriptionRegistry {
     const view = this.#viewsByStream.get(stream)!;
     if (!this.connection.isDelayed) return this.#refreshViews([view]);
     view.updateState(this.#layers);
-    this.#lateNotificationTimer ??= setTimeout(() => {
-      this.#lateNotificationTimer = undefined;
-      this.notifyObservers();
-      this.#pruneLayers();
-    }, LATE_NOTIFICATION_DELAY_MS);
+    this.#pendingViews.add(view);
+    this.#scheduleNextBatch();
   }
 
   handleDelayChange(): void {
-    this.#refreshViews([...this.#viewsByStream.values()]);
+    if (this.connection.isDelayed) return this.#refreshViews([...this.#viewsByStream.values()]);
+    for (const view of this.#viewsByStream.values()) {
+      view.updateState(this.#layers);
+      this.#pendingViews.add(view);
+    }
+    this.#notifyNextBatch();
   }
 
   handleConnect(): void {
@@ -131,6 +137,7 @@ export class SubscriptionRegistry {
 
   close(): void {
     clearTimeout(this.#lateNotificationTimer);
+    this.#pendingViews.clear();
     for (const view of this.#viewsByStream.values()) view.observers.forEach((observer) => observer.close());
   }
 
@@ -179,6 +186,24 @@ export class SubscriptionRegistry {
   #refreshViews(views: View[]): void {
     for (const view of views) view.updateState(this.#layers);
     this.notifyObservers(views);
+    this.#pruneLayers();
+  }
+
+  #scheduleNextBatch(): void {
+    this.#lateNotificationTimer ??= setTimeout(() => {
+      this.#lateNotificationTimer = undefined;
+      this.#notifyNextBatch();
+    }, LATE_NOTIFICATION_DELAY_MS);
+  }
+
+  #notifyNextBatch(): void {
+    const deadline = performance.now() + MAX_NOTIFICATION_BATCH_MS;
+    for (const view of this.#pendingViews) {
+      this.#pendingViews.delete(view);
+      this.notifyObservers([view]);
+      if (performance.now() >= deadline) break;
+    }
+    if (this.#pendingViews.size > 0) this.#scheduleNextBatch();
     this.#pruneLayers();
   }
 
