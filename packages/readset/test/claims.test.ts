@@ -207,6 +207,22 @@ test("known issue, expected to fail: another process sends a stored mutation bef
   assert.throws(() => assert.notEqual(line["function"], "m:b"));
 });
 
+test("a record of format version 1 has its request id before it is sent, since that version ignores claims", async (t) => {
+  const { storage, startProcess } = await startMachine(t);
+  const creator = await startProcess();
+  creator.client.mutate("m:a").catch(() => undefined);
+  await waitForStored(creator.client, 1);
+  creator.client.close();
+  const key = [...storage.items.keys()].find((key) => key.startsWith("readset/2/"))!.replace("/2/", "/1/");
+  storage.items.clear();
+  storage.items.set(key, '{"call":{"args":{},"function":"m:a"},"queuedAt":5,"mayBeSent":false}');
+  const { connection, connect } = await startProcess();
+  await connect();
+  const line = await connection.receive();
+  const { requestId, mayBeSent } = JSON.parse(storage.items.get(key)!) as Record<string, unknown>;
+  assert.deepEqual([requestId, mayBeSent], [line["requestId"], true]);
+});
+
 test("a mutation keeps its position if the storage is unreadable for it, but not for the next", async (t) => {
   const { storage, startProcess } = await startMachine(t);
   const previous = await startProcess();

@@ -72,7 +72,8 @@ export function decodeRecord(text: string, { markers, unusedIds }: RecordClaims)
  * Under exclusive locks a client publishes an id by rewriting the record. A shared record is written once, and each
  * client publishes in a claim of its own, then reads those of the others, and sends only if none differs. Of two clients,
  * at least one thus sees the id of the other. The claim of a client that restored a record outlives it, so that the
- * client that made the record can still ask for the reply.
+ * client that made the record can still ask for the reply. A record of format version 1 is rewritten once, with the
+ * agreed id. If that undoes a removal, the mutation is only retried under the same id.
  */
 export class OutboxEntry {
   /** After `save` of a record with `mayBeSent`, the id to send it with. No other client will use another. */
@@ -223,7 +224,15 @@ export class OutboxEntry {
       if (requestId === undefined) return;
       const after = await this.#readOtherClients();
       const isRemoved = !after.storedRecord || after.markers.includes("cancelled");
-      if (!isRemoved && after.requestIds.every((id) => id === requestId)) return void (this.sendableId = requestId);
+      if (!isRemoved && after.requestIds.every((id) => id === requestId)) {
+        // Only a client of format version 1 stores no id. It ignores claims, so the record must tell it the agreed one.
+        const sentRecord = { ...record, requestId };
+        const rewrite = () => this.outbox.storage.items.setItem(this.#key!, JSON.stringify(sentRecord));
+        this.sendableId = storedRecord.requestId
+          ? requestId
+          : await this.#publishRequestId(sentRecord, context, rewrite);
+        return;
+      }
       await this.#writeClaim(undefined);
       if (!isRemoved) await new Promise((resolve) => setTimeout(resolve, getBackoffMs(attemptCount)));
     }
