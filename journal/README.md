@@ -3,14 +3,21 @@
 Each file says who found the bug, its cause, its fix and its test. The other files of this directory record design decisions.
 The [README](../README.md#known-issues) lists what is open.
 - [A resumed import skipped rows that an operator had undone](bug-abandoned-import-skips-rows.md)
+- [Canceled uploads of the Go client starved its other calls](bug-abandoned-uploads-starve-calls.md)
+- [A drained node became active after a swap of addresses](bug-address-swap-erases-drain.md)
 - [`advance` to a future timestamp was never answered](bug-advance-future-timestamp.md)
+- [Stores whose addresses had all changed never found each other](bug-all-addresses-change.md)
+- [One anonymous client kept the others of its address waiting](bug-anonymous-clients-share-a-queue.md)
 - [`localeCompare` sorted by Unicode 6.2](bug-apostrophe-collation.md)
+- [Requests to a completed async generator never settled](bug-async-generator-queue.md)
+- [`return()` through `yield*` left the inner iterator open](bug-async-yield-star.md)
 - [A burst of `authenticate` lines held gigabytes](bug-authenticate-burst-memory.md)
 - [One user's `authenticate` lines stalled other users](bug-authenticate-burst-stalls-others.md)
 - [A backfill followed the rows that writers appended](bug-backfill-never-ends.md)
 - [A cluster with many regions could not be backed up](bug-backup-fails-with-many-regions.md)
 - [`BigInt.asUintN` returned negative values](bug-bigint-as-uint.md)
-- [A comparison of a negative bigint and a negative float is reversed](bug-bigint-comparison.md)
+- [A comparison of a negative bigint and a negative float was reversed](bug-bigint-comparison.md)
+- [A function in a block assigned to a later `let`](bug-block-function-before-let.md)
 - [A storage operation that never returned blocked every mutation](bug-blocked-storage-hang.md)
 - [On Node.js 22 and later, a result could lose a U+FEFF, and later deltas corrupted it](bug-byte-order-mark-dropped.md)
 - [Cancellations postponed the takeover of a dead server's jobs](bug-cancels-postpone-job-takeover.md)
@@ -18,6 +25,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A cleared storage dropped the queue of a running client](bug-cleared-storage-drops-live-queue.md)
 - [A short step of the clocks expired every request](bug-clock-step-expires-all-requests.md)
 - [No server took over a backfill after clocks were set back](bug-clock-step-stalls-deploy-takeover.md)
+- [Copies of a running cluster's directories stopped the original for good](bug-clone-stops-original.md)
 - [A cold query never finished if storage was over 400 ms away](bug-cold-query-on-long-round-trip.md)
 - [Frequent changes of leader stopped the collection of versions](bug-collection-restarts-with-leader.md)
 - [A commit during a run was late without a stale notice](bug-commit-during-run-late-without-stale.md)
@@ -41,10 +49,14 @@ The [README](../README.md#known-issues) lists what is open.
 - [A Go upgrade whose server died in its last step kept failing writes](bug-dead-go-upgrade-stays-enforced.md)
 - [`node decommission` counted a dead node as remaining](bug-decommission-counts-dead-node.md)
 - [`node decommission` approved a node that had rejoined as a new store](bug-decommission-reports-replaced-store.md)
+- [Default values and the body used separate copies of a parameter](bug-default-parameter.md)
 - [An aborted lock in the job queue put the only server on standby](bug-deferred-lock-causes-standby.md)
 - [Delayed copies of requests for intents stopped a server's change feed](bug-delayed-poll-stops-feed.md)
 - [A deploy whose reply was lost took effect twice](bug-deploy-applied-twice.md)
+- [A deploy during a storage outage failed with `internal`](bug-deploy-during-outage-internal.md)
+- [A deploy during a run was late without a stale notice](bug-deploy-during-run-late-without-stale.md)
 - [A deploy stopped all calls while the servers loaded its bundle](bug-deploy-stalls-all-servers.md)
+- [A delayed reply dated a deploy before its command began](bug-deploy-start-backdated.md)
 - [After a deploy, a query waited for a lost region that only its old code read](bug-deploy-waits-for-old-read-set.md)
 - [Deploys made a recurring job skip occurrences](bug-deploys-skip-recurring-job.md)
 - [A deposed leader without followers kept its region unavailable for good](bug-deposed-leader-blocks-election.md)
@@ -56,9 +68,11 @@ The [README](../README.md#known-issues) lists what is open.
 - [`node drain` succeeded while another node was dead](bug-drain-with-dead-node.md)
 - [A move made a drained node a voter](bug-drained-learner-becomes-voter.md)
 - [A drained voter kept a region from regaining its zone spread](bug-drained-voter-blocks-zone-spread.md)
+- [A dropped index in a lost region delayed every deploy](bug-dropped-index-delays-deploys.md)
 - [A delayed deploy replaced a later one](bug-earlier-deploy-replaces-later.md)
 - [An election waited for its backoff after lost votes](bug-election-waits-after-lost-votes.md)
 - [A cluster captured empty nodes through a retired address](bug-empty-node-joins-unlisted-cluster.md)
+- [`cluster up` and `dev` did not restart after an early power loss](bug-empty-secret-after-power-loss.md)
 - [An empty node that was its own only seed was never rebuilt](bug-empty-seed-never-rejoins.md)
 - [Equal groups ran their members separately](bug-equal-groups-rerun-separately.md)
 - [A query got the failure of a run from before an acknowledged commit](bug-error-from-older-snapshot.md)
@@ -73,6 +87,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [An export replaced a file that appeared while it ran](bug-export-overwrites-without-force.md)
 - [An export beside a lost region held half of a wide transaction](bug-export-splits-wide-transaction.md)
 - [A CSV export did not mark decimal text that a spreadsheet alters](bug-export-unmarked-numbers.md)
+- [A client did not try the only healthy server after it lost its connection there](bug-failback-omits-lost-server.md)
 - [`mobile-clients` counted the returns from earlier faults](bug-failbacks-counted-as-reconnects.md)
 - [A server did not start while its identity provider was down](bug-failed-discovery-ends-server.md)
 - [A storage that began to fail blocked the queue](bug-failed-storage-blocks-queue.md)
@@ -87,10 +102,12 @@ The [README](../README.md#known-issues) lists what is open.
 - [On a full storage, a reload after a brief connection loses stored mutations](bug-full-storage-reload-loses-queue.md)
 - [With a full storage, two tabs ran one queue twice](bug-full-storage-runs-twice.md)
 - [`GET /v1/function` reported an outage as a defect](bug-function-lookup-internal-error.md)
-- [`for await` does not await `return()`](bug-generator-close.md)
+- [`for await` did not await `return()`](bug-generator-close.md)
 - [Some Go arguments were not checked](bug-go-arguments-unchecked.md)
 - [A cached token expired during a download in the Go client](bug-go-cached-token-in-download.md)
+- [A `json.Number` read back as another number](bug-go-decimal-rounded.md)
 - [An embedded struct of an unexported type was not stored](bug-go-embedded-field-not-stored.md)
+- [The error of a Go write quoted the value](bug-go-encoding-error-quotes-value.md)
 - [`Get` refused a `readset.Key`](bug-go-key-refused.md)
 - [A narrower Go argument was not a breaking change](bug-go-narrower-argument-accepted.md)
 - [The Go client took a token with a numeric `jti` for another user](bug-go-numeric-jti.md)
@@ -99,6 +116,9 @@ The [README](../README.md#known-issues) lists what is open.
 - [A Go version that never ran could replace a later one](bug-go-replaced-upgrade-returns.md)
 - [`--rollback` did not cancel a Go upgrade in progress](bug-go-rollback-during-backfill.md)
 - [A string type with only `UnmarshalText` was not decoded by it](bug-go-text-unmarshaler-skipped.md)
+- [A Go upgrade could stop all TypeScript functions](bug-go-upgrade-stops-typescript.md)
+- [Two Go builds ran under one version](bug-go-version-of-another-executable.md)
+- [A mutation in a group was answered after 10 s](bug-group-outlasts-deadline.md)
 - [A delay that grew gradually left results current on a quiet socket](bug-growing-delay-not-stale.md)
 - [A leader handed over to a follower that was behind](bug-handover-to-lagging-follower.md)
 - [`HEAD /v1/subscribe` leaked a subscription](bug-head-subscribe-leak.md)
@@ -108,11 +128,13 @@ The [README](../README.md#known-issues) lists what is open.
 - [`status` was healthy with two voters of a region in one zone](bug-healthy-without-zone-spread.md)
 - [A large personalized herd missed the 2 s bound while processors were idle](bug-herd-misses-two-seconds.md)
 - [The passes of a herd accumulated, and hid changes without a stale notice](bug-herd-passes-accumulate.md)
+- [The re-runs of a herd starved under continuous writes](bug-herd-starves-under-writes.md)
 - [A hidden React component reappeared with the previous user's data](bug-hidden-component-shows-previous-user.md)
 - [The goodput of a hot row collapsed under 1,200 writers](bug-hot-key-collapses.md)
 - [Two hot regions can keep one leader while a store leads none](bug-hot-leaders-local-optimum.md)
 - [Hydration used the live connection state](bug-hydration-uses-live-state.md)
 - [Idle stores pinged the system leader, and a test had been eased for it](bug-idle-pings.md)
+- [Sockets without a request kept health checks out](bug-idle-sockets-fill-reserve.md)
 - [`--ignore-column Note` also dropped the field `note`](bug-ignore-column-drops-field.md)
 - [Some failures of the engine were retried without end, or panicked](bug-ignored-engine-errors.md)
 - [One caller's sockets could make a server shed all other clients](bug-ignored-pings-shed-clients.md)
@@ -131,6 +153,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A standby took over the jobs after up to 3 s](bug-job-takeover-late.md)
 - [Jobs that waited for a lost region stopped all jobs](bug-jobs-blocked-by-lost-region.md)
 - [`READSET_JOIN` overrode `--url` and `--data-dir`](bug-join-variable-overrides-argument.md)
+- [Some key rotations of a provider were not followed](bug-key-rotation-not-followed.md)
 - [A token waited for a second fetch of a key that had arrived](bug-known-key-refused.md)
 - [A copy that missed a move waited for a deleted replica](bug-lagging-copy-after-move-has-no-leader.md)
 - [Overlapping large commits kept a region from splitting](bug-large-commits-prevent-split.md)
@@ -139,17 +162,22 @@ The [README](../README.md#known-issues) lists what is open.
 - [A large value on slow links caused elections](bug-large-value-on-slow-link.md)
 - [A late batch undid writes after the import of an edited file](bug-late-batch-undoes-next-import.md)
 - [A copy that started late waited for a discarded copy](bug-late-copy-waits-for-discarded-copy.md)
+- [A mutation that could not be stored ran after a later one](bug-late-key-reorders-queue.md)
 - [Results were late without a stale notice](bug-late-result-without-stale.md)
 - [A subscription without a first result could wait 3 s for its stale notice](bug-late-stale-before-first-result.md)
 - [A closed client's late write made a mutation run twice](bug-late-write-after-close-runs-twice.md)
 - [A new subscription first showed a value without an acknowledged commit](bug-later-subscription-misses-commit.md)
+- [Moving a leader kept a region in two zones for ten minutes](bug-leader-move-blocks-zone-spread.md)
 - [Followers had no check of a leader on a live store](bug-leader-without-progress.md)
+- [`mobile-clients` saturated the thread that delays its packets](bug-link-model-saturates.md)
+- [A server whose link is slower than the feed does not catch up](bug-link-slower-than-feed.md)
 - [`loadMore` postponed the stale mark of held-back pages](bug-load-more-delays-stale.md)
 - [`loadMore` undid the update of a mutation in flight](bug-load-more-drops-optimistic-update.md)
 - [`loadMore` restarted the server's stale timer](bug-load-more-restarts-server-timer.md)
+- [`loadMore` took its cursor from an optimistic update](bug-load-more-uses-optimistic-cursor.md)
 - [A sort of long strings with `localeCompare` timed out](bug-locale-sort-times-out.md)
 - [Runs that waited for a lock in doubt exhausted the server](bug-lock-in-doubt-exhausts-server.md)
-- [A lock in doubt keeps a healthy region from splitting](bug-lock-in-doubt-prevents-split.md)
+- [A lock in doubt kept a healthy region from splitting](bug-lock-in-doubt-prevents-split.md)
 - [One lock in doubt stopped collection in a healthy region](bug-lock-in-doubt-stops-collection.md)
 - [Waiters for a lock in doubt blocked another server's mutations](bug-lock-waiters-block-mutations.md)
 - [One bit in a chunk header ended a Pebble log early](bug-log-number-bit-flip.md)
@@ -158,15 +186,17 @@ The [README](../README.md#known-issues) lists what is open.
 - [A download of over 40 s was dropped as silent](bug-long-download-dropped.md)
 - [One user's long first run blocked the other users of a query](bug-long-run-blocks-other-users.md)
 - [Validation outlasted the timeout of its locks](bug-long-validation-times-out.md)
-- [A closure in a loop sees the next iteration's variable](bug-loop-closure.md)
+- [A closure in a loop saw the next iteration's variable](bug-loop-closure.md)
 - [A lost region of the job queue stopped all later jobs](bug-lost-queue-region-stops-jobs.md)
 - [One lost region turned off read-ahead for all keys](bug-lost-region-disables-read-ahead.md)
 - [A lost region of request records stalls mutations of other keys](bug-lost-request-region.md)
+- [`Date` did not read a timestamp with a lowercase `t` or `z`](bug-lowercase-timestamp.md)
 - [A damaged MANIFEST dropped flushed rows](bug-manifest-bit-flip.md)
 - [Without its manifest marker a node deleted its tables and kept its store id](bug-missing-manifest-marker.md)
 - [A missing or shortened Pebble log left a gap in the rows](bug-missing-pebble-log.md)
 - [One file was read with both decimal separators](bug-mixed-decimal-separators.md)
 - [Balancing undid `region move` after a change of leader](bug-moved-region-loses-pin.md)
+- [After a zone's isolation, each moving client dialed every server](bug-moves-dial-every-server.md)
 - [A mutation failed for good on data that an acknowledged commit had replaced](bug-mutation-error-from-older-snapshot.md)
 - [An attempt of a mutation took far longer than 10 s](bug-mutation-outlasts-its-timeout.md)
 - [A mutation waited for a locked key that only old data led to](bug-mutation-waits-for-replaced-key.md)
@@ -178,6 +208,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A Node.js process loses its queued mutations when it ends (open)](bug-node-queue-in-memory.md)
 - [A queue from an offline start was deleted after a restart](bug-offline-queue-deleted-after-restart.md)
 - [A retry ran again after the restore of a version 1 backup](bug-old-backup-retry-runs-twice.md)
+- [A client of 9c81c87 repeated its own mutation after a newer client had sent it](bug-old-client-repeats-claimed-record.md)
 - [An empty node ended the wait of an old copy](bug-old-copy-with-unmounted-witness.md)
 - [Text in an older CSV export was imported as a number](bug-old-csv-export-changes-text.md)
 - [An old copy of a store voted while its only witness was down](bug-old-disk.md)
@@ -185,18 +216,25 @@ The [README](../README.md#known-issues) lists what is open.
 - [An unchanged Go app missed rows whose key has a normalizing `UnmarshalText`](bug-old-key-unreachable-after-upgrade.md)
 - [A lock in doubt delayed the pushes of other keys once it was 10 s old](bug-old-lock-blocks-herd.md)
 - [A node on its disk from before a restore made servers hang](bug-old-node-returns-after-restore.md)
+- [A paginated list showed its old rows under a later label](bug-old-pages-under-later-label.md)
 - [A request id older than `--request-retention` still ran](bug-old-request-id-runs.md)
 - [The second Go upgrade checked no rows if an old server finished the first](bug-old-server-disables-upgrade-check.md)
+- [A tab of 9c81c87 dropped a mutation that a newer tab had stored](bug-old-tab-drops-new-record.md)
+- [A commit that arrived after a newer one was late without a stale notice](bug-older-commit-loses-its-age.md)
 - [A pinned value from before an outage was shown as current](bug-optimistic-pin-clears-stale.md)
 - [An optimistic update was applied over its own commit](bug-optimistic-update-shown-twice.md)
 - [Without Web Locks, another tab overtakes a mutation that is only in memory (open)](bug-other-tab-overtakes-unstored-mutation.md)
+- [An outdated result ended `stale` until the next check](bug-outdated-result-ends-stale.md)
 - [A token with an `nbf` of 1e19 was accepted](bug-overflowing-not-before.md)
 - [A result that could never fit made its client reconnect without end](bug-oversized-reply-reconnects-forever.md)
 - [`loadMore` in an outage cleared `isStale` and froze optimistic updates](bug-paginated-load-more-state.md)
 - [A paginated list showed duplicates after its order flipped](bug-pagination-order-change.md)
+- [A paginated list stayed failed after a deploy was rolled back](bug-paginator-ends-after-rollback.md)
 - [A patch with a class instance wrote nothing](bug-patch-ignores-getters.md)
+- [The delay of a re-run and the silence of its server add up](bug-pause-adds-to-server-delay.md)
 - [Damage near the end of Pebble's log rolled a replica back](bug-pebble-log-bit-flip.md)
 - [A reload on plain HTTP lost the queue](bug-plain-http-queue-in-memory.md)
+- [54 powers of two print with an extra digit (open)](bug-power-of-two-digits.md)
 - [Prefetched rows counted against the read limit](bug-prefetch-counts-against-read-limit.md)
 - [A run waited for a lock on a key that it had only prefetched](bug-prefetch-waits-for-unread-lock.md)
 - [The cancellation of presumed mutations was lost](bug-presumed-cancellation-is-lost.md)
@@ -204,16 +242,23 @@ The [README](../README.md#known-issues) lists what is open.
 - [A one-shot query over HTTP got the final error of another caller's older run](bug-query-gets-failure-of-older-run.md)
 - [Tests in virtual time could crash under the race detector](bug-race-detector-crashes-on-due-timers.md)
 - [Inserts starved a mutation that read a range up to `Date.now()`](bug-range-until-now-starves.md)
+- [The callbacks that ended a stale state started the next one](bug-recovery-callbacks-loop-stale.md)
+- [A recurring job ran twice after a pause that began with its run](bug-recurring-job-runs-twice-after-pause.md)
 - [Recurring jobs kept their old schedules for a second after a deploy](bug-recurring-jobs-follow-deploy-late.md)
-- [A lost queue region stops all recurring jobs that a deploy changes](bug-recurring-jobs-share-an-update.md)
+- [A lost queue region stopped all recurring jobs that a deploy changed](bug-recurring-jobs-share-an-update.md)
 - [One recurring run in doubt stopped all recurring jobs](bug-recurring-run-in-doubt-stops-others.md)
 - [After a restore, the retry of a committed mutation got `not_found`](bug-refusal-hides-restored-commit.md)
 - [A refused request for changes was repeated every 25 ms](bug-refused-fetch-no-backoff.md)
+- [Each start of a refused Go upgrade paused the running servers](bug-refused-go-upgrade-pauses-servers.md)
+- [The restarts of a refused Go server canceled TypeScript deploys](bug-refused-restart-cancels-deploy.md)
+- [Restarts of a refused Go build ended the pause of the corrected one](bug-refused-restarts-block-go-upgrade.md)
+- [`region list` omitted regions without saying so](bug-region-list-omits-regions.md)
 - [After a reload, another user's first token did not cancel presumed mutations](bug-reload-hides-other-users-token.md)
 - [The scenario `removed-leader` missed its setup in 1% of seeds](bug-removed-leader-setup.md)
 - [A repair did not end under sustained writes](bug-repair-never-ends-under-writes.md)
 - [The advised repetition of `import --restart` undid writes](bug-repeated-restart-undoes-writes.md)
 - [A second `setAuth` while offline turned the stored queue off](bug-repeated-set-auth-loses-queue.md)
+- [The repetition of a failed sign-out removed a later sign-in](bug-repeated-sign-out-removes-sign-in.md)
 - [Repeating an interrupted import from standard input duplicated rows](bug-repeated-stdin-import.md)
 - [Replacing an expired derived id ran a mutation twice](bug-replaced-derived-id-runs-twice.md)
 - [A replaced machine returned, and fought its successor](bug-replaced-machine-returns.md)
@@ -221,23 +266,30 @@ The [README](../README.md#known-issues) lists what is open.
 - [A region of request records never split by size](bug-request-records-never-split.md)
 - [A large reservation blocked rows that its mutation never touched](bug-reservation-covers-unrelated-rows.md)
 - [A killed server's reservation blocked its rows for up to 10 s](bug-reservation-outlives-server.md)
-- [`import --restart` duplicates rows after a resumed import](bug-restart-duplicates-rows.md)
+- [The pattern of a rest parameter counted toward `length`](bug-rest-pattern-length.md)
+- [`import --restart` duplicated rows after a resumed import](bug-restart-duplicates-rows.md)
 - [A restored cluster skipped the rest of a backfill](bug-restore-skips-backfill.md)
 - [A resumed import rewrote its rows after a deploy](bug-resume-after-deploy-undoes-claims.md)
 - [The clients of a silent server got their next result after more than 2 s](bug-resume-after-silent-servers.md)
 - [A resume ended a subscription whose function was removed](bug-resume-ends-subscription.md)
 - [Resumed subscriptions were refused for load](bug-resumed-subscriptions-refused.md)
 - [A closed subscription subscribed again](bug-retry-timer-subscribes-after-close.md)
+- [A write ignored a row's `toJSON`](bug-row-to-json.md)
+- [The memory of runs is outside the budget of clients](bug-run-memory-not-charged.md)
 - [Two processes on one storage ran a mutation twice](bug-runs-twice.md)
 - [A stalled S3 download hung a restore](bug-s3-read-without-timeout.md)
+- [Servers of two releases were both current, and answered differently](bug-same-go-version-two-answers.md)
 - [A job that committed during an attempt on its lock never ran](bug-scheduled-job-never-runs.md)
 - [A second failure sent half of the clients to the fullest server, and their moves hung there](bug-second-failover-fills-one-server.md)
+- [Queued mutations started after their token had expired](bug-sequence-runs-after-expiry.md)
 - [Later mutations of a sequence committed after a malformed one](bug-sequence-skips-malformed-mutation.md)
 - [One server's clock stopped a recurring job on all servers](bug-server-clock-step-stops-recurring-jobs.md)
 - [A listener inside `setAuth` acted as the previous user](bug-set-auth-listener-old-identity.md)
 - [A slow shared query waited for the other work of its first subscriber](bug-shared-query-waits-for-first-subscriber.md)
 - [A sign-out was not stored](bug-sign-out-skips-write.md)
+- [Slow callbacks got ever older results as current](bug-slow-callback-not-stale.md)
 - [A large result on a slow link never arrived](bug-slow-link-livelock.md)
+- [A server on a slow link kept its clients if they were one caller](bug-slow-link-of-one-caller.md)
 - [On a slow path, old results stayed unmarked for up to 6 s longer](bug-slow-path-delays-stale.md)
 - [A slow reader got every old value, and was then dropped](bug-slow-reader-dropped.md)
 - [One caller's costly re-runs delayed another caller's cheap one](bug-slow-reruns-delay-bystander.md)
@@ -245,21 +297,28 @@ The [README](../README.md#known-issues) lists what is open.
 - [A slow storage let a new mutation overtake the stored queue](bug-slow-storage-reorders-queue.md)
 - [A small disk received replicas with under 2 GiB free](bug-small-disk-has-no-reserve.md)
 - [The soak run judged the disk while request records still grew](bug-soak-keeps-request-records.md)
+- [Stalled mutations searched the log of writes every 50 ms](bug-stalled-mutations-poll-the-log.md)
 - [A leader that was blocked in a write to Pebble kept its region](bug-stalled-pebble-sync.md)
 - [One user of a lost region blocked a per-user query for all users](bug-stalled-user-blocks-other-users.md)
 - [The starter page showed an old query error during an outage](bug-starter-error-hides-outage.md)
+- [`status` did not say why an original and a copy formed no majority](bug-status-hides-waiting-copy.md)
+- [A Go server that was stopped during a storage outage left the others paused](bug-stop-during-outage-keeps-pause.md)
+- [A stopped server made its Go version current](bug-stopped-go-server-becomes-current.md)
+- [A Go version that was stopped before its proposal replaced a later one](bug-stopped-go-version-replaces-later.md)
 - [A seed kept its vote after it had stopped](bug-stopped-seed-keeps-its-vote.md)
 - [Clients avoided a healthy server for a minute after an outage of storage](bug-storage-outage-sheds-clients.md)
 - [A damaged store of an earlier release opened unchecked (partly open)](bug-store-without-inventory.md)
 - [Rows between two stray quotes were dropped](bug-stray-quotes-drop-rows.md)
 - [10,000 tables could not be deployed](bug-table-limit-unreachable.md)
 - [An IP address set a file's decimal separator](bug-text-cell-sets-decimal-separator.md)
+- [Behind a throttled link, the stale mark came after 2.1 to 3.1 s](bug-throttled-link-late-stale.md)
 - [Times before 1970 differed from Node.js in 95 zones](bug-time-zones-before-1970.md)
 - [A mutation that exceeded its time limit got `unavailable` on every retry](bug-timed-out-mutation-retries-forever.md)
 - [`region split --table` ignored `--timeout`](bug-timeout-flag-ignored.md)
 - [A token expired during a long download](bug-token-expires-in-download.md)
 - [An upload that outlasted a token was retried forever](bug-token-expires-in-upload.md)
 - [A token refresh restarted the wait for `stale`](bug-token-refresh-delays-stale.md)
+- [Concurrent uploads never finished if their token expired](bug-token-waits-behind-uploads.md)
 - [Totals were stored as rows](bug-total-row-imported.md)
 - [An internal transaction did not recognize its own commit](bug-transact-misses-own-commit.md)
 - [Import and export waited without end for a paused server](bug-transfer-hangs-on-paused-server.md)
@@ -274,10 +333,12 @@ The [README](../README.md#known-issues) lists what is open.
 - [A token with an unknown key held back its socket's updates](bug-unknown-key-blocks-output.md)
 - [A killed server's unprepared locks lasted 5 s](bug-unprepared-locks.md)
 - [A refused request with an incomplete body held its connection for ever](bug-unread-body-no-timeout.md)
+- [A server that could not verify tokens made its Go version current](bug-unready-go-server-becomes-current.md)
 - [A mutation that was never sent expired](bug-unsent-mutation-expires.md)
 - [A copy that only waited invalidated its original](bug-unused-copy-invalidates-original.md)
 - [After an upgrade, one lost region blocked all mutations of a new server](bug-upgrade-lost-region-blocks-mutations.md)
 - [A stored bundle that does not load blocked the whole database](bug-upgrade-unloadable-bundle.md)
+- [A clone of a volume can replace its original](bug-volume-clone-replaces-original.md)
 - [Mutations that waited for a lock in doubt blocked their other rows](bug-waiting-mutation-starves-others.md)
 - [A wide commit stayed locked on a node of the previous release](bug-wide-commit-locked-in-mixed-cluster.md)
 - [The recovery of a wide transaction was quadratic](bug-wide-transaction-recovery.md)

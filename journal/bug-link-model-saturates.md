@@ -7,7 +7,7 @@ a second, while about 70,000 arrived. Its queue added seconds to the 60 to 160 m
 The shorter heartbeat interval and the pings that bound a socket's delay have probably raised the packet rate since the fault was written; the earlier rate was not measured.
 
 **Fix.** Four threads release packets, and all packets of a connection take the same one. Delays, losses, the workload and the bound are unchanged. A run of 40 s then
-carried about 52,000 packets a second and had 0.03 reconnects per client and hour, against 92 just before the fix.
+carried about 52,000 packets a second and had 0.03 reconnects per client and hour, against 92 just before the fix. The whole command had 0.01.
 
 **Cost.** Three more polling threads while a link is impaired.
 

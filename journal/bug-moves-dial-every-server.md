@@ -30,6 +30,8 @@ One dial at a time would wait 3 s for a silent server. The chosen variant met th
 - The first form of the second fix set the local delay to the highest `Duration`, and adding the pool's delay overflowed it. Twelve runs measured that.
 
 **Cost.** A move whose next server is silent takes 1 s instead of 250 ms, with the results marked stale. `TestMovePassesAServerThatIsSilentOrRefuses` and one case of `TestFailoverPrefersARecoveredServerOfHigherRank` now allow that.
+An independent test of the fix isolated a zone while two other servers were paused: pushes took 2.1 to 2.7 s, against 1.0 to 1.2 s before. The fix stays, since the old
+bug needed one fault and was longer. `TestKnownIssueMovePastSilentServersMissesThePushDeadline` shows the new one.
 
 **Open.** The probe after a silence must pass a silent zone within the 2 s, so it keeps the short delays, and can multiply the load in the same way. That was not measured.
 It belongs to `TestKnownIssueBusyNextServerDelaysAFailover`.

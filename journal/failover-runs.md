@@ -43,7 +43,18 @@ With 4 servers, the command above without `empty-disk` **still fails** after tha
 | 188 | 0.69, 0.96, **6.06** | **2.55, 4.94, 12.19** | 1.18, 1.34, 2.70 | 1.71, **3.02**, 4.59 | 18,026 |
 | 11 | 1.90, 0.92, 4.59 | 0.78, 1.33, **5.60** | 1.50, 1.64, 4.75 | 1.13, 1.37, 2.72 | 0 |
 
-The kinds of those violations were not kept. A profile of the fault with 12 servers had 8 to 17% idle time, and no single large cost.
+The kinds of those violations were not kept. The command then ran on a quieter host, alternately with the last release. All violations were late updates:
+
+| Commit, wait for the host | `kill-zone` | `isolate-zone` | `pause-server` | `isolate-server` | Violations |
+|---|---|---|---|---|---|
+| `9c81c87`, 33 | 0.59, 0.78, 4.26 | **4.66, 4.68, 6.75** | 1.73, 1.89, 4.92 | 1.32, 1.94, **5.34** | 7,339 |
+| `9c81c87`, 4 | 0.59, 0.67, 4.06 | **3.97, 4.45, 5.21** | 1.59, 1.61, 3.65 | 1.87, **4.20**, 4.33 | 11,285 |
+| `9c81c87`, 2 | 0.15, 0.59, 1.78 | 0.91, 1.03, 3.00 | 1.54, 1.64, 3.36 | 1.93, **4.62**, 4.72 | 0 |
+| `6e386b4`, 6 | 0.20, 0.82, 4.62 | 1.44, 1.67, **5.57** | 1.41, 1.64, 4.75 | 1.00, 1.14, 2.67 | 0 |
+| `6e386b4`, 2 | 0.63, 0.81, 4.42 | 1.45, 1.37, **5.18** | 1.21, 1.33, 4.49 | 0.89, 1.04, 2.38 | 0 |
+| `6e386b4`, 2 | 0.29, 0.81, 4.33 | 1.37, 1.46, **5.47** | 1.47, 1.60, 3.75 | 1.13, 1.33, 2.23 | 0 |
+
+A profile of the fault with 12 servers had 8 to 17% idle time, and no single large cost.
 `TestKnownIssueMassResumeMissesItsDeadline` shows the limit in virtual time.
 
 ## A busy server looks like a slow path
