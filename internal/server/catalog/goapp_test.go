@@ -158,11 +158,35 @@ func TestKnownIssueVersionThatNeverReachedStorageReplacesALaterOne(t *testing.T)
 	store.failureCount.Store(math.MaxInt32)
 	require.ErrorIs(t, stopped.RegisterGoApp(ctx, false), context.Canceled)
 	c.mustRegisterApp(&readset.App{Version: "3"}, false)
-	var violation error
-	if _, err := c.registerApp(&readset.App{Version: "2"}, false); err == nil {
-		violation = errors.New("the restart of version 2 replaced version 3")
+	knownissue.ExpectFailure(t, c.checkRestartIsRefused(&readset.App{Version: "2"}))
+}
+
+// checkRestartIsRefused returns an error if app, which a later version has replaced, becomes current without --rollback.
+func (c *cluster) checkRestartIsRefused(app *readset.App) error {
+	_, err := c.registerApp(app, false)
+	if err == nil {
+		return fmt.Errorf("the restart of version %s replaced a later version", app.Version)
 	}
-	knownissue.ExpectFailure(t, violation)
+	require.ErrorContains(c, err, "--rollback")
+	return nil
+}
+
+func TestKnownIssueVersionThatEndedWhileLoadingTheBundleReplacesALaterOne(t *testing.T) {
+	c := newCluster(t)
+	deployer := c.mustRegisterApp(&readset.App{Version: "1"}, false)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	app := &readset.App{Version: "2"}
+	stopped := catalogtest.Start(t, catalog.Config{Store: c.store, GoApp: c.buildApp(app), LoadBundle: func(bundle []byte) (catalog.Code, error) {
+		cancel()
+		return loadBundle(bundle)
+	}})
+	stopped.Close() // before the deploy, so that only RegisterGoApp loads the bundle
+	require.NoError(t, c.deploy(deployer, "plain"))
+	require.NoError(t, ctx.Err())
+	require.ErrorIs(t, stopped.RegisterGoApp(ctx, false), context.Canceled)
+	c.mustRegisterApp(&readset.App{Version: "3"}, false)
+	knownissue.ExpectFailure(t, c.checkRestartIsRefused(app))
 }
 
 func TestVersionThatNeverRanCannotReplaceALaterOne(t *testing.T) {

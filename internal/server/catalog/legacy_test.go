@@ -1,12 +1,12 @@
 package catalog_test
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
@@ -34,7 +35,10 @@ func (e *email) UnmarshalText(text []byte) error {
 }
 
 // removeExactTypes rewrites the newest record as a server of release 9c81c87 would have published it.
-func (c *cluster) removeExactTypes() {
+func (c *cluster) removeExactTypes() { c.removeRecordFields(`,"hasExactTypes":true`) }
+
+// removeRecordFields deletes each match of pattern from the JSON of the record that is about to be activated.
+func (c *cluster) removeRecordFields(pattern string) {
 	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
 	require.NoError(c, err)
 	prefix := []byte{kv.CatalogPrefix, 'v'}
@@ -44,7 +48,7 @@ func (c *cluster) removeExactTypes() {
 	records := slices.DeleteFunc(results[0].Pairs, func(pair kv.Pair) bool { return len(pair.Key) != len(span.Start) })
 	require.Len(c, records, 1)
 	stored := records[0]
-	c.store.Write(kv.Pair{Key: stored.Key, Value: bytes.ReplaceAll(stored.Value, []byte(`,"hasExactTypes":true`), nil)})
+	c.store.Write(kv.Pair{Key: stored.Key, Value: regexp.MustCompile(pattern).ReplaceAll(stored.Value, nil)})
 }
 
 func (c *cluster) registerLegacyEmailApp(keyField string, indexFields ...string) {
@@ -143,6 +147,35 @@ func TestVersionThatWasStoppedInTheFirstGoUpgradeCannotReplaceALaterOne(t *testi
 			c.requireRefusedApp(stopped, "--rollback")
 		})
 	}
+}
+
+func TestKnownIssueDeployThroughAnOldServerErasesARecordedVersion(t *testing.T) {
+	c := newCluster(t)
+	c.registerLegacyEmailApp("value")
+	// The record type of release 9c81c87 lacks these fields.
+	oldServer := c.startHookedNode(c.buildApp(newItemApp[typedItem[email]]("1", "value")), func(int) {
+		c.removeRecordFields(`,"candidateGoVersions":\[[^]]*]|,"(go|typescript)StartTime":\d+`)
+	})
+	stopped := newItemApp[typedItem[email]]("2", "value")
+	c.interruptUpgrade(stopped, 1)
+	require.NoError(t, c.deploy(oldServer, "empty"))
+	c.mustRegisterApp(newItemApp[typedItem[email]]("3", "value"), false)
+	knownissue.ExpectFailure(t, c.checkRestartIsRefused(stopped))
+}
+
+func TestKnownIssueRefusedVersionRetiresAnEarlierOne(t *testing.T) {
+	c := newCluster(t)
+	active, delayed := c.buildApp(newItemApp[typedItem[email]]("1", "value")), c.buildApp(newItemApp[typedItem[email]]("2", "value"))
+	active.StartTime, delayed.StartTime = time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
+	require.NoError(t, c.startHookedNode(active, func(int) { c.removeExactTypes() }).RegisterGoApp(t.Context(), false))
+	c.writeEmailRow(1, "Bob@example.com")
+	c.requireRefusedApp(newItemApp[typedItem[email]]("3", "value"), "must be stored as it decodes")
+	c.writeEmailRow(1, "bob@example.com")
+	err := c.startHookedNode(delayed, func(int) {}).RegisterGoApp(t.Context(), false)
+	if err != nil {
+		require.ErrorContains(t, err, "has been replaced")
+	}
+	knownissue.ExpectFailure(t, err)
 }
 
 func TestFirstGoUpgradeContinuesIfAnotherServerOfItsVersionIsStopped(t *testing.T) {
