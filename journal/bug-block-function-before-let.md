@@ -24,4 +24,14 @@ If the later `let` is in a block and not in the body, nothing hides the extra `v
 Dropping the assignment is not enough, since the `var` still hides an outer variable. It can be removed only if no `var` statement declares the same name, and the parser leaves
 no trace of one that follows the function. A second parse with `is_global_var` set would list each declaration. That was not tried, and would not cover the top level of an `eval`.
 
-The parser also treats a labeled function as lexical, so a `var` or function of the same name is a `SyntaxError`, as in 9c81c87. That happens before any rewrite.
+The parser also treats a labeled function as lexical, so a `var` or function of the same name is a `SyntaxError`. In part this is a regression:
+`function (rate, read = () => rate) { var rate; label: function rate() {} }` runs in 9c81c87, as it does with `function rate() {}` in place of the `var`.
+9c81c87 also throws if the `var` follows the label. An independent test compared 36,000 random non-strict functions with Node.js.
+It found 38 to 55 regressions per 12,000, each with a labeled function.
+
+That test found three more errors, which 9c81c87 has too. No fix was attempted.
+
+- A function in a block named `arguments` is not assigned to the enclosing function's `arguments` (`TestKnownIssueNonStrictFunctionHasTheWrongScope`).
+- A function in a block overwrites a parameter of the same name in a destructuring pattern (the same test).
+- An assignment to a `const` before its declaration throws a `TypeError` instead of a `ReferenceError`, also in strict mode (`TestKnownIssueAssignmentBeforeConstThrowsATypeError`).
+  The bundler rejects such an assignment, except in the source of `eval` or `new Function`.

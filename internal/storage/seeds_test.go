@@ -304,6 +304,41 @@ func TestKnownIssueStoreThatMissedItsDrainIsActiveAfterAnAddressSwap(t *testing.
 	}
 }
 
+func TestKnownIssueDrainedStoreThatRestartsBeforeItRejoinsIsActive(t *testing.T) {
+	getStateAfterSwap := func(shouldRestart bool) (state wire.StoreRecord_State) {
+		runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+			c.waitUntilHealthy()
+			drainedID := c.getStoreID(1)
+			findRecord := func() *wire.StoreRecord { return c.getStatus().Info.FindStore(drainedID) }
+			require.NoError(t, c.client.SetStoreState(drainedID, wire.StoreRecord_DRAINING, timeout))
+			c.sleep(time.Minute) // until a checkpoint holds the DRAINING state
+			drainedImage := c.nodes[1].kill(false)
+			c.startNode(1, c.nodes[2].kill(false))
+			c.waitUntil("the store is replaced", time.Minute, func() bool { return findRecord().State == wire.StoreRecord_REPLACED })
+
+			// A copied disk cannot join while node 0 is down, but it stores the REPLACED state.
+			drainedImage.MarkCopied()
+			thirdImage := c.nodes[0].kill(false)
+			c.startNode(2, drainedImage)
+			c.sleep(time.Minute)
+			require.Equal(t, wire.StoreRecord_REPLACED, c.nodes[2].node.GetClusterInfo().FindStore(drainedID).State)
+			if shouldRestart {
+				c.restartNode(2, false)
+			}
+			c.startNode(0, thirdImage)
+			c.waitUntil("the store has joined", time.Minute, func() bool { return findRecord().Address == "node2" })
+			state = findRecord().State
+		})
+		return state
+	}
+	require.Equal(t, wire.StoreRecord_DRAINING, getStateAfterSwap(false))
+	var violation error
+	if actual := getStateAfterSwap(true); actual != wire.StoreRecord_DRAINING {
+		violation = fmt.Errorf("the store has the state %v, expected DRAINING", actual)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 func TestCopiesAtNewAddressesDoNotReplaceTheirOriginals(t *testing.T) {
 	for name, isMarked := range map[string]bool{"copied files": true, "cloned volumes": false} {
 		t.Run(name, func(t *testing.T) {

@@ -111,9 +111,24 @@ func TestKnownIssueDefaultClosureOutsideStrictModeSeesACopy(t *testing.T) {
 }
 
 func TestKnownIssueNonStrictFunctionHasTheWrongScope(t *testing.T) {
-	for _, source := range []string{`{ { function rate() {} } let rate; }`, `label: function rate() {} var rate = undefined;`} {
-		knownissue.ExpectFailure(t, checkQueryResult(t, `"undefined"`,
-			fmt.Sprintf(`try { return new Function(%q)(); } catch (error) { return error.name; }`, source+`return typeof rate;`)))
+	for name, testCase := range map[string]struct{ source, expected string }{
+		"block before let":             {`{ { function rate() {} } let rate; } return typeof rate;`, `"undefined"`},
+		"block function arguments":     {`{ function arguments() {} } return typeof arguments;`, `"function"`},
+		"name of a pattern parameter":  {`return (function ({ rate }) { { function rate() {} } return typeof rate; })({ rate: 1 });`, `"number"`},
+		"label before var":             {`label: function rate() {} var rate = undefined; return typeof rate;`, `"undefined"`},
+		"label after var of parameter": {`return (function (rate, read = () => rate) { var rate; label: function rate() {} return typeof rate; })(1);`, `"function"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, checkQueryResult(t, testCase.expected,
+				fmt.Sprintf(`try { return new Function(%q)(); } catch (error) { return error.name; }`, testCase.source)))
+		})
+	}
+}
+
+func TestKnownIssueAssignmentBeforeConstThrowsATypeError(t *testing.T) {
+	// The bundler rejects an assignment to a constant, but does not parse the source of eval or the Function constructor.
+	for _, statements := range []string{`new Function("rate = 2; const rate = 1;")();`, `eval("rate = 2"); const rate = 1; return rate;`} {
+		knownissue.ExpectFailure(t, checkQueryResult(t, `"ReferenceError"`, `try {`+statements+`} catch (error) { return error.name; }`))
 	}
 }
 
