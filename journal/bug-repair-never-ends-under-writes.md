@@ -14,6 +14,11 @@ In one later run, with a slower snapshot rate, the learner was promoted after 33
 By reading, each new region outgrew its log before the lagging voter had applied its split. That was not confirmed in the run. A split by size therefore
 waits for a live follower that lags, until the region has four times its limit.
 
+That wait first compared the follower's log with the leader's last checkpoint, and the same reproduction later stayed unhealthy for 100 s in 2 of 4 runs.
+Of 14 shorter runs, 2 were still unhealthy after about a minute, one of them probably from a busy disk.
+One log showed a split while `status` called the follower behind, and a second split 1.3 s later: a new region has no entries below its checkpoint, so nobody was ever behind in it.
+The wait now uses the measurement that `status` uses.
+
 **Cost.** More log on the leader's disk during a repair. The region still does not split before the repair ends.
 
-**Test.** `TestRepairEndsUnderSustainedWrites`, `TestOperationLastsWhileItsLearnerCatchesUp`, `TestSplitBySizeWaitsForALiveFollowerUpToALimit`.
+**Test.** `TestRepairEndsUnderSustainedWrites`, `TestOperationLastsWhileItsLearnerCatchesUp`, `TestSplitBySizeWaitsForALiveFollowerUpToALimit`, `TestSplitBySizeWaitsForAFollowerThatHasPassedTheLastCheckpoint`.

@@ -79,8 +79,16 @@ func TestRepairEndsUnderSustainedWrites(t *testing.T) {
 }
 
 func TestSplitBySizeWaitsForALiveFollowerUpToALimit(t *testing.T) {
+	checkSplitWaitsForALiveFollower(t, 200*time.Millisecond)
+}
+
+func TestSplitBySizeWaitsForAFollowerThatHasPassedTheLastCheckpoint(t *testing.T) {
+	checkSplitWaitsForALiveFollower(t, time.Minute)
+}
+
+func checkSplitWaitsForALiveFollower(t *testing.T, checkpointInterval time.Duration) {
 	const maxRegionBytes = 64 << 10
-	runCluster(t, 3, storage.Tuning{MaxRegionBytes: maxRegionBytes, CheckpointInterval: 200 * time.Millisecond}, func(c *testCluster) {
+	runCluster(t, 3, storage.Tuning{MaxRegionBytes: maxRegionBytes, CheckpointInterval: checkpointInterval}, func(c *testCluster) {
 		regionID, keys := c.findRegion("a").Region.Id, listBusyKeys(50)
 		c.moveRegion(regionID, 0, 1, 2)
 		c.dropMessages(func(packet network.Packet, message *wire.Message) bool {

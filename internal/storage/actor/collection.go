@@ -74,10 +74,8 @@ func (l *leader) collect() bool {
 	limit, writtenByteCount := t.Tuning.MaxRegionBytes, l.state.Applied.WrittenByteCount-l.state.MeasuredAtWrittenByteCount
 	// A follower gets a new region only when it applies the split. If that region's log has outgrown its limit by then, it needs a
 	// snapshot, during which the region splits again, and so on.
-	if byteCount := l.state.GetByteCount(); byteCount > limit && byteCount/maxSplitDelayFactor < limit {
-		if _, isFollowerBehind := l.replica.IsLogNeeded(l.checkpoint.appliedIndex); isFollowerBehind {
-			return true
-		}
+	if byteCount := l.state.GetByteCount(); byteCount > limit && byteCount/maxSplitDelayFactor < limit && l.replica.HasLiveLaggingFollower() {
+		return true
 	}
 	if l.maintenance.needsMeasurement || c.needsMeasurement || l.state.GetByteCount() > limit && (writtenByteCount > limit/rescanDivisor || l.now > c.nextMeasureTime) {
 		l.measure()

@@ -38,3 +38,8 @@ func (r *Replica) ListLaggingVoters() (storeIDs []uint64) {
 	}
 	return storeIDs
 }
+
+// HasLiveLaggingFollower reports whether a member whose store is live has not answered yet, or is over a second behind.
+func (r *Replica) HasLiveLaggingFollower() bool {
+	return r.findMemberFunc(func(m member) bool { return m.peer != nil && m.isLive() && !m.lag.isCaughtUp }) != nil
+}
