@@ -200,6 +200,21 @@ and the generator 0.7. The ratio of the median CPU times is 1.05, and memory is 
 
 The likely causes are the second sync of each log write, and clients that ping up to once a second. Neither was measured by itself.
 
+## The cost of the correctness fixes, at `584dbfd`
+
+The same command and method. The verdicts of these runs were not kept.
+
+| Commit | Claim p50 / p99 | Delivery p99 | CPU time, s | Wait for the host, s |
+|---|---|---|---|---|
+| `9c81c87` | 14.9 / 66.6 | 99 | 1,135 | 116 |
+| `584dbfd` | 11.3 / 34.1 | 68 | 1,107 | 5 |
+| `9c81c87` | 8.4 / 25.5 | 43 | 1,017 | 1 |
+| `584dbfd` | 10.8 / 42.0 | 66 | 1,097 | 2 |
+| `9c81c87` | 8.4 / 34.6 | 47 | 1,032 | 1 |
+| `584dbfd` | 10.9 / 44.5 | 67 | not separated | 2 |
+
+Against the two quiet runs of `9c81c87`, the claim p50 is 2.5 ms higher, and **all three runs miss the required p99 of 30 ms**.
+
 ## Not measured again
 
 These figures left the manual, because their code has changed since `b6ec3a1`. The pages at `a97cea8` have their full tables.
