@@ -207,7 +207,8 @@ test("known issue, expected to fail: another process sends a stored mutation bef
   assert.throws(() => assert.notEqual(line["function"], "m:b"));
 });
 
-test("a record of format version 1 has its request id before it is sent, since that version ignores claims", async (t) => {
+/** Starts a process that sends a record of format version 1. Returns its request and the record at that time. */
+async function sendVersion1Record(t: TestContext, { hasSpaceForRewrite }: { hasSpaceForRewrite: boolean }) {
   const { storage, startProcess } = await startMachine(t);
   const creator = await startProcess();
   creator.client.mutate("m:a").catch(() => undefined);
@@ -216,11 +217,28 @@ test("a record of format version 1 has its request id before it is sent, since t
   const key = [...storage.items.keys()].find((key) => key.startsWith("readset/2/"))!.replace("/2/", "/1/");
   storage.items.clear();
   storage.items.set(key, '{"call":{"args":{},"function":"m:a"},"queuedAt":5,"mayBeSent":false}');
+  storage.beforeWrite = (value) =>
+    !hasSpaceForRewrite && value?.includes("m:a") ? Promise.reject(new Error("quota exceeded")) : undefined;
   const { connection, connect } = await startProcess();
   await connect();
   const line = await connection.receive();
-  const { requestId, mayBeSent } = JSON.parse(storage.items.get(key)!) as Record<string, unknown>;
-  assert.deepEqual([requestId, mayBeSent], [line["requestId"], true]);
+  return { storage, line, record: JSON.parse(storage.items.get(key)!) as Record<string, unknown> };
+}
+
+test("a record of format version 1 has its request id before it is sent, since that version ignores claims", async (t) => {
+  const { line, record } = await sendVersion1Record(t, { hasSpaceForRewrite: true });
+  assert.deepEqual([record["requestId"], record["mayBeSent"]], [line["requestId"], true]);
+});
+
+test("a record of format version 1 is sent under its claim if the storage is too full to rewrite it", async (t) => {
+  const { storage, line } = await sendVersion1Record(t, { hasSpaceForRewrite: false });
+  assert.equal(line["function"], "m:a");
+  assert.ok([...storage.items].flat().some((text) => text.includes(line["requestId"] as string)));
+});
+
+test("known issue, expected to fail: a full storage hides the request id from a client of format version 1", async (t) => {
+  const { line, record } = await sendVersion1Record(t, { hasSpaceForRewrite: false });
+  assert.throws(() => assert.equal(record["requestId"], line["requestId"]));
 });
 
 test("a mutation keeps its position if the storage is unreadable for it, but not for the next", async (t) => {

@@ -226,17 +226,24 @@ export class OutboxEntry {
       const isRemoved = !after.storedRecord || after.markers.includes("cancelled");
       if (!isRemoved && after.requestIds.every((id) => id === requestId)) {
         // Only a client of format version 1 stores no id. It ignores claims, so the record must tell it the agreed one.
-        const sentRecord = { ...record, requestId };
-        const rewrite = () => this.outbox.storage.items.setItem(this.#key!, JSON.stringify(sentRecord));
-        this.sendableId = storedRecord.requestId
-          ? requestId
-          : await this.#publishRequestId(sentRecord, context, rewrite);
+        if (!storedRecord.requestId) await this.#rewriteVersion1Record({ ...record, requestId });
+        this.sendableId = requestId;
         return;
       }
       await this.#writeClaim(undefined);
       if (!isRemoved) await new Promise((resolve) => setTimeout(resolve, getBackoffMs(attemptCount)));
     }
     throw new Error("other clients claim different request ids for it");
+  }
+
+  /** A failure must not delay the mutation: its claim has published the id, which expires even if it is never sent. */
+  async #rewriteVersion1Record(record: MutationRecord): Promise<void> {
+    const { storage } = this.outbox;
+    try {
+      await storage.items.setItem(this.#key!, JSON.stringify(record));
+    } catch (cause) {
+      storage.reportFailure(`store the request id in the record ${this.#key}`, cause);
+    }
   }
 
   #proposeRequestId(record: MutationRecord, context: SaveContext): string {
