@@ -76,6 +76,37 @@ test("the listeners that end a stale state do not start another", async (t) => {
   assert.equal(states.slice(states.indexOf("current")).join(" "), "current yield ".repeat(4).trim());
 });
 
+test("known issue, expected to fail: listeners that defer their work to microtasks start another stale state", async (t) => {
+  const subscriptionCount = 1000;
+  const server = await startMockServer(t, { heartbeatIntervalMs: 60_000 });
+  let blockedTimeMs = 0;
+  let listenerTimeMs = 0;
+  t.mock.method(performance, "now", () => blockedTimeMs);
+  const client = createClient(t, { urls: server.url });
+  let recoveredCount = 0;
+  let staleAgainCount = 0;
+  const subscriptions = Array.from({ length: subscriptionCount }, (_, index) =>
+    client.subscribe("m:q", { index }, ({ isStale }) => {
+      if (isStale && recoveredCount > 0) staleAgainCount++;
+      if (isStale || listenerTimeMs === 0) return;
+      recoveredCount++;
+      queueMicrotask(() => (blockedTimeMs += listenerTimeMs));
+    }),
+  );
+  const connection = await server.accept();
+  const ids = (await connection.receiveMany(subscriptionCount)).map(({ id }) => id);
+  await connection.send(...ids.map((id) => ({ type: "result", id, timestamp: 1, value: 1 })));
+  await Promise.all(subscriptions.map((subscription) => subscription.waitForTimestamp(1)));
+  [blockedTimeMs, listenerTimeMs] = [70_000, 70];
+  await connection.send({ type: "result", id: ids[0], timestamp: 2, value: 2 });
+  await connection.send({ type: "heartbeat", id: connection.lastPingId });
+  await waitUntil(() => recoveredCount > 0);
+  listenerTimeMs = 0; // only the first batch blocks
+  await connection.send({ type: "result", id: ids[0], timestamp: 3, value: 3 });
+  await waitUntil(() => staleAgainCount > 0 || recoveredCount < subscriptionCount);
+  assert.throws(() => assert.equal(staleAgainCount, 0));
+});
+
 test("a busy connection, which gets no heartbeat, returns to the normal silence timeout", async (t) => {
   const sendResultAfter = await connectAfterSilence(t);
   assert.deepEqual([await sendResultAfter(0.1), await sendResultAfter(0.6), await sendResultAfter(0.6)], [2, 2, 1]);
