@@ -117,6 +117,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [`--rollback` did not cancel a Go upgrade in progress](bug-go-rollback-during-backfill.md)
 - [A string type with only `UnmarshalText` was not decoded by it](bug-go-text-unmarshaler-skipped.md)
 - [A Go upgrade could stop all TypeScript functions](bug-go-upgrade-stops-typescript.md)
+- [A Go version that ends while it loads the bundle replaces a later one](bug-go-version-ends-in-bundle-load.md)
 - [Two Go builds ran under one version](bug-go-version-of-another-executable.md)
 - [A mutation in a group was answered after 10 s](bug-group-outlasts-deadline.md)
 - [A delay that grew gradually left results current on a quiet socket](bug-growing-delay-not-stale.md)
@@ -211,6 +212,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A client of 9c81c87 repeated its own mutation after a newer client had sent it](bug-old-client-repeats-claimed-record.md)
 - [An empty node ended the wait of an old copy](bug-old-copy-with-unmounted-witness.md)
 - [Text in an older CSV export was imported as a number](bug-old-csv-export-changes-text.md)
+- [A deploy through a server of 9c81c87 erases a recorded Go version](bug-old-deploy-erases-go-version.md)
 - [An old copy of a store voted while its only witness was down](bug-old-disk.md)
 - [A job of release 9c81c87 failed after the upgrade of an unchanged Go app](bug-old-job-arguments-refused.md)
 - [An unchanged Go app missed rows whose key has a normalizing `UnmarshalText`](bug-old-key-unreachable-after-upgrade.md)
@@ -250,6 +252,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [After a restore, the retry of a committed mutation got `not_found`](bug-refusal-hides-restored-commit.md)
 - [A refused request for changes was repeated every 25 ms](bug-refused-fetch-no-backoff.md)
 - [Each start of a refused Go upgrade paused the running servers](bug-refused-go-upgrade-pauses-servers.md)
+- [A refused Go version retires one that started earlier](bug-refused-go-version-retires-earlier.md)
 - [The restarts of a refused Go server canceled TypeScript deploys](bug-refused-restart-cancels-deploy.md)
 - [Restarts of a refused Go build ended the pause of the corrected one](bug-refused-restarts-block-go-upgrade.md)
 - [`region list` omitted regions without saying so](bug-region-list-omits-regions.md)
