@@ -4,16 +4,22 @@
 
 **Cause.** The first to join overwrote the other's state with `REPLACED`, and that one then joined as active.
 
-**Fix.** A store joins with the last other state that it has seen for itself. Keeping the state in the system region would change what existing log entries mean, and replicas of two releases would diverge.
+**First fix.** A store joins with the last other state that it has seen for itself. Later independent tests showed two gaps. A store that was down during `node drain`, `undrain` or `decommission`
+joined with its outdated state. A store that had stored the description in which it is `REPLACED`, and restarted before it had joined, joined as active.
 
-**Cost.** None.
+**Second fix.** The system region keeps the state that `REPLACED` overwrites, and its leader writes that state into the log entry of the join. A replica of 9c81c87 applies that entry in the same way.
+Restoring the state while applying the entry was rejected, since replicas of two releases would diverge. The leader refuses a join while a change of state is proposed and not applied, and the store repeats it.
 
-**Still open.** A change of state that the store had not heard of or stored before the swap is lost, as when the node was down during `node drain`. By then `REPLACED` has overwritten the only record of it.
-A fix needs a second state in the record of a store, which the system region may write only once every replica runs a release that has it. That was not attempted.
+On real processes, with the state after the swap:
 
-A later independent test, on real processes, showed that a store can also lose a drain that it had stored. `adoptClusterInfo` keeps the earlier state only in memory,
-and overwrites the stored description of the cluster with the one in which the store is `REPLACED`. If the store restarts again before it has joined, it joins as active.
-The test widened that interval with a copied directory, which waits for a third node that is down. Without the second restart, the store stays draining.
-A fix would store the earlier state in the same batch as the description. That was not attempted.
+| Case | Before | After |
+|---|---|---|
+| Down during `node drain` | active | draining |
+| The same, with one node of 9c81c87 | active | draining |
+| Down during `node undrain` | draining | active |
+| Drained, and restarted again before it joined | active | draining |
 
-**Tests.** `TestStoreKeepsItsStateWhenAddressesAreSwapped`, `TestKnownIssueStoreThatMissedItsDrainIsActiveAfterAnAddressSwap`, `TestKnownIssueDrainedStoreThatRestartsBeforeItRejoinsIsActive`.
+**Cost.** One optional field in the stored record of a replaced store. If the system leader applied the replacement while it ran 9c81c87, it has no such record, and only the first fix applies.
+
+**Tests.** `TestStoreKeepsItsStateWhenAddressesAreSwapped`, `TestStoreGetsTheStateThatItMissedBeforeAnAddressSwap`, `TestDrainedStoreThatRestartsBeforeItRejoinsStaysDrained`,
+`TestJoinDoesNotOverwriteAPendingStateChange`, `TestStoreKeepsItsStateAfterTwoReplacements`, `TestStoreThatAnEarlierReleaseReplacedJoinsWithItsOwnState`.

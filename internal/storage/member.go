@@ -172,7 +172,8 @@ func (m *member) adoptClusterInfo(info *wire.ClusterInfo) {
 	if info.GetClusterId() == 0 || old.ClusterId != 0 && info.ClusterId != old.ClusterId || !info.IsNewer(old) {
 		return
 	}
-	// A store counts as replaced once another has had its address. It then joins again in the state that it had.
+	// A store counts as replaced once another has had its address. It then joins again in the state that it had, unless
+	// the system leader has a record of that state.
 	if own := old.FindStore(m.reporter.Record.Id); own != nil && own.State != wire.StoreRecord_REPLACED {
 		m.reporter.Record = m.reporter.Record.CloneVT()
 		m.reporter.Record.State = own.State

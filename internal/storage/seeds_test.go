@@ -278,13 +278,19 @@ func TestStoreKeepsItsStateWhenAddressesAreSwapped(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStoreThatMissedItsDrainIsActiveAfterAnAddressSwap(t *testing.T) {
-	for _, state := range []wire.StoreRecord_State{wire.StoreRecord_DRAINING, wire.StoreRecord_DECOMMISSIONING} {
+func TestStoreGetsTheStateThatItMissedBeforeAnAddressSwap(t *testing.T) {
+	for state, previousState := range map[wire.StoreRecord_State]wire.StoreRecord_State{
+		wire.StoreRecord_DRAINING:        wire.StoreRecord_ACTIVE,
+		wire.StoreRecord_DECOMMISSIONING: wire.StoreRecord_ACTIVE,
+		wire.StoreRecord_ACTIVE:          wire.StoreRecord_DRAINING,
+	} {
 		t.Run(state.String(), func(t *testing.T) {
 			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 				c.waitUntilHealthy()
 				drainedID := c.getStoreID(1)
 				findRecord := func() *wire.StoreRecord { return c.getStatus().Info.FindStore(drainedID) }
+				require.NoError(t, c.client.SetStoreState(drainedID, previousState, timeout))
+				c.sleep(time.Minute) // until a checkpoint holds previousState
 				drainedImage := c.nodes[1].kill(false)
 				c.sleep(5 * time.Second)
 				require.NoError(t, c.client.SetStoreState(drainedID, state, timeout))
@@ -294,17 +300,13 @@ func TestKnownIssueStoreThatMissedItsDrainIsActiveAfterAnAddressSwap(t *testing.
 				c.waitUntil("the store is replaced", time.Minute, func() bool { return findRecord().State == wire.StoreRecord_REPLACED })
 				c.startNode(2, drainedImage)
 				c.waitUntil("the store has joined", time.Minute, func() bool { return findRecord().Address == "node2" })
-				var violation error
-				if actual := findRecord().State; actual != state {
-					violation = fmt.Errorf("the store has the state %v, expected %v", actual, state)
-				}
-				knownissue.ExpectFailure(t, violation)
+				require.Equal(t, state, findRecord().State)
 			})
 		})
 	}
 }
 
-func TestKnownIssueDrainedStoreThatRestartsBeforeItRejoinsIsActive(t *testing.T) {
+func TestDrainedStoreThatRestartsBeforeItRejoinsStaysDrained(t *testing.T) {
 	getStateAfterSwap := func(shouldRestart bool) (state wire.StoreRecord_State) {
 		runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 			c.waitUntilHealthy()
@@ -332,11 +334,7 @@ func TestKnownIssueDrainedStoreThatRestartsBeforeItRejoinsIsActive(t *testing.T)
 		return state
 	}
 	require.Equal(t, wire.StoreRecord_DRAINING, getStateAfterSwap(false))
-	var violation error
-	if actual := getStateAfterSwap(true); actual != wire.StoreRecord_DRAINING {
-		violation = fmt.Errorf("the store has the state %v, expected DRAINING", actual)
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.Equal(t, wire.StoreRecord_DRAINING, getStateAfterSwap(true))
 }
 
 func TestCopiesAtNewAddressesDoNotReplaceTheirOriginals(t *testing.T) {

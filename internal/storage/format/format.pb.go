@@ -2312,13 +2312,15 @@ func (x *ActivateCatalog) GetVersion() uint64 {
 }
 
 type StoreRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	State         int32                  `protobuf:"varint,4,opt,name=state,proto3" json:"state,omitempty"` // a wire.StoreRecord.State
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	State   int32                  `protobuf:"varint,4,opt,name=state,proto3" json:"state,omitempty"` // a wire.StoreRecord.State
+	// Only in SystemState. A replica of an earlier release does not set it, so the result of a log entry must not depend on it.
+	StateBeforeReplacement *int32 `protobuf:"varint,5,opt,name=state_before_replacement,json=stateBeforeReplacement,proto3,oneof" json:"state_before_replacement,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
@@ -2375,6 +2377,13 @@ func (x *StoreRecord) GetZone() string {
 func (x *StoreRecord) GetState() int32 {
 	if x != nil {
 		return x.State
+	}
+	return 0
+}
+
+func (x *StoreRecord) GetStateBeforeReplacement() int32 {
+	if x != nil && x.StateBeforeReplacement != nil {
+		return *x.StateBeforeReplacement
 	}
 	return 0
 }
@@ -3167,12 +3176,14 @@ const file_format_proto_rawDesc = "" +
 	"\x1a_max_legacy_request_millis\"V\n" +
 	"\x0fActivateCatalog\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"a\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbd\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\x05R\x05state\"Z\n" +
+	"\x05state\x18\x04 \x01(\x05R\x05state\x12=\n" +
+	"\x18state_before_replacement\x18\x05 \x01(\x05H\x00R\x16stateBeforeReplacement\x88\x01\x01B\x1b\n" +
+	"\x19_state_before_replacement\"Z\n" +
 	"\x12SnapshotProtection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
@@ -3365,6 +3376,7 @@ func file_format_proto_init() {
 		(*SystemChange_RaiseCeiling)(nil),
 		(*SystemChange_MarkFormed)(nil),
 	}
+	file_format_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

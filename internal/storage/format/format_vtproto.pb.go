@@ -876,6 +876,10 @@ func (m *StoreRecord) CloneVT() *StoreRecord {
 	r.Address = m.Address
 	r.Zone = m.Zone
 	r.State = m.State
+	if rhs := m.StateBeforeReplacement; rhs != nil {
+		tmpVal := *rhs
+		r.StateBeforeReplacement = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3286,6 +3290,11 @@ func (m *StoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateBeforeReplacement != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StateBeforeReplacement))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
 		i--
@@ -4805,6 +4814,9 @@ func (m *StoreRecord) SizeVT() (n int) {
 	}
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.StateBeforeReplacement != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StateBeforeReplacement))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10219,6 +10231,26 @@ func (m *StoreRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateBeforeReplacement", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StateBeforeReplacement = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

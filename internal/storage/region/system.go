@@ -55,6 +55,21 @@ func (s *State) NewClusterInfo(term uint64, leaderAddress string) *wire.ClusterI
 // GetClusterInfoVersion returns a number that rises with every change that NewClusterInfo shows.
 func (s *State) GetClusterInfoVersion() uint64 { return s.System.Version + s.Region.Generation }
 
+// FindAssignedState returns the last state of storeID other than REPLACED. isFound is false for an unknown store, and for one
+// whose replacement an earlier release applied.
+func (s *State) FindAssignedState(storeID uint64) (state int32, isFound bool) {
+	for _, store := range s.System.Stores {
+		switch {
+		case store.Id != storeID:
+		case store.State == replacedState:
+			return store.GetStateBeforeReplacement(), store.StateBeforeReplacement != nil
+		default:
+			return store.State, true
+		}
+	}
+	return 0, false
+}
+
 // changeClusterInfo applies the requests whose effect every process learns through wire.ClusterInfo.
 func changeClusterInfo(system *format.SystemState, request *format.SystemChange) *wire.Failure {
 	findStore := func(id uint64) int {
@@ -66,8 +81,9 @@ func changeClusterInfo(system *format.SystemState, request *format.SystemChange)
 	case *format.SystemChange_Join:
 		joined := change.Join.CloneVT()
 		for _, store := range system.Stores {
-			if store.Id != joined.Id && store.Address == joined.Address {
-				store.State = replacedState
+			if store.Id != joined.Id && store.Address == joined.Address && store.State != replacedState {
+				previousState := store.State
+				store.State, store.StateBeforeReplacement = replacedState, &previousState
 			}
 		}
 		index := findStore(joined.Id)

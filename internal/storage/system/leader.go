@@ -33,6 +33,7 @@ type Leader struct {
 
 	isRaisingCeiling, hasRaisedCeiling bool
 	announcedVersion                   uint64
+	pendingStateChangeCount            int // of the SetStoreState changes that are proposed and not applied
 }
 
 // Update follows every change of the state. voters are the stores of the region's voters, with nil for the local one.
@@ -87,7 +88,25 @@ func (l *Leader) ReceiveRequest(request *wire.SystemRequest, reply func(*wire.Me
 		reply(wire.NewFailure(wire.Failure_INVALID, "%d is not a state of a store", state).ToMessage())
 		return
 	}
-	l.Propose(format.NewSystemChange(request), func(failure *wire.Failure) {
+	change := format.NewSystemChange(request)
+	// A replaced store may have missed a change of its state. The entry carries the state, so that every release applies the same.
+	if join := change.GetJoin(); join != nil {
+		if l.pendingStateChangeCount > 0 {
+			reply(wire.NewFailure(wire.Failure_CONFLICT, "store %016x cannot join while the state of a store is changing", join.Id).ToMessage())
+			return
+		}
+		if state, isFound := l.State.FindAssignedState(join.Id); isFound {
+			join.State = state
+		}
+	}
+	isStateChange := change.GetSetStoreState() != nil
+	if isStateChange {
+		l.pendingStateChangeCount++
+	}
+	l.Propose(change, func(failure *wire.Failure) {
+		if isStateChange {
+			l.pendingStateChangeCount--
+		}
 		var firstRegionID uint64
 		if count := request.GetAllocateRegionIds(); count > 0 {
 			firstRegionID = l.State.System.NextRegionId - uint64(count)

@@ -125,3 +125,35 @@ func TestOnlyTheClocksOfAQuorumMoveTimestamps(t *testing.T) {
 		require.InDelta(t, int64(now)+test.expectedOffset, l.requestTimestamp().FirstTimestamp, 10, "offsets %v", test.peerOffsets)
 	}
 }
+
+func (l *testLeader) requestJoin(record *wire.StoreRecord) {
+	l.ReceiveRequest(&wire.SystemRequest{Change: &wire.SystemRequest_Join{Join: record}}, func(*wire.Message) {})
+}
+
+func TestJoinDoesNotOverwriteAPendingStateChange(t *testing.T) {
+	l := newLeader(&format.SystemState{Stores: []*format.StoreRecord{{Id: 1, Address: "first"}, {Id: 2, Address: "second"}}})
+	drain := &wire.SystemRequest_SetStoreState{SetStoreState: &wire.StoreRecord{Id: 1, State: wire.StoreRecord_DRAINING}}
+	l.ReceiveRequest(&wire.SystemRequest{Change: drain}, func(*wire.Message) {})
+	for range 2 { // a store repeats its request until it has joined
+		l.requestJoin(&wire.StoreRecord{Id: 2, Address: "first"})
+		l.requestJoin(&wire.StoreRecord{Id: 1, Address: "second"})
+		l.applyProposals(nil)
+	}
+	require.Equal(t, &format.StoreRecord{Id: 1, Address: "second", State: int32(wire.StoreRecord_DRAINING)}, l.State.System.Stores[0])
+}
+
+func TestStoreKeepsItsStateAfterTwoReplacements(t *testing.T) {
+	l := newLeader(&format.SystemState{Stores: []*format.StoreRecord{{Id: 1, Address: "first", State: int32(wire.StoreRecord_DRAINING)}}})
+	for _, storeID := range []uint64{2, 3, 1} {
+		l.requestJoin(&wire.StoreRecord{Id: storeID, Address: "first"})
+		l.applyProposals(nil)
+	}
+	require.EqualValues(t, wire.StoreRecord_DRAINING, l.State.System.Stores[0].State)
+}
+
+func TestStoreThatAnEarlierReleaseReplacedJoinsWithItsOwnState(t *testing.T) {
+	l := newLeader(&format.SystemState{Stores: []*format.StoreRecord{{Id: 1, Address: "first", State: int32(wire.StoreRecord_REPLACED)}}})
+	l.requestJoin(&wire.StoreRecord{Id: 1, Address: "second", State: wire.StoreRecord_DRAINING})
+	l.applyProposals(nil)
+	require.EqualValues(t, wire.StoreRecord_DRAINING, l.State.System.Stores[0].State)
+}
