@@ -346,6 +346,8 @@ func TestDroppedIndexInALostRegionDelaysNoDeployAndNoOtherDeletion(t *testing.T)
 	store := &lostSpanStore{Store: c.store, span: indexes[0].GetSpan()}
 	node := catalogtest.Start(t, catalog.Config{Store: store, LoadBundle: loadBundle})
 	resume := c.store.StallSpan(store.span)
+	_, err = c.store.GetFreshStamp(catalogtest.Timeout) // advances the frontier of the other keys, which IsHeld requires
+	require.NoError(t, err)
 	c.waitUntil(func() bool { return node.Cache.IsHeld(kv.Span{Start: store.span.Start}) })
 	for _, bundle := range []string{"plain", "plain2"} {
 		require.NoError(t, c.deploy(node, bundle))
