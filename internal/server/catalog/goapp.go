@@ -7,57 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/schema"
 )
-
-// maxGoVersionCount limits each list of a goHistory.
-const maxGoVersionCount = 100
-
-// goHistory keeps a server that restarts from replacing a later version of the Go app. Its methods return copies.
-type goHistory struct {
-	// RetiredGoVersions have been replaced.
-	RetiredGoVersions []string `json:"retiredGoVersions,omitempty"`
-	// CandidateGoVersions have started, in this order, but are neither active nor replaced: they are pending or were refused.
-	CandidateGoVersions []string `json:"candidateGoVersions,omitempty"`
-}
-
-func appendVersions(versions []string, added ...string) []string {
-	for _, version := range added {
-		if version != "" && !slices.Contains(versions, version) {
-			versions = append(slices.Clip(versions), version)
-		}
-	}
-	return versions[max(0, len(versions)-maxGoVersionCount):]
-}
-
-func removeVersion(versions []string, version string) []string {
-	return slices.DeleteFunc(slices.Clone(versions), func(other string) bool { return other == version })
-}
-
-// proposeVersion retires the candidates that started before version.
-func (h goHistory) proposeVersion(version string) goHistory {
-	candidates := appendVersions(h.CandidateGoVersions, version)
-	position := max(0, slices.Index(candidates, version))
-	return goHistory{appendVersions(h.RetiredGoVersions, candidates[:position]...), candidates[position:]}
-}
-
-// retireCandidates retires all but version.
-func (h goHistory) retireCandidates(version string) goHistory {
-	return goHistory{RetiredGoVersions: appendVersions(h.RetiredGoVersions, removeVersion(h.CandidateGoVersions, version)...)}
-}
-
-func (h goHistory) activateVersion(previous, version string) goHistory {
-	return goHistory{removeVersion(appendVersions(h.RetiredGoVersions, previous), version), removeVersion(h.CandidateGoVersions, version)}
-}
-
-// getGoHistory includes the version of the target, which a record of a release up to 9c81c87 does not list.
-func (r *record) getGoHistory() goHistory {
-	if !r.isUpgradingGo() {
-		return r.goHistory
-	}
-	return goHistory{r.RetiredGoVersions, appendVersions(r.CandidateGoVersions, r.Target.Go.Version)}
-}
 
 func (r *record) isUpgradingGo() bool {
 	return r.Target != nil && r.Target.Go.Version != "" && r.Target.Go.Version != r.Active.Go.Version
@@ -104,7 +55,10 @@ var errAlreadyActive = errors.New("the release is already active")
 func (r *rollout) planGoRelease(ctx context.Context, base *program) (release, error) {
 	current, version := base.record, r.goComponent.Version
 	isActive := current.Active.Go.Version == version
-	if !isActive && slices.Contains(current.RetiredGoVersions, version) && !r.isRollback {
+	if !r.isRollback && r.isReplaced(current) {
+		if r.goStarts[version] == r.StartTime {
+			return release{}, errReplacedDeploy // the first start was delayed
+		}
 		return release{}, newRefusal("Go app version %q has been replaced, and the cluster runs %q; start the latest binary, "+
 			"or pass --rollback to make this one current", version, current.Active.Go.Version)
 	}
@@ -154,7 +108,7 @@ func (r *rollout) confirmActiveVersion(ctx context.Context, base *program) error
 	if !r.isRollback || !r.recordStartTime(&next) {
 		return r.recordExactTypes(ctx, base)
 	}
-	next.goHistory = next.getGoHistory().retireCandidates(r.goComponent.Version)
+	next.RetiredGoVersions = r.retireEarlierVersions(base.record)
 	if next.isUpgradingGo() {
 		next.Target, next.IsEnforced = nil, false
 	}
@@ -179,35 +133,4 @@ func (r record) markExactTypes() record {
 		r.Target.Go.HasExactTypes = true
 	}
 	return r
-}
-
-// isVersionRecorded reports whether this server's Go version is active, retired or a candidate.
-func (r *rollout) isVersionRecorded(stored *record) bool {
-	history, version := stored.getGoHistory(), r.goComponent.Version
-	return stored.Active.Go.Version == version || slices.Contains(history.RetiredGoVersions, version) || slices.Contains(history.CandidateGoVersions, version)
-}
-
-// recordRefusedVersion retires this server's version, or lets a later one do so. Its restarts would otherwise make it current
-// as soon as the reason for the refusal has gone. goStartTime is stored with it.
-func (r *rollout) recordRefusedVersion(ctx context.Context, base *program, goStartTime kv.Timestamp) error {
-	if r.isVersionRecorded(base.record) {
-		return nil
-	}
-	next, version := *base.record, r.goComponent.Version
-	next.goHistory = next.getGoHistory()
-	if r.StartTime <= next.GoStartTime {
-		next.RetiredGoVersions = appendVersions(next.RetiredGoVersions, version)
-	} else {
-		next.CandidateGoVersions, next.GoStartTime = appendVersions(next.CandidateGoVersions, version), goStartTime
-	}
-	_, err := r.publish(ctx, base, next, nil)
-	return err
-}
-
-// recordWaitingVersion fixes the order of this server's version, whose proposal then counts as a restart.
-func (r *rollout) recordWaitingVersion(ctx context.Context, base *program) error {
-	if r.isRollback {
-		return nil
-	}
-	return r.recordRefusedVersion(ctx, base, r.StartTime)
 }

@@ -59,6 +59,9 @@ func (c *cluster) requireRefusedApp(app *readset.App, expected string) {
 func (c *cluster) interruptUpgrade(app *readset.App, activationCount int) {
 	ctx, cancel := context.WithCancel(c.Context())
 	defer cancel()
+	if activationCount == 0 {
+		cancel()
+	}
 	node := c.startHookedNode(c.buildApp(app), func(activationNumber int) {
 		if activationNumber == activationCount {
 			cancel()
@@ -171,7 +174,7 @@ func (c *cluster) checkRestartIsRefused(app *readset.App) error {
 	return nil
 }
 
-func TestKnownIssueVersionThatEndedWhileLoadingTheBundleReplacesALaterOne(t *testing.T) {
+func TestVersionThatEndedWhileLoadingTheBundleCannotReplaceALaterOne(t *testing.T) {
 	c := newCluster(t)
 	deployer := c.mustRegisterApp(&readset.App{Version: "1"}, false)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -186,7 +189,37 @@ func TestKnownIssueVersionThatEndedWhileLoadingTheBundleReplacesALaterOne(t *tes
 	require.NoError(t, ctx.Err())
 	require.ErrorIs(t, stopped.RegisterGoApp(ctx, false), context.Canceled)
 	c.mustRegisterApp(&readset.App{Version: "3"}, false)
-	knownissue.ExpectFailure(t, c.checkRestartIsRefused(app))
+	c.requireRefusedApp(app, "--rollback")
+}
+
+func TestVersionThatIsRecordedDuringALaterProposalCannotReplaceIt(t *testing.T) {
+	c := newCluster(t)
+	active, delayed := c.buildApp(bundles["plain"]), c.buildApp(bundles["integer"])
+	active.StartTime, delayed.StartTime = time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
+	require.NoError(t, c.startHookedNode(active, func(int) {}).RegisterGoApp(t.Context(), false))
+	later := c.startHookedNode(c.buildApp(bundles["plain2"]), func(activationNumber int) {
+		if activationNumber == 1 {
+			require.ErrorContains(t, c.startHookedNode(delayed, func(int) {}).RegisterGoApp(t.Context(), false), "--allow-breaking")
+		}
+	})
+	require.NoError(t, later.RegisterGoApp(t.Context(), false))
+	c.requireRefusedApp(bundles["integer"], "has been replaced")
+}
+
+func TestRefusedVersionStartsAfterAnEarlierOneBecameActive(t *testing.T) {
+	for name, isRollback := range map[string]bool{"upgrade": false, "rollback": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			active, delayed := c.buildApp(bundles["plain"]), c.buildApp(bundles["plain2"])
+			active.StartTime, delayed.StartTime = time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
+			require.NoError(t, c.startHookedNode(active, func(int) {}).RegisterGoApp(t.Context(), false))
+			c.requireRefusedApp(bundles["integer"], "--allow-breaking")
+			require.NoError(t, c.startHookedNode(delayed, func(int) {}).RegisterGoApp(t.Context(), isRollback))
+			allowed := c.buildApp(bundles["integer"])
+			allowed.AllowsBreakingChanges = true
+			require.NoError(t, c.startHookedNode(allowed, func(int) {}).RegisterGoApp(t.Context(), false))
+		})
+	}
 }
 
 func TestVersionThatNeverRanCannotReplaceALaterOne(t *testing.T) {

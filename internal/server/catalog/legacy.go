@@ -104,7 +104,7 @@ func (r *rollout) getPauseOwner() string {
 // pauseServers also drops a pending target, as the proposal would.
 func (r *rollout) pauseServers(ctx context.Context, base *program) error {
 	next := *base.record
-	next.goHistory, next.Target, next.IsEnforced = next.getGoHistory(), nil, false
+	next.Target, next.IsEnforced = nil, false
 	next.FormatVersion, next.UnpausedFormatVersion, next.PauseOwner = pausedFormatVersion, next.FormatVersion, r.getPauseOwner()
 	_, err := r.publish(ctx, base, next, nil)
 	return err

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,7 +98,7 @@ func (c *cluster) readFormatVersion() int {
 }
 
 func TestFirstGoUpgradeChecksEveryKeyThatAnOldServerCanWrite(t *testing.T) {
-	for writeNumber, expected := range []string{"must be stored as it decodes", "must be stored as it decodes", "", "", ""} {
+	for writeNumber, expected := range []string{"must be stored as it decodes", "", "", ""} {
 		t.Run(fmt.Sprint("before activation ", writeNumber+1), func(t *testing.T) {
 			c := newCluster(t)
 			c.registerLegacyEmailApp("value")
@@ -129,11 +131,31 @@ func TestInterruptedFirstGoUpgradeResumesTheOldServers(t *testing.T) {
 			c := newCluster(t)
 			c.registerLegacyEmailApp("value")
 			app := newItemApp[typedItem[email]]("2", "value", "id")
-			c.interruptUpgrade(app, position+1)
+			c.interruptUpgrade(app, position)
 			require.Equal(t, 2, c.readFormatVersion())
 			c.mustRegisterApp(app, false)
 		})
 	}
+}
+
+func TestKnownIssueOldBinaryCannotRollBackAKilledUpgrade(t *testing.T) {
+	c := newCluster(t)
+	c.registerLegacyEmailApp("value")
+	killed := c.startHookedNode(c.buildApp(newItemApp[typedItem[email]]("2", "value", "id")), func(activationNumber int) {
+		if activationNumber == 3 { // the end of the backfill
+			runtime.Goexit()
+		}
+	})
+	var registration sync.WaitGroup
+	registration.Go(func() {
+		t.Errorf("RegisterGoApp returned %v before activation 3", killed.RegisterGoApp(t.Context(), false))
+	})
+	registration.Wait()
+	var violation error
+	if formatVersion := c.readFormatVersion(); formatVersion > 2 {
+		violation = fmt.Errorf("a rollback by release 9c81c87 cannot read the record of format version %d", formatVersion)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestVersionThatWasStoppedInTheFirstGoUpgradeCannotReplaceALaterOne(t *testing.T) {
@@ -142,28 +164,54 @@ func TestVersionThatWasStoppedInTheFirstGoUpgradeCannotReplaceALaterOne(t *testi
 			c := newCluster(t)
 			c.registerLegacyEmailApp("value")
 			stopped := newItemApp[typedItem[email]]("2", "value")
-			c.interruptUpgrade(stopped, position+1)
+			c.interruptUpgrade(stopped, position)
 			c.mustRegisterApp(newItemApp[typedItem[email]]("3", "value"), false)
 			c.requireRefusedApp(stopped, "--rollback")
 		})
 	}
 }
 
-func TestKnownIssueDeployThroughAnOldServerErasesARecordedVersion(t *testing.T) {
+func TestDeployThroughAnOldServerKeepsARecordedVersion(t *testing.T) {
 	c := newCluster(t)
 	c.registerLegacyEmailApp("value")
 	// The record type of release 9c81c87 lacks these fields.
 	oldServer := c.startHookedNode(c.buildApp(newItemApp[typedItem[email]]("1", "value")), func(int) {
-		c.removeRecordFields(`,"candidateGoVersions":\[[^]]*]|,"(go|typescript)StartTime":\d+`)
+		c.removeRecordFields(`,"(go|typescript)StartTime":\d+`)
 	})
 	stopped := newItemApp[typedItem[email]]("2", "value")
-	c.interruptUpgrade(stopped, 1)
+	c.interruptUpgrade(stopped, 0)
 	require.NoError(t, c.deploy(oldServer, "empty"))
 	c.mustRegisterApp(newItemApp[typedItem[email]]("3", "value"), false)
-	knownissue.ExpectFailure(t, c.checkRestartIsRefused(stopped))
+	c.requireRefusedApp(stopped, "--rollback")
 }
 
-func TestKnownIssueRefusedVersionRetiresAnEarlierOne(t *testing.T) {
+// publishLegacyRecord activates a record with the given JSON fields, as a server of release 9c81c87 does.
+func (c *cluster) publishLegacyRecord(fields string) {
+	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
+	require.NoError(c, err)
+	key := binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, at.Timestamp)
+	c.store.Write(kv.Pair{Key: key, Value: []byte(`{"formatVersion":2,` + fields + `}`)})
+	require.NoError(c, c.store.ActivateCatalog(at.CatalogVersion, at.Timestamp, catalogtest.Timeout))
+}
+
+func TestStoppedVersionCannotReplaceALaterOneOfAnEarlierRelease(t *testing.T) {
+	for name, fields := range map[string]string{
+		"active":  `"active":{"id":2,"go":{"version":"3"}},"retiredGoVersions":["1"]`,
+		"pending": `"active":{"id":1,"go":{"version":"1"}},"target":{"id":2,"go":{"version":"3"}}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.publishLegacyRecord(`"active":{"id":1,"go":{"version":"1"}}`)
+			c.interruptUpgrade(&readset.App{Version: "2"}, 0)
+			c.publishLegacyRecord(fields)
+			c.interruptUpgrade(&readset.App{Version: "4"}, 0)
+			c.requireRefusedApp(&readset.App{Version: "2"}, "has been replaced")
+			c.mustRegisterApp(&readset.App{Version: "4"}, false)
+		})
+	}
+}
+
+func TestRefusedVersionDoesNotRetireAnEarlierOne(t *testing.T) {
 	c := newCluster(t)
 	active, delayed := c.buildApp(newItemApp[typedItem[email]]("1", "value")), c.buildApp(newItemApp[typedItem[email]]("2", "value"))
 	active.StartTime, delayed.StartTime = time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
@@ -171,11 +219,7 @@ func TestKnownIssueRefusedVersionRetiresAnEarlierOne(t *testing.T) {
 	c.writeEmailRow(1, "Bob@example.com")
 	c.requireRefusedApp(newItemApp[typedItem[email]]("3", "value"), "must be stored as it decodes")
 	c.writeEmailRow(1, "bob@example.com")
-	err := c.startHookedNode(delayed, func(int) {}).RegisterGoApp(t.Context(), false)
-	if err != nil {
-		require.ErrorContains(t, err, "has been replaced")
-	}
-	knownissue.ExpectFailure(t, err)
+	require.NoError(t, c.startHookedNode(delayed, func(int) {}).RegisterGoApp(t.Context(), false))
 }
 
 func TestFirstGoUpgradeContinuesIfAnotherServerOfItsVersionIsStopped(t *testing.T) {
@@ -186,7 +230,7 @@ func TestFirstGoUpgradeContinuesIfAnotherServerOfItsVersionIsStopped(t *testing.
 	cancel()
 	stopped := c.startHookedNode(c.buildApp(app), func(int) {}) // before the upgrade, which its first maintenance could finish
 	node := c.startHookedNode(c.buildApp(app), func(activationNumber int) {
-		if activationNumber == 4 { // the target is pending
+		if activationNumber == 3 { // the target is pending
 			require.ErrorIs(t, stopped.RegisterGoApp(ctx, false), context.Canceled)
 			require.Equal(t, 2, c.readFormatVersion())
 		}
@@ -237,7 +281,7 @@ func TestServerThatIsStoppedDuringAnOutageEndsItsPauseAfterwards(t *testing.T) {
 	store := &outageStore{}
 	activationCount := 0
 	store.Store = hookedStore{c.store, func() {
-		if activationCount++; activationCount == 2 { // the pause
+		if activationCount++; activationCount == 1 { // the pause
 			cancel()
 			store.failureCount.Store(3)
 		}
@@ -285,7 +329,7 @@ func TestSecondGoUpgradeChecksRowsIfAnOldServerActivatedTheFirst(t *testing.T) {
 	c.registerLegacyEmailApp("id")
 	c.writeEmailRow(1, "")
 	node := c.startHookedNode(c.buildApp(newItemApp[typedItem[email]]("2", "id", "id")), func(activationNumber int) {
-		if activationNumber <= 4 {
+		if activationNumber <= 3 {
 			c.removeExactTypes()
 		}
 	})

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/errorcode"
@@ -61,8 +60,12 @@ func (r *rollout) setStartTime(at kv.Stamp) (err error) {
 // yieldsToTarget reports whether this Go server must wait for a pending TypeScript deploy, which it would otherwise replace
 // although it started earlier. It stops waiting after MaxOutage without progress, since no server may be left to make any.
 func (r *rollout) yieldsToTarget(stored *record, at kv.Stamp) (bool, error) {
-	if r.bundle != nil || stored.Target == nil || stored.isUpgradingGo() || stored.Active.Go.Version == r.goComponent.Version ||
-		!r.isRestart(stored) && r.StartTime > stored.TypeScriptStartTime {
+	if r.bundle != nil || stored.Target == nil || stored.isUpgradingGo() || stored.Active.Go.Version == r.goComponent.Version {
+		return false, nil
+	}
+	// During the scans of a first upgrade, a server of a release up to 9c81c87 may accept a deploy, whose start it does not store.
+	isOrderKnown := r.isRollback || len(r.listLegacyChecks(stored)) == 0
+	if isOrderKnown && !r.isRestart() && r.StartTime > stored.TypeScriptStartTime {
 		return false, nil
 	}
 	if r.targetStall == (stallTimer{}) {
@@ -72,23 +75,16 @@ func (r *rollout) yieldsToTarget(stored *record, at kv.Stamp) (bool, error) {
 	return r.targetStall.measure(at, progress) < MaxOutage, err
 }
 
-// isRestart reports whether this server's Go version has started before, and is neither active nor replaced.
-func (r *rollout) isRestart(stored *record) bool {
-	return !r.isRollback && slices.Contains(stored.getGoHistory().CandidateGoVersions, r.goComponent.Version)
-}
-
-// recordStartTime updates the order in next. It reports false, and changes nothing, if that has this deploy or a later one.
+// recordStartTime updates the order in next. It reports false if that has a later deploy, or has this one and it must not be repeated.
 func (r *rollout) recordStartTime(next *record) bool {
-	latest := &next.TypeScriptStartTime
-	if r.bundle == nil {
-		if r.isRestart(next) {
-			return true // a restart is no new deploy, and goHistory has the version's order
-		}
-		latest = &next.GoStartTime
+	if r.bundle != nil {
+		isLatest := r.StartTime > next.TypeScriptStartTime
+		next.TypeScriptStartTime = max(next.TypeScriptStartTime, r.StartTime)
+		return isLatest
 	}
-	isLatest := r.StartTime > *latest
-	*latest = max(*latest, r.StartTime)
-	return isLatest
+	startTime, acceptedStartTime := r.getGoStartTime(), r.goStarts.getAcceptedStartTime(next)
+	next.GoStartTime = max(startTime, acceptedStartTime)
+	return startTime > acceptedStartTime || startTime == acceptedStartTime && !r.isRollback
 }
 
 // confirmRelease records a deploy whose release is active or pending already.

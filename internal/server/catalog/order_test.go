@@ -114,10 +114,7 @@ func TestEarlierGoServerWaitsForAPendingTypeScriptDeploy(t *testing.T) {
 			}
 			deployer := c.startHookedNode(previous, func(int) {})
 			require.NoError(t, c.deploy(deployer, "plain"))
-			node := c.startHookedNode(refused, func(activationNumber int) { // before the deploy, which its first maintenance could advance
-				if !isRestart && activationNumber == 1 {
-					return // it records its version, and keeps the target
-				}
+			node := c.startHookedNode(refused, func(int) { // before the deploy, which its first maintenance could advance
 				version, err := deployer.Call("items:version", "")
 				assert.NoError(t, err)
 				assert.Equal(t, `"indexed"`, version, "the Go server must propose nothing before this bundle is active")
@@ -144,7 +141,14 @@ func TestVersionThatWaitedForATypeScriptDeployCannotReplaceALaterOne(t *testing.
 	require.NoError(t, c.deploy(deployer, "plain"))
 	waitContext, cancelWait := context.WithTimeout(t.Context(), catalog.MaxOutage/2)
 	defer cancelWait()
-	waiting := c.startHookedNode(delayed, func(int) { cancelWait() })
+	isRegistering := false // the node's first maintenance may commit too
+	waiting := catalogtest.Start(t, catalog.Config{GoApp: delayed, LoadBundle: loadBundle, Store: commitHookedStore{c.store, func() {
+		if isRegistering {
+			cancelWait()
+		}
+	}}})
+	waiting.Close()
+	isRegistering = true
 	ctx, cancel := context.WithCancel(t.Context())
 	_, err := c.startHookedNode(previous, func(int) { cancel() }).Deploy(ctx, []byte("indexed"), catalog.DeployOptions{})
 	require.ErrorIs(t, err, context.Canceled)

@@ -49,7 +49,8 @@ type record struct {
 	Refusal *refusal `json:"refusal,omitzero"`
 	// DroppedIndexIDs are unused indexes that may still have entries.
 	DroppedIndexIDs []uint64 `json:"droppedIndexIds,omitempty"`
-	goHistory
+	// RetiredGoVersions have been replaced; see history.go.
+	RetiredGoVersions []string `json:"retiredGoVersions,omitempty"`
 	deployOrder
 }
 
@@ -113,7 +114,7 @@ func (r *record) compileSchema() *schema.Schema {
 	return schema.Compile(r.Active.Layout, target)
 }
 
-// The keys under kv.CatalogPrefix. Package table uses 'j', job 'h', and dashboard 's'. A release's progress and violation follow
+// The keys under kv.CatalogPrefix. Package table uses 'j', job 'h', dashboard 's', and goStartsKey 'g'. A release's progress and violation follow
 // the record that proposed it, so that one range holds everything about the versions before another.
 func getRecordKey(version uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, version)

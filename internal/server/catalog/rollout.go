@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/function"
 )
@@ -34,6 +33,7 @@ type rollout struct {
 	needsPreload   bool
 	isRollback     bool
 	localStartTime time.Time
+	goStarts       goStarts // see recordGoStarts
 
 	releaseID   uint64 // 0 until the release is the target or active
 	changes     []Change
@@ -82,22 +82,19 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	r.hasSeenPause = r.hasSeenPause || current.record.PauseOwner == r.getPauseOwner()
 	switch stored := current.record; {
 	case r.releaseID == 0:
+		if r.needsGoStarts(stored) {
+			if err := r.recordGoStarts(current, at); err != nil {
+				return 0, err
+			}
+		}
 		if cause := r.checkCanReplace(stored); cause != nil && r.bundle == nil {
 			r.logWaiting.Do(func() { r.Logger.Warn("the Go version will become current once this server is ready", "cause", cause) })
-			return retryDelay, r.recordWaitingVersion(ctx, current)
+			return retryDelay, nil
 		}
-		yields, err := r.yieldsToTarget(stored, at)
-		if r.bundle == nil && !r.isRollback && !r.isVersionRecorded(stored) && (yields || len(r.listLegacyChecks(stored)) > 0) {
-			return 0, r.recordWaitingVersion(ctx, current) // this server may end during the wait or the scans that precede its proposal
-		}
-		if yields || err != nil {
+		if yields, err := r.yieldsToTarget(stored, at); yields || err != nil {
 			return retryDelay, err
 		}
-		err = r.propose(ctx, current, at)
-		if err != nil && r.bundle == nil && (errors.Is(err, errReplacedDeploy) || function.ToError(err).Code == errorcode.InvalidRequest) {
-			err = cmp.Or(r.recordRefusedVersion(ctx, current, stored.GoStartTime), err)
-		}
-		return 0, err
+		return 0, r.propose(ctx, current, at)
 	case stored.Active.ID == r.releaseID:
 		if r.bundle == nil {
 			err = r.recordExactTypes(ctx, current)
@@ -107,7 +104,7 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
 		return 0, newRefusal("the schema is refused: %s", stored.Refusal.Reason)
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
-		if r.bundle == nil && r.isRestart(stored) && len(r.listLegacyChecks(stored)) > 0 {
+		if r.bundle == nil && !r.isRollback && !r.isReplaced(stored) && len(r.listLegacyChecks(stored)) > 0 {
 			r.releaseID = 0 // another server of this version was stopped; see resumeServers
 			return 0, nil
 		}
@@ -164,7 +161,7 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if !r.recordStartTime(&ordered) {
 		return errReplacedDeploy
 	}
-	successor := record{Active: stored.Active, Target: &next, goHistory: stored.getGoHistory(), deployOrder: ordered.deployOrder}
+	successor := record{Active: stored.Active, Target: &next, RetiredGoVersions: stored.RetiredGoVersions, deployOrder: ordered.deployOrder}
 	if r.bundle == nil && len(r.listLegacyChecks(stored)) > 0 {
 		if !stored.isPaused() {
 			if err := r.checkTargetRows(ctx, &successor); err != nil {
@@ -176,11 +173,8 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 		r.hasSeenPause = true
 		successor.FormatVersion, successor.UnpausedFormatVersion, successor.PauseOwner = stored.FormatVersion, stored.UnpausedFormatVersion, r.getPauseOwner()
 	}
-	if r.isRollback {
-		successor.goHistory = successor.retireCandidates(next.Go.Version)
-	}
-	if successor.isUpgradingGo() {
-		successor.goHistory = successor.proposeVersion(next.Go.Version)
+	if r.bundle == nil {
+		successor.RetiredGoVersions = r.retireEarlierVersions(stored)
 	}
 	successor.Active.Layout.LastIndexID = next.Layout.LastIndexID // even if next is abandoned
 	isPending := r.needsPreload || len(listChangedTables(successor.compileSchema())) > 0
@@ -199,7 +193,8 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 func (r *record) activateTarget() record {
 	activated := *r.Target
 	activated.GoCheck = nil
-	return record{Active: activated, deployOrder: r.deployOrder, goHistory: r.activateVersion(r.Active.Go.Version, r.Target.Go.Version)}
+	retired := removeVersion(appendVersions(r.RetiredGoVersions, r.Active.Go.Version), activated.Go.Version)
+	return record{Active: activated, deployOrder: r.deployOrder, RetiredGoVersions: retired}
 }
 
 func sleep(ctx context.Context, delay time.Duration) error {
