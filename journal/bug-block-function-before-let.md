@@ -9,29 +9,38 @@ Outside strict mode, a function in a block also declares and assigns a `var`, un
 QuickJS parses in one pass, so it misses a declaration that follows the block. The body's `let` used to hide the extra `var`. The rewrite moved the
 assignment into the scope of the body, where it found the uninitialized `let`.
 
+The same test found errors that 9c81c87 has too. If the later `let` is in a block, nothing hides the extra `var`. A function in a block overwrites
+a parameter in a pattern, and one named `arguments` is not assigned. [Labeled functions](bug-labeled-function.md) have their own entry.
+
 ## Fix
 
-For such a name, `separateBodyScope` drops the assignment and removes the name from the `var`, which would otherwise hide an outer variable from the default values.
-It has no cost at run time. The script that showed the bug passes.
+A first fix, in `separateBodyScope`, covered only a `let` of the body. The `var` can be removed only if no `var` statement declares the name, and the parser leaves no trace of
+one that follows the function.
 
-The same fix covers a labeled function with a parameter's name, which the rewrite had hidden behind a copy of the parameter.
+`quickjs/blockfunction.go` now decides each assignment after the parse, in every non-strict function and `eval`. A second parse with `is_global_var` set lists each declaration,
+so it can remove a `var` that nothing needs. It assigns the block's variable, where the engine created a second function object.
+It costs that parse for a non-strict function with a function in a block. Bundles are strict, and not affected.
 
-Test: `TestParameterScopesOutsideStrictMode`.
+## Check
 
-## Open
+A generator combined parameters, closures, `var`, `let`, `const`, classes, functions in blocks, labels, `arguments`, `eval` and `with`. It also checked the fixes of
+[labels](bug-labeled-function.md), [default values](bug-default-parameter.md), [variables of `eval`](bug-eval-variables.md) and [constants](bug-assignment-before-const.md).
 
-If the later `let` is in a block and not in the body, nothing hides the extra `var`, as in 9c81c87 (`TestKnownIssueNonStrictFunctionHasTheWrongScope`). Bundles are strict, and not affected.
-Dropping the assignment is not enough, since the `var` still hides an outer variable. It can be removed only if no `var` statement declares the same name, and the parser leaves
-no trace of one that follows the function. A second parse with `is_global_var` set would list each declaration. That was not tried, and would not cover the top level of an `eval`.
+| Programs | Differ from Node.js 20 before | After | Only after |
+|---|---|---|---|
+| 40,000 strict | 280 | 0 | 0 |
+| 40,000 strict, with `eval` | 324 | 5 | 0 |
+| 40,000 non-strict | 5,320 | 37 | 0 |
+| 120,000 non-strict, with `eval` | 18,398 | 1,116 | 0 |
 
-The parser also treats a labeled function as lexical, so a `var` or function of the same name is a `SyntaxError`. In part this is a regression:
-`function (rate, read = () => rate) { var rate; label: function rate() {} }` runs in 9c81c87, as it does with `function rate() {}` in place of the `var`.
-9c81c87 also throws if the `var` follows the label. An independent test compared 36,000 random non-strict functions with Node.js.
-It found 38 to 55 regressions per 12,000, each with a labeled function.
+Only the shortest of the remaining programs were read. They show the [open errors of `eval`](bug-eval-variables.md#open), or one of three rules in which QuickJS keeps
+to the language and Node.js does not:
 
-That test found three more errors, which 9c81c87 has too. No fix was attempted.
+- A function in a block is not assigned to a `var` if an enclosing block has declared a function of that name.
+- `eval("var arguments")` in a default value is a `SyntaxError`.
+- If a parameter list has patterns but no expressions, `eval("var rate")` refers to the parameter.
 
-- A function in a block named `arguments` is not assigned to the enclosing function's `arguments` (`TestKnownIssueNonStrictFunctionHasTheWrongScope`).
-- A function in a block overwrites a parameter of the same name in a destructuring pattern (the same test).
-- An assignment to a `const` before its declaration throws a `TypeError` instead of a `ReferenceError`, also in strict mode (`TestKnownIssueAssignmentBeforeConstThrowsATypeError`).
-  The bundler rejects such an assignment, except in the source of `eval` or `new Function`.
+Of the 1,116, 44 have a `SyntaxError` in the result of Node.js, so the engine may still accept some invalid programs.
+2,851 scripts from `node_modules` compile through `new Function`, in 3.9 to 4.0 s instead of 2.6 to 3.2 s (two runs each on a shared machine).
+
+Tests: `TestScopesOfDeclarationsOutsideStrictMode` and `TestParameterScopesOutsideStrictMode`.

@@ -29,14 +29,22 @@ code that the bundler does not see. In bundled code 11 of 2,500 programs with `e
 
 Tests: `TestParameterExpressionsShareTheParametersWithTheBody` and `TestParameterScopesOutsideStrictMode`.
 
-## Open
+## Outside strict mode
 
-Bundles are strict. Code from `new Function` or an indirect `eval` need not be, and keeps the copy in two cases (`TestKnownIssueDefaultClosureOutsideStrictModeSeesACopy`):
+Code from `new Function` or an indirect `eval` need not be strict, and at first kept the copy in two cases.
 
 - The function calls `eval`, which may declare a `var` that hides a parameter. The engine looks up such variables after all scopes, and refuses the declaration
-  if a scope has the name. Sharing would turn `eval("var rate")`, which works, into a `SyntaxError`.
-- A block declares a function with a parameter's name. The second parse has no parameters, so it counts that as a `var`.
+  if a scope has the name. `addEvalScope` now puts a second variable object in a scope between the body and the parameters.
+  So `eval("var rate")` hides the parameter with `undefined`, as in Node.js. The test had expected the parameter's value.
+- A block declares a function with a parameter's name, which the second parse counted as a `var`. It now [tells the two apart](bug-block-function-before-let.md).
+
+## Open
 
 Two constructs throw a `ReferenceError` because of esbuild's output, and are correct when QuickJS gets their source (`TestKnownIssueBundlerCausesAReferenceError`).
-esbuild replaces the name of a class in a computed field key with a call that throws, even inside a closure. It also renames a parameter that the body redeclares,
-although `eval` in a default value names it. The information is lost before the engine's parser runs, and no fix in the bundler was tried.
+esbuild replaces the name of a class in a computed key with a call that throws, even inside a closure. It also renames a parameter that the body redeclares,
+although `eval` in a default value names it. The information is lost before the engine's parser runs.
+
+| Attempt, with esbuild 0.28.2 | Result |
+|---|---|
+| `KeepNames`, `MinifyIdentifiers`, the targets ES2021 and ESNext, the JavaScript loader, no bundling | Both constructs still throw with each |
+| Building again with `eval("Item")` at the position of the warning `class-name-will-throw` | Right for a class in a function. If an imported module has a top-level class of the same name, the closure returns that class, which is worse than an error |

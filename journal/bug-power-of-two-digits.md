@@ -10,7 +10,9 @@ so the nearest decimal of 16 digits can miss while the next one above still fits
 | Option | Result |
 |---|---|
 | A hook in the engine | None: `JS_ToStringInternal` calls `js_dtoa` directly, and its tables only set the first precision to try |
-| A patched engine | A `replace` directive does not reach programs that import this module |
+| Defining `Xjs_dtoa` again with `go:linkname` | Built. The linker fails with `duplicated definition of symbol` |
+| Defining it again in assembly, as `DUPOK` | Built. It links, and the engine keeps its own definition |
+| A patched engine | Built: trying the next decimal above corrects 50 of the 54. A `replace` directive does not reach programs that import this module, so this repository would need a copy of the engine: 198,000 generated lines, 6 MB, for each platform |
 | Replacing `Number.prototype.toString` and `String` | Not built. `+`, property keys, `join` and `JSON.stringify` would keep the long form, so one number would have two strings in one run |
 | [Rewriting the parser's output](bug-loop-closure.md) | Not built. It cannot reach the conversions inside built-in functions |
 

@@ -85,12 +85,15 @@ func TestParameterExpressionsShareTheParametersWithTheBody(t *testing.T) {
 
 func TestParameterScopesOutsideStrictMode(t *testing.T) {
 	for name, expression := range map[string]string{
-		"function in a block":              `(function (rate, read = () => rate) { { function double() { rate *= 2; } } double(); return read(); })(1)`,
-		"function in a block before let":   `((rate) => (function (read = () => rate) { { function rate() {} } let rate = 3; return rate - read(); })())(1)`,
-		"function in a block before const": `(function (read = () => 1) { { function rate() {} } const rate = 2; return rate; })()`,
-		"labeled function of a parameter":  `(function (rate, read = () => rate) { label: function rate() { return 1; } return rate() + read(); })(1)`,
-		"var arguments":                    `(function (rate, read = () => rate) { var arguments; rate += arguments[0]; return read(); })(1)`,
-		"var in eval":                      `(function (rate, first = rate++) { eval("var rate"); return rate; })(1)`,
+		"function in a block":                `(function (rate, read = () => rate) { { function double() { rate *= 2; } } double(); return read(); })(1)`,
+		"function in a block before let":     `((rate) => (function (read = () => rate) { { function rate() {} } let rate = 3; return rate - read(); })())(1)`,
+		"function in a block before const":   `(function (read = () => 1) { { function rate() {} } const rate = 2; return rate; })()`,
+		"labeled function of a parameter":    `(function (rate, read = () => rate) { label: function rate() { return 1; } return rate() + read(); })(1)`,
+		"var arguments":                      `(function (rate, read = () => rate) { var arguments; rate += arguments[0]; return read(); })(1)`,
+		"var in eval":                        `(function (rate, first = rate++, read = () => rate) { eval("var rate"); return rate === undefined && read(); })(1)`,
+		"eval in the body":                   `(function (rate, read = () => rate) { eval(""); rate *= 2; return read(); })(1)`,
+		"var in the eval of a default value": `(function (_ = eval("var rate = 1"), read = () => rate) { eval("var rate = 3"); return rate - read(); })()`,
+		"block function of a parameter":      `(function (rate, read = () => rate) { { function rate() {} } rate *= 2; return read(); })(1)`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.Equal(t, "2", evaluateQuery(t, fmt.Sprintf(`return (0, eval)(%q);`, expression)))
@@ -103,32 +106,71 @@ func TestLengthExcludesARestParameter(t *testing.T) {
 		return [(...[a]) => a, (a, ...{ b }) => b, (a, [b], ...[c = 1]) => c, (a, b = 1, ...[c]) => c, (a, ...b) => b].map(({ length }) => length);`))
 }
 
-func TestKnownIssueDefaultClosureOutsideStrictModeSeesACopy(t *testing.T) {
-	for _, statement := range []string{`eval("");`, `{ function rate() {} }`} {
-		knownissue.ExpectFailure(t, checkQueryResult(t, "2",
-			fmt.Sprintf(`return new Function("rate", "read = () => rate", %q)(1);`, statement+`rate *= 2; return read();`)))
-	}
+// formatFunctionCall returns the body of a query that runs source outside strict mode, and returns its result or the name of its error.
+func formatFunctionCall(source string) string {
+	return fmt.Sprintf(`try { return String(new Function(%q)()); } catch (error) { return error.name; }`, source)
 }
 
-func TestKnownIssueNonStrictFunctionHasTheWrongScope(t *testing.T) {
-	for name, testCase := range map[string]struct{ source, expected string }{
-		"block before let":             {`{ { function rate() {} } let rate; } return typeof rate;`, `"undefined"`},
-		"block function arguments":     {`{ function arguments() {} } return typeof arguments;`, `"function"`},
-		"name of a pattern parameter":  {`return (function ({ rate }) { { function rate() {} } return typeof rate; })({ rate: 1 });`, `"number"`},
-		"label before var":             {`label: function rate() {} var rate = undefined; return typeof rate;`, `"undefined"`},
-		"label after var of parameter": {`return (function (rate, read = () => rate) { var rate; label: function rate() {} return typeof rate; })(1);`, `"function"`},
+func TestScopesOfDeclarationsOutsideStrictMode(t *testing.T) {
+	for _, test := range []struct{ name, source, expected string }{
+		{"block before let", `{ { function rate() {} } let rate; } return rate;`, "ReferenceError"},
+		{"block before let and var", `{ { function rate() {} } let rate; } var rate; return rate;`, "undefined"},
+		{"block before let in an arrow function", `var rate = 1; return (factor => { { { function rate() {} } let rate; } return rate * factor; })(2);`, "2"},
+		{"block before let in eval", `eval("{ { function rate() {} } let rate; }"); return rate;`, "ReferenceError"},
+		{"block in eval inside let", `let rate = 1; eval("{ function rate() {} }"); return rate;`, "1"},
+		{"block function arguments", `const before = typeof arguments; { function arguments() {} } return [before, typeof arguments];`, "object,function"},
+		{"identity of a block function", `let inner; { inner = rate; function rate() {} } return inner === rate;`, "true"},
+		{"name of a pattern parameter", `return (function ({ rate }) { { function rate() {} } return rate; })({ rate: 1 });`, "1"},
+		{"let of a pattern parameter", `return (function ({ rate }) { let rate; })({});`, "SyntaxError"},
+		{"let and function in eval", `eval("let rate; function rate() {}");`, "SyntaxError"},
+		{"let after a second var", `var rate; { var rate; let rate; }`, "SyntaxError"},
+		{"let of a catch pattern", `try {} catch ([rate]) { let rate; }`, "SyntaxError"},
+		{"let after an empty catch block", `try {} catch ([rate]) {} { let rate = 1; return rate; }`, "1"},
+		{"class named arguments", `class arguments {}`, "SyntaxError"},
+		{"label before var", `label: function rate() {} var rate = 1; return rate;`, "1"},
+		{"label after var of parameter", `return (function (rate, read = () => rate) { var rate; label: function rate() {} return typeof rate; })(1);`, "function"},
+		{"label and comments", "return rate(); var rate; first: second: /* a */ // b\n function /**/ rate() { return 1; }", "1"},
+		{"label after a URL", "var rate, url = 'http://'; label: function rate() {}\nfunction other() {} return typeof rate;", "function"},
+		{"label after a misleading comment", "// type: function\nvar other; label: function rate() {} return typeof rate;", "function"},
+		{"receiver of a function from eval", `return (function (rate = 1) { eval("function rate() { return this; }"); return rate() === globalThis; })();`, "true"},
+		{"label in a block", `const before = typeof rate; { label: function rate() {} } return [before, typeof rate];`, "undefined,function"},
+		{"label in strict mode", `"use strict"; eval("label: function rate() {}");`, "SyntaxError"},
+		{"label and other colons", `label: function rate() {} var rate; return ["a: function b", { a: function b() {} }.a.name, (0 ? 0 : function c() {}).name];`, "a: function b,b,c"},
+		{"var in two evals", `eval("var rate = 1"); eval("var rate"); return [rate, delete rate, typeof rate];`, "1,true,undefined"},
+		{"parameter arguments and eval", `return (function (arguments) { eval(""); return arguments; })(1);`, "1"},
+		{"parameter of the own name and eval", `return (function rate(rate) { eval(""); return rate; })(1);`, "1"},
+		{"var of the own name and a default value", `return (function rate(self = rate) { var rate = 1; return [typeof self, rate]; })();`, "function,1"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			knownissue.ExpectFailure(t, checkQueryResult(t, testCase.expected,
-				fmt.Sprintf(`try { return new Function(%q)(); } catch (error) { return error.name; }`, testCase.source)))
+		t.Run(test.name, func(t *testing.T) {
+			require.Equal(t, `"`+test.expected+`"`, evaluateQuery(t, formatFunctionCall(test.source)))
 		})
 	}
 }
 
-func TestKnownIssueAssignmentBeforeConstThrowsATypeError(t *testing.T) {
+func TestAssignmentBeforeConstThrowsAReferenceError(t *testing.T) {
 	// The bundler rejects an assignment to a constant, but does not parse the source of eval or the Function constructor.
-	for _, statements := range []string{`new Function("rate = 2; const rate = 1;")();`, `eval("rate = 2"); const rate = 1; return rate;`} {
-		knownissue.ExpectFailure(t, checkQueryResult(t, `"ReferenceError"`, `try {`+statements+`} catch (error) { return error.name; }`))
+	for _, assignment := range []string{`rate = 2`, `[rate] = [2]`, `for (rate of [2]);`, `(() => { rate = 2; })()`, `eval("rate = 2")`} {
+		statement := `try { ` + assignment + ` } catch (error) { names.push(error.name); }`
+		require.Equal(t, `"ReferenceError,TypeError"`,
+			evaluateQuery(t, formatFunctionCall(`const names = [];`+statement+`const rate = 1;`+statement+`return names;`)), assignment)
+	}
+	require.Equal(t, `"ReferenceError"`, evaluateQuery(t, `try { eval("rate = 2"); const rate = 1; return rate; } catch (error) { return error.name; }`))
+}
+
+func TestKnownIssueAssignmentBeforeConstThrowsATypeError(t *testing.T) {
+	knownissue.ExpectFailure(t, checkQueryResult(t, `"ReferenceError"`, formatFunctionCall(`with ({}) rate = 2; const rate = 1;`)))
+}
+
+func TestKnownIssueEvalUsesTheWrongVariable(t *testing.T) {
+	for _, test := range []struct{ name, source, expected string }{
+		{"var of the own name", `return (function rate() { eval("var rate = 1"); return typeof rate; })();`, "number"},
+		{"assignment to the own name", `"use strict"; (function rate() { (() => { eval(""); rate = 1; })(); })();`, "TypeError"},
+		{"computed key of a parameter", `var key = "id"; return (function ({ [key]: rate }) { eval(""); var key; return rate; })({ id: 1 });`, "1"},
+		{"function of a catch parameter", `try { throw 1; } catch (rate) { eval("function rate() {}"); return typeof rate; }`, "number"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, checkQueryResult(t, `"`+test.expected+`"`, formatFunctionCall(test.source)))
+		})
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 	engine "modernc.org/libquickjs"
 )
 
-// The engine compiles some constructs wrongly: see scope.go, parameters.go, comparison.go, forawait.go and yield.go. Each corrects
-// the output of the parser, in which jumps name labels and source positions are instructions, so insertions invalidate neither.
+// The engine compiles some constructs wrongly. Each pass in correctFunction corrects the output of the parser,
+// in which jumps name labels and source positions are instructions, so insertions invalidate neither.
 // The engine then optimizes the result and verifies its use of the stack.
 
 // instruction is an opcode followed by its operands.
@@ -26,6 +26,11 @@ func (i instruction) getLabel() label { return label(binary.NativeEndian.Uint32(
 
 // getScope returns the operand of enter_scope or leave_scope.
 func (i instruction) getScope() uint32 { return uint32(binary.NativeEndian.Uint16(i[1:])) }
+
+// getVariable returns the operands of scope_get_var or scope_put_var.
+func (i instruction) getVariable() (name engine.TJSAtom, scope uint16) {
+	return binary.NativeEndian.Uint32(i[1:]), binary.NativeEndian.Uint16(i[5:])
+}
 
 // findLabels returns the index of the definition of each label in code.
 func findLabels(code []instruction) map[label]int {
@@ -65,8 +70,26 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	a.decodeFunction()
 	// The pattern of a rest parameter is not counted as an argument, but the parser adds it to the function's length.
 	function.Fdefined_arg_count = min(function.Fdefined_arg_count, function.Farg_count)
+	if hasArgument(function, engine.EJS_ATOM_arguments) {
+		function.Fhas_arguments_binding = 0 // or an eval would add the arguments object, which hides that parameter
+	}
+	if len(findBlockFunctions(function)) > 0 {
+		a.rewriteFunction(correctBlockFunctions)
+	}
+	if a.parser.Fis_module == 0 { // the bundler has checked a module
+		a.rejectInvalidDeclarations()
+	}
+	if function.Fis_eval != 0 && function.Feval_type == engine.MJS_EVAL_TYPE_DIRECT && function.Fglobal_var_count > 0 {
+		a.rewriteFunction(correctEvalVariables)
+	}
+	if slices.ContainsFunc(a.input, a.isConstantAssignment) {
+		a.rewriteFunction(correctConstantAssignments)
+	}
 	if function.Farg_count > 0 && function.Fhas_simple_parameter_list == 0 || a.hasOpcode[engine.EOP_rest] {
 		a.correctParameters()
+	}
+	if a.isOwnNameRedeclared() {
+		function.Fis_func_expr = 0 // or an eval would add a variable for the function's own name, which hides that declaration
 	}
 	if a.hasOpcode[engine.EOP_for_await_of_start] || a.hasOpcode[engine.EOP_initial_yield] {
 		a.rewriteFunction(correctForAwait)
@@ -82,6 +105,12 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	}
 }
 
+// isOwnNameRedeclared reports whether a function expression has an argument or a variable of scope 0 with its own name.
+func (a *assembler) isOwnNameRedeclared() bool {
+	name := a.function.Ffunc_name
+	return a.function.Fis_func_expr != 0 && name != engine.MJS_ATOM_NULL && int32(a.findVariable(name)) >= 0
+}
+
 func listChildren(function *engine.TJSFunctionDef) iter.Seq[*engine.TJSFunctionDef] {
 	return func(yield func(*engine.TJSFunctionDef) bool) {
 		for link := function.Fchild_list.Fnext; link != getAddress(&function.Fchild_list); link = at[engine.Tlist_head](link).Fnext {
@@ -95,6 +124,37 @@ func listChildren(function *engine.TJSFunctionDef) iter.Seq[*engine.TJSFunctionD
 // getVariables returns a view that is valid until a variable is added.
 func getVariables(function *engine.TJSFunctionDef) []engine.TJSVarDef {
 	return getSlice[engine.TJSVarDef](function.Fvars, int(function.Fvar_count))
+}
+
+func getArguments(function *engine.TJSFunctionDef) []engine.TJSVarDef {
+	return getSlice[engine.TJSVarDef](function.Fargs, int(function.Farg_count))
+}
+
+// getGlobalVariables returns one element for each var or function declaration if is_global_var is set, as in a non-strict eval.
+// That of a function in a block has scope 0.
+func getGlobalVariables(function *engine.TJSFunctionDef) []engine.TJSGlobalVar {
+	return getSlice[engine.TJSGlobalVar](function.Fglobal_vars, int(function.Fglobal_var_count))
+}
+
+// getCallerVariables returns the variables that the root function of a direct eval inherits, the innermost first.
+func getCallerVariables(root *engine.TJSFunctionDef) []engine.TJSClosureVar {
+	return getSlice[engine.TJSClosureVar](root.Fclosure_var, int(root.Fclosure_var_count))
+}
+
+func getScopes(function *engine.TJSFunctionDef) []engine.TJSVarScope {
+	return getSlice[engine.TJSVarScope](function.Fscopes, int(function.Fscope_count))
+}
+
+// isScopeWithin reports whether scope is outerScope or nested in it.
+func isScopeWithin(function *engine.TJSFunctionDef, scope, outerScope int32) bool {
+	for scope >= 0 && scope != outerScope {
+		scope = getScopes(function)[scope].Fparent
+	}
+	return scope >= 0
+}
+
+func isStrict(function *engine.TJSFunctionDef) bool {
+	return function.Fjs_mode&engine.MJS_MODE_STRICT != 0
 }
 
 func (a *assembler) decodeFunction() {
@@ -131,9 +191,18 @@ func (a *assembler) createNamedVariable(name engine.TJSAtom) uint32 {
 	return uint32(index)
 }
 
-// findVariable returns the index of a variable of scope 0, or that of an argument plus ARGUMENT_VAR_OFFSET. One must have the name.
+// findVariable returns the index of a variable of scope 0, or that of an argument plus ARGUMENT_VAR_OFFSET.
+// The result is negative as an int32 if none has the name.
 func (a *assembler) findVariable(name engine.TJSAtom) uint32 {
 	return uint32(findVariable(a.vm.tls, a.vm.context, getAddress(a.function), name))
+}
+
+// getDefinition returns the variable or argument for a result of findVariable.
+func (a *assembler) getDefinition(slot uint32) *engine.TJSVarDef {
+	if slot&engine.MARGUMENT_VAR_OFFSET != 0 {
+		return &getArguments(a.function)[slot&^engine.MARGUMENT_VAR_OFFSET]
+	}
+	return &getVariables(a.function)[slot]
 }
 
 // copyInstruction appends an instruction of the old code.
@@ -155,6 +224,12 @@ func (a *assembler) emitWithOperand(opcode byte, operand uint32) {
 	} else {
 		a.code = binary.NativeEndian.AppendUint32(a.code, operand)
 	}
+}
+
+// emitVariableAccess appends scope_get_var or scope_put_var, which look name up from scope outward.
+func (a *assembler) emitVariableAccess(opcode byte, name engine.TJSAtom, scope uint16) {
+	a.emitWithOperand(opcode, engine.XJS_DupAtom(a.vm.tls, a.vm.context, name))
+	a.code = binary.NativeEndian.AppendUint16(a.code, scope)
 }
 
 // emitJump counts the reference to target. A jump that is omitted needs no counterpart: a count that is too high

@@ -45,6 +45,12 @@ func evaluateSource(
 			return exceptionMarker.toEngine()
 		}
 	}
+	if !isStrict(root) {
+		if separated := vm.separateLabels(getBytes(source, int(sourceBytes)), fileName); separated != nil {
+			freeFunctionDefinition(tls, context, getAddress(root))
+			return evaluateSource(tls, context, this, vm.newCString(string(separated)), engine.Tsize_t(len(separated)), fileName, flags, callerScope)
+		}
+	}
 	root.Fbody_scope = pushScope(tls, parserAddress)
 	if parseProgram(tls, parserAddress) != 0 || !vm.correctProgram(parser, root) {
 		freeToken(tls, parserAddress, getAddress(&parser.Ftoken))

@@ -20,6 +20,12 @@ const (
 	atomIntegerBit     = 1 << 31
 	propertyFlagsShift = 26     // in JSShapeProperty.F__ccgo0
 	objectFastArrayBit = 1 << 4 // in JSObject.F__ccgo16
+
+	variableConstantBit = 1 << 0 // in JSVarDef.F__ccgo12
+	variableLexicalBit  = 1 << 1
+	variableKindShift   = 4
+	closureLexicalBit   = 1 << 3 // in JSClosureVar.F__ccgo0
+	closureConstantBit  = 1 << 4
 )
 
 // fastArray is the member of JSObject.Fu that a dense array uses.
@@ -184,6 +190,17 @@ func copySyntaxRules(target, source *engine.TJSFunctionDef) {
 	target.Fnew_target_allowed, target.Fsuper_call_allowed = source.Fnew_target_allowed, source.Fsuper_call_allowed
 	target.Fsuper_allowed, target.Farguments_allowed = source.Fsuper_allowed, source.Farguments_allowed
 	target.Fhas_arguments_binding = source.Fhas_arguments_binding
+}
+
+func getFunctionType(function *engine.TJSFunctionDef) uint8 { return uint8(function.F__ccgo128 >> 8) }
+
+// isBlockFunction reports whether function is a declaration in a block or after a label, and neither async nor a generator.
+func isBlockFunction(function *engine.TJSFunctionDef) bool {
+	return function.F__ccgo128 == engine.EJS_PARSE_FUNC_VAR<<8|engine.EJS_FUNC_NORMAL // func_type and func_kind
+}
+
+func isBlockFunctionVariable(variable engine.TJSVarDef) bool {
+	return variable.F__ccgo12>>variableKindShift == engine.EJS_VAR_FUNCTION_DECL
 }
 
 // getAddress is the inverse of at.

@@ -3,6 +3,7 @@ package quickjs
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	engine "modernc.org/libquickjs"
 )
@@ -17,9 +18,10 @@ func (a *assembler) correctParameters() {
 	function := a.function
 	parameterCode, hasEval := a.input[:a.findBodyStart()], function.Fhas_eval_call != 0
 	hasDefaults := function.Fhas_parameter_expressions != 0
-	needsScopes := hasEval || hasParameterClosure(function) || !hasDefaults && slices.ContainsFunc(parameterCode, isVariableRead)
-	// Outside strict mode, eval can declare variables, which the engine cannot put in the scope of the body.
-	if needsScopes && (!hasEval || function.Fjs_mode&engine.MJS_MODE_STRICT != 0) {
+	needsScopes := hasEval || hasParameterClosure(function) || a.isOwnNameRedeclared() ||
+		!hasDefaults && slices.ContainsFunc(parameterCode, isVariableRead)
+	// Without default values, a var that a non-strict eval declares is the parameter of that name.
+	if needsScopes && (hasDefaults || !hasEval || isStrict(function)) {
 		a.rewriteFunction(separateBodyScope)
 	} else if hasDefaults {
 		a.rewriteFunction(copyParametersLast)
@@ -77,41 +79,67 @@ func separateBodyScope(output *assembler, code []instruction) {
 	var outerScope uint16
 	if hasDefaults {
 		outerScope, function.Fhas_parameter_expressions = parameterScope, 0 // the flag hides scope 0 from parameterScope
-		getSlice[engine.TJSVarScope](function.Fscopes, int(function.Fscope_count))[function.Fbody_scope].Fparent = parameterScope
+		getScopes(function)[function.Fbody_scope].Fparent = parameterScope
 	}
 	for _, current := range code[:bodyStart+1] {
 		if current.getOpcode() != engine.EOP_initial_yield && (!hasDefaults || !isParameterScopeExit(current)) {
 			output.copyInstruction(current)
 		}
 	}
-	// Outside strict mode, a function declaration in a block also declares and assigns to its name in scope 0.
-	// It must not if the body has a let, const or class of that name, but the parser checks only those that precede it.
-	// A labeled function is also in the scope of the body, and may have the name of a parameter.
-	isLexical := map[engine.TJSAtom]bool{}
-	for _, variable := range getVariables(function) {
-		if variable.Fscope_level == function.Fbody_scope {
-			isLexical[variable.Fvar_name] = true
+	isAssignedInBlock := map[engine.TJSAtom]bool{} // by correctBlockFunctions
+	for _, current := range code[bodyStart+1:] {
+		if current.getOpcode() != engine.EOP_scope_put_var {
+			continue
+		}
+		if name, scope := current.getVariable(); scope == 0 {
+			isAssignedInBlock[name] = true
+			binary.NativeEndian.PutUint16(current[5:], uint16(function.Fbody_scope))
 		}
 	}
-	for _, declaration := range output.parseDeclarations() {
-		if !isLexical[declaration.name] {
-			output.declareInBody(declaration, outerScope)
-		} else if slot := output.findVariable(declaration.name); slot&engine.MARGUMENT_VAR_OFFSET == 0 && !declaration.isInPattern {
-			getVariables(function)[slot].Fvar_name = engine.EJS_ATOM__ret_
+	for _, declared := range output.parseDeclarations() {
+		if !declared.isImplicit || isAssignedInBlock[declared.name] {
+			output.declareInBody(declared, outerScope)
 		}
+	}
+	if function.Fhas_eval_call != 0 && !isStrict(function) {
+		output.addEvalScope()
 	}
 	if isGenerator {
 		output.emit(engine.EOP_initial_yield)
 	}
 	for _, current := range code[bodyStart+1:] {
-		if current.getOpcode() == engine.EOP_scope_put_var && binary.NativeEndian.Uint16(current[5:]) == 0 {
-			if isLexical[binary.NativeEndian.Uint32(current[1:])] {
-				output.emit(engine.EOP_drop)
-				continue
-			}
-			binary.NativeEndian.PutUint16(current[5:], uint16(function.Fbody_scope))
-		}
 		output.copyInstruction(current)
+	}
+}
+
+// addEvalScope inserts a scope between the body and the parameters, for the variables that a non-strict eval declares in the body.
+// The engine's own object for such variables is outside all scopes, and remains for an eval in a default value.
+func (a *assembler) addEvalScope() {
+	function, scope := a.function, a.function.Fscope_count
+	scopes := append(slices.Clone(getScopes(function)), engine.TJSVarScope{Fparent: parameterScope, Ffirst: -1})
+	scopes[function.Fbody_scope].Fparent = scope
+	function.Fscopes = a.vm.allocate(len(scopes) * int(unsafe.Sizeof(scopes[0])))
+	function.Fscope_count, function.Fscope_size = scope+1, scope+1
+	copy(getScopes(function), scopes)
+
+	// eval declares in the innermost object named _var_. Other code searches an object in a scope only if it is named _with_.
+	a.emit(engine.EOP_special_object, engine.EOP_SPECIAL_OBJECT_VAR_OBJECT)
+	for _, name := range []engine.TJSAtom{engine.EJS_ATOM__with_, engine.EJS_ATOM__var_} {
+		if slot := a.createNamedVariable(name); !a.hasFailed {
+			a.getDefinition(slot).Fscope_level = scope
+			a.emitWithOperand(engine.EOP_set_loc, slot)
+		}
+	}
+	a.emit(engine.EOP_drop)
+
+	// An eval in a default value must not redeclare arguments. The engine adds this variable only if has_parameter_expressions is set.
+	if function.Fhas_arguments_binding != 0 && !slices.ContainsFunc(getVariables(function), func(variable engine.TJSVarDef) bool {
+		return variable.Fvar_name == engine.EJS_ATOM_arguments && variable.Fscope_level == parameterScope
+	}) {
+		if slot := a.createNamedVariable(engine.EJS_ATOM_arguments); !a.hasFailed {
+			function.Farguments_arg_idx, a.getDefinition(slot).Fscope_level = int32(slot), parameterScope
+			a.getDefinition(slot).F__ccgo12 |= variableLexicalBit
+		}
 	}
 }
 
@@ -119,12 +147,7 @@ func separateBodyScope(output *assembler, code []instruction) {
 // outerScope is the scope of the parameters.
 func (a *assembler) declareInBody(declared declaration, outerScope uint16) {
 	function, slot := a.function, a.findVariable(declared.name)
-	var original *engine.TJSVarDef
-	if slot&engine.MARGUMENT_VAR_OFFSET != 0 {
-		original = &getSlice[engine.TJSVarDef](function.Fargs, int(function.Farg_count))[slot&^engine.MARGUMENT_VAR_OFFSET]
-	} else {
-		original = &getVariables(function)[slot]
-	}
+	original := a.getDefinition(slot)
 	hoistedFunction := original.Ffunc_pool_idx
 	original.Ffunc_pool_idx = -1
 	isRedeclared := declared.isInPattern || slot&engine.MARGUMENT_VAR_OFFSET != 0 || int32(slot) == function.Farguments_var_idx
@@ -138,8 +161,7 @@ func (a *assembler) declareInBody(declared declaration, outerScope uint16) {
 	case hoistedFunction >= 0:
 		a.emitWithOperand(engine.EOP_fclosure, uint32(hoistedFunction))
 	case isRedeclared:
-		a.emitWithOperand(engine.EOP_scope_get_var, engine.XJS_DupAtom(a.vm.tls, a.vm.context, declared.name))
-		a.code = binary.NativeEndian.AppendUint16(a.code, outerScope)
+		a.emitVariableAccess(engine.EOP_scope_get_var, declared.name, outerScope)
 	default:
 		a.emit(engine.EOP_undefined)
 	}
@@ -150,6 +172,7 @@ func (a *assembler) declareInBody(declared declaration, outerScope uint16) {
 type declaration struct {
 	name        engine.TJSAtom
 	isInPattern bool // of a parameter
+	isImplicit  bool // only functions in blocks declare it
 }
 
 // parseDeclarations parses the function again, without declaring its parameters. The first pass leaves no trace of a var
@@ -175,7 +198,7 @@ func (a *assembler) parseDeclarations() (declarations []declaration) {
 	}
 
 	copySyntaxRules(scratch, at[engine.TJSFunctionDef](a.function.Fparent)) // for the computed name of a method
-	for check(readToken(tls, address)); isBefore('('); {
+	for check(readToken(tls, address)); isBefore('(') && isBefore(engine.ETOK_ARROW); {
 		if skipToken('[') {
 			check(parseAssignment(tls, address))
 		} else {
@@ -183,7 +206,7 @@ func (a *assembler) parseDeclarations() (declarations []declaration) {
 		}
 	}
 	copySyntaxRules(scratch, a.function)
-	for skipToken('('); isBefore(')'); skipToken(',') {
+	for hasList := skipToken('('); hasList && isBefore(')'); skipToken(',') {
 		if skipToken(engine.ETOK_ELLIPSIS); parser.Ftoken.Fval == '[' || parser.Ftoken.Fval == '{' {
 			check(parsePattern(tls, address, engine.ETOK_VAR, 1, 1, -1, 1, 0))
 		} else {
@@ -200,12 +223,23 @@ func (a *assembler) parseDeclarations() (declarations []declaration) {
 	if skipToken(engine.ETOK_ARROW); !skipToken('{') {
 		return nil
 	}
+	// The parser now lists every declaration, also that of a function in a block that is named arguments.
+	scratch.Fis_global_var, scratch.Fhas_arguments_binding = 1, 0
+	indexOfName := map[engine.TJSAtom]int{}
 	for scratch.Fbody_scope = pushScope(tls, address); isBefore('}'); {
 		check(parseSourceElement(tls, address))
 	}
-	for _, variable := range getVariables(scratch) {
-		if variable.Fscope_level == 0 && variable.Fvar_name != engine.EJS_ATOM__ret_ && !a.hasFailed {
-			declarations = append(declarations, declaration{variable.Fvar_name, isInPattern[variable.Fvar_name]})
+	if a.rejectHiddenVariables(scratch); a.hasFailed {
+		return nil
+	}
+	for _, variable := range getGlobalVariables(scratch) {
+		name := variable.Fvar_name
+		if _, exists := indexOfName[name]; !exists {
+			indexOfName[name] = len(declarations)
+			declarations = append(declarations, declaration{name: name, isInPattern: isInPattern[name], isImplicit: true})
+		}
+		if variable.Fscope_level != 0 {
+			declarations[indexOfName[name]].isImplicit = false
 		}
 	}
 	return declarations
