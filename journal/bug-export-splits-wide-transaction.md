@@ -22,9 +22,8 @@ two regions that are each the first of one transaction in a chunk would wait for
 
 **Third fix.** A split copies the outcomes to each new region that can have rows. That drops them by the same watermarks as its parent. A replica of an earlier release makes no copy.
 
-**Open.** The first version copied without a limit. In a third independent test, a split of a busy region at 500 keys then took 2.2 GiB on each node and stopped commits for 12 s.
-A split now makes at most 524,288 copies, the oldest outcomes first, which suffices for the one or two new regions of an automatic split. Beyond that the third cause remains
-(`TestKnownIssueSplitWithManyKeysOmitsOutcomes`). Sharing the copies in memory would still write 300 MB in that test, and outcomes record no keys by which to divide them.
+**Limit.** The first version copied without a limit. In a third independent test, a split of a busy region at 500 keys then took 2.2 GiB on each node and stopped commits for 12 s.
+A limit of 524,288 copies ended that, and caused [another bug](bug-split-omits-outcomes.md).
 
 **Cost.** One message to each region for each page with new transactions in doubt. The messages and the field are new; a node without them names no transaction, as before. Until an export runs, queries of those rows still wait for the first participant.
 The answers with watermarks are twice as large, and the outcome of a wide commit stays for one or two more checkpoints. A split writes 24 bytes for each recent outcome to each such region.

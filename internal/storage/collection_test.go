@@ -229,15 +229,56 @@ func TestCommitIsFoundInTheChildOfALostParticipant(t *testing.T) {
 	}
 }
 
+func TestCommitIsFoundAfterASplitOfABusyRegionAtManyKeys(t *testing.T) {
+	const writeCount, keyCount = 2000, 300 // their product exceeds the copies of one split
+	// Without checkpoints, all outcomes are in one chunk.
+	runCluster(t, 6, storage.Tuning{CheckpointInterval: time.Hour}, func(c *testCluster) {
+		c.splitAt("a", "m")
+		c.sleep(10 * time.Second)
+		for _, report := range c.getStatus().Regions {
+			c.moveRegion(report.Region.Id, 0, 1, 2)
+		}
+		inDoubtID := c.findRegion("z").Region.Id
+		c.sleep(3 * time.Second)
+		c.dropMessages(func(_ network.Packet, message *wire.Message) bool {
+			return message.GetResolve().GetRegionId() == inDoubtID || message.GetQueryTransaction().GetAskingRegionId() == inDoubtID
+		})
+		c.moveRegion(c.findRegion("a").Region.Id, 3, 4, 5)
+		c.sleep(3 * time.Second)
+		c.writeWithoutRecord("v", "l", "z")
+		for range writeCount {
+			c.writeWithoutRecord("v", "0", "b")
+		}
+		c.splitAt(listSplitKeys(keyCount)...)
+		c.moveRegion(c.findRegion("l").Region.Id, 0, 1, 2)
+		for _, node := range c.nodes[3:] {
+			node.Kill()
+		}
+		c.sleep(5 * time.Second)
+		require.Equal(t, "v", c.read("l"))
+		results, err := c.client.Read(c.getStamp(), []kv.ReadRange{{Span: kv.Span{Start: []byte("z")}, IgnoresLocks: true}}, timeout)
+		require.NoError(t, err)
+		require.Len(t, results[0].LockOwners, 1)
+		timestamps, err := c.client.FindCommits(results[0].LockOwners, timeout)
+		require.NoError(t, err)
+		require.Len(t, timestamps, 1)
+	})
+}
+
 func TestChildOfASplitDropsTheOutcomesOfItsParent(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 		c.splitAt("a", "m")
+		c.moveRegion(c.findRegion("b").Region.Id, 0, 1, 2)
+		c.moveRegion(c.findRegion("z").Region.Id, 1, 0, 2)
+		// A split copies no commit that the watermarks show as resolved.
+		stopDropping := c.dropMessages(func(_ network.Packet, message *wire.Message) bool { return message.GetWatermarks() != nil })
 		c.writeWithoutRecord("v", "b", "z")
 		c.sleep(11 * time.Second)
 		countBefore := c.countOutcomes(0)
 		c.splitAt("b")
 		c.sleep(time.Second)
 		require.Equal(t, countBefore+1, c.countOutcomes(0))
+		stopDropping()
 		c.waitUntil("all outcomes are dropped", time.Minute, func() bool { return c.countOutcomes(0) == 0 })
 	})
 }

@@ -743,7 +743,8 @@ func (x *ActivateCatalog) GetVersion() uint64 {
 
 // Split asks a leader to start a new region at each of keys, which ascend and lie inside its
 // region; at most 1,000. A key that already starts the region is ignored. Answer: Done, or a
-// retryable Failure.
+// retryable Failure. A region with many recent commits splits only at the last keys, so the sender
+// repeats the request until the status shows all of them.
 type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`

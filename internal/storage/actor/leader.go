@@ -42,6 +42,7 @@ type leader struct {
 	collection   collection
 	// hasSplitTimedOut describes the last attempt to split.
 	hasSplitTimedOut bool
+	nextSplitTime    time.Duration // see splitStepInterval
 	// recordCountTime is when the count of request records last began.
 	recordCountTime time.Duration
 	// proposedPinCount holds an operation back, since a transfer of the leadership would drop those commands.

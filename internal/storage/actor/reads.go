@@ -302,10 +302,14 @@ func (l *leader) listLockedKeys(read *pendingRead, request *wire.Changes, canWai
 }
 
 func (l *leader) receiveFindCommits(to wire.Requester, request *wire.FindCommits) {
-	found := &wire.FoundCommits{}
+	ids := make([]kv.TransactionID, len(request.GetIds()))
+	for index, id := range request.GetIds() {
+		ids[index] = id.ToKV()
+	}
+	found, timestamps := &wire.FoundCommits{}, l.state.FindCommits(ids)
 	for _, id := range request.GetIds() {
-		if state := l.state.FindTransaction(id.ToKV()); state.GetState() == wire.TransactionState_COMMITTED {
-			found.Resolves = append(found.Resolves, &wire.Resolve{Id: id, CommitTimestamp: state.Timestamp})
+		if timestamp, isCommitted := timestamps[id.ToKV()]; isCommitted {
+			found.Resolves = append(found.Resolves, &wire.Resolve{Id: id, CommitTimestamp: timestamp})
 		}
 	}
 	l.Reply(to, &wire.Message{Body: &wire.Message_FoundCommits{FoundCommits: found}})

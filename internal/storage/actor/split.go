@@ -16,6 +16,8 @@ const (
 	// splitDrainTimeout ends the wait for the transactions on the keys that leave. New ones wait meanwhile, so
 	// only the attempt after a timeout waits longer, and only for transactions that are about to end.
 	splitDrainTimeout = 100 * time.Millisecond
+	// splitStepInterval follows a split that has copied as many outcomes as it may. A burst of those would stall the engine.
+	splitStepInterval = time.Second
 )
 
 // pendingSplit acts like a lock on the keys that leave the region. Once the split is proposed, a follower may apply it
@@ -23,6 +25,8 @@ const (
 type pendingSplit struct {
 	to            wire.Requester
 	keys          [][]byte
+	isPartial     bool // the request had more keys
+	retained      *format.RetainedOutcomes
 	leavingSpan   kv.Span
 	firstRegionID uint64 // 0 until allocated
 	isProposed    bool
@@ -45,7 +49,12 @@ func (l *leader) startSplit(to wire.Requester, keys [][]byte) {
 		l.Reply(to, wire.NewDone(0, failure))
 		return
 	}
-	split := &pendingSplit{to: to, keys: keys, deadline: l.now + splitAllocationTimeout, leavingSpan: kv.Span{Start: keys[0], End: span.End}}
+	retained := l.state.DescribeRetainedOutcomes(l.table.GetWatermark, l.table.GetSettledWatermark)
+	stepKeys := l.state.LimitSplitKeys(keys, retained) // the requester repeats the others
+	split := &pendingSplit{
+		to: to, keys: stepKeys, retained: retained, isPartial: len(stepKeys) < len(keys),
+		deadline: l.now + splitAllocationTimeout, leavingSpan: kv.Span{Start: stepKeys[0], End: span.End},
+	}
 	l.split = split
 	l.WakeBy(split.deadline)
 	l.table.AllocateRegionIDs(len(keys), func(firstID uint64) {
@@ -74,7 +83,7 @@ func (l *leader) checkSplitKeys(keys [][]byte) *wire.Failure {
 		previous = key
 	}
 	// A learner would have to be copied into every part, from a snapshot that predates them.
-	if len(keys) > 0 && (l.split != nil || l.replica.HasOperation()) {
+	if len(keys) > 0 && (l.split != nil || l.now < l.nextSplitTime || l.replica.HasOperation()) {
 		return wire.NewFailure(wire.Failure_CONFLICT, "region %d is already splitting or moving", l.regionID)
 	}
 	return nil
@@ -92,6 +101,7 @@ func (l *leader) advanceSplit() {
 	split.isProposed, split.lowerBound = true, l.table.Clock.GetTimestamp()
 	l.hasSplitTimedOut = false
 	body := &format.Split{Generation: l.state.Region.Generation, Keys: split.keys, FirstRegionId: split.firstRegionID, LeaderStoreId: l.table.Peers.GetStoreID()}
+	body.RetainedOutcomes = split.retained
 	command := &format.Command{Body: &format.Command_Split{Split: body}}
 	if l.transactions.HasLeavingLocks() {
 		command.Body = &format.Command_SplitWithPrepares{SplitWithPrepares: body}
@@ -116,6 +126,9 @@ func (l *leader) tickSplit() {
 
 func (l *leader) endSplit(failure *wire.Failure) {
 	waiters := l.split.waiters
+	if failure == nil && l.split.isPartial {
+		l.nextSplitTime = l.now + splitStepInterval
+	}
 	l.Reply(l.split.to, wire.NewDone(0, failure))
 	l.split, l.isStatusChanged = nil, true
 	l.transactions.EndSplit()

@@ -1730,6 +1730,7 @@ type Outcomes struct {
 	CommitTimestamps     []uint64               `protobuf:"fixed64,3,rep,packed,name=commit_timestamps,json=commitTimestamps,proto3" json:"commit_timestamps,omitempty"`              // 0: aborted or refused
 	ParticipantRegionIds []uint64               `protobuf:"varint,4,rep,packed,name=participant_region_ids,json=participantRegionIds,proto3" json:"participant_region_ids,omitempty"` // of all the commits together
 	ChildRegionIds       []uint64               `protobuf:"varint,5,rep,packed,name=child_region_ids,json=childRegionIds,proto3" json:"child_region_ids,omitempty"`                   // those of them with Participant.is_child
+	IsInherited          bool                   `protobuf:"varint,6,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`                                     // commits that a split copied from the parent, for which only an export asks
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1799,6 +1800,13 @@ func (x *Outcomes) GetChildRegionIds() []uint64 {
 	return nil
 }
 
+func (x *Outcomes) GetIsInherited() bool {
+	if x != nil {
+		return x.IsInherited
+	}
+	return false
+}
+
 type StoredRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CommitTimestamp uint64                 `protobuf:"varint,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
@@ -1852,13 +1860,14 @@ func (x *StoredRequest) GetReply() []byte {
 }
 
 type Split struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	FirstRegionId uint64                 `protobuf:"varint,3,opt,name=first_region_id,json=firstRegionId,proto3" json:"first_region_id,omitempty"`
-	LeaderStoreId uint64                 `protobuf:"fixed64,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"` // campaigns first in the new regions
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Generation       uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Keys             [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	FirstRegionId    uint64                 `protobuf:"varint,3,opt,name=first_region_id,json=firstRegionId,proto3" json:"first_region_id,omitempty"`
+	LeaderStoreId    uint64                 `protobuf:"fixed64,4,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`      // campaigns first in the new regions
+	RetainedOutcomes *RetainedOutcomes      `protobuf:"bytes,5,opt,name=retained_outcomes,json=retainedOutcomes,proto3" json:"retained_outcomes,omitempty"` // not set by a leader of an earlier release
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Split) Reset() {
@@ -1919,6 +1928,75 @@ func (x *Split) GetLeaderStoreId() uint64 {
 	return 0
 }
 
+func (x *Split) GetRetainedOutcomes() *RetainedOutcomes {
+	if x != nil {
+		return x.RetainedOutcomes
+	}
+	return nil
+}
+
+// RetainedOutcomes covers the commits that some participant may not have resolved, as far as the leader knows.
+type RetainedOutcomes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It covers those with a snapshot at or above transaction_floor and a commit timestamp above watermark.
+	TransactionFloor uint64   `protobuf:"varint,1,opt,name=transaction_floor,json=transactionFloor,proto3" json:"transaction_floor,omitempty"`
+	Watermark        uint64   `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	SnapshotSeconds  []uint64 `protobuf:"varint,3,rep,packed,name=snapshot_seconds,json=snapshotSeconds,proto3" json:"snapshot_seconds,omitempty"` // and all with a snapshot in these seconds, which ascend
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RetainedOutcomes) Reset() {
+	*x = RetainedOutcomes{}
+	mi := &file_format_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedOutcomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedOutcomes) ProtoMessage() {}
+
+func (x *RetainedOutcomes) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedOutcomes.ProtoReflect.Descriptor instead.
+func (*RetainedOutcomes) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RetainedOutcomes) GetTransactionFloor() uint64 {
+	if x != nil {
+		return x.TransactionFloor
+	}
+	return 0
+}
+
+func (x *RetainedOutcomes) GetWatermark() uint64 {
+	if x != nil {
+		return x.Watermark
+	}
+	return 0
+}
+
+func (x *RetainedOutcomes) GetSnapshotSeconds() []uint64 {
+	if x != nil {
+		return x.SnapshotSeconds
+	}
+	return nil
+}
+
 // Collect raises floors.
 type Collect struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1935,7 +2013,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2025,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2038,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{25}
+	return file_format_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Collect) GetFloors() *Floors {
@@ -2023,7 +2101,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2113,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2126,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{26}
+	return file_format_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Measurement) GetGeneration() uint64 {
@@ -2093,7 +2171,7 @@ type SystemChange struct {
 
 func (x *SystemChange) Reset() {
 	*x = SystemChange{}
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2183,7 @@ func (x *SystemChange) String() string {
 func (*SystemChange) ProtoMessage() {}
 
 func (x *SystemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2196,7 @@ func (x *SystemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemChange.ProtoReflect.Descriptor instead.
 func (*SystemChange) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{27}
+	return file_format_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SystemChange) GetChange() isSystemChange_Change {
@@ -2269,7 +2347,7 @@ type ActivateCatalog struct {
 
 func (x *ActivateCatalog) Reset() {
 	*x = ActivateCatalog{}
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2359,7 @@ func (x *ActivateCatalog) String() string {
 func (*ActivateCatalog) ProtoMessage() {}
 
 func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2372,7 @@ func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateCatalog.ProtoReflect.Descriptor instead.
 func (*ActivateCatalog) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{28}
+	return file_format_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ActivateCatalog) GetExpectedVersion() uint64 {
@@ -2325,7 +2403,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2415,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2428,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{29}
+	return file_format_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -2399,7 +2477,7 @@ type SnapshotProtection struct {
 
 func (x *SnapshotProtection) Reset() {
 	*x = SnapshotProtection{}
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2489,7 @@ func (x *SnapshotProtection) String() string {
 func (*SnapshotProtection) ProtoMessage() {}
 
 func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2502,7 @@ func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProtection.ProtoReflect.Descriptor instead.
 func (*SnapshotProtection) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{30}
+	return file_format_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotProtection) GetId() uint64 {
@@ -2467,7 +2545,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2557,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2570,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{31}
+	return file_format_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SystemState) GetClusterId() uint64 {
@@ -2584,7 +2662,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2674,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2687,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{32}
+	return file_format_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClusterInfo) GetClusterId() uint64 {
@@ -2692,7 +2770,7 @@ type LegacyPreparedTransaction struct {
 
 func (x *LegacyPreparedTransaction) Reset() {
 	*x = LegacyPreparedTransaction{}
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2782,7 @@ func (x *LegacyPreparedTransaction) String() string {
 func (*LegacyPreparedTransaction) ProtoMessage() {}
 
 func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2795,7 @@ func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPreparedTransaction.ProtoReflect.Descriptor instead.
 func (*LegacyPreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{33}
+	return file_format_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LegacyPreparedTransaction) GetPrepare() *LegacyPrepare {
@@ -2749,7 +2827,7 @@ type LegacyPrepare struct {
 
 func (x *LegacyPrepare) Reset() {
 	*x = LegacyPrepare{}
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2839,7 @@ func (x *LegacyPrepare) String() string {
 func (*LegacyPrepare) ProtoMessage() {}
 
 func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2852,7 @@ func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPrepare.ProtoReflect.Descriptor instead.
 func (*LegacyPrepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{34}
+	return file_format_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LegacyPrepare) GetId() *TransactionID {
@@ -2836,7 +2914,7 @@ type LegacyPair struct {
 
 func (x *LegacyPair) Reset() {
 	*x = LegacyPair{}
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2926,7 @@ func (x *LegacyPair) String() string {
 func (*LegacyPair) ProtoMessage() {}
 
 func (x *LegacyPair) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2939,7 @@ func (x *LegacyPair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPair.ProtoReflect.Descriptor instead.
 func (*LegacyPair) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{35}
+	return file_format_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LegacyPair) GetFirst() []byte {
@@ -2887,7 +2965,7 @@ type LegacyRefuse struct {
 
 func (x *LegacyRefuse) Reset() {
 	*x = LegacyRefuse{}
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2977,7 @@ func (x *LegacyRefuse) String() string {
 func (*LegacyRefuse) ProtoMessage() {}
 
 func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2990,7 @@ func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyRefuse.ProtoReflect.Descriptor instead.
 func (*LegacyRefuse) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{36}
+	return file_format_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LegacyRefuse) GetId() *TransactionID {
@@ -2933,7 +3011,7 @@ type LegacyOutcome struct {
 
 func (x *LegacyOutcome) Reset() {
 	*x = LegacyOutcome{}
-	mi := &file_format_proto_msgTypes[37]
+	mi := &file_format_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3023,7 @@ func (x *LegacyOutcome) String() string {
 func (*LegacyOutcome) ProtoMessage() {}
 
 func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[37]
+	mi := &file_format_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3036,7 @@ func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyOutcome.ProtoReflect.Descriptor instead.
 func (*LegacyOutcome) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{37}
+	return file_format_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LegacyOutcome) GetId() *TransactionID {
@@ -3128,23 +3206,29 @@ const file_format_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\v2\x1d.readset.format.TransactionIDR\x02id\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\x12\x1d\n" +
 	"\n" +
-	"part_index\x18\x04 \x01(\rR\tpartIndex\"\xe0\x01\n" +
+	"part_index\x18\x04 \x01(\rR\tpartIndex\"\x83\x02\n" +
 	"\bOutcomes\x12/\n" +
 	"\x13snapshot_timestamps\x18\x01 \x03(\x06R\x12snapshotTimestamps\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12+\n" +
 	"\x11commit_timestamps\x18\x03 \x03(\x06R\x10commitTimestamps\x124\n" +
 	"\x16participant_region_ids\x18\x04 \x03(\x04R\x14participantRegionIds\x12(\n" +
-	"\x10child_region_ids\x18\x05 \x03(\x04R\x0echildRegionIds\"P\n" +
+	"\x10child_region_ids\x18\x05 \x03(\x04R\x0echildRegionIds\x12!\n" +
+	"\fis_inherited\x18\x06 \x01(\bR\visInherited\"P\n" +
 	"\rStoredRequest\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12\x14\n" +
-	"\x05reply\x18\x02 \x01(\fR\x05reply\"\x8b\x01\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xda\x01\n" +
 	"\x05Split\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12&\n" +
 	"\x0ffirst_region_id\x18\x03 \x01(\x04R\rfirstRegionId\x12&\n" +
-	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\"\xf4\x02\n" +
+	"\x0fleader_store_id\x18\x04 \x01(\x06R\rleaderStoreId\x12M\n" +
+	"\x11retained_outcomes\x18\x05 \x01(\v2 .readset.format.RetainedOutcomesR\x10retainedOutcomes\"\x88\x01\n" +
+	"\x10RetainedOutcomes\x12+\n" +
+	"\x11transaction_floor\x18\x01 \x01(\x04R\x10transactionFloor\x12\x1c\n" +
+	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12)\n" +
+	"\x10snapshot_seconds\x18\x03 \x03(\x04R\x0fsnapshotSeconds\"\xf4\x02\n" +
 	"\aCollect\x12.\n" +
 	"\x06floors\x18\x01 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12=\n" +
 	"\vmeasurement\x18\x03 \x01(\v2\x1b.readset.format.MeasurementR\vmeasurement\x12\x14\n" +
@@ -3250,7 +3334,7 @@ func file_format_proto_rawDescGZIP() []byte {
 	return file_format_proto_rawDescData
 }
 
-var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_format_proto_goTypes = []any{
 	(*StoreIdentity)(nil),             // 0: readset.format.StoreIdentity
 	(*Boot)(nil),                      // 1: readset.format.Boot
@@ -3277,19 +3361,20 @@ var file_format_proto_goTypes = []any{
 	(*Outcomes)(nil),                  // 22: readset.format.Outcomes
 	(*StoredRequest)(nil),             // 23: readset.format.StoredRequest
 	(*Split)(nil),                     // 24: readset.format.Split
-	(*Collect)(nil),                   // 25: readset.format.Collect
-	(*Measurement)(nil),               // 26: readset.format.Measurement
-	(*SystemChange)(nil),              // 27: readset.format.SystemChange
-	(*ActivateCatalog)(nil),           // 28: readset.format.ActivateCatalog
-	(*StoreRecord)(nil),               // 29: readset.format.StoreRecord
-	(*SnapshotProtection)(nil),        // 30: readset.format.SnapshotProtection
-	(*SystemState)(nil),               // 31: readset.format.SystemState
-	(*ClusterInfo)(nil),               // 32: readset.format.ClusterInfo
-	(*LegacyPreparedTransaction)(nil), // 33: readset.format.LegacyPreparedTransaction
-	(*LegacyPrepare)(nil),             // 34: readset.format.LegacyPrepare
-	(*LegacyPair)(nil),                // 35: readset.format.LegacyPair
-	(*LegacyRefuse)(nil),              // 36: readset.format.LegacyRefuse
-	(*LegacyOutcome)(nil),             // 37: readset.format.LegacyOutcome
+	(*RetainedOutcomes)(nil),          // 25: readset.format.RetainedOutcomes
+	(*Collect)(nil),                   // 26: readset.format.Collect
+	(*Measurement)(nil),               // 27: readset.format.Measurement
+	(*SystemChange)(nil),              // 28: readset.format.SystemChange
+	(*ActivateCatalog)(nil),           // 29: readset.format.ActivateCatalog
+	(*StoreRecord)(nil),               // 30: readset.format.StoreRecord
+	(*SnapshotProtection)(nil),        // 31: readset.format.SnapshotProtection
+	(*SystemState)(nil),               // 32: readset.format.SystemState
+	(*ClusterInfo)(nil),               // 33: readset.format.ClusterInfo
+	(*LegacyPreparedTransaction)(nil), // 34: readset.format.LegacyPreparedTransaction
+	(*LegacyPrepare)(nil),             // 35: readset.format.LegacyPrepare
+	(*LegacyPair)(nil),                // 36: readset.format.LegacyPair
+	(*LegacyRefuse)(nil),              // 37: readset.format.LegacyRefuse
+	(*LegacyOutcome)(nil),             // 38: readset.format.LegacyOutcome
 }
 var file_format_proto_depIdxs = []int32{
 	1,  // 0: readset.format.StoreIdentity.boots:type_name -> readset.format.Boot
@@ -3304,51 +3389,52 @@ var file_format_proto_depIdxs = []int32{
 	13, // 9: readset.format.RegionState.floors:type_name -> readset.format.Floors
 	12, // 10: readset.format.RegionState.sweep_progress:type_name -> readset.format.SweepProgress
 	15, // 11: readset.format.Proposal.commands:type_name -> readset.format.Command
-	33, // 12: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
+	34, // 12: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
 	21, // 13: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
-	36, // 14: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
+	37, // 14: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
 	24, // 15: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
-	25, // 16: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
-	27, // 17: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
+	26, // 16: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
+	28, // 17: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
 	18, // 18: readset.format.Command.prepare:type_name -> readset.format.Prepare
 	21, // 19: readset.format.Command.resolve:type_name -> readset.format.Resolve
 	16, // 20: readset.format.Command.refuse:type_name -> readset.format.TransactionID
 	24, // 21: readset.format.Command.split:type_name -> readset.format.Split
-	25, // 22: readset.format.Command.collect:type_name -> readset.format.Collect
-	27, // 23: readset.format.Command.system:type_name -> readset.format.SystemChange
+	26, // 22: readset.format.Command.collect:type_name -> readset.format.Collect
+	28, // 23: readset.format.Command.system:type_name -> readset.format.SystemChange
 	24, // 24: readset.format.Command.split_with_prepares:type_name -> readset.format.Split
 	16, // 25: readset.format.Prepare.id:type_name -> readset.format.TransactionID
 	17, // 26: readset.format.Prepare.priority:type_name -> readset.format.Priority
 	20, // 27: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
 	19, // 28: readset.format.Prepare.participants:type_name -> readset.format.Participant
 	16, // 29: readset.format.Resolve.id:type_name -> readset.format.TransactionID
-	13, // 30: readset.format.Collect.floors:type_name -> readset.format.Floors
-	26, // 31: readset.format.Collect.measurement:type_name -> readset.format.Measurement
-	12, // 32: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
-	29, // 33: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
-	29, // 34: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
-	28, // 35: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
-	30, // 36: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
-	29, // 37: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
-	30, // 38: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	8,  // 39: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
-	29, // 40: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
-	30, // 41: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	34, // 42: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
-	16, // 43: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
-	17, // 44: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
-	35, // 45: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
-	35, // 46: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
-	20, // 47: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
-	19, // 48: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
-	16, // 49: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
-	16, // 50: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
-	19, // 51: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	25, // 30: readset.format.Split.retained_outcomes:type_name -> readset.format.RetainedOutcomes
+	13, // 31: readset.format.Collect.floors:type_name -> readset.format.Floors
+	27, // 32: readset.format.Collect.measurement:type_name -> readset.format.Measurement
+	12, // 33: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
+	30, // 34: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
+	30, // 35: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
+	29, // 36: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
+	31, // 37: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
+	30, // 38: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
+	31, // 39: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	8,  // 40: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
+	30, // 41: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
+	31, // 42: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	35, // 43: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
+	16, // 44: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
+	17, // 45: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
+	36, // 46: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
+	36, // 47: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
+	20, // 48: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
+	19, // 49: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
+	16, // 50: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
+	16, // 51: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
+	19, // 52: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_format_proto_init() }
@@ -3365,8 +3451,8 @@ func file_format_proto_init() {
 		(*Command_System)(nil),
 		(*Command_SplitWithPrepares)(nil),
 	}
-	file_format_proto_msgTypes[25].OneofWrappers = []any{}
-	file_format_proto_msgTypes[27].OneofWrappers = []any{
+	file_format_proto_msgTypes[26].OneofWrappers = []any{}
+	file_format_proto_msgTypes[28].OneofWrappers = []any{
 		(*SystemChange_Join)(nil),
 		(*SystemChange_SetStoreState)(nil),
 		(*SystemChange_AllocateRegionIds)(nil),
@@ -3376,14 +3462,14 @@ func file_format_proto_init() {
 		(*SystemChange_RaiseCeiling)(nil),
 		(*SystemChange_MarkFormed)(nil),
 	}
-	file_format_proto_msgTypes[29].OneofWrappers = []any{}
+	file_format_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_format_proto_rawDesc), len(file_format_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

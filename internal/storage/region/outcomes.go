@@ -3,6 +3,7 @@ package region
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -15,8 +16,11 @@ import (
 
 const (
 	maxChunkOutcomeCount = 4096
-	// maxCopiedOutcomeCount bounds the copies that one split makes in all, which take about 170 bytes of memory each.
+	// maxCopiedOutcomeCount bounds the copies that one split makes in all, which take 24 bytes of its batch each.
 	maxCopiedOutcomeCount = 1 << 19
+	// minSplitChildCount is how many children a split may have despite maxCopiedOutcomeCount. An automatic split needs two.
+	minSplitChildCount  = 2
+	timestampsPerSecond = 1_000_000
 )
 
 // outcomeTable holds how the region's recent transactions ended. Nearly every commit leaves an outcome that nobody
@@ -31,6 +35,7 @@ type outcomeChunk struct {
 	// unsaved is nil once a checkpoint has stored the chunk, which then takes no further outcome.
 	unsaved          *format.Outcomes
 	commitTimestamps map[kv.TransactionID]kv.Timestamp
+	inheritedCount   int // of the outcomes of an inherited chunk, which are only on the disk
 	participantIDs   map[uint64]struct{}
 	maxCommit        kv.Timestamp
 	minSnapshot      kv.Timestamp
@@ -52,7 +57,10 @@ func (t *outcomeTable) startChunk(number uint64) *outcomeChunk {
 }
 
 func (c *outcomeChunk) index(id kv.TransactionID, commitTimestamp kv.Timestamp) {
-	c.commitTimestamps[id], c.minSnapshot = commitTimestamp, min(c.minSnapshot, id.SnapshotTimestamp)
+	if c.inheritedCount == 0 {
+		c.commitTimestamps[id] = commitTimestamp
+	}
+	c.minSnapshot = min(c.minSnapshot, id.SnapshotTimestamp)
 	c.maxCommit, c.maxSnapshot = max(c.maxCommit, commitTimestamp), max(c.maxSnapshot, id.SnapshotTimestamp)
 }
 
@@ -67,6 +75,9 @@ func (t *outcomeTable) loadChunk(key, value []byte) {
 
 func (t *outcomeTable) addChunk(number uint64, stored *format.Outcomes) *outcomeChunk {
 	chunk := t.startChunk(number)
+	if stored.IsInherited {
+		chunk.inheritedCount = len(stored.Nonces)
+	}
 	for index, nonce := range stored.Nonces {
 		chunk.index(kv.TransactionID{SnapshotTimestamp: stored.SnapshotTimestamps[index], Nonce: nonce}, stored.CommitTimestamps[index])
 	}
@@ -77,29 +88,124 @@ func (t *outcomeTable) addChunk(number uint64, stored *format.Outcomes) *outcome
 	return chunk
 }
 
+// readChunk returns the outcomes of chunk, which the caller must not modify.
+func (s *State) readChunk(chunk *outcomeChunk) *format.Outcomes {
+	if chunk.unsaved != nil {
+		return chunk.unsaved
+	}
+	stored := &format.Outcomes{}
+	s.disk.Load(keys.GetOutcomes(s.Region.Id, chunk.number), stored)
+	return stored
+}
+
+// FindCommits returns the commit timestamps of those of ids that the region has committed, or its parent had at their split.
+func (s *State) FindCommits(ids []kv.TransactionID) map[kv.TransactionID]kv.Timestamp {
+	timestamps := make(map[kv.TransactionID]kv.Timestamp, len(ids))
+	for _, id := range ids {
+		timestamps[id], _ = s.outcomes.find(id)
+	}
+	for _, chunk := range s.outcomes.chunks {
+		isInRange := func(id kv.TransactionID) bool {
+			return chunk.minSnapshot <= id.SnapshotTimestamp && id.SnapshotTimestamp <= chunk.maxSnapshot
+		}
+		if chunk.inheritedCount == 0 || !slices.ContainsFunc(ids, isInRange) {
+			continue
+		}
+		stored := s.readChunk(chunk)
+		for index, nonce := range stored.Nonces {
+			id := kv.TransactionID{SnapshotTimestamp: stored.SnapshotTimestamps[index], Nonce: nonce}
+			if _, isRequested := timestamps[id]; isRequested {
+				timestamps[id] = stored.CommitTimestamps[index]
+			}
+		}
+	}
+	maps.DeleteFunc(timestamps, func(_ kv.TransactionID, timestamp kv.Timestamp) bool { return timestamp == 0 })
+	return timestamps
+}
+
+// LimitSplitKeys returns the longest suffix of splitKeys whose children can all get the commits of retained in one split.
+func (s *State) LimitSplitKeys(splitKeys [][]byte, retained *format.RetainedOutcomes) [][]byte {
+	if len(splitKeys) <= minSplitChildCount {
+		return splitKeys
+	}
+	outcomeCount, childCount, end := 0, 0, s.Region.End
+	for _, chunk := range s.outcomes.chunks {
+		outcomeCount += len(selectInheritedCommits(s.readChunk(chunk), retained).Nonces)
+	}
+	for index, key := range slices.Backward(splitKeys) {
+		if !kv.RequestRecordSpan.Covers(kv.Span{Start: key, End: end}) {
+			childCount++
+		}
+		if end = key; childCount > minSplitChildCount && childCount*outcomeCount > maxCopiedOutcomeCount {
+			return splitKeys[index+1:]
+		}
+	}
+	return splitKeys
+}
+
+// DescribeRetainedOutcomes covers every commit that a participant may not have resolved, by the watermarks of DropOutcomes. That
+// includes those that later log entries add: they are prepared already, or will commit above the region's own watermark.
+func (s *State) DescribeRetainedOutcomes(getWatermark, getSettledWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp) *format.RetainedOutcomes {
+	seconds := map[uint64]struct{}{}
+	for id := range s.Prepares {
+		seconds[id.SnapshotTimestamp/timestampsPerSecond] = struct{}{}
+	}
+	for _, chunk := range s.outcomes.chunks {
+		watermark := chunk.getMinWatermark(getWatermark)
+		if _, hasPartialList := chunk.participantIDs[wire.UnlistedRegionID]; hasPartialList {
+			watermark = min(watermark, chunk.getMinWatermark(getSettledWatermark))
+		}
+		if chunk.maxCommit <= watermark {
+			continue
+		}
+		stored := s.readChunk(chunk)
+		for index, snapshot := range stored.SnapshotTimestamps {
+			if stored.CommitTimestamps[index] > watermark {
+				seconds[snapshot/timestampsPerSecond] = struct{}{}
+			}
+		}
+	}
+	floor := s.Floors.GetTransaction()
+	return &format.RetainedOutcomes{TransactionFloor: floor, Watermark: getWatermark(s.Region.Id, floor), SnapshotSeconds: slices.Sorted(maps.Keys(seconds))}
+}
+
 // copyOutcomes gives the children that can have some of the region's committed rows the outcomes too. An export beside a lost region
 // looks for them in every region that is available. No transaction among them has a child as a participant, so they decide nothing there.
 //
+// If retained is nil, the leader has not called LimitSplitKeys, and the copies beyond the limit are omitted.
 // The oldest chunks go first, since those that have outlasted the retention are the ones that some participant awaits.
-func (s *State) copyOutcomes(children []*State) {
+func (s *State) copyOutcomes(children []*State, retained *format.RetainedOutcomes) {
 	children = slices.DeleteFunc(slices.Clone(children), func(child *State) bool { return kv.RequestRecordSpan.Covers(child.Region.GetSpan()) })
+	if len(children) == 0 {
+		return
+	}
 	remainingCount := maxCopiedOutcomeCount
 	for _, chunk := range s.outcomes.chunks {
-		copyCount := len(chunk.commitTimestamps) * len(children)
-		if copyCount == 0 || copyCount > remainingCount {
+		inherited := selectInheritedCommits(s.readChunk(chunk), retained)
+		copyCount := len(inherited.Nonces) * len(children)
+		if copyCount == 0 || retained == nil && copyCount > remainingCount {
 			continue
 		}
 		remainingCount -= copyCount
-		stored := chunk.unsaved.CloneVT()
-		if stored == nil {
-			stored = &format.Outcomes{}
-			s.disk.Load(keys.GetOutcomes(s.Region.Id, chunk.number), stored)
-		}
-		stored.ChildRegionIds = nil // the watermark of this region covers them
 		for _, child := range children {
-			child.outcomes.addChunk(chunk.number, stored).unsaved = stored // the child's first checkpoint precedes any addition
+			child.outcomes.addChunk(chunk.number, inherited).unsaved = inherited // the child's first checkpoint precedes any addition
 		}
 	}
+}
+
+// selectInheritedCommits returns the commits of stored that retained covers, which is all if it is nil. It omits
+// ChildRegionIds, since the watermark of the parent covers them.
+func selectInheritedCommits(stored *format.Outcomes, retained *format.RetainedOutcomes) *format.Outcomes {
+	inherited := &format.Outcomes{ParticipantRegionIds: slices.Clone(stored.ParticipantRegionIds), IsInherited: true}
+	for index, snapshot := range stored.SnapshotTimestamps {
+		_, isListed := slices.BinarySearch(retained.GetSnapshotSeconds(), snapshot/timestampsPerSecond)
+		commitTimestamp := stored.CommitTimestamps[index]
+		if commitTimestamp != 0 && isListed || commitTimestamp > retained.GetWatermark() && snapshot >= retained.GetTransactionFloor() {
+			inherited.SnapshotTimestamps, inherited.Nonces = append(inherited.SnapshotTimestamps, snapshot), append(inherited.Nonces, stored.Nonces[index])
+			inherited.CommitTimestamps = append(inherited.CommitTimestamps, commitTimestamp)
+		}
+	}
+	return inherited
 }
 
 func (t *outcomeTable) add(id kv.TransactionID, commitTimestamp kv.Timestamp, participants []*format.Participant) {
@@ -174,12 +280,18 @@ func (s *State) DropOutcomes(getWatermark, getSettledWatermark func(regionID uin
 }
 
 func (c *outcomeChunk) isBelowWatermarks(getWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp) bool {
+	return c.getMinWatermark(getWatermark) >= c.maxCommit
+}
+
+// getMinWatermark returns the lowest watermark of the participants that the chunk lists.
+func (c *outcomeChunk) getMinWatermark(getWatermark func(regionID uint64, minSnapshot kv.Timestamp) kv.Timestamp) kv.Timestamp {
+	watermark := kv.Timestamp(math.MaxUint64)
 	for regionID := range c.participantIDs {
-		if regionID != wire.UnlistedRegionID && getWatermark(regionID, c.minSnapshot) < c.maxCommit {
-			return false
+		if regionID != wire.UnlistedRegionID {
+			watermark = min(watermark, getWatermark(regionID, c.minSnapshot))
 		}
 	}
-	return true
+	return watermark
 }
 
 // Watermark is a region's entry in wire.Watermarks.

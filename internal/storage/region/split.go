@@ -46,7 +46,7 @@ func (s *State) applySplit(split *format.Split, dividesPrepares bool) ([]*State,
 		part.History, part.Load = s.History.Restrict(descriptor.GetSpan()), s.Load.restrictTo(descriptor.GetSpan())
 		created[index] = part
 	}
-	s.copyOutcomes(created)
+	s.copyOutcomes(created, split.RetainedOutcomes)
 	whole.End = split.Keys[0]
 	s.Region, s.MeasuredByteCount, s.MeasuredAtWrittenByteCount, s.hasUnsavedRegionState = whole, byteCount, s.Applied.WrittenByteCount, true
 	s.History, s.Load = s.History.Restrict(stayingSpan), s.Load.restrictTo(stayingSpan)

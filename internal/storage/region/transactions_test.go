@@ -2,7 +2,6 @@ package region
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
@@ -162,36 +160,114 @@ func TestMembershipChangeAppliesOnlyToItsGeneration(t *testing.T) {
 	require.Nil(t, Load(state.disk, otherRegionID))
 }
 
-// splitWithOutcomes returns the children of a split with childCount keys, after outcomeCount commits whose nonces count from 1.
-func splitWithOutcomes(t *testing.T, outcomeCount uint64, childCount int) []*State {
-	state := New(&wire.Region{Id: testRegionID, Start: []byte("a"), End: []byte("z")}, nil)
+// newStateWithOutcomes returns a region with outcomeCount commits whose nonces and timestamps count from 1, and keyCount split keys.
+func newStateWithOutcomes(outcomeCount uint64, keyCount int) (state *State, splitKeys [][]byte) {
+	state = newState()
 	for number := uint64(1); number <= outcomeCount; number++ {
-		state.outcomes.add(kv.TransactionID{Nonce: number}, number, nil)
+		state.outcomes.add(kv.TransactionID{Nonce: number}, number, bothRegions)
 	}
-	split := &format.Split{FirstRegionId: 100}
-	for index := range childCount {
-		split.Keys = append(split.Keys, fmt.Appendf(nil, "b%04d", index))
+	for index := range keyCount {
+		splitKeys = append(splitKeys, fmt.Appendf(nil, "b%04d", index))
 	}
-	children, failure := state.ApplySplit(split)
+	return state, splitKeys
+}
+
+func splitState(t *testing.T, state *State, splitKeys [][]byte, retained *format.RetainedOutcomes) []*State {
+	children, failure := state.ApplySplit(&format.Split{Generation: state.Region.Generation, FirstRegionId: 100 * state.Region.Id, Keys: splitKeys, RetainedOutcomes: retained})
 	require.Nil(t, failure)
 	return children
 }
 
-func TestSplitCopiesABoundedNumberOfOutcomes(t *testing.T) {
-	copyCount := 0
-	for _, child := range splitWithOutcomes(t, 3*maxChunkOutcomeCount, 100) {
-		require.NotNil(t, child.FindTransaction(kv.TransactionID{Nonce: 1}), "the oldest outcome")
+func getZeroWatermark(uint64, kv.Timestamp) kv.Timestamp { return 0 }
+
+func countCopies(children []*State) (copyCount int) {
+	for _, child := range children {
 		for _, chunk := range child.outcomes.chunks {
-			copyCount += len(chunk.commitTimestamps)
+			copyCount += len(child.readChunk(chunk).Nonces)
 		}
 	}
-	require.LessOrEqual(t, copyCount, maxCopiedOutcomeCount)
+	return copyCount
 }
 
-func TestKnownIssueSplitWithManyKeysOmitsOutcomes(t *testing.T) {
-	var violation error
-	if splitWithOutcomes(t, maxChunkOutcomeCount, 500)[0].FindTransaction(kv.TransactionID{Nonce: 1}) == nil {
-		violation = errors.New("a new region has the rows of a commit, but cannot report it to an export")
+func TestSplitCopiesABoundedNumberOfOutcomes(t *testing.T) {
+	state, splitKeys := newStateWithOutcomes(3*maxChunkOutcomeCount, 100)
+	children := splitState(t, state, splitKeys, nil)
+	for _, child := range children {
+		require.NotEmpty(t, child.FindCommits([]kv.TransactionID{{Nonce: 1}}), "the oldest outcome")
 	}
-	knownissue.ExpectFailure(t, violation)
+	require.LessOrEqual(t, countCopies(children), maxCopiedOutcomeCount)
+}
+
+func TestSplitWithManyKeysCopiesEveryCommitInBoundedSteps(t *testing.T) {
+	state, splitKeys := newStateWithOutcomes(maxChunkOutcomeCount, 500)
+	for len(splitKeys) > 0 {
+		retained := state.DescribeRetainedOutcomes(getZeroWatermark, getZeroWatermark)
+		stepKeys := state.LimitSplitKeys(splitKeys, retained)
+		children := splitState(t, state, stepKeys, retained)
+		for _, child := range children {
+			require.Len(t, child.FindCommits([]kv.TransactionID{{Nonce: 1}, {Nonce: maxChunkOutcomeCount}}), 2)
+		}
+		require.LessOrEqual(t, countCopies(children), maxCopiedOutcomeCount)
+		splitKeys = splitKeys[:len(splitKeys)-len(stepKeys)]
+	}
+}
+
+func TestInheritedCommitsStayOnDiskAndPassToTheNextChild(t *testing.T) {
+	state, splitKeys := newStateWithOutcomes(1, 2)
+	state.ApplyRefuse(kv.TransactionID{Nonce: 2})
+	for _, key := range splitKeys {
+		child := splitState(t, state, [][]byte{key}, state.DescribeRetainedOutcomes(getZeroWatermark, getZeroWatermark))[0]
+		child.SetDisk(state.disk)
+		child.WriteCheckpoint()
+		state = Load(state.disk, child.Region.Id)
+		require.Empty(t, state.outcomes.chunks[0].commitTimestamps)
+		require.Equal(t, map[kv.TransactionID]kv.Timestamp{{Nonce: 1}: 1}, state.FindCommits([]kv.TransactionID{{Nonce: 1}, {Nonce: 2}, {Nonce: 3}}))
+	}
+}
+
+func TestFollowerCopiesOnlyTheCommitsThatItsLeaderRetains(t *testing.T) {
+	leader, splitKeys := newStateWithOutcomes(0, 1)
+	follower := newState()
+	var ids []kv.TransactionID
+	for second := range uint64(4) {
+		ids = append(ids, kv.TransactionID{SnapshotTimestamp: second*timestampsPerSecond + 1})
+		follower.outcomes.add(ids[second], 1, bothRegions)
+	}
+	overdueID, preparedID, recentID := ids[0], ids[2], ids[3] // the leader has dropped ids[1]
+	leader.outcomes.add(overdueID, 1, bothRegions)
+	leader.WriteCheckpoint()
+	leader.Prepares[preparedID], leader.Floors = &Prepared{}, &format.Floors{Transaction: recentID.SnapshotTimestamp}
+	child := splitState(t, follower, splitKeys, leader.DescribeRetainedOutcomes(getZeroWatermark, getZeroWatermark))[0]
+	require.Equal(t, map[kv.TransactionID]kv.Timestamp{overdueID: 1, preparedID: 1, recentID: 1}, child.FindCommits(ids))
+}
+
+func TestSplitOmitsOnlyCommitsThatEveryParticipantHasResolved(t *testing.T) {
+	const commitTimestamp = 10
+	partialList := append(slices.Clone(bothRegions), &format.Participant{RegionId: wire.UnlistedRegionID})
+	for name, test := range map[string]struct {
+		participants                                   []*format.Participant
+		ownWatermark, otherWatermark, settledWatermark kv.Timestamp
+		isAddedLater, isCopied                         bool
+	}{
+		"resolved":               {participants: bothRegions, ownWatermark: 10, otherWatermark: 10},
+		"unresolved":             {participants: bothRegions, ownWatermark: 10, otherWatermark: 9, isCopied: true},
+		"settled partial list":   {participants: partialList, ownWatermark: 10, otherWatermark: 10, settledWatermark: 10},
+		"unsettled partial list": {participants: partialList, ownWatermark: 10, otherWatermark: 10, settledWatermark: 9, isCopied: true},
+		"committed later":        {participants: bothRegions, ownWatermark: 9, otherWatermark: 9, isAddedLater: true, isCopied: true},
+	} {
+		state, splitKeys := newStateWithOutcomes(0, 1)
+		id := kv.TransactionID{Nonce: 1}
+		if !test.isAddedLater {
+			state.outcomes.add(id, commitTimestamp, test.participants)
+		}
+		watermarks := map[uint64]kv.Timestamp{testRegionID: test.ownWatermark, otherRegionID: test.otherWatermark}
+		retained := state.DescribeRetainedOutcomes(
+			func(regionID uint64, _ kv.Timestamp) kv.Timestamp { return watermarks[regionID] },
+			func(uint64, kv.Timestamp) kv.Timestamp { return test.settledWatermark })
+		if test.isAddedLater {
+			state.outcomes.add(id, commitTimestamp, test.participants)
+		}
+		child := splitState(t, state, splitKeys, retained)[0]
+		require.Equal(t, test.isCopied, len(child.FindCommits([]kv.TransactionID{id})) == 1, name)
+	}
 }
