@@ -34,8 +34,14 @@ func TestKnownIssueRestoredVolumeSnapshotVotesWhileItsWitnessIsDown(t *testing.T
 	})
 }
 
-// Nodes 0 and 1 acknowledge a write. During their outage, an earlier clone of the volume of node 0 forms a majority with node 2.
 func TestKnownIssueVolumeCloneReplacesItsOriginal(t *testing.T) {
+	t.Run("new address", func(t *testing.T) { runVolumeClone(t, 3) })
+	t.Run("same address", func(t *testing.T) { runVolumeClone(t, 0) })
+}
+
+// runVolumeClone has nodes 0 and 1 acknowledge a write. During their outage, an earlier clone of the volume of node 0 starts at the
+// address of cloneNodeIndex, and forms a majority with node 2.
+func runVolumeClone(t *testing.T, cloneNodeIndex int) {
 	runOnOneLeader(t, 3, func(c *testCluster) {
 		c.sleep(time.Minute)
 		laggingImage := c.nodes[2].kill(false)
@@ -43,8 +49,11 @@ func TestKnownIssueVolumeCloneReplacesItsOriginal(t *testing.T) {
 		clone := c.nodes[0].engine.GetImage()
 		c.write("acknowledged", "a")
 		originals := []*engine.Image{c.nodes[0].kill(false), c.nodes[1].kill(false)}
-		c.startNodesAt([]*engine.Image{clone, laggingImage}, 3, 2)
+		c.startNodesAt([]*engine.Image{clone, laggingImage}, cloneNodeIndex, 2)
 		c.sleep(10 * time.Second)
+		if cloneNodeIndex == 0 {
+			c.nodes[0].Kill()
+		}
 		for nodeIndex, image := range originals {
 			c.startOutdatedNode(nodeIndex, image)
 		}

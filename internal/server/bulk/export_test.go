@@ -3,7 +3,9 @@ package bulk_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"math"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/servertest"
@@ -105,6 +108,23 @@ func TestExportIncludesATransactionThatAnyRegionHasCommitted(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, original+original, output.String())
 	require.Empty(t, summary.RowsInDoubt)
+}
+
+// The commit of row 3 precedes that of row 0, and only a lost region knows its outcome.
+func TestKnownIssueExportBesideALostRegionOmitsAnEarlierCommit(t *testing.T) {
+	store := &recoveringStore{Store: servertest.NewConfig().Store, missingFindCount: math.MaxInt32}
+	send, writeRows := startAccounts(t, store)
+	const earlierRow, laterRow = `{"id":3,"balance":7}`, `{"id":0,"balance":7}`
+	require.True(t, writeRows(earlierRow) && writeRows(laterRow))
+	store.isLocked.Store(true)
+	var output bytes.Buffer
+	exporter := transfer.Exporter{Send: send, OpenOutput: func(string) (io.Writer, error) { return &output, nil }}
+	_, err := exporter.Export(t.Context(), []string{"first"})
+	var violation error
+	if err == nil && strings.Contains(output.String(), laterRow) && !strings.Contains(output.String(), earlierRow) {
+		violation = errors.New("the export has a commit and lacks an earlier one, so it is the state at no timestamp")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 const original = `{"id":1,"balance":5}` + "\n" + `{"id":2,"balance":5}` + "\n"
