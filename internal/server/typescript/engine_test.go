@@ -176,6 +176,7 @@ func TestKnownIssueEvalUsesTheWrongVariable(t *testing.T) {
 
 func TestKnownIssueBundlerCausesAReferenceError(t *testing.T) {
 	for _, statements := range []string{
+		`return [1].some((kind) => { switch (kind) { case 0: function check() { return true; } case 1: return check(); } });`,
 		`let get; class Item { [(get = () => Item, "key")] = 1; } return get() === Item;`,
 		`return ((rate, copy = eval("rate")) => { var rate; return copy; })(true);`,
 	} {
