@@ -86,9 +86,9 @@ func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSumma
 			check.problems.add(newProblem(0, "the schema has no table %q; name one with --table, or deploy the schema first", source.TableName))
 		} else {
 			source.table, source.mode = compileTable(declared), i.Mode
-			err := source.describeRun(declared, sources[:index])
+			err := source.describeRun(declared)
 			if err == nil {
-				err = i.findRun(ctx, source)
+				err = i.findRun(ctx, source, sources[:index])
 			}
 			if err == nil {
 				err = check.run(ctx)

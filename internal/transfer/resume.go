@@ -1,7 +1,10 @@
 package transfer
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -11,9 +14,9 @@ import (
 )
 
 // findRun sets source.run to the stored run that the source resumes or repeats, if there is one.
-func (i *Importer) findRun(ctx context.Context, source *Source) error {
-	var found bulk.StartResult
-	if err := i.postRequest(ctx, bulk.StartPath, bulk.StartRequest{Run: source.run, IsDryRun: true, File: source.describeFile()}, nil, &found); err != nil {
+func (i *Importer) findRun(ctx context.Context, source *Source, earlier []*Source) error {
+	found, err := i.selectRun(ctx, source, earlier)
+	if err != nil {
 		return err
 	}
 	if found.Run.IsFinished && !i.ShouldResume || found.Run.StartTimestamp == 0 {
@@ -23,6 +26,31 @@ func (i *Importer) findRun(ctx context.Context, source *Source) error {
 		source.discardedTimestamp, source.run.StartTimestamp, source.run.IsFinished = found.Run.StartTimestamp, 0, false
 	}
 	return nil
+}
+
+// selectRun searches the runs of equal files, each of which has the hash of the previous one's digest. Of those that
+// earlier does not use, it returns the one with the generated keys of source, or else the first.
+func (i *Importer) selectRun(ctx context.Context, source *Source, earlier []*Source) (*bulk.StartResult, error) {
+	var first *bulk.StartResult
+	request := bulk.StartRequest{Run: source.run, IsDryRun: true, File: source.describeFile()}
+	for digest := [sha256.Size]byte(source.run.Digest); ; digest = sha256.Sum256(digest[:]) {
+		if slices.ContainsFunc(earlier, func(other *Source) bool {
+			return other.TableName == source.TableName && bytes.Equal(other.run.Digest, digest[:])
+		}) {
+			continue
+		}
+		var found bulk.StartResult
+		request.Run.Digest = digest[:]
+		if err := i.postRequest(ctx, bulk.StartPath, request, nil, &found); err != nil {
+			return nil, err
+		}
+		switch first = cmp.Or(first, &found); {
+		case found.Run.StartTimestamp == 0:
+			return first, nil
+		case found.Run.KeyTime.Equal(found.FileKeyTime):
+			return &found, nil
+		}
+	}
 }
 
 // checkResumption refuses to skip rows that an operator may have undone, rather than the app changed: all of them differ

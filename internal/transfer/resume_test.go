@@ -90,6 +90,34 @@ func (d *database) claimLoads(loads *schema.Table) []kv.Pair {
 	return d.readPairs(loads.Primary)
 }
 
+func TestSecondOfTwoEqualFilesResumesItsOwnRun(t *testing.T) {
+	d, loads := startLoads(t, nil, 0)
+	content := formatLoads(3, "open")
+	newSource := func(modificationSeconds int64) *transfer.Source {
+		return &transfer.Source{
+			Name: "file", TableName: "loads", ModificationTime: time.Unix(modificationSeconds, 0),
+			Content: io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))),
+		}
+	}
+	importer := transfer.Importer{Report: func(transfer.Progress) {}}
+	importer.Send = func(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+		if len(d.readPairs(loads.Primary)) > 0 {
+			return nil, errors.New("interrupted")
+		}
+		return d.send(ctx, method, path, body)
+	}
+	_, err := d.importAndFinish(&importer, newSource(1e9), newSource(1e9+1))
+	require.ErrorContains(t, err, "interrupted")
+	require.Len(t, d.readPairs(loads.Primary), 3)
+
+	importer.Send = d.send
+	for _, sources := range [][]*transfer.Source{{newSource(1e9 + 1)}, {newSource(1e9 + 1), newSource(1e9)}} {
+		_, err = d.importAndFinish(&importer, sources...)
+		require.NoError(t, err)
+		require.Len(t, d.readPairs(loads.Primary), 6)
+	}
+}
+
 func TestRepeatedBatchUndoesNoLaterWrite(t *testing.T) {
 	d, loads := startLoads(t, []string{"id"}, 0)
 	var claimed []kv.Pair

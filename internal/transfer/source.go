@@ -88,17 +88,12 @@ func (s *Source) openBytes(offset int64) io.Reader {
 	return io.NewSectionReader(s.Content, offset, s.Content.Size()-offset)
 }
 
-// describeRun sets s.run. A source that equals one of earlier gets a digest of its own.
-func (s *Source) describeRun(declared *schema.TableDefinition, earlier []*Source) error {
+// describeRun sets s.run.
+func (s *Source) describeRun(declared *schema.TableDefinition) error {
 	hash := sha256.New()
 	_, err := io.Copy(hash, s.openBytes(0))
 	s.contentDigest = hash.Sum(nil)
 	fmt.Fprintf(hash, "%x %q %q %q %q %d", s.contentDigest, s.mode, s.Encoding, s.DecimalSeparator, s.IgnoredColumns, s.SkippedLineCount)
-	for _, other := range earlier {
-		if other.TableName == s.TableName && bytes.Equal(other.run.Digest, hash.Sum(nil)) {
-			hash.Write(other.run.Digest)
-		}
-	}
 	s.run = bulk.Run{Table: s.TableName, PrimaryKey: declared.PrimaryKey, Digest: hash.Sum(nil), KeyTime: s.ModificationTime}
 	return err
 }

@@ -1,0 +1,14 @@
+# The second of two equal files resumed the import of the first
+
+**Found by** an independent test of imports.
+
+**Symptom.** An import of two equal files into a table with generated ids was killed in the second. Importing only the second then succeeded, and left 35,000 of 60,000 rows.
+
+**Cause.** The runs of equal files were told apart by their position in the command.
+
+**Fix.** A file searches those runs for the one with its own generated keys, and only without one takes the first that is free. The modification time cannot
+be part of a run's digest, since a copy of the file or standard input must still resume it.
+
+**Cost.** One more request for each stored run of the same content with other keys.
+
+**Test.** `TestSecondOfTwoEqualFilesResumesItsOwnRun`.
