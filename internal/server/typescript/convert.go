@@ -153,8 +153,15 @@ func (i *instance) readKeyValue(v quickjs.Value) (value.Value, error) {
 // appendKey appends the components of a primary key, given as one value or as an array.
 func (i *instance) appendKey(key []value.Value, v quickjs.Value) ([]value.Value, error) {
 	components, isArray := v.GetElements()
-	if !isArray {
+	switch {
+	case v.Kind() != quickjs.KindObject:
 		components = []quickjs.Value{v}
+	case !isArray: // it may be frozen, or a proxy
+		copied, err := i.callRuntime("copyKey", v)
+		if err != nil {
+			return key, err
+		}
+		components, _ = copied.GetElements()
 	}
 	if len(components) > schema.MaxKeyFieldCount {
 		return key, function.NewUsageError("a primary key has at most %d fields, got %d values", schema.MaxKeyFieldCount, len(components))

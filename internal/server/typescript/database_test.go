@@ -68,6 +68,16 @@ func TestDatabaseResults(t *testing.T) {
 	}
 }
 
+func TestAnyArrayIsACompositeKey(t *testing.T) {
+	for _, key := range []string{
+		`Object.freeze(["t", 1])`, `Object.seal(["t", 1])`, `new Proxy(["t", 1], {})`, `((key) => { key[1] = 1; key[0] = "t"; return key })([])`,
+	} {
+		body := `await db.insert("bookings", { day: 1, truck: "t" }); const key = ` + key + `;
+			await db.patch("bookings", key, {}); return [(await db.get("bookings", key)).day, await db.delete("bookings", key)]`
+		assert.JSONEq(t, `[1,true]`, newSeededApp(t, body).requireValue("app:test", "{}"), key)
+	}
+}
+
 func TestDatabaseMisuseIsExplained(t *testing.T) {
 	for body, expected := range map[string]string{
 		`await db.get("lods", "l1")`:                                               `"lods"`,

@@ -77,6 +77,11 @@ export function createError(message: string, stack?: string): Error {
   return error;
 }
 
+/** Returns the components of a primary key as a plain array. */
+export function copyKey(key: unknown): unknown[] {
+  return Array.isArray(key) ? [...(key as unknown[])] : [key];
+}
+
 /** Returns the own enumerable properties of an object, and the declared fields that it inherits, as data properties. */
 export function copyFields(fields: Record<string, unknown>, declaredNames: string[]): object {
   if (Array.isArray(fields)) throw new TypeError("expected an object of fields, got an array");

@@ -1,0 +1,14 @@
+# A frozen array was refused as a composite key
+
+**Found by** an independent test of server functions.
+
+**Symptom.** `db.get("pairs", Object.freeze(["a", 1]))` failed with "has 2 fields, got 1 values".
+
+**Cause.** Keys were read from QuickJS's dense array storage, which a frozen or sealed array, a proxy, and an array that was filled out of order do not have.
+The other readers of that storage get only arrays that the runtime builds, or have a general path.
+
+**Fix.** The runtime copies any other object into a plain array first.
+
+**Cost.** One call into JavaScript for such keys.
+
+**Test.** `TestAnyArrayIsACompositeKey`.
