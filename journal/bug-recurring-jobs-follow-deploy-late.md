@@ -8,6 +8,6 @@
 
 **Fix.** They are computed from the catalog version, which is a timestamp from just before the deploy took effect. A changed schedule starts no earlier than its old due time or the comparison, since the old one may have run after that timestamp.
 
-**Cost.** A changed job can still miss an occurrence that only its new schedule has, if that precedes both.
+**Cost.** A changed job could still miss an occurrence that only its new schedule has, until [a later fix](bug-changed-schedule-skips-occurrence.md).
 
 **Test.** `TestSchedulesChangeAtTheTimeOfTheDeploy`. `TestDeploysSkipNoOccurrence` now also expects the first occurrence.

@@ -183,8 +183,22 @@ func (d *recurrences) deriveJob(id jobstore.ID, old *jobstore.Job, now time.Time
 		next.DueTime = declaration.Schedule.GetNextTime(deployTime)
 	case old.Schedule == next.Schedule || old.DueTime.Before(deployTime): // a run that was due is not skipped
 		next.DueTime = old.DueTime
-	default: // not from deployTime, since old may have run between that and the activation
-		next.DueTime = declaration.Schedule.GetNextTime(time.UnixMicro(min(old.DueTime.UnixMicro()-1, now.UnixMicro())))
+	default:
+		next.DueTime = declaration.Schedule.GetNextTime(findLastOccurrence(old, deployTime, now))
 	}
 	return next
+}
+
+// findLastOccurrence returns the last occurrence that job has passed after deployTime, or else deployTime.
+// There can be one, since a version is activated later than its timestamp.
+func findLastOccurrence(job *jobstore.Job, deployTime, now time.Time) time.Time {
+	schedule, err := recurrence.ParseSchedule(job.Schedule)
+	if err != nil {
+		return now // an invalid schedule must stay replaceable, and no occurrence may run twice
+	}
+	last := deployTime
+	for next := schedule.GetNextTime(last); next.Before(job.DueTime) && !next.After(now); next = schedule.GetNextTime(last) {
+		last = next
+	}
+	return last
 }

@@ -462,6 +462,27 @@ func TestSchedulesChangeAtTheTimeOfTheDeploy(t *testing.T) {
 	})
 }
 
+func TestChangedScheduleIsDueAfterAnOutageThatFollowsTheDeploy(t *testing.T) {
+	schedule, err := recurrence.NewIntervalSchedule(10 * time.Second)
+	require.NoError(t, err)
+	id := jobstore.NewRecurringID("app:tick", "tick")
+	declared := recurrences{catalogVersion: 59e6, byID: map[jobstore.ID]recurrence.Declaration{id: {Schedule: schedule}}}
+	for _, c := range []struct {
+		oldSchedule                    string
+		oldDueSeconds, expectedSeconds int64
+	}{
+		{"every 1h0m0s", 3600, 60},
+		{"0 6 * * * UTC", 21600, 60},
+		{"every 1m0s", 60, 60},
+		{"every 1m0s", 120, 70}, // it ran at 60 s, before the activation
+		{"every 1s", 72, 80},
+		{"0 24-6 * * * UTC", 3600, 100},
+	} {
+		old := &jobstore.Job{Schedule: c.oldSchedule, DueTime: time.Unix(c.oldDueSeconds, 0)}
+		require.Equal(t, c.expectedSeconds, declared.deriveJob(id, old, time.Unix(95, 0)).DueTime.Unix(), c)
+	}
+}
+
 func TestDeploysSkipNoOccurrence(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.declareRecurringJob(time.Second)

@@ -22,6 +22,19 @@ type Schedule interface {
 	fmt.Stringer
 }
 
+// ParseSchedule is the inverse of Schedule.String.
+func ParseSchedule(text string) (Schedule, error) {
+	if duration, isInterval := strings.CutPrefix(text, intervalPrefix); isInterval {
+		interval, err := time.ParseDuration(duration)
+		if err != nil {
+			return nil, err
+		}
+		return NewIntervalSchedule(interval)
+	}
+	zoneOffset := strings.LastIndexByte(text, ' ') + 1
+	return NewCronSchedule(text[:zoneOffset], text[zoneOffset:])
+}
+
 // NewIntervalSchedule returns the multiples of interval since the Unix epoch.
 func NewIntervalSchedule(interval time.Duration) (Schedule, error) {
 	if interval < minInterval || interval > maxInterval {
@@ -30,6 +43,8 @@ func NewIntervalSchedule(interval time.Duration) (Schedule, error) {
 	return intervalSchedule(interval), nil
 }
 
+const intervalPrefix = "every "
+
 type intervalSchedule time.Duration
 
 func (s intervalSchedule) GetNextTime(after time.Time) time.Time {
@@ -37,7 +52,7 @@ func (s intervalSchedule) GetNextTime(after time.Time) time.Time {
 	return time.UnixMicro((after.UnixMicro()/microseconds + 1) * microseconds)
 }
 
-func (s intervalSchedule) String() string { return "every " + time.Duration(s).String() }
+func (s intervalSchedule) String() string { return intervalPrefix + time.Duration(s).String() }
 
 // maxSearchYears covers the eight years between two leap days around 2100.
 const maxSearchYears = 9

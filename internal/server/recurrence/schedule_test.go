@@ -16,13 +16,14 @@ func TestCronSchedule(t *testing.T) {
 	require.NoError(t, err)
 	// Each series starts with the time from which the search begins. In 2027 the clocks change on March 14 and November 7.
 	for expression, expected := range map[string][]string{
-		"0 6 * * 1-5":  {"2027-01-08 05:59 CST", "2027-01-08 06:00 CST", "2027-01-11 06:00 CST"},
-		"30 2 * * *":   {"2027-03-13 02:30 CST", "2027-03-14 03:30 CDT", "2027-03-15 02:30 CDT"},
-		"30 1 * * *":   {"2027-11-06 01:30 CDT", "2027-11-07 01:30 CDT", "2027-11-08 01:30 CST"},
-		"*/30 * * * *": {"2027-11-07 01:00 CDT", "2027-11-07 01:30 CDT", "2027-11-07 01:00 CST", "2027-11-07 01:30 CST", "2027-11-07 02:00 CST"},
-		"0 0 13 * FRI": {"2027-04-03 00:00 CDT", "2027-04-09 00:00 CDT", "2027-04-13 00:00 CDT"},
-		"0 0 * * 7":    {"2027-01-08 00:00 CST", "2027-01-10 00:00 CST"},
-		"0 0 29 2 *":   {"2096-02-29 00:00 CST", "2104-02-29 00:00 CST"},
+		"0 6 * * 1-5":   {"2027-01-08 05:59 CST", "2027-01-08 06:00 CST", "2027-01-11 06:00 CST"},
+		"30 2 * * *":    {"2027-03-13 02:30 CST", "2027-03-14 03:30 CDT", "2027-03-15 02:30 CDT"},
+		"30 1 * * *":    {"2027-11-06 01:30 CDT", "2027-11-07 01:30 CDT", "2027-11-08 01:30 CST"},
+		"*/30 * * * *":  {"2027-11-07 01:00 CDT", "2027-11-07 01:30 CDT", "2027-11-07 01:00 CST", "2027-11-07 01:30 CST", "2027-11-07 02:00 CST"},
+		"0 0 13 * FRI":  {"2027-04-03 00:00 CDT", "2027-04-09 00:00 CDT", "2027-04-13 00:00 CDT"},
+		"0 0 * * 7":     {"2027-01-08 00:00 CST", "2027-01-10 00:00 CST"},
+		"0 6 * * 6-3/2": {"2027-01-09 06:00 CST", "2027-01-11 06:00 CST", "2027-01-13 06:00 CST", "2027-01-16 06:00 CST"},
+		"0 0 29 2 *":    {"2096-02-29 00:00 CST", "2104-02-29 00:00 CST"},
 	} {
 		schedule, err := NewCronSchedule(expression, "America/Chicago")
 		require.NoError(t, err)
@@ -47,6 +48,18 @@ func TestInvalidCronScheduleNamesTheCause(t *testing.T) {
 	} {
 		_, err := NewCronSchedule(arguments[0], arguments[1])
 		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestParseScheduleInvertsString(t *testing.T) {
+	for _, text := range []string{"every 1.5s", "every 8784h0m0s", "*/5 6 * * MON-FRI America/Chicago", "* * * * * UTC"} {
+		schedule, err := ParseSchedule(text)
+		require.NoError(t, err)
+		assert.Equal(t, text, schedule.String())
+	}
+	for _, text := range []string{"", "every day", "* * * * *"} {
+		_, err := ParseSchedule(text)
+		assert.Error(t, err, text)
 	}
 }
 
