@@ -25,6 +25,8 @@ type backlogMonitor struct {
 	// hasBacklog lasts until a ping is answered in time, since the lines before that answer may be old.
 	hasBacklog bool
 	hasPongID  bool
+	// latePingCount is how many of pings must be answered before lines have not waited for time that the clock omits.
+	latePingCount int
 }
 
 type timedPing struct {
@@ -40,6 +42,8 @@ func (m *backlogMonitor) recordBusyTime(busyTime, maxDelay time.Duration) {
 	m.now, m.delayBound = m.now+busyTime, m.delayBound+busyTime
 	m.hasBacklog = m.hasBacklog || m.getRemainingTime(maxDelay+maxExcessDelay-m.delayBound) <= 0
 }
+
+func (m *backlogMonitor) areLinesLate() bool { return m.hasBacklog || m.latePingCount > 0 }
 
 func (m *backlogMonitor) isPingDue() bool {
 	if m.hasBacklog {
@@ -73,5 +77,6 @@ func (m *backlogMonitor) recordHeartbeat(id uint64, maxDelay time.Duration) {
 	for len(m.pings) > 0 && (m.pings[0].id <= id || !m.hasPongID) {
 		m.delayBound = m.now - m.pings[0].time
 		m.hasBacklog, m.pings = m.delayBound >= maxDelay, m.pings[1:]
+		m.latePingCount = max(m.latePingCount-1, 0)
 	}
 }

@@ -73,7 +73,6 @@ type Client struct {
 	identity        *identity   // of the newest token, and so of connection; nil before the first
 	lastID          uint64
 	subscriptions   map[uint64]*Subscription
-	advanceTimer    *time.Timer // only this one may call advanceNextBatch
 	requests        map[uint64]*request
 }
 

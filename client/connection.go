@@ -178,8 +178,7 @@ func (c *connection) HandleLine(line []byte) error {
 	defer c.watchdog.finishCallbacks()
 	response, err := protocol.ParseResponse(line)
 	if c.watchdog.recordLine(&response) {
-		c.watchdog.deliverWithheld()
-		defer c.client.advanceDelayed()
+		defer c.watchdog.runNextBatch()
 	}
 	switch {
 	case err != nil:
@@ -219,9 +218,8 @@ func (c *connection) routeResponse(response *protocol.Response) error {
 		defer c.watchdog.limitBusyTime()
 	}
 	c.client.mutex.Unlock()
-	if subscription != nil && response.Timestamp != 0 && c.watchdog.backlog.hasBacklog {
-		c.watchdog.withheld = append(c.watchdog.withheld, subscription)
-		return subscription.withholdResponse(response)
+	if subscription != nil && response.Timestamp != 0 && c.watchdog.backlog.areLinesLate() {
+		return c.watchdog.withholdResponse(subscription, response)
 	}
 	if subscription != nil {
 		return subscription.handleResponse(response)

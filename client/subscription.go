@@ -193,7 +193,6 @@ func (s *Subscription) WaitForTimestamp(ctx context.Context, timestamp uint64) e
 // markDelayed marks the current results stale, although the connection stays.
 func (c *Client) markDelayed() {
 	c.mutex.Lock()
-	c.advanceTimer = nil
 	current := slices.DeleteFunc(slices.Collect(maps.Values(c.subscriptions)), func(s *Subscription) bool { return s.isStale || s.timestamp == 0 })
 	c.mutex.Unlock()
 	for _, s := range current {
@@ -208,36 +207,23 @@ func (s *Subscription) markDelayed() {
 	s.isDelayed = true
 }
 
-// advanceDelayed asks for the labels that end the state of markDelayed, of which the server knows nothing.
-func (c *Client) advanceDelayed() {
+// advanceNextBatch asks for the labels that end the state of markDelayed, of which the server knows nothing. It asks for as many
+// as callbacks handle in maxRecoveryBatchTime, and returns the predicted time of those, or 0 if no subscription remains.
+func (c *Client) advanceNextBatch() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.advanceNextBatch()
-}
-
-// advanceNextBatch asks for as many labels as callbacks handle in maxRecoveryBatchTime, and for more after twice their time.
-// All at once could be a new backlog, which would mark the subscriptions stale again. The caller holds Client.mutex.
-func (c *Client) advanceNextBatch() {
 	var batchTime time.Duration
 	for _, s := range c.subscriptions {
 		if s.isDelayed && s.isStale && s.isSent {
 			if batchTime >= maxRecoveryBatchTime {
-				var timer *time.Timer
-				timer = time.AfterFunc(2*batchTime, func() {
-					c.mutex.Lock()
-					defer c.mutex.Unlock()
-					if c.advanceTimer == timer {
-						c.advanceNextBatch()
-					}
-				})
-				c.advanceTimer = timer
-				return
+				return batchTime
 			}
 			batchTime += max(s.staleCallbackTime, s.unchangedCallbackTime)
 			c.send(&protocol.Request{Type: protocol.TypeAdvance, ID: s.id, Timestamp: s.timestamp + 1})
 		}
 		s.isDelayed = false
 	}
+	return 0
 }
 
 func (s *Subscription) markStale() {
@@ -246,7 +232,9 @@ func (s *Subscription) markStale() {
 
 // handleResponse returns an error if the server broke the protocol, which ends the connection.
 func (s *Subscription) handleResponse(response *protocol.Response) error {
-	s.deliverWithheld()
+	if response.Timestamp == 0 {
+		s.deliverWithheld()
+	}
 	s.client.mutex.Lock()
 	update, err := s.computeUpdate(response)
 	s.client.mutex.Unlock()
@@ -257,17 +245,22 @@ func (s *Subscription) handleResponse(response *protocol.Response) error {
 }
 
 // withholdResponse is handleResponse for a labeled response that is late. A later one replaces it until deliverWithheld.
-func (s *Subscription) withholdResponse(response *protocol.Response) error {
+// isFirst reports that it has replaced no other.
+func (s *Subscription) withholdResponse(response *protocol.Response) (isFirst bool, err error) {
+	s.client.mutex.Lock()
+	isFirst = s.withheld == nil
+	isCurrent := isFirst && !s.isStale && s.timestamp != 0
+	s.client.mutex.Unlock()
+	if isCurrent {
+		s.markDelayed()
+	}
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
 	update, err := s.computeUpdate(response)
-	if update.Kind == Unchanged && s.withheld != nil {
-		update.Kind = s.withheld.Kind
-	}
 	if update.Kind != 0 {
 		s.withheld = &update
 	}
-	return err
+	return isFirst, err
 }
 
 func (s *Subscription) deliverWithheld() {
@@ -281,11 +274,18 @@ func (s *Subscription) deliverWithheld() {
 	}
 }
 
-// computeUpdate applies response. Kind is 0 if there is nothing to report, or an error. The caller holds Client.mutex.
+// computeUpdate applies response, whose label replaces any withheld update. Kind is 0 if there is nothing to report, or an error.
+// The caller holds Client.mutex.
 func (s *Subscription) computeUpdate(response *protocol.Response) (Update, error) {
 	kind, err := s.applyResponse(response)
 	if err != nil {
 		return Update{}, fmt.Errorf("%w: subscription %d: %w", ErrProtocolViolation, s.id, err)
+	}
+	if response.Timestamp != 0 && s.withheld != nil {
+		if kind == Unchanged {
+			kind = s.withheld.Kind
+		}
+		s.withheld = nil
 	}
 	return Update{Kind: kind, Timestamp: s.timestamp, Value: s.value, Err: response.Error}, nil
 }

@@ -27,7 +27,7 @@ const (
 	// maxWithheldWaitTime is how long reads may wait while updates are withheld. A backlog in this machine's buffers is read
 	// without a wait, so that slow callbacks get only the newest values.
 	maxWithheldWaitTime = 20 * time.Millisecond
-	// maxRecoveryBatchTime is how long the callbacks that end a stale state may keep other lines waiting.
+	// maxRecoveryBatchTime is how long the callbacks of withheld updates, or those that end a stale state, may keep other lines waiting.
 	maxRecoveryBatchTime = 100 * time.Millisecond
 )
 
@@ -44,6 +44,8 @@ type watchdog struct {
 	// markStale is called once no line has been completed for a heartbeat interval, pingDelay and probeDelay, because the
 	// server is silent or a large message is in the way, or once a ping of backlog is overdue. A slow path adds nothing to that.
 	markStale func()
+	// advanceNextBatch is Client.advanceNextBatch.
+	advanceNextBatch func() time.Duration
 	// probeNextServer connects to the server that the client would move to.
 	probeNextServer func() (*dialedSocket, error)
 	// probe is the connection that made Read time out, or nil. The caller of Read must use or close it.
@@ -57,16 +59,17 @@ type watchdog struct {
 	backlog                     backlogMonitor
 	// busySince is the end of the last read, or of the last line after it.
 	busySince time.Time
-	// withheld may have late updates to deliver. Reads have waited for withheldWaitTime since the first.
-	withheld         []*Subscription
-	withheldWaitTime time.Duration
+	// withheld may have late updates to deliver, the oldest first.
+	withheld []*Subscription
+	// runNextBatch is due once reads have waited for batchDelay, unless that is 0. They have waited for batchWaitTime.
+	batchDelay, batchWaitTime time.Duration
 }
 
 func (w *watchdog) getMaxDelay() time.Duration { return w.heartbeatInterval + pingDelay + probeDelay }
 
-// recordLine reports whether response ends the state of markStale.
+// recordLine reports whether response ends the state of markStale, or that of limitBusyTime.
 func (w *watchdog) recordLine(response *protocol.Response) (hasRecovered bool) {
-	addedDelay := w.lineWaitTime
+	wasLate, addedDelay := w.isLate(), w.lineWaitTime
 	if response.Type == protocol.TypeHeartbeat && response.ID == 0 {
 		addedDelay = max(addedDelay-w.heartbeatInterval, 0) // the server was silent for that long
 	}
@@ -74,60 +77,95 @@ func (w *watchdog) recordLine(response *protocol.Response) (hasRecovered bool) {
 	if response.Type == protocol.TypeHeartbeat {
 		w.backlog.recordHeartbeat(response.ID, w.getMaxDelay())
 	}
-	hasRecovered = w.isStale && !w.backlog.hasBacklog
 	w.lineWaitTime, w.lastKeepalive, w.isStale = 0, 0, w.isStale && w.backlog.hasBacklog
-	return hasRecovered
+	return wasLate && !w.isLate()
 }
+
+func (w *watchdog) isLate() bool { return w.isStale || w.backlog.areLinesLate() }
 
 // finishCallbacks follows the callbacks of a line, or of withheld updates.
 // Later lines wait for those, in buffers from which a read never has to wait.
 func (w *watchdog) finishCallbacks() {
-	now := time.Now()
-	w.backlog.recordBusyTime(now.Sub(w.busySince), w.getMaxDelay())
-	w.busySince = now
+	w.recordBusyTime()
 	if w.backlog.hasBacklog {
 		w.enterStaleState()
 	}
 	w.sendDuePing()
 }
 
+func (w *watchdog) recordBusyTime() {
+	now := time.Now()
+	w.backlog.recordBusyTime(now.Sub(w.busySince), w.getMaxDelay())
+	w.busySince = now
+}
+
 // limitBusyTime follows a callback that only ends a stale state. If one such callback could start the next, that would never end.
+// So a slow one makes only those subscriptions stale whose updates have waited for it: those that precede the answer to a ping.
 func (w *watchdog) limitBusyTime() {
 	if earliest := time.Now().Add(-minTimedPingInterval); w.busySince.Before(earliest) {
 		w.busySince = earliest
+		w.recordBusyTime()
+		w.sendTimedPing()
+		w.backlog.latePingCount = len(w.backlog.pings)
 	}
 }
 
-func (w *watchdog) deliverWithheld() {
-	for _, subscription := range w.withheld {
-		subscription.deliverWithheld()
+func (w *watchdog) withholdResponse(subscription *Subscription, response *protocol.Response) error {
+	isFirst, err := subscription.withholdResponse(response)
+	if isFirst {
+		if len(w.withheld) == 0 {
+			w.batchDelay, w.batchWaitTime = maxWithheldWaitTime, 0
+		}
+		w.withheld = append(w.withheld, subscription)
 	}
-	w.withheld, w.withheldWaitTime = nil, 0
+	return err
+}
+
+// runNextBatch delivers withheld updates, and after the last of them ends stale states. All at once could be a new backlog.
+// Only the time for which reads wait counts toward the next batch, so batches take no time that other callbacks need.
+func (w *watchdog) runNextBatch() {
+	for startTime := time.Now(); len(w.withheld) > 0; w.withheld = w.withheld[1:] {
+		if time.Since(startTime) >= maxRecoveryBatchTime {
+			w.batchDelay, w.batchWaitTime = maxWithheldWaitTime, 0
+			return
+		}
+		w.withheld[0].deliverWithheld()
+	}
+	w.withheld, w.batchDelay, w.batchWaitTime = nil, 0, 0
+	if !w.isLate() {
+		w.batchDelay = min(w.advanceNextBatch(), w.getMaxDelay())
+	}
 }
 
 func (w *watchdog) enterStaleState() {
 	if !w.isStale {
-		w.isStale = true
+		w.isStale, w.busySince = true, time.Now()
 		w.markStale()
+		w.recordBusyTime()
 	}
 }
 
 func (w *watchdog) sendDuePing() {
 	if w.backlog.isPingDue() {
-		w.backlog.recordPing(w.path.newPing().ID, w.lineWaitTime, w.getMaxDelay())
-		w.sendPing()
+		w.sendTimedPing()
 	}
+}
+
+func (w *watchdog) sendTimedPing() {
+	w.backlog.recordPing(w.path.newPing().ID, w.lineWaitTime, w.getMaxDelay())
+	w.sendPing()
 }
 
 func (w *watchdog) readWithTimeout(buffer []byte, timeout time.Duration) (count int, err error) {
 	for {
 		step := timeout
-		if w.withheldWaitTime >= maxWithheldWaitTime {
+		if w.batchDelay > 0 && w.batchWaitTime >= w.batchDelay {
 			w.busySince = time.Now()
-			w.deliverWithheld()
+			w.runNextBatch()
 			w.finishCallbacks()
-		} else if w.withheld != nil {
-			step = min(step, maxWithheldWaitTime-w.withheldWaitTime)
+		}
+		if w.batchDelay > 0 {
+			step = min(step, w.batchDelay-w.batchWaitTime)
 		}
 		w.backlog.hasBacklog = w.backlog.hasBacklog || w.backlog.getRemainingTime(w.getMaxDelay()) <= 0
 		if remaining := w.backlog.getRemainingTime(w.getMaxDelay() - w.lineWaitTime); remaining > 0 && !w.backlog.hasBacklog {
@@ -143,9 +181,7 @@ func (w *watchdog) readWithTimeout(buffer []byte, timeout time.Duration) (count 
 		count, err = w.socket.Read(buffer)
 		// Any time beyond step is a stall of this process.
 		waitTime := min(time.Since(startTime), step)
-		if w.lineWaitTime += waitTime; w.withheld != nil {
-			w.withheldWaitTime += waitTime
-		}
+		w.lineWaitTime, w.batchWaitTime = w.lineWaitTime+waitTime, w.batchWaitTime+waitTime
 		w.backlog.recordRead(waitTime, count)
 		if timeout -= step; !isTimeout(count, err) {
 			return count, err

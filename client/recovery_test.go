@@ -1,0 +1,191 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/protocol"
+)
+
+const workloadTick = 10 * time.Millisecond
+
+// callbackWorkload serves subscriptions whose labels and values are the times at which they were sent, in microseconds.
+// mockCluster.mutex guards it.
+type callbackWorkload struct {
+	*mockCluster
+	ids                        []uint64
+	sentValues, receivedValues map[uint64]string
+	staleIDs                   map[uint64]bool
+	pushCount, staleCount      int
+	// maxCurrentAge is the age of the oldest update that no Stale has followed at once.
+	maxCurrentAge time.Duration
+}
+
+func newCallbackWorkload(m *mockCluster) *callbackWorkload {
+	m.connectWithDefaultInterval()
+	return &callbackWorkload{
+		mockCluster: m, staleIDs: map[uint64]bool{},
+		sentValues: map[uint64]string{}, receivedValues: map[uint64]string{},
+	}
+}
+
+func (w *callbackWorkload) addSubscription(getCallbackTime func(kind UpdateKind) time.Duration) {
+	var id uint64
+	var callCount int
+	subscription, err := w.client.Subscribe("m:slow", nil, func(update Update) {
+		w.mutex.Lock()
+		callbackTime := getCallbackTime(update.Kind)
+		if callCount++; update.Kind == Stale {
+			w.staleIDs[id] = true
+			w.staleCount++
+		} else {
+			delete(w.staleIDs, id)
+			age, expectedCount := time.Since(time.UnixMicro(int64(update.Timestamp))), callCount
+			time.AfterFunc(callbackTime+time.Nanosecond, func() {
+				w.mutex.Lock()
+				defer w.mutex.Unlock()
+				if callCount != expectedCount+1 || !w.staleIDs[id] {
+					w.maxCurrentAge = max(w.maxCurrentAge, age)
+				}
+			})
+		}
+		if update.Kind == Changed {
+			w.receivedValues[id] = string(update.Value)
+		}
+		w.mutex.Unlock()
+		time.Sleep(callbackTime)
+	})
+	require.NoError(w.t, err)
+	id = subscription.id
+	w.ids = append(w.ids, id)
+	w.serveRequests(workloadTick, nil, 0)
+}
+
+func (w *callbackWorkload) sendLabel(id uint64, responseType string) {
+	response := protocol.Response{Type: responseType, ID: id, Timestamp: uint64(time.Now().UnixMicro())}
+	if responseType == protocol.TypeResult {
+		w.sentValues[id] = strconv.FormatUint(response.Timestamp, 10)
+		response.Value = json.RawMessage(w.sentValues[id])
+	}
+	for socket := range w.servers[testURLs[0]].sockets {
+		go writeLine(socket, response)
+	}
+	w.advanceTime(time.Microsecond) // keeps the lines in order
+}
+
+// serveRequests also pushes pushesPerTick results in each workloadTick, to changingIDs in turn.
+func (w *callbackWorkload) serveRequests(duration time.Duration, changingIDs []uint64, pushesPerTick int) {
+	server := w.servers[testURLs[0]]
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); w.advanceTime(workloadTick) {
+		requests := server.requests
+		server.requests = nil
+		for _, request := range requests {
+			if request.Type == protocol.TypeAdvance {
+				w.sendLabel(request.ID, protocol.TypeUnchanged)
+			} else if request.ID >= w.ids[0] {
+				w.sendLabel(request.ID, protocol.TypeResult)
+			}
+		}
+		for range pushesPerTick {
+			w.sendLabel(changingIDs[w.pushCount%len(changingIDs)], protocol.TypeResult)
+			w.pushCount++
+		}
+	}
+}
+
+func (w *callbackWorkload) requireRecovered() {
+	require.Zero(w.t, len(w.staleIDs), "stale subscriptions")
+	w.serveRequests(time.Second, nil, 0)
+	require.Empty(w.t, w.disconnects)
+	require.Equal(w.t, w.sentValues, w.receivedValues)
+	require.Less(w.t, w.maxCurrentAge, 2*time.Second)
+}
+
+func TestRecoveryBesideBusyCallbacksStartsNoOtherStaleState(t *testing.T) {
+	const subscriptionCount = 500
+	for _, changingCount := range []int{10, subscriptionCount} {
+		for _, callbackTime := range []time.Duration{workloadTick * 6 / 10, workloadTick * 8 / 10} {
+			t.Run(fmt.Sprintf("%d change, callbacks of %v", changingCount, callbackTime), func(t *testing.T) {
+				runWithMocks(t, testURLs, func(m *mockCluster) {
+					m.roundTrip = 30 * time.Millisecond
+					w := newCallbackWorkload(m)
+					var stallTime time.Duration
+					for range subscriptionCount {
+						w.addSubscription(func(UpdateKind) time.Duration {
+							defer func() { stallTime = 0 }()
+							return callbackTime + stallTime
+						})
+					}
+					stallTime = 2500 * time.Millisecond
+					w.serveRequests(15*time.Second, w.ids[:changingCount], 1)
+					require.GreaterOrEqual(m.t, w.staleCount, subscriptionCount)
+					w.staleCount = 0
+					w.serveRequests(40*time.Second, w.ids[:changingCount], 1)
+					require.Zero(m.t, w.staleCount)
+					w.requireRecovered()
+				})
+			})
+		}
+	}
+}
+
+// delayKind returns the times of a callback that takes duration for updates of slowKind, and no time for others.
+func delayKind(slowKind UpdateKind, duration time.Duration) func(UpdateKind) time.Duration {
+	return func(kind UpdateKind) time.Duration {
+		if kind == slowKind {
+			return duration
+		}
+		return 0
+	}
+}
+
+// pauseServers keeps all servers silent until just after the results have become stale.
+func (w *callbackWorkload) pauseServers() {
+	w.serveRequests(100*time.Millisecond, w.ids[:1], 1)
+	for _, server := range w.servers {
+		server.delay = 300 * time.Millisecond
+	}
+	w.advanceTime(1100 * time.Millisecond)
+	require.Positive(w.t, w.staleCount)
+	for _, server := range w.servers {
+		server.delay = 0
+	}
+}
+
+func TestUpdatesBehindASlowStaleOrUnchangedCallbackAreStale(t *testing.T) {
+	for name, slowKind := range map[string]UpdateKind{"Stale": Stale, "Unchanged": Unchanged} {
+		t.Run(name, func(t *testing.T) {
+			runWithMocks(t, testURLs, func(m *mockCluster) {
+				w := newCallbackWorkload(m)
+				w.addSubscription(delayKind(slowKind, 0))
+				for range 3 {
+					w.addSubscription(delayKind(slowKind, 3*time.Second))
+				}
+				w.pauseServers()
+				w.serveRequests(40*time.Second, w.ids[:1], 1)
+				w.staleCount = 0
+				w.serveRequests(10*time.Second, w.ids[:1], 1)
+				require.Zero(m.t, w.staleCount)
+				w.requireRecovered()
+			})
+		})
+	}
+}
+
+func TestSlowStaleCallbacksDoNotPostponeTheRecovery(t *testing.T) {
+	const subscriptionCount, callbackTime = 3, 10 * time.Second
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		w := newCallbackWorkload(m)
+		for range subscriptionCount {
+			w.addSubscription(delayKind(Stale, callbackTime))
+		}
+		w.pauseServers()
+		w.serveRequests(subscriptionCount*(callbackTime+time.Second), nil, 0)
+		w.requireRecovered()
+	})
+}
