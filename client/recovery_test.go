@@ -24,6 +24,10 @@ type callbackWorkload struct {
 	pushCount, staleCount      int
 	// maxCurrentAge is the age of the oldest update that no Stale has followed at once.
 	maxCurrentAge time.Duration
+	// These describe the last callback. The next one decides whether lastAge counts toward maxCurrentAge.
+	lastID      uint64
+	lastAge     time.Duration
+	lastEndTime time.Time
 }
 
 func newCallbackWorkload(m *mockCluster) *callbackWorkload {
@@ -36,23 +40,19 @@ func newCallbackWorkload(m *mockCluster) *callbackWorkload {
 
 func (w *callbackWorkload) addSubscription(getCallbackTime func(kind UpdateKind) time.Duration) {
 	var id uint64
-	var callCount int
 	subscription, err := w.client.Subscribe("m:slow", nil, func(update Update) {
 		w.mutex.Lock()
 		callbackTime := getCallbackTime(update.Kind)
-		if callCount++; update.Kind == Stale {
+		if update.Kind != Stale || id != w.lastID || time.Now().After(w.lastEndTime) {
+			w.maxCurrentAge = max(w.maxCurrentAge, w.lastAge)
+		}
+		w.lastID, w.lastAge, w.lastEndTime = id, 0, time.Now().Add(callbackTime)
+		if update.Kind == Stale {
 			w.staleIDs[id] = true
 			w.staleCount++
 		} else {
 			delete(w.staleIDs, id)
-			age, expectedCount := time.Since(time.UnixMicro(int64(update.Timestamp))), callCount
-			time.AfterFunc(callbackTime+time.Nanosecond, func() {
-				w.mutex.Lock()
-				defer w.mutex.Unlock()
-				if callCount != expectedCount+1 || !w.staleIDs[id] {
-					w.maxCurrentAge = max(w.maxCurrentAge, age)
-				}
-			})
+			w.lastAge = time.Since(time.UnixMicro(int64(update.Timestamp)))
 		}
 		if update.Kind == Changed {
 			w.receivedValues[id] = string(update.Value)
@@ -103,7 +103,7 @@ func (w *callbackWorkload) requireRecovered() {
 	w.serveRequests(time.Second, nil, 0)
 	require.Empty(w.t, w.disconnects)
 	require.Equal(w.t, w.sentValues, w.receivedValues)
-	require.Less(w.t, w.maxCurrentAge, 2*time.Second)
+	require.Less(w.t, max(w.maxCurrentAge, w.lastAge), 2*time.Second)
 }
 
 func TestRecoveryBesideBusyCallbacksStartsNoOtherStaleState(t *testing.T) {
