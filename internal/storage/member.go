@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"maps"
 	"sync/atomic"
 	"time"
@@ -179,9 +180,15 @@ func (m *member) adoptClusterInfo(info *wire.ClusterInfo) {
 		m.reporter.Record.State = own.State
 	}
 	m.disk.Put(keys.ClusterInfo, format.NewClusterInfo(info))
-	if old.ClusterId == 0 { // no replica may become durable before the store's cluster does
-		store := m.disk.Flush()
+	if store := m.disk.Flush(); old.ClusterId == 0 { // no replica may become durable before the store's cluster does
 		m.mailbox.RunBlocking(func() { disk.Check(store.Sync()) })
+	} else {
+		// The next start needs the addresses and voters of info. A slow disk must not delay the switch to a new system leader.
+		m.Tasks.Go(func() {
+			if err := store.Sync(); err != nil {
+				m.Fail(fmt.Errorf("sync version %d of the cluster's description: %w", info.Version, err))
+			}
+		})
 	}
 	m.info.Store(info)
 	m.OracleClient.SetClusterInfo(info)

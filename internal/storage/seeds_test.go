@@ -376,3 +376,43 @@ func TestCopiesAtNewAddressesDoNotReplaceTheirOriginals(t *testing.T) {
 		})
 	}
 }
+
+func TestMajorityRecoversFromACrashAfterAddressChanges(t *testing.T) {
+	for seed := range uint64(*seedCount) { // a crash keeps a random prefix of the unsynced writes
+		runSeededCluster(t, seed, 3, storage.Tuning{CheckpointInterval: time.Minute}, func(c *testCluster) {
+			c.write("acknowledged", "a")
+			c.sleep(time.Minute) // until a checkpoint holds the first addresses
+			c.nodes, c.joinAddresses = append(c.nodes, nil, nil), []string{"node0", "node3", "node4"}
+			for _, nodeIndex := range []int{1, 2} {
+				storeID := c.getStoreID(nodeIndex)
+				c.startNode(nodeIndex+2, c.nodes[nodeIndex].kill(false))
+				c.sleep(5 * time.Second)
+				require.Equal(t, storeID, c.getStoreID(nodeIndex+2))
+			}
+			c.nodes[0].Kill()
+			for index, image := range []*engine.Image{c.nodes[3].kill(true), c.nodes[4].kill(true)} {
+				c.startNode(3+index, image)
+			}
+			c.client, _ = c.newClientWithSeeds("late", c.joinAddresses)
+			require.Equal(t, "acknowledged", c.read("a"))
+			c.write("later", "a")
+		})
+	}
+}
+
+func TestClusterInfoSurvivesACrashBeforeACheckpoint(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{CheckpointInterval: time.Minute}, func(c *testCluster) {
+		require.NoError(t, c.client.SetStoreState(c.getStoreID(2), wire.StoreRecord_DRAINING, timeout))
+		c.sleep(5 * time.Second)
+		c.dropMessages(func(network.Packet, *wire.Message) bool { return true })
+		c.sleep(time.Second)
+		for nodeIndex, n := range c.nodes {
+			expected := n.node.GetClusterInfo()
+			c.restartNode(nodeIndex, true)
+			c.sleep(time.Second)
+			actual := c.nodes[nodeIndex].node.GetClusterInfo()
+			require.Equal(t, expected.Version, actual.Version)
+			require.Len(t, actual.SystemRegion.Replicas, 3)
+		}
+	})
+}
