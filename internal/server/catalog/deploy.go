@@ -75,7 +75,7 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 	deployment, err := started.run(ctx)
 	if IsOutage(err) && started.hasProposed {
 		err = function.NewError(errorcode.Unavailable, "the deploy has begun, and may finish by itself once storage is available; "+
-			"deploy again to wait for it, or deploy another version to replace it: %v", err)
+			"until then, writes to a table need the regions of its new indexes; deploy again to wait for it, or deploy another version to replace it: %v", err)
 	} else if IsOutage(err) {
 		err = function.NewError(errorcode.Unavailable, "nothing was deployed: %v", err)
 	}

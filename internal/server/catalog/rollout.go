@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -162,6 +163,9 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 		return errReplacedDeploy
 	}
 	successor := record{Active: stored.Active, Target: &next, RetiredGoVersions: stored.RetiredGoVersions, deployOrder: ordered.deployOrder}
+	if err := r.checkNewIndexesAvailable(&successor); err != nil {
+		return err
+	}
 	if r.bundle == nil && len(r.listLegacyChecks(stored)) > 0 {
 		if !stored.isPaused() {
 			if err := r.checkTargetRows(ctx, &successor); err != nil {
@@ -187,6 +191,24 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 		r.releaseID, r.isDone = version, !isPending
 	}
 	return err
+}
+
+// checkNewIndexesAvailable reads the indexes that mutations will write once the target of successor is published. One in a
+// region without a majority would block the writes to its table.
+func (c *Catalog) checkNewIndexesAvailable(successor *record) error {
+	for _, changed := range listChangedTables(successor.compileSchema()) {
+		for _, index := range changed.Change.NewIndexes {
+			if _, err := c.readFresh(index.GetSpan(), 1); err != nil {
+				return fmt.Errorf("read the new index %q of table %q: %w", index.Name, changed.Name, err)
+			}
+		}
+		if next := changed.Change.Successor; next != nil && next.HasQueuedColumn() {
+			if _, err := c.readFresh(getIndexSpan(successor.Target.GoCheck.QueueID), 1); err != nil {
+				return fmt.Errorf("read the queue for the values of table %q: %w", changed.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // activateTarget returns the record in which the target is active.

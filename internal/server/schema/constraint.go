@@ -222,6 +222,11 @@ func (t *Table) LacksGoCode() bool {
 	return slices.ContainsFunc(t.Columns, func(column Column) bool { return column.needsGoCode && column.CheckGoValue == nil })
 }
 
+// HasQueuedColumn reports whether servers without the Go code of a Change.Successor queue any of its values.
+func (t *Table) HasQueuedColumn() bool {
+	return slices.ContainsFunc(t.Columns, func(column Column) bool { return column.isQueued })
+}
+
 // IsCheckDeferred reports whether this server must queue the values of a column of a Change.Successor.
 func (c *Column) IsCheckDeferred() bool { return c.isQueued && c.CheckGoValue == nil }
 

@@ -1,0 +1,97 @@
+package catalog_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+// secondIndexSpan contains the first index or queue that is added to a schema of one table.
+var secondIndexSpan = kv.Span{Start: schema.GetIndexPrefix(2), End: schema.GetIndexPrefix(3)}
+
+// lostIndexStore fails the commits that write to secondIndexSpan. If onFailedRead is set, the reads of that span fail too.
+type lostIndexStore struct {
+	kv.Store
+	onFailedRead func()
+}
+
+func (s lostIndexStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	if s.onFailedRead != nil && secondIndexSpan.Contains(ranges[0].Span.Start) {
+		s.onFailedRead()
+		return nil, kv.ErrUnavailable
+	}
+	return s.Store.Read(at, ranges, timeout)
+}
+
+func writesSecondIndex(transaction *kv.Transaction) bool {
+	return slices.ContainsFunc(transaction.Writes, func(write kv.Pair) bool { return secondIndexSpan.Contains(write.Key) })
+}
+
+func (s lostIndexStore) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
+	if writesSecondIndex(transaction) {
+		return kv.CommitResult{}, kv.ErrUnavailable
+	}
+	return s.Store.Commit(transaction, timeout)
+}
+
+func (s lostIndexStore) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+	if writesSecondIndex(transaction) {
+		go done(kv.CommitResult{}, kv.ErrUnavailable)
+		return
+	}
+	s.Store.StartCommit(transaction, timeout, done)
+}
+
+func TestDeployDoesNotBeginWhileTheRegionOfANewIndexIsLost(t *testing.T) {
+	c := newCluster(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	node := catalogtest.Start(t, catalog.Config{Store: lostIndexStore{c.store, cancel}, LoadBundle: loadBundle})
+	require.NoError(t, c.deploy(node, "plain"))
+	_, err := node.Deploy(ctx, []byte("indexed"), catalog.DeployOptions{})
+	require.ErrorIs(t, err, context.Canceled)
+	node.MustCall(t, "items:put", `{"Rows":[{"id":1,"rate":1}]}`)
+
+	recovered := c.startNode()
+	require.NoError(t, c.deploy(recovered, "indexed"))
+	require.Equal(t, `"0"`, recovered.MustCall(t, "items:compare", ""))
+}
+
+func TestGoUpgradeDoesNotBeginWhileTheRegionOfItsQueueIsLost(t *testing.T) {
+	c := newCluster(t)
+	old := catalogtest.StartApp(t, lostIndexStore{Store: c.store}, newItemApp[typedItem[status]]("1", "id"))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	next := newItemApp[typedItem[status]]("2", "id")
+	node := catalogtest.Start(t, catalog.Config{Store: lostIndexStore{c.store, cancel}, GoApp: c.buildApp(next)})
+	require.ErrorIs(t, node.RegisterGoApp(ctx, false), context.Canceled)
+	require.NoError(t, putStatus(old, "open"))
+	c.mustRegisterApp(next, false)
+}
+
+func TestKnownIssueRegionLostDuringABackfillBlocksItsTable(t *testing.T) {
+	c := newCluster(t)
+	writer := c.startLoadedNode(1)
+	writer.Close() // so that it does not take over the backfill
+	node := catalogtest.Start(t, catalog.Config{Store: lostIndexStore{Store: c.store}, LoadBundle: loadBundle})
+	require.ErrorContains(t, c.deploy(node, "indexed"), "the deploy has begun")
+	writer.MustCall(t, "items:put", `{"Rows":[{"id":2,"rate":1}]}`)
+	var violation error
+	if c.countKeys(secondIndexSpan.Start...) > 0 {
+		violation = errors.New("after the deploy has failed, a mutation still writes to the lost region")
+	}
+	knownissue.ExpectFailure(t, violation)
+
+	require.NoError(t, c.deploy(node, "plain"), "the documented remedy")
+	node.MustCall(t, "items:put", `{"Rows":[{"id":3,"rate":1}]}`)
+}
