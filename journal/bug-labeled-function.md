@@ -11,7 +11,7 @@ The parser treats a labeled function at the top level of a body as one in a bloc
 
 A first attempt turned the lexical variable into a `var` after the parse. That removed the regression, but not the errors of the first parse.
 
-`quickjs/label.go` inserts a semicolon after the label, which nothing can jump to. A regular expression finds the candidates. A parse of a copy in which each has
+`quickjs/label.go` inserts a semicolon after the label, which nothing can jump to. A scan of the text finds the candidates. A parse of a copy in which each has
 a unique name tells labels from strings, object literals and conditional expressions. That costs one more parse of a non-strict source with a named function after a colon,
 and shifts the rest of the label's line by one column in stack traces. A line comment that ends in `: function` can make the copy invalid. The source's labeled functions then stay lexical.
 

@@ -124,6 +124,8 @@ func TestScopesOfDeclarationsOutsideStrictMode(t *testing.T) {
 		{"let of a pattern parameter", `return (function ({ rate }) { let rate; })({});`, "SyntaxError"},
 		{"let and function in eval", `eval("let rate; function rate() {}");`, "SyntaxError"},
 		{"let after a second var", `var rate; { var rate; let rate; }`, "SyntaxError"},
+		{"let after a second var and a nested function", `var rate; function inner(id) { { let id; } } { var rate; let rate; }`, "SyntaxError"},
+		{"nested functions in a repeated eval", `const source = "(function (id) { { let id; } return (function (id) { { let id; } return id; })(id); })(1)"; return [eval(source), eval(source)];`, "1,1"},
 		{"let of a catch pattern", `try {} catch ([rate]) { let rate; }`, "SyntaxError"},
 		{"let after an empty catch block", `try {} catch ([rate]) {} { let rate = 1; return rate; }`, "1"},
 		{"class named arguments", `class arguments {}`, "SyntaxError"},

@@ -45,8 +45,9 @@ func findLabels(code []instruction) map[label]int {
 
 // correctProgram rewrites the parsed functions of one source. If it returns false, an exception is pending.
 func (vm *VM) correctProgram(parser *engine.TJSParseState, root *engine.TJSFunctionDef) bool {
-	output := assembler{vm: vm, parser: parser}
+	output := assembler{vm: vm, parser: parser, isConstant: map[scopedName]bool{}}
 	output.correctFunction(root)
+	engine.Xjs_free(vm.tls, vm.context, output.sourceCopy)
 	return !output.hasFailed
 }
 
@@ -59,10 +60,15 @@ type assembler struct {
 	hasOpcode [256]bool     // in input
 	code      []byte        // the output
 	hasFailed bool          // with a pending exception
+
+	isConstant   map[scopedName]bool
+	parsedBodies []parsedBody // not yet erased, in the order of their parses
+	sourceCopy   uintptr      // the input of parser once eraseNestedBodies has changed it, or 0
 }
 
 // correctFunction rewrites a parsed function and those nested in it.
 func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
+	a.indexConstants(function)
 	for child := range listChildren(function) {
 		a.correctFunction(child)
 	}

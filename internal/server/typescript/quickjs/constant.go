@@ -6,6 +6,22 @@ import (
 	engine "modernc.org/libquickjs"
 )
 
+// scopedName identifies a lexical variable.
+type scopedName struct {
+	function *engine.TJSFunctionDef
+	scope    int32
+	name     engine.TJSAtom
+}
+
+// indexConstants must precede isConstantAssignment for function and for the functions nested in it.
+func (a *assembler) indexConstants(function *engine.TJSFunctionDef) {
+	for _, variable := range getVariables(function) {
+		if variable.F__ccgo12&variableConstantBit != 0 {
+			a.isConstant[scopedName{function, variable.Fscope_level, variable.Fvar_name}] = true
+		}
+	}
+}
+
 // correctConstantAssignments reads a constant before an assignment to it. The engine compiles the assignment to a TypeError,
 // but it must throw a ReferenceError, as the read does, while the constant is uninitialized.
 func correctConstantAssignments(output *assembler, code []instruction) {
@@ -30,8 +46,8 @@ func (a *assembler) isConstantAssignment(current instruction) bool {
 	}
 	function, scope := a.function, int32(innermostScope)
 	for {
-		for _, variable := range getVariables(function) {
-			if variable.Fvar_name == name && variable.F__ccgo12&variableConstantBit != 0 && isScopeWithin(function, scope, variable.Fscope_level) {
+		for ; scope >= 0; scope = getScopes(function)[scope].Fparent {
+			if a.isConstant[scopedName{function, scope, name}] {
 				return true
 			}
 		}

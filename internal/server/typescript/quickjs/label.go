@@ -1,19 +1,63 @@
 package quickjs
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
+	"unicode"
+	"unicode/utf8"
 	"unsafe"
 
 	engine "modernc.org/libquickjs"
 )
 
-const separatorPattern = `(?:[\s\v\pZ\x{FEFF}]|/\*(?:[^*]|\*+[^*/])*\*+/|(?://|<!--|-->).*\n)` // white space or a comment
+// findTokenOffsets returns for each offset in source, and for its end, the offset after the white space and comments that start there.
+// It scans backward to take linear time, since apparent comments overlap: one starts at the "//" of every URL in a string.
+func findTokenOffsets(source []byte) []int32 {
+	tokenOffsets := make([]int32, len(source)+1)
+	tokenOffsets[len(source)] = int32(len(source))
+	lineEnd, commentEnd := 0, 0 // the offsets after the next "\n" and "*/", or 0
+	for offset := len(source) - 1; offset >= 0; offset-- {
+		remainder, separatorEnd := source[offset:], 0
+		if len(remainder) >= 4 && string(remainder[2:4]) == "*/" {
+			commentEnd = offset + 4
+		}
+		switch character, size := utf8.DecodeRune(remainder); {
+		case character == '\n':
+			lineEnd, separatorEnd = offset+1, offset+1
+		case '\t' <= character && character <= '\r', character == '\uFEFF', unicode.Is(unicode.Z, character):
+			separatorEnd = offset + size
+		case bytes.HasPrefix(remainder, []byte("/*")):
+			separatorEnd = commentEnd
+		case bytes.HasPrefix(remainder, []byte("//")), bytes.HasPrefix(remainder, []byte("<!--")), bytes.HasPrefix(remainder, []byte("-->")):
+			separatorEnd = lineEnd
+		}
+		if tokenOffsets[offset] = int32(offset); separatorEnd != 0 {
+			tokenOffsets[offset] = tokenOffsets[separatorEnd]
+		}
+	}
+	return tokenOffsets
+}
 
-// labeledFunctionPattern also matches in strings, object literals and the like. Its group extends from the keyword to the name.
-var labeledFunctionPattern = regexp.MustCompile(`:` + separatorPattern + `*(function` + separatorPattern + `+)[\pL\p{Nl}$_\\]`)
+// findLabelCandidates returns the offset of the name of each function that follows a colon, by the offset of its keyword.
+// It also matches in strings, object literals and the like.
+func findLabelCandidates(source []byte) map[int]int {
+	const keyword = "function"
+	tokenOffsets, nameOffsets := findTokenOffsets(source), map[int]int{}
+	for offset, character := range source {
+		keywordOffset := int(tokenOffsets[offset+1])
+		if character != ':' || !bytes.HasPrefix(source[keywordOffset:], []byte(keyword)) {
+			continue
+		}
+		nameOffset := int(tokenOffsets[keywordOffset+len(keyword)])
+		initial, _ := utf8.DecodeRune(source[nameOffset:])
+		if nameOffset > keywordOffset+len(keyword) && (unicode.In(initial, unicode.L, unicode.Nl) || bytes.ContainsRune([]byte(`$_\`), initial)) {
+			nameOffsets[keywordOffset] = nameOffset
+		}
+	}
+	return nameOffsets
+}
 
 // separateLabels returns the source of a non-strict eval with a semicolon between each label and the function that it precedes
 // at the top level of a body. It returns nil if there is none, or if source is invalid.
@@ -21,15 +65,7 @@ var labeledFunctionPattern = regexp.MustCompile(`:` + separatorPattern + `*(func
 // The parser treats such a function as one in a block, and rejects another declaration of its name. So this finds them by
 // parsing a copy of source in which every candidate has a unique name.
 func (vm *VM) separateLabels(source []byte, fileName uintptr) []byte {
-	nameOffsets := map[int]int{} // by the offset of the keyword
-	for start := 0; ; {          // matches can overlap, since one may start at the "://" in a string
-		match := labeledFunctionPattern.FindSubmatchIndex(source[start:])
-		if match == nil {
-			break
-		}
-		nameOffsets[start+match[2]] = start + match[3]
-		start += match[0] + 1
-	}
+	nameOffsets := findLabelCandidates(source)
 	if len(nameOffsets) == 0 {
 		return nil
 	}

@@ -175,9 +175,35 @@ type declaration struct {
 	isImplicit  bool // only functions in blocks declare it
 }
 
+// parsedBody holds the source offsets of a function that parseDeclarations has parsed, and of the statements in its body.
+type parsedBody struct{ functionOffset, startOffset, endOffset uintptr }
+
+// eraseNestedBodies replaces with spaces the bodies inside the function that parseDeclarations has already parsed.
+// Otherwise it would parse a statement once for each enclosing function.
+func (a *assembler) eraseNestedBodies() {
+	parser, sourceBytes := a.parser, a.parser.Fbuf_end-a.parser.Fbuf_start
+	for index, body := range slices.Backward(a.parsedBodies) {
+		if body.functionOffset <= uintptr(a.function.Fsource_pos) {
+			break
+		}
+		if a.sourceCopy == 0 { // the original can be the content of a JavaScript string
+			a.sourceCopy = engine.Xjs_strndup(a.vm.tls, a.vm.context, parser.Fbuf_start, engine.Tsize_t(sourceBytes))
+			parser.Fbuf_start, parser.Fbuf_end = a.sourceCopy, a.sourceCopy+sourceBytes
+		}
+		statements := getBytes(a.sourceCopy, int(sourceBytes))[body.startOffset:body.endOffset]
+		for offset, character := range statements {
+			if character != '\n' {
+				statements[offset] = ' '
+			}
+		}
+		a.parsedBodies = a.parsedBodies[:index]
+	}
+}
+
 // parseDeclarations parses the function again, without declaring its parameters. The first pass leaves no trace of a var
 // that has the name of a parameter.
 func (a *assembler) parseDeclarations() (declarations []declaration) {
+	a.eraseNestedBodies()
 	tls, parser, address := a.vm.tls, a.parser, getAddress(a.parser)
 	root := parser.Fcur_func
 	scratch := at[engine.TJSFunctionDef](createFunctionDefinition(tls, a.vm.context, 0, 0, 0, parser.Ffilename, parser.Fbuf_start, getAddress(&parser.Fget_line_col_cache)))
@@ -225,13 +251,14 @@ func (a *assembler) parseDeclarations() (declarations []declaration) {
 	}
 	// The parser now lists every declaration, also that of a function in a block that is named arguments.
 	scratch.Fis_global_var, scratch.Fhas_arguments_binding = 1, 0
-	indexOfName := map[engine.TJSAtom]int{}
+	indexOfName, startOffset := map[engine.TJSAtom]int{}, parser.Ftoken.Fptr-parser.Fbuf_start
 	for scratch.Fbody_scope = pushScope(tls, address); isBefore('}'); {
 		check(parseSourceElement(tls, address))
 	}
 	if a.rejectHiddenVariables(scratch); a.hasFailed {
 		return nil
 	}
+	a.parsedBodies = append(a.parsedBodies, parsedBody{uintptr(a.function.Fsource_pos), startOffset, parser.Ftoken.Fptr - parser.Fbuf_start})
 	for _, variable := range getGlobalVariables(scratch) {
 		name := variable.Fvar_name
 		if _, exists := indexOfName[name]; !exists {
