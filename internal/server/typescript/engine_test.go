@@ -163,6 +163,17 @@ func TestKnownIssueAssignmentBeforeConstThrowsATypeError(t *testing.T) {
 	knownissue.ExpectFailure(t, checkQueryResult(t, `"ReferenceError"`, formatFunctionCall(`with ({}) rate = 2; const rate = 1;`)))
 }
 
+func TestKnownIssueIfBranchesShareAScope(t *testing.T) {
+	for name, source := range map[string]string{
+		"var":  `if (0) function rate() {} else { var rate; } return typeof rate;`,
+		"read": `if (0) function rate() {} else return typeof rate;`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, checkQueryResult(t, `"undefined"`, formatFunctionCall(source)))
+		})
+	}
+}
+
 func TestKnownIssueEvalUsesTheWrongVariable(t *testing.T) {
 	for _, test := range []struct{ name, source, expected string }{
 		{"var of the own name", `return (function rate() { eval("var rate = 1"); return typeof rate; })();`, "number"},
