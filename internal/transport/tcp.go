@@ -289,7 +289,7 @@ func (t *TCP) serveIncoming(socket *socket) {
 	t.receiveFrames(name, connection)
 }
 
-// exchangeHellos starts connection on socket, and returns the peer's name.
+// exchangeHellos attaches socket to connection, and returns the peer's name.
 func (t *TCP) exchangeHellos(connection *connection, socket *socket) (string, error) {
 	if !connection.attachSocket(socket) {
 		return "", errors.Join(net.ErrClosed, socket.raw.Close())
@@ -309,11 +309,11 @@ func (t *TCP) exchangeHellos(connection *connection, socket *socket) (string, er
 		return "", err
 	}
 	connection.recordProgress()
-	go connection.drainQueue(nil)
 	return name, nil
 }
 
 func (t *TCP) receiveFrames(from string, connection *connection) {
+	go connection.drainQueue(nil) // after recordDialResult, so that no delivery precedes the removal of the last dial error
 	reader := bufio.NewReaderSize(connection, readBufferBytes)
 	for {
 		envelope, err := readFrame(reader, &connection.pacer)
