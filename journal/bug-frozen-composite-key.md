@@ -9,6 +9,9 @@ The other readers of that storage get only arrays that the runtime builds, or ha
 
 **Fix.** The runtime copies any other object into a plain array first.
 
+The first version made that copy while it held the queue of keys. An independent test of the fix showed that a `db.delete` in a getter of the key
+then deleted the row of the outer key. The copy now precedes any use of the queue.
+
 **Cost.** One call into JavaScript for such keys.
 
-**Test.** `TestAnyArrayIsACompositeKey`.
+**Test.** `TestAnyArrayIsACompositeKey`, `TestGetterOfAKeyCanUseTheDatabase`.

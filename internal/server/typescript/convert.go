@@ -150,18 +150,19 @@ func (i *instance) readKeyValue(v quickjs.Value) (value.Value, error) {
 	return value.Value{}, function.NewUsageError("a bigint or a symbol cannot be stored")
 }
 
-// appendKey appends the components of a primary key, given as one value or as an array.
+// normalizeKey copies an object that GetElements cannot read, such as a frozen array or a proxy. That may run JavaScript.
+func (i *instance) normalizeKey(v quickjs.Value) (quickjs.Value, error) {
+	if _, isDense := v.GetElements(); isDense || v.Kind() != quickjs.KindObject {
+		return v, nil
+	}
+	return i.callRuntime("copyKey", v)
+}
+
+// appendKey appends the components of a normalized primary key, given as one value or as an array.
 func (i *instance) appendKey(key []value.Value, v quickjs.Value) ([]value.Value, error) {
 	components, isArray := v.GetElements()
-	switch {
-	case v.Kind() != quickjs.KindObject:
+	if !isArray {
 		components = []quickjs.Value{v}
-	case !isArray: // it may be frozen, or a proxy
-		copied, err := i.callRuntime("copyKey", v)
-		if err != nil {
-			return key, err
-		}
-		components, _ = copied.GetElements()
 	}
 	if len(components) > schema.MaxKeyFieldCount {
 		return key, function.NewUsageError("a primary key has at most %d fields, got %d values", schema.MaxKeyFieldCount, len(components))

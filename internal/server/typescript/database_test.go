@@ -78,6 +78,14 @@ func TestAnyArrayIsACompositeKey(t *testing.T) {
 	}
 }
 
+func TestGetterOfAKeyCanUseTheDatabase(t *testing.T) {
+	const body = `for (const day of [1, 2]) await db.insert("bookings", { day, truck: "t" });
+		const key = Object.defineProperty(["t"], 1, { get() { db.delete("bookings", ["t", 2]); return 1 } });
+		key[Symbol.iterator] = undefined;
+		return [await db.get("bookings", key), ...await db.query("bookings").collect()].map((row) => row?.day)`
+	assert.JSONEq(t, `[1,1]`, newSeededApp(t, body).requireValue("app:test", "{}"))
+}
+
 func TestDatabaseMisuseIsExplained(t *testing.T) {
 	for body, expected := range map[string]string{
 		`await db.get("lods", "l1")`:                                               `"lods"`,

@@ -87,9 +87,15 @@ func (i *instance) readOperation(pending *operation, arguments []quickjs.Value) 
 	if pending.table, err = i.findTable(arguments[0]); err != nil {
 		return err
 	}
-	// The fields come first: reading them may run JavaScript, which may use the queue.
+	// These conversions come first: they may run JavaScript, which may use the queue.
 	if pending.kind != operationGet && pending.kind != operationDelete {
 		if pending.assignments, err = i.readAssignments(pending.table, arguments[len(arguments)-1]); err != nil {
+			return err
+		}
+	}
+	key := arguments[1]
+	if pending.kind != operationInsert {
+		if key, err = i.normalizeKey(key); err != nil {
 			return err
 		}
 	}
@@ -97,7 +103,7 @@ func (i *instance) readOperation(pending *operation, arguments []quickjs.Value) 
 	start := len(q.keys)
 	if pending.kind == operationInsert {
 		q.keys = appendAssignedKey(q.keys, pending.table, pending.assignments)
-	} else if q.keys, err = i.appendKey(q.keys, arguments[1]); err != nil {
+	} else if q.keys, err = i.appendKey(q.keys, key); err != nil {
 		q.keys = q.keys[:start]
 		return prefixError(err, "the primary key of table %q: ", pending.table.Name)
 	}

@@ -79,7 +79,7 @@ export function createError(message: string, stack?: string): Error {
 
 /** Returns the components of a primary key as a plain array. */
 export function copyKey(key: unknown): unknown[] {
-  return Array.isArray(key) ? [...(key as unknown[])] : [key];
+  return Array.isArray(key) ? Array.from({ length: key.length }, (_, index): unknown => key[index]) : [key];
 }
 
 /** Returns the own enumerable properties of an object, and the declared fields that it inherits, as data properties. */
