@@ -9,6 +9,9 @@
 **Fix.** A file searches those runs for the one with its own generated keys, and only without one takes the first that is free. The modification time cannot
 be part of a run's digest, since a copy of the file or standard input must still resume it.
 
+An independent test of the fix showed that a copy then took the finished run of the first file over the unfinished one of the second. It now prefers an unfinished run.
+While both are unfinished, nothing says which file was copied, and it resumes the first.
+
 **Cost.** One more request for each stored run of the same content with other keys.
 
 **Test.** `TestSecondOfTwoEqualFilesResumesItsOwnRun`.

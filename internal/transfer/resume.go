@@ -29,7 +29,7 @@ func (i *Importer) findRun(ctx context.Context, source *Source, earlier []*Sourc
 }
 
 // selectRun searches the runs of equal files, each of which has the hash of the previous one's digest. Of those that
-// earlier does not use, it returns the one with the generated keys of source, or else the first.
+// earlier does not use, it returns the one with the generated keys of source, or else the first unfinished one, or else the first.
 func (i *Importer) selectRun(ctx context.Context, source *Source, earlier []*Source) (*bulk.StartResult, error) {
 	var first *bulk.StartResult
 	request := bulk.StartRequest{Run: source.run, IsDryRun: true, File: source.describeFile()}
@@ -49,6 +49,8 @@ func (i *Importer) selectRun(ctx context.Context, source *Source, earlier []*Sou
 			return first, nil
 		case found.Run.KeyTime.Equal(found.FileKeyTime):
 			return &found, nil
+		case first.Run.IsFinished && !found.Run.IsFinished:
+			first = &found
 		}
 	}
 }

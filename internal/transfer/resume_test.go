@@ -91,6 +91,12 @@ func (d *database) claimLoads(loads *schema.Table) []kv.Pair {
 }
 
 func TestSecondOfTwoEqualFilesResumesItsOwnRun(t *testing.T) {
+	t.Run("original", func(t *testing.T) { resumeEqualFiles(t, 1e9+1) })
+	t.Run("copy after the first has finished", func(t *testing.T) { resumeEqualFiles(t, 1e9, 1e9+2) })
+}
+
+// resumeEqualFiles interrupts an import of two equal files, and then imports one for each of modificationSeconds.
+func resumeEqualFiles(t *testing.T, modificationSeconds ...int64) {
 	d, loads := startLoads(t, nil, 0)
 	content := formatLoads(3, "open")
 	newSource := func(modificationSeconds int64) *transfer.Source {
@@ -111,11 +117,14 @@ func TestSecondOfTwoEqualFilesResumesItsOwnRun(t *testing.T) {
 	require.Len(t, d.readPairs(loads.Primary), 3)
 
 	importer.Send = d.send
-	for _, sources := range [][]*transfer.Source{{newSource(1e9 + 1)}, {newSource(1e9 + 1), newSource(1e9)}} {
-		_, err = d.importAndFinish(&importer, sources...)
+	for _, seconds := range modificationSeconds {
+		_, err = d.importAndFinish(&importer, newSource(seconds))
 		require.NoError(t, err)
-		require.Len(t, d.readPairs(loads.Primary), 6)
 	}
+	require.Len(t, d.readPairs(loads.Primary), 6)
+	_, err = d.importAndFinish(&importer, newSource(1e9+1), newSource(1e9))
+	require.NoError(t, err)
+	require.Len(t, d.readPairs(loads.Primary), 6)
 }
 
 func TestRepeatedBatchUndoesNoLaterWrite(t *testing.T) {
