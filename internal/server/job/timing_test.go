@@ -3,6 +3,7 @@ package job
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
 	"github.com/readset/readset/internal/server/cache"
@@ -481,6 +483,33 @@ func TestChangedScheduleIsDueAfterAnOutageThatFollowsTheDeploy(t *testing.T) {
 		old := &jobstore.Job{Schedule: c.oldSchedule, DueTime: time.Unix(c.oldDueSeconds, 0)}
 		require.Equal(t, c.expectedSeconds, declared.deriveJob(id, old, time.Unix(95, 0)).DueTime.Unix(), c)
 	}
+}
+
+func TestDeployRightAfterARestartSkipsNoOccurrence(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.declareRecurringJob(10 * time.Second)
+		time.Sleep(11 * time.Second)
+		f.startRunner(f.store)
+		time.Sleep(100 * time.Millisecond)
+		f.declareRecurringJob(10 * time.Second)
+		time.Sleep(5 * time.Second)
+		require.Equal(f, 1, f.countRows("tick"))
+	})
+}
+
+func TestKnownIssueSecondDeploySkipsTheFirstOccurrence(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.declareRecurringJob(10 * time.Second)
+		time.Sleep(11 * time.Second)
+		f.declareRecurringJob(10 * time.Second)
+		f.startRunner(f.store)
+		time.Sleep(5 * time.Second)
+		var violation error
+		if f.countRows("tick") == 0 {
+			violation = errors.New("the occurrence between the two deploys did not run")
+		}
+		knownissue.ExpectFailure(f, violation)
+	})
 }
 
 func TestDeploysSkipNoOccurrence(t *testing.T) {
