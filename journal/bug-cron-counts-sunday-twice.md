@@ -8,6 +8,7 @@
 
 **Fix.** go-cron 0.19.0. Of 84,240 generated expressions, 106 changed their next 20 due times, each with a stepped range of weekdays.
 
-**Cost.** Another 4,142 are now refused, each with a number outside its field, such as the hours `24-6`. The changelog has the upgrade step.
+**Cost.** Another 4,142 are now refused, each with a number outside its field, such as the hours `24-6`. An independent test showed that a deployed bundle with one stops all recurring jobs, with an error in the log, until a corrected deploy.
+That was preferred to silent runs on wrong days. A due time that is already stored stays. The changelog has both upgrade steps.
 
 **Test.** `TestCronSchedule`.
