@@ -13,21 +13,32 @@ import (
 )
 
 // Go versions are ordered by their first starts. A server stores that of its version before any other step, which affects no
-// other version. A proposal or a rollback replaces all versions that started before it.
+// other version. A server with --rollback is ordered by its own start instead, but changes the order only once it is accepted,
+// that is, in a published record. An accepted start replaces all versions that started before it, permanently.
 
-// maxGoVersionCount limits record.RetiredGoVersions.
+// maxGoVersionCount limits record.RetiredGoVersions. Earlier entries remain as tombstones.
 const maxGoVersionCount = 100
 
 // goStartsKey is outside the record, which a server of a release up to 9c81c87 rewrites without the fields that it does not know.
 var goStartsKey = []byte{kv.CatalogPrefix, 'g'}
 
-// goStarts holds, for each Go version that is not retired, the time of its first start or of its latest start with --rollback.
+// getTombstoneKey returns a key that exists once version was retired and removed from goStarts. It is never deleted, since
+// a version that a rollback has activated is retired again when it stops being active.
+func getTombstoneKey(version string) []byte {
+	return append(slices.Clip(goStartsKey), hashContent([]byte(version))...)
+}
+
+// goStarts holds, for each Go version that is not retired, the time of its first start or of its latest accepted rollback.
 type goStarts map[string]kv.Timestamp
 
-func decodeGoStarts(encoded []byte, readErr error) (goStarts, error) {
+// keyReader returns the value of key in one snapshot, or nil.
+type keyReader func(key []byte) ([]byte, error)
+
+func readGoStarts(readValue keyReader) (goStarts, error) {
 	starts := goStarts{}
-	if readErr != nil || encoded == nil {
-		return starts, readErr
+	encoded, err := readValue(goStartsKey)
+	if err != nil || encoded == nil {
+		return starts, err
 	}
 	if err := json.Unmarshal(encoded, &starts); err != nil {
 		return nil, fmt.Errorf("decode the start times of the Go versions: %w", err)
@@ -60,27 +71,61 @@ func (r *rollout) needsGoStarts(stored *record) bool {
 	return r.isRollback || stored.Active.Go.Version != r.goComponent.Version
 }
 
-// recordGoStarts stores the result of updateGoStarts, and sets r.goStarts. at is a fresh stamp under base.
+// recordGoStarts calls loadGoStarts, and stores r.goStarts and the tombstones of base. at is a fresh stamp under base.
 func (r *rollout) recordGoStarts(base *program, at kv.Stamp) error {
-	starts, err := decodeGoStarts(readKey(r.Store, at, goStartsKey))
-	if err != nil {
+	isChanged, err := r.loadGoStarts(base.record, func(key []byte) ([]byte, error) { return readKey(r.Store, at, key) })
+	if err != nil || !isChanged {
 		return err
 	}
-	if r.goStarts = r.updateGoStarts(starts, base.record); maps.Equal(r.goStarts, starts) {
-		return nil
-	}
 	return r.transact(base, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
-		starts, err := decodeGoStarts(snapshot.Get(goStartsKey))
-		if err != nil {
+		if _, err := r.loadGoStarts(base.record, snapshot.Get); err != nil {
 			return nil, err
 		}
-		r.goStarts = r.updateGoStarts(starts, base.record)
-		return []kv.Pair{{Key: goStartsKey, Value: encodeJSON(r.goStarts)}}, nil
+		writes := []kv.Pair{{Key: goStartsKey, Value: encodeJSON(r.goStarts)}}
+		for _, version := range base.record.RetiredGoVersions {
+			writes = append(writes, kv.Pair{Key: getTombstoneKey(version), Value: []byte(version)})
+		}
+		return writes, nil
 	})
 }
 
+// loadGoStarts sets r.hasTombstone and r.goStarts, and reports whether the latter differs from the value of goStartsKey.
+func (r *rollout) loadGoStarts(stored *record, readValue keyReader) (isChanged bool, err error) {
+	starts, err := readGoStarts(readValue)
+	if err != nil {
+		return false, err
+	}
+	tombstone, err := readValue(getTombstoneKey(r.goComponent.Version))
+	if err != nil {
+		return false, err
+	}
+	hasMissedDeploy, err := starts.hasMissedDeploy(stored, readValue)
+	if err != nil {
+		return false, err
+	}
+	r.hasTombstone = tombstone != nil
+	r.goStarts = r.updateGoStarts(starts, stored, hasMissedDeploy)
+	return !maps.Equal(r.goStarts, starts), nil
+}
+
+// hasMissedDeploy reports whether a release up to 9c81c87 has both activated and retired a Go version since s was stored.
+func (s goStarts) hasMissedDeploy(stored *record, readValue keyReader) (bool, error) {
+	if stored.GoStartTime != 0 {
+		return false, nil
+	}
+	for _, version := range stored.RetiredGoVersions {
+		if s[version] != 0 {
+			continue
+		}
+		if tombstone, err := readValue(getTombstoneKey(version)); err != nil || tombstone == nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // updateGoStarts returns a copy of starts with the Go versions of stored and of this rollout, and without other retired ones.
-func (r *rollout) updateGoStarts(starts goStarts, stored *record) goStarts {
+func (r *rollout) updateGoStarts(starts goStarts, stored *record, hasMissedDeploy bool) goStarts {
 	updated, accepted := goStarts{}, stored.listGoVersions()
 	var latest kv.Timestamp
 	for version, startTime := range starts {
@@ -91,11 +136,15 @@ func (r *rollout) updateGoStarts(starts goStarts, stored *record) goStarts {
 	for _, version := range accepted {
 		// A release up to 9c81c87 stores neither time. It proposed version after the last update, which would have added it.
 		updated[version] = cmp.Or(starts[version], stored.GoStartTime, latest+1)
+		if hasMissedDeploy {
+			updated[version] = latest + 1
+		}
 	}
-	version := r.goComponent.Version
-	isCandidate := r.bundle == nil && version != stored.Active.Go.Version && !slices.Contains(stored.RetiredGoVersions, version)
-	if isCandidate && (updated[version] == 0 || r.isRollback) {
-		updated[version] = max(updated[version], r.StartTime)
+	if updated[stored.GoStartVersion] != 0 {
+		updated[stored.GoStartVersion] = stored.GoStartTime
+	}
+	if version := r.goComponent.Version; r.bundle == nil && updated[version] == 0 && !r.isRetired(stored) {
+		updated[version] = r.StartTime
 	}
 	return updated
 }
@@ -111,11 +160,16 @@ func (r *rollout) getGoStartTime() kv.Timestamp {
 // isRestart reports whether another registration stored the first start of this server's Go version.
 func (r *rollout) isRestart() bool { return r.getGoStartTime() != r.StartTime }
 
+// isRetired is meaningful only if this server's Go version is not active.
+func (r *rollout) isRetired(stored *record) bool {
+	return r.hasTombstone || slices.Contains(stored.RetiredGoVersions, r.goComponent.Version)
+}
+
 // isReplaced reports whether this server's Go version needs --rollback to become active.
 func (r *rollout) isReplaced(stored *record) bool {
 	version := r.goComponent.Version
-	return version != stored.Active.Go.Version &&
-		(slices.Contains(stored.RetiredGoVersions, version) || r.getGoStartTime() < r.goStarts.getAcceptedStartTime(stored))
+	hasLaterDeploy := version != stored.GoStartVersion && r.getGoStartTime() < r.goStarts.getAcceptedStartTime(stored)
+	return version != stored.Active.Go.Version && (r.isRetired(stored) || hasLaterDeploy)
 }
 
 // retireEarlierVersions returns stored.RetiredGoVersions and the other inactive versions that started no later than this rollout.

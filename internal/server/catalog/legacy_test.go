@@ -171,12 +171,14 @@ func TestVersionThatWasStoppedInTheFirstGoUpgradeCannotReplaceALaterOne(t *testi
 	}
 }
 
+// deployOrderPattern matches fields that the record type of release 9c81c87 lacks.
+const deployOrderPattern = `,"(go|typescript)StartTime":\d+|,"goStartVersion":"[^"]*"`
+
 func TestDeployThroughAnOldServerKeepsARecordedVersion(t *testing.T) {
 	c := newCluster(t)
 	c.registerLegacyEmailApp("value")
-	// The record type of release 9c81c87 lacks these fields.
 	oldServer := c.startHookedNode(c.buildApp(newItemApp[typedItem[email]]("1", "value")), func(int) {
-		c.removeRecordFields(`,"(go|typescript)StartTime":\d+`)
+		c.removeRecordFields(deployOrderPattern)
 	})
 	stopped := newItemApp[typedItem[email]]("2", "value")
 	c.interruptUpgrade(stopped, 0)

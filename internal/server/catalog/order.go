@@ -15,6 +15,7 @@ import (
 type deployOrder struct {
 	TypeScriptStartTime kv.Timestamp `json:"typescriptStartTime,omitzero"`
 	GoStartTime         kv.Timestamp `json:"goStartTime,omitzero"`
+	GoStartVersion      string       `json:"goStartVersion,omitzero"` // the version that started at GoStartTime
 }
 
 var errReplacedDeploy = function.NewError(errorcode.Conflict, "a later deploy replaced this one")
@@ -83,13 +84,22 @@ func (r *rollout) recordStartTime(next *record) bool {
 		return isLatest
 	}
 	startTime, acceptedStartTime := r.getGoStartTime(), r.goStarts.getAcceptedStartTime(next)
-	next.GoStartTime = max(startTime, acceptedStartTime)
-	return startTime > acceptedStartTime || startTime == acceptedStartTime && !r.isRollback
+	version := r.goComponent.Version
+	// Another server of this version was stopped and withdrew the target; see resumeServers.
+	isWithdrawn := version == next.GoStartVersion && version != next.Active.Go.Version && len(r.listLegacyChecks(next)) > 0
+	isAccepted := isWithdrawn || startTime > acceptedStartTime || startTime == acceptedStartTime && !r.isRollback
+	if isAccepted {
+		next.GoStartTime, next.GoStartVersion = max(startTime, acceptedStartTime), version
+	}
+	return isAccepted
 }
 
 // confirmRelease records a deploy whose release is active or pending already.
 func (r *rollout) confirmRelease(ctx context.Context, base *program) (err error) {
 	if next := *base.record; !r.IsDryRun && r.recordStartTime(&next) && next.deployOrder != base.record.deployOrder {
+		if r.bundle == nil {
+			next.RetiredGoVersions = r.retireEarlierVersions(base.record)
+		}
 		_, err = r.publish(ctx, base, next, nil)
 	}
 	return err

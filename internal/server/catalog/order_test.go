@@ -139,20 +139,20 @@ func TestVersionThatWaitedForATypeScriptDeployCannotReplaceALaterOne(t *testing.
 	deployer := c.startHookedNode(previous, func(int) {})
 	require.NoError(t, deployer.RegisterGoApp(t.Context(), false))
 	require.NoError(t, c.deploy(deployer, "plain"))
-	waitContext, cancelWait := context.WithTimeout(t.Context(), catalog.MaxOutage/2)
+	waitContext, cancelWait := context.WithCancel(t.Context())
 	defer cancelWait()
-	isRegistering := false // the node's first maintenance may commit too
-	waiting := catalogtest.Start(t, catalog.Config{GoApp: delayed, LoadBundle: loadBundle, Store: commitHookedStore{c.store, func() {
-		if isRegistering {
+	attemptCount := 0 // CheckServing precedes each attempt to propose, so the first two run without cancellation
+	waiting := catalogtest.Start(t, catalog.Config{GoApp: delayed, LoadBundle: loadBundle, Store: c.store, CheckServing: func() error {
+		if attemptCount++; attemptCount == 3 {
 			cancelWait()
 		}
-	}}})
+		return nil
+	}})
 	waiting.Close()
-	isRegistering = true
 	ctx, cancel := context.WithCancel(t.Context())
 	_, err := c.startHookedNode(previous, func(int) { cancel() }).Deploy(ctx, []byte("indexed"), catalog.DeployOptions{})
 	require.ErrorIs(t, err, context.Canceled)
-	require.Error(t, waiting.RegisterGoApp(waitContext, false))
+	require.ErrorIs(t, waiting.RegisterGoApp(waitContext, false), context.Canceled)
 	pending, err := catalog.ReadSchema(c.store)
 	require.NoError(t, err)
 	require.NotNil(t, pending.Tables[0].Change, "the TypeScript deploy is still pending")

@@ -114,7 +114,7 @@ func (r *record) compileSchema() *schema.Schema {
 	return schema.Compile(r.Active.Layout, target)
 }
 
-// The keys under kv.CatalogPrefix. Package table uses 'j', job 'h', dashboard 's', and goStartsKey 'g'. A release's progress and violation follow
+// The keys under kv.CatalogPrefix. Package table uses 'j', job 'h', dashboard 's', and history.go 'g'. A release's progress and violation follow
 // the record that proposed it, so that one range holds everything about the versions before another.
 func getRecordKey(version uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, version)

@@ -35,6 +35,7 @@ type rollout struct {
 	isRollback     bool
 	localStartTime time.Time
 	goStarts       goStarts // see recordGoStarts
+	hasTombstone   bool     // see getTombstoneKey
 
 	releaseID   uint64 // 0 until the release is the target or active
 	changes     []Change
@@ -105,7 +106,7 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
 		return 0, newRefusal("the schema is refused: %s", stored.Refusal.Reason)
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
-		if r.bundle == nil && !r.isRollback && !r.isReplaced(stored) && len(r.listLegacyChecks(stored)) > 0 {
+		if r.bundle == nil && (r.isRollback || !r.isReplaced(stored)) && len(r.listLegacyChecks(stored)) > 0 {
 			r.releaseID = 0 // another server of this version was stopped; see resumeServers
 			return 0, nil
 		}
