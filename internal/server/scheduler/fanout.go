@@ -27,7 +27,7 @@ func (s *Scheduler) fanOut(q *query, recipients []*Subscription, labeled labeled
 }
 
 // deliverChunk delivers labeled, which is the current result of q. That ends the staleness of a subscription, so a notice
-// follows at once if the next change is already late.
+// follows at once if the next change is already late, or if the label may be older than staleDelay for lack of an oracle.
 func (s *Scheduler) deliverChunk(q *query, recipients []*Subscription, labeled labeledResult) {
 	label, isOutdated := labeled.label, false
 	if len(recipients) > 0 && (q.cell.changedAt.Load() > label.Timestamp || s.deployed.Load().Timestamp > label.Timestamp) {
@@ -36,9 +36,15 @@ func (s *Scheduler) deliverChunk(q *query, recipients []*Subscription, labeled l
 		q.needsBroadcast = q.needsBroadcast || isOutdated // a deploy may only relabel the result
 		q.mutex.Unlock()
 	}
+	isAgeUnknown := s.isLabelAgeUnknown(label.Timestamp)
 	for _, u := range recipients {
 		if u.deliverResult(labeled); isOutdated {
 			u.deliverStale(nil, label.Timestamp, "the query is waiting for the delivery of its last result")
+		} else if isAgeUnknown && s.host.Now()-u.startTime >= staleDelay { // no label is older than its subscription
+			q.mutex.Lock()
+			q.needsBroadcast = true
+			q.mutex.Unlock()
+			u.deliverStale(nil, label.Timestamp, oracleHolder)
 		}
 	}
 }

@@ -644,3 +644,59 @@ func TestKnownIssueDelaysOfAServerAndOfItsSilenceAddUp(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	})
 }
+
+// A frontier from the start of a partition arrives before the rest of the feed, and before monitorStaleness has seen an answer of the oracle.
+func TestLabelFromBeforeAPartitionDoesNotEndStaleness(t *testing.T) {
+	for name, stampDelay := range map[string]time.Duration{"no answer": 5 * time.Second, "answer since the last check": 2510 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			for _, subscriberCount := range []int{1, 2 * fanOutChunkSize} {
+				runFixture(t, func(t *testing.T, f *fixture) {
+					const frontierDelay = 3100 * time.Millisecond
+					_, grouped := f.subscribeGroup(newRequest("get", "a"))
+					recorders := []*recorder{grouped}
+					for range subscriberCount {
+						recorders = append(recorders, f.subscribe(newRequest("get", "a")))
+					}
+					changedOnce := f.subscribe(newRequest("get", "b"))
+					sleepFor(time.Millisecond)
+					f.store.stampDelay.Store(int64(stampDelay))
+					f.store.frontierDelay.Store(int64(frontierDelay))
+					f.write("a", "1", "b", "1")
+					f.store.PauseFeed()
+					f.write("a", "2")
+					sleepFor(time.Second)
+					f.store.stampDelay.Store(0) // only the request in flight is delayed
+					sleepFor(frontierDelay + monitorPeriod - time.Second)
+					for _, r := range append(recorders, changedOnce) {
+						r.requireEvents("", "stale", "1", "stale")
+					}
+
+					f.store.frontierDelay.Store(0)
+					f.store.ResumeFeed()
+					sleepFor(5 * time.Second)
+					for _, r := range recorders {
+						require.Equal(t, "2", r.getEvents()[len(r.getEvents())-1])
+					}
+					changedOnce.requireEvents("", "stale", "1", "stale", "1")
+				})
+			}
+		})
+	}
+}
+
+// Both labels arrive before monitorStaleness has seen an answer of the oracle.
+func TestFreshLabelAfterAnOracleOutageIsNotStale(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		existing := f.subscribe(newRequest("get", "a"))
+		sleepFor(time.Millisecond)
+		f.store.stampDelay.Store(int64(1300 * time.Millisecond))
+		sleepFor(staleDelay)
+		f.store.stampDelay.Store(0)
+		added := f.subscribe(newRequest("get", "b"))
+		sleepFor(100 * time.Millisecond) // probeOracle gets its answer
+		f.write("a", "1")
+		sleepFor(5 * time.Millisecond)
+		added.requireEvents("")
+		existing.requireEvents("", "stale", "1")
+	})
+}

@@ -25,6 +25,8 @@ const (
 	sweepChunkSize   = 1024
 	// unknownTimestamp is above every frontier.
 	unknownTimestamp kv.Timestamp = math.MaxInt64
+
+	oracleHolder = "the timestamp oracle has not answered"
 )
 
 // timestampSample is an answer of the oracle. Every higher timestamp was issued after time.
@@ -125,6 +127,16 @@ func (s *Scheduler) monitorStaleness() {
 	}
 }
 
+// isLabelAgeUnknown reports whether monitorStaleness lacked an answer of the oracle at its last check, and no answer since then
+// shows that every commit above label is younger than staleDelay.
+func (s *Scheduler) isLabelAgeUnknown(label kv.Timestamp) bool {
+	if s.overdue.Load() != unknownTimestamp {
+		return false
+	}
+	probe := s.lastProbe.Load()
+	return label < probe.timestamp || s.host.Now()-probe.time >= staleDelay
+}
+
 // getTimeLeft returns the time until pending may be older than staleDelay.
 func (s *Scheduler) getTimeLeft(pending pendingChange) time.Duration {
 	now := s.host.Now()
@@ -182,7 +194,7 @@ func (s *Scheduler) checkStaleness(q *query, now time.Duration, frontier kv.Fron
 	}
 	switch {
 	case overdue == unknownTimestamp:
-		holder = "the timestamp oracle has not answered"
+		holder = oracleHolder
 	case len(unresolved) > 0:
 		span, _ := unresolved.SplitFirst()
 		holder = frontier.DescribeHolder(span)
