@@ -14,17 +14,6 @@ const MAX_SUPERSEDED_MS = 400;
 const LATE_NOTIFICATION_DELAY_MS = 20;
 /** Listeners of late updates and of a recovery yield after this time. Otherwise they could cause the next stale state. */
 const MAX_NOTIFICATION_BATCH_MS = 100;
-/** The bounds of the number of listeners in such a batch. The first has the lower one. */
-const MIN_BATCH_SIZE = 8;
-const MAX_BATCH_SIZE = 256;
-
-/** `elapsedMs` lasts until the timer after a batch, so it includes work that listeners defer to microtasks or tasks. */
-function getNextBatchSize(listenerCount: number, elapsedMs: number): number {
-  // A hidden page delays its timers, however little work it has.
-  if ((globalThis as { document?: { hidden: boolean } }).document?.hidden) return MAX_BATCH_SIZE;
-  const batchSize = Math.floor((listenerCount * MAX_NOTIFICATION_BATCH_MS) / elapsedMs);
-  return Math.min(Math.max(batchSize, MIN_BATCH_SIZE), MAX_BATCH_SIZE);
-}
 
 /** The open subscriptions of a client, and the optimistic layers over them. */
 export class SubscriptionRegistry {
@@ -35,8 +24,8 @@ export class SubscriptionRegistry {
   #isOffline = false;
   /** In the order of their mutations. */
   #layers: OptimisticLayer[] = [];
-  /** They await `#notifyNextBatch`. */
-  readonly #pendingObservers = new Set<{ refresh(): void }>();
+  /** Their observers await `#notifyNextBatch`. */
+  readonly #pendingViews = new Set<View>();
   #lateNotificationTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
@@ -106,7 +95,7 @@ export class SubscriptionRegistry {
     const view = this.#viewsByStream.get(stream)!;
     if (!this.connection.isDelayed) return this.#refreshViews([view]);
     view.updateState(this.#layers);
-    for (const observer of view.observers) this.#pendingObservers.add(observer);
+    this.#pendingViews.add(view);
     this.#scheduleNextBatch();
   }
 
@@ -114,9 +103,9 @@ export class SubscriptionRegistry {
     if (this.connection.isDelayed) return this.#refreshViews([...this.#viewsByStream.values()]);
     for (const view of this.#viewsByStream.values()) {
       view.updateState(this.#layers);
-      for (const observer of view.observers) this.#pendingObservers.add(observer);
+      this.#pendingViews.add(view);
     }
-    this.#notifyNextBatch(MIN_BATCH_SIZE);
+    this.#notifyNextBatch();
   }
 
   handleConnect(): void {
@@ -148,7 +137,7 @@ export class SubscriptionRegistry {
 
   close(): void {
     clearTimeout(this.#lateNotificationTimer);
-    this.#pendingObservers.clear();
+    this.#pendingViews.clear();
     for (const view of this.#viewsByStream.values()) view.observers.forEach((observer) => observer.close());
   }
 
@@ -200,22 +189,21 @@ export class SubscriptionRegistry {
     this.#pruneLayers();
   }
 
-  #scheduleNextBatch(getBatchSize = () => MIN_BATCH_SIZE): void {
-    this.#lateNotificationTimer ??= setTimeout(() => this.#notifyNextBatch(getBatchSize()), LATE_NOTIFICATION_DELAY_MS);
+  #scheduleNextBatch(): void {
+    this.#lateNotificationTimer ??= setTimeout(() => {
+      this.#lateNotificationTimer = undefined;
+      this.#notifyNextBatch();
+    }, LATE_NOTIFICATION_DELAY_MS);
   }
 
-  #notifyNextBatch(batchSize: number): void {
-    clearTimeout(this.#lateNotificationTimer);
-    this.#lateNotificationTimer = undefined;
-    const startedAt = performance.now();
-    let listenerCount = 0;
-    for (const observer of this.#pendingObservers) {
-      this.#pendingObservers.delete(observer);
-      observer.refresh();
-      if (++listenerCount >= batchSize || performance.now() - startedAt >= MAX_NOTIFICATION_BATCH_MS) break;
+  #notifyNextBatch(): void {
+    const deadline = performance.now() + MAX_NOTIFICATION_BATCH_MS;
+    for (const view of this.#pendingViews) {
+      this.#pendingViews.delete(view);
+      this.notifyObservers([view]);
+      if (performance.now() >= deadline) break;
     }
-    if (this.#pendingObservers.size > 0)
-      this.#scheduleNextBatch(() => getNextBatchSize(listenerCount, performance.now() - startedAt));
+    if (this.#pendingViews.size > 0) this.#scheduleNextBatch();
     this.#pruneLayers();
   }
 
