@@ -79,7 +79,7 @@ func (r *rollout) yieldsToTarget(stored *record, at kv.Stamp) (bool, error) {
 // recordStartTime updates the order in next. It reports false if that has a later deploy, or has this one and it must not be repeated.
 func (r *rollout) recordStartTime(next *record) bool {
 	if r.bundle != nil {
-		isLatest := r.StartTime > next.TypeScriptStartTime
+		isLatest := r.StartTime > next.TypeScriptStartTime && (!next.isUpgradingGo() || r.StartTime > next.GoStartTime)
 		next.TypeScriptStartTime = max(next.TypeScriptStartTime, r.StartTime)
 		return isLatest
 	}

@@ -132,6 +132,29 @@ func TestEarlierGoServerWaitsForAPendingTypeScriptDeploy(t *testing.T) {
 	}
 }
 
+func TestEarlierTypeScriptDeployCannotReplaceAPendingGoUpgrade(t *testing.T) {
+	c := newCluster(t)
+	oldApp, newApp := &readset.App{Version: "1"}, &readset.App{Version: "2"}
+	readset.NewTable[item](oldApp, "trucks", "id")
+	readset.NewTable[integerItem](newApp, "trucks", "id")
+	previous, next := c.buildApp(oldApp), c.buildApp(newApp)
+	previous.StartTime, next.AllowsBreakingChanges = time.Now().Add(-time.Hour), true
+	deployer := c.startHookedNode(previous, func(int) {})
+	require.NoError(t, deployer.RegisterGoApp(t.Context(), false))
+	at, err := c.store.GetFreshStamp(time.Second)
+	require.NoError(t, err)
+	delayed := catalog.DeployOptions{StartTime: at.Timestamp - uint64(time.Minute.Microseconds())}
+
+	var deployErr error
+	upgrader := c.startHookedNode(next, func(activationNumber int) {
+		if activationNumber == 2 { // the first has published the target
+			_, deployErr = deployer.Deploy(t.Context(), []byte("plain"), delayed)
+		}
+	})
+	require.NoError(t, upgrader.RegisterGoApp(t.Context(), false))
+	require.ErrorContains(t, deployErr, "a later deploy replaced this one")
+}
+
 func TestVersionThatWaitedForATypeScriptDeployCannotReplaceALaterOne(t *testing.T) {
 	c := newCluster(t)
 	previous, delayed := c.buildApp(&readset.App{Version: "1"}), c.buildApp(&readset.App{Version: "2"})
