@@ -9,6 +9,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Stores whose addresses had all changed never found each other](bug-all-addresses-change.md)
 - [One anonymous client kept the others of its address waiting](bug-anonymous-clients-share-a-queue.md)
 - [`localeCompare` sorted by Unicode 6.2](bug-apostrophe-collation.md)
+- [An assignment before `const` threw a `TypeError`](bug-assignment-before-const.md)
 - [Requests to a completed async generator never settled](bug-async-generator-queue.md)
 - [`return()` through `yield*` left the inner iterator open](bug-async-yield-star.md)
 - [A burst of `authenticate` lines held gigabytes](bug-authenticate-burst-memory.md)
@@ -19,13 +20,17 @@ The [README](../README.md#known-issues) lists what is open.
 - [A comparison of a negative bigint and a negative float was reversed](bug-bigint-comparison.md)
 - [A function in a block assigned to a later `let`](bug-block-function-before-let.md)
 - [A storage operation that never returned blocked every mutation](bug-blocked-storage-hang.md)
+- [A busy Go client did not recover from one stall](bug-busy-go-client-loops-stale.md)
 - [On Node.js 22 and later, a result could lose a U+FEFF, and later deltas corrupted it](bug-byte-order-mark-dropped.md)
 - [Cancellations postponed the takeover of a dead server's jobs](bug-cancels-postpone-job-takeover.md)
 - [A starting server needs the region of the catalog](bug-catalog-region-blocks-new-servers.md)
+- [A catalog test waited for a feed update that never came](bug-catalog-test-waits-for-feed.md)
+- [A changed recurring job skipped the occurrence during a restart](bug-changed-schedule-skips-occurrence.md)
 - [A cleared storage dropped the queue of a running client](bug-cleared-storage-drops-live-queue.md)
 - [A short step of the clocks expired every request](bug-clock-step-expires-all-requests.md)
 - [No server took over a backfill after clocks were set back](bug-clock-step-stalls-deploy-takeover.md)
 - [Copies of a running cluster's directories stopped the original for good](bug-clone-stops-original.md)
+- [After a crash soon after two address changes, a majority served nothing](bug-cluster-info-not-synced.md)
 - [A cold query never finished if storage was over 400 ms away](bug-cold-query-on-long-round-trip.md)
 - [Frequent changes of leader stopped the collection of versions](bug-collection-restarts-with-leader.md)
 - [A commit during a run was late without a stale notice](bug-commit-during-run-late-without-stale.md)
@@ -41,6 +46,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Mutations were refused after a wrong clock was corrected](bug-corrected-clock-refused.md)
 - [The exit for a corrupt file did not name it](bug-corrupt-log-not-named.md)
 - [A test of power losses deadlocked](bug-crash-clone-deadlock.md)
+- [A stepped range of weekdays counted Sunday twice](bug-cron-counts-sunday-twice.md)
 - [A cron job lost runs when daylight saving began](bug-cron-skips-dst-day.md)
 - [A single replica opened a truncated write-ahead log](bug-damaged-dev-sweep.md)
 - [Each kind of damage to each file of a node](bug-damaged-file-sweep.md)
@@ -50,6 +56,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [`node decommission` counted a dead node as remaining](bug-decommission-counts-dead-node.md)
 - [`node decommission` approved a node that had rejoined as a new store](bug-decommission-reports-replaced-store.md)
 - [Default values and the body used separate copies of a parameter](bug-default-parameter.md)
+- [Listeners that defer their work start the next stale state (open)](bug-deferred-listeners-loop-stale.md)
 - [An aborted lock in the job queue put the only server on standby](bug-deferred-lock-causes-standby.md)
 - [Delayed copies of requests for intents stopped a server's change feed](bug-delayed-poll-stops-feed.md)
 - [A deploy whose reply was lost took effect twice](bug-deploy-applied-twice.md)
@@ -63,20 +70,24 @@ The [README](../README.md#known-issues) lists what is open.
 - [A deposed leader denied a committed request](bug-deposed-leader-denies-committed-request.md)
 - [A server at its limit of open files answered nobody](bug-descriptors-run-out.md)
 - [`readset dev` answered before it had deployed its app](bug-dev-ready-before-deploy.md)
+- [A dial error outlasted the next delivery](bug-dial-error-outlasts-delivery.md)
 - [A drain counted a voter whose disk had stalled](bug-drain-counts-stalled-disk.md)
 - [Draining a leader removed the pins of its regions](bug-drain-removes-pin.md)
 - [`node drain` succeeded while another node was dead](bug-drain-with-dead-node.md)
 - [A move made a drained node a voter](bug-drained-learner-becomes-voter.md)
 - [A drained voter kept a region from regaining its zone spread](bug-drained-voter-blocks-zone-spread.md)
 - [A dropped index in a lost region delayed every deploy](bug-dropped-index-delays-deploys.md)
+- [An earlier TypeScript deploy replaced a pending Go upgrade](bug-earlier-deploy-ends-go-upgrade.md)
 - [A delayed deploy replaced a later one](bug-earlier-deploy-replaces-later.md)
 - [An election waited for its backoff after lost votes](bug-election-waits-after-lost-votes.md)
 - [A cluster captured empty nodes through a retired address](bug-empty-node-joins-unlisted-cluster.md)
 - [`cluster up` and `dev` did not restart after an early power loss](bug-empty-secret-after-power-loss.md)
 - [An empty node that was its own only seed was never rebuilt](bug-empty-seed-never-rejoins.md)
+- [The second of two equal files resumed the import of the first](bug-equal-file-resumes-another-run.md)
 - [Equal groups ran their members separately](bug-equal-groups-rerun-separately.md)
 - [A query got the failure of a run from before an acknowledged commit](bug-error-from-older-snapshot.md)
 - [Errors of the table API showed stored data to any caller](bug-error-message-quotes-stored-value.md)
+- [Functions that call `eval` used the wrong variable](bug-eval-variables.md)
 - [A graceful restart closed an `EventSource` for good](bug-event-source-closed-by-refusal.md)
 - [The header of an event stream was outside the memory budget](bug-event-stream-header-uncharged.md)
 - [A server that was cut off from storage kept its event streams](bug-event-stream-on-isolated-server.md)
@@ -84,6 +95,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Expired derived ids dropped a queue at a restart](bug-expired-derived-ids-drop-queue.md)
 - [One lock in doubt stopped the rescue of a healthy table](bug-export-blocked-by-lost-region.md)
 - [A finished export was gone after a power loss](bug-export-lost-at-power-loss.md)
+- [An export beside a lost region can lack a commit and have later ones](bug-export-omits-earlier-commit.md)
 - [An export replaced a file that appeared while it ran](bug-export-overwrites-without-force.md)
 - [An export beside a lost region held half of a wide transaction](bug-export-splits-wide-transaction.md)
 - [A CSV export did not mark decimal text that a spreadsheet alters](bug-export-unmarked-numbers.md)
@@ -97,11 +109,14 @@ The [README](../README.md#known-issues) lists what is open.
 - [The loss of the first segment of the write-ahead log went unnoticed](bug-first-segment.md)
 - [Import and export ignored the first signal while a pipe blocked](bug-first-signal-ignored.md)
 - [One node with another cluster's disk captured servers](bug-foreign-disk-captures-servers.md)
+- [A frozen array was refused as a composite key](bug-frozen-composite-key.md)
 - [With a full storage, a disconnect deleted a queue unsent](bug-full-storage-disconnect-drops-queue.md)
 - [A full storage kept the last user after a sign-out](bug-full-storage-keeps-last-user.md)
 - [On a full storage, a reload after a brief connection loses stored mutations](bug-full-storage-reload-loses-queue.md)
 - [With a full storage, two tabs ran one queue twice](bug-full-storage-runs-twice.md)
+- [A function declared in one `case` is missing in another (open)](bug-function-in-switch.md)
 - [`GET /v1/function` reported an outage as a defect](bug-function-lookup-internal-error.md)
+- [`Function.prototype.toString` omitted the source](bug-function-source.md)
 - [`for await` did not await `return()`](bug-generator-close.md)
 - [Some Go arguments were not checked](bug-go-arguments-unchecked.md)
 - [A cached token expired during a download in the Go client](bug-go-cached-token-in-download.md)
@@ -117,8 +132,9 @@ The [README](../README.md#known-issues) lists what is open.
 - [`--rollback` did not cancel a Go upgrade in progress](bug-go-rollback-during-backfill.md)
 - [A string type with only `UnmarshalText` was not decoded by it](bug-go-text-unmarshaler-skipped.md)
 - [A Go upgrade could stop all TypeScript functions](bug-go-upgrade-stops-typescript.md)
-- [A Go version that ends while it loads the bundle replaces a later one](bug-go-version-ends-in-bundle-load.md)
+- [A Go version that ended while it loaded the bundle replaced a later one](bug-go-version-ends-in-bundle-load.md)
 - [Two Go builds ran under one version](bug-go-version-of-another-executable.md)
+- [A Go version that was replaced 101 upgrades ago became current again](bug-go-version-returns-after-101-upgrades.md)
 - [A mutation in a group was answered after 10 s](bug-group-outlasts-deadline.md)
 - [A delay that grew gradually left results current on a quiet socket](bug-growing-delay-not-stale.md)
 - [A leader handed over to a follower that was behind](bug-handover-to-lagging-follower.md)
@@ -136,6 +152,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Hydration used the live connection state](bug-hydration-uses-live-state.md)
 - [Idle stores pinged the system leader, and a test had been eased for it](bug-idle-pings.md)
 - [Sockets without a request kept health checks out](bug-idle-sockets-fill-reserve.md)
+- [The branches of an `if` share a scope](bug-if-branch-scope.md)
 - [`--ignore-column Note` also dropped the field `note`](bug-ignore-column-drops-field.md)
 - [Some failures of the engine were retried without end, or panicked](bug-ignored-engine-errors.md)
 - [One caller's sockets could make a server shed all other clients](bug-ignored-pings-shed-clients.md)
@@ -156,6 +173,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [`READSET_JOIN` overrode `--url` and `--data-dir`](bug-join-variable-overrides-argument.md)
 - [Some key rotations of a provider were not followed](bug-key-rotation-not-followed.md)
 - [A token waited for a second fetch of a key that had arrived](bug-known-key-refused.md)
+- [A labeled function caused a `SyntaxError`](bug-labeled-function.md)
 - [A copy that missed a move waited for a deleted replica](bug-lagging-copy-after-move-has-no-leader.md)
 - [Overlapping large commits kept a region from splitting](bug-large-commits-prevent-split.md)
 - [Some large integers were stored as other integers](bug-large-integer-rounded.md)
@@ -212,14 +230,17 @@ The [README](../README.md#known-issues) lists what is open.
 - [A client of 9c81c87 repeated its own mutation after a newer client had sent it](bug-old-client-repeats-claimed-record.md)
 - [An empty node ended the wait of an old copy](bug-old-copy-with-unmounted-witness.md)
 - [Text in an older CSV export was imported as a number](bug-old-csv-export-changes-text.md)
-- [A deploy through a server of 9c81c87 erases a recorded Go version](bug-old-deploy-erases-go-version.md)
+- [A deploy through a server of 9c81c87 erased a recorded Go version](bug-old-deploy-erases-go-version.md)
 - [An old copy of a store voted while its only witness was down](bug-old-disk.md)
 - [A job of release 9c81c87 failed after the upgrade of an unchanged Go app](bug-old-job-arguments-refused.md)
 - [An unchanged Go app missed rows whose key has a normalizing `UnmarshalText`](bug-old-key-unreachable-after-upgrade.md)
+- [After a partition, an old label ended `stale` for up to 240 ms](bug-old-label-ends-stale-after-partition.md)
 - [A lock in doubt delayed the pushes of other keys once it was 10 s old](bug-old-lock-blocks-herd.md)
 - [A node on its disk from before a restore made servers hang](bug-old-node-returns-after-restore.md)
 - [A paginated list showed its old rows under a later label](bug-old-pages-under-later-label.md)
 - [A request id older than `--request-retention` still ran](bug-old-request-id-runs.md)
+- [`--rollback` on a binary of 9c81c87 cannot end the pause of an upgrade](bug-old-rollback-cannot-end-pause.md)
+- [A rollback between two builds of 9c81c87 let a refused Go version become current](bug-old-rollback-revives-refused-go-version.md)
 - [The second Go upgrade checked no rows if an old server finished the first](bug-old-server-disables-upgrade-check.md)
 - [A tab of 9c81c87 dropped a mutation that a newer tab had stored](bug-old-tab-drops-new-record.md)
 - [A commit that arrived after a newer one was late without a stale notice](bug-older-commit-loses-its-age.md)
@@ -235,12 +256,14 @@ The [README](../README.md#known-issues) lists what is open.
 - [A patch with a class instance wrote nothing](bug-patch-ignores-getters.md)
 - [The delay of a re-run and the silence of its server add up](bug-pause-adds-to-server-delay.md)
 - [Damage near the end of Pebble's log rolled a replica back](bug-pebble-log-bit-flip.md)
+- [A failed deploy of an index stopped the inserts into an available table](bug-pending-index-blocks-table.md)
 - [A reload on plain HTTP lost the queue](bug-plain-http-queue-in-memory.md)
 - [54 powers of two print with an extra digit (open)](bug-power-of-two-digits.md)
 - [Prefetched rows counted against the read limit](bug-prefetch-counts-against-read-limit.md)
 - [A run waited for a lock on a key that it had only prefetched](bug-prefetch-waits-for-unread-lock.md)
 - [The cancellation of presumed mutations was lost](bug-presumed-cancellation-is-lost.md)
 - [Keys that were fetched over plain HTTP verified tokens](bug-provider-keys-redirect-to-http.md)
+- [Compilation took quadratic time](bug-quadratic-compilation.md)
 - [A one-shot query over HTTP got the final error of another caller's older run](bug-query-gets-failure-of-older-run.md)
 - [Tests in virtual time could crash under the race detector](bug-race-detector-crashes-on-due-timers.md)
 - [Inserts starved a mutation that read a range up to `Date.now()`](bug-range-until-now-starves.md)
@@ -252,9 +275,11 @@ The [README](../README.md#known-issues) lists what is open.
 - [After a restore, the retry of a committed mutation got `not_found`](bug-refusal-hides-restored-commit.md)
 - [A refused request for changes was repeated every 25 ms](bug-refused-fetch-no-backoff.md)
 - [Each start of a refused Go upgrade paused the running servers](bug-refused-go-upgrade-pauses-servers.md)
-- [A refused Go version retires one that started earlier](bug-refused-go-version-retires-earlier.md)
+- [A refused Go version retired one that started earlier](bug-refused-go-version-retires-earlier.md)
 - [The restarts of a refused Go server canceled TypeScript deploys](bug-refused-restart-cancels-deploy.md)
 - [Restarts of a refused Go build ended the pause of the corrected one](bug-refused-restarts-block-go-upgrade.md)
+- [A refused `--rollback` let a plain restart replace a later Go version](bug-refused-rollback-reorders-go-versions.md)
+- [A refused first Go upgrade from a97cea8 leaves no server](bug-refused-upgrade-from-a97cea8-leaves-no-server.md)
 - [`region list` omitted regions without saying so](bug-region-list-omits-regions.md)
 - [After a reload, another user's first token did not cancel presumed mutations](bug-reload-hides-other-users-token.md)
 - [The scenario `removed-leader` missed its setup in 1% of seeds](bug-removed-leader-setup.md)
@@ -283,6 +308,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A stalled S3 download hung a restore](bug-s3-read-without-timeout.md)
 - [Servers of two releases were both current, and answered differently](bug-same-go-version-two-answers.md)
 - [A job that committed during an attempt on its lock never ran](bug-scheduled-job-never-runs.md)
+- [A second deploy skips the first occurrence of a job (open)](bug-second-deploy-skips-occurrence.md)
 - [A second failure sent half of the clients to the fullest server, and their moves hung there](bug-second-failover-fills-one-server.md)
 - [Queued mutations started after their token had expired](bug-sequence-runs-after-expiry.md)
 - [Later mutations of a sequence committed after a malformed one](bug-sequence-skips-malformed-mutation.md)
@@ -300,6 +326,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A slow storage let a new mutation overtake the stored queue](bug-slow-storage-reorders-queue.md)
 - [A small disk received replicas with under 2 GiB free](bug-small-disk-has-no-reserve.md)
 - [The soak run judged the disk while request records still grew](bug-soak-keeps-request-records.md)
+- [A split at many keys hid commits from an export](bug-split-omits-outcomes.md)
 - [Stalled mutations searched the log of writes every 50 ms](bug-stalled-mutations-poll-the-log.md)
 - [A leader that was blocked in a write to Pebble kept its region](bug-stalled-pebble-sync.md)
 - [One user of a lost region blocked a per-user query for all users](bug-stalled-user-blocks-other-users.md)
@@ -308,6 +335,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A Go server that was stopped during a storage outage left the others paused](bug-stop-during-outage-keeps-pause.md)
 - [A stopped server made its Go version current](bug-stopped-go-server-becomes-current.md)
 - [A Go version that was stopped before its proposal replaced a later one](bug-stopped-go-version-replaces-later.md)
+- [Stopping one `--rollback` server in the first Go upgrade ended the other](bug-stopped-peer-ends-rollback.md)
 - [A seed kept its vote after it had stopped](bug-stopped-seed-keeps-its-vote.md)
 - [Clients avoided a healthy server for a minute after an outage of storage](bug-storage-outage-sheds-clients.md)
 - [A damaged store of an earlier release opened unchecked (partly open)](bug-store-without-inventory.md)
@@ -339,6 +367,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A server that could not verify tokens made its Go version current](bug-unready-go-server-becomes-current.md)
 - [A mutation that was never sent expired](bug-unsent-mutation-expires.md)
 - [A copy that only waited invalidated its original](bug-unused-copy-invalidates-original.md)
+- [Updates behind a slow `Stale` or `Unchanged` callback counted as current](bug-update-behind-stale-callback.md)
 - [After an upgrade, one lost region blocked all mutations of a new server](bug-upgrade-lost-region-blocks-mutations.md)
 - [A stored bundle that does not load blocked the whole database](bug-upgrade-unloadable-bundle.md)
 - [A clone of a volume can replace its original](bug-volume-clone-replaces-original.md)

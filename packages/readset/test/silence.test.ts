@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type AddressInfo, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
+import { setImmediate as setImmediateAsync } from "node:timers/promises";
 import { dialBestServer, probeServers } from "../src/client/dial";
 import { Path } from "../src/client/path";
 import { ServerList } from "../src/client/servers";
@@ -10,6 +11,7 @@ import { connectToMock, createClient, startMockServer } from "./support/mock-ser
 import { waitUntil } from "./support/wait";
 
 const INTERVAL_MS = 60_000;
+const BATCH_DELAY_MS = 20;
 
 /** Connects a client whose silence timeout has doubled, because its first server sent nothing after `hello`. */
 async function connectAfterSilence(t: TestContext) {
@@ -76,34 +78,74 @@ test("the listeners that end a stale state do not start another", async (t) => {
   assert.equal(states.slice(states.indexOf("current")).join(" "), "current yield ".repeat(4).trim());
 });
 
-test("known issue, expected to fail: listeners that defer their work to microtasks start another stale state", async (t) => {
-  const subscriptionCount = 1000;
-  const server = await startMockServer(t, { heartbeatIntervalMs: 60_000 });
-  let blockedTimeMs = 0;
-  let listenerTimeMs = 0;
-  t.mock.method(performance, "now", () => blockedTimeMs);
-  const client = createClient(t, { urls: server.url });
-  let recoveredCount = 0;
+/**
+ * Returns how many listeners get a stale state after a recovery has begun. Each has a cost in `costsMs`, which `runWork`
+ * spends. The client runs on a mock clock, with a limit of 61.1 s for the delay of an update.
+ */
+async function countRepeatedStaleStates(
+  t: TestContext,
+  costsMs: number[],
+  runWork: (work: () => void) => void,
+  queryCount = costsMs.length,
+): Promise<number> {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const { client, connection } = await connectToMock(t);
+  const recoveredIndexes = new Set<number>();
   let staleAgainCount = 0;
-  const subscriptions = Array.from({ length: subscriptionCount }, (_, index) =>
-    client.subscribe("m:q", { index }, ({ isStale }) => {
-      if (isStale && recoveredCount > 0) staleAgainCount++;
-      if (isStale || listenerTimeMs === 0) return;
-      recoveredCount++;
-      queueMicrotask(() => (blockedTimeMs += listenerTimeMs));
+  const subscriptions = costsMs.map((costMs, index) =>
+    client.subscribe("m:q", { index: index % queryCount }, ({ isStale }) => {
+      if (isStale && recoveredIndexes.size > 0) staleAgainCount++;
+      if (isStale || nowMs === 0 || recoveredIndexes.has(index)) return;
+      recoveredIndexes.add(index);
+      runWork(() => (nowMs += costMs));
     }),
   );
-  const connection = await server.accept();
-  const ids = (await connection.receiveMany(subscriptionCount)).map(({ id }) => id);
-  await connection.send(...ids.map((id) => ({ type: "result", id, timestamp: 1, value: 1 })));
+  const ids = (await connection.receiveMany(queryCount)).map(({ id }) => id);
+  let timestamp = 1;
+  await connection.send(...ids.map((id) => ({ type: "result", id, timestamp, value: 1 })));
   await Promise.all(subscriptions.map((subscription) => subscription.waitForTimestamp(1)));
-  [blockedTimeMs, listenerTimeMs] = [70_000, 70];
-  await connection.send({ type: "result", id: ids[0], timestamp: 2, value: 2 });
-  await connection.send({ type: "heartbeat", id: connection.lastPingId });
-  await waitUntil(() => recoveredCount > 0);
-  listenerTimeMs = 0; // only the first batch blocks
-  await connection.send({ type: "result", id: ids[0], timestamp: 3, value: 3 });
-  await waitUntil(() => staleAgainCount > 0 || recoveredCount < subscriptionCount);
+
+  // The test starts each batch, so that an update and the answer to a ping arrive between any two.
+  const batchCallbacks = new Map<unknown, () => void>();
+  const { setTimeout: setRealTimeout, clearTimeout: clearRealTimeout } = globalThis;
+  t.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number) => {
+    if (delayMs !== BATCH_DELAY_MS) return setRealTimeout(callback, delayMs);
+    const timer = setRealTimeout(() => undefined, delayMs);
+    batchCallbacks.set(timer, callback);
+    return timer;
+  });
+  t.mock.method(globalThis, "clearTimeout", (timer: NodeJS.Timeout) => {
+    batchCallbacks.delete(timer);
+    clearRealTimeout(timer);
+  });
+  async function sendUpdateAndPong(): Promise<void> {
+    await connection.send({ type: "result", id: ids[0], timestamp: ++timestamp, value: timestamp });
+    await connection.send({ type: "heartbeat", id: connection.lastPingId });
+  }
+  nowMs = 70_000;
+  await sendUpdateAndPong(); // starts and ends the first stale state
+  await sendUpdateAndPong();
+  for (const runBatch of batchCallbacks.values()) {
+    runBatch();
+    await setImmediateAsync();
+    await sendUpdateAndPong();
+  }
+  assert.equal(recoveredIndexes.size, costsMs.length);
+  return staleAgainCount;
+}
+
+const repeatCost = (count: number, costMs: number) => new Array<number>(count).fill(costMs);
+
+for (const [name, runWork] of Object.entries({ microtasks: queueMicrotask, tasks: setImmediate })) {
+  test(`known issue, expected to fail: listeners that defer their work to ${name} start another stale state`, async (t) => {
+    const staleAgainCount = await countRepeatedStaleStates(t, repeatCost(100, 1000), runWork);
+    assert.throws(() => assert.equal(staleAgainCount, 0));
+  });
+}
+
+test("known issue, expected to fail: the listeners of one query start another stale state", async (t) => {
+  const staleAgainCount = await countRepeatedStaleStates(t, repeatCost(20, 4000), (work) => work(), 1);
   assert.throws(() => assert.equal(staleAgainCount, 0));
 });
 
