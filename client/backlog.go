@@ -71,12 +71,14 @@ func (m *backlogMonitor) getRemainingTime(limit time.Duration) time.Duration {
 	return limit
 }
 
-// recordHeartbeat takes a heartbeat without an id for an answer, until the server has shown that it repeats ids.
+// recordHeartbeat takes a heartbeat without an id for the answer to one ping, until the server has shown that it repeats ids.
 func (m *backlogMonitor) recordHeartbeat(id uint64, maxDelay time.Duration) {
 	m.hasPongID = m.hasPongID || id != 0
 	for len(m.pings) > 0 && (m.pings[0].id <= id || !m.hasPongID) {
 		m.delayBound = m.now - m.pings[0].time
 		m.hasBacklog, m.pings = m.delayBound >= maxDelay, m.pings[1:]
-		m.latePingCount = max(m.latePingCount-1, 0)
+		if m.latePingCount = max(m.latePingCount-1, 0); !m.hasPongID {
+			return
+		}
 	}
 }

@@ -214,10 +214,14 @@ func (c *connection) HandleLine(line []byte) error {
 func (c *connection) routeResponse(response *protocol.Response) error {
 	c.client.mutex.Lock()
 	subscription, pending := c.client.subscriptions[response.ID], c.client.requests[response.ID]
-	if subscription != nil && subscription.isStale && response.Type == protocol.TypeUnchanged {
-		defer c.watchdog.limitBusyTime()
-	}
+	isStale := subscription != nil && subscription.isStale
 	c.client.mutex.Unlock()
+	if isStale {
+		isUnchanged := response.Type == protocol.TypeUnchanged
+		if c.watchdog.prepareCallback(subscription, isUnchanged); isUnchanged {
+			defer c.watchdog.limitBusyTime()
+		}
+	}
 	if subscription != nil && response.Timestamp != 0 && c.watchdog.backlog.areLinesLate() {
 		return c.watchdog.withholdResponse(subscription, response)
 	}

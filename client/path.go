@@ -50,10 +50,15 @@ func (p *path) newPing() *protocol.Request {
 	return &protocol.Request{Type: protocol.TypePing, ID: 1 + uint64(time.Since(p.startTime).Microseconds())}
 }
 
+// getPingAge returns the time since newPing returned id.
+func (p *path) getPingAge(id uint64) time.Duration {
+	return time.Since(p.startTime) - time.Duration(id-1)*time.Microsecond
+}
+
 func (p *path) recordPong(id uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.roundTrip = min(p.roundTrip, time.Since(p.startTime)-time.Duration(id-1)*time.Microsecond)
+	p.roundTrip = min(p.roundTrip, p.getPingAge(id))
 }
 
 func (p *path) getRoundTrip() time.Duration {

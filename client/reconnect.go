@@ -107,7 +107,7 @@ func (c *Client) runConnection(dialed *dialedSocket, token string) (*dialedSocke
 		busySince:         time.Now(),
 		backlog:           backlogMonitor{delayBound: c.path.getRoundTrip()},
 		probeNextServer:   current.probeNextServer,
-		advanceNextBatch:  c.advanceNextBatch,
+		takeNextBatch:     c.takeNextBatch,
 	}
 	c.attachConnection(current, token)
 	err := protocol.ReadLines(io.MultiReader(bytes.NewReader(dialed.received), &current.watchdog), ws.StateClientSide, maxResponseBytes, current)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
 )
 
@@ -188,4 +189,59 @@ func TestSlowStaleCallbacksDoNotPostponeTheRecovery(t *testing.T) {
 		w.serveRequests(subscriptionCount*(callbackTime+time.Second), nil, 0)
 		w.requireRecovered()
 	})
+}
+
+func TestPeriodicHeartbeatDoesNotMakeUpdatesBehindASlowCallbackCurrent(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs})
+		m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // no ping becomes due, so hasPongID stays false
+		w := &callbackWorkload{mockCluster: m, staleIDs: map[uint64]bool{}, sentValues: map[uint64]string{}, receivedValues: map[uint64]string{}}
+		w.addSubscription(delayKind(Unchanged, 5*time.Second))
+		w.addSubscription(delayKind(Unchanged, 0))
+		m.send(protocol.Response{Type: protocol.TypeStale, ID: w.ids[0]})
+		w.sendLabel(w.ids[0], protocol.TypeUnchanged)
+		m.advanceTime(1200 * time.Millisecond)
+		m.send(protocol.Response{Type: protocol.TypeHeartbeat})
+		w.sendLabel(w.ids[1], protocol.TypeResult)
+		w.serveRequests(5*time.Second, nil, 0)
+		require.Equal(m.t, w.sentValues, w.receivedValues)
+		require.Less(m.t, max(w.maxCurrentAge, w.lastAge), 2*time.Second)
+	})
+}
+
+// checkRecoveryBesideWrites returns an error if Stale updates continue after a stall, while one result changes each second.
+func checkRecoveryBesideWrites(t *testing.T, getCallbackTime func(UpdateKind) time.Duration) (violation error) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		w := newCallbackWorkload(m)
+		var stallTime time.Duration
+		for range 6 {
+			w.addSubscription(func(kind UpdateKind) time.Duration {
+				defer func() { stallTime = 0 }()
+				return getCallbackTime(kind) + stallTime
+			})
+			w.serveRequests(time.Second, nil, 0)
+		}
+		stallTime = 2500 * time.Millisecond
+		for range 2 {
+			w.staleCount = 0
+			for range 60 {
+				w.sendLabel(w.ids[0], protocol.TypeResult)
+				w.serveRequests(time.Second, nil, 0)
+			}
+		}
+		if w.staleCount != 0 {
+			violation = fmt.Errorf("%d Stale updates in the second minute after a stall", w.staleCount)
+		}
+		w.serveRequests(time.Minute, nil, 0)
+		w.requireRecovered()
+	})
+	return violation
+}
+
+func TestRecoveryBesideWritesEnds(t *testing.T) {
+	require.NoError(t, checkRecoveryBesideWrites(t, func(UpdateKind) time.Duration { return 500 * time.Millisecond }))
+}
+
+func TestKnownIssueSlowRecoveryBesideWritesDoesNotEnd(t *testing.T) {
+	knownissue.ExpectFailure(t, checkRecoveryBesideWrites(t, delayKind(Unchanged, 3*time.Second)))
 }

@@ -207,23 +207,30 @@ func (s *Subscription) markDelayed() {
 	s.isDelayed = true
 }
 
-// advanceNextBatch asks for the labels that end the state of markDelayed, of which the server knows nothing. It asks for as many
-// as callbacks handle in maxRecoveryBatchTime, and returns the predicted time of those, or 0 if no subscription remains.
-func (c *Client) advanceNextBatch() time.Duration {
+// takeNextBatch selects as many subscriptions in the state of markDelayed as callbacks handle in maxRecoveryBatchTime, so only
+// the last can be slower than that. batchTime is the predicted time of their callbacks.
+func (c *Client) takeNextBatch() (batch []*Subscription, batchTime time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var batchTime time.Duration
 	for _, s := range c.subscriptions {
 		if s.isDelayed && s.isStale && s.isSent {
 			if batchTime >= maxRecoveryBatchTime {
-				return batchTime
+				break
 			}
-			batchTime += max(s.staleCallbackTime, s.unchangedCallbackTime)
-			c.send(&protocol.Request{Type: protocol.TypeAdvance, ID: s.id, Timestamp: s.timestamp + 1})
+			batch, batchTime = append(batch, s), batchTime+max(s.staleCallbackTime, s.unchangedCallbackTime)
 		}
 		s.isDelayed = false
 	}
-	return 0
+	return batch, batchTime
+}
+
+// requestLabel asks for the label that ends the state of markDelayed, of which the server knows nothing.
+func (s *Subscription) requestLabel() {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	if s.isOpen() {
+		s.client.send(&protocol.Request{Type: protocol.TypeAdvance, ID: s.id, Timestamp: s.timestamp + 1})
+	}
 }
 
 func (s *Subscription) markStale() {

@@ -44,8 +44,8 @@ type watchdog struct {
 	// markStale is called once no line has been completed for a heartbeat interval, pingDelay and probeDelay, because the
 	// server is silent or a large message is in the way, or once a ping of backlog is overdue. A slow path adds nothing to that.
 	markStale func()
-	// advanceNextBatch is Client.advanceNextBatch.
-	advanceNextBatch func() time.Duration
+	// takeNextBatch is Client.takeNextBatch.
+	takeNextBatch func() ([]*Subscription, time.Duration)
 	// probeNextServer connects to the server that the client would move to.
 	probeNextServer func() (*dialedSocket, error)
 	// probe is the connection that made Read time out, or nil. The caller of Read must use or close it.
@@ -63,6 +63,10 @@ type watchdog struct {
 	withheld []*Subscription
 	// runNextBatch is due once reads have waited for batchDelay, unless that is 0. They have waited for batchWaitTime.
 	batchDelay, batchWaitTime time.Duration
+	// lastRequested keeps the next batch of labels waiting until backlog.now reaches labelDeadline, or until its response
+	// lowers batchDelay to minBatchDelay.
+	lastRequested                *Subscription
+	labelDeadline, minBatchDelay time.Duration
 }
 
 func (w *watchdog) getMaxDelay() time.Duration { return w.heartbeatInterval + pingDelay + probeDelay }
@@ -75,6 +79,9 @@ func (w *watchdog) recordLine(response *protocol.Response) (hasRecovered bool) {
 	}
 	w.backlog.delayBound += addedDelay
 	if response.Type == protocol.TypeHeartbeat {
+		if response.ID != 0 { // backlog has no record of the pings of path, but their answers bound the delay too
+			w.backlog.delayBound = min(w.backlog.delayBound, w.path.getPingAge(response.ID))
+		}
 		w.backlog.recordHeartbeat(response.ID, w.getMaxDelay())
 	}
 	w.lineWaitTime, w.lastKeepalive, w.isStale = 0, 0, w.isStale && w.backlog.hasBacklog
@@ -102,6 +109,9 @@ func (w *watchdog) recordBusyTime() {
 // limitBusyTime follows a callback that only ends a stale state. If one such callback could start the next, that would never end.
 // So a slow one makes only those subscriptions stale whose updates have waited for it: those that precede the answer to a ping.
 func (w *watchdog) limitBusyTime() {
+	if time.Since(w.busySince) < w.backlog.getRemainingTime(w.getMaxDelay()-w.backlog.delayBound) {
+		return // no line is late, so finishCallbacks can count the whole time
+	}
 	if earliest := time.Now().Add(-minTimedPingInterval); w.busySince.Before(earliest) {
 		w.busySince = earliest
 		w.recordBusyTime()
@@ -132,8 +142,40 @@ func (w *watchdog) runNextBatch() {
 		w.withheld[0].deliverWithheld()
 	}
 	w.withheld, w.batchDelay, w.batchWaitTime = nil, 0, 0
-	if !w.isLate() {
-		w.batchDelay = min(w.advanceNextBatch(), w.getMaxDelay())
+	if w.recordBusyTime(); !w.isLate() {
+		w.requestNextBatch()
+	}
+}
+
+// requestNextBatch asks for the labels of one batch. The next waits for them, since its own would be late behind a slow callback.
+func (w *watchdog) requestNextBatch() {
+	if w.lastRequested != nil && w.backlog.now < w.labelDeadline {
+		w.batchDelay = w.labelDeadline - w.backlog.now
+		return
+	}
+	batch, batchTime := w.takeNextBatch()
+	if len(batch) == 0 {
+		w.lastRequested = nil
+		return
+	}
+	// The answer precedes the labels, so the wait for them does not add to delayBound, and no older ping waits for their callbacks.
+	w.sendTimedPing()
+	for _, subscription := range batch {
+		subscription.requestLabel()
+	}
+	w.lastRequested, w.minBatchDelay = batch[len(batch)-1], min(max(batchTime, time.Nanosecond), w.getMaxDelay())
+	w.batchDelay = w.getMaxDelay() + maxExcessDelay // no label comes if lastRequested is closed, or stale on the server
+	w.labelDeadline = w.backlog.now + w.batchDelay
+}
+
+// prepareCallback precedes the handling of a response for a stale subscription. A due ping then travels during the callback.
+func (w *watchdog) prepareCallback(subscription *Subscription, isUnchanged bool) {
+	if subscription == w.lastRequested {
+		w.lastRequested, w.batchDelay = nil, min(w.batchDelay, w.minBatchDelay)
+	}
+	// Without hasPongID, a periodic heartbeat from the time of the callback would count as the answer to the ping of limitBusyTime.
+	if w.backlog.isPingDue() || isUnchanged && !w.backlog.hasPongID && len(w.backlog.pings) == 0 {
+		w.sendTimedPing()
 	}
 }
 
