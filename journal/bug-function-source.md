@@ -1,13 +1,12 @@
-# `Function.prototype.toString` omitted the source
+# `Function.prototype.toString` omits the source (open)
 
 Found by an independent test of npm libraries. doT builds a template from the text of one of its functions, and threw a `SyntaxError` for `{{!it.a}}`.
 
-The VM set `JS_STRIP_SOURCE`, so every function's body was `[native code]`. It no longer does. The functions of readset's own runtime still have no source.
-The text has the semicolon that the [fix of labels](bug-labeled-function.md) inserts.
+The VM sets `JS_STRIP_SOURCE`, so every function's body is `[native code]`.
 
-## Cost
+## Attempt: keeping the source (777407c, reverted)
 
-The engine keeps a copy of the text for each function, including that of the functions nested in it. That is part of the heap, which each run restores.
+doT then worked. The engine keeps a copy of the text for each function, including that of the functions nested in it. That is part of the heap, which each run restores.
 
 | Measurement, on three cores of a shared machine | Without source | With source |
 |---|---|---|
@@ -16,6 +15,9 @@ The engine keeps a copy of the text for each function, including that of the fun
 | Peak RSS of `readset dev` with that package and 100 concurrent queries, one run | 315 MiB | 690 MiB |
 | `BenchmarkDispatch/loads:loadBoard`, three runs | 28 to 41 µs | 32 to 42 µs |
 
+An independent test of that commit showed two effects that are worse than the bug. A deployed bundle with a 20 MiB string in four nested functions no longer loaded after the upgrade.
+And 48 callers of a module that imports zod got 464 to 563 calls a second instead of 891 to 946, on three busy cores.
+
 Storing only offsets in the heap, and one copy of the text in Go, would avoid most of the cost. That was not built.
 
-Test: `TestFunctionToStringReturnsTheSource`.
+Test: `TestKnownIssueFunctionToStringOmitsTheSource`.

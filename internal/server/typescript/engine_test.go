@@ -149,12 +149,6 @@ func TestScopesOfDeclarationsOutsideStrictMode(t *testing.T) {
 	}
 }
 
-func TestFunctionToStringReturnsTheSource(t *testing.T) {
-	require.Equal(t, `"function rate() { return 1; }"`, evaluateQuery(t, formatFunctionCall(`return function rate() { return 1; };`)))
-	require.Equal(t, `[4,3]`, evaluateQuery(t, `const copyFunction = (original) => new Function("return " + original)();
-		return [copyFunction((rate) => rate * 2)(2), new (copyFunction(class { rate = 3; }))().rate];`))
-}
-
 func TestAssignmentBeforeConstThrowsAReferenceError(t *testing.T) {
 	// The bundler rejects an assignment to a constant, but does not parse the source of eval or the Function constructor.
 	for _, assignment := range []string{`rate = 2`, `[rate] = [2]`, `for (rate of [2]);`, `(() => { rate = 2; })()`, `eval("rate = 2")`} {
@@ -167,6 +161,10 @@ func TestAssignmentBeforeConstThrowsAReferenceError(t *testing.T) {
 
 func TestKnownIssueAssignmentBeforeConstThrowsATypeError(t *testing.T) {
 	knownissue.ExpectFailure(t, checkQueryResult(t, `"ReferenceError"`, formatFunctionCall(`with ({}) rate = 2; const rate = 1;`)))
+}
+
+func TestKnownIssueFunctionToStringOmitsTheSource(t *testing.T) {
+	knownissue.ExpectFailure(t, checkQueryResult(t, `"function rate() { return 1; }"`, formatFunctionCall(`return function rate() { return 1; };`)))
 }
 
 func TestKnownIssueIfBranchesShareAScope(t *testing.T) {

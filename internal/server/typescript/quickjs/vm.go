@@ -116,6 +116,7 @@ func New(limits Limits) (*VM, error) {
 		vm.runtime = engine.XJS_NewRuntime2(vm.tls, allocator, memory.getBase())
 		engine.XJS_SetMaxStackSize(vm.tls, vm.runtime, engine.Tsize_t(limits.StackDepth))
 		engine.XJS_SetGCThreshold(vm.tls, vm.runtime, collectionThresholdBytes)
+		engine.XJS_SetStripInfo(vm.tls, vm.runtime, engine.MJS_STRIP_SOURCE)
 		engine.XJS_SetHostPromiseRejectionTracker(vm.tls, vm.runtime, getFunctionPointer(trackRejection), 0)
 		vm.context = engine.XJS_NewContext(vm.tls, vm.runtime)
 		engine.XJS_SetContextOpaque(vm.tls, vm.context, memory.getBase())
