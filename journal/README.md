@@ -116,7 +116,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [With a full storage, two tabs ran one queue twice](bug-full-storage-runs-twice.md)
 - [A function declared in one `case` is missing in another (open)](bug-function-in-switch.md)
 - [`GET /v1/function` reported an outage as a defect](bug-function-lookup-internal-error.md)
-- [`Function.prototype.toString` omitted the source](bug-function-source.md)
+- [`Function.prototype.toString` omits the source (open)](bug-function-source.md)
 - [`for await` did not await `return()`](bug-generator-close.md)
 - [Some Go arguments were not checked](bug-go-arguments-unchecked.md)
 - [A cached token expired during a download in the Go client](bug-go-cached-token-in-download.md)
@@ -127,6 +127,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A narrower Go argument was not a breaking change](bug-go-narrower-argument-accepted.md)
 - [The Go client took a token with a numeric `jti` for another user](bug-go-numeric-jti.md)
 - [The Go client sent a queued mutation as the next user](bug-go-queued-mutation-changes-user.md)
+- [A Go client with slow callbacks on a long path never recovered](bug-go-recovery-batches-overlap.md)
 - [A Go upgrade could redefine a table of the TypeScript bundle](bug-go-redefines-shared-table.md)
 - [A Go version that never ran could replace a later one](bug-go-replaced-upgrade-returns.md)
 - [`--rollback` did not cancel a Go upgrade in progress](bug-go-rollback-during-backfill.md)
@@ -143,6 +144,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [`status` was healthy right after a disk was erased](bug-healthy-after-disk-replacement.md)
 - [A replica that awaited its snapshot counted as a voter](bug-healthy-while-replicas-lag.md)
 - [`status` was healthy with two voters of a region in one zone](bug-healthy-without-zone-spread.md)
+- [A periodic heartbeat made updates behind a slow callback count as current](bug-heartbeat-ends-late-state.md)
 - [A large personalized herd missed the 2 s bound while processors were idle](bug-herd-misses-two-seconds.md)
 - [The passes of a herd accumulated, and hid changes without a stale notice](bug-herd-passes-accumulate.md)
 - [The re-runs of a herd starved under continuous writes](bug-herd-starves-under-writes.md)

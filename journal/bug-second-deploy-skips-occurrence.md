@@ -6,9 +6,10 @@
 
 **Cause.** A schedule starts at the timestamp of the catalog version under which a server first stores it. No server had stored it under the first version.
 
-**Attempt.** A server now compares the jobs with the code when it starts, instead of a second later. The same case then ran its job in 3 of 3 runs.
-That does not help if the second version is current before any server has run.
+**Attempt (519911f, reverted).** A server compared the jobs with the code when it started, instead of a second later. The same case then ran its job in 3 of 3 runs.
+That was chance: an independent test saw the skip in 19 of 20 rounds on one core, and 3 of 6 on four. By reading, the comparison preceded the first stamp, and found no new version.
+No earlier comparison helps if the second version is current before any server has run.
 
 **What remains.** The catalog would have to record the version that introduced each schedule, which changes its stored format. That was not built.
 
-**Test.** `TestDeployRightAfterARestartSkipsNoOccurrence`, `TestKnownIssueSecondDeploySkipsTheFirstOccurrence`.
+**Test.** `TestKnownIssueSecondDeploySkipsTheFirstOccurrence`.

@@ -44,15 +44,13 @@ func (d *recurrences) isCurrent(id jobstore.ID, stored *jobstore.Job) bool {
 
 func (r *Runner) maintainRecurrences(ctx context.Context) {
 	var reportedVersion uint64
-	update := func() {
+	repeatUntilDone(ctx, func() {
 		version := r.Watcher.GetNewestStamp().CatalogVersion
 		if err := r.updateRecurrences(nil); err != nil && version != reportedVersion {
 			reportedVersion = version
 			r.Logger.Warn("could not store the recurring jobs, and will retry", "version", version, "error", err)
 		}
-	}
-	update() // a deploy just before an outage may not have stored its jobs
-	repeatUntilDone(ctx, update)
+	})
 }
 
 // updateRecurrences reads storage only after the catalog version has changed, until all its recurring jobs are stored.

@@ -485,18 +485,6 @@ func TestChangedScheduleIsDueAfterAnOutageThatFollowsTheDeploy(t *testing.T) {
 	}
 }
 
-func TestDeployRightAfterARestartSkipsNoOccurrence(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		f.declareRecurringJob(10 * time.Second)
-		time.Sleep(11 * time.Second)
-		f.startRunner(f.store)
-		time.Sleep(100 * time.Millisecond)
-		f.declareRecurringJob(10 * time.Second)
-		time.Sleep(5 * time.Second)
-		require.Equal(f, 1, f.countRows("tick"))
-	})
-}
-
 func TestKnownIssueSecondDeploySkipsTheFirstOccurrence(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.declareRecurringJob(10 * time.Second)
