@@ -44,6 +44,11 @@ func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
 	if err != nil && registration.hasSeenPause {
 		registration.resumeServers()
 	}
+	if err == nil && allowRollback {
+		if err := registration.recordAcceptedStart(); err != nil { // the version is current, so its server must not exit
+			c.Logger.Warn("the start time of the rollback is stored only in the catalog record", "error", err)
+		}
+	}
 	for _, change := range deployment.Changes {
 		c.Logger.Info("registered the Go app", "change", change.String())
 	}

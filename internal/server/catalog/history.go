@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,6 +31,10 @@ func getTombstoneKey(version string) []byte {
 
 // goStarts holds, for each Go version that is not retired, the time of its first start or of its latest accepted rollback.
 type goStarts map[string]kv.Timestamp
+
+// latestRollbackEntry is the entry of goStarts for the latest start with --rollback, accepted or not. It names no version, so
+// appendVersions ignores it. It is only a lower bound for the start of the next deploy by a release up to 9c81c87.
+const latestRollbackEntry = ""
 
 // keyReader returns the value of key in one snapshot, or nil.
 type keyReader func(key []byte) ([]byte, error)
@@ -89,6 +94,23 @@ func (r *rollout) recordGoStarts(base *program, at kv.Stamp) error {
 	})
 }
 
+// recordAcceptedStart copies GoStartTime of the current record to goStartsKey, where a release up to 9c81c87 cannot drop it.
+func (r *rollout) recordAcceptedStart() error {
+	for {
+		at, err := r.Store.GetFreshStamp(storageTimeout)
+		if err != nil {
+			return err
+		}
+		current, err := r.getProgram(at)
+		if err == nil {
+			err = r.recordGoStarts(current, at)
+		}
+		if !errors.Is(err, kv.ErrCatalogChanged) {
+			return err
+		}
+	}
+}
+
 // loadGoStarts sets r.hasTombstone and r.goStarts, and reports whether the latter differs from the value of goStartsKey.
 func (r *rollout) loadGoStarts(stored *record, readValue keyReader) (isChanged bool, err error) {
 	starts, err := readGoStarts(readValue)
@@ -140,8 +162,11 @@ func (r *rollout) updateGoStarts(starts goStarts, stored *record, hasMissedDeplo
 			updated[version] = latest + 1
 		}
 	}
-	if updated[stored.GoStartVersion] != 0 {
+	if stored.GoStartVersion != "" && updated[stored.GoStartVersion] != 0 {
 		updated[stored.GoStartVersion] = stored.GoStartTime
+	}
+	if r.isRollback {
+		updated[latestRollbackEntry] = max(updated[latestRollbackEntry], r.StartTime)
 	}
 	if version := r.goComponent.Version; r.bundle == nil && updated[version] == 0 && !r.isRetired(stored) {
 		updated[version] = r.StartTime
@@ -170,6 +195,14 @@ func (r *rollout) isReplaced(stored *record) bool {
 	version := r.goComponent.Version
 	hasLaterDeploy := version != stored.GoStartVersion && r.getGoStartTime() < r.goStarts.getAcceptedStartTime(stored)
 	return version != stored.Active.Go.Version && (r.isRetired(stored) || hasLaterDeploy)
+}
+
+// canProposeAgain reports whether no other Go version was accepted after the target of this rollout, which stored lacks.
+func (r *rollout) canProposeAgain(stored *record) bool {
+	if r.isRollback {
+		return stored.GoStartVersion == r.goComponent.Version
+	}
+	return !r.isReplaced(stored)
 }
 
 // retireEarlierVersions returns stored.RetiredGoVersions and the other inactive versions that started no later than this rollout.

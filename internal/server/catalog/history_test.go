@@ -2,15 +2,19 @@ package catalog_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
 	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 )
@@ -86,6 +90,114 @@ func TestRollbackThatJoinsAnUpgradeRetiresEarlierVersions(t *testing.T) {
 	require.NoError(t, c.startIdleNode(c.buildApp(bundles["indexed"]), func() {}).RegisterGoApp(t.Context(), true))
 	require.NoError(t, c.deploy(oldServer, "empty"))
 	c.requireRefusedApp(bundles["plain2"], "has been replaced")
+}
+
+// deployThroughOldServer deploys a bundle as a server of release 9c81c87 does, which omits the fields that it does not know.
+func (c *cluster) deployThroughOldServer(activeApp *readset.App) {
+	oldServer := c.startHookedNode(c.buildApp(activeApp), func(int) {
+		c.removeRecordFields(deployOrderPattern)
+		c.removeExactTypes()
+	})
+	require.NoError(c, c.deploy(oldServer, "empty"))
+}
+
+func TestCancelledRollbackIsNotProposedAgain(t *testing.T) {
+	c := newCluster(t)
+	earlier, later := newItemApp[typedItem[email]]("2", "value", "id"), newItemApp[typedItem[email]]("3", "value")
+	c.mustRegisterApp(later, false)
+	rollBack := c.prepareRollbackBeforeOutage(later)
+	store := &delayedReplyStore{Store: c.store, afterActivation: func() { // the target is pending
+		rollBack()
+		c.deployThroughOldServer(later)
+	}}
+	delayed := catalogtest.Start(t, catalog.Config{GoApp: c.buildApp(earlier), LoadBundle: loadBundle, Store: store})
+	delayed.Close()
+	require.ErrorContains(t, delayed.RegisterGoApp(t.Context(), true), "a later deploy replaced this one")
+}
+
+// prepareRollbackBeforeOutage returns a function that registers app with --rollback. Storage fails after its first activation.
+func (c *cluster) prepareRollbackBeforeOutage(app *readset.App) func() {
+	store := &outageStore{}
+	store.Store = hookedStore{c.store, func() { store.failureCount.Store(math.MaxInt32) }}
+	node := catalogtest.Start(c, catalog.Config{GoApp: c.buildApp(app), Store: store})
+	node.Close()
+	return func() { require.NoError(c, node.RegisterGoApp(c.Context(), true)) }
+}
+
+// delayedReplyStore calls afterActivation between its first activation and the reply.
+type delayedReplyStore struct {
+	kv.Store
+	afterActivation func()
+	once            sync.Once
+}
+
+func (s *delayedReplyStore) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
+	defer s.once.Do(s.afterActivation)
+	return s.Store.ActivateCatalog(expectedVersion, version, timeout)
+}
+
+// registerDelayedRollback registers app with --rollback, and calls beforeProposal once its start time is set.
+func (c *cluster) registerDelayedRollback(app *readset.App, beforeProposal func()) error {
+	var once sync.Once
+	node := catalogtest.Start(c, catalog.Config{GoApp: c.buildApp(app), LoadBundle: loadBundle, Store: c.store, CheckServing: func() error {
+		once.Do(beforeProposal)
+		return nil
+	}})
+	node.Close()
+	return node.RegisterGoApp(c.Context(), true)
+}
+
+func TestDelayedRollbackCannotReplaceALaterVersionOfAnEarlierRelease(t *testing.T) {
+	c := newCluster(t)
+	c.publishLegacyRecord(`"active":{"id":1,"go":{"version":"1"}}`)
+	c.interruptUpgrade(&readset.App{Version: "2"}, 0)
+	err := c.registerDelayedRollback(&readset.App{Version: "2"}, func() {
+		c.publishLegacyRecord(`"active":{"id":2,"go":{"version":"3"}},"retiredGoVersions":["1"]`)
+		c.interruptUpgrade(&readset.App{Version: "4"}, 0) // stores a start for version 3
+	})
+	require.ErrorContains(t, err, "a later deploy replaced this one")
+	c.mustRegisterApp(&readset.App{Version: "2"}, true)
+}
+
+func TestDelayedRollbackCannotReplaceALaterRollback(t *testing.T) {
+	c := newCluster(t)
+	earlier, later := &readset.App{Version: "2"}, &readset.App{Version: "3"}
+	c.mustRegisterApp(earlier, false)
+	c.mustRegisterApp(later, false)
+	err := c.registerDelayedRollback(earlier, func() {
+		c.mustRegisterApp(later, true)
+		c.deployThroughOldServer(later)
+	})
+	require.ErrorContains(t, err, "a later deploy replaced this one")
+}
+
+func TestKnownIssueOldServerDropsTheStartOfAnInterruptedRollback(t *testing.T) {
+	c := newCluster(t)
+	earlier, later := &readset.App{Version: "2"}, &readset.App{Version: "3"}
+	c.mustRegisterApp(earlier, false)
+	c.mustRegisterApp(later, false)
+	err := c.registerDelayedRollback(earlier, func() {
+		c.prepareRollbackBeforeOutage(later)()
+		c.deployThroughOldServer(later)
+	})
+	var violation error
+	if err == nil {
+		violation = errors.New("the rollback to version 2 replaced the later rollback to version 3")
+	} else {
+		require.ErrorContains(t, err, "a later deploy replaced this one")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestDelayedServerOfTheActiveVersionStartsAfterATypeScriptDeploy(t *testing.T) {
+	c := newCluster(t)
+	c.mustRegisterApp(bundles["plain"], false)
+	store := &delayedReplyStore{Store: c.store, afterActivation: func() { // the target is pending
+		require.NoError(t, c.deploy(c.mustRegisterApp(bundles["indexed"], false), "empty"))
+	}}
+	delayed := catalogtest.Start(t, catalog.Config{GoApp: c.buildApp(bundles["indexed"]), LoadBundle: loadBundle, Store: store})
+	delayed.Close()
+	require.NoError(t, delayed.RegisterGoApp(t.Context(), false))
 }
 
 // Release a97cea8 wrote format version 1, and cannot connect to upgraded storage to correct the row.

@@ -97,7 +97,7 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 			return retryDelay, err
 		}
 		return 0, r.propose(ctx, current, at)
-	case stored.Active.ID == r.releaseID:
+	case stored.Active.ID == r.releaseID || r.bundle == nil && stored.Active.Go.Version == r.goComponent.Version:
 		if r.bundle == nil {
 			err = r.recordExactTypes(ctx, current)
 		}
@@ -106,7 +106,7 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
 		return 0, newRefusal("the schema is refused: %s", stored.Refusal.Reason)
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
-		if r.bundle == nil && (r.isRollback || !r.isReplaced(stored)) && len(r.listLegacyChecks(stored)) > 0 {
+		if r.bundle == nil && r.canProposeAgain(stored) && len(r.listLegacyChecks(stored)) > 0 {
 			r.releaseID = 0 // another server of this version was stopped; see resumeServers
 			return 0, nil
 		}
