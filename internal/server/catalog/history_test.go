@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -187,6 +188,42 @@ func TestKnownIssueOldServerDropsTheStartOfAnInterruptedRollback(t *testing.T) {
 		require.ErrorContains(t, err, "a later deploy replaced this one")
 	}
 	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueDelayedFirstWriteReplacesALaterOldVersion(t *testing.T) {
+	c := newCluster(t)
+	c.publishLegacyRecord(`"active":{"id":1,"go":{"version":"1"}}`)
+	delayed := c.buildApp(&readset.App{Version: "2"})
+	isDeployed := false
+	store := &delayedReadStore{Store: c.store, beforeRead: sync.OnceFunc(func() {
+		at, err := c.store.GetFreshStamp(catalogtest.Timeout)
+		require.NoError(t, err)
+		c.publishLegacyRecord(fmt.Sprintf(`"active":{"id":%d,"go":{"version":"3"}},"retiredGoVersions":["1"]`, at.Timestamp))
+		isDeployed = true
+	})}
+	node := catalogtest.Start(t, catalog.Config{GoApp: delayed, Store: store})
+	node.Close()
+	var violation error
+	if err := node.RegisterGoApp(t.Context(), false); err == nil {
+		violation = errors.New("version 2 replaced version 3, which started later")
+	} else {
+		require.ErrorContains(t, err, "replaced")
+	}
+	require.True(t, isDeployed)
+	knownissue.ExpectFailure(t, violation)
+}
+
+// delayedReadStore calls beforeRead before each read of the start times of the Go versions.
+type delayedReadStore struct {
+	kv.Store
+	beforeRead func()
+}
+
+func (s *delayedReadStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	if bytes.Equal(ranges[0].Span.Start, []byte{kv.CatalogPrefix, 'g'}) {
+		s.beforeRead()
+	}
+	return s.Store.Read(at, ranges, timeout)
 }
 
 func TestDelayedServerOfTheActiveVersionStartsAfterATypeScriptDeploy(t *testing.T) {
