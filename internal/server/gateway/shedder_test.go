@@ -141,6 +141,36 @@ func TestServerThatRecoversLastFromAStorageOutageIsNotAvoidedAfterIt(t *testing.
 	}
 }
 
+func TestReportedDelayCountsAStorageOutageAsOneStall(t *testing.T) {
+	for name, test := range map[string]struct {
+		recurringDelays Delays // once a second before the outage
+		expectedDelay   time.Duration
+	}{
+		"no earlier stall":  {Delays{}, 0},
+		"recurring stalls":  {Delays{Local: 2 * time.Second}, 2 * time.Second},
+		"recurring outages": {Delays{IsInMinority: true}, maxDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var s shedder
+			addSamples := func(count int, delays Delays) time.Duration {
+				for range count {
+					s.addSample(0, delays, 0)
+				}
+				return s.getReportedDelay()
+			}
+			for range peakSecondCount {
+				addSamples(1, test.recurringDelays)
+				addSamples(samplesPerSecond-1, Delays{})
+			}
+			for range 2 * len(s.recentDelays) {
+				require.Equal(t, maxDelay, addSamples(1, Delays{IsInMinority: true}))
+			}
+			require.Equal(t, maxDelay, addSamples(peakSampleCount-1, Delays{}), "the other servers may recover a moment later")
+			require.Equal(t, test.expectedDelay, addSamples(1, Delays{}))
+		})
+	}
+}
+
 // The first server cannot tell this from being cut off alone, and waiting for the other would delay pushes in that case.
 func TestKnownIssueServerThatFirstDetectsAStorageOutageMovesClients(t *testing.T) {
 	const feedDelay = 300 * time.Millisecond
