@@ -185,3 +185,32 @@ func TestKnownIssueEventStreamStaysOnASlowServerWithoutWebSockets(t *testing.T) 
 	require.NoError(t, scanner.Err())
 	knownissue.ExpectFailure(t, violation)
 }
+
+// The first three probes of the server's only client reach servers that are in the minority too.
+func TestKnownIssueProbesOfIsolatedServersMissThePushDeadline(t *testing.T) {
+	const pushDeadline = 2 * time.Second
+	var isInMinority atomic.Bool
+	s := startServer(t, newStore(), func(g *Gateway) {
+		g.config.MeasureDelays = func() Delays { return Delays{IsInMinority: isInMinority.Load()} }
+	})
+	socket := s.dial()
+	socket.send(`{"type":"authenticate"}`)
+	socket.expect(protocol.TypeAuthenticated)
+	startTime := time.Now()
+	isInMinority.Store(true)
+	for _, otherDelay := range []time.Duration{maxDelay, maxDelay, maxDelay, 0} {
+		socket.expect(protocol.TypeProbe)
+		socket.send(fmt.Sprintf(`{"type":"probed","delayMs":%d}`, otherDelay.Milliseconds()))
+	}
+	for hasMove := false; !hasMove; {
+		response, err := socket.receive()
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), testTimeout)
+		hasMove = response.Type == protocol.TypeMove
+	}
+	var violation error
+	if moveDelay := time.Since(startTime); moveDelay > pushDeadline {
+		violation = fmt.Errorf("the client was asked to move after %v, expected at most %v", moveDelay, pushDeadline)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
