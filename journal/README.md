@@ -22,6 +22,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A storage operation that never returned blocked every mutation](bug-blocked-storage-hang.md)
 - [A busy Go client did not recover from one stall](bug-busy-go-client-loops-stale.md)
 - [On Node.js 22 and later, a result could lose a U+FEFF, and later deltas corrupted it](bug-byte-order-mark-dropped.md)
+- [A cancelled rollback became current after a TypeScript deploy through a server of 9c81c87](bug-cancelled-rollback-returns.md)
 - [Cancellations postponed the takeover of a dead server's jobs](bug-cancels-postpone-job-takeover.md)
 - [A starting server needs the region of the catalog](bug-catalog-region-blocks-new-servers.md)
 - [A catalog test waited for a feed update that never came](bug-catalog-test-waits-for-feed.md)
@@ -58,6 +59,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Default values and the body used separate copies of a parameter](bug-default-parameter.md)
 - [Listeners that defer their work start the next stale state (open)](bug-deferred-listeners-loop-stale.md)
 - [An aborted lock in the job queue put the only server on standby](bug-deferred-lock-causes-standby.md)
+- [A Go server that is delayed before its first write replaces a later build of 9c81c87](bug-delayed-first-write-replaces-later-old-version.md)
 - [Delayed copies of requests for intents stopped a server's change feed](bug-delayed-poll-stops-feed.md)
 - [A deploy whose reply was lost took effect twice](bug-deploy-applied-twice.md)
 - [A deploy during a storage outage failed with `internal`](bug-deploy-during-outage-internal.md)
@@ -216,6 +218,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Without its manifest marker a node deleted its tables and kept its store id](bug-missing-manifest-marker.md)
 - [A missing or shortened Pebble log left a gap in the rows](bug-missing-pebble-log.md)
 - [One file was read with both decimal separators](bug-mixed-decimal-separators.md)
+- [After a storage outage, clients of an isolated server waited over 3 s beside a working one](bug-move-waits-after-outage.md)
 - [Balancing undid `region move` after a change of leader](bug-moved-region-loses-pin.md)
 - [After a zone's isolation, each moving client dialed every server](bug-moves-dial-every-server.md)
 - [A mutation failed for good on data that an acknowledged commit had replaced](bug-mutation-error-from-older-snapshot.md)
@@ -257,6 +260,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A paginated list stayed failed after a deploy was rolled back](bug-paginator-ends-after-rollback.md)
 - [A patch with a class instance wrote nothing](bug-patch-ignores-getters.md)
 - [The delay of a re-run and the silence of its server add up](bug-pause-adds-to-server-delay.md)
+- [A server of the current Go version exited with "a later deploy replaced this one"](bug-paused-peer-exits-after-typescript-deploy.md)
 - [Damage near the end of Pebble's log rolled a replica back](bug-pebble-log-bit-flip.md)
 - [A failed deploy of an index stopped the inserts into an available table](bug-pending-index-blocks-table.md)
 - [A reload on plain HTTP lost the queue](bug-plain-http-queue-in-memory.md)
@@ -264,6 +268,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Prefetched rows counted against the read limit](bug-prefetch-counts-against-read-limit.md)
 - [A run waited for a lock on a key that it had only prefetched](bug-prefetch-waits-for-unread-lock.md)
 - [The cancellation of presumed mutations was lost](bug-presumed-cancellation-is-lost.md)
+- [The only client of an isolated server can stay for seconds if another server is isolated too](bug-probe-repeats-isolated-server.md)
 - [Keys that were fetched over plain HTTP verified tokens](bug-provider-keys-redirect-to-http.md)
 - [Compilation took quadratic time](bug-quadratic-compilation.md)
 - [A one-shot query over HTTP got the final error of another caller's older run](bug-query-gets-failure-of-older-run.md)
@@ -304,6 +309,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A resume ended a subscription whose function was removed](bug-resume-ends-subscription.md)
 - [Resumed subscriptions were refused for load](bug-resumed-subscriptions-refused.md)
 - [A closed subscription subscribed again](bug-retry-timer-subscribes-after-close.md)
+- [A rollback that was still scanning replaced a later build of 9c81c87](bug-rollback-replaces-later-old-deploy.md)
 - [A write ignored a row's `toJSON`](bug-row-to-json.md)
 - [The memory of runs is outside the budget of clients](bug-run-memory-not-charged.md)
 - [Two processes on one storage ran a mutation twice](bug-runs-twice.md)

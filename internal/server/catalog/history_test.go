@@ -72,6 +72,24 @@ func TestRollbackInTheFirstGoUpgradeContinuesIfAnotherServerIsStopped(t *testing
 	}
 }
 
+func TestKnownIssueWithdrawnRollbackExitsAfterAnOldDeploy(t *testing.T) {
+	c := newCluster(t)
+	c.registerLegacyEmailApp("value")
+	app := newItemApp[typedItem[email]]("2", "value", "id")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	// The record without the target loses the fields that a deploy through a server of 9c81c87 omits.
+	stopped := c.startHookedNode(c.buildApp(app), func(int) { c.removeRecordFields(deployOrderPattern) })
+	node := c.startHookedNode(c.buildApp(app), func(activationNumber int) {
+		if activationNumber == 3 { // the target is pending
+			require.ErrorIs(t, stopped.RegisterGoApp(ctx, true), context.Canceled)
+		}
+	})
+	violation := node.RegisterGoApp(t.Context(), true)
+	knownissue.ExpectFailure(t, violation)
+	require.ErrorContains(t, violation, "a later deploy replaced this one")
+}
+
 func TestRollbackByAnEarlierReleaseReplacesAStoppedVersion(t *testing.T) {
 	c := newCluster(t)
 	c.publishLegacyRecord(`"active":{"id":1,"go":{"version":"1"}},"retiredGoVersions":["0"]`)

@@ -48,8 +48,8 @@ func (c *cluster) removeRecordFields(pattern string) {
 	results, err := c.store.Read(at, []kv.ReadRange{{Span: span}}, catalogtest.Timeout)
 	require.NoError(c, err)
 	records := slices.DeleteFunc(results[0].Pairs, func(pair kv.Pair) bool { return len(pair.Key) != len(span.Start) })
-	require.Len(c, records, 1)
-	stored := records[0]
+	require.NotEmpty(c, records)
+	stored := records[len(records)-1] // another server may have written one earlier
 	c.store.Write(kv.Pair{Key: stored.Key, Value: regexp.MustCompile(pattern).ReplaceAll(stored.Value, nil)})
 }
 
