@@ -226,6 +226,9 @@ func (c *connection) routeResponse(response *protocol.Response) error {
 		return c.watchdog.withholdResponse(subscription, response)
 	}
 	if subscription != nil {
+		if response.Type == protocol.TypeStale {
+			defer subscription.clearDelayed()
+		}
 		return subscription.handleResponse(response)
 	}
 	if pending != nil {

@@ -146,7 +146,7 @@ func (c *Client) detachConnection(current *connection, cause error) error {
 		pending.isInDoubt = pending.isInDoubt || pending.isInFlight
 		pending.isInFlight = false
 	}
-	subscriptions := slices.Collect(maps.Values(c.subscriptions))
+	subscriptions := c.listInMarkingOrder()
 	for _, subscription := range subscriptions {
 		subscription.isSent = false
 	}

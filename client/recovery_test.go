@@ -3,10 +3,12 @@ package client
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/knownissue"
@@ -22,6 +24,7 @@ type callbackWorkload struct {
 	ids                        []uint64
 	sentValues, receivedValues map[uint64]string
 	staleIDs                   map[uint64]bool
+	unavailableIDs             []uint64 // get no label
 	pushCount, staleCount      int
 	// maxCurrentAge is the age of the oldest update that no Stale has followed at once.
 	maxCurrentAge time.Duration
@@ -86,6 +89,9 @@ func (w *callbackWorkload) serveRequests(duration time.Duration, changingIDs []u
 		requests := server.requests
 		server.requests = nil
 		for _, request := range requests {
+			if slices.Contains(w.unavailableIDs, request.ID) {
+				continue
+			}
 			if request.Type == protocol.TypeAdvance {
 				w.sendLabel(request.ID, protocol.TypeUnchanged)
 			} else if request.ID >= w.ids[0] {
@@ -244,4 +250,46 @@ func TestRecoveryBesideWritesEnds(t *testing.T) {
 
 func TestKnownIssueSlowRecoveryBesideWritesDoesNotEnd(t *testing.T) {
 	knownissue.ExpectFailure(t, checkRecoveryBesideWrites(t, delayKind(Unchanged, 3*time.Second)))
+}
+
+func TestStaleMarksDoNotWaitForWithheldUpdates(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		w := newCallbackWorkload(m)
+		for range 40 {
+			w.addSubscription(delayKind(Unchanged, time.Millisecond))
+		}
+		w.serveRequests(workloadTick, nil, 0)
+		go func() {
+			for _, id := range w.ids[20:] {
+				late := protocol.Response{Type: protocol.TypeUnchanged, ID: id, Timestamp: uint64(time.Now().UnixMicro())}
+				_, err := m.client.subscriptions[id].withholdResponse(&late)
+				assert.NoError(m.t, err)
+			}
+			m.client.markDelayed()
+		}()
+		m.advanceTime(time.Millisecond / 2)
+		unmarkedIDs := slices.DeleteFunc(slices.Clone(w.ids[:20]), func(id uint64) bool { return w.staleIDs[id] })
+		m.advanceTime(100 * time.Millisecond)
+		require.Empty(m.t, unmarkedIDs)
+	})
+}
+
+func TestRecoveryDoesNotWaitForResultsThatAreStaleOnTheServer(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		w := newCallbackWorkload(m)
+		for range 40 {
+			w.addSubscription(delayKind(Stale, maxRecoveryBatchTime))
+		}
+		w.pauseServers()
+		w.unavailableIDs = w.ids[10:]
+		for socket := range w.servers[testURLs[0]].sockets {
+			for _, id := range w.unavailableIDs {
+				go writeLine(socket, protocol.Response{Type: protocol.TypeStale, ID: id})
+			}
+		}
+		w.serveRequests(10*time.Second, nil, 0)
+		require.Empty(m.t, m.disconnects)
+		require.Equal(m.t, len(w.ids), w.staleCount)
+		require.Len(m.t, w.staleIDs, len(w.unavailableIDs))
+	})
 }

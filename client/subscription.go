@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -190,10 +189,24 @@ func (s *Subscription) WaitForTimestamp(ctx context.Context, timestamp uint64) e
 	}
 }
 
+// listInMarkingOrder returns the subscriptions with a withheld update last. They show as stale already, and marking one
+// runs the callback of that update, for which a result that shows as current must not wait. The caller holds c.mutex.
+func (c *Client) listInMarkingOrder() []*Subscription {
+	var delivered, withheld []*Subscription
+	for _, s := range c.subscriptions {
+		if s.withheld == nil {
+			delivered = append(delivered, s)
+		} else {
+			withheld = append(withheld, s)
+		}
+	}
+	return append(delivered, withheld...)
+}
+
 // markDelayed marks the current results stale, although the connection stays.
 func (c *Client) markDelayed() {
 	c.mutex.Lock()
-	current := slices.DeleteFunc(slices.Collect(maps.Values(c.subscriptions)), func(s *Subscription) bool { return s.isStale || s.timestamp == 0 })
+	current := slices.DeleteFunc(c.listInMarkingOrder(), func(s *Subscription) bool { return s.isStale || s.timestamp == 0 })
 	c.mutex.Unlock()
 	for _, s := range current {
 		s.markDelayed()
@@ -205,6 +218,14 @@ func (s *Subscription) markDelayed() {
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
 	s.isDelayed = true
+}
+
+// clearDelayed keeps a subscription that is stale on the server out of the batches, which would wait for its label.
+// The server ends that state by itself.
+func (s *Subscription) clearDelayed() {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	s.isDelayed = false
 }
 
 // takeNextBatch selects as many subscriptions in the state of markDelayed as callbacks handle in maxRecoveryBatchTime, so only

@@ -1,0 +1,8 @@
+# A lost region prolonged the stale marks of a Go client's other subscriptions
+
+- **Found by** an independent test of the [fix for overlapping batches](bug-go-recovery-batches-overlap.md), of which it was a regression.
+- **Symptom.** Half of 1,002 subscriptions read a region that lost its majority while the link paused. The others were current again after 33 s.
+- **Cause.** A batch of the recovery waited 1.9 s for the label of its last subscription, which the server could not give.
+- **Fix.** A subscription that the server calls stale leaves the batches, since the server ends that state itself. The same case took 8.2 s, in one run.
+- **Cost.** None.
+- **Test.** `TestRecoveryDoesNotWaitForResultsThatAreStaleOnTheServer`.
