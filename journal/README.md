@@ -211,6 +211,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Validation outlasted the timeout of its locks](bug-long-validation-times-out.md)
 - [A closure in a loop saw the next iteration's variable](bug-loop-closure.md)
 - [A lost region of the job queue stopped all later jobs](bug-lost-queue-region-stops-jobs.md)
+- [A lost region prolonged the stale marks of a Go client's other subscriptions](bug-lost-region-delays-go-recovery.md)
 - [One lost region turned off read-ahead for all keys](bug-lost-region-disables-read-ahead.md)
 - [A lost region of request records stalls mutations of other keys](bug-lost-request-region.md)
 - [`Date` did not read a timestamp with a lowercase `t` or `z`](bug-lowercase-timestamp.md)
@@ -218,7 +219,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Without its manifest marker a node deleted its tables and kept its store id](bug-missing-manifest-marker.md)
 - [A missing or shortened Pebble log left a gap in the rows](bug-missing-pebble-log.md)
 - [One file was read with both decimal separators](bug-mixed-decimal-separators.md)
-- [After a storage outage, clients of an isolated server waited over 3 s beside a working one](bug-move-waits-after-outage.md)
+- [After a storage outage, clients of an isolated server wait over 3 s beside a working one (open)](bug-move-waits-after-outage.md)
 - [Balancing undid `region move` after a change of leader](bug-moved-region-loses-pin.md)
 - [After a zone's isolation, each moving client dialed every server](bug-moves-dial-every-server.md)
 - [A mutation failed for good on data that an acknowledged commit had replaced](bug-mutation-error-from-older-snapshot.md)
@@ -335,6 +336,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A small disk received replicas with under 2 GiB free](bug-small-disk-has-no-reserve.md)
 - [The soak run judged the disk while request records still grew](bug-soak-keeps-request-records.md)
 - [A split at many keys hid commits from an export](bug-split-omits-outcomes.md)
+- [A Go client's stale marks waited for the callbacks of withheld updates](bug-stale-mark-waits-for-withheld-update.md)
 - [Stalled mutations searched the log of writes every 50 ms](bug-stalled-mutations-poll-the-log.md)
 - [A leader that was blocked in a write to Pebble kept its region](bug-stalled-pebble-sync.md)
 - [One user of a lost region blocked a per-user query for all users](bug-stalled-user-blocks-other-users.md)

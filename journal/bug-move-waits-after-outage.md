@@ -1,4 +1,4 @@
-# After a storage outage, clients of an isolated server waited over 3 s beside a working one
+# After a storage outage, clients of an isolated server wait over 3 s beside a working one (open)
 
 **Found by** an independent tester of partitions. Release 9c81c87 has it too.
 
@@ -11,8 +11,8 @@ thus reported 10 s for 3 s more, and no probe found it better.
 **Tried first.** Clearing all but the newest samples on recovery gave pushes within 1.3 s in 4 of 4 rounds. It was not kept, since it also
 erases the record of recurring stalls, which keeps clients from moving to a slow server.
 
-**Fix.** `shedder.addSample` records one sample for a whole period in a minority. The server reports 10 s until 250 ms after that period,
-and its earlier samples still count.
+**Tried second (31461f0, reverted).** `shedder.addSample` recorded one sample for a whole period in a minority. The server reported 10 s until 250 ms after that period,
+and its earlier samples still counted.
 
 | Real processes, 3 storage nodes | Before | After |
 |---|---|---|
@@ -23,7 +23,7 @@ and its earlier samples still count.
 
 Moves during an outage are the known issue `ServerThatFirstDetectsAStorageOutageMovesClients`.
 
-**Cost.** A server that recovers over 250 ms later than another may now move its clients; that margin was 3 s.
+**Why it was reverted.** In an independent test, one of three busy servers recovered 1.5 s before the others, and all clients moved to it.
+Pushes then took 5.0 to 7.2 s instead of at most 1.63 s. The wait also remained if the storage nodes had lost only their links to each other.
 
-**Test.** `TestReportedDelayCountsAStorageOutageAsOneStall`. It also checks that a server with recurring stalls or outages still reports
-them, which was not run on real processes.
+**Test.** `TestKnownIssueRecoveredServerStillReportsItsOutage`.

@@ -101,11 +101,7 @@ func (s *shedder) addSample(now time.Duration, delays Delays, clientCount int) (
 	intervalCount := max(1, (now-cmp.Or(s.lastSampleTime, now))/shedInterval)
 	s.lastSampleTime = now
 	delay = max(delays.getLocalTotal(), min(delays.Shared, maxSharedDelay))
-	// A period in a minority is one sample. Otherwise the median would stay at maxDelay for 3 s after it, and the clients of
-	// servers that are still in a minority could not move here.
-	if !s.isInMinority || !delays.IsInMinority {
-		pushFront(s.recentDelays[:], max(delay, min(delays.Resume, maxSharedDelay)))
-	}
+	pushFront(s.recentDelays[:], max(delay, min(delays.Resume, maxSharedDelay)))
 	var peaks [peakSecondCount]time.Duration
 	for index, sample := range s.recentDelays {
 		peaks[index/samplesPerSecond] = max(peaks[index/samplesPerSecond], sample)
