@@ -293,3 +293,20 @@ func TestRecoveryDoesNotWaitForResultsThatAreStaleOnTheServer(t *testing.T) {
 		require.Len(m.t, w.staleIDs, len(w.unavailableIDs))
 	})
 }
+
+func TestKnownIssueSlowStaleCallbacksDelayOtherMarks(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		w := newCallbackWorkload(m)
+		for range 40 {
+			w.addSubscription(delayKind(Stale, 100*time.Millisecond))
+		}
+		w.pauseServers()
+		m.advanceTime(time.Second)
+		var violation error
+		if w.staleCount < len(w.ids) {
+			violation = fmt.Errorf("%d of %d results are marked 2.1 s after the last line", w.staleCount, len(w.ids))
+		}
+		w.serveRequests(20*time.Second, nil, 0)
+		knownissue.ExpectFailure(m.t, violation)
+	})
+}

@@ -332,6 +332,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A slow reader got every old value, and was then dropped](bug-slow-reader-dropped.md)
 - [One caller's costly re-runs delayed another caller's cheap one](bug-slow-reruns-delay-bystander.md)
 - [A slow server kept its event streams, and shed its other clients too late](bug-slow-server-keeps-clients.md)
+- [Slow `Stale` callbacks delay the marks of other subscriptions (open)](bug-slow-stale-callbacks-delay-marks.md)
 - [A slow storage let a new mutation overtake the stored queue](bug-slow-storage-reorders-queue.md)
 - [A small disk received replicas with under 2 GiB free](bug-small-disk-has-no-reserve.md)
 - [The soak run judged the disk while request records still grew](bug-soak-keeps-request-records.md)
