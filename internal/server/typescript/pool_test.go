@@ -44,11 +44,25 @@ func TestVMsOfStalledRunsAreClosedBeyondTheIdleLimit(t *testing.T) {
 		})
 	}
 	running.Wait()
+	// idleCount has no lower bound: under the race detector, sync.Pool drops a random quarter of its items.
+	require.Positive(t, pool.idleBytes.Load(), "every VM was closed")
 	idleCount := 0
 	for pool.idle.Get() != nil { // drops them, as a collection does
 		idleCount++
 	}
-	require.Positive(t, idleCount)
 	require.Less(t, idleCount, limitBytes>>20)
 	require.Eventually(t, func() bool { runtime.GC(); return pool.idleBytes.Load() == 0 }, 10*time.Second, 10*time.Millisecond)
+}
+
+func TestReleasedVMIsReused(t *testing.T) {
+	app := newTestApp(t, `export const get = query({ args: {}, handler: async () => 1 });`)
+	get := app.findFunction("app:get").(*boundFunction)
+	for range 100 { // sync.Pool may drop any one item
+		_, err := get.Run(&function.Call{Arguments: []byte("{}"), Snapshot: stalledSnapshot{}})
+		require.NoError(t, err)
+		if get.instances.take() != nil {
+			return
+		}
+	}
+	t.Fatal("no run left an idle VM")
 }
