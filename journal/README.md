@@ -210,6 +210,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [One user's long first run blocked the other users of a query](bug-long-run-blocks-other-users.md)
 - [Validation outlasted the timeout of its locks](bug-long-validation-times-out.md)
 - [A closure in a loop saw the next iteration's variable](bug-loop-closure.md)
+- [The runbook for a lost majority brought back deleted rows](bug-lost-majority-runbook-restores-deleted-rows.md)
 - [A lost region of the job queue stopped all later jobs](bug-lost-queue-region-stops-jobs.md)
 - [A lost region prolonged the stale marks of a Go client's other subscriptions](bug-lost-region-delays-go-recovery.md)
 - [One lost region turned off read-ahead for all keys](bug-lost-region-disables-read-ahead.md)
@@ -265,6 +266,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Damage near the end of Pebble's log rolled a replica back](bug-pebble-log-bit-flip.md)
 - [A failed deploy of an index stopped the inserts into an available table](bug-pending-index-blocks-table.md)
 - [A reload on plain HTTP lost the queue](bug-plain-http-queue-in-memory.md)
+- [A test of the VM pool failed by chance](bug-pool-test-depends-on-chance.md)
 - [54 powers of two print with an extra digit (open)](bug-power-of-two-digits.md)
 - [Prefetched rows counted against the read limit](bug-prefetch-counts-against-read-limit.md)
 - [A run waited for a lock on a key that it had only prefetched](bug-prefetch-waits-for-unread-lock.md)

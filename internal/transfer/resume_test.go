@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/bulk"
@@ -95,16 +96,34 @@ func TestSecondOfTwoEqualFilesResumesItsOwnRun(t *testing.T) {
 	t.Run("copy after the first has finished", func(t *testing.T) { resumeEqualFiles(t, 1e9, 1e9+2) })
 }
 
+// newEqualSource returns a file that always has the same three rows.
+func newEqualSource(modificationSeconds int64) *transfer.Source {
+	content := formatLoads(3, "open")
+	return &transfer.Source{
+		Name: "file", TableName: "loads", ModificationTime: time.Unix(modificationSeconds, 0),
+		Content: io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))),
+	}
+}
+
+func TestKnownIssueCopyBeforeItsOriginalIsRefused(t *testing.T) {
+	d, loads := startLoads(t, nil, 0)
+	importer := transfer.Importer{Send: d.send, Report: func(transfer.Progress) {}}
+	_, err := importer.Import(t.Context(), []*transfer.Source{newEqualSource(1e9)}) // unfinished
+	require.NoError(t, err)
+
+	importer.IsDryRun = true
+	_, err = importer.Import(t.Context(), []*transfer.Source{newEqualSource(1e9 + 1), newEqualSource(1e9)})
+	knownissue.ExpectFailure(t, err)
+
+	importer.IsDryRun = false
+	_, err = d.importAndFinish(&importer, newEqualSource(1e9), newEqualSource(1e9+1))
+	require.NoError(t, err)
+	require.Len(t, d.readPairs(loads.Primary), 6)
+}
+
 // resumeEqualFiles interrupts an import of two equal files, and then imports one for each of modificationSeconds.
 func resumeEqualFiles(t *testing.T, modificationSeconds ...int64) {
 	d, loads := startLoads(t, nil, 0)
-	content := formatLoads(3, "open")
-	newSource := func(modificationSeconds int64) *transfer.Source {
-		return &transfer.Source{
-			Name: "file", TableName: "loads", ModificationTime: time.Unix(modificationSeconds, 0),
-			Content: io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))),
-		}
-	}
 	importer := transfer.Importer{Report: func(transfer.Progress) {}}
 	importer.Send = func(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
 		if len(d.readPairs(loads.Primary)) > 0 {
@@ -112,17 +131,17 @@ func resumeEqualFiles(t *testing.T, modificationSeconds ...int64) {
 		}
 		return d.send(ctx, method, path, body)
 	}
-	_, err := d.importAndFinish(&importer, newSource(1e9), newSource(1e9+1))
+	_, err := d.importAndFinish(&importer, newEqualSource(1e9), newEqualSource(1e9+1))
 	require.ErrorContains(t, err, "interrupted")
 	require.Len(t, d.readPairs(loads.Primary), 3)
 
 	importer.Send = d.send
 	for _, seconds := range modificationSeconds {
-		_, err = d.importAndFinish(&importer, newSource(seconds))
+		_, err = d.importAndFinish(&importer, newEqualSource(seconds))
 		require.NoError(t, err)
 	}
 	require.Len(t, d.readPairs(loads.Primary), 6)
-	_, err = d.importAndFinish(&importer, newSource(1e9+1), newSource(1e9))
+	_, err = d.importAndFinish(&importer, newEqualSource(1e9+1), newEqualSource(1e9))
 	require.NoError(t, err)
 	require.Len(t, d.readPairs(loads.Primary), 6)
 }
