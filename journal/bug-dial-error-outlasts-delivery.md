@@ -8,4 +8,4 @@
 
 **Fix.** The writer starts afterwards. It has no cost.
 
-**Test.** `TestSendRedialsARestartedNode`, unchanged.
+**Test.** `TestNoFrameIsWrittenBeforeTheDialErrorIsRemoved` blocks the removal, and failed in 20 of 20 runs without the fix. `TestSendRedialsARestartedNode` is unchanged.

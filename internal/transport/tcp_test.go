@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -155,6 +156,32 @@ func TestSendRedialsARestartedNode(t *testing.T) {
 
 	node = startProcess(t, Options{Listener: listenOn(t, address)})
 	client.sendUntil(t, address, func() bool { return len(node.deliveries) > 0 })
+	require.NoError(t, client.GetDialError(address))
+}
+
+func TestNoFrameIsWrittenBeforeTheDialErrorIsRemoved(t *testing.T) {
+	listener, client := listenOn(t, "127.0.0.1:0"), startProcess(t, Options{})
+	address := listener.Addr().String()
+	client.recordDialResult(address, io.EOF)
+	client.Send(address, newEnvelope(1, 1))
+	socket, err := listener.Accept()
+	require.NoError(t, err)
+	defer socket.Close()
+	_, err = readHello(socket)
+	require.NoError(t, err)
+	readByte := func(timeout time.Duration) error {
+		_ = socket.SetReadDeadline(time.Now().Add(timeout)) // the read reports a closed socket
+		_, err := socket.Read(make([]byte, 1))
+		return err
+	}
+
+	client.mutex.RLock() // blocks recordDialResult, but neither the handshake nor the connection's writer
+	_, writeErr := socket.Write(encodeHello(address))
+	readErr := readByte(200 * time.Millisecond)
+	client.mutex.RUnlock()
+	require.NoError(t, writeErr)
+	require.ErrorIs(t, readErr, os.ErrDeadlineExceeded)
+	require.NoError(t, readByte(testTimeout))
 	require.NoError(t, client.GetDialError(address))
 }
 
