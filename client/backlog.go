@@ -24,7 +24,6 @@ type backlogMonitor struct {
 	delayBound time.Duration
 	// hasBacklog lasts until a ping is answered in time, since the lines before that answer may be old.
 	hasBacklog bool
-	hasPongID  bool
 	// latePingCount is how many of pings must be answered before lines have not waited for time that the clock omits.
 	latePingCount int
 }
@@ -71,14 +70,11 @@ func (m *backlogMonitor) getRemainingTime(limit time.Duration) time.Duration {
 	return limit
 }
 
-// recordHeartbeat takes a heartbeat without an id for the answer to one ping, until the server has shown that it repeats ids.
-func (m *backlogMonitor) recordHeartbeat(id uint64, maxDelay time.Duration) {
-	m.hasPongID = m.hasPongID || id != 0
-	for len(m.pings) > 0 && (m.pings[0].id <= id || !m.hasPongID) {
+// recordPong takes the id that the answer to a ping repeats.
+func (m *backlogMonitor) recordPong(id uint64, maxDelay time.Duration) {
+	for len(m.pings) > 0 && m.pings[0].id <= id {
 		m.delayBound = m.now - m.pings[0].time
 		m.hasBacklog, m.pings = m.delayBound >= maxDelay, m.pings[1:]
-		if m.latePingCount = max(m.latePingCount-1, 0); !m.hasPongID {
-			return
-		}
+		m.latePingCount = max(m.latePingCount-1, 0)
 	}
 }

@@ -217,8 +217,7 @@ func (c *connection) routeResponse(response *protocol.Response) error {
 	isStale := subscription != nil && subscription.isStale
 	c.client.mutex.Unlock()
 	if isStale {
-		isUnchanged := response.Type == protocol.TypeUnchanged
-		if c.watchdog.prepareCallback(subscription, isUnchanged); isUnchanged {
+		if c.watchdog.prepareCallback(subscription); response.Type == protocol.TypeUnchanged {
 			defer c.watchdog.limitBusyTime()
 		}
 	}

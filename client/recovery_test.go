@@ -200,7 +200,7 @@ func TestSlowStaleCallbacksDoNotPostponeTheRecovery(t *testing.T) {
 func TestPeriodicHeartbeatDoesNotMakeUpdatesBehindASlowCallbackCurrent(t *testing.T) {
 	runWithMocks(t, testURLs, func(m *mockCluster) {
 		m.connect(Options{URLs: testURLs})
-		m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // no ping becomes due, so hasPongID stays false
+		m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // no ping becomes due
 		w := &callbackWorkload{mockCluster: m, staleIDs: map[uint64]bool{}, sentValues: map[uint64]string{}, receivedValues: map[uint64]string{}}
 		w.addSubscription(delayKind(Unchanged, 5*time.Second))
 		w.addSubscription(delayKind(Unchanged, 0))
@@ -212,6 +212,27 @@ func TestPeriodicHeartbeatDoesNotMakeUpdatesBehindASlowCallbackCurrent(t *testin
 		w.serveRequests(5*time.Second, nil, 0)
 		require.Equal(m.t, w.sentValues, w.receivedValues)
 		require.Less(m.t, max(w.maxCurrentAge, w.lastAge), 2*time.Second)
+	})
+}
+
+func TestPeriodicHeartbeatDoesNotAnswerTheFirstPing(t *testing.T) {
+	runWithMocks(t, testURLs, func(m *mockCluster) {
+		m.connect(Options{URLs: testURLs})
+		m.send(protocol.Response{Type: protocol.TypeHeartbeat}) // no ping becomes due
+		w := &callbackWorkload{mockCluster: m, staleIDs: map[uint64]bool{}, sentValues: map[uint64]string{}, receivedValues: map[uint64]string{}}
+		firstCallbackTime := 5 * time.Second
+		w.addSubscription(func(UpdateKind) time.Duration {
+			defer func() { firstCallbackTime = 0 }()
+			return firstCallbackTime
+		})
+		w.serveRequests(workloadTick, nil, 0)
+		require.Zero(m.t, firstCallbackTime, "the first callback has started")
+		m.advanceTime(1200 * time.Millisecond)
+		m.send(protocol.Response{Type: protocol.TypeHeartbeat})
+		w.sendLabel(w.ids[0], protocol.TypeResult)
+		require.Zero(m.t, m.servers[testURLs[0]].pingCount)
+		w.serveRequests(4*time.Second, nil, 0)
+		w.requireRecovered()
 	})
 }
 

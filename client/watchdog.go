@@ -78,11 +78,10 @@ func (w *watchdog) recordLine(response *protocol.Response) (hasRecovered bool) {
 		addedDelay = max(addedDelay-w.heartbeatInterval, 0) // the server was silent for that long
 	}
 	w.backlog.delayBound += addedDelay
-	if response.Type == protocol.TypeHeartbeat {
-		if response.ID != 0 { // backlog has no record of the pings of path, but their answers bound the delay too
-			w.backlog.delayBound = min(w.backlog.delayBound, w.path.getPingAge(response.ID))
-		}
-		w.backlog.recordHeartbeat(response.ID, w.getMaxDelay())
+	if response.Type == protocol.TypeHeartbeat && response.ID != 0 {
+		// backlog has no record of the pings of path, but their answers bound the delay too.
+		w.backlog.delayBound = min(w.backlog.delayBound, w.path.getPingAge(response.ID))
+		w.backlog.recordPong(response.ID, w.getMaxDelay())
 	}
 	w.lineWaitTime, w.lastKeepalive, w.isStale = 0, 0, w.isStale && w.backlog.hasBacklog
 	return wasLate && !w.isLate()
@@ -169,14 +168,11 @@ func (w *watchdog) requestNextBatch() {
 }
 
 // prepareCallback precedes the handling of a response for a stale subscription. A due ping then travels during the callback.
-func (w *watchdog) prepareCallback(subscription *Subscription, isUnchanged bool) {
+func (w *watchdog) prepareCallback(subscription *Subscription) {
 	if subscription == w.lastRequested {
 		w.lastRequested, w.batchDelay = nil, min(w.batchDelay, w.minBatchDelay)
 	}
-	// Without hasPongID, a periodic heartbeat from the time of the callback would count as the answer to the ping of limitBusyTime.
-	if w.backlog.isPingDue() || isUnchanged && !w.backlog.hasPongID && len(w.backlog.pings) == 0 {
-		w.sendTimedPing()
-	}
+	w.sendDuePing()
 }
 
 func (w *watchdog) enterStaleState() {

@@ -6,5 +6,5 @@
   On a new connection, a heartbeat that was buffered during the callback thus answered the ping that followed the callback.
 - **Fix:** On such a connection the client also pings before the callback, so the buffer holds an answer with an id. A heartbeat without an id answers only one ping.
 - **Cost:** One ping for each resumed connection.
-- **Limit:** On a server that repeats no ids, a periodic heartbeat still cannot be told from an answer.
+- **Limit:** That missed other callbacks, and servers that repeat no ids. [A later fix](bug-heartbeat-answers-first-ping.md) replaced it.
 - **Test:** `TestPeriodicHeartbeatDoesNotMakeUpdatesBehindASlowCallbackCurrent`.

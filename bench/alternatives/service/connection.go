@@ -93,7 +93,7 @@ func (c *connection) handleRequest(request *protocol.Request) (err error) {
 	case request.Type == protocol.TypeAuthenticate:
 		c.principal, err = c.service.Authenticator.Authenticate(request.Token)
 	case request.Type == protocol.TypePing:
-		c.send(&protocol.Response{Type: protocol.TypeHeartbeat})
+		c.send(&protocol.Response{Type: protocol.TypeHeartbeat, ID: request.ID})
 	case !c.principal.IsAdmin && (len(c.principal.Identity) == 0 || request.Function == app.InsertRows):
 		err = fmt.Errorf("the caller may not send %s %s", request.Type, request.Function)
 	case request.Type == protocol.TypeMutation:
