@@ -9,4 +9,5 @@
 - **Rejected without a trial:** Awaiting a microtask after each listener would miss tasks, and make React render once for each. A minimum of 1 would let an event loop that is busy for other reasons reduce a recovery to a few listeners a second.
 - **Why it was reverted:** An independent test showed that it took the fixed cost of a React render for a cost of each listener, so batches stayed at 8. After a pause of 1.8 s, a table of 5,000 rows in Chromium
   recovered in 18.3 s instead of 1.6 s. With a throttled CPU, 1,000 rows of one query showed old and new values together for seconds, without a stale mark. That is worse, and needs only plain use.
-- **Test:** silence.test.ts, the expected failure "listeners that defer their work to microtasks".
+- **Tests:** silence.test.ts, the four expected failures that end in "start another stale state". The reverted attempt fixed all but "a few listeners".
+  An independent check of those three found that `checkDelay` starts the second stale state, and that it does not with the attempt applied, or with a tenth of the work.

@@ -33,7 +33,9 @@ One dial at a time would wait 3 s for a silent server. The chosen variant met th
 An independent test of the fix isolated a zone while two other servers were paused: pushes took 2.1 to 2.7 s, against 1.0 to 1.2 s before. The fix stays, since the old
 bug needed one fault and was longer. `TestKnownIssueMovePastSilentServersMissesThePushDeadline` shows the new one.
 
-**Open.** The probe after a silence must pass a silent zone within the 2 s, so it keeps the short delays, and can multiply the load in the same way. That was not measured.
-It belongs to `TestKnownIssueBusyNextServerDelaysAFailover`.
+**Open.** The probe after a silence must pass a silent zone within the 2 s, so it keeps the short delays, and can multiply the load in the same way.
+With mock timers and 11 other servers, a TypeScript client dialed 7 during a handshake of 0.9 s, and all during one of 1.6 s. The Go client has the same delays. The effect on real servers was not measured.
+A busy server cannot be told from a silent one until it answers, so fewer dials would bring back bug-two-silent-servers.md.
+silence.test.ts has the expected failure "the probe after a silence dials many busy servers".
 
 **Tests.** `TestMoveDialsOneOfManyBusyServers`, `TestServerInAMinorityPrefersABusyServer`; move.test.ts, "a move gives a server a second before it dials another".

@@ -207,8 +207,8 @@ test("known issue, expected to fail: another process sends a stored mutation bef
   assert.throws(() => assert.notEqual(line["function"], "m:b"));
 });
 
-/** Starts a process that sends a record of format version 1. Returns its request and the record at that time. */
-async function sendVersion1Record(t: TestContext, { hasSpaceForRewrite }: { hasSpaceForRewrite: boolean }) {
+/** Starts a machine whose storage has only an unsent record of format version 1, at `key`. */
+async function storeVersion1Record(t: TestContext) {
   const { storage, startProcess } = await startMachine(t);
   const creator = await startProcess();
   creator.client.mutate("m:a").catch(() => undefined);
@@ -217,6 +217,12 @@ async function sendVersion1Record(t: TestContext, { hasSpaceForRewrite }: { hasS
   const key = [...storage.items.keys()].find((key) => key.startsWith("readset/2/"))!.replace("/2/", "/1/");
   storage.items.clear();
   storage.items.set(key, '{"call":{"args":{},"function":"m:a"},"queuedAt":5,"mayBeSent":false}');
+  return { storage, startProcess, key };
+}
+
+/** Starts a process that sends a record of format version 1. Returns its request and the record at that time. */
+async function sendVersion1Record(t: TestContext, { hasSpaceForRewrite }: { hasSpaceForRewrite: boolean }) {
+  const { storage, startProcess, key } = await storeVersion1Record(t);
   storage.beforeWrite = (value) =>
     !hasSpaceForRewrite && value?.includes("m:a") ? Promise.reject(new Error("quota exceeded")) : undefined;
   const { connection, connect } = await startProcess();
@@ -239,6 +245,25 @@ test("a record of format version 1 is sent under its claim if the storage is too
 test("known issue, expected to fail: a full storage hides the request id from a client of format version 1", async (t) => {
   const { line, record } = await sendVersion1Record(t, { hasSpaceForRewrite: false });
   assert.throws(() => assert.equal(record["requestId"], line["requestId"]));
+});
+
+test("known issue, expected to fail: a disconnect during the rewrite of a version 1 record lets its id expire", async (t) => {
+  const { storage, startProcess } = await storeVersion1Record(t);
+  const { client, connect } = await startProcess();
+  let isDisconnected = false;
+  storage.beforeWrite = (value) => {
+    if (isDisconnected || !value?.includes("m:a")) return;
+    isDisconnected = true;
+    client.close(); // withdraws unsent request ids as a lost connection does, but starts no reconnect
+  };
+  await connect();
+  await waitUntil(() => isDisconnected && ![...storage.items.keys()].some((key) => key.includes("/claim/")));
+
+  const next = await startProcess(25 * HOUR_MS);
+  await next.connect();
+  const line = await next.connection.receive();
+  const requestAgeMs = Date.now() + 25 * HOUR_MS - getRequestTimeMs(line["requestId"] as string);
+  assert.throws(() => assert.ok(requestAgeMs < next.connection.retentionMs));
 });
 
 test("a mutation keeps its position if the storage is unreadable for it, but not for the next", async (t) => {

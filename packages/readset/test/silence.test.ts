@@ -3,7 +3,7 @@ import { once } from "node:events";
 import { createServer, type AddressInfo, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setImmediate as setImmediateAsync } from "node:timers/promises";
-import { dialBestServer, probeServers } from "../src/client/dial";
+import { dialBestServer, DialedSocket, probeServers } from "../src/client/dial";
 import { Path } from "../src/client/path";
 import { ServerList } from "../src/client/servers";
 import { api } from "./api";
@@ -149,6 +149,15 @@ test("known issue, expected to fail: the listeners of one query start another st
   assert.throws(() => assert.equal(staleAgainCount, 0));
 });
 
+test("known issue, expected to fail: a few listeners defer enough work to start another stale state", async (t) => {
+  const staleAgainCount = await countRepeatedStaleStates(t, repeatCost(8, 10_000), queueMicrotask);
+  assert.throws(() => assert.equal(staleAgainCount, 0));
+});
+
+test("synchronous listeners of different queries start no other stale state", async (t) => {
+  assert.equal(await countRepeatedStaleStates(t, repeatCost(20, 4000), (work) => work()), 0);
+});
+
 test("a busy connection, which gets no heartbeat, returns to the normal silence timeout", async (t) => {
   const sendResultAfter = await connectAfterSilence(t);
   assert.deepEqual([await sendResultAfter(0.1), await sendResultAfter(0.6), await sendResultAfter(0.6)], [2, 2, 1]);
@@ -245,6 +254,31 @@ test("a dial and a probe reach a server behind silent ones before those time out
     sockets.map((socket) => socket?.server.url),
     [healthy.url, healthy.url],
   );
+});
+
+/** Returns how many of 11 servers a probe dials during a first handshake of `handshakeMs`. */
+async function countProbeDials(t: TestContext, handshakeMs: number, isSilent?: () => boolean): Promise<number> {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const socket = { close: () => undefined };
+  const dial = t.mock.method(DialedSocket, "dial", () => {
+    return new Promise((resolve) => setTimeout(() => resolve(socket), handshakeMs));
+  });
+  const urls = Array.from({ length: 12 }, (_, index) => `http://server-${index}.invalid`);
+  const servers = new ServerList(urls, { shuffle: false });
+  const candidates = servers.listAlternatives(servers.first, 0);
+  const probe = probeServers(candidates, new Path(), new AbortController().signal, isSilent);
+  for (let elapsedMs = 0; elapsedMs < handshakeMs; elapsedMs++) t.mock.timers.tick(1);
+  assert.equal(await probe, socket);
+  return dial.mock.callCount();
+}
+
+test("a move dials one of many busy servers", async (t) => {
+  assert.equal(await countProbeDials(t, 900), 1);
+});
+
+test("known issue, expected to fail: the probe after a silence dials many busy servers", async (t) => {
+  const dialCount = await countProbeDials(t, 900, () => true);
+  assert.throws(() => assert.ok(dialCount <= 2, `dialCount is ${dialCount}`));
 });
 
 test("a token is refreshed while the answer to the last one waits behind a download", async (t) => {
