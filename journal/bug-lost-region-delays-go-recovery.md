@@ -5,4 +5,6 @@
 - **Cause.** A batch of the recovery waited 1.9 s for the label of its last subscription, which the server could not give.
 - **Fix.** A subscription that the server calls stale leaves the batches, since the server ends that state itself. The same case took 8.2 s, in one run.
 - **Cost.** None.
+- **Other causes of `stale`.** Against `readset dev`, 24 subscriptions went through five changes of identity, five deploys and five backlogs, each with a pause of the link for 1.4 s.
+  All were current again within 6.4 s, and no old result counted as current for over 1.6 s.
 - **Test.** `TestRecoveryDoesNotWaitForResultsThatAreStaleOnTheServer`.

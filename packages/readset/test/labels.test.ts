@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { connectToMock, makeErrorLine, type MockConnection } from "./support/mock-server";
+import { connectToMock, makeErrorLine, makeReplyLine, type MockConnection } from "./support/mock-server";
 
 function makePages(...items: string[]) {
   return items.map((item) => ({ value: { page: [item], isDone: false, continueCursor: item } }));
@@ -91,4 +91,24 @@ test("setAuth keeps the timestamp, and waitForTimestamp waits for the new user's
   await next.receive();
   await next.send(...makeResults(12));
   assert.deepEqual(await Promise.all(waiting), [12, 12]);
+});
+
+test("a subscription that opens after setAuth keeps its timestamp while it waits for a fresh result", async (t) => {
+  const { client, server, connection } = await connectToMock(t);
+  client.subscribe("m:q", {});
+  const { id } = await connection.receive();
+  await connection.send({ type: "result", id, timestamp: 10, value: 1 });
+  client.setAuth(undefined);
+  const reply = client.mutate("m:add", {}, { optimisticUpdate: (store) => store.updateQuery("m:q", () => 2) });
+  const next = await server.accept();
+  const mutation = (await next.receiveMany(2)).find(({ type }) => type === "mutation")!;
+  const timestamps: number[] = [];
+  const subscription = client.subscribe("m:q", {}, ({ timestamp }) => timestamps.push(timestamp));
+  await next.send({ type: "result", id, timestamp: 11, value: 1 }); // held back until the reply
+  const renewal = await next.receive();
+  await next.send(makeReplyLine(mutation.id, 12));
+  await next.send({ type: "result", id: renewal.id, timestamp: 13, value: 2 });
+  await reply;
+  const sortedTimestamps = [...timestamps].sort((a, b) => a - b);
+  assert.deepEqual([timestamps, timestamps[0], subscription.getState().timestamp], [sortedTimestamps, 10, 13]);
 });

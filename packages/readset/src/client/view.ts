@@ -181,7 +181,7 @@ export class ViewObserver<Value> extends Observer<QueryState<Value>> {
     const { state, snapshot, stream } = this.view;
     if (!snapshot || snapshot.generation >= this.requiredGeneration) return state;
     const isDelayed = state.isStale || stream.isRenewalDelayed || this.#viewState.isStale;
-    return isDelayed ? { ...state, isStale: true } : LOADING_STATE;
+    return isDelayed ? { ...state, isStale: true } : { ...LOADING_STATE, timestamp: this.#viewState.timestamp };
   }
 
   protected release(): void {
