@@ -296,6 +296,7 @@ func (c *Catalog) publish(ctx context.Context, base *program, next record, extra
 		return 0, err
 	}
 	version = at.Timestamp
+	next.Active.ScheduleVersions = next.Active.ScheduleVersions.assignVersion(version)
 	if next.isUpgradingGo() && next.Target.ID == 0 {
 		extraWrites = append(slices.Clip(extraWrites), kv.Pair{Key: getProgressKey(version), Value: []byte(goProgressTag)})
 	}

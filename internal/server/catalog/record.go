@@ -61,6 +61,8 @@ type release struct {
 	Go         component       `json:"go,omitzero"`
 	TypeScript component       `json:"typescript,omitzero"`
 	GoCheck    *schema.GoCheck `json:"goCheck,omitzero"` // of a target
+
+	ScheduleVersions scheduleVersions `json:"scheduleVersions,omitempty"`
 }
 
 // component is the code of one language. Its Version is empty if there is none.

@@ -163,6 +163,9 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if !r.recordStartTime(&ordered) {
 		return errReplacedDeploy
 	}
+	if err := next.inheritScheduleVersions(&stored.Active, cmp.Or(r.bundle, active.code)); err != nil {
+		return err
+	}
 	successor := record{Active: stored.Active, Target: &next, RetiredGoVersions: stored.RetiredGoVersions, deployOrder: ordered.deployOrder}
 	if err := r.checkNewIndexesAvailable(&successor); err != nil {
 		return err

@@ -19,8 +19,13 @@ import (
 // recurrences is the recurring jobs of one catalog version. It is immutable.
 type recurrences struct {
 	catalogVersion uint64
-	byID           map[jobstore.ID]recurrence.Declaration
+	byID           map[jobstore.ID]deployedRecurrence
 	isStored       bool // every stored recurring job matches byID
+}
+
+type deployedRecurrence struct {
+	recurrence.Declaration
+	scheduleVersion uint64 // the catalog version since which the job has had its schedule
 }
 
 var errRecurrencesOutdated = errors.New("the recurring jobs have not been compared with the current code yet")
@@ -152,7 +157,7 @@ func (r *Runner) listRecurrences(at kv.Stamp) (*recurrences, error) {
 	if err != nil {
 		return nil, err
 	}
-	declared := &recurrences{catalogVersion: at.CatalogVersion, byID: map[jobstore.ID]recurrence.Declaration{}}
+	declared := &recurrences{catalogVersion: at.CatalogVersion, byID: map[jobstore.ID]deployedRecurrence{}}
 	for _, name := range names {
 		found, err := program.FindFunction(name)
 		if err != nil {
@@ -160,14 +165,18 @@ func (r *Runner) listRecurrences(at kv.Stamp) (*recurrences, error) {
 		}
 		if target, ok := found.(recurrence.Target); ok {
 			for _, declaration := range target.ListRecurrences() {
-				declared.byID[jobstore.NewRecurringID(name, declaration.Name)] = declaration
+				version, err := r.Catalog.GetScheduleVersion(at, declaration)
+				if err != nil {
+					return nil, err
+				}
+				declared.byID[jobstore.NewRecurringID(name, declaration.Name)] = deployedRecurrence{declaration, version}
 			}
 		}
 	}
 	return declared, nil
 }
 
-// deriveJob returns the declared form of old, or nil. Its schedule applies from the deploy, which may be well before now.
+// deriveJob returns the declared form of old, or nil. Its schedule applies from the deploy that introduced it, which may be well before now.
 func (d *recurrences) deriveJob(id jobstore.ID, old *jobstore.Job, now time.Time) *jobstore.Job {
 	declaration, isDeclared := d.byID[id]
 	if !isDeclared {
@@ -177,7 +186,7 @@ func (d *recurrences) deriveJob(id jobstore.ID, old *jobstore.Job, now time.Time
 		ID: id, State: jobstore.Recurring, Function: declaration.Function, Arguments: declaration.Arguments,
 		Name: declaration.Name, Schedule: declaration.Schedule.String(),
 	}
-	deployTime := time.UnixMicro(min(int64(d.catalogVersion), now.UnixMicro())) // a version is a timestamp from just before its activation
+	deployTime := time.UnixMicro(min(int64(declaration.scheduleVersion), now.UnixMicro())) // a version is a timestamp from just before its activation
 	switch {
 	case old == nil:
 		next.DueTime = declaration.Schedule.GetNextTime(deployTime)

@@ -30,6 +30,7 @@ import (
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
 	"github.com/readset/readset/internal/server/mutation"
+	"github.com/readset/readset/internal/server/recurrence"
 )
 
 const (
@@ -57,6 +58,7 @@ type Catalog interface {
 	function.Catalog
 	ListFunctions(at kv.Stamp) ([]string, error)
 	CheckLoaded(at kv.Stamp) error
+	GetScheduleVersion(at kv.Stamp, job recurrence.Declaration) (uint64, error)
 }
 
 // Config holds the dependencies of a Runner. Registerer may be nil.

@@ -3,7 +3,6 @@ package job
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/kv/kvtest"
 	"github.com/readset/readset/internal/server/cache"
@@ -39,6 +37,10 @@ func (a *testApp) FindFunction(string) (function.Function, error) { return a, ni
 func (a *testApp) ListRecurrences() []recurrence.Declaration      { return *a.declarations.Load() }
 func (*testApp) ListFunctions(kv.Stamp) ([]string, error)         { return []string{"insert"}, nil }
 func (*testApp) CheckLoaded(kv.Stamp) error                       { return nil }
+
+func (*testApp) GetScheduleVersion(at kv.Stamp, _ recurrence.Declaration) (uint64, error) {
+	return at.CatalogVersion, nil
+}
 
 // insertRow writes a new key that starts with its argument. It reads the key first if the argument ends with "Read".
 func insertRow(call *function.Call) (outcome function.Outcome, err error) {
@@ -468,7 +470,7 @@ func TestChangedScheduleIsDueAfterAnOutageThatFollowsTheDeploy(t *testing.T) {
 	schedule, err := recurrence.NewIntervalSchedule(10 * time.Second)
 	require.NoError(t, err)
 	id := jobstore.NewRecurringID("app:tick", "tick")
-	declared := recurrences{catalogVersion: 59e6, byID: map[jobstore.ID]recurrence.Declaration{id: {Schedule: schedule}}}
+	declared := recurrences{byID: map[jobstore.ID]deployedRecurrence{id: {recurrence.Declaration{Schedule: schedule}, 59e6}}}
 	for _, c := range []struct {
 		oldSchedule                    string
 		oldDueSeconds, expectedSeconds int64
@@ -483,21 +485,6 @@ func TestChangedScheduleIsDueAfterAnOutageThatFollowsTheDeploy(t *testing.T) {
 		old := &jobstore.Job{Schedule: c.oldSchedule, DueTime: time.Unix(c.oldDueSeconds, 0)}
 		require.Equal(t, c.expectedSeconds, declared.deriveJob(id, old, time.Unix(95, 0)).DueTime.Unix(), c)
 	}
-}
-
-func TestKnownIssueSecondDeploySkipsTheFirstOccurrence(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		f.declareRecurringJob(10 * time.Second)
-		time.Sleep(11 * time.Second)
-		f.declareRecurringJob(10 * time.Second)
-		f.startRunner(f.store)
-		time.Sleep(5 * time.Second)
-		var violation error
-		if f.countRows("tick") == 0 {
-			violation = errors.New("the occurrence between the two deploys did not run")
-		}
-		knownissue.ExpectFailure(f, violation)
-	})
 }
 
 func TestDeploysSkipNoOccurrence(t *testing.T) {

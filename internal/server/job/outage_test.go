@@ -1,0 +1,116 @@
+package job_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset"
+	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/server/jobstore"
+)
+
+// timedDeploy declares one recurring job, or none if interval is 0. Both fields are in units of several hours.
+type timedDeploy struct{ offset, interval int64 }
+
+// fixedClockHost has a wall clock that stands at unixMicros, unless that is 0.
+type fixedClockHost struct {
+	host.Host
+	unixMicros atomic.Int64
+}
+
+func (h *fixedClockHost) WallClock() time.Time {
+	return time.UnixMicro(cmp.Or(h.unixMicros.Load(), time.Now().UnixMicro()))
+}
+
+// countRunsAfterDeploys makes deploys at past timestamps, the last one unit ago. It then starts the first runner, and returns
+// the number of overdue runs.
+func countRunsAfterDeploys(t *testing.T, isBundle bool, deploys []timedDeploy) int {
+	t.Parallel()
+	const origin = 60_000 // offset 0, in units since the epoch; a multiple of each interval
+	unitMicros := time.Now().UnixMicro() / (origin + deploys[len(deploys)-1].offset + 1)
+	storageHost := &fixedClockHost{Host: host.NewSystem()}
+	storageHost.unixMicros.Store(origin * unitMicros)
+	c, apps := &cluster{T: t, store: kvtest.NewStore(storageHost)}, make([]*catalog.GoApp, len(deploys))
+	for index, deploy := range deploys {
+		apps[index] = buildRecurringApp(t, index, time.Duration(deploy.interval*unitMicros)*time.Microsecond)
+	}
+	for index, deploy := range deploys {
+		storageHost.unixMicros.Store((origin + deploy.offset) * unitMicros)
+		c.startNode = func(store kv.Store) *catalogtest.Node {
+			config := catalog.Config{Store: store, LoadBundle: func(bundle []byte) (catalog.Code, error) { return apps[bundle[0]], nil }}
+			if !isBundle {
+				config.GoApp = apps[index]
+			}
+			return catalogtest.Start(t, config)
+		}
+		c.Node = c.startNode(c.store)
+		c.Close() // so that only the deploy advances its backfill
+		require.NoError(t, c.RegisterGoApp(t.Context(), false))
+		if isBundle {
+			_, err := c.Deploy(t.Context(), []byte{byte(index)}, catalog.DeployOptions{AllowsBreakingChanges: true})
+			require.NoError(t, err)
+		}
+	}
+	storageHost.unixMicros.Store(0)
+	c.startRunner()
+	c.waitUntil(func() bool { return c.waitForJobs(jobstore.Recurring, 1)[0].DueTime.After(time.Now()) })
+	return c.countExecutions("tick")
+}
+
+// buildRecurringApp declares a job whose arguments depend on version, unless interval is 0.
+// An odd version adds an index, so its deploy takes several catalog versions.
+func buildRecurringApp(t *testing.T, version int, interval time.Duration) *catalog.GoApp {
+	app := newApp()
+	app.Version = fmt.Sprint(version)
+	if table := readset.NewTable[execution](app, "indexed"); version%2 == 1 {
+		table.NewIndex("byName", "name")
+	}
+	if interval > 0 {
+		app.RunEvery("tick", interval, "jobs:execute", order{Name: "tick", DelayMillis: version})
+	}
+	built, err := app.Build()
+	require.NoError(t, err)
+	built.AllowsBreakingChanges = true
+	return built
+}
+
+func TestScheduleAppliesFromTheDeployThatIntroducedIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		deploys       []timedDeploy
+		expectedCount int
+	}{
+		"added before an occurrence":       {[]timedDeploy{{1, 10}, {11, 10}}, 1},
+		"added before several occurrences": {[]timedDeploy{{1, 10}, {31, 10}, {32, 10}}, 1},
+		"added with a backfill":            {[]timedDeploy{{1, 0}, {2, 10}, {11, 10}}, 1},
+		"changed before an occurrence":     {[]timedDeploy{{1, 60}, {2, 10}, {11, 10}}, 1},
+		"added after an occurrence":        {[]timedDeploy{{1, 0}, {11, 10}, {12, 10}}, 0},
+		"changed after an occurrence":      {[]timedDeploy{{1, 60}, {11, 10}, {12, 10}}, 0},
+		"removed during an occurrence":     {[]timedDeploy{{1, 10}, {2, 0}, {11, 10}}, 0},
+		"replaced during an occurrence":    {[]timedDeploy{{1, 10}, {2, 60}, {11, 10}}, 0},
+	} {
+		for _, isBundle := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s isBundle=%t", name, isBundle), func(t *testing.T) {
+				require.Equal(t, test.expectedCount, countRunsAfterDeploys(t, isBundle, test.deploys))
+			})
+		}
+	}
+}
+
+func TestKnownIssueSecondScheduleChangeSkipsAnOccurrence(t *testing.T) {
+	var violation error
+	if countRunsAfterDeploys(t, false, []timedDeploy{{1, 10}, {11, 60}}) == 0 {
+		violation = errors.New("the occurrence between the two deploys did not run")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
