@@ -17,7 +17,8 @@ import (
 // other version. A server with --rollback is ordered by its own start instead, but changes the order only once it is accepted,
 // that is, in a published record. An accepted start replaces all versions that started before it, permanently.
 
-// maxGoVersionCount limits record.RetiredGoVersions. Earlier entries remain as tombstones.
+// maxGoVersionCount is the number of first entries, and of last entries, that record.RetiredGoVersions keeps. The others remain
+// as tombstones. The first ones are kept because a binary of a release up to 9c81c87 reads no tombstone.
 const maxGoVersionCount = 100
 
 // goStartsKey is outside the record, which a server of a release up to 9c81c87 rewrites without the fields that it does not know.
@@ -219,7 +220,10 @@ func appendVersions(versions []string, added ...string) []string {
 			versions = append(slices.Clip(versions), version)
 		}
 	}
-	return versions[max(0, len(versions)-maxGoVersionCount):]
+	if len(versions) <= 2*maxGoVersionCount {
+		return versions
+	}
+	return slices.Concat(versions[:maxGoVersionCount], versions[len(versions)-maxGoVersionCount:])
 }
 
 func removeVersion(versions []string, version string) []string {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -35,7 +37,7 @@ func TestRefusedRollbackKeepsTheOrderOfVersions(t *testing.T) {
 }
 
 func TestVersionStaysReplacedAfterTheRecordDropsIt(t *testing.T) {
-	const upgradeCount = 105 // the record lists 100 retired versions
+	const upgradeCount = 205 // the record lists 200 retired versions
 	c := newCluster(t)
 	for index := range upgradeCount + 1 {
 		c.mustRegisterApp(&readset.App{Version: fmt.Sprint(index)}, false)
@@ -43,9 +45,46 @@ func TestVersionStaysReplacedAfterTheRecordDropsIt(t *testing.T) {
 	for index := range upgradeCount {
 		c.requireRefusedApp(&readset.App{Version: fmt.Sprint(index)}, "has been replaced")
 	}
-	first := &readset.App{Version: "0"}
-	c.mustRegisterApp(first, true)
-	require.NoError(t, c.mustRegisterApp(first, false).CheckReady())
+	for _, version := range []string{"0", "100"} { // only the first is still in the record
+		c.mustRegisterApp(&readset.App{Version: version}, true)
+		require.NoError(t, c.mustRegisterApp(&readset.App{Version: version}, false).CheckReady())
+	}
+}
+
+// publishLegacyUpgrades publishes the record of release 9c81c87 after upgradeCount upgrades from version "old0".
+func (c *cluster) publishLegacyUpgrades(upgradeCount int) {
+	var retired []string
+	for index := max(0, upgradeCount-100); index < upgradeCount; index++ {
+		retired = append(retired, fmt.Sprintf(`"old%d"`, index))
+	}
+	c.publishLegacyRecord(fmt.Sprintf(`"active":{"id":1,"go":{"version":"old%d"}},"retiredGoVersions":[%s]`, upgradeCount, strings.Join(retired, ",")))
+}
+
+// checkLegacyBinaryIsRefused returns an error if a binary of release 9c81c87 would make version current without --rollback.
+func (c *cluster) checkLegacyBinaryIsRefused(version string) error {
+	if stored := c.readLegacyRecord(); stored.FormatVersion <= 2 && !slices.Contains(stored.RetiredGoVersions, version) {
+		return fmt.Errorf("the record does not list the replaced version %q", version)
+	}
+	return nil
+}
+
+func TestRecordKeepsTheReplacedVersionsOfAnEarlierRelease(t *testing.T) {
+	c := newCluster(t)
+	c.publishLegacyUpgrades(99)
+	for index := range 105 {
+		c.mustRegisterApp(&readset.App{Version: fmt.Sprint(index)}, false)
+	}
+	for index := range 100 {
+		require.NoError(t, c.checkLegacyBinaryIsRefused(fmt.Sprint("old", index)))
+	}
+	require.Len(t, c.readLegacyRecord().RetiredGoVersions, 200)
+}
+
+func TestKnownIssueVersionThatAnOldReleaseDroppedCountsAsNew(t *testing.T) {
+	c := newCluster(t)
+	c.publishLegacyUpgrades(101)
+	c.mustRegisterApp(&readset.App{Version: "1"}, false)
+	knownissue.ExpectFailure(t, c.checkLegacyBinaryIsRefused("old0"))
 }
 
 func TestRollbackInTheFirstGoUpgradeContinuesIfAnotherServerIsStopped(t *testing.T) {

@@ -86,15 +86,22 @@ func TestFirstGoUpgradeRefusesAKeyThatItsUnmarshalerChanges(t *testing.T) {
 }
 
 // readFormatVersion returns that of the current record. Servers of release 9c81c87 answer only under versions 1 and 2.
-func (c *cluster) readFormatVersion() int {
+// legacyRecord has the fields by which a binary of release 9c81c87 decides whether it may start.
+type legacyRecord struct {
+	FormatVersion     int
+	RetiredGoVersions []string
+}
+
+func (c *cluster) readFormatVersion() int { return c.readLegacyRecord().FormatVersion }
+
+func (c *cluster) readLegacyRecord() (stored legacyRecord) {
 	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
 	require.NoError(c, err)
 	key := binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, at.CatalogVersion)
 	results, err := c.store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: key}}}, catalogtest.Timeout)
 	require.NoError(c, err)
-	var stored struct{ FormatVersion int }
 	require.NoError(c, json.Unmarshal(results[0].Pairs[0].Value, &stored))
-	return stored.FormatVersion
+	return stored
 }
 
 func TestFirstGoUpgradeChecksEveryKeyThatAnOldServerCanWrite(t *testing.T) {
