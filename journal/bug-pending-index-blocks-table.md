@@ -18,3 +18,6 @@ the writes would still stall until then, and an outage would discard a long back
 
 **Tests.** `TestDeployDoesNotBeginWhileTheRegionOfANewIndexIsLost`, `TestGoUpgradeDoesNotBeginWhileTheRegionOfItsQueueIsLost`, `TestKnownIssueRegionLostDuringABackfillBlocksItsTable`.
 On five storage processes, inserts during the deploy succeeded in 2 of 2 runs (0 of 3 before).
+
+**New tables** are not read first, since only functions that use such a table need its region. A read would make the whole deploy wait for that region.
+`TestNewTableInALostRegionBlocksNeitherItsDeployNorOtherTables` checks that.

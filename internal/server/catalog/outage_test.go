@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset"
 	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/kv"
 	"github.com/readset/readset/internal/server/catalog"
@@ -77,6 +78,22 @@ func TestGoUpgradeDoesNotBeginWhileTheRegionOfItsQueueIsLost(t *testing.T) {
 	require.ErrorIs(t, node.RegisterGoApp(ctx, false), context.Canceled)
 	require.NoError(t, putStatus(old, "open"))
 	c.mustRegisterApp(next, false)
+}
+
+func TestNewTableInALostRegionBlocksNeitherItsDeployNorOtherTables(t *testing.T) {
+	c := newCluster(t)
+	store := lostIndexStore{c.store, func() { t.Error("the region of the new table was read") }}
+	catalogtest.StartApp(t, store, newItemApp[item]("1", "id"))
+	app := newItemApp[item]("2", "id")
+	readset.NewTable[item](app, "added", "id")
+	node := catalogtest.StartApp(t, store, app)
+	node.MustCall(t, "items:put", `{"Rows":[{"id":1,"rate":1}]}`)
+
+	current, err := catalog.ReadSchema(c.store)
+	require.NoError(t, err)
+	added, err := current.FindTable("added")
+	require.NoError(t, err)
+	require.True(t, secondIndexSpan.Contains(added.Primary.Prefix))
 }
 
 func TestKnownIssueRegionLostDuringABackfillBlocksItsTable(t *testing.T) {
