@@ -6,7 +6,7 @@
 - **Cause.** The start of an accepted rollback was only in the record until another Go server needed the order, and 9c81c87 drops that field.
 - **Fix.** A rollback proposes again only if the record names its version as the latest accepted start. Before its registration returns, a rollback copies that start to the key of start times.
 - **Cost.** One more transaction for a rollback. If a peer withdraws the target and a server of 9c81c87 rewrites the record before the second proposal, the rollback exits and must be started again.
-  An independent test confirmed that; `TestKnownIssueWithdrawnRollbackExitsAfterAnOldDeploy` shows it. With storage paused just after the activation, SIGTERM took up to 19.8 s instead of 9.9 s.
+  An independent test confirmed that; `TestKnownIssueWithdrawnRollbackExitsAfterAnOldDeploy` shows it. With storage paused just after the activation, SIGTERM took up to 19.8 s instead of 9.9 s, until [a later fix](bug-readiness-check-delays-exit.md).
 - **Tests.** `TestCancelledRollbackIsNotProposedAgain`, `TestDelayedRollbackCannotReplaceALaterRollback`. With separate processes, version 2 is now refused in both variants.
 
 ## Open: the later rollback ends before the copy

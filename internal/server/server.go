@@ -215,7 +215,7 @@ func (s *Server) maintainGoApp(ctx, registration context.Context) error {
 				s.config.PrepareApp(ctx)
 			}
 		}
-		if isRegistered {
+		if isRegistered && ctx.Err() == nil { // CheckReady may wait for storage, which would delay the exit
 			s.gateway.SetAccepting(s.catalog.CheckReady() == nil)
 		}
 		waitForTick(ctx, ticker)

@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -96,6 +97,38 @@ func TestIdleServerFailsReadinessButServesDuringItsDrainDelay(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, <-stopped)
 	require.GreaterOrEqual(t, time.Since(startTime), config.DrainDelay)
+}
+
+// shutdownStore fails the test if Catalog.CheckReady calls it while isStopping is set. Other tasks may have calls in progress.
+type shutdownStore struct {
+	kv.Store
+	t          *testing.T
+	isStopping atomic.Bool
+}
+
+func (s *shutdownStore) GetNewestStamp() kv.Stamp {
+	if s.isStopping.Load() {
+		assert.NotContains(s.t, string(debug.Stack()), "(*Catalog).CheckReady")
+	}
+	return s.Store.GetNewestStamp()
+}
+
+func TestServerThatStopsDuringItsRegistrationSkipsTheReadinessCheck(t *testing.T) {
+	t.Parallel()
+	config := newVersionConfig(t, "1")
+	store := &shutdownStore{Store: config.Store, t: t}
+	lifetime, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config.Store = store
+	config.PrepareApp = func(ctx context.Context) {
+		cancel()
+		<-ctx.Done()
+		store.isStopping.Store(true)
+	}
+	running, err := server.New(lifetime, config)
+	require.NoError(t, err)
+	require.NoError(t, running.Run(lifetime))
+	require.True(t, store.isStopping.Load())
 }
 
 func TestServerWithoutItsProvidersKeysIsNotReady(t *testing.T) {
