@@ -13,4 +13,6 @@
 
 The copy is not atomic with the activation of the record. If the server is killed or loses storage between them, the variant before the proposal remains.
 A write before the activation would [order a rollback that was never accepted](bug-refused-rollback-reorders-go-versions.md), and was not built.
+An attempt refused a rollback if the record has no start and a later rollback has started, accepted or not. That fixed this case, but also refused the earlier rollback when the later one had been stopped
+before its proposal, and so must replace no version. Once 9c81c87 has rewritten the record and deleted its predecessors, the two histories differ only in their timestamps. The change was dropped.
 `TestKnownIssueOldServerDropsTheStartOfAnInterruptedRollback` shows it. It was not run with separate processes.

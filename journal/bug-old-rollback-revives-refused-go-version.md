@@ -11,4 +11,5 @@
 
 Binaries of 9c81c87 roll back from version 1 to the retired version 0, and then to version 1, while no newer server starts. The record then differs only in the ID of its release.
 Two TypeScript deploys that restore the bundle leave the same record, and must not replace version 2, so no rule on the record separates the two.
+Nor can other keys: that release writes none for a rollback, and its maintenance deletes the earlier records within seconds.
 `TestKnownIssueTwoOldRollbacksDoNotReplaceAStoppedVersion` shows it. It was not run with separate processes.
