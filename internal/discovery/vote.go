@@ -4,6 +4,7 @@ package discovery
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,8 @@ import (
 )
 
 const (
+	// WarningInterval is how often a process logs why its seeds have not decided on a cluster.
+	WarningInterval = 10 * time.Second
 	// silenceTimeout is how long after the first answer that names a cluster the silent seeds get to contradict it.
 	silenceTimeout = 500 * time.Millisecond
 	// refreshCount is how many of the seeds that have answered one round asks again. The seeds may be all nodes.
@@ -175,6 +178,11 @@ func hasMajority(respondents []*respondent, info *wire.ClusterInfo) bool {
 		}
 	}
 	return 2*memberCount > len(respondents)
+}
+
+// LogAnswers warns that the vote has no winner.
+func (v *Vote) LogAnswers(logger *slog.Logger) {
+	logger.Warn("the nodes of --join do not establish one running cluster", "answers", v.DescribeSeeds())
 }
 
 // DescribeSeeds returns the answer of each seed, for operators.

@@ -69,6 +69,7 @@ type Client struct {
 
 	info              *wire.ClusterInfo // nil until vote has a winner
 	vote              *discovery.Vote
+	seedWarningTime   time.Duration
 	nextDiscoveryTime time.Duration
 	discoveryCount    int
 
@@ -101,7 +102,7 @@ func New(h host.Host, network *mesh.Mesh, options Options) *Client {
 		follower: follower{wake: h.NewSignal()}, fetches: fetchTable{byRequestID: map[uint64]*fetch{}},
 	}
 	c.lastRequestID.Store(h.Uint64() >> 16)
-	c.vote = discovery.NewVote(options.Seeds, c.newRequestID)
+	c.vote, c.seedWarningTime = discovery.NewVote(options.Seeds, c.newRequestID), h.Now()+discovery.WarningInterval
 	c.newestStamp.Store(&kv.Stamp{})
 	c.oracle = oracleclient.New(oracleclient.Config{Clock: &c.clock, Send: c.outbox.Queue, NewRequestID: c.newRequestID})
 	c.flusher = batch.NewFlusher(h, func() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/discovery"
 	"github.com/readset/readset/internal/wire"
 )
 
@@ -26,6 +27,10 @@ func (c *Client) discoverCluster(now time.Duration) {
 	addresses := c.seeds
 	c.nextDiscoveryTime = now + seedQueryInterval
 	if c.info == nil {
+		if now >= c.seedWarningTime {
+			c.seedWarningTime = now + discovery.WarningInterval
+			c.vote.LogAnswers(c.logger)
+		}
 		c.vote.SendQueries(c.queueMessage)
 		return
 	}

@@ -50,6 +50,8 @@ type testCluster struct {
 	// joinAddresses and zone are those of the nodes that start next.
 	joinAddresses []string
 	zone          string
+	// logger, if not nil, is that of the nodes and clients that start next.
+	logger *slog.Logger
 }
 
 // testNode is one run of a storage node.
@@ -92,7 +94,7 @@ func (c *testCluster) startNode(nodeIndex int, image *engine.Image) {
 		n.node, err = storage.Start(storage.Config{
 			Host: process, Mesh: n, Registerer: n.registry, Engine: n.engine, Address: address, JoinAddresses: joinAddresses, Zone: zone,
 			CheckAddress: func(uint64) error { return n.addressError },
-			Logger:       logger, Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
+			Logger:       cmp.Or(c.logger, logger), Tuning: c.tuning, OnFailure: func(err error) { n.onFailure(fmt.Errorf("%s: %w", address, err)) },
 		})
 		require.True(c.t, err == nil || process.IsKilled(), "start %s: %v", address, err)
 	})
@@ -105,7 +107,7 @@ func (c *testCluster) newClient(address string) (*kvclient.Client, *machine.Proc
 func (c *testCluster) newClientWithSeeds(address string, seeds []string) (*kvclient.Client, *machine.Process) {
 	process := c.driver.NewProcess(address)
 	carrier := mesh.New(process, c.network.NewTransport(process, address), mesh.Options{Address: address, Logger: logger})
-	return kvclient.New(process, carrier, kvclient.Options{Seeds: seeds, Logger: logger}), process
+	return kvclient.New(process, carrier, kvclient.Options{Seeds: seeds, Logger: cmp.Or(c.logger, logger)}), process
 }
 
 func runCluster(t *testing.T, nodeCount int, tuning storage.Tuning, test func(*testCluster)) {

@@ -11,9 +11,6 @@ import (
 	"github.com/readset/readset/internal/wire"
 )
 
-// seedWarningInterval is how often a store logs why its seeds have not decided on a cluster.
-const seedWarningInterval = 10 * time.Second
-
 // ErrForeignDisk is the failure of a node whose disk belongs to another cluster than its Config.JoinAddresses.
 var ErrForeignDisk = errors.New("the data directory belongs to another cluster than the nodes of --join")
 
@@ -34,7 +31,7 @@ func (m *member) startSeedCheck(seeds []string) {
 	if info.ClusterId != 0 {
 		seeds = append(slices.Clone(seeds), m.Address) // the disk has a vote
 	}
-	m.seeds.vote, m.seeds.warningTime = discovery.NewVote(seeds, m.outbox.newRequestID), m.Host.Now()+seedWarningInterval
+	m.seeds.vote, m.seeds.warningTime = discovery.NewVote(seeds, m.outbox.newRequestID), m.Host.Now()+discovery.WarningInterval
 	record := info.FindStore(m.Peers.GetStoreID())
 	m.seeds.isUnconfirmed.Store(record != nil && record.Address != m.Address)
 }
@@ -64,9 +61,9 @@ func (m *member) observeFormerPeer(address string) {
 	switch {
 	case m.info.Load().ClusterId != 0:
 	case !hasOtherSeed && now >= s.nextPeerTime:
-		s.vote, s.isAskingPeer, s.nextPeerTime = discovery.NewVote([]string{address, m.Address}, m.outbox.newRequestID), true, now+seedWarningInterval
+		s.vote, s.isAskingPeer, s.nextPeerTime = discovery.NewVote([]string{address, m.Address}, m.outbox.newRequestID), true, now+discovery.WarningInterval
 	case hasOtherSeed && now >= s.warningTime:
-		s.warningTime = now + seedWarningInterval
+		s.warningTime = now + discovery.WarningInterval
 		m.Logger.Warn("a node expects a member of its cluster at this address; to join that cluster, name the node in --join", "node", address, "answers", s.vote.DescribeSeeds())
 	}
 }
@@ -96,9 +93,9 @@ func (m *member) tickSeedCheck(now time.Duration) {
 	if s.vote == nil {
 		return
 	}
-	if now >= s.warningTime && (s.isUnconfirmed.Load() || s.vote.HasSeedOutside(m.info.Load().ClusterId)) {
-		s.warningTime = now + seedWarningInterval
-		m.Logger.Warn("the nodes of --join do not establish one running cluster", "answers", s.vote.DescribeSeeds())
+	if clusterID := m.info.Load().ClusterId; now >= s.warningTime && (clusterID == 0 || s.isUnconfirmed.Load() || s.vote.HasSeedOutside(clusterID)) {
+		s.warningTime = now + discovery.WarningInterval
+		s.vote.LogAnswers(m.Logger)
 	}
 	s.vote.SendQueries(m.Send)
 }

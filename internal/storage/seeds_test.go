@@ -3,7 +3,9 @@ package storage_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,6 +60,28 @@ func TestNodeWithTheDiskOfAnotherClusterStopsAndMisleadsNoClient(t *testing.T) {
 		require.ErrorIs(t, failure, storage.ErrForeignDisk)
 		require.ErrorContains(t, failure, fmt.Sprintf("node3 is in cluster %016x, node4 is in cluster %016x", c.getClusterID(0), c.getClusterID(4)))
 	})
+}
+
+func TestProcessWithoutAClusterLogsTheAnswersOfItsSeeds(t *testing.T) {
+	for name, start := range map[string]func(*testCluster){
+		"node":   (*testCluster).addNode,
+		"server": func(c *testCluster) { c.newClientWithSeeds("server", c.joinAddresses) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+				c.joinAddresses = []string{"node3", "retired"}
+				c.addNode()
+				c.sleep(time.Second)
+				var output strings.Builder
+				c.logger = slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{Level: slog.LevelWarn}))
+				start(c)
+				c.sleep(9 * time.Second)
+				require.Empty(t, output.String())
+				c.sleep(12 * time.Second)
+				require.Equal(t, 2, strings.Count(output.String(), "node3 is in no cluster, retired does not answer"))
+			})
+		})
+	}
 }
 
 func TestDiskCanMoveToANewAddress(t *testing.T) {
