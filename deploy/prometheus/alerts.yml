@@ -103,8 +103,8 @@ groups:
       - alert: ReadsetRequestsExpired
         # The series appears with its first event, which increase() does not count.
         expr: >-
-          increase(readset_mutation_failures_total{code="request_expired"}[15m]) > 0
-          or (readset_mutation_failures_total{code="request_expired"} unless readset_mutation_failures_total offset 15m)
+          increase(readset_gateway_requests_total{code="request_expired"}[15m]) > 0
+          or (readset_gateway_requests_total{code="request_expired"} unless readset_gateway_requests_total offset 15m)
         labels: { severity: warning }
         annotations:
           summary: "Clients of {{ $labels.instance }} send request ids that are too old to deduplicate. Check their clocks."
@@ -154,7 +154,7 @@ groups:
         expr: readset_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
-          summary: "The node certificate of {{ $labels.instance }} expires within 30 days. Run `readset certs create` again."
+          summary: "The node certificate of {{ $labels.instance }} expires within 30 days. Run `readset certs create` again, with the same `--hosts`."
       - alert: ReadsetOutOfFileDescriptors
         expr: process_open_fds{job=~"readset-(storage|server)"} / process_max_fds > 0.8
         for: 5m

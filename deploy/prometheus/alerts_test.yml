@@ -81,8 +81,8 @@ tests:
   - name: the first expired request of a process
     interval: 10s
     input_series:
-      - { series: 'readset_mutation_failures_total{instance="bad", code="request_expired"}', values: _x110 1x90 }
-      - { series: 'readset_mutation_failures_total{instance="good", code="request_expired"}', values: 1x200 }
+      - { series: 'readset_gateway_requests_total{instance="bad", type="mutation", code="request_expired"}', values: _x110 1x90 }
+      - { series: 'readset_gateway_requests_total{instance="good", type="mutation", code="request_expired"}', values: 1x200 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
