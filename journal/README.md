@@ -95,6 +95,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A server that was cut off from storage kept its event streams](bug-event-stream-on-isolated-server.md)
 - [A lock in doubt on an evicted key delayed the pushes of other keys](bug-evicted-lock-blocks-herd.md)
 - [Expired derived ids dropped a queue at a restart](bug-expired-derived-ids-drop-queue.md)
+- [The alert for expired requests missed ids over a day old](bug-expired-requests-alert-is-silent.md)
 - [One lock in doubt stopped the rescue of a healthy table](bug-export-blocked-by-lost-region.md)
 - [A finished export was gone after a power loss](bug-export-lost-at-power-loss.md)
 - [An export beside a lost region can lack a commit and have later ones](bug-export-omits-earlier-commit.md)
@@ -327,6 +328,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A listener inside `setAuth` acted as the previous user](bug-set-auth-listener-old-identity.md)
 - [A slow shared query waited for the other work of its first subscriber](bug-shared-query-waits-for-first-subscriber.md)
 - [A sign-out was not stored](bug-sign-out-skips-write.md)
+- [A process whose seeds were all silent logged no cause](bug-silent-seeds-are-not-logged.md)
 - [Slow callbacks got ever older results as current](bug-slow-callback-not-stale.md)
 - [A large result on a slow link never arrived](bug-slow-link-livelock.md)
 - [A server on a slow link kept its clients if they were one caller](bug-slow-link-of-one-caller.md)

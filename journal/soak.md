@@ -73,8 +73,8 @@ The first run did not record stolen time, so that it caused that run's rise is a
 
 ## Result
 
-Three runs of 42, 96 and 102 minutes met every bound that they were long enough for; [docs/fleet.md](../docs/fleet.md#soak) has
-them. Request records grow at their full rate until about minute 65 and level off near minute 80, at 135 to 149 MB a node. Storage
+Three runs of 42, 96 and 102 minutes met every bound that they were long enough for.
+Request records grow at their full rate until about minute 65 and level off near minute 80, at 135 to 149 MB a node. Storage
 memory rose by 2 to 3% in each run, whatever its length; we did not find why. The default of 135 minutes has not been run to its end.
 
 ## Two runs on a shared machine
