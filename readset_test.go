@@ -100,8 +100,9 @@ func TestRowsRoundTrip(t *testing.T) {
 		}
 		requireStored(&row)
 		require.NoError(t, f.stops.Patch(ctx, readset.Fields{"state": state("done"), "facility": nil, "route": []position{{}}}, row.Truck, -3))
-		row.State, row.Facility, row.Route = "done", nil, []position{{}}
-		requireStored(&row)
+		patched := row // row stays unchanged, since a mutation may run again
+		patched.State, patched.Facility, patched.Route = "done", nil, []position{{}}
+		requireStored(&patched)
 		replacement := stop{Truck: row.Truck, Sequence: -3}
 		require.NoError(t, f.stops.Replace(ctx, &replacement))
 		requireStored(&replacement)

@@ -95,3 +95,14 @@ Checked independently: neither member is late by itself, the second commit is st
 The breakage `typescript-new-request-id` had moved from `TestPromisesHoldUnderFaults`, which sees it only if a fault happens to lose a reply, to a
 comparison of ids on a mock server. A second developer reviewed that: it was reliable, but no longer showed the second effect on a real
 cluster. The breakage now names a test in cluster.test.ts that always loses the reply to a committed mutation, with and without a storage.
+
+## Races that repeated runs found
+
+The assertions of these tests are unchanged.
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestRowsRoundTrip` | Its mutation changed the expected row. A mutation runs again if the previous one has been answered but still owns the key: about 1 run in 200 under the race detector | The mutation changes a copy |
+| `TestRetryableErrorAbortsTheRestOfItsSequence` | The refusals could begin before the first mutation had loaded its program: 1 run in 300 | They begin after that |
+| `TestClusterUpRestartsAndRestores` | `region list` omits index names while a region has no leader, as one had just after the split: 1 run in 10 | It checks the first list in which each region has a leader |
+| "a post that was made offline is sent after the tab is opened again" | It allowed 550 ms for a durable write to IndexedDB. No failure was seen | It waits until the record is stored |

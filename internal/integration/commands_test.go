@@ -102,7 +102,13 @@ func TestClusterUpRestartsAndRestores(t *testing.T) {
 		_, err := runCommand(t, arguments...)
 		require.NoError(t, err)
 	}
-	regions, err := runCommand(t, "region", "list", "--data-dir", directory)
+	var regions string
+	var err error
+	// Balancing may transfer a leadership after the split, and the list omits index names while a region has no leader.
+	waitUntil(t, "each region has a leader", func() bool {
+		regions, err = runCommand(t, "region", "list", "--data-dir", directory)
+		return !strings.Contains(regions, " none ")
+	})
 	require.NoError(t, err)
 	require.Contains(t, regions, "notes.primary")
 	_, err = runCommand(t, "region", "split", "--table", "notes", "--at", "5", "--data-dir", directory)

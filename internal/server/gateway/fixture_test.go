@@ -116,18 +116,21 @@ type testServer struct {
 	catalog      *functiontest.Catalog
 	url          string
 	isOverloaded atomic.Bool // refuses mutations
+	// programLoadCount counts the mutations that have loaded their program, which isOverloaded no longer affects.
+	programLoadCount atomic.Int64
 }
 
 // refusingCatalog fails every mutation with a retryable error while isOverloaded is set.
 type refusingCatalog struct {
 	function.Catalog
-	isOverloaded *atomic.Bool
+	server *testServer
 }
 
 func (c refusingCatalog) GetProgram(at kv.Stamp) (function.Program, error) {
-	if c.isOverloaded.Load() {
+	if c.server.isOverloaded.Load() {
 		return nil, function.NewError(errorcode.Overloaded, "the test refuses mutations")
 	}
+	c.server.programLoadCount.Add(1)
 	return c.Catalog.GetProgram(at)
 }
 
@@ -148,7 +151,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &testServer{t: t, store: store, catalog: &catalog, url: "http://" + listener.Addr().String()}
-	executor := mutation.NewExecutor(transactor, refusingCatalog{&catalog, &s.isOverloaded}, pool)
+	executor := mutation.NewExecutor(transactor, refusingCatalog{&catalog, s}, pool)
 	s.Gateway = New(Config{
 		Pool: pool, Scheduler: queries, Executor: executor, Authenticator: authenticator, OriginPolicy: origins,
 		Memory:         budget.New(1 << 30),

@@ -91,7 +91,7 @@ func TestRetryableErrorAbortsTheRestOfItsSequence(t *testing.T) {
 	socket, resume := s.dial(), s.stallKeyA()
 	lines := []string{formatMutation(1, "a"), formatMutation(2, "a"), formatMutation(3, "a"), formatMutation(4, "a")}
 	socket.send(addSequence(lines[0], 7), addSequence(lines[1], 7), addSequence(lines[2], 7))
-	waitUntil(t, func() bool { return s.limits.getServerUsage()[resourceRequests] == 3 })
+	waitUntil(t, func() bool { return s.limits.getServerUsage()[resourceRequests] == 3 && s.programLoadCount.Load() > 0 })
 	s.isOverloaded.Store(true)
 	resume()
 	socket.expectReply(1, "1")

@@ -7,7 +7,6 @@ import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
-import { setTimeout } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { clickAfterRowsMove, doubleClickSlowly, launchBrowser, NEEDS_BROWSER } from "./support/browser";
 import { REPOSITORY, runCommand } from "./support/cluster";
@@ -58,6 +57,19 @@ function findRow(tab: Page, destination: string) {
 
 function findButton(tab: Page, destination: string, name = "Claim") {
   return findRow(tab, destination).getByRole("button", { name, exact: true });
+}
+
+/** Returns the committed values in the client's IndexedDB database. The client of `tab` must have opened it. */
+async function readStoredRecords(tab: Page): Promise<string[]> {
+  const opening = await tab.evaluateHandle(() => indexedDB.open("readset"));
+  await waitUntil(() => opening.evaluate(({ readyState }) => readyState === "done"));
+  const reading = await opening.evaluateHandle(({ result: database }) => {
+    const request = database.transaction("mutations").objectStore("mutations").getAll();
+    database.close();
+    return request;
+  });
+  await waitUntil(() => reading.evaluate(({ readyState }) => readyState === "done"));
+  return reading.evaluate(({ result }) => result as string[]);
 }
 
 describe("the starter's page", NEEDS_BROWSER, () => {
@@ -120,7 +132,7 @@ describe("the starter's page", NEEDS_BROWSER, () => {
     await waitForStatus(tab, "Reconnecting");
     await postLoad(tab, "Fargo");
     await tab.getByText("Not confirmed yet").waitFor();
-    await setTimeout(550); // for the write to IndexedDB
+    await waitUntil(async () => (await readStoredRecords(tab)).some((record) => record.includes("Fargo")));
     await tab.close();
     proxy.setDown(false);
     await findButton(await openTab(), "Fargo").waitFor();
