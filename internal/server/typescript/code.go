@@ -184,11 +184,11 @@ func (c *Code) Bind(tables *schema.Schema) (function.Program, error) {
 var getRuntimeBytecode = sync.OnceValues(func() (bytecode quickjs.Bytecode, err error) {
 	outputs, err := runBundler("/", []esbuild.EntryPoint{{InputPath: runtimeEntryPoint, OutputPath: "runtime"}})
 	if err != nil {
-		return nil, err
+		return bytecode, err
 	}
 	vm, err := quickjs.New(defaultLimits)
 	if err != nil {
-		return nil, err
+		return bytecode, err
 	}
 	defer vm.Close()
 	err = vm.Run(func() error {

@@ -163,8 +163,13 @@ func TestKnownIssueAssignmentBeforeConstThrowsATypeError(t *testing.T) {
 	knownissue.ExpectFailure(t, checkQueryResult(t, `"ReferenceError"`, formatFunctionCall(`with ({}) rate = 2; const rate = 1;`)))
 }
 
-func TestKnownIssueFunctionToStringOmitsTheSource(t *testing.T) {
-	knownissue.ExpectFailure(t, checkQueryResult(t, `"function rate() { return 1; }"`, formatFunctionCall(`return function rate() { return 1; };`)))
+func TestBundledFunctionCompilesFromItsText(t *testing.T) {
+	require.Equal(t, `[4,3,true]`, evaluateQuery(t, `const copyFunction = (original) => new Function("return " + original)();
+		return [copyFunction((rate: number) => rate * 2)(2), new (copyFunction(class { rate = 3; }))().rate, String(Date.now).includes("[native code]")];`))
+}
+
+func TestKnownIssueFunctionToStringOmitsALargeSource(t *testing.T) {
+	knownissue.ExpectFailure(t, checkQueryResult(t, `"() => 1"`, `return String((0, eval)("() => 1" + " ".repeat(256 << 10)));`))
 }
 
 func TestKnownIssueIfBranchesShareAScope(t *testing.T) {

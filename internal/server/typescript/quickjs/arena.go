@@ -146,3 +146,10 @@ func (vm *VM) newCString(text string) uintptr {
 	buffer[copy(buffer, text)] = 0
 	return address
 }
+
+// newFreeableCString is newCString with the engine's allocator, which reuses the memory after js_free.
+func (vm *VM) newFreeableCString(text string) uintptr {
+	address := engine.Xjs_mallocz(vm.tls, vm.context, engine.Tsize_t(len(text)+1))
+	copy(getBytes(address, len(text)), text)
+	return address
+}

@@ -127,6 +127,22 @@ func listChildren(function *engine.TJSFunctionDef) iter.Seq[*engine.TJSFunctionD
 	}
 }
 
+// listDescendants yields the functions nested in root at any depth, in preorder.
+func listDescendants(root *engine.TJSFunctionDef) iter.Seq[*engine.TJSFunctionDef] {
+	return func(yield func(*engine.TJSFunctionDef) bool) {
+		for child := range listChildren(root) {
+			if !yield(child) {
+				return
+			}
+			for descendant := range listDescendants(child) {
+				if !yield(descendant) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // getVariables returns a view that is valid until a variable is added.
 func getVariables(function *engine.TJSFunctionDef) []engine.TJSVarDef {
 	return getSlice[engine.TJSVarDef](function.Fvars, int(function.Fvar_count))

@@ -7,10 +7,29 @@ import (
 	engine "modernc.org/libquickjs"
 )
 
+const parserBytes = int(unsafe.Sizeof(engine.TJSParseState{}))
+
 // installCompiler routes modules, eval and the Function constructor through evaluateSource.
 func (vm *VM) installCompiler() {
 	at[engine.TJSContext](vm.context).Feval_internal = getFunctionPointer(evaluateSource)
 	vm.installComparison()
+}
+
+// startParser initializes parser, and returns the root function of source, which has no body scope yet.
+func (vm *VM) startParser(parser *engine.TJSParseState, source uintptr, sourceBytes engine.Tsize_t, fileName uintptr, evalType int32) *engine.TJSFunctionDef {
+	tls, context := vm.tls, vm.context
+	initializeParser(tls, context, getAddress(parser), source, sourceBytes, fileName)
+	skipShebang(tls, getAddress(&parser.Fbuf_ptr), parser.Fbuf_end)
+	parser.Fcur_func = createFunctionDefinition(tls, context, 0, 1, 0, fileName, source, getAddress(&parser.Fget_line_col_cache))
+	root := at[engine.TJSFunctionDef](parser.Fcur_func)
+	root.Feval_type, root.Ffunc_name = evalType, engine.EJS_ATOM__eval_
+	root.Fhas_this_binding, root.Farguments_allowed, parser.Fallow_html_comments = 1, 1, 1
+	if evalType == engine.MJS_EVAL_TYPE_MODULE {
+		root.Fmodule = createModule(tls, context, engine.XJS_NewAtom(tls, context, fileName))
+		declareModuleBody(root)
+		parser.Fis_module, parser.Fallow_html_comments = 1, 0
+	}
+	return root
 }
 
 // evaluateSource implements JSContext.eval_internal. The engine has no hook between its parser and its code generator,
@@ -19,24 +38,14 @@ func (vm *VM) installCompiler() {
 func evaluateSource(
 	tls *libc.TLS, context uintptr, this engine.TJSValue, source uintptr, sourceBytes engine.Tsize_t, fileName uintptr, flags, callerScope int32,
 ) engine.TJSValue {
-	const parserBytes = int(unsafe.Sizeof(engine.TJSParseState{}))
 	vm, parserAddress := getVM(context), tls.Alloc(parserBytes)
 	defer tls.Free(parserBytes)
-	parser := at[engine.TJSParseState](parserAddress)
-	initializeParser(tls, context, parserAddress, source, sourceBytes, fileName)
-	skipShebang(tls, getAddress(&parser.Fbuf_ptr), parser.Fbuf_end)
-	parser.Fcur_func = createFunctionDefinition(tls, context, 0, 1, 0, fileName, source, getAddress(&parser.Fget_line_col_cache))
-	root := at[engine.TJSFunctionDef](parser.Fcur_func)
-	root.Feval_type, root.Ffunc_name = flags&engine.MJS_EVAL_TYPE_MASK, engine.EJS_ATOM__eval_
-	root.Fhas_this_binding, root.Farguments_allowed, parser.Fallow_html_comments = 1, 1, 1
+	parser, evalType := at[engine.TJSParseState](parserAddress), flags&engine.MJS_EVAL_TYPE_MASK
+	vm.setSourceRetention(evalType != engine.MJS_EVAL_TYPE_MODULE && sourceBytes <= maxRetainedSourceBytes)
+	root := vm.startParser(parser, source, sourceBytes, fileName, evalType)
 
 	var callerFrame, callerVariables uintptr
-	switch root.Feval_type {
-	case engine.MJS_EVAL_TYPE_MODULE:
-		root.Fmodule = createModule(tls, context, engine.XJS_NewAtom(tls, context, fileName))
-		declareModuleBody(root)
-		parser.Fis_module, parser.Fallow_html_comments = 1, 0
-	case engine.MJS_EVAL_TYPE_DIRECT:
+	if evalType == engine.MJS_EVAL_TYPE_DIRECT {
 		callerFrame = at[engine.TJSRuntime](vm.runtime).Fcurrent_stack_frame
 		caller := getClosure(fromEngine(at[engine.TJSStackFrame](callerFrame).Fcur_func))
 		callerVariables = caller.variables

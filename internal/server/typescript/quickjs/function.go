@@ -51,21 +51,24 @@ func (vm *VM) Call(function Value, arguments ...Value) (Value, error) {
 }
 
 // Bytecode is a compiled module. It is valid only in the process that compiled it.
-type Bytecode []byte
+type Bytecode struct {
+	encoded []byte
+	source  *moduleSource
+}
 
 // Compile parses an ES module that has no imports. Stack traces show fileName.
 func (vm *VM) Compile(fileName, source string) (Bytecode, error) {
 	module, err := vm.check(engine.XJS_Eval(vm.tls, vm.context, vm.newCString(source), engine.Tsize_t(len(source)),
 		vm.newCString(fileName), engine.MJS_EVAL_TYPE_MODULE|engine.MJS_EVAL_FLAG_COMPILE_ONLY))
 	if err != nil {
-		return nil, err
+		return Bytecode{}, err
 	}
 	size := vm.allocate(8)
 	address := engine.XJS_WriteObject(vm.tls, vm.context, size, module.toEngine(), engine.MJS_WRITE_OBJ_BYTECODE)
 	if address == 0 {
-		return nil, vm.takeException()
+		return Bytecode{}, vm.takeException()
 	}
-	return slices.Clone(getBytes(address, int(*at[engine.Tsize_t](size)))), nil
+	return Bytecode{slices.Clone(getBytes(address, int(*at[engine.Tsize_t](size)))), &moduleSource{fileName: fileName, text: source}}, nil
 }
 
 // OmitDebugInformation makes later calls of Compile leave out positions and the names of variables, which
@@ -74,8 +77,10 @@ func (vm *VM) OmitDebugInformation() {
 	engine.XJS_SetStripInfo(vm.tls, vm.runtime, engine.MJS_STRIP_DEBUG)
 }
 
-// Evaluate runs a module to completion and returns its namespace object.
-func (vm *VM) Evaluate(bytecode Bytecode) (Value, error) {
+// Evaluate runs a module to completion and returns its namespace object. The modules of a VM must have distinct file names.
+func (vm *VM) Evaluate(compiled Bytecode) (Value, error) {
+	bytecode := compiled.encoded
+	vm.moduleSources[vm.NewAtom(compiled.source.fileName)] = compiled.source
 	// The copy is on the engine's stack, so that it is not part of a snapshot.
 	address := vm.tls.Alloc(len(bytecode))
 	defer vm.tls.Free(len(bytecode))

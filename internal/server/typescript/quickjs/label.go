@@ -7,7 +7,6 @@ import (
 	"slices"
 	"unicode"
 	"unicode/utf8"
-	"unsafe"
 
 	engine "modernc.org/libquickjs"
 )
@@ -95,28 +94,19 @@ func (vm *VM) separateLabels(source []byte, fileName uintptr) []byte {
 
 // findLabeledFunctions returns the sorted offsets in source of the labeled functions at the top level of a body.
 func (vm *VM) findLabeledFunctions(source []byte, fileName uintptr) (offsets []int) {
-	const parserBytes = int(unsafe.Sizeof(engine.TJSParseState{}))
-	tls, text := vm.tls, engine.Xjs_mallocz(vm.tls, vm.context, engine.Tsize_t(len(source)+1))
-	copy(getBytes(text, len(source)), source)
+	tls, text := vm.tls, vm.newFreeableCString(string(source))
 	address := tls.Alloc(parserBytes)
 	defer tls.Free(parserBytes)
 	parser := at[engine.TJSParseState](address)
-	initializeParser(tls, vm.context, address, text, engine.Tsize_t(len(source)), fileName)
-	skipShebang(tls, getAddress(&parser.Fbuf_ptr), parser.Fbuf_end)
-	parser.Fcur_func = createFunctionDefinition(tls, vm.context, 0, 1, 0, fileName, text, getAddress(&parser.Fget_line_col_cache))
-	root := at[engine.TJSFunctionDef](parser.Fcur_func)
-	root.Feval_type, parser.Fallow_html_comments = engine.MJS_EVAL_TYPE_INDIRECT, 1
-	root.Fnew_target_allowed, root.Fsuper_allowed, root.Farguments_allowed = 1, 1, 1
+	root := vm.startParser(parser, text, engine.Tsize_t(len(source)), fileName, engine.MJS_EVAL_TYPE_INDIRECT)
+	root.Fnew_target_allowed, root.Fsuper_allowed = 1, 1
 	root.Fbody_scope = pushScope(tls, address)
-	pending := []*engine.TJSFunctionDef{root}
 	if parseProgram(tls, address) != 0 {
 		freeToken(tls, address, getAddress(&parser.Ftoken))
 		engine.XJS_GetException(tls, vm.context) // parsing the original reports the error
-		pending = nil
-	}
-	for ; len(pending) > 0; pending = pending[1:] {
-		for child := range listChildren(pending[0]) {
-			if pending = append(pending, child); isBlockFunction(child) && child.Fparent_scope_level == pending[0].Fbody_scope {
+	} else {
+		for child := range listDescendants(root) {
+			if isBlockFunction(child) && child.Fparent_scope_level == at[engine.TJSFunctionDef](child.Fparent).Fbody_scope {
 				offsets = append(offsets, int(child.Fsource_pos))
 			}
 		}

@@ -41,6 +41,18 @@ func settlePromise(tls *libc.TLS, context uintptr, promise, result engine.TJSVal
 //go:linkname createArray modernc.org/libquickjs._js_create_array
 func createArray(tls *libc.TLS, context uintptr, length int32, values uintptr) engine.TJSValue
 
+// functionStartOffset makes findLineNumber return the position of the function itself.
+const functionStartOffset = 1<<32 - 1
+
+//go:linkname findLineAndColumn modernc.org/libquickjs._get_line_col_cached
+func findLineAndColumn(tls *libc.TLS, positionCache, column, character uintptr) int32
+
+//go:linkname getFunctionBytecode modernc.org/libquickjs._JS_GetFunctionBytecode
+func getFunctionBytecode(tls *libc.TLS, value engine.TJSValue) uintptr
+
+//go:linkname convertFunctionToStringInEngine modernc.org/libquickjs._js_function_toString
+func convertFunctionToStringInEngine(tls *libc.TLS, context uintptr, this engine.TJSValue, argumentCount int32, arguments uintptr) engine.TJSValue
+
 //go:linkname findLineNumber modernc.org/libquickjs._find_line_num
 func findLineNumber(tls *libc.TLS, context, bytecode uintptr, offset uint32, column uintptr) int32
 

@@ -49,6 +49,7 @@ const (
 // VM is one JavaScript heap. It is not safe for concurrent use.
 type VM struct {
 	*resources
+	limits   Limits
 	cleanup  runtime.Cleanup
 	pinner   runtime.Pinner
 	watchdog *watchdog
@@ -61,6 +62,7 @@ type VM struct {
 
 	promiseShape uintptr
 	asyncState
+	moduleSources map[Atom]*moduleSource // by file name
 	hostFunctions []hostFunction
 	elements      []Value         // scratch for parseStrings
 	layouts       []*objectLayout // scratch for AppendPlainJSON, by depth
@@ -109,6 +111,7 @@ func New(limits Limits) (*VM, error) {
 		return nil, fmt.Errorf("map a JavaScript heap of %d bytes: %w", limits.MemoryBytes, err)
 	}
 	vm := &VM{resources: &resources{tls: libc.NewTLS(), arena: memory, budget: limits.Budget}, watchdog: newWatchdog(memory, limits.RunTime)}
+	vm.limits, vm.moduleSources = limits, map[Atom]*moduleSource{}
 	vm.cleanup = runtime.AddCleanup(vm, (*resources).free, vm.resources)
 	err = vm.Run(func() error {
 		allocator := memory.installAllocator(vm)
@@ -116,12 +119,12 @@ func New(limits Limits) (*VM, error) {
 		vm.runtime = engine.XJS_NewRuntime2(vm.tls, allocator, memory.getBase())
 		engine.XJS_SetMaxStackSize(vm.tls, vm.runtime, engine.Tsize_t(limits.StackDepth))
 		engine.XJS_SetGCThreshold(vm.tls, vm.runtime, collectionThresholdBytes)
-		engine.XJS_SetStripInfo(vm.tls, vm.runtime, engine.MJS_STRIP_SOURCE)
 		engine.XJS_SetHostPromiseRejectionTracker(vm.tls, vm.runtime, getFunctionPointer(trackRejection), 0)
 		vm.context = engine.XJS_NewContext(vm.tls, vm.runtime)
 		engine.XJS_SetContextOpaque(vm.tls, vm.context, memory.getBase())
 		vm.promiseShape = fromEngine(engine.XJS_NewObjectClass(vm.tls, vm.context, engine.EJS_CLASS_PROMISE)).getShape()
 		vm.installCompiler()
+		vm.installFunctionToString()
 		vm.installContinuations()
 		vm.installGeneratorMethods()
 		vm.limitNativeClosureDepth()
