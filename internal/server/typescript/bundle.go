@@ -77,7 +77,8 @@ func buildBundle(root string, onRead func(file string)) ([]byte, error) {
 	result := bundle{Format: bundleFormat}
 	for _, entry := range entryPoints {
 		name := entry.OutputPath
-		result.Modules = append(result.Modules, bundledModule{Name: name, Code: outputs[name+".js"], SourceMap: outputs[name+".js.map"]})
+		code, sourceMap := outputs[name+".js"], outputs[name+".js.map"]
+		result.Modules = append(result.Modules, bundledModule{Name: name, Code: restoreSwitchFunctions(code, sourceMap), SourceMap: sourceMap})
 	}
 	return json.Marshal(result)
 }

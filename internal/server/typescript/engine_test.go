@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	esbuild "github.com/evanw/esbuild/pkg/api"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/internal/knownissue"
@@ -196,9 +197,34 @@ func TestKnownIssueEvalUsesTheWrongVariable(t *testing.T) {
 	}
 }
 
+func TestFunctionOfOneCaseIsInitializedInTheOthers(t *testing.T) {
+	for _, test := range []struct{ statements, expected string }{
+		{`function check() { return kind; }`, `1`},
+		{`function first() { return 2; } function check() { return first(); }`, `2`},
+		{`function check(a = function () {}, b = function () { return 3; }) { return b(); }`, `3`},
+		{`function check(a: string): 4; /* @__NO_SIDE_EFFECTS__ */ function check<T>(a?: T) { return 4; }`, `4`},
+		{"function check() { return `:\nlet a = function(${kind}`; }", `":\nlet a = function(1"`},
+		{`let check = function () { return 1; };`, `"ReferenceError"`},
+	} {
+		require.Equal(t, test.expected, evaluateQuery(t, `for (const kind of [1])
+			try { switch (kind) { case 0: `+test.statements+` case 1: return check(); } } catch (error) { return error.name; }`), test.statements)
+	}
+}
+
+func TestMinifiedSwitchFunctionWithASourceMapLoads(t *testing.T) {
+	minified := esbuild.Transform(`export default (kind) => { switch (kind) { case 1: function check() { return rate++; } let rate = kind; return check() + check(); case 2: return 0; } };`,
+		esbuild.TransformOptions{MinifySyntax: true, Sourcemap: esbuild.SourceMapInline})
+	require.Contains(t, string(minified.Code), "}, rate = kind;")
+	app, err := loadApp(t, writeApp(t, map[string]string{
+		"_library.js": string(minified.Code),
+		"app.ts":      testImports + `import compute from "./_library.js"; export const run = query(async () => compute(1));`,
+	}), defaultLimits)
+	require.NoError(t, err)
+	require.Equal(t, "3", app.requireValue("app:run", "{}"))
+}
+
 func TestKnownIssueBundlerCausesAReferenceError(t *testing.T) {
 	for _, statements := range []string{
-		`return [1].some((kind) => { switch (kind) { case 0: function check() { return true; } case 1: return check(); } });`,
 		`let get; class Item { [(get = () => Item, "key")] = 1; } return get() === Item;`,
 		`return ((rate, copy = eval("rate")) => { var rate; return copy; })(true);`,
 	} {
