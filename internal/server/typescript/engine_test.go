@@ -142,6 +142,12 @@ func TestScopesOfDeclarationsOutsideStrictMode(t *testing.T) {
 		{"var in two evals", `eval("var rate = 1"); eval("var rate"); return [rate, delete rate, typeof rate];`, "1,true,undefined"},
 		{"parameter arguments and eval", `return (function (arguments) { eval(""); return arguments; })(1);`, "1"},
 		{"parameter of the own name and eval", `return (function rate(rate) { eval(""); return rate; })(1);`, "1"},
+		{"var of the own name", `return (function rate() { eval("var rate = 1"); return typeof rate; })();`, "number"},
+		{"assignment to the own name", `"use strict"; (function rate() { (() => { eval(""); rate = 1; })(); })();`, "TypeError"},
+		{"computed key of a parameter", `var key = "id"; return (function ({ [key]: rate }) { eval(""); var key; return rate; })({ id: 1 });`, "1"},
+		{"own name after delete", `return (function rate() { eval("var rate = 1"); return [delete rate, typeof rate]; })();`, "true,function"},
+		{"ignored assignment to the own name", `return (function rate() { (() => eval("rate = 1"))(); return typeof rate; })();`, "function"},
+		{"own name of each closure", `const all = []; while (all.length < 2) all.push(function rate() { return eval("rate"); }); return all.map((get) => get() === get);`, "true,true"},
 		{"var of the own name and a default value", `return (function rate(self = rate) { var rate = 1; return [typeof self, rate]; })();`, "function,1"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -186,9 +192,7 @@ func TestKnownIssueIfBranchesShareAScope(t *testing.T) {
 
 func TestKnownIssueEvalUsesTheWrongVariable(t *testing.T) {
 	for _, test := range []struct{ name, source, expected string }{
-		{"var of the own name", `return (function rate() { eval("var rate = 1"); return typeof rate; })();`, "number"},
-		{"assignment to the own name", `"use strict"; (function rate() { (() => { eval(""); rate = 1; })(); })();`, "TypeError"},
-		{"computed key of a parameter", `var key = "id"; return (function ({ [key]: rate }) { eval(""); var key; return rate; })({ id: 1 });`, "1"},
+		{"var of a parameter with a computed key", `var key = "id"; return (function ({ [key]: rate }) { eval("var rate"); return rate; })({ id: 1 });`, "undefined"},
 		{"function of a catch parameter", `try { throw 1; } catch (rate) { eval("function rate() {}"); return typeof rate; }`, "number"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -221,6 +225,10 @@ func TestMinifiedSwitchFunctionWithASourceMapLoads(t *testing.T) {
 	}), defaultLimits)
 	require.NoError(t, err)
 	require.Equal(t, "3", app.requireValue("app:run", "{}"))
+}
+
+func TestKnownIssueAssignmentToAFunctionNameIsIgnored(t *testing.T) {
+	knownissue.ExpectFailure(t, checkQueryResult(t, `"TypeError"`, formatFunctionCall(`(function rate() { (() => { "use strict"; rate = 1; })(); })();`)))
 }
 
 func TestKnownIssueBundlerCausesAReferenceError(t *testing.T) {

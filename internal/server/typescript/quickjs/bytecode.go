@@ -45,7 +45,7 @@ func findLabels(code []instruction) map[label]int {
 
 // correctProgram rewrites the parsed functions of one source. If it returns false, an exception is pending.
 func (vm *VM) correctProgram(parser *engine.TJSParseState, root *engine.TJSFunctionDef) bool {
-	output := assembler{vm: vm, parser: parser, isConstant: map[scopedName]bool{}}
+	output := assembler{vm: vm, parser: parser, isConstant: map[scopedName]bool{}, containsEval: map[*engine.TJSFunctionDef]bool{}}
 	output.correctFunction(root)
 	engine.Xjs_free(vm.tls, vm.context, output.sourceCopy)
 	return !output.hasFailed
@@ -62,8 +62,9 @@ type assembler struct {
 	hasFailed bool          // with a pending exception
 
 	isConstant   map[scopedName]bool
-	parsedBodies []parsedBody // not yet erased, in the order of their parses
-	sourceCopy   uintptr      // the input of parser once eraseNestedBodies has changed it, or 0
+	containsEval map[*engine.TJSFunctionDef]bool // the function, or one nested in it, has a direct eval
+	parsedBodies []parsedBody                    // not yet erased, in the order of their parses
+	sourceCopy   uintptr                         // the input of parser once eraseNestedBodies has changed it, or 0
 }
 
 // correctFunction rewrites a parsed function and those nested in it.
@@ -108,6 +109,12 @@ func (a *assembler) correctFunction(function *engine.TJSFunctionDef) {
 	}
 	if slices.Contains(a.hasOpcode[engine.EOP_lt:engine.EOP_gte+1], true) {
 		a.rewriteFunction(correctComparisons)
+	}
+	if a.containsEval[function] { // so far, only its children have set this
+		a.rewriteFunction(correctFunctionNames)
+	}
+	if a.containsEval[function] || function.Fhas_eval_call != 0 {
+		a.containsEval[function], a.containsEval[at[engine.TJSFunctionDef](function.Fparent)] = true, true
 	}
 }
 
@@ -203,6 +210,19 @@ func (a *assembler) getLabelSlot(target label) *engine.TLabelSlot {
 }
 
 func (a *assembler) createLabel() label { return label(createLabel(a.vm.tls, getAddress(a.function))) }
+
+// createScope returns the index of a new scope inside parent.
+func (a *assembler) createScope(parent int32) int32 {
+	function, scopes := a.function, getScopes(a.function)
+	if function.Fscope_count == function.Fscope_size {
+		function.Fscope_size *= 2
+		function.Fscopes = a.vm.allocate(int(function.Fscope_size) * int(unsafe.Sizeof(scopes[0])))
+		copy(getScopes(function), scopes)
+	}
+	function.Fscope_count++
+	getScopes(function)[len(scopes)] = engine.TJSVarScope{Fparent: parent, Ffirst: -1}
+	return int32(len(scopes))
+}
 
 // createVariable returns the index of a new local variable that JavaScript cannot name.
 func (a *assembler) createVariable() uint32 { return a.createNamedVariable(engine.EJS_ATOM__ret_) }

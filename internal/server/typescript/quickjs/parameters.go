@@ -3,7 +3,6 @@ package quickjs
 import (
 	"encoding/binary"
 	"slices"
-	"unsafe"
 
 	engine "modernc.org/libquickjs"
 )
@@ -18,10 +17,9 @@ func (a *assembler) correctParameters() {
 	function := a.function
 	parameterCode, hasEval := a.input[:a.findBodyStart()], function.Fhas_eval_call != 0
 	hasDefaults := function.Fhas_parameter_expressions != 0
-	needsScopes := hasEval || hasParameterClosure(function) || a.isOwnNameRedeclared() ||
-		!hasDefaults && slices.ContainsFunc(parameterCode, isVariableRead)
+	hasScopedExpression := hasParameterClosure(function) || !hasDefaults && slices.ContainsFunc(parameterCode, isVariableRead)
 	// Without default values, a var that a non-strict eval declares is the parameter of that name.
-	if needsScopes && (hasDefaults || !hasEval || isStrict(function)) {
+	if hasScopedExpression || (hasEval || a.isOwnNameRedeclared()) && (hasDefaults || !hasEval || isStrict(function)) {
 		a.rewriteFunction(separateBodyScope)
 	} else if hasDefaults {
 		a.rewriteFunction(copyParametersLast)
@@ -101,7 +99,7 @@ func separateBodyScope(output *assembler, code []instruction) {
 			output.declareInBody(declared, outerScope)
 		}
 	}
-	if function.Fhas_eval_call != 0 && !isStrict(function) {
+	if hasDefaults && function.Fhas_eval_call != 0 && !isStrict(function) {
 		output.addEvalScope()
 	}
 	if isGenerator {
@@ -115,12 +113,8 @@ func separateBodyScope(output *assembler, code []instruction) {
 // addEvalScope inserts a scope between the body and the parameters, for the variables that a non-strict eval declares in the body.
 // The engine's own object for such variables is outside all scopes, and remains for an eval in a default value.
 func (a *assembler) addEvalScope() {
-	function, scope := a.function, a.function.Fscope_count
-	scopes := append(slices.Clone(getScopes(function)), engine.TJSVarScope{Fparent: parameterScope, Ffirst: -1})
-	scopes[function.Fbody_scope].Fparent = scope
-	function.Fscopes = a.vm.allocate(len(scopes) * int(unsafe.Sizeof(scopes[0])))
-	function.Fscope_count, function.Fscope_size = scope+1, scope+1
-	copy(getScopes(function), scopes)
+	function, scope := a.function, a.createScope(parameterScope)
+	getScopes(function)[function.Fbody_scope].Fparent = scope
 
 	// eval declares in the innermost object named _var_. Other code searches an object in a scope only if it is named _with_.
 	a.emit(engine.EOP_special_object, engine.EOP_SPECIAL_OBJECT_VAR_OBJECT)
