@@ -14,5 +14,6 @@ The scan needs four bytes for each byte of a non-strict source. The parser still
 
 The test's generator produced 90,000 programs, with and without `eval`, some of them invalid. Each had the same result or error message before and after.
 
-`BenchmarkFunctionConstructor` has the three kinds of input. No test fails without the fixes, since only time changes. `TestLabelCandidatesEqualTheMatchesOfARegularExpression` and
+`BenchmarkFunctionConstructor` has the three kinds of input. `TestParsesOfAStatementDoNotGrowWithItsDepth` counts allocated bytes, and fails without the third fix.
+No test fails without the first two, since only time changes. `TestLabelCandidatesEqualTheMatchesOfARegularExpression` and
 `TestScopesOfDeclarationsOutsideStrictMode` check the results.
