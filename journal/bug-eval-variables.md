@@ -12,7 +12,8 @@ Found by the developer's [comparison with Node.js](bug-block-function-before-let
 
 The first fix costs one property test per `var` in a direct `eval`.
 
-For the last two, 20,150 generated programs were compared with Node.js 20. 585 differed before and 79 after, each of which also differed before. The ten shortest of two of the four runs show the last two errors below.
+For the last two, 20,150 generated programs were compared with Node.js 20. 585 differed before and 79 after, each of which also differed before. The ten shortest of two of the four runs show the last two errors below,
+or a rule in which [Node.js departs from the language](bug-block-function-before-let.md#check).
 
 Test: `TestScopesOfDeclarationsOutsideStrictMode`.
 
@@ -22,7 +23,7 @@ Test: `TestScopesOfDeclarationsOutsideStrictMode`.
   An attempt skipped `catch` parameters in `findEvalTarget` and stored declared functions itself. Of 1,077 programs with such a `catch`, 792 differed from Node.js before and 580 after.
   The engine's check for a conflicting `let` also stops at the parameter, and so does the assignment of a function in a block,
   whose variable then was `undefined` instead of missing. That turned an error into a wrong value, so the attempt was dropped.
-- With a pattern and no default values, what `eval` declares shares the scope of the parameters (the same test). `addEvalScope` needs a scope around
+- With a computed key and no default values, what `eval` declares shares the scope of the parameters (the same test). `addEvalScope` needs a scope around
   that of the body, which then has index 1, and `js_create_function` links only scopes from index 2 to their parents.
 - Strict code that assigns to the name of an enclosing non-strict function expression gets no `TypeError`, also without `eval`
   (`TestKnownIssueAssignmentToAFunctionNameIsIgnored`). `add_func_var` uses the mode of the function, not that of the assignment. No fix was attempted.

@@ -32,7 +32,7 @@ It costs one copy of each module's code in Go, that parse, the texts of evaluate
 ## Check
 
 The texts of the 6,100 functions reachable from the exports of ten npm packages, among them zod and `typescript`, equal those in Node.js 20, both minified and not.
-Two further functions existed in only one of the engines.
+Two further functions existed in only one of the engines. For 2,828 scripts from `node_modules`, the text of `new Function(script)` is the one that the language prescribes.
 
 Tests: `TestBundledFunctionCompilesFromItsText` and those in `quickjs/source_test.go`.
 

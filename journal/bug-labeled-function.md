@@ -13,7 +13,7 @@ A first attempt turned the lexical variable into a `var` after the parse. That r
 
 `quickjs/label.go` inserts a semicolon after the label, which nothing can jump to. A scan of the text finds the candidates. A parse of a copy in which each has
 a unique name tells labels from strings, object literals and conditional expressions. That costs one more parse of a non-strict source with a named function after a colon,
-and shifts the rest of the label's line by one column in stack traces. A line comment that ends in `: function` can make the copy invalid. The source's labeled functions then stay lexical.
+and shifts the rest of the label's line by one column in stack traces. A line comment that ends in `: function` can make the copy invalid. A second copy then renames only the functions whose name is on the line of their keyword; any others stay lexical.
 
 The false error had hidden that the parser accepts some invalid declarations, so a few generated programs that Node.js rejects began to run. `quickjs/redeclaration.go` now rejects,
 outside modules, a `let` that conflicts with a pattern, with a repeated `var` or with a function of an `eval`, and a class named `arguments` or `eval`.

@@ -139,6 +139,14 @@ func TestScopesOfDeclarationsOutsideStrictMode(t *testing.T) {
 		{"label in a block", `const before = typeof rate; { label: function rate() {} } return [before, typeof rate];`, "undefined,function"},
 		{"label in strict mode", `"use strict"; eval("label: function rate() {}");`, "SyntaxError"},
 		{"label and other colons", `label: function rate() {} var rate; return ["a: function b", { a: function b() {} }.a.name, (0 ? 0 : function c() {}).name];`, "a: function b,b,c"},
+		{"var in the other branch", `if (0) function rate() {} else { var rate; } return typeof rate;`, "undefined"},
+		{"read in the else branch", `if (0) function rate() {} else return typeof rate;`, "undefined"},
+		{"read in the first branch", `if (1) return typeof rate; else function rate() {}`, "undefined"},
+		{"functions in both branches", `if (1) function rate() { return 1; } else function rate() { return 2; } return rate();`, "1"},
+		{"branch after a misleading comment", "// an (async) function\nvar other; if (0) function rate() {} else return typeof rate;", "undefined"},
+		{"call before a block function", "{ const before = String(typeof rate)\nfunction rate() {} return before; }", "function"},
+		{"comment before the function of a case", "switch (1) { case 0: // ()\nfunction rate() {} case 1: return typeof rate; }", "function"},
+		{"text with a label and a branch", `return () => { a: function b() {} if (b) function c() {} };`, "() => { a: function b() {} if (b) function c() {} }"},
 		{"var in two evals", `eval("var rate = 1"); eval("var rate"); return [rate, delete rate, typeof rate];`, "1,true,undefined"},
 		{"parameter arguments and eval", `return (function (arguments) { eval(""); return arguments; })(1);`, "1"},
 		{"parameter of the own name and eval", `return (function rate(rate) { eval(""); return rate; })(1);`, "1"},
@@ -177,17 +185,6 @@ func TestBundledFunctionCompilesFromItsText(t *testing.T) {
 
 func TestKnownIssueFunctionToStringOmitsALargeSource(t *testing.T) {
 	knownissue.ExpectFailure(t, checkQueryResult(t, `"() => 1"`, `return String((0, eval)("() => 1" + " ".repeat(256 << 10)));`))
-}
-
-func TestKnownIssueIfBranchesShareAScope(t *testing.T) {
-	for name, source := range map[string]string{
-		"var":  `if (0) function rate() {} else { var rate; } return typeof rate;`,
-		"read": `if (0) function rate() {} else return typeof rate;`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownissue.ExpectFailure(t, checkQueryResult(t, `"undefined"`, formatFunctionCall(source)))
-		})
-	}
 }
 
 func TestKnownIssueEvalUsesTheWrongVariable(t *testing.T) {

@@ -78,7 +78,7 @@ func hasLexicalConflict(function, child *engine.TJSFunctionDef, isAssigned bool)
 		return true
 	}
 	if child.Fparent_scope_level == function.Fbody_scope && function.Fis_eval == 0 {
-		return true // a labeled function that separateLabels missed; its own lexical variable covers the body
+		return true // a labeled function that findInsertions missed; its own lexical variable covers the body
 	}
 	outerScope := getScopes(function)[child.Fparent_scope_level].Fparent
 	return slices.ContainsFunc(getVariables(function), func(variable engine.TJSVarDef) bool {

@@ -15,15 +15,21 @@ func (vm *VM) installCompiler() {
 	vm.installComparison()
 }
 
+// setParserSource resets all of parser.
+func (vm *VM) setParserSource(parser *engine.TJSParseState, source uintptr, sourceBytes engine.Tsize_t, fileName uintptr) {
+	initializeParser(vm.tls, vm.context, getAddress(parser), source, sourceBytes, fileName)
+	skipShebang(vm.tls, getAddress(&parser.Fbuf_ptr), parser.Fbuf_end)
+	parser.Fallow_html_comments = 1
+}
+
 // startParser initializes parser, and returns the root function of source, which has no body scope yet.
 func (vm *VM) startParser(parser *engine.TJSParseState, source uintptr, sourceBytes engine.Tsize_t, fileName uintptr, evalType int32) *engine.TJSFunctionDef {
 	tls, context := vm.tls, vm.context
-	initializeParser(tls, context, getAddress(parser), source, sourceBytes, fileName)
-	skipShebang(tls, getAddress(&parser.Fbuf_ptr), parser.Fbuf_end)
+	vm.setParserSource(parser, source, sourceBytes, fileName)
 	parser.Fcur_func = createFunctionDefinition(tls, context, 0, 1, 0, fileName, source, getAddress(&parser.Fget_line_col_cache))
 	root := at[engine.TJSFunctionDef](parser.Fcur_func)
 	root.Feval_type, root.Ffunc_name = evalType, engine.EJS_ATOM__eval_
-	root.Fhas_this_binding, root.Farguments_allowed, parser.Fallow_html_comments = 1, 1, 1
+	root.Fhas_this_binding, root.Farguments_allowed = 1, 1
 	if evalType == engine.MJS_EVAL_TYPE_MODULE {
 		root.Fmodule = createModule(tls, context, engine.XJS_NewAtom(tls, context, fileName))
 		declareModuleBody(root)
@@ -54,21 +60,31 @@ func evaluateSource(
 			return exceptionMarker.toEngine()
 		}
 	}
+	var insertions []insertion
 	if !isStrict(root) {
-		if separated := vm.separateLabels(getBytes(source, int(sourceBytes)), fileName); separated != nil {
-			freeFunctionDefinition(tls, context, getAddress(root))
-			return evaluateSource(tls, context, this, vm.newCString(string(separated)), engine.Tsize_t(len(separated)), fileName, flags, callerScope)
-		}
+		insertions = vm.findInsertions(getBytes(source, int(sourceBytes)), fileName)
+	}
+	var correctedSource uintptr
+	if insertions != nil {
+		text := applyInsertions(getBytes(source, int(sourceBytes)), insertions)
+		correctedSource = vm.newFreeableCString(string(text))
+		vm.setParserSource(parser, correctedSource, engine.Tsize_t(len(text)), fileName)
+		parser.Fcur_func = getAddress(root)
 	}
 	root.Fbody_scope = pushScope(tls, parserAddress)
 	if parseProgram(tls, parserAddress) != 0 || !vm.correctProgram(parser, root) {
 		freeToken(tls, parserAddress, getAddress(&parser.Ftoken))
 		freeFunctionDefinition(tls, context, getAddress(root))
+		engine.Xjs_free(tls, context, correctedSource)
 		return exceptionMarker.toEngine()
 	}
 
+	if insertions != nil {
+		removeInsertions(root, insertions)
+	}
 	module, hasAwait := root.Fmodule, root.Fhas_await
 	function := generateCode(tls, context, getAddress(root)) // it frees root
+	engine.Xjs_free(tls, context, correctedSource)
 	switch {
 	case fromEngine(function) == exceptionMarker:
 		return function

@@ -2,8 +2,11 @@ package quickjs
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"unicode"
 	"unicode/utf8"
@@ -39,14 +42,15 @@ func findTokenOffsets(source []byte) []int32 {
 	return tokenOffsets
 }
 
-// findLabelCandidates returns the offset of the name of each function that follows a colon, by the offset of its keyword.
+// findLabelCandidates returns the offset of the name of each function that follows ":", ")" or "else", by the offset of its keyword.
 // It also matches in strings, object literals and the like.
 func findLabelCandidates(source []byte) map[int]int {
 	const keyword = "function"
 	tokenOffsets, nameOffsets := findTokenOffsets(source), map[int]int{}
 	for offset, character := range source {
 		keywordOffset := int(tokenOffsets[offset+1])
-		if character != ':' || !bytes.HasPrefix(source[keywordOffset:], []byte(keyword)) {
+		isPrefix := character == ':' || character == ')' || bytes.HasSuffix(source[:offset+1], []byte("else"))
+		if !isPrefix || !bytes.HasPrefix(source[keywordOffset:], []byte(keyword)) {
 			continue
 		}
 		nameOffset := int(tokenOffsets[keywordOffset+len(keyword)])
@@ -58,42 +62,127 @@ func findLabelCandidates(source []byte) map[int]int {
 	return nameOffsets
 }
 
-// separateLabels returns the source of a non-strict eval with a semicolon between each label and the function that it precedes
-// at the top level of a body. It returns nil if there is none, or if source is invalid.
-//
-// The parser treats such a function as one in a block, and rejects another declaration of its name. So this finds them by
-// parsing a copy of source in which every candidate has a unique name.
-func (vm *VM) separateLabels(source []byte, fileName uintptr) []byte {
+// insertion is text that belongs before an offset in a source.
+type insertion struct {
+	offset int
+	text   string
+}
+
+// findInsertions returns, by ascending offset, the text to insert before the functions in the source of a non-strict eval
+// that the parser declares in the wrong scope.
+func (vm *VM) findInsertions(source []byte, fileName uintptr) []insertion {
 	nameOffsets := findLabelCandidates(source)
+	insertions, candidateCount := vm.parseCandidates(source, nameOffsets, fileName), len(nameOffsets)
+	// A keyword at the end of a line may be in a comment, and renaming the token after it can cause a syntax error.
+	maps.DeleteFunc(nameOffsets, func(keywordOffset, nameOffset int) bool {
+		return bytes.ContainsRune(source[keywordOffset:nameOffset], '\n')
+	})
+	if insertions == nil && len(nameOffsets) < candidateCount {
+		return vm.parseCandidates(source, nameOffsets, fileName)
+	}
+	return insertions
+}
+
+// parseCandidates returns the insertions for the candidates in nameOffsets, or nil after a syntax error. The parser may reject
+// another declaration of such a function's name, so this parses a copy of source in which every candidate has a unique name.
+func (vm *VM) parseCandidates(source []byte, nameOffsets map[int]int, fileName uintptr) (insertions []insertion) {
 	if len(nameOffsets) == 0 {
 		return nil
 	}
-	var renamed []byte
-	copiedBytes, originalOffsets := 0, map[int]int{}
-	for index, keywordOffset := range slices.Sorted(maps.Keys(nameOffsets)) {
-		if keywordOffset < copiedBytes {
-			continue // in a comment after the previous keyword
-		}
-		nameOffset := nameOffsets[keywordOffset]
-		originalOffsets[len(renamed)+keywordOffset-copiedBytes] = keywordOffset
-		renamed, copiedBytes = fmt.Appendf(renamed, "%s$label%d$", source[copiedBytes:nameOffset], index), nameOffset
-	}
-	renamed = append(renamed, source[copiedBytes:]...)
-	var separated []byte
-	copiedBytes = 0
-	for _, offset := range vm.findLabeledFunctions(renamed, fileName) {
-		if keywordOffset, isCandidate := originalOffsets[offset]; isCandidate {
-			separated, copiedBytes = fmt.Appendf(separated, "%s;", source[copiedBytes:keywordOffset]), keywordOffset
+	var trialInsertions []insertion
+	for keywordOffset, nameOffset := range nameOffsets { // the empty insertion tracks the offset of the keyword
+		if nameOffsets[nameOffset] == 0 { // or keywordOffset is in a comment before another candidate
+			trialInsertions = append(trialInsertions, insertion{keywordOffset, ""}, insertion{nameOffset, fmt.Sprintf("$label%d$", keywordOffset)})
 		}
 	}
-	if separated == nil {
-		return nil
+	// In the parser's output, an else branch can look like the statement after a loop. So it becomes the first branch of another if.
+	tokenOffsets := findTokenOffsets(source)
+	for _, match := range elsePattern.FindAllIndex(source, -1) {
+		if nameOffsets[int(tokenOffsets[match[1]])] != 0 {
+			trialInsertions = append(trialInsertions, insertion{match[1], " if(1)"})
+		}
 	}
-	return append(separated, source[copiedBytes:]...)
+	slices.SortFunc(trialInsertions, func(left, right insertion) int {
+		return cmp.Or(left.offset-right.offset, cmp.Compare(left.text, right.text))
+	})
+	applied := slices.Clone(trialInsertions)
+	prefixes := vm.findFunctionPrefixes(applyInsertions(source, applied), fileName)
+	for index, inserted := range applied {
+		if prefix := prefixes[inserted.offset]; prefix != "" && inserted.text == "" {
+			insertions = append(insertions, insertion{trialInsertions[index].offset, prefix})
+		}
+	}
+	return insertions
 }
 
-// findLabeledFunctions returns the sorted offsets in source of the labeled functions at the top level of a body.
-func (vm *VM) findLabeledFunctions(source []byte, fileName uintptr) (offsets []int) {
+// elsePattern matches "else" unless it ends an identifier or directly follows a dot.
+var elsePattern = regexp.MustCompile(`[^.$\w\pL]else`)
+
+// applyInsertions returns source with the insertions, and changes their offsets to those in the result.
+func applyInsertions(source []byte, insertions []insertion) (result []byte) {
+	copiedBytes := 0
+	for index, inserted := range insertions {
+		result, copiedBytes = append(result, source[copiedBytes:inserted.offset]...), inserted.offset
+		insertions[index].offset = len(result)
+		result = append(result, inserted.text...)
+	}
+	return append(result, source[copiedBytes:]...)
+}
+
+// removeInsertions undoes applyInsertions in the texts that the functions in root keep for toString.
+func removeInsertions(root *engine.TJSFunctionDef, insertions []insertion) {
+	for function := range listDescendants(root) {
+		if function.Fsource == 0 || isStrict(function) { // which has no insertions, and may be a class, whose text starts before Fsource_pos
+			continue
+		}
+		text, start := getBytes(function.Fsource, int(function.Fsource_len)), int(function.Fsource_pos)
+		index, _ := slices.BinarySearchFunc(insertions, start, func(inserted insertion, offset int) int { return inserted.offset - offset })
+		for _, inserted := range insertions[index:] {
+			if inserted.offset >= start+len(text) {
+				break
+			}
+			text = slices.Delete(text, inserted.offset-start, inserted.offset-start+len(inserted.text))
+			start += len(inserted.text)
+		}
+		function.Fsource_len = int32(len(text))
+	}
+}
+
+// findBranchFunctions returns the functions in parent that are the first branch of an if statement. Such a declaration follows
+// the jump over its branch, and the scope of the statement ends after it, or at the target of the jump over the other branch.
+func findBranchFunctions(parent *engine.TJSFunctionDef) (functions []*engine.TJSFunctionDef) {
+	children, decoder := findBlockFunctions(parent), assembler{function: parent}
+	if len(children) == 0 {
+		return nil
+	}
+	decoder.decodeFunction()
+	code := slices.DeleteFunc(decoder.input, func(current instruction) bool { return current.getOpcode() == engine.EOP_line_num })
+	labels := findLabels(code)
+	for index, current := range code {
+		if current.getOpcode() != engine.EOP_fclosure {
+			continue
+		}
+		child := children[binary.NativeEndian.Uint32(current[1:])]
+		if child == nil || index == 0 || code[index-1].getOpcode() != engine.EOP_if_false {
+			continue
+		}
+		end := index + slices.IndexFunc(code[index:], func(next instruction) bool { return next.getOpcode() == engine.EOP_drop }) + 1
+		jump, target := code[index-1], code[end]
+		if target.getOpcode() == engine.EOP_goto {
+			target, end = code[end+1], labels[target.getLabel()]
+		}
+		if target.getOpcode() == engine.EOP_label && target.getLabel() == jump.getLabel() &&
+			code[end+1].getOpcode() == engine.EOP_leave_scope && int32(code[end+1].getScope()) == child.Fparent_scope_level {
+			functions = append(functions, child)
+		}
+	}
+	return functions
+}
+
+// findFunctionPrefixes returns the text that must precede a function, by its offset in source. A semicolon separates a function at
+// the top level of a body from its label. A branch of an if statement gets its own scope from another if statement.
+func (vm *VM) findFunctionPrefixes(source []byte, fileName uintptr) map[int]string {
+	prefixes := map[int]string{}
 	tls, text := vm.tls, vm.newFreeableCString(string(source))
 	address := tls.Alloc(parserBytes)
 	defer tls.Free(parserBytes)
@@ -105,14 +194,16 @@ func (vm *VM) findLabeledFunctions(source []byte, fileName uintptr) (offsets []i
 		freeToken(tls, address, getAddress(&parser.Ftoken))
 		engine.XJS_GetException(tls, vm.context) // parsing the original reports the error
 	} else {
-		for child := range listDescendants(root) {
-			if isBlockFunction(child) && child.Fparent_scope_level == at[engine.TJSFunctionDef](child.Fparent).Fbody_scope {
-				offsets = append(offsets, int(child.Fsource_pos))
+		for _, function := range append(slices.Collect(listDescendants(root)), root) {
+			if isBlockFunction(function) && function.Fparent_scope_level == at[engine.TJSFunctionDef](function.Fparent).Fbody_scope {
+				prefixes[int(function.Fsource_pos)] = ";"
+			}
+			for _, branch := range findBranchFunctions(function) {
+				prefixes[int(branch.Fsource_pos)] = "if(0);else "
 			}
 		}
 	}
 	freeFunctionDefinition(tls, vm.context, getAddress(root))
 	engine.Xjs_free(tls, vm.context, text)
-	slices.Sort(offsets)
-	return offsets
+	return prefixes
 }

@@ -10,9 +10,9 @@ import (
 
 func TestLabelCandidatesEqualTheMatchesOfARegularExpression(t *testing.T) {
 	const separator = `(?:[\s\v\pZ\x{FEFF}]|/\*(?:[^*]|\*+[^*/])*\*+/|(?://|<!--|-->).*\n)`
-	pattern := regexp.MustCompile(`^:` + separator + `*(function` + separator + `+)[\pL\p{Nl}$_\\]`)
+	pattern := regexp.MustCompile(`^(?::|\)|else)` + separator + `*(function` + separator + `+)[\pL\p{Nl}$_\\]`)
 	fragments := []string{
-		":", ":", "://", ":/*", "function", ":function", "function f", "\nfunction ", "/*", "*/", "/", "*", "//", "<!--", "-->",
+		":", ")", "else", "://", ":/*", "function", ":function", "function f", "\nfunction ", "/*", "*/", "/", "*", "//", "<!--", "-->",
 		" ", "\n", "\r", "\t", "\v", "\u0085", "\u00A0", "\u2028", "\uFEFF", "é", "Ⅷ", "$", "_", `\`, "(", "\xFF",
 	}
 	random, candidateCount := rand.New(rand.NewPCG(1, 1)), 0
