@@ -737,3 +737,21 @@ test("a client of format version 1 finds none of the records, whose ids and user
     [false],
   );
 });
+
+test("a page that returns from the back/forward cache lists the mutations of the later page while offline", async (t) => {
+  const page = new EventTarget();
+  const methods = {
+    addEventListener: page.addEventListener.bind(page),
+    removeEventListener: page.removeEventListener.bind(page),
+  };
+  Object.assign(globalThis, methods);
+  t.after(() => Object.keys(methods).forEach((name) => Reflect.deleteProperty(globalThis, name)));
+  const { startClient } = await startDevice(t);
+  const { client } = await startClient();
+  await storeMutations(client, "m:a");
+  const later = await startClient();
+  await storeMutations(later.client, "m:b");
+  later.client.close();
+  page.dispatchEvent(Object.assign(new Event("pageshow"), { persisted: true }));
+  await waitUntil(() => listPending(client).includes("m:b"));
+});

@@ -79,6 +79,10 @@ export class MutationQueue {
   #storageRetryCount = 0;
   #storageRetryTimer: ReturnType<typeof setTimeout> | undefined;
   readonly #storageTimer: ReturnType<typeof setInterval> | undefined;
+  /** A page that returns from the back/forward cache is its tab's next page, so it restores even while offline. */
+  readonly #handlePageShow = ({ persisted }: PageTransitionEvent): void => {
+    if (persisted) this.#restore();
+  };
 
   constructor(
     private readonly connection: Connection,
@@ -87,6 +91,7 @@ export class MutationQueue {
     private readonly listener: MutationQueueListener,
   ) {
     this.#storageTimer = storage && setInterval(() => this.#synchronizeStorage(), STORAGE_INTERVAL_MS);
+    globalThis.addEventListener?.("pageshow", this.#handlePageShow);
   }
 
   get count(): number {
@@ -191,6 +196,7 @@ export class MutationQueue {
     clearTimeout(this.#retryTimer);
     clearTimeout(this.#storageRetryTimer);
     clearInterval(this.#storageTimer);
+    globalThis.removeEventListener?.("pageshow", this.#handlePageShow);
     this.handleDisconnect();
     this.#outbox?.close();
     this.#outbox = undefined;
