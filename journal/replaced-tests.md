@@ -105,4 +105,6 @@ The assertions of these tests are unchanged.
 | `TestRowsRoundTrip` | Its mutation changed the expected row. A mutation runs again if the previous one has been answered but still owns the key: about 1 run in 200 under the race detector | The mutation changes a copy |
 | `TestRetryableErrorAbortsTheRestOfItsSequence` | The refusals could begin before the first mutation had loaded its program: 1 run in 300 | They begin after that |
 | `TestClusterUpRestartsAndRestores` | `region list` omits index names while a region has no leader, as one had just after the split: 1 run in 10 | It checks the first list in which each region has a leader |
+| `TestRefusalsOfOneMessageShareAWrite` | It could start the flush after the first refusal, before the server had read the second line: 2 runs in 431 under the race detector | It first waits until both refusals are queued and unwritten |
+| `TestServerWithoutItsProvidersKeysIsNotReady` | Between the app's registration and the start of the gateway's service, `/readyz` names another cause: 2 runs in 111 | It waits for the latter |
 | "a post that was made offline is sent after the tab is opened again" | It allowed 550 ms for a durable write to IndexedDB. No failure was seen | It waits until the record is stored |

@@ -149,10 +149,9 @@ func TestServerWithoutItsProvidersKeysIsNotReady(t *testing.T) {
 	config := newVersionConfig(t, "1")
 	config.Auth = auth.Config{JWKSURL: provider.URL, Issuer: "issuer", Audience: "app"}
 	running := servertest.Start(t, config)
-	require.Eventually(t, func() bool { // the Go app is registered meanwhile
-		_, body := sendRequest(t, http.MethodGet, running.GetURL()+"/readyz", "", nil)
-		return !strings.Contains(body, "not ready")
-	}, time.Minute, time.Millisecond)
+	startup, cancelStartup := context.WithTimeout(t.Context(), time.Minute)
+	defer cancelStartup()
+	require.NoError(t, running.WaitUntilReady(startup)) // covers every condition of /readyz except the provider's keys
 	for _, path := range []string{"/readyz", server.GetFunctionPath("app:version")} {
 		status, body := sendRequest(t, http.MethodGet, running.GetURL()+path, token, nil)
 		require.Equal(t, http.StatusServiceUnavailable, status)

@@ -137,10 +137,12 @@ func (q *flushQueue) getLength() int {
 func TestRefusalsOfOneMessageShareAWrite(t *testing.T) {
 	s := startServer(t, newStore(), func(g *Gateway) {
 		g.promptFlushes.pool = batch.NewPool(host.NewSystem(), 1, func() {})
+		g.timeouts.Heartbeat = time.Hour // a heartbeat would flush the refusals
 	})
 	socket := s.dial()
 	s.promptFlushes.pool.Close() // it drops the job of the first refusal
 	socket.send(formatSubscribe(1, "keys:missing", ""), formatSubscribe(2, "keys:missing", ""))
+	s.waitForConnection(func(c *connection) bool { return c.lines != nil && strings.Count(string(*c.lines), `"not_found"`) == 2 })
 	waitUntil(t, func() bool { return s.promptFlushes.getLength() > 0 })
 	s.waitForUsage(usage{resourceConnections: 1})
 	s.config.Pool.Add(&s.promptFlushes)
