@@ -6,7 +6,8 @@
 The runbook did not say to update `--join`.
 
 **Fix.** Each process without a cluster logs the answers of its seeds every 10 s. The runbook has the step.
+An independent test of the fix saw it displace every other warning about a former peer, which shared its timer. That one now has its own.
 
 **Cost.** New nodes also warn while they wait for `cluster init`.
 
-**Test.** `TestProcessWithoutAClusterLogsTheAnswersOfItsSeeds`.
+**Tests.** `TestProcessWithoutAClusterLogsTheAnswersOfItsSeeds`, `TestErasedNodeNamesAFormerPeerInEachWarningInterval`.

@@ -21,7 +21,7 @@ type seedCheck struct {
 	isUnconfirmed atomic.Bool
 	vote          *discovery.Vote // nil once it is decided
 	warningTime   time.Duration
-	// isAskingPeer means that vote has a former peer in place of seeds. nextPeerTime is when another may be asked.
+	// isAskingPeer means that vote has a former peer in place of seeds. nextPeerTime is when another may be asked or logged.
 	isAskingPeer bool
 	nextPeerTime time.Duration
 }
@@ -62,8 +62,8 @@ func (m *member) observeFormerPeer(address string) {
 	case m.info.Load().ClusterId != 0:
 	case !hasOtherSeed && now >= s.nextPeerTime:
 		s.vote, s.isAskingPeer, s.nextPeerTime = discovery.NewVote([]string{address, m.Address}, m.outbox.newRequestID), true, now+discovery.WarningInterval
-	case hasOtherSeed && now >= s.warningTime:
-		s.warningTime = now + discovery.WarningInterval
+	case hasOtherSeed && now >= s.nextPeerTime:
+		s.nextPeerTime = now + discovery.WarningInterval
 		m.Logger.Warn("a node expects a member of its cluster at this address; to join that cluster, name the node in --join", "node", address, "answers", s.vote.DescribeSeeds())
 	}
 }

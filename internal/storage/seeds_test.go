@@ -84,6 +84,18 @@ func TestProcessWithoutAClusterLogsTheAnswersOfItsSeeds(t *testing.T) {
 	}
 }
 
+func TestErasedNodeNamesAFormerPeerInEachWarningInterval(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		c.waitUntilHealthy()
+		c.nodes[2].Kill()
+		var output strings.Builder
+		c.joinAddresses, c.logger = []string{"node2", "retired"}, slog.New(slog.NewTextHandler(&output, nil))
+		c.startNode(2, nil)
+		c.sleep(time.Minute + 5*time.Second)
+		require.GreaterOrEqual(t, strings.Count(output.String(), "name the node in --join"), 6)
+	})
+}
+
 func TestDiskCanMoveToANewAddress(t *testing.T) {
 	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
 		c.sleep(time.Minute) // until a checkpoint holds the store's record
