@@ -34,35 +34,24 @@ func TestVMsOfStalledRunsAreClosedBeyondTheIdleLimit(t *testing.T) {
 	get := app.findFunction("app:get").(*boundFunction)
 	pool := get.instances
 	pool.limitBytes = limitBytes
-	var waiting, running sync.WaitGroup
-	waiting.Add(runCount)
-	for range runCount {
-		running.Go(func() {
-			if _, err := get.Run(&function.Call{Arguments: []byte("{}"), Snapshot: stalledSnapshot{waiting: &waiting}}); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	running.Wait()
-	// idleCount has no lower bound: under the race detector, sync.Pool drops a random quarter of its items.
-	require.Positive(t, pool.idleBytes.Load(), "every VM was closed")
-	idleCount := 0
-	for pool.idle.Get() != nil { // drops them, as a collection does
-		idleCount++
-	}
-	require.Less(t, idleCount, limitBytes>>20)
-	require.Eventually(t, func() bool { runtime.GC(); return pool.idleBytes.Load() == 0 }, 10*time.Second, 10*time.Millisecond)
-}
-
-func TestReleasedVMIsReused(t *testing.T) {
-	app := newTestApp(t, `export const get = query({ args: {}, handler: async () => 1 });`)
-	get := app.findFunction("app:get").(*boundFunction)
-	for range 100 { // sync.Pool may drop any one item
-		_, err := get.Run(&function.Call{Arguments: []byte("{}"), Snapshot: stalledSnapshot{}})
-		require.NoError(t, err)
-		if get.instances.take() != nil {
-			return
+	// Under the race detector, sync.Pool drops a random quarter of its items, so an attempt can leave none.
+	for attemptCount, idleCount := 0, 0; idleCount == 0; attemptCount++ {
+		require.Less(t, attemptCount, 20, "no VM stayed idle")
+		var waiting, running sync.WaitGroup
+		waiting.Add(runCount)
+		for range runCount {
+			running.Go(func() {
+				if _, err := get.Run(&function.Call{Arguments: []byte("{}"), Snapshot: stalledSnapshot{waiting: &waiting}}); err != nil {
+					t.Error(err)
+				}
+			})
 		}
+		running.Wait()
+		require.Positive(t, pool.idleBytes.Load(), "every VM was closed")
+		for pool.idle.Get() != nil { // drops them, as a collection does
+			idleCount++
+		}
+		require.Less(t, idleCount, limitBytes>>20)
+		require.Eventually(t, func() bool { runtime.GC(); return pool.idleBytes.Load() == 0 }, 10*time.Second, 10*time.Millisecond)
 	}
-	t.Fatal("no run left an idle VM")
 }
