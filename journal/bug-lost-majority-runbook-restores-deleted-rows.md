@@ -7,6 +7,8 @@ The import failed as printed for a row that had lost an optional field. Once it 
 
 **Fix.** The runbook passes `--erase-omitted`, keeps clients away until the end, and has a step that removes the deleted rows.
 
-**Limit.** A job that was pending in the backup runs again. The records that could prevent it may be in the lost region, and the promises end at the loss of a minority. The README says so.
+An independent test of those steps showed that they erased the writes of a job that became due during the recovery. The runbook now saves the list of jobs, and schedules such jobs again.
+
+**Limit.** A job can still take effect twice. The records that could prevent it may be in the lost region, and the promises end at the loss of a minority. The README says so.
 
 **Cost and test.** No code changed, so there is neither.
