@@ -22,6 +22,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A storage operation that never returned blocked every mutation](bug-blocked-storage-hang.md)
 - [A busy Go client did not recover from one stall](bug-busy-go-client-loops-stale.md)
 - [On Node.js 22 and later, a result could lose a U+FEFF, and later deltas corrupted it](bug-byte-order-mark-dropped.md)
+- [After Back while offline, the pending list omitted stored mutations](bug-cached-page-omits-pending.md)
 - [A cancelled rollback became current after a TypeScript deploy through a server of 9c81c87](bug-cancelled-rollback-returns.md)
 - [Cancellations postponed the takeover of a dead server's jobs](bug-cancels-postpone-job-takeover.md)
 - [A starting server needs the region of the catalog](bug-catalog-region-blocks-new-servers.md)
@@ -117,9 +118,9 @@ The [README](../README.md#known-issues) lists what is open.
 - [A full storage kept the last user after a sign-out](bug-full-storage-keeps-last-user.md)
 - [On a full storage, a reload after a brief connection loses stored mutations](bug-full-storage-reload-loses-queue.md)
 - [With a full storage, two tabs ran one queue twice](bug-full-storage-runs-twice.md)
-- [A function declared in one `case` is missing in another (open)](bug-function-in-switch.md)
+- [A function declared in one `case` was missing in another](bug-function-in-switch.md)
 - [`GET /v1/function` reported an outage as a defect](bug-function-lookup-internal-error.md)
-- [`Function.prototype.toString` omits the source (open)](bug-function-source.md)
+- [`Function.prototype.toString` omitted the source](bug-function-source.md)
 - [`for await` did not await `return()`](bug-generator-close.md)
 - [Some Go arguments were not checked](bug-go-arguments-unchecked.md)
 - [A cached token expired during a download in the Go client](bug-go-cached-token-in-download.md)
@@ -147,6 +148,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [`status` was healthy right after a disk was erased](bug-healthy-after-disk-replacement.md)
 - [A replica that awaited its snapshot counted as a voter](bug-healthy-while-replicas-lag.md)
 - [`status` was healthy with two voters of a region in one zone](bug-healthy-without-zone-spread.md)
+- [A periodic heartbeat answered a Go client's first ping](bug-heartbeat-answers-first-ping.md)
 - [A periodic heartbeat made updates behind a slow callback count as current](bug-heartbeat-ends-late-state.md)
 - [A large personalized herd missed the 2 s bound while processors were idle](bug-herd-misses-two-seconds.md)
 - [The passes of a herd accumulated, and hid changes without a stale notice](bug-herd-passes-accumulate.md)
@@ -157,7 +159,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [Hydration used the live connection state](bug-hydration-uses-live-state.md)
 - [Idle stores pinged the system leader, and a test had been eased for it](bug-idle-pings.md)
 - [Sockets without a request kept health checks out](bug-idle-sockets-fill-reserve.md)
-- [The branches of an `if` share a scope](bug-if-branch-scope.md)
+- [The branches of an `if` shared a scope](bug-if-branch-scope.md)
 - [`--ignore-column Note` also dropped the field `note`](bug-ignore-column-drops-field.md)
 - [Some failures of the engine were retried without end, or panicked](bug-ignored-engine-errors.md)
 - [One caller's sockets could make a server shed all other clients](bug-ignored-pings-shed-clients.md)
@@ -199,6 +201,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [`loadMore` undid the update of a mutation in flight](bug-load-more-drops-optimistic-update.md)
 - [`loadMore` restarted the server's stale timer](bug-load-more-restarts-server-timer.md)
 - [`loadMore` took its cursor from an optimistic update](bug-load-more-uses-optimistic-cursor.md)
+- [A subscription's timestamp fell to 0 after `setAuth`](bug-loading-state-resets-timestamp.md)
 - [A sort of long strings with `localeCompare` timed out](bug-locale-sort-times-out.md)
 - [Runs that waited for a lock in doubt exhausted the server](bug-lock-in-doubt-exhausts-server.md)
 - [A lock in doubt kept a healthy region from splitting](bug-lock-in-doubt-prevents-split.md)
@@ -278,6 +281,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A one-shot query over HTTP got the final error of another caller's older run](bug-query-gets-failure-of-older-run.md)
 - [Tests in virtual time could crash under the race detector](bug-race-detector-crashes-on-due-timers.md)
 - [Inserts starved a mutation that read a range up to `Date.now()`](bug-range-until-now-starves.md)
+- [A readiness check delayed the exit of a stopped server](bug-readiness-check-delays-exit.md)
 - [The callbacks that ended a stale state started the next one](bug-recovery-callbacks-loop-stale.md)
 - [A recurring job ran twice after a pause that began with its run](bug-recurring-job-runs-twice-after-pause.md)
 - [Recurring jobs kept their old schedules for a second after a deploy](bug-recurring-jobs-follow-deploy-late.md)
@@ -313,6 +317,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A resume ended a subscription whose function was removed](bug-resume-ends-subscription.md)
 - [Resumed subscriptions were refused for load](bug-resumed-subscriptions-refused.md)
 - [A closed subscription subscribed again](bug-retry-timer-subscribes-after-close.md)
+- [The request id in a rewritten record of 9c81c87 expires unsent (open)](bug-rewritten-id-expires-unsent.md)
 - [A rollback that was still scanning replaced a later build of 9c81c87](bug-rollback-replaces-later-old-deploy.md)
 - [A write ignored a row's `toJSON`](bug-row-to-json.md)
 - [The memory of runs is outside the budget of clients](bug-run-memory-not-charged.md)
@@ -320,7 +325,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A stalled S3 download hung a restore](bug-s3-read-without-timeout.md)
 - [Servers of two releases were both current, and answered differently](bug-same-go-version-two-answers.md)
 - [A job that committed during an attempt on its lock never ran](bug-scheduled-job-never-runs.md)
-- [A second deploy skips the first occurrence of a job (open)](bug-second-deploy-skips-occurrence.md)
+- [A second deploy skipped the first occurrence of a job](bug-second-deploy-skips-occurrence.md)
 - [A second failure sent half of the clients to the fullest server, and their moves hung there](bug-second-failover-fills-one-server.md)
 - [Queued mutations started after their token had expired](bug-sequence-runs-after-expiry.md)
 - [Later mutations of a sequence committed after a malformed one](bug-sequence-skips-malformed-mutation.md)
@@ -330,6 +335,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A sign-out was not stored](bug-sign-out-skips-write.md)
 - [A process whose seeds were all silent logged no cause](bug-silent-seeds-are-not-logged.md)
 - [Slow callbacks got ever older results as current](bug-slow-callback-not-stale.md)
+- [Slow jobs on one row delay the writes of clients to it (open)](bug-slow-jobs-delay-writes.md)
 - [A large result on a slow link never arrived](bug-slow-link-livelock.md)
 - [A server on a slow link kept its clients if they were one caller](bug-slow-link-of-one-caller.md)
 - [On a slow path, old results stayed unmarked for up to 6 s longer](bug-slow-path-delays-stale.md)
