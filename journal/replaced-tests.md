@@ -107,4 +107,7 @@ The assertions of these tests are unchanged.
 | `TestClusterUpRestartsAndRestores` | `region list` omits index names while a region has no leader, as one had just after the split: 1 run in 10 | It checks the first list in which each region has a leader |
 | `TestRefusalsOfOneMessageShareAWrite` | It could start the flush after the first refusal, before the server had read the second line: 2 runs in 431 under the race detector | It first waits until both refusals are queued and unwritten |
 | `TestServerWithoutItsProvidersKeysIsNotReady` | Between the app's registration and the start of the gateway's service, `/readyz` names another cause: 2 runs in 111 | It waits for the latter |
+| `TestUnreadRepliesEndTheirConnection` | If the first replies filled the connection's memory before the other queries arrived, those were refused and it stayed open: 42 runs in 7,070 | All 200 are admitted before the first runs |
+| `TestAdvanceIncludesACommitThatTheQueryDidNotRead`, `TestResultOfAHerdIsWrittenWhenItsTimeHasRunOut` | Each once got an extra `unchanged`, as a subscription does that precedes the start of the feed | The gateway's fixture waits for the feed |
+| `TestSendRedialsARestartedNode` | Its ephemeral port was in use at the restart: 2 runs in 2,000 | Its port is outside that range |
 | "a post that was made offline is sent after the tab is opened again" | It allowed 550 ms for a durable write to IndexedDB. No failure was seen | It waits until the record is stored |

@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -146,8 +148,21 @@ func TestConcurrentSendersKeepTheirOrderAndBytes(t *testing.T) {
 	}
 }
 
+// listenOnStaticPort uses a port below the ephemeral range and that of localcluster, so no other socket takes it after Close.
+func listenOnStaticPort(t *testing.T) (listener net.Listener) {
+	const minPort, maxPort = 5000, 10000
+	var err error
+	for range 100 {
+		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", minPort+rand.IntN(maxPort-minPort))); err == nil {
+			break
+		}
+	}
+	require.NoError(t, err)
+	return listener
+}
+
 func TestSendRedialsARestartedNode(t *testing.T) {
-	node := startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0")})
+	node := startProcess(t, Options{Listener: listenOnStaticPort(t)})
 	client, address := startProcess(t, Options{}), node.GetAddress()
 	client.Send(address, newEnvelope(1, 1))
 	node.receive(t)

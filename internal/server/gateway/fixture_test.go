@@ -141,6 +141,7 @@ func startServer(t testing.TB, store *kvtest.Store, adjustments ...func(*Gateway
 	var catalog functiontest.Catalog
 	catalog.SetProgram(0, program)
 	ranges := cache.New(cache.Config{Host: system, Store: store, Registerer: registry, Logger: logger})
+	waitUntil(t, ranges.IsReady) // a subscription that precedes the start of the feed runs again, and gets an extra label
 	pool := batch.NewPool(system, runtime.GOMAXPROCS(0), store.Flush)
 	queries := scheduler.New(scheduler.Config{Host: system, Store: store, Cache: ranges, Catalog: &catalog, Pool: pool, Registerer: registry, Logger: logger})
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: ranges, Registerer: registry})

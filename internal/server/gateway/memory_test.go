@@ -247,10 +247,14 @@ func TestClosedSubscriptionsOfASharedQueryRetainNothing(t *testing.T) {
 
 func TestUnreadRepliesEndTheirConnection(t *testing.T) {
 	s := startSmallServer(t)
-	socket := s.dial()
-	for id := range 200 {
+	// All queries are admitted before the first reply, since a connection at its memory limit refuses new ones and stays open.
+	const queryCount = 200
+	socket, resume := s.dial(), s.stallKeyA()
+	for id := range queryCount {
 		socket.send(fmt.Sprintf(`{"type":"query","id":%d,%s}`, id+1, formatCopy(0)))
 	}
+	s.waitForUsage(usage{resourceConnections: 1, resourceRequests: queryCount})
+	resume()
 	s.waitForUsage(usage{})
 	require.Positive(t, s.countDisconnections(string(errorcode.Overloaded)))
 }
