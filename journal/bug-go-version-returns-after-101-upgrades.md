@@ -5,7 +5,7 @@
 - **Cause.** The record lists only 100 retired versions, and nothing else stored the others.
 - **Fix.** The transaction that removes retired versions from the key of start times writes a tombstone key for each. An inactive version with a tombstone needs `--rollback`.
 - **Rejected.** An unbounded list: its value would reach the size limit and block all upgrades, and 9c81c87 truncates the one in the record.
-- **Cost.** One key for each retired version, never deleted. The first start of a version writes up to 200 of them, and each attempt to propose reads one more key.
+- **Cost.** One key for each retired version, never deleted. The first start of a version writes up to 202 of them, and each attempt to propose reads one more key.
 - **Test.** `TestVersionStaysReplacedAfterTheRecordDropsIt`. With separate processes, the first version is now refused after 101 upgrades.
 
 ## Binaries of 9c81c87 read no tombstone
@@ -13,9 +13,9 @@
 - **Found by** a developer, while reproducing the open case below.
 - **Symptom.** After 101 upgrades under 9c81c87 and three under this release, the second binary started without `--rollback` and became current.
 - **Cause.** Each binary decides by its own code, and that of 9c81c87 reads only the list in the record, from which this release removed the oldest entries.
-- **Fix.** The list keeps its first 100 entries, which cover all that 9c81c87 left, as well as its last 100.
-- **Cost.** Up to 100 more versions in the record.
-- **Test.** `TestRecordKeepsTheReplacedVersionsOfAnEarlierRelease`. With separate processes, that binary is now refused; one run each.
+- **Fix.** The list keeps its first 101 entries, which cover all that 9c81c87 left, as well as its last 101. An independent test showed that 100 missed the version that was active.
+- **Cost.** Up to 102 more versions in the record.
+- **Test.** `TestRecordKeepsTheReplacedVersionsOfAnEarlierRelease`. With separate processes, the second binary is now refused; one run each.
 
 ## Open: versions that 9c81c87 dropped
 

@@ -4,7 +4,7 @@
 - **Symptom.** Version 1 of 9c81c87 ran, and the new version 2 was refused. Version 3 of 9c81c87 was deployed and rolled back. A restart of version 2 replaced version 1.
 - **Cause.** That release stores no start, so version 1 kept the one from before version 2.
 - **Fix.** A retired version with neither a start nor a [tombstone](bug-go-version-returns-after-101-upgrades.md) was deployed after the last stored start. The active version is then ordered after all stored starts.
-- **Cost.** Until the first upgrade is proposed, each attempt reads one key for each retired version, at most 200.
+- **Cost.** Until the first upgrade is proposed, each attempt reads one key for each retired version, at most 202.
 - **Test.** `TestRollbackByAnEarlierReleaseReplacesAStoppedVersion`. With separate processes, version 2 is now refused.
 
 ## Open: two rollbacks that restore the record

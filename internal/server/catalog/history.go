@@ -18,8 +18,9 @@ import (
 // that is, in a published record. An accepted start replaces all versions that started before it, permanently.
 
 // maxGoVersionCount is the number of first entries, and of last entries, that record.RetiredGoVersions keeps. The others remain
-// as tombstones. The first ones are kept because a binary of a release up to 9c81c87 reads no tombstone.
-const maxGoVersionCount = 100
+// as tombstones. The first ones are kept because a binary of a release up to 9c81c87 reads no tombstone. Such a release leaves
+// 100 retired versions and an active one.
+const maxGoVersionCount = 101
 
 // goStartsKey is outside the record, which a server of a release up to 9c81c87 rewrites without the fields that it does not know.
 var goStartsKey = []byte{kv.CatalogPrefix, 'g'}

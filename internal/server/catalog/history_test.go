@@ -37,7 +37,7 @@ func TestRefusedRollbackKeepsTheOrderOfVersions(t *testing.T) {
 }
 
 func TestVersionStaysReplacedAfterTheRecordDropsIt(t *testing.T) {
-	const upgradeCount = 205 // the record lists 200 retired versions
+	const upgradeCount = 205 // the record lists 202 retired versions
 	c := newCluster(t)
 	for index := range upgradeCount + 1 {
 		c.mustRegisterApp(&readset.App{Version: fmt.Sprint(index)}, false)
@@ -45,7 +45,7 @@ func TestVersionStaysReplacedAfterTheRecordDropsIt(t *testing.T) {
 	for index := range upgradeCount {
 		c.requireRefusedApp(&readset.App{Version: fmt.Sprint(index)}, "has been replaced")
 	}
-	for _, version := range []string{"0", "100"} { // only the first is still in the record
+	for _, version := range []string{"0", "102"} { // only the first is still in the record
 		c.mustRegisterApp(&readset.App{Version: version}, true)
 		require.NoError(t, c.mustRegisterApp(&readset.App{Version: version}, false).CheckReady())
 	}
@@ -70,14 +70,14 @@ func (c *cluster) checkLegacyBinaryIsRefused(version string) error {
 
 func TestRecordKeepsTheReplacedVersionsOfAnEarlierRelease(t *testing.T) {
 	c := newCluster(t)
-	c.publishLegacyUpgrades(99)
+	c.publishLegacyUpgrades(100)
 	for index := range 105 {
 		c.mustRegisterApp(&readset.App{Version: fmt.Sprint(index)}, false)
 	}
-	for index := range 100 {
+	for index := range 101 {
 		require.NoError(t, c.checkLegacyBinaryIsRefused(fmt.Sprint("old", index)))
 	}
-	require.Len(t, c.readLegacyRecord().RetiredGoVersions, 200)
+	require.Len(t, c.readLegacyRecord().RetiredGoVersions, 202)
 }
 
 func TestKnownIssueVersionThatAnOldReleaseDroppedCountsAsNew(t *testing.T) {

@@ -85,13 +85,13 @@ func TestFirstGoUpgradeRefusesAKeyThatItsUnmarshalerChanges(t *testing.T) {
 	}
 }
 
-// readFormatVersion returns that of the current record. Servers of release 9c81c87 answer only under versions 1 and 2.
 // legacyRecord has the fields by which a binary of release 9c81c87 decides whether it may start.
 type legacyRecord struct {
 	FormatVersion     int
 	RetiredGoVersions []string
 }
 
+// readFormatVersion returns that of the current record. Servers of release 9c81c87 answer only under versions 1 and 2.
 func (c *cluster) readFormatVersion() int { return c.readLegacyRecord().FormatVersion }
 
 func (c *cluster) readLegacyRecord() (stored legacyRecord) {
