@@ -18,8 +18,10 @@ a `case` back into declarations of the same length. Stored bundles are unchanged
 
 The source map of a minified dependency can make only some variables of a `let` look like declarations. The result then does not parse, and the whole module stays as esbuild wrote it.
 
+An independent test showed that the first version changed the text of a template literal in such a dependency, since it took a substitution for a name. A name is now only an identifier.
+
 It costs one scan of each module's lines in a build, and for a module with this construct, one parse of its code and of its source map.
 
 Of 3,000 generated functions with this construct, in `.ts`, `.mjs` and `.cjs` files, 2,588 differed from Node.js 20 before the fix, and none after it.
 
-Tests: `TestFunctionOfOneCaseIsInitializedInTheOthers` and `TestMinifiedSwitchFunctionWithASourceMapLoads`.
+Tests: `TestFunctionOfOneCaseIsInitializedInTheOthers`, `TestTemplateThatResemblesASwitchFunctionKeepsItsText` and `TestMinifiedSwitchFunctionWithASourceMapLoads`.

@@ -20,3 +20,9 @@ Of 23,504 generated programs, 5,012 differed from Node.js 20 before the fix and 
 [Node.js departs from the language](bug-block-function-before-let.md#check).
 
 Test: `TestScopesOfDeclarationsOutsideStrictMode`.
+
+## Open: a property named `else`
+
+An independent test with generated programs found that `o. else`, at the end of the line before a function declaration, counts as the keyword. The trial source then does not parse,
+and neither labels nor branches are corrected. Skipping white space after any dot would miss a real `else` after a comment that ends with one.
+The fix stays, since this syntax is rarer than the one that it corrects. `TestKnownIssuePropertyNamedElseCausesASyntaxError` shows it.

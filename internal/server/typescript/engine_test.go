@@ -1,6 +1,7 @@
 package typescript
 
 import (
+	"encoding/base64"
 	"fmt"
 	"testing"
 
@@ -205,6 +206,7 @@ func TestFunctionOfOneCaseIsInitializedInTheOthers(t *testing.T) {
 		{`function check(a = function () {}, b = function () { return 3; }) { return b(); }`, `3`},
 		{`function check(a: string): 4; /* @__NO_SIDE_EFFECTS__ */ function check<T>(a?: T) { return 4; }`, `4`},
 		{"function check() { return `:\nlet a = function(${kind}`; }", `":\nlet a = function(1"`},
+		{`function é𠮷() { return 5; } function check() { return é𠮷(); }`, `5`},
 		{`let check = function () { return 1; };`, `"ReferenceError"`},
 	} {
 		require.Equal(t, test.expected, evaluateQuery(t, `for (const kind of [1])
@@ -226,6 +228,24 @@ func TestMinifiedSwitchFunctionWithASourceMapLoads(t *testing.T) {
 
 func TestKnownIssueAssignmentToAFunctionNameIsIgnored(t *testing.T) {
 	knownissue.ExpectFailure(t, checkQueryResult(t, `"TypeError"`, formatFunctionCall(`(function rate() { (() => { "use strict"; rate = 1; })(); })();`)))
+}
+
+// The source map is that of a minifier which has inlined a variable of an earlier line into the substitution.
+func TestTemplateThatResemblesASwitchFunctionKeepsItsText(t *testing.T) {
+	const sourceMap = `{"version":3,"names":["formatExample","options","name"],"sources":["source.js"],"mappings":"OAAO,SAASA,cAAcC,GAE5B,MAAO,iBADMA,EAAQC,sBAGvB"}`
+	app, err := loadApp(t, writeApp(t, map[string]string{
+		"_library.js": "export function formatExample(n){return`Example:\\nlet ${n.name} = function() {}`}\n" +
+			"//# sourceMappingURL=data:application/json;base64," + base64.StdEncoding.EncodeToString([]byte(sourceMap)),
+		"app.ts": testImports + `import { formatExample } from "./_library.js"; export const run = query(async () => formatExample({ name: "rate" }));`,
+	}), defaultLimits)
+	require.NoError(t, err)
+	require.Equal(t, `"Example:\nlet rate = function() {}"`, app.requireValue("app:run", "{}"))
+}
+
+func TestKnownIssuePropertyNamedElseCausesASyntaxError(t *testing.T) {
+	const declarations = "\nfunction other() {} label: function rate() {} var rate; return typeof rate;"
+	require.NoError(t, checkQueryResult(t, `"function"`, formatFunctionCall("Math.else"+declarations)))
+	knownissue.ExpectFailure(t, checkQueryResult(t, `"function"`, formatFunctionCall("Math. else"+declarations)))
 }
 
 func TestKnownIssueBundlerCausesAReferenceError(t *testing.T) {

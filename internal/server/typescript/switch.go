@@ -12,8 +12,9 @@ import (
 )
 
 // functionVariablePattern matches the start of a line of esbuild's output, after its indentation, that initializes
-// the first or a later variable of a let statement with a plain function.
-var functionVariablePattern = regexp.MustCompile(`^(let |\}, )(\S+) = (?:/\* @__NO_SIDE_EFFECTS__ \*/ )?function\(`)
+// the first or a later variable of a let statement with a plain function. The name is only an identifier, so a match
+// in a template literal has no substitution, and thus one position in the source map.
+var functionVariablePattern = regexp.MustCompile(`^(let |\}, )((?:[\w$]|\\u\{[0-9A-F]+\}|\\u)+) = (?:/\* @__NO_SIDE_EFFECTS__ \*/ )?function\(`)
 
 // restoreSwitchFunctions returns code with the function declarations that its sources have directly in the cases of a switch.
 // esbuild turns those of each case into a let statement at its start, which leaves them uninitialized in the other cases.
