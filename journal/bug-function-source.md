@@ -41,3 +41,6 @@ Tests: `TestBundledFunctionCompilesFromItsText` and those in `quickjs/source_tes
 The engine's copies grow with size times depth of nesting. So that code which loaded before still loads, the body remains `[native code]` if the source of
 one `eval` exceeds 256 KiB, or if the temporary VM exceeds the heap limit (`TestKnownIssueFunctionToStringOmitsALargeSource`).
 The parser records the end of a function only when it makes the copy.
+
+An independent test of the fix measured, in one or two runs each: immer over 20,000 Luxon objects is 32 to 40% slower, and the first `toString` in the `typescript` package takes 0.7 s and 100 MB.
+The texts of evaluated functions count toward a run's memory: 100 results of `new Function` with 250 KB each, nested 22 deep, now get `limit_exceeded`.

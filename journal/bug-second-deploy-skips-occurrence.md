@@ -23,3 +23,7 @@ The job ran once, and not at all without the fix; one run each.
 The occurrence belongs to a schedule that is then neither in the code nor in a stored job. The catalog could keep that schedule, but the stored job does not tell whether a server ran it:
 after schedules A, B and A, it has schedule A in both cases. That needs a version in the stored job too, and was not built.
 `TestKnownIssueSecondScheduleChangeSkipsAnOccurrence` shows it.
+
+An independent test of the fix found the reverse, also in 9c81c87. If the version that no server applied had removed or rescheduled the job, its stored due time passes, and it runs under the next version.
+That looks like a run which was due before the removal, and must not be skipped. Telling them apart needs the time of each removal, which the catalog does not keep.
+`TestKnownIssueRedeclaredJobRunsAnExtraOccurrence` shows it.

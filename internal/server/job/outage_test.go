@@ -114,3 +114,32 @@ func TestKnownIssueSecondScheduleChangeSkipsAnOccurrence(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestKnownIssueRedeclaredJobRunsAnExtraOccurrence(t *testing.T) {
+	t.Parallel()
+	c := &cluster{T: t, store: kvtest.NewStore(host.NewSystem())}
+	deployVersion := func(version int, interval time.Duration) {
+		app := buildRecurringApp(t, version, interval)
+		c.startNode = func(store kv.Store) *catalogtest.Node {
+			return catalogtest.Start(t, catalog.Config{Store: store, GoApp: app})
+		}
+		c.Node = c.startNode(c.store)
+		require.NoError(t, c.RegisterGoApp(t.Context(), false))
+	}
+	deployVersion(0, 2*time.Second)
+	stopRunner := c.startRunner()
+	c.waitUntil(func() bool { return c.countExecutions("tick") > 0 })
+	stopRunner()
+	deployVersion(2, 0)
+	c.waitUntil(func() bool { return time.Since(c.waitForJobs(jobstore.Recurring, 1)[0].DueTime) > 100*time.Millisecond })
+	expectedCount := c.countExecutions("tick")
+
+	deployVersion(4, 366*24*time.Hour)
+	c.startRunner()
+	c.waitUntil(func() bool { return c.waitForJobs(jobstore.Recurring, 1)[0].DueTime.After(time.Now()) })
+	var violation error
+	if c.countExecutions("tick") > expectedCount {
+		violation = errors.New("an occurrence ran although the job was removed at its time")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
