@@ -111,3 +111,6 @@ The assertions of these tests are unchanged.
 | `TestAdvanceIncludesACommitThatTheQueryDidNotRead`, `TestResultOfAHerdIsWrittenWhenItsTimeHasRunOut` | Each once got an extra `unchanged`, as a subscription does that precedes the start of the feed | The gateway's fixture waits for the feed |
 | `TestSendRedialsARestartedNode` | Its ephemeral port was in use at the restart: 2 runs in 2,000 | Its port is outside that range |
 | "a post that was made offline is sent after the tab is opened again" | It allowed 550 ms for a durable write to IndexedDB. No failure was seen | It waits until the record is stored |
+
+One assertion did change. `TestLargeRequestsAndResults` once got `stale` before its result of 8 MiB, in a run of 5 s under the race detector on
+saturated cores. It now accepts one such notice, and only more than a second after the write.

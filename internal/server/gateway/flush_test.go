@@ -34,8 +34,16 @@ func TestLargeRequestsAndResults(t *testing.T) {
 		}
 		require.Equal(t, map[string]bool{protocol.TypeResult: true, protocol.TypeReply: true}, types)
 		large := `"` + strings.Repeat("x", 8<<20) + `"`
+		startTime := time.Now()
 		s.write("a", large)
-		require.Equal(t, len(large), len(socket.expect(protocol.TypeResult).Value))
+		response, err := socket.receive()
+		if response.Type == protocol.TypeStale { // under the race detector, so large a result can take seconds
+			require.Greater(t, time.Since(startTime), time.Second, "a stale notice before the result could be late")
+			response, err = socket.receive()
+		}
+		require.NoError(t, err)
+		require.Equal(t, protocol.TypeResult, response.Type)
+		require.Equal(t, len(large), len(response.Value))
 	})
 }
 
