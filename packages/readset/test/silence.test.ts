@@ -3,11 +3,13 @@ import { once } from "node:events";
 import { createServer, type AddressInfo, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setImmediate as setImmediateAsync } from "node:timers/promises";
+import { DelayMonitor } from "../src/client/delay";
 import { dialBestServer, DialedSocket, probeServers } from "../src/client/dial";
 import { Path } from "../src/client/path";
 import { ServerList } from "../src/client/servers";
 import { api } from "./api";
 import { connectToMock, createClient, startMockServer } from "./support/mock-server";
+import { Simulation } from "./support/simulation";
 import { waitUntil } from "./support/wait";
 
 const INTERVAL_MS = 60_000;
@@ -293,4 +295,52 @@ test("a token is refreshed while the answer to the last one waits behind a downl
     lines.map(({ type }) => type),
     ["authenticate", "authenticate", "authenticate"],
   );
+});
+
+/** Returns whether an idle connection with `roundTripMs` and the default heartbeat counts as delayed after 20 s. */
+function isIdlePathDelayed(t: TestContext, roundTripMs: number): boolean {
+  const heartbeatIntervalMs = 800;
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const path = new Path();
+  path.recordHandshake(2 * roundTripMs);
+  const pingIdsByAnswerTime = new Map<number, number>();
+  const sendPing = (line: object) => pingIdsByAnswerTime.set(nowMs + roundTripMs, (line as { id: number }).id);
+  const monitor = new DelayMonitor(heartbeatIntervalMs, path, sendPing, () => undefined);
+  while (nowMs < 20_000) {
+    nowMs += 10;
+    t.mock.timers.tick(10);
+    const [pingId, hasHeartbeat] = [pingIdsByAnswerTime.get(nowMs), nowMs % heartbeatIntervalMs === 0];
+    if (hasHeartbeat) monitor.recordHeartbeat();
+    if (pingId) monitor.recordPong(pingId);
+    if (hasHeartbeat || pingId) monitor.recordMessage(20);
+  }
+  monitor.stop();
+  return monitor.isDelayed;
+}
+
+test("results are current at a round trip of 900 ms", (t) => {
+  assert.equal(isIdlePathDelayed(t, 900), false);
+});
+
+test("known issue, expected to fail: results stay stale at a round trip of 1.1 s", (t) => {
+  const isDelayed = isIdlePathDelayed(t, 1100);
+  assert.throws(() => assert.equal(isDelayed, false));
+});
+
+test("known issue, expected to fail: the failed dials of one minute make Chromium delay later ones", async () => {
+  const simulation = new Simulation(1, { hasWebLocks: true, retentionMs: Infinity });
+  simulation.isOnline = false;
+  let attemptCount = 0;
+  const { ReadsetClient } = simulation.loadPage(new Map());
+  const client = new ReadsetClient({
+    urls: "http://server.invalid",
+    storage: null,
+    getToken: () => void attemptCount++,
+  });
+  await simulation.advanceTime(60_000);
+  client.close();
+  // From 16 failures for each success, Chromium delays a new WebSocket by 1 to 5 s.
+  assert.throws(() => assert.ok(attemptCount < 16, `attemptCount is ${attemptCount}`));
 });

@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { ReadsetClient, type ClientOptions } from "readset/client";
+import { createRequestId, ReadsetClient, type ClientOptions } from "readset/client";
 import { ClusterStorage } from "../src/client/cluster-storage";
+import { acquireFreeLocks } from "../src/client/locks";
 import { getRequestTimeMs } from "../src/client/protocol";
 import { makeToken } from "./support/cluster";
 import {
@@ -355,9 +356,12 @@ test("a tab that has restored a presumed mutation fails it after another user's 
   assert.deepEqual(outcomes, ["m:ofBen unauthenticated"]);
 });
 
-/** Provides a secure context whose Web Locks are always free, which suffices for one client at a time. */
-function mockWebLocks(t: TestContext): void {
-  const request = (...args: unknown[]) => Promise.resolve({}).then(args.at(-1) as (lock: object) => unknown);
+/** Provides a secure context whose Web Locks but `heldName` are always free, which suffices for one client at a time. */
+function mockWebLocks(t: TestContext, heldName?: string): void {
+  const request = (name: string, ...args: unknown[]) =>
+    name === heldName
+      ? new Promise(() => undefined)
+      : Promise.resolve({}).then(args.at(-1) as (lock: object) => unknown);
   for (const [name, value] of Object.entries({ isSecureContext: true, navigator: { locks: { request } } })) {
     const descriptor = Object.getOwnPropertyDescriptor(globalThis, name);
     Object.defineProperty(globalThis, name, { value, configurable: true });
@@ -738,7 +742,8 @@ test("a client of format version 1 finds none of the records, whose ids and user
   );
 });
 
-test("a page that returns from the back/forward cache lists the mutations of the later page while offline", async (t) => {
+/** Returns a function that dispatches the event of a return from the back/forward cache. */
+function mockPageEvents(t: TestContext): () => void {
   const page = new EventTarget();
   const methods = {
     addEventListener: page.addEventListener.bind(page),
@@ -746,12 +751,93 @@ test("a page that returns from the back/forward cache lists the mutations of the
   };
   Object.assign(globalThis, methods);
   t.after(() => Object.keys(methods).forEach((name) => Reflect.deleteProperty(globalThis, name)));
+  return () => page.dispatchEvent(Object.assign(new Event("pageshow"), { persisted: true }));
+}
+
+test("a page that returns from the back/forward cache lists the mutations of the later page while offline", async (t) => {
+  const showCachedPage = mockPageEvents(t);
   const { startClient } = await startDevice(t);
   const { client } = await startClient();
   await storeMutations(client, "m:a");
   const later = await startClient();
   await storeMutations(later.client, "m:b");
   later.client.close();
-  page.dispatchEvent(Object.assign(new Event("pageshow"), { persisted: true }));
+  showCachedPage();
   await waitUntil(() => listPending(client).includes("m:b"));
+});
+
+test("known issue, expected to fail: a cached page keeps its user after a sign-out on a later page", async (t) => {
+  const showCachedPage = mockPageEvents(t);
+  const { server, storage, startProcess } = await startDevice(t);
+  const source = createTokenSource(ada);
+  const { client } = await startProcess(source);
+  const { socket } = await server.accept();
+  const later = await startProcess();
+  await storeMutations(client, "m:a");
+  later.client.setAuth(undefined);
+  later.client.close();
+  await waitUntil(() => !hasLastUser(storage));
+  source.token = undefined;
+  socket.terminate();
+  showCachedPage();
+  await waitUntil(() => client.getConnectionState().error?.message.includes("getToken failed"));
+  client.mutate("m:ofBen").catch(() => undefined);
+  const findRecord = () => storage.listRecords().find((record) => record.includes("m:ofBen"));
+  await waitUntil(() => findRecord() ?? client.getConnectionState().storageError);
+  assert.throws(() => assert.equal(findRecord(), undefined));
+});
+
+test("a client stores, restores and sends mutations while a suspended tab holds the global lock", async (t) => {
+  mockWebLocks(t, "readset");
+  const { startClient } = await startUsedDevice(t);
+  const { client, connect } = await startClient();
+  await storeMutations(client, "m:b");
+  assert.deepEqual(await receiveFunctionNames(await connect(), 2), ["m:a", "m:b"]);
+});
+
+test("known issue, expected to fail: the locks of several queues wait for a suspended tab", async (t) => {
+  mockWebLocks(t, "readset");
+  const timeout = setTimeout(100, "blocked");
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const locks = Promise.allSettled([acquireFreeLocks(["a", "b"])]);
+  t.mock.timers.tick(60_000);
+  const result = await Promise.race([locks, timeout]);
+  assert.throws(() => assert.notEqual(result, "blocked"));
+});
+
+test("known issue, expected to fail: a mutation is not stored while the first getToken hangs", async (t) => {
+  const { startProcess } = await startUsedDevice(t);
+  const { client } = await startProcess({ getToken: () => new Promise<never>(() => undefined) });
+  client.mutate("m:b").catch(() => undefined);
+  await setTimeout(200);
+  const { isStored } = client.getPendingMutations().at(-1)!;
+  assert.throws(() => assert.equal(isStored, true));
+});
+
+test("known issue, expected to fail: an aborted call reports no effect while another has its requestId", async (t) => {
+  const { client, connect } = await (await startDevice(t)).startClient();
+  const [requestId, controller] = [createRequestId(), new AbortController()];
+  client.mutate("m:a", {}, { requestId }).catch(() => undefined);
+  const repetition = client.mutate("m:a", {}, { requestId, signal: controller.signal });
+  controller.abort();
+  await assert.rejects(assert.rejects(repetition, { code: "outcome_unknown" }));
+  assert.equal((await (await connect()).receive())["requestId"], requestId);
+});
+
+test("known issue, expected to fail: a tab whose timers are throttled takes over a queue late", async (t) => {
+  const intervals = t.mock.method(globalThis, "setInterval", () => undefined);
+  const { startClient } = await startDevice(t);
+  const hidden = await startClient();
+  await storeMutations(hidden.client, "m:a");
+  const connection = await hidden.connect();
+  await connection.receive();
+  const { client } = await startClient();
+  await storeMutations(client, "m:b");
+  client.close();
+  advanceClock(t, 20_000);
+  await connection.send({ type: "heartbeat" });
+  await setTimeout(100);
+  assert.throws(() => assert.deepEqual(listPending(hidden.client), ["m:a", "m:b"]));
+  intervals.mock.calls[0]!.arguments[0]!();
+  await waitUntil(() => listPending(hidden.client).includes("m:b"));
 });

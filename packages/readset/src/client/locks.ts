@@ -19,10 +19,14 @@ function getWebLocks(): LockManager | undefined {
  */
 export async function acquireFreeLocks(names: readonly string[]): Promise<Map<string, ReleaseLock>> {
   const webLocks = getWebLocks();
-  const releases = webLocks
-    ? await webLocks.request("readset", () => Promise.all(names.map((name) => tryWebLock(webLocks, name))))
-    : names.map(tryProcessLock);
+  const releases = webLocks ? await tryWebLocks(webLocks, names) : names.map(tryProcessLock);
   return new Map(releases.flatMap((release, index) => (release ? [[names[index]!, release]] : [])));
+}
+
+/** Only several `names` need the global lock, which a suspended tab may hold. */
+async function tryWebLocks(webLocks: LockManager, names: readonly string[]): Promise<(ReleaseLock | undefined)[]> {
+  const tryAllLocks = () => Promise.all(names.map((name) => tryWebLock(webLocks, name)));
+  return names.length > 1 ? webLocks.request("readset", tryAllLocks) : tryAllLocks();
 }
 
 function tryWebLock(webLocks: LockManager, name: string): Promise<ReleaseLock | undefined> {
