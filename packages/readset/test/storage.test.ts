@@ -841,3 +841,17 @@ test("known issue, expected to fail: a tab whose timers are throttled takes over
   intervals.mock.calls[0]!.arguments[0]!();
   await waitUntil(() => listPending(hidden.client).includes("m:b"));
 });
+
+test("all locks of a page in the back/forward cache are acquired", async (t) => {
+  mockWebLocks(t);
+  let pageState: "cached" | "evicting" | "evicted" = "cached";
+  t.mock.method(navigator.locks, "request", async (name: string, ...args: unknown[]) => {
+    if (name !== "readset" && pageState === "cached") {
+      pageState = "evicting";
+      await setTimeout(1);
+      pageState = "evicted";
+    }
+    return (args.at(-1) as (lock: object | null) => unknown)(pageState === "evicting" ? null : {});
+  });
+  assert.deepEqual([...(await acquireFreeLocks(["a", "b", "c"])).keys()], ["a", "b", "c"]);
+});

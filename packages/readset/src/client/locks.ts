@@ -25,7 +25,12 @@ export async function acquireFreeLocks(names: readonly string[]): Promise<Map<st
 
 /** Only several `names` need the global lock, which a suspended tab may hold. */
 async function tryWebLocks(webLocks: LockManager, names: readonly string[]): Promise<(ReleaseLock | undefined)[]> {
-  const tryAllLocks = () => Promise.all(names.map((name) => tryWebLock(webLocks, name)));
+  const tryAllLocks = async () => {
+    const releases = await Promise.all(names.map((name) => tryWebLock(webLocks, name)));
+    if (!releases.some(Boolean)) return releases;
+    // While one request evicts a page from the back/forward cache, Chromium refuses those for the page's other locks.
+    return Promise.all(names.map(async (name, index) => releases[index] ?? tryWebLock(webLocks, name)));
+  };
   return names.length > 1 ? webLocks.request("readset", tryAllLocks) : tryAllLocks();
 }
 
