@@ -1,7 +1,9 @@
-# A cached page keeps a user who has signed out
+# A cached page kept a user who had signed out
 
-- **Found by:** a lead from an independent test of the TypeScript client, then reproduced in Chromium. Release 9c81c87 has it too.
-- **Symptom:** Offline, a second page called `setAuth(undefined)`. After Back, with a failing `getToken`, the first page stored a new mutation in the queue of the user who had left. Without the back/forward cache it stored nothing.
-- **Cause:** `setAuth` changes one client. A cached page keeps its own, whose user changes only when `getToken` returns.
-- **Open:** No fix was tried. The client would have to adopt the tab's session on `pageshow`, but that also changes with each new `getToken` of the same user, whose offline results and promises would then be dropped.
-- **Test:** storage.test.ts, the expected failure "a cached page keeps its user".
+- **Found by:** two independent tests of the TypeScript client in Chromium. Release 9c81c87 has it too.
+- **Symptom:** A second page signed one user out and another in. After Back, with a failing `getToken`, the first page showed the first user's results, and a new mutation later committed as that user.
+  After any Back, old results also counted as current for 5 to 26 ms.
+- **Cause:** A cached page keeps its client, which read the tab's session only once, and learned of its closed socket only from a later event.
+- **Fix:** On `pageshow`, the client adopts the tab's session, as a reload does. If that may be another user's, it acts as after `setAuth`. Otherwise it only reconnects.
+- **Cost:** Back also drops the results if `sessionStorage` was cleared or is denied, or if a later page's new `getToken` has had no token. A client with `storage: null` has no sessions, and waits for a token as before.
+- **Tests:** storage.test.ts, the four that start with "a cached page".

@@ -283,20 +283,6 @@ test("known issue, expected to fail: the probe after a silence dials many busy s
   assert.throws(() => assert.ok(dialCount <= 2, `dialCount is ${dialCount}`));
 });
 
-test("a token is refreshed while the answer to the last one waits behind a download", async (t) => {
-  let tokenCount = 0;
-  const encode = (value: object) => Buffer.from(JSON.stringify(value)).toString("base64url");
-  const getToken = () => `${encode({ alg: "HS256" })}.${encode({ sub: "ann", jti: tokenCount++ })}.signature`;
-  const { connection } = await connectToMock(t, { getToken });
-  await connection.receive();
-  await connection.send({ type: "authenticated", expiresInMs: 200 });
-  const lines = await connection.receiveMany(3);
-  assert.deepEqual(
-    lines.map(({ type }) => type),
-    ["authenticate", "authenticate", "authenticate"],
-  );
-});
-
 /** Returns whether an idle connection with `roundTripMs` and the default heartbeat counts as delayed after 20 s. */
 function isIdlePathDelayed(t: TestContext, roundTripMs: number): boolean {
   const heartbeatIntervalMs = 800;
@@ -343,4 +329,18 @@ test("known issue, expected to fail: the failed dials of one minute make Chromiu
   client.close();
   // From 16 failures for each success, Chromium delays a new WebSocket by 1 to 5 s.
   assert.throws(() => assert.ok(attemptCount < 16, `attemptCount is ${attemptCount}`));
+});
+
+test("a token is refreshed while the answer to the last one waits behind a download", async (t) => {
+  let tokenCount = 0;
+  const encode = (value: object) => Buffer.from(JSON.stringify(value)).toString("base64url");
+  const getToken = () => `${encode({ alg: "HS256" })}.${encode({ sub: "ann", jti: tokenCount++ })}.signature`;
+  const { connection } = await connectToMock(t, { getToken });
+  await connection.receive();
+  await connection.send({ type: "authenticated", expiresInMs: 200 });
+  const lines = await connection.receiveMany(3);
+  assert.deepEqual(
+    lines.map(({ type }) => type),
+    ["authenticate", "authenticate", "authenticate"],
+  );
 });

@@ -745,12 +745,14 @@ test("a client of format version 1 finds none of the records, whose ids and user
 /** Returns a function that dispatches the event of a return from the back/forward cache. */
 function mockPageEvents(t: TestContext): () => void {
   const page = new EventTarget();
-  const methods = {
+  const tabItems = new Map<string, string>();
+  const globals = {
+    sessionStorage: { getItem: tabItems.get.bind(tabItems), setItem: tabItems.set.bind(tabItems) },
     addEventListener: page.addEventListener.bind(page),
     removeEventListener: page.removeEventListener.bind(page),
   };
-  Object.assign(globalThis, methods);
-  t.after(() => Object.keys(methods).forEach((name) => Reflect.deleteProperty(globalThis, name)));
+  Object.assign(globalThis, globals);
+  t.after(() => Object.keys(globals).forEach((name) => Reflect.deleteProperty(globalThis, name)));
   return () => page.dispatchEvent(Object.assign(new Event("pageshow"), { persisted: true }));
 }
 
@@ -766,25 +768,68 @@ test("a page that returns from the back/forward cache lists the mutations of the
   await waitUntil(() => listPending(client).includes("m:b"));
 });
 
-test("known issue, expected to fail: a cached page keeps its user after a sign-out on a later page", async (t) => {
+/** A later page runs `changeAuth`. Then a cached page of ada, with "m:a" pending, returns while `getToken` fails. */
+async function returnToCachedPage(t: TestContext, changeAuth: (client: ReadsetClient) => Promise<void> | void) {
   const showCachedPage = mockPageEvents(t);
-  const { server, storage, startProcess } = await startDevice(t);
-  const source = createTokenSource(ada);
-  const { client } = await startProcess(source);
-  const { socket } = await server.accept();
-  const later = await startProcess();
+  const [device, source] = [await startDevice(t), createTokenSource(ada)];
+  const { client } = await device.startProcess(source);
   await storeMutations(client, "m:a");
-  later.client.setAuth(undefined);
+  const later = await device.startProcess(source);
+  await waitUntil(() => listPending(later.client).length === 1);
+  await changeAuth(later.client);
   later.client.close();
-  await waitUntil(() => !hasLastUser(storage));
   source.token = undefined;
-  socket.terminate();
   showCachedPage();
-  await waitUntil(() => client.getConnectionState().error?.message.includes("getToken failed"));
-  client.mutate("m:ofBen").catch(() => undefined);
-  const findRecord = () => storage.listRecords().find((record) => record.includes("m:ofBen"));
-  await waitUntil(() => findRecord() ?? client.getConnectionState().storageError);
-  assert.throws(() => assert.equal(findRecord(), undefined));
+  return { ...device, client };
+}
+
+test("a cached page stores no mutation after a sign-out on a later page", async (t) => {
+  const { client, storage } = await returnToCachedPage(t, (later) => later.setAuth(undefined));
+  client.mutate("m:b").catch(() => undefined);
+  assert.deepEqual(listPending(client), ["m:b"]);
+  await waitUntil(() => client.getConnectionState().storageError);
+  assert.equal(storage.listRecords().length, 1);
+});
+
+test("a cached page stores mutations for the user who signed in on a later page", async (t) => {
+  const { client } = await returnToCachedPage(t, (later) => {
+    later.setAuth(() => ben);
+    return storeMutations(later, "m:b");
+  });
+  await storeMutations(client, "m:c");
+  assert.deepEqual(listPending(client), ["m:b", "m:c"]);
+});
+
+test("a cached page keeps its user after a later page has replaced getToken for that user", async (t) => {
+  const { client } = await returnToCachedPage(t, (later) => {
+    later.setAuth(() => ada);
+    return storeMutations(later, "m:b");
+  });
+  assert.deepEqual(listPending(client), ["m:a"]);
+});
+
+test("a cached page marks its results stale as it returns", async (t) => {
+  const showCachedPage = mockPageEvents(t);
+  const { client, connect } = await (await startDevice(t)).startClient();
+  const subscription = client.subscribe("m:q", {});
+  const connection = await connect();
+  await connection.send({ type: "result", id: (await connection.receive()).id, timestamp: 1, value: "x" });
+  await subscription.waitForTimestamp(1);
+  showCachedPage();
+  assert.deepEqual([subscription.getState().value, subscription.getState().isStale], ["x", true]);
+});
+
+test("known issue, expected to fail: a mutation waits while another page blocks the creation of the database", async (t) => {
+  const { storage, startClient } = await startDevice(t);
+  let finishOpen: (keys: string[]) => void;
+  const opened = new Promise<string[]>((resolve) => (finishOpen = resolve));
+  t.mock.method(storage, "getAllKeys", () => opened);
+  t.after(() => finishOpen([]));
+  const { client, connect } = await startClient();
+  client.mutate("m:a").catch(() => undefined);
+  const { unreadLines } = await connect();
+  await setTimeout(200);
+  assert.throws(() => assert.equal(unreadLines.length, 1));
 });
 
 test("a client stores, restores and sends mutations while a suspended tab holds the global lock", async (t) => {
@@ -797,6 +842,7 @@ test("a client stores, restores and sends mutations while a suspended tab holds 
 
 test("known issue, expected to fail: the locks of several queues wait for a suspended tab", async (t) => {
   mockWebLocks(t, "readset");
+  await setTimeout(100); // the previous test's sockets need the real clearTimeout to close
   const timeout = setTimeout(100, "blocked");
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const locks = Promise.allSettled([acquireFreeLocks(["a", "b"])]);

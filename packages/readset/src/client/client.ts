@@ -1,6 +1,6 @@
 import type { PaginationResult } from "../server/pagination.js";
 import type { FunctionReference } from "../server/reference.js";
-import { ClusterStorage, isInitialSession } from "./cluster-storage.js";
+import { ClusterStorage, isInitialSession, type Session } from "./cluster-storage.js";
 import { Connection } from "./connection.js";
 import { callIsolated, createIdentityChangeError, ReadsetError } from "./errors.js";
 import { MutationQueue } from "./mutations.js";
@@ -135,6 +135,7 @@ export class ReadsetClient {
     });
     const { url } = this.#connection;
     this.#state = { status: "connecting", url, error: undefined, pendingMutationCount: 0, storageError: undefined };
+    globalThis.addEventListener?.("pageshow", this.#handlePageShow);
   }
 
   /** Calls `listener` with each new state of a query. Labels never decrease, also across servers. */
@@ -280,6 +281,7 @@ export class ReadsetClient {
 
   /** Closes the connection and every subscription, and rejects pending requests. Stored mutations stay stored. */
   close(): void {
+    globalThis.removeEventListener?.("pageshow", this.#handlePageShow);
     this.#connection.close();
     this.#updateState({ status: "closed" });
     for (const paginator of this.#paginators) paginator.close();
@@ -288,6 +290,15 @@ export class ReadsetClient {
     this.#queries.rejectAll(cause);
     this.#mutations.close(cause);
   }
+
+  /** While a page is in the back/forward cache, it receives no updates, and later pages may change the tab's user. */
+  readonly #handlePageShow = ({ persisted }: PageTransitionEvent): void => {
+    if (!persisted) return;
+    const session = this.#getToken && this.#storage?.adoptTabSession(this.#getToken);
+    if (session && hasSignInChanged(this.#identity, session)) this.setAuth(this.#getToken);
+    else this.#connection.restart(new Error("the page has returned from the back/forward cache"));
+    this.#mutations.handlePageShow();
+  };
 
   #handleIdentity(key: string): void {
     const { key: previousKey, presumedKey = key } = this.#identity;
@@ -377,6 +388,12 @@ export class ReadsetClient {
     this.#state = state;
     for (const listener of this.#stateListeners) callIsolated(() => listener(this.#state));
   }
+}
+
+/** Reports whether `session` may belong to someone other than the known or presumed user of `identity`. */
+function hasSignInChanged({ key, presumedKey, sessionId }: Identity, session: Session): boolean {
+  if (key !== undefined) return session.userKey !== key;
+  return presumedKey !== undefined && (session.id !== sessionId || (session.userKey ?? presumedKey) !== presumedKey);
 }
 
 function logFailure({ functionName }: PendingMutation, outcome: Reply<unknown> | Error): void {

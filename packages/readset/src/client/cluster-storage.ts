@@ -77,7 +77,15 @@ export class ClusterStorage {
   openSession(getToken: GetToken): Session {
     const previous = lastSessions.get(this.#sessionKey);
     const isReplacement = previous !== undefined && !isInitialSession(previous);
-    const session = sessions.get(getToken) ?? this.#readTabSession() ?? { id: createSessionId(), isReplacement };
+    const tabSession = previous ? undefined : this.#readTabSession();
+    const session = sessions.get(getToken) ?? tabSession ?? { id: createSessionId(), isReplacement };
+    this.#saveSession(getToken, session);
+    return session;
+  }
+
+  /** Makes `getToken` continue the session of the tab's previous page, as after a reload. */
+  adoptTabSession(getToken: GetToken): Session {
+    const session = this.#readTabSession() ?? { id: createSessionId() };
     this.#saveSession(getToken, session);
     return session;
   }
@@ -159,7 +167,6 @@ export class ClusterStorage {
   }
 
   #readTabSession(): Session | undefined {
-    if (lastSessions.has(this.#sessionKey)) return undefined;
     return accessTabStorage(
       (tab) => (JSON.parse(tab.getItem(this.#sessionKey) ?? "null") as Session | null) ?? undefined,
     );

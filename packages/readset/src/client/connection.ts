@@ -113,6 +113,11 @@ export class Connection {
     this.#changeIdentity();
   }
 
+  /** Replaces the connection, if there is one. */
+  restart(cause: Error): void {
+    if (this.isConnected) this.#reconnect(cause, 0);
+  }
+
   setAffinityKey(affinityKey: string | undefined): void {
     this.#servers.setAffinityKey(affinityKey);
     if (this.#attempt) void this.#tryFailback(this.#attempt);

@@ -79,10 +79,6 @@ export class MutationQueue {
   #storageRetryCount = 0;
   #storageRetryTimer: ReturnType<typeof setTimeout> | undefined;
   readonly #storageTimer: ReturnType<typeof setInterval> | undefined;
-  /** A page that returns from the back/forward cache is its tab's next page, so it restores even while offline. */
-  readonly #handlePageShow = ({ persisted }: PageTransitionEvent): void => {
-    if (persisted) this.#restore();
-  };
 
   constructor(
     private readonly connection: Connection,
@@ -91,7 +87,6 @@ export class MutationQueue {
     private readonly listener: MutationQueueListener,
   ) {
     this.#storageTimer = storage && setInterval(() => this.#synchronizeStorage(), STORAGE_INTERVAL_MS);
-    globalThis.addEventListener?.("pageshow", this.#handlePageShow);
   }
 
   get count(): number {
@@ -165,6 +160,11 @@ export class MutationQueue {
     this.#sendWindow();
   }
 
+  /** A page that returns from the back/forward cache is its tab's next page, so it restores even while offline. */
+  handlePageShow(): void {
+    this.#restore();
+  }
+
   handleDisconnect(): void {
     for (const mutation of this.#inFlight.values()) mutation.isInDoubt = true;
     this.#inFlight.clear();
@@ -196,7 +196,6 @@ export class MutationQueue {
     clearTimeout(this.#retryTimer);
     clearTimeout(this.#storageRetryTimer);
     clearInterval(this.#storageTimer);
-    globalThis.removeEventListener?.("pageshow", this.#handlePageShow);
     this.handleDisconnect();
     this.#outbox?.close();
     this.#outbox = undefined;
