@@ -4,6 +4,7 @@ Each file says who found the bug, its cause, its fix and its test. The other fil
 The [README](../README.md#known-issues) lists what is open.
 - [A resumed import skipped rows that an operator had undone](bug-abandoned-import-skips-rows.md)
 - [Canceled uploads of the Go client starved its other calls](bug-abandoned-uploads-starve-calls.md)
+- [An aborted call reports no effect, and another with its request id commits](bug-abort-of-shared-request-id.md)
 - [A drained node became active after a swap of addresses](bug-address-swap-erases-drain.md)
 - [`advance` to a future timestamp was never answered](bug-advance-future-timestamp.md)
 - [Stores whose addresses had all changed never found each other](bug-all-addresses-change.md)
@@ -22,12 +23,16 @@ The [README](../README.md#known-issues) lists what is open.
 - [A storage operation that never returned blocked every mutation](bug-blocked-storage-hang.md)
 - [A busy Go client did not recover from one stall](bug-busy-go-client-loops-stale.md)
 - [On Node.js 22 and later, a result could lose a U+FEFF, and later deltas corrupted it](bug-byte-order-mark-dropped.md)
+- [A page that is cached while it creates the database blocks later pages](bug-cached-page-blocks-database.md)
+- [A page restored only part of its tab's stored mutations](bug-cached-page-keeps-locks.md)
+- [A cached page kept a user who had signed out](bug-cached-page-keeps-user.md)
 - [After Back while offline, the pending list omitted stored mutations](bug-cached-page-omits-pending.md)
 - [A cancelled rollback became current after a TypeScript deploy through a server of 9c81c87](bug-cancelled-rollback-returns.md)
 - [Cancellations postponed the takeover of a dead server's jobs](bug-cancels-postpone-job-takeover.md)
 - [A starting server needs the region of the catalog](bug-catalog-region-blocks-new-servers.md)
 - [A catalog test waited for a feed update that never came](bug-catalog-test-waits-for-feed.md)
 - [A changed recurring job skipped the occurrence during a restart](bug-changed-schedule-skips-occurrence.md)
+- [Chromium delays WebSockets after an outage](bug-chromium-delays-dials.md)
 - [A cleared storage dropped the queue of a running client](bug-cleared-storage-drops-live-queue.md)
 - [A short step of the clocks expired every request](bug-clock-step-expires-all-requests.md)
 - [No server took over a backfill after clocks were set back](bug-clock-step-stalls-deploy-takeover.md)
@@ -112,8 +117,10 @@ The [README](../README.md#known-issues) lists what is open.
 - [A new paginated list waited for the reply to an optimistic mutation](bug-first-page-waits-for-reply.md)
 - [The loss of the first segment of the write-ahead log went unnoticed](bug-first-segment.md)
 - [Import and export ignored the first signal while a pipe blocked](bug-first-signal-ignored.md)
+- [Mutations are not stored while the first `getToken` hangs](bug-first-token-delays-storing.md)
 - [One node with another cluster's disk captured servers](bug-foreign-disk-captures-servers.md)
 - [A frozen array was refused as a composite key](bug-frozen-composite-key.md)
+- [A frozen tab blocked the mutations of other tabs](bug-frozen-tab-blocks-mutations.md)
 - [With a full storage, a disconnect deleted a queue unsent](bug-full-storage-disconnect-drops-queue.md)
 - [A full storage kept the last user after a sign-out](bug-full-storage-keeps-last-user.md)
 - [On a full storage, a reload after a brief connection loses stored mutations](bug-full-storage-reload-loses-queue.md)
@@ -154,6 +161,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [The passes of a herd accumulated, and hid changes without a stale notice](bug-herd-passes-accumulate.md)
 - [The re-runs of a herd starved under continuous writes](bug-herd-starves-under-writes.md)
 - [A hidden React component reappeared with the previous user's data](bug-hidden-component-shows-previous-user.md)
+- [A hidden tab takes over a closed tab's queue late](bug-hidden-tab-takes-over-late.md)
 - [The goodput of a hot row collapsed under 1,200 writers](bug-hot-key-collapses.md)
 - [Two hot regions can keep one leader while a store leads none](bug-hot-leaders-local-optimum.md)
 - [Hydration used the live connection state](bug-hydration-uses-live-state.md)
@@ -339,6 +347,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A large result on a slow link never arrived](bug-slow-link-livelock.md)
 - [A server on a slow link kept its clients if they were one caller](bug-slow-link-of-one-caller.md)
 - [On a slow path, old results stayed unmarked for up to 6 s longer](bug-slow-path-delays-stale.md)
+- [TypeScript results stay stale at a round trip of 1.1 s](bug-slow-path-stays-stale.md)
 - [A slow reader got every old value, and was then dropped](bug-slow-reader-dropped.md)
 - [One caller's costly re-runs delayed another caller's cheap one](bug-slow-reruns-delay-bystander.md)
 - [A slow server kept its event streams, and shed its other clients too late](bug-slow-server-keeps-clients.md)
