@@ -215,6 +215,22 @@ The same command and method. The verdicts of these runs were not kept.
 
 Against the two quiet runs of `9c81c87`, the claim p50 is 2.5 ms higher, and **all three runs miss the required p99 of 30 ms**.
 
+## The cost of the correctness fixes, at `4c43c50`
+
+The same command and method. No run had a violation, a refusal or a late update.
+
+| Commit | Claim p50 / p99 | Cores: storage, servers, generator | CPU time, s | Wait for the host, s |
+|---|---|---|---|---|
+| `9c81c87` | 12.7 / 84.5 | 9.54, 7.15, 4.81 | 1,201 | 21 |
+| `4c43c50` | 11.6 / 32.4 | 9.25, 7.52, 4.78 | 1,117 | 1 |
+| `9c81c87` | 8.6 / 27.7 | 9.56, 6.82, 3.71 | 1,061 | 1 |
+| `4c43c50` | 10.8 / 24.8 | 9.40, 7.38, 4.50 | 1,105 | 2 |
+| `9c81c87` | 8.3 / 24.8 | 9.29, 6.78, 3.69 | 1,034 | 1 |
+| `4c43c50` | 11.8 / 42.5 | 9.04, 7.64, 4.68 | 1,111 | 2 |
+
+Against the two quiet runs of `9c81c87`, the claim p50 is 3 ms higher, and **two of three runs miss the required p99 of 30 ms**. The ratio of the median CPU times is 1.05.
+On noisier hosts, `84be8d7` had 18.3 / 58, 12.1 / 52 and 11.1 / 51, beside 15.3 / 74, 10.6 / 32 and 8.7 / 24 for `9c81c87`.
+
 ## Not measured again
 
 These figures left the manual, because their code has changed since `b6ec3a1`. The pages at `a97cea8` have their full tables.
