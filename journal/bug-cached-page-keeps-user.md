@@ -6,4 +6,5 @@
 - **Cause:** A cached page keeps its client, which read the tab's session only once, and learned of its closed socket only from a later event.
 - **Fix:** On `pageshow`, the client adopts the tab's session, as a reload does. If that may be another user's, it acts as after `setAuth`. Otherwise it only reconnects.
 - **Cost:** Back also drops the results if `sessionStorage` was cleared or is denied, or if a later page's new `getToken` has had no token. A client with `storage: null` has no sessions, and waits for a token as before.
-- **Tests:** storage.test.ts, the four that start with "a cached page".
+  In the case of the new `getToken`, [a stored mutation of the only user can fail](bug-replaced-get-token-fails-mutation.md).
+- **Tests:** storage.test.ts, those that start with "a cached page".

@@ -742,8 +742,8 @@ test("a client of format version 1 finds none of the records, whose ids and user
   );
 });
 
-/** Returns a function that dispatches the event of a return from the back/forward cache. */
-function mockPageEvents(t: TestContext): () => void {
+/** Returns a function that dispatches an event of the back/forward cache, by default that of a return. */
+function mockPageEvents(t: TestContext): (type?: "pagehide" | "resume" | "pageshow") => void {
   const page = new EventTarget();
   const tabItems = new Map<string, string>();
   const globals = {
@@ -753,7 +753,7 @@ function mockPageEvents(t: TestContext): () => void {
   };
   Object.assign(globalThis, globals);
   t.after(() => Object.keys(globals).forEach((name) => Reflect.deleteProperty(globalThis, name)));
-  return () => page.dispatchEvent(Object.assign(new Event("pageshow"), { persisted: true }));
+  return (type = "pageshow") => page.dispatchEvent(Object.assign(new Event(type), { persisted: true }));
 }
 
 test("a page that returns from the back/forward cache lists the mutations of the later page while offline", async (t) => {
@@ -806,6 +806,72 @@ test("a cached page keeps its user after a later page has replaced getToken for 
     return storeMutations(later, "m:b");
   });
   assert.deepEqual(listPending(client), ["m:a"]);
+});
+
+test("a cached page changes its user before the listeners that precede pageshow", async (t) => {
+  const dispatchPageEvent = mockPageEvents(t);
+  const [{ startProcess }, source] = [await startDevice(t), createTokenSource(ada)];
+  const { client } = await startProcess(source);
+  await storeMutations(client, "m:a");
+  dispatchPageEvent("pagehide");
+  const later = await startProcess({ getToken: () => ben });
+  await storeMutations(later.client, "m:b");
+  later.client.close();
+  source.token = undefined;
+  dispatchPageEvent("resume");
+  const stored = storeMutations(client, "m:c");
+  dispatchPageEvent("pageshow");
+  await stored;
+  assert.deepEqual(listPending(client), ["m:b", "m:c"]);
+});
+
+for (const hasUserChanged of [true, false]) {
+  test(`a cached page without a first token keeps a mutation for its own sign-in (hasUserChanged: ${hasUserChanged})`, async (t) => {
+    const dispatchPageEvent = mockPageEvents(t);
+    const { startProcess } = await startDevice(t);
+    let resolveToken: (token: string) => void;
+    const token = new Promise<string>((resolve) => (resolveToken = resolve));
+    const { client } = await startProcess({ getToken: () => token });
+    let errorCode: string | undefined;
+    client.mutate("m:a").catch((error: { code: string }) => (errorCode = error.code));
+    dispatchPageEvent("pagehide");
+    const later = await startProcess();
+    if (hasUserChanged) {
+      later.client.setAuth(undefined);
+      later.client.setAuth(() => ben);
+    }
+    await storeMutations(later.client, "m:b");
+    later.client.close();
+    dispatchPageEvent("pageshow");
+    resolveToken!(hasUserChanged ? ben : ada);
+    await waitUntil(() => listPending(client).includes("m:b"));
+    assert.equal(listPending(client).includes("m:a"), !hasUserChanged);
+    assert.equal(errorCode, hasUserChanged ? "unauthenticated" : undefined);
+  });
+}
+
+test("known issue, expected to fail: the last token of a cached page undoes a sign-out", async (t) => {
+  const showCachedPage = mockPageEvents(t);
+  const { startProcess } = await startDevice(t);
+  const { client } = await startProcess();
+  await storeMutations(client, "m:ofAda");
+  const later = await startProcess();
+  later.client.setAuth(undefined);
+  later.client.close();
+  showCachedPage();
+  client.mutate("m:ofBen").catch(() => undefined);
+  await waitUntil(() => client.getPendingMutations().at(-1)?.isStored || client.getConnectionState().storageError);
+  assert.throws(() => assert.deepEqual(listPending(client), ["m:ofBen"]));
+});
+
+test("known issue, expected to fail: a later page's failing getToken ends the only user's stored mutation", async (t) => {
+  const { client, outcomes, startProcess } = await returnToCachedPage(t, (later) => later.setAuth(() => failToken()));
+  await storeMutations(client, "m:b");
+  client.close();
+  t.mock.method(sessionStorage, "getItem", () => null); // a new tab has no session
+  await startProcess();
+  await waitUntil(() => outcomes.length > 0);
+  assert.throws(() => assert.ok(!outcomes.includes("m:b unauthenticated")));
 });
 
 test("a cached page marks its results stale as it returns", async (t) => {
@@ -900,4 +966,13 @@ test("all locks of a page in the back/forward cache are acquired", async (t) => 
     return (args.at(-1) as (lock: object | null) => unknown)(pageState === "evicting" ? null : {});
   });
   assert.deepEqual([...(await acquireFreeLocks(["a", "b", "c"])).keys()], ["a", "b", "c"]);
+});
+
+test("a refused lock is requested several times, and one of a running tab is skipped", async (t) => {
+  mockWebLocks(t);
+  const refusalCounts: Record<string, number> = { readset: 0, free: 0, cached: 5, running: Infinity };
+  t.mock.method(navigator.locks, "request", (name: string, ...args: unknown[]) =>
+    Promise.resolve(refusalCounts[name]!-- > 0 ? null : {}).then(args.at(-1) as (lock: object | null) => unknown),
+  );
+  assert.deepEqual([...(await acquireFreeLocks(["free", "cached", "running"])).keys()], ["free", "cached"]);
 });

@@ -90,6 +90,7 @@ export class ReadsetClient {
   #isPendingDeliveryScheduled = false;
   #identity: Identity = {};
   #getToken: GetToken | undefined;
+  #isPageCached = false;
   #lastId = 0;
 
   constructor(options: ClientOptions) {
@@ -135,6 +136,8 @@ export class ReadsetClient {
     });
     const { url } = this.#connection;
     this.#state = { status: "connecting", url, error: undefined, pendingMutationCount: 0, storageError: undefined };
+    globalThis.addEventListener?.("pagehide", this.#handlePageHide);
+    globalThis.addEventListener?.("resume", this.#handleResume, { capture: true });
     globalThis.addEventListener?.("pageshow", this.#handlePageShow);
   }
 
@@ -281,6 +284,8 @@ export class ReadsetClient {
 
   /** Closes the connection and every subscription, and rejects pending requests. Stored mutations stay stored. */
   close(): void {
+    globalThis.removeEventListener?.("pagehide", this.#handlePageHide);
+    globalThis.removeEventListener?.("resume", this.#handleResume, { capture: true });
     globalThis.removeEventListener?.("pageshow", this.#handlePageShow);
     this.#connection.close();
     this.#updateState({ status: "closed" });
@@ -291,14 +296,33 @@ export class ReadsetClient {
     this.#mutations.close(cause);
   }
 
+  /** An identity without a user needs a session, which later pages continue until the sign-in changes. */
+  readonly #handlePageHide = ({ persisted }: PageTransitionEvent): void => {
+    this.#isPageCached = persisted;
+    if (!persisted || !this.#getToken || getUserKey(this.#identity) !== undefined) return;
+    this.#identity.sessionId = this.#storage?.openSession(this.#getToken).id;
+  };
+
+  /** Chromium dispatches `resume` and `visibilitychange` before `pageshow`, and the app's listeners may mutate. */
+  readonly #handleResume = (): void => {
+    if (this.#isPageCached) this.#followTabSession();
+  };
+
   /** While a page is in the back/forward cache, it receives no updates, and later pages may change the tab's user. */
   readonly #handlePageShow = ({ persisted }: PageTransitionEvent): void => {
     if (!persisted) return;
-    const session = this.#getToken && this.#storage?.adoptTabSession(this.#getToken);
-    if (session && hasSignInChanged(this.#identity, session)) this.setAuth(this.#getToken);
-    else this.#connection.restart(new Error("the page has returned from the back/forward cache"));
+    this.#isPageCached = false;
+    this.#followTabSession();
+    this.#connection.restart(new Error("the page has returned from the back/forward cache"));
     this.#mutations.handlePageShow();
   };
+
+  #followTabSession(): void {
+    const session = this.#getToken && this.#storage?.adoptTabSession(this.#getToken);
+    if (!session || !hasSignInChanged(this.#identity, session)) return;
+    this.setAuth(this.#getToken);
+    this.#identity.sessionId = session.id;
+  }
 
   #handleIdentity(key: string): void {
     const { key: previousKey, presumedKey = key } = this.#identity;
@@ -390,10 +414,10 @@ export class ReadsetClient {
   }
 }
 
-/** Reports whether `session` may belong to someone other than the known or presumed user of `identity`. */
+/** Reports whether `session` may belong to someone other than the user of `identity`. */
 function hasSignInChanged({ key, presumedKey, sessionId }: Identity, session: Session): boolean {
   if (key !== undefined) return session.userKey !== key;
-  return presumedKey !== undefined && (session.id !== sessionId || (session.userKey ?? presumedKey) !== presumedKey);
+  return session.id !== sessionId || (presumedKey !== undefined && (session.userKey ?? presumedKey) !== presumedKey);
 }
 
 function logFailure({ functionName }: PendingMutation, outcome: Reply<unknown> | Error): void {

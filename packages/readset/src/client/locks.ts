@@ -1,6 +1,8 @@
 /** Releases a lock, and resolves once another client can take it. */
 export type ReleaseLock = () => Promise<void>;
 
+const MAX_LOCK_RETRY_COUNT = 20;
+
 /** The locks of a runtime without Web Locks, such as React Native or a page on plain HTTP. */
 const processLocks = new Set<string>();
 
@@ -29,7 +31,11 @@ async function tryWebLocks(webLocks: LockManager, names: readonly string[]): Pro
     const releases = await Promise.all(names.map((name) => tryWebLock(webLocks, name)));
     if (!releases.some(Boolean)) return releases;
     // While one request evicts a page from the back/forward cache, Chromium refuses those for the page's other locks.
-    return Promise.all(names.map(async (name, index) => releases[index] ?? tryWebLock(webLocks, name)));
+    // Each retry is a round trip to the browser. A hidden tab would throttle a timer while it holds the global lock.
+    for (let retryCount = 0; retryCount < MAX_LOCK_RETRY_COUNT && !releases.every(Boolean); retryCount++) {
+      await Promise.all(names.map(async (name, index) => (releases[index] ??= await tryWebLock(webLocks, name))));
+    }
+    return releases;
   };
   return names.length > 1 ? webLocks.request("readset", tryAllLocks) : tryAllLocks();
 }
