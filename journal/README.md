@@ -23,10 +23,12 @@ The [README](../README.md#known-issues) lists what is open.
 - [A storage operation that never returned blocked every mutation](bug-blocked-storage-hang.md)
 - [A busy Go client did not recover from one stall](bug-busy-go-client-loops-stale.md)
 - [On Node.js 22 and later, a result could lose a U+FEFF, and later deltas corrupted it](bug-byte-order-mark-dropped.md)
+- [A mutation made before the first token committed as the next user](bug-cached-mutation-runs-as-next-user.md)
 - [A page that is cached while it creates the database blocks later pages](bug-cached-page-blocks-database.md)
 - [A page restored only part of its tab's stored mutations](bug-cached-page-keeps-locks.md)
 - [A cached page kept a user who had signed out](bug-cached-page-keeps-user.md)
 - [After Back while offline, the pending list omitted stored mutations](bug-cached-page-omits-pending.md)
+- [A cached page's last token undoes a sign-out](bug-cached-token-undoes-sign-out.md)
 - [A cancelled rollback became current after a TypeScript deploy through a server of 9c81c87](bug-cancelled-rollback-returns.md)
 - [Cancellations postponed the takeover of a dead server's jobs](bug-cancels-postpone-job-takeover.md)
 - [A starting server needs the region of the catalog](bug-catalog-region-blocks-new-servers.md)
@@ -235,6 +237,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [After a storage outage, clients of an isolated server wait over 3 s beside a working one (open)](bug-move-waits-after-outage.md)
 - [Balancing undid `region move` after a change of leader](bug-moved-region-loses-pin.md)
 - [After a zone's isolation, each moving client dialed every server](bug-moves-dial-every-server.md)
+- [A mutation made just before pageshow committed as the previous user](bug-mutation-before-pageshow.md)
 - [A mutation failed for good on data that an acknowledged commit had replaced](bug-mutation-error-from-older-snapshot.md)
 - [An attempt of a mutation took far longer than 10 s](bug-mutation-outlasts-its-timeout.md)
 - [A mutation waited for a locked key that only old data led to](bug-mutation-waits-for-replaced-key.md)
@@ -312,6 +315,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [The repetition of a failed sign-out removed a later sign-in](bug-repeated-sign-out-removes-sign-in.md)
 - [Repeating an interrupted import from standard input duplicated rows](bug-repeated-stdin-import.md)
 - [Replacing an expired derived id ran a mutation twice](bug-replaced-derived-id-runs-twice.md)
+- [After Back, a stored mutation of the only user fails](bug-replaced-get-token-fails-mutation.md)
 - [A replaced machine returned, and fought its successor](bug-replaced-machine-returns.md)
 - [Replies kept a connection's updates from being sent](bug-replies-starve-updates.md)
 - [A region of request records never split by size](bug-request-records-never-split.md)
