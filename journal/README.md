@@ -15,6 +15,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [`return()` through `yield*` left the inner iterator open](bug-async-yield-star.md)
 - [A burst of `authenticate` lines held gigabytes](bug-authenticate-burst-memory.md)
 - [One user's `authenticate` lines stalled other users](bug-authenticate-burst-stalls-others.md)
+- [Back failed a mutation from a visibilitychange listener](bug-back-fails-listener-mutation.md)
 - [A backfill followed the rows that writers appended](bug-backfill-never-ends.md)
 - [A cluster with many regions could not be backed up](bug-backup-fails-with-many-regions.md)
 - [`BigInt.asUintN` returned negative values](bug-bigint-as-uint.md)
@@ -337,6 +338,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A stalled S3 download hung a restore](bug-s3-read-without-timeout.md)
 - [Servers of two releases were both current, and answered differently](bug-same-go-version-two-answers.md)
 - [A job that committed during an attempt on its lock never ran](bug-scheduled-job-never-runs.md)
+- [A second client replaces the tab's session, and a stored mutation fails](bug-second-client-replaces-session.md)
 - [A second deploy skipped the first occurrence of a job](bug-second-deploy-skips-occurrence.md)
 - [A second failure sent half of the clients to the fullest server, and their moves hung there](bug-second-failover-fills-one-server.md)
 - [Queued mutations started after their token had expired](bug-sequence-runs-after-expiry.md)

@@ -850,6 +850,56 @@ for (const hasUserChanged of [true, false]) {
   });
 }
 
+for (const trigger of ["setAuth after pagehide", "setAuth after resume", "denied sessionStorage"]) {
+  test(`a cached page keeps a mutation that its only user makes before pageshow (${trigger})`, async (t) => {
+    const dispatchPageEvent = mockPageEvents(t);
+    const isDenied = trigger === "denied sessionStorage";
+    if (isDenied) Object.defineProperty(globalThis, "sessionStorage", { get: () => assert.fail("access is denied") });
+    const [{ startProcess }, getToken] = [await startDevice(t), () => ada];
+    const { client } = await startProcess({ getToken });
+    await storeMutations(client, "m:a");
+    dispatchPageEvent("pagehide");
+    if (trigger !== "setAuth after pagehide") dispatchPageEvent("resume");
+    if (!isDenied) client.setAuth(getToken);
+    const stored = storeMutations(client, "m:b");
+    if (trigger === "setAuth after pagehide") dispatchPageEvent("resume");
+    dispatchPageEvent("pageshow");
+    await stored;
+    assert.ok(listPending(client).includes("m:b"), "m:b must stay pending");
+  });
+}
+
+/** A page of ada has a second client, and the next page stores "m:b" offline. Returns the outcomes in a new tab. */
+async function restoreAfterSecondClient(t: TestContext, tokenState: "pending" | "failed"): Promise<string[]> {
+  const dispatchPageEvent = mockPageEvents(t);
+  const { outcomes, startClient, startProcess } = await startDevice(t);
+  const Client = loadPackageCopy().ReadsetClient;
+  const first = await startClient({}, Client);
+  await storeMutations(first.client, "m:a");
+  const getToken = tokenState === "failed" ? () => failToken() : () => new Promise<string>(() => undefined);
+  const second = await startClient({ getToken }, Client);
+  if (tokenState === "failed") await waitUntil(() => second.client.getConnectionState().error);
+  dispatchPageEvent("pagehide");
+  second.client.close();
+  first.client.close();
+  const later = await startProcess({ getToken: () => failToken() });
+  await storeMutations(later.client, "m:b");
+  later.client.close();
+  t.mock.method(sessionStorage, "getItem", () => null); // a new tab has no session
+  const { unreadLines } = await (await startProcess()).connect();
+  await waitUntil(() => outcomes.length > 0 || unreadLines.some((line) => line["function"] === "m:b"));
+  return outcomes;
+}
+
+test("the pagehide of a second client without a token keeps the tab's session", async (t) => {
+  assert.deepEqual(await restoreAfterSecondClient(t, "pending"), []);
+});
+
+test("known issue, expected to fail: a second client's failed getToken ends the only user's stored mutation", async (t) => {
+  const outcomes = await restoreAfterSecondClient(t, "failed");
+  assert.throws(() => assert.ok(!outcomes.includes("m:b unauthenticated")));
+});
+
 test("known issue, expected to fail: the last token of a cached page undoes a sign-out", async (t) => {
   const showCachedPage = mockPageEvents(t);
   const { startProcess } = await startDevice(t);

@@ -91,6 +91,7 @@ export class ReadsetClient {
   #identity: Identity = {};
   #getToken: GetToken | undefined;
   #isPageCached = false;
+  #hasResumed = false;
   #lastId = 0;
 
   constructor(options: ClientOptions) {
@@ -262,6 +263,7 @@ export class ReadsetClient {
     this.#getToken = getToken;
     // Disconnecting calls listeners, which must neither see the old user's results nor make requests as that user.
     this.#startIdentity({ isReplacement: this.#identity.isReplacement || Boolean(getUserKey(this.#identity)) });
+    if (getToken && this.#isPageCached) this.#identity.sessionId = this.#storage?.getTabSession(getToken).id;
     this.#connection.setGetToken(getToken);
     this.#restartSubscriptions();
   }
@@ -300,11 +302,12 @@ export class ReadsetClient {
   readonly #handlePageHide = ({ persisted }: PageTransitionEvent): void => {
     this.#isPageCached = persisted;
     if (!persisted || !this.#getToken || getUserKey(this.#identity) !== undefined) return;
-    this.#identity.sessionId = this.#storage?.openSession(this.#getToken).id;
+    this.#identity.sessionId = this.#storage?.getTabSession(this.#getToken).id;
   };
 
   /** Chromium dispatches `resume` and `visibilitychange` before `pageshow`, and the app's listeners may mutate. */
   readonly #handleResume = (): void => {
+    this.#hasResumed = this.#isPageCached;
     if (this.#isPageCached) this.#followTabSession();
   };
 
@@ -312,7 +315,8 @@ export class ReadsetClient {
   readonly #handlePageShow = ({ persisted }: PageTransitionEvent): void => {
     if (!persisted) return;
     this.#isPageCached = false;
-    this.#followTabSession();
+    if (!this.#hasResumed) this.#followTabSession();
+    this.#hasResumed = false;
     this.#connection.restart(new Error("the page has returned from the back/forward cache"));
     this.#mutations.handlePageShow();
   };

@@ -83,6 +83,11 @@ export class ClusterStorage {
     return session;
   }
 
+  /** Returns the tab's session, and opens one for `getToken` only if there is none. */
+  getTabSession(getToken: GetToken): Session {
+    return this.#readTabSession() ?? this.openSession(getToken);
+  }
+
   /** Makes `getToken` continue the session of the tab's previous page, as after a reload. */
   adoptTabSession(getToken: GetToken): Session {
     const session = this.#readTabSession() ?? { id: createSessionId() };
