@@ -190,6 +190,7 @@ type Status struct {
 
 	replicationFactor int
 	storeIDs          map[string]uint64 // of the live stores
+	zones             map[string]string // of the live stores
 }
 
 // Region is the placement of one region.
@@ -207,11 +208,12 @@ func (r *Regions) ReadStatus() (*Status, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster's status: %w", err)
 	}
-	status := &Status{replicationFactor: int(reply.Info.ReplicationFactor), storeIDs: map[string]uint64{}}
+	status := &Status{replicationFactor: int(reply.Info.ReplicationFactor), storeIDs: map[string]uint64{}, zones: map[string]string{}}
 	for _, store := range reply.Stores {
 		if store.Record.State == wire.StoreRecord_ACTIVE && store.SilenceMillis <= maxSilenceMillis && store.Report != nil {
 			status.LiveAddresses = append(status.LiveAddresses, store.Record.Address)
 			status.storeIDs[store.Record.Address] = store.Record.Id
+			status.zones[store.Record.Address] = store.Record.Zone
 		}
 	}
 	for index, report := range reply.Regions {
@@ -276,11 +278,22 @@ func (r *Regions) MoveRandomly(random *rand.Rand, keyRange workload.KeyRange) er
 	if index < 0 || len(status.LiveAddresses) < status.replicationFactor {
 		return fmt.Errorf("the status has %d live stores, and %d regions for the key %q", len(status.LiveAddresses), len(status.Regions), key)
 	}
-	var voters []uint64
-	for _, position := range random.Perm(len(status.LiveAddresses))[:status.replicationFactor] {
-		voters = append(voters, status.storeIDs[status.LiveAddresses[position]])
-	}
+	voters := status.pickVoters(random)
 	return r.client.MoveRegion(status.Regions[index].report.Region.Id, voters, voters[0], adminTimeout)
+}
+
+// pickVoters returns random live stores, spread as far as the zones allow. A manual move overrides placement, so two
+// voters in one zone would turn a later failure of that zone into the loss of a majority.
+func (s *Status) pickVoters(random *rand.Rand) (voters []uint64) {
+	candidates, voterCounts := slices.Clone(s.LiveAddresses), map[string]int{}
+	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	for range s.replicationFactor {
+		address := slices.MinFunc(candidates, func(a, b string) int { return voterCounts[s.zones[a]] - voterCounts[s.zones[b]] })
+		voterCounts[s.zones[address]]++
+		voters = append(voters, s.storeIDs[address])
+		candidates = slices.DeleteFunc(candidates, func(other string) bool { return other == address })
+	}
+	return voters
 }
 
 // MoveRequestRegion gives the second region of request records, which holds nothing else, voters on nodes. It returns the number of regions
