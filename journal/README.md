@@ -35,6 +35,7 @@ The [README](../README.md#known-issues) lists what is open.
 - [A starting server needs the region of the catalog](bug-catalog-region-blocks-new-servers.md)
 - [A catalog test waited for a feed update that never came](bug-catalog-test-waits-for-feed.md)
 - [A changed recurring job skipped the occurrence during a restart](bug-changed-schedule-skips-occurrence.md)
+- [`chaos` put a majority in one zone, and then failed that zone](bug-chaos-moves-a-majority-into-one-zone.md)
 - [Chromium delays WebSockets after an outage](bug-chromium-delays-dials.md)
 - [A cleared storage dropped the queue of a running client](bug-cleared-storage-drops-live-queue.md)
 - [A short step of the clocks expired every request](bug-clock-step-expires-all-requests.md)
