@@ -20,7 +20,7 @@ linters:
     depguard:
       rules:
         outside-the-tiers:
-          files: ["${config-path}/client/*", "**/internal/kvclient/*", "**/internal/oracleclient/*", "**/internal/protocol/*", "!$test"]
+          files: ["${config-path}/client/*", "**/internal/cluster/kvclient/*", "**/internal/cluster/oracleclient/*", "**/internal/protocol/*", "!$test"]
           deny:
             - { pkg: github.com/readset/readset/internal/server, desc: this package imports nothing from inside a tier }
             - { pkg: github.com/readset/readset/internal/storage, desc: this package imports nothing from inside a tier }

@@ -1,10 +1,19 @@
-.PHONY: build test test-go test-race test-typescript test-alternatives test-alerts lint
+.PHONY: build generate generate-protobuf test test-go test-race test-typescript test-alternatives test-alerts lint
 
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+BUF := github.com/bufbuild/buf/cmd/buf@v1.76.0
 
 # Without CGO_ENABLED=0, Go links the C library dynamically wherever a C compiler is installed.
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+generate: generate-protobuf node_modules/.package-lock.json
+	npm run build:embedded
+
+# go.mod pins the versions of the two plugins.
+generate-protobuf: bin/buf
+	GOBIN="$(CURDIR)/bin" go install google.golang.org/protobuf/cmd/protoc-gen-go github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto
+	PATH="$(CURDIR)/bin:$$PATH" go generate ./internal/cluster/wire ./internal/storage/format
 
 # One Go test runs the TypeScript client, and skips that part without node_modules.
 test: node_modules/.package-lock.json test-go test-typescript
@@ -21,7 +30,7 @@ test-race: SKIPPED := DoesNotAllocate|TestWaitingForACPUIsNotRunningTime|TestDep
 test-race: node_modules/.package-lock.json
 	rm -rf bin/races && mkdir -p bin/races
 	GORACE="log_path=$(CURDIR)/bin/races/report" go test -race -count 1 -timeout 30m -skip '$(SKIPPED)' \
-		$$(go list ./... | grep -vE '/internal/(model|simulation)(/|$$)'); \
+		$$(go list ./... | grep -vE '/internal/testing/(model|simulation)(/|$$)'); \
 		status=$$?; ! grep -rh '' bin/races && exit $$status
 
 test-typescript: node_modules/.package-lock.json
@@ -41,6 +50,9 @@ lint: bin/golangci-lint node_modules/.package-lock.json
 	cd bench/alternatives && ../../bin/golangci-lint run
 	npm run lint
 	npm run typecheck
+
+bin/buf:
+	GOBIN="$(CURDIR)/bin" go install $(BUF)
 
 bin/golangci-lint:
 	GOBIN="$(CURDIR)/bin" go install $(GOLANGCI_LINT)

@@ -33,11 +33,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/readset/readset/internal/cli"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/recurrence"
 	"github.com/readset/readset/internal/server/schema"
+	"github.com/readset/readset/internal/tools/cli"
 )
 
 // App is a set of tables and functions. Declare all of them, from one goroutine, before Main.

@@ -4,7 +4,12 @@ import { defineConfig, globalIgnores } from "eslint/config";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  globalIgnores(["**/dist/", "**/testdata/", "internal/demo/static/", "internal/starter/common/public/readset.js"]),
+  globalIgnores([
+    "**/dist/",
+    "**/testdata/",
+    "internal/tools/demo/static/",
+    "internal/tools/starter/common/public/readset.js",
+  ]),
   js.configs.recommended,
   {
     files: ["**/*.{ts,tsx}"],

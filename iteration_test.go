@@ -13,8 +13,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/readset/readset"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/typescript"

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestKnownIssueBusyNextServerDelaysAFailover(t *testing.T) {

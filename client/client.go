@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
 // Error is a failure that a server reported. docs/errors.md lists the values of its Code.

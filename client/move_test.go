@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func getTestToken(context.Context) (string, error) { return "token", nil }

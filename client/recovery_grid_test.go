@@ -15,8 +15,8 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // idleServer is a mock server without writes. Its heartbeats, pongs and labels share one ordered path.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
 const (

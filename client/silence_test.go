@@ -13,9 +13,9 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/gateway"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 const zoneSize = 4

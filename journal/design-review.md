@@ -64,8 +64,8 @@ Left as it is:
 - The benchmark's model repeats the dispatch app's logic on purpose: a checker that shared it would share its bugs.
 - `internal/storage` is one large package around the node's event loop. Its parts share the loop's state, and what does
   not need that state already has its own package.
-- The Go client imports `internal/server/function` for the error codes, and the demo imports `internal/bench/workload`
-  for its data. Both cross the layout, but neither package has dependencies beyond `internal/kv`.
+- The Go client imports `internal/server/function` for the error codes, and the demo imports `internal/tools/bench/workload`
+  for its data. Both cross the layout, but neither package has dependencies beyond `internal/cluster/kv`.
 - The TypeScript client allows 64 members in a group and the server 256. Pagination merges pages at that size, since each
   new page subscribes to the whole group again.
 

@@ -47,7 +47,7 @@ A vote that does not finish doubles the wait for the next campaign, up to 1.4 to
 vote just as the disk recovered. Each knew within 1 ms, but Raft still expected the lost voter's answer, and the region had no leader for another 2.03 s.
 
 A lower cap would keep slower disks from electing. Instead a candidate counts rejections. Once the live voters that remain are no quorum, nobody can
-win the term, so the preferred voter campaigns at once and the others wait anew. For lost messages, see [bug-election-waits-after-lost-votes.md](bug-election-waits-after-lost-votes.md).
+win the term, so the preferred voter campaigns at once and the others wait anew. For lost messages, see [bugs/election-waits-after-lost-votes.md](bugs/election-waits-after-lost-votes.md).
 
 ## Removals
 

@@ -1,6 +1,6 @@
 # Runs of `chaos` and `hot` around the fixes to failover
 
-The fixes are bug-descriptors-run-out.md and bug-second-failover-fills-one-server.md. Unless stated, the machine had 32 cores of an AMD EPYC, a limit
+The fixes are bugs/descriptors-run-out.md and bugs/second-failover-fills-one-server.md. Unless stated, the machine had 32 cores of an AMD EPYC, a limit
 of 20,000 open files and no other work, but its host had other tenants. Times are in seconds. The bounds are 2 for a push, 3 for an outage and 5 for resume p99.
 
 ## Scale 0.1
@@ -33,7 +33,7 @@ The limit of open files did not bind with 6 or 12 servers.
 ## With 6 and 12 servers
 
 At `9a9a74f` and `238896e`, `isolate-zone` failed six of six runs: pushes took 10.6, 3.9 and 4.0 with 6 servers, and 9.1, 9.7 and 8.2 with 12. The other three faults met their bounds.
-bug-moves-dial-every-server.md has the cause, and the runs with 12 servers after its fix.
+bugs/moves-dial-every-server.md has the cause, and the runs with 12 servers after its fix.
 
 With 4 servers, the command above without `empty-disk` **still fails** after that fix, at `17d5f4b`. Half of the servers are then in the failed zone:
 

@@ -17,7 +17,7 @@ These were compared on paper; only the last was built.
   replaces one source; the segment array is shared between frontiers, and copied only when leadership changes. The same
   array is the routing table.
 
-With 60 nodes and 8,000 regions, on a busy shared machine (`go test ./internal/kvclient -bench .`, one run): 1.2 us and
+With 60 nodes and 8,000 regions, on a busy shared machine (`go test ./internal/cluster/kvclient -bench .`, one run): 1.2 us and
 7 allocations from a frame to a published update, and 268 ns and no allocation for `Get` of a random key.
 
 ## What was harder than expected

@@ -20,7 +20,7 @@ batching checkpoints need not delay a claim's re-run: at scale 0.02 on 2 cores, 
 70 and 63 ms.
 
 **An older build brings its own client.** Today's client sends no home, which would add a participant to most commits of `a97cea8`'s servers. To
-compare fairly, build `internal/bench`, `cmd/readset-bench` and `internal/localcluster/cluster.go` in that tree, and give `curve` its path. Its client must
+compare fairly, build `internal/tools/bench`, `cmd/readset-bench` and `internal/tools/localcluster/cluster.go` in that tree, and give `curve` its path. Its client must
 also be patched to repeat a request id with its home. Without that, 12,111 outcomes of one overloaded run stayed unknown.
 
 **Links are emulated in user space.** The development kernel has no netem. A TCP proxy can add delay, but hides loss from the endpoints' TCP.

@@ -9,7 +9,7 @@ interleaving only by chance, and only after the code exists. The worst one below
 
 1. **Spin.** A second language and a C compiler in the test path. Not tried.
 2. **One model of everything.** Not tried: the commit protocol alone has 46 million states with two transactions.
-3. **Five small models in Go, on a breadth-first search of 130 lines** (chosen, `internal/model`). Each assumes what an earlier one checks.
+3. **Five small models in Go, on a breadth-first search of 130 lines** (chosen, `internal/testing/model`). Each assumes what an earlier one checks.
    The search stores whole states, so it is exhaustive within its bounds, and its traces are shortest.
 
 Three reductions made the bounds affordable. None removes a behavior.
@@ -22,7 +22,7 @@ Three reductions made the bounds affordable. None removes a behavior.
 ## Holes in the design
 
 All five were suspected from reading, and then reproduced. The search found no other. The name of the variant that has each hole is in
-parentheses; `go test ./internal/model/commit -v -run Needed/too-old-aborts-early` prints its trace.
+parentheses; `go test ./internal/testing/model/commit -v -run Needed/too-old-aborts-early` prints its trace.
 
 | Hole | Execution | Fix |
 |---|---|---|
@@ -48,7 +48,7 @@ Each run must also reach its goals, such as two prepares of one key at a new lea
 | `feed` | No frame or answer omits a commit | 11 |
 | `cache` | Cached answers are exact; a query is marked for every commit above its label | 16 |
 
-`go test ./internal/model/...` runs the default bounds and all variants in about 15 s on two cores. With `-large -timeout 0 -p 1` it adds
+`go test ./internal/testing/model/...` runs the default bounds and all variants in about 15 s on two cores. With `-large -timeout 0 -p 1` it adds
 about 15 minutes, and needs 19 GiB.
 
 | Model | Bounds | States | `-large` |

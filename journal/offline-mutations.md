@@ -33,7 +33,7 @@ The floor is one round trip and 201 commits in series. Storing a mutation before
 An id expires by its own time. Made at `mutate`, it would expire during a long time offline although nothing was sent. So
 it is made at the first send, and stored before that: a record without an id was certainly never sent. That needs a
 durable write, and one writer for each record. If the write fails, the record is removed and the mutation is sent from
-memory; if the removal fails too, the mutation waits (bounded since bug-failed-storage-blocks-queue.md).
+memory; if the removal fails too, the mutation waits (bounded since bugs/failed-storage-blocks-queue.md).
 
 A rejection that means "wrote nothing" waits for the record's removal. Otherwise a reload could run a mutation that the
 caller was told had failed.
@@ -61,7 +61,7 @@ Taking a queue over as soon as its lock is free looks right, but a reload frees 
 reloaded page would show nothing pending and could overtake it. So a running tab takes over only while it is connected.
 
 A page that is not a secure context has no Web Locks, and so no default storage. Two tabs could give one record two ids.
-bug-runs-twice.md removed that limit.
+bugs/runs-twice.md removed that limit.
 
 ## Identity
 
@@ -69,7 +69,7 @@ Request records are keyed by identity, so a retry as another user would run agai
 `sub`. Offline, with an expired token, `getToken` usually throws, and a page that was reloaded then has no identity. Keeping
 its mutations in memory would lose them in the very case that the storage is for, so they are stored for the last user. The
 remaining risk: that user left without `setAuth(undefined)`, the next one never got a token in this browser and made
-mutations anyway, and the page closed. bug-wrong-user.md has the later fix.
+mutations anyway, and the page closed. bugs/wrong-user.md has the later fix.
 
 ## Invariants, and the initial request id
 

@@ -28,7 +28,7 @@ The same function checks results, groups and the reads of mutations.
 A fault of one node lasts until every client has made progress, not for a fixed time, so a busy machine only makes the test longer.
 Continuous load hides a missed push behind the next one. So two lists are written only by a probe, and everything waits for its delivery.
 
-The test is in `internal/integration`, whose fixture it reuses. The benchmarks' testbed is tied to the dispatch app.
+The test is in `internal/testing/integration`, whose fixture it reuses. The benchmarks' testbed is tied to the dispatch app.
 
 ## Can it fail?
 
@@ -58,7 +58,7 @@ A check of eventual delivery does not fail on such a bug, so read the times of a
 
 ## Runs
 
-`go test ./internal/integration -run TestPromises -v -timeout 0 -promise-duration 10m`, on 2 cores that had other work. No run had a violation.
+`go test ./internal/testing/integration -run TestPromises -v -timeout 0 -promise-duration 10m`, on 2 cores that had other work. No run had a violation.
 A fault's time includes progress during it, the restart, and progress after it.
 
 | Code | Seed | Length | Faults | Replies (repeated) | Scheduled mutations | Results | `pause-server` |

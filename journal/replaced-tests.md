@@ -37,7 +37,7 @@ store asks for a timestamp, where 100 requests were allowed.
 
 | Test | Verdict |
 |---|---|
-| `TestSnapshotRateYieldsToSlowCommits` | **No equivalent.** Snapshots now have a constant rate. `TestSnapshotDelaysNoOtherRegion` shows that they block no region, but virtual time has no shared processors or disk bandwidth. On 4 saturated cores the adaptive rate had cut the worst mutation outage of a rebuild from 4.1 s to 0.9 s ([admission-control.md](admission-control.md)). [bug-constant-snapshot-rate.md](bug-constant-snapshot-rate.md) has the repeated run |
+| `TestSnapshotRateYieldsToSlowCommits` | **No equivalent.** Snapshots now have a constant rate. `TestSnapshotDelaysNoOtherRegion` shows that they block no region, but virtual time has no shared processors or disk bandwidth. On 4 saturated cores the adaptive rate had cut the worst mutation outage of a rebuild from 4.1 s to 0.9 s ([admission-control.md](admission-control.md)). [bugs/constant-snapshot-rate.md](bugs/constant-snapshot-rate.md) has the repeated run |
 | `TestSlowLargeEntryCausesNoElection` | As strict at the old test's rate of about 16 MB/s, and it adds values of 4 MiB. Parts replace the announcement of large entries. By arithmetic, a link below about 10 MB/s now takes longer for one such value than the 400 ms after which a peer is down; the announcement had covered that |
 | `TestLeaderThatFailsAfterAnnouncingALargeEntryIsReplacedInTime` | Stricter: the same three faults and 1.5 s, and no part may be visible |
 | `TestOldestPrepareOfATurnWinsItsLocks` | Prepares are no longer sorted in batches. `TestConflictsFollowWaitDie` and the tests of reservations cover the priorities |

@@ -80,6 +80,6 @@ The 98 s did not recur in more than ten further runs. The log showed the link to
 guess was a quadratic conflict check on the storage node; reading that code found none. The server had also overrun its
 own 10 s timeout, which pointed at the client instead. A commit of 100,000 rows can occupy a node for longer than the
 link's timeout, the feed then restarts while the locks are held, and the frontier is split at every locked key. Merging
-those segments visited all earlier keys for each one. `BenchmarkRestartUnderLargeHold` in `internal/kvclient` shows it:
+those segments visited all earlier keys for each one. `BenchmarkRestartUnderLargeHold` in `internal/cluster/kvclient` shows it:
 25 ms for 1,000 keys and 2.0 s for 10,000, against 2 ms and 19 ms after the fix (4f44dfe). The cause is inferred from that
 match, not from a profile of the stall. Such a commit still made the link flap; see [shapes.md](shapes.md).

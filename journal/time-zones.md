@@ -25,7 +25,7 @@ The table has about 360 sets of options. A date and a time are joined at run tim
 | Sweep | Compared | Differed at first | Cause, and remedy | Now |
 |---|---|---|---|---|
 | Every combination of date options | 78,422 | 1,328 of 58,496 | The style of the zone name changes the hour's width, so it is in the key. A weekday with fractions has another separator, and now throws | 0 |
-| Every zone, 1900 to 2100 | 673,416 | 2,276, all before 1970 | Go builds the database with `backzone`, and ICU does not. [Fixed later](bug-time-zones-before-1970.md) | Not repeated |
+| Every zone, 1900 to 2100 | 673,416 | 2,276, all before 1970 | Go builds the database with `backzone`, and ICU does not. [Fixed later](bugs/time-zones-before-1970.md) | Not repeated |
 | Short zone names in the Americas | 284,416 | 29% | IANA's abbreviations are not the CLDR's names. They are now used only for a list of zones | 0 |
 | Comparisons of Latin text | 840,000 | Up to 6% with `numeric` | `collate.Numeric` misorders a zero that other text follows. Runs of digits now get a length prefix instead | 0 |
 | Comparisons of Greek and Cyrillic, of CJK, and of emoji | 120,000 each | 0.3%, 0.3%, 9% | The tables of `x/text` are Unicode 6.2. Left, and documented | The same |

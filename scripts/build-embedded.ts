@@ -11,14 +11,14 @@ const bundles: BuildOptions[] = [
   {
     entryPoints: ["main.tsx", "style.css", "index.html"].map((name) => `examples/dispatch/web/${name}`),
     loader: { ".html": "copy" },
-    outdir: "internal/demo/static",
+    outdir: "internal/tools/demo/static",
   },
   {
     entryPoints: ["packages/readset/src/client/index.ts"],
     banner: {
       js: '// A bundle of "readset/client" (Apache-2.0), with @noble/hashes, isows and uuid (MIT) and idb (ISC). Do not edit it.',
     },
-    outfile: "internal/starter/common/public/readset.js",
+    outfile: "internal/tools/starter/common/public/readset.js",
   },
 ];
 

@@ -16,10 +16,10 @@ import (
 	"github.com/readset/readset/bench/alternatives/postgresql"
 	"github.com/readset/readset/bench/alternatives/process"
 	"github.com/readset/readset/bench/alternatives/service"
-	"github.com/readset/readset/internal/bench/checker"
-	"github.com/readset/readset/internal/bench/scenario"
-	"github.com/readset/readset/internal/bench/target"
-	"github.com/readset/readset/internal/bench/workload"
+	"github.com/readset/readset/internal/tools/bench/checker"
+	"github.com/readset/readset/internal/tools/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/target"
+	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
 // socketsPerService gives as many services as readset-bench starts subscription servers.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/bench/checker"
-	"github.com/readset/readset/internal/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/checker"
+	"github.com/readset/readset/internal/tools/bench/scenario"
 )
 
 // TestMain lets the test binary serve as the benchmark's child processes.

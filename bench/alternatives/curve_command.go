@@ -19,9 +19,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset/bench/alternatives/curve"
-	"github.com/readset/readset/internal/bench/affinity"
-	"github.com/readset/readset/internal/bench/plot"
-	"github.com/readset/readset/internal/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/affinity"
+	"github.com/readset/readset/internal/tools/bench/plot"
+	"github.com/readset/readset/internal/tools/bench/scenario"
 )
 
 // serviceParameters are the settings of a service that change its claim p99.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/readset/readset/internal/bench/scenario"
-	"github.com/readset/readset/internal/bench/target"
+	"github.com/readset/readset/internal/tools/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/target"
 )
 
 func main() {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/readset/readset/bench/alternatives/process"
 	"github.com/readset/readset/bench/alternatives/service"
-	"github.com/readset/readset/internal/bench/target"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/tools/bench/target"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
-	"github.com/readset/readset/internal/bench/shapes"
-	"github.com/readset/readset/internal/bench/testbed"
-	"github.com/readset/readset/internal/bench/workload"
+	"github.com/readset/readset/internal/tools/bench/shapes"
+	"github.com/readset/readset/internal/tools/bench/testbed"
+	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
 func TestMain(m *testing.M) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/readset/readset/internal/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/scenario"
 )
 
 const capacityUsage = "commits/s that the cluster carries with this scale's subscriptions (default: this scale's own rate)"

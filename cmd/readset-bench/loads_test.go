@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/bench/history"
-	"github.com/readset/readset/internal/bench/itemapp"
-	"github.com/readset/readset/internal/bench/neighbor"
-	"github.com/readset/readset/internal/bench/target"
-	"github.com/readset/readset/internal/bench/workload"
+	"github.com/readset/readset/internal/tools/bench/history"
+	"github.com/readset/readset/internal/tools/bench/itemapp"
+	"github.com/readset/readset/internal/tools/bench/neighbor"
+	"github.com/readset/readset/internal/tools/bench/target"
+	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
 func TestNeighborsGetRightReplies(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/readset/readset"
-	"github.com/readset/readset/internal/bench/testbed"
-	"github.com/readset/readset/internal/cli"
+	"github.com/readset/readset/internal/tools/bench/testbed"
+	"github.com/readset/readset/internal/tools/cli"
 )
 
 func main() {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/readset/readset/internal/bench/match"
-	"github.com/readset/readset/internal/process"
+	"github.com/readset/readset/internal/base/process"
+	"github.com/readset/readset/internal/tools/bench/match"
 )
 
 func newMatchCommand() *cobra.Command {

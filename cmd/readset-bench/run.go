@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/readset/readset/internal/bench/scenario"
-	"github.com/readset/readset/internal/bench/target"
+	"github.com/readset/readset/internal/tools/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/target"
 )
 
 // newScenarioCommand returns a command with the flags that all scenarios share. The fields of options

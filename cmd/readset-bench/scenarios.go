@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/readset/readset/internal/bench/scenario"
-	"github.com/readset/readset/internal/bench/testbed"
+	"github.com/readset/readset/internal/tools/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/testbed"
 )
 
 func newDispatchCommand() *cobra.Command {

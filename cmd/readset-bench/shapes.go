@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/readset/readset/internal/bench/scenario"
-	"github.com/readset/readset/internal/bench/shapes"
+	"github.com/readset/readset/internal/tools/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/shapes"
 )
 
 func newShapesCommand() *cobra.Command {

@@ -4,8 +4,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/readset/readset/internal/cli"
-	"github.com/readset/readset/internal/demo"
+	"github.com/readset/readset/internal/tools/cli"
+	"github.com/readset/readset/internal/tools/demo"
 )
 
 func main() {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/readset/readset"
 	"github.com/readset/readset/client"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/servertest"
 )

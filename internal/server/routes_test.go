@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/function"
 )

@@ -25,8 +25,8 @@ import (
 
 	"github.com/readset/readset"
 	"github.com/readset/readset/client"
-	"github.com/readset/readset/internal/certs"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/certs"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kvclient"
-	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kvclient"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 func TestVisitOfRequestRecordsTimesOutOnlyWithoutProgress(t *testing.T) {

@@ -18,16 +18,16 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kvclient"
-	"github.com/readset/readset/internal/mesh"
-	"github.com/readset/readset/internal/simulation/machine"
-	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/cluster/mesh"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/testing/simulation/machine"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 const timeout = 10 * time.Second

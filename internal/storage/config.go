@@ -5,11 +5,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/actor"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/peer"
-	"github.com/readset/readset/internal/wire"
 )
 
 // ErrDiskBehind is the failure of a node whose disk has lost acknowledged writes. The node can only

@@ -3,10 +3,10 @@ package storage
 import (
 	"sync/atomic"
 
-	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/actor"
 	"github.com/readset/readset/internal/storage/system"
-	"github.com/readset/readset/internal/wire"
 )
 
 // directoryService runs the directory while the store leads the system region. It is an actor of its own, since a plan or

@@ -3,7 +3,7 @@ package storage
 import (
 	"cmp"
 
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 func (n *Node) receiveMessages(from string, messages []*wire.Message) {

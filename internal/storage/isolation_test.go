@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/mvcc"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 const (

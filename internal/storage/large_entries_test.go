@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/knownissue"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/testing/knownissue"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 // limitBandwidth makes each link carry the batches between stores in order, at timePerByte.

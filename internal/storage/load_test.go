@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/simulation/network"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 const smallRegionBytes = 128 << 10

@@ -6,15 +6,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/actor"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/system"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/format"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 // observeMemberships passes each descriptor that a region's leaders propose to onProposed, once.

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/readset/readset/internal/stage"
+	"github.com/readset/readset/internal/base/stage"
 	"github.com/readset/readset/internal/storage/actor"
 	"github.com/readset/readset/internal/storage/system"
 	"github.com/readset/readset/internal/storage/txn"

@@ -14,9 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/oracleclient"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/oracleclient"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/actor"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
@@ -25,7 +26,6 @@ import (
 	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/storage/system"
 	"github.com/readset/readset/internal/storage/wal"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (

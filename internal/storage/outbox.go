@@ -4,8 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/readset/readset/internal/mesh"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/mesh"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // outbox holds the messages of a node until its next flush. Those to the node itself never leave the process.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/simulation/network"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 // A message for a later replica destroys the leader, which stands for any cause that ends a leadership without a word to its followers.

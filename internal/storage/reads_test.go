@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kvclient"
-	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 func newSpan(start, end string) *wire.Span { return &wire.Span{Start: []byte(start), End: []byte(end)} }

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestKnownIssueLostRequestRegionStallsCommitsOfOtherKeys(t *testing.T) {

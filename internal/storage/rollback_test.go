@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/readset/readset/internal/knownissue"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/engine"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // Nodes 0 and 2 have the disks that they would have if both had lost power before the write, and must then recover without node 1.

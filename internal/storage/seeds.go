@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/readset/readset/internal/discovery"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/discovery"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // ErrForeignDisk is the failure of a node whose disk belongs to another cluster than its Config.JoinAddresses.

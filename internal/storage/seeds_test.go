@@ -11,12 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/knownissue"
-	"github.com/readset/readset/internal/kvclient"
-	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/engine"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/testing/knownissue"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 // secondSeeds are the nodes of a second cluster on the same network.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/simulation/network"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/testing/simulation/network"
 )
 
 // The new store accepts fewer snapshots at a time than its peers offer. The refused ones must not use up

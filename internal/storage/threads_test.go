@@ -14,13 +14,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kvclient"
-	"github.com/readset/readset/internal/mesh"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/cluster/mesh"
+	"github.com/readset/readset/internal/cluster/transport"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/engine"
-	"github.com/readset/readset/internal/transport"
 )
 
 // The simulation runs one task at a time. Here the race detector sees the workers of a node run together, through commits, reads,

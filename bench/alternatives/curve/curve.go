@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/scenario"
 )
 
 // maxDistrictCount is the largest load that a run accepts.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/scenario"
 )
 
 func makeRun(claimMilliseconds, deliveryMilliseconds int) Run {

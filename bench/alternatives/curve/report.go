@@ -10,10 +10,10 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/readset/readset/internal/bench/checker"
-	"github.com/readset/readset/internal/bench/plot"
-	"github.com/readset/readset/internal/bench/scenario"
-	"github.com/readset/readset/internal/bench/workload"
+	"github.com/readset/readset/internal/tools/bench/checker"
+	"github.com/readset/readset/internal/tools/bench/plot"
+	"github.com/readset/readset/internal/tools/bench/scenario"
+	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
 // Run is the part of a scenario.DispatchReport that a curve keeps.

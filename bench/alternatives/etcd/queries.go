@@ -10,7 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/readset/readset/bench/alternatives/app"
-	"github.com/readset/readset/internal/bench/workload"
+	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
 // reader reads for a batch of queries at one revision, with one request for each step of their joins.

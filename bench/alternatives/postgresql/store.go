@@ -19,7 +19,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/readset/readset/bench/alternatives/app"
-	"github.com/readset/readset/internal/bench/workload"
+	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
 // Store implements service.Store.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/readset/readset/internal/bench/affinity"
+	"github.com/readset/readset/internal/tools/bench/affinity"
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/readset/readset/bench/alternatives/app"
-	"github.com/readset/readset/internal/bench/workload"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/gateway"
+	"github.com/readset/readset/internal/tools/bench/workload"
 )
 
 const (

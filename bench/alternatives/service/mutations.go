@@ -4,8 +4,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/readset/readset/bench/alternatives/app"
-	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
 // maxQueuedCallCount bounds the mutations that wait for a round. Beyond it, sockets are not read.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/certs"
+	"github.com/readset/readset/internal/cluster/certs"
 )
 
 func TestCertificateFollowsRenewal(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
-	"github.com/readset/readset/internal/durable"
+	"github.com/readset/readset/internal/base/durable"
 )
 
 // ReadSecret returns the contents of a secret file, without surrounding white space.

@@ -14,8 +14,8 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 

@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
-	"github.com/readset/readset/internal/knownissue"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/bulk"
 	"github.com/readset/readset/internal/server/servertest"
-	"github.com/readset/readset/internal/transfer"
+	"github.com/readset/readset/internal/testing/knownissue"
+	"github.com/readset/readset/internal/tools/transfer"
 )
 
 // pagingStore returns one row per read of a range, and calls beforeRead first.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // An insert would wait for storage only to learn that its key is absent. Instead the run assumes so, and the commit checks

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
 )
 
 // BenchmarkJoin reads 50 random rows of 200 bytes from a cache that far exceeds the processor's.

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/function"
 )
 

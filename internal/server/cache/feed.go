@@ -3,9 +3,9 @@ package cache
 import (
 	"time"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/base/memory"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 const (

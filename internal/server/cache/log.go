@@ -7,7 +7,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 const (

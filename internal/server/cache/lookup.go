@@ -3,7 +3,7 @@ package cache
 import (
 	"bytes"
 
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/memory"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // mergeEmptyNeighbors extends c.draft, the content of span, over the adjacent segments if neither it

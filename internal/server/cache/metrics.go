@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/readset/readset/internal/stage"
+	"github.com/readset/readset/internal/base/stage"
 )
 
 type metrics struct {

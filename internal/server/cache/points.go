@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/memory"
 )
 
 const (

@@ -1,6 +1,6 @@
 package cache
 
-import "github.com/readset/readset/internal/kv"
+import "github.com/readset/readset/internal/cluster/kv"
 
 const (
 	// minSerialMissCount is the number of single-key storage reads after which a run reads ahead.

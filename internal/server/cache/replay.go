@@ -3,7 +3,7 @@ package cache
 import (
 	"bytes"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // maxSkippedSpanCount is how far a run looks ahead in the previous read set for a span.

@@ -3,7 +3,7 @@ package cache
 import (
 	"slices"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // reset is a set of spans whose commits may have been missed. Uncaching them visits every point, and

@@ -3,7 +3,7 @@ package cache
 import (
 	"bytes"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 const (

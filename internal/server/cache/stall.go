@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/fifo"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/fifo"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 const (

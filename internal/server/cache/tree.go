@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/memory"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 const (

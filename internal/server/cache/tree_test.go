@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // The keys share prefixes longer than a node's, end in zeros and are prefixes of one another.

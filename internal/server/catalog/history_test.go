@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
-	"github.com/readset/readset/internal/knownissue"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestRefusedRollbackKeepsTheOrderOfVersions(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 

@@ -12,16 +12,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
-	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/knownissue"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestDelayedDeployCannotReplaceALaterOne(t *testing.T) {

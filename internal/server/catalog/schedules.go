@@ -3,7 +3,7 @@ package catalog
 import (
 	"cmp"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/recurrence"
 )
 

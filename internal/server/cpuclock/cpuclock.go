@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/readset/readset/internal/process"
+	"github.com/readset/readset/internal/base/process"
 )
 
 const (

@@ -3,7 +3,7 @@ package dashboard
 import (
 	"net/http"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/schema"
 )
 

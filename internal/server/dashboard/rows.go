@@ -5,7 +5,7 @@ import (
 	"errors"
 	"strconv"
 
-	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/table"

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
 // Error is a failure that a client may see.

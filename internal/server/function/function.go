@@ -5,7 +5,7 @@ package function
 import (
 	"time"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // Snapshot reads the key space at one timestamp and records the read set. Calls may block on

@@ -1,6 +1,6 @@
 package function
 
-import "github.com/readset/readset/internal/errorcode"
+import "github.com/readset/readset/internal/protocol/errorcode"
 
 // FindCallable returns the function name if it has the expected kind and the caller may call it.
 // To anyone but the admin, an internal function does not exist.

@@ -1,8 +1,8 @@
 package function
 
 import (
-	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
 // CheckNotRestoring returns an *Error if the data at the stamp is that of an unfinished restore.

@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/process"
+	"github.com/readset/readset/internal/base/process"
 	"github.com/readset/readset/internal/protocol"
 )
 

@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
 func TestEventSourceGetsARetryableRefusalAsAnEvent(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
 // expireTokenInUpload returns a socket of alice whose token has expired, and the unsent rest of a mutation's frame.

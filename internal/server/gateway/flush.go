@@ -7,9 +7,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/fifo"
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/fifo"
+	"github.com/readset/readset/internal/base/memory"
 )
 
 const (

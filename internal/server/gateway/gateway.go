@@ -20,14 +20,14 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/stage"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/mutation"
 	"github.com/readset/readset/internal/server/scheduler"
-	"github.com/readset/readset/internal/stage"
 )
 
 // Config holds a Gateway's dependencies. Only Registerer, TLSConfig, HeartbeatInterval and MeasureDelays may be zero.
@@ -51,7 +51,7 @@ type Config struct {
 
 // The heartbeat interval sets how soon idle clients notice a server that went silent. Each heartbeat
 // costs a write, as much as a push. The default leaves them about half of the 2 s of a push to resume on another; see
-// journal/bug-resume-after-silent-servers.md.
+// journal/bugs/resume-after-silent-servers.md.
 const (
 	DefaultHeartbeatInterval = 800 * time.Millisecond
 	MinHeartbeatInterval     = 500 * time.Millisecond

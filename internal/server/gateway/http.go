@@ -12,8 +12,8 @@ import (
 
 	"github.com/rs/cors"
 
-	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"

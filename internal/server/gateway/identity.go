@@ -4,9 +4,9 @@ import (
 	"maps"
 	"time"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/function"
 )

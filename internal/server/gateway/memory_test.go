@@ -15,14 +15,14 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/auth"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // The tests of this file measure the process's heap, so none is parallel.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/readset/readset/internal/fifo"
+	"github.com/readset/readset/internal/base/fifo"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/budget"
 )

@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset/client"
-	"github.com/readset/readset/internal/knownissue"
-	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // startLateServer returns a server whose local delay the test sets.

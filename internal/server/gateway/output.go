@@ -7,9 +7,9 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"
 )

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 )
 
 const (

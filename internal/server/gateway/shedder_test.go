@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/knownissue"
 	"github.com/readset/readset/internal/server/budget"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 func TestShedRateGrowsWithDelayAndEvidence(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/readset/readset/internal/poller"
+	"github.com/readset/readset/internal/base/poller"
 )
 
 // errWouldBlock is a temporary net.Error, so TLS above a socket keeps its state and can read again.

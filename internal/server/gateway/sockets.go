@@ -4,7 +4,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/readset/readset/internal/poller"
+	"github.com/readset/readset/internal/base/poller"
 )
 
 // socketTable turns the events of all WebSockets into jobs of their connections.

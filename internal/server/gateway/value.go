@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"unicode/utf8"
 
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/memory"
 	"github.com/readset/readset/internal/protocol"
 	"github.com/readset/readset/internal/server/budget"
 	"github.com/readset/readset/internal/server/function"

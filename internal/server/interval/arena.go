@@ -6,7 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/memory"
 )
 
 // address locates a block in an arena: the page number, then the word offset. No block has address 0.

@@ -13,7 +13,7 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // MaxQueryID is the largest query id that an Index accepts.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/memory"
 )
 
 // meanBucketLength trades directory size against false tag matches, each of which costs a cache miss.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sort"
 
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/memory"
 )
 
 // rangeBatchLength bounds the ranges that descend together, so that their nodes stay in the L1 and

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"iter"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/memory"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 const minSlotCount = 128

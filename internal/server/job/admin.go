@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/jobstore"
 )

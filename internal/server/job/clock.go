@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // maxClockLead is how far a server's clock may be ahead of a transaction's stamp and still determine due times.

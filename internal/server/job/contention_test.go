@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
-	"github.com/readset/readset/internal/knownissue"
-	"github.com/readset/readset/internal/localcluster"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/job"
+	"github.com/readset/readset/internal/testing/knownissue"
+	"github.com/readset/readset/internal/tools/localcluster"
 )
 
 type counter struct {

@@ -3,7 +3,7 @@ package job
 import (
 	"time"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/jobstore"
 )
 

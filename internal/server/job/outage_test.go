@@ -11,13 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/knownissue"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/jobstore"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // timedDeploy declares one recurring job, or none if interval is 0. Both fields are in units of several hours.

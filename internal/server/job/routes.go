@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/readset/readset/internal/errorcode"
 	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/gateway"
 	"github.com/readset/readset/internal/server/jobstore"

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // measureGoodput returns the commits per second of writers of one row, on three servers that share one core.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 const (

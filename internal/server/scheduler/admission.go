@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 

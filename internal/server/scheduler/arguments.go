@@ -3,8 +3,8 @@ package scheduler
 import (
 	"crypto/sha256"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/function"
 )
 

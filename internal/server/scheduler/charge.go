@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/batch"
+	"github.com/readset/readset/internal/base/batch"
 )
 
 // maxChargedCallerCount bounds the work of charging a query that has many subscribers.

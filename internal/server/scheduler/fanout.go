@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
 )
 
 // fanOutChunkSize is the number of sinks that one job calls.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/memory"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // chooseEarlier returns the lower timestamp that is not 0, if any.

@@ -12,15 +12,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/knownissue"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/kv/kvtest"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kv/kvtest"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/function/functiontest"
 	"github.com/readset/readset/internal/server/table"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/stage"
+	"github.com/readset/readset/internal/base/stage"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 type metrics struct {

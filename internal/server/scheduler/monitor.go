@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/fifo"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/fifo"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 const (

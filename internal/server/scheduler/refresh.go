@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/memory"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/memory"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/function"
 )

@@ -3,7 +3,7 @@ package scheduler
 import (
 	"sync"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
 	"github.com/readset/readset/internal/server/interval"
 )

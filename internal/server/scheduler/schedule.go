@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/cache"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
 
-	"github.com/readset/readset/internal/errorcode"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
 )

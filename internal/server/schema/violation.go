@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/value"
 )

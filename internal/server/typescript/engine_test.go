@@ -8,7 +8,7 @@ import (
 	esbuild "github.com/evanw/esbuild/pkg/api"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/knownissue"
+	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // evaluateQuery returns the result of an async query with the body, as JSON.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/go-sourcemap/sourcemap"
 
-	"github.com/readset/readset/internal/errorcode"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/typescript/quickjs"
 )

@@ -7,9 +7,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
@@ -19,7 +20,6 @@ import (
 	"github.com/readset/readset/internal/storage/replica"
 	"github.com/readset/readset/internal/storage/system"
 	"github.com/readset/readset/internal/storage/txn"
-	"github.com/readset/readset/internal/wire"
 )
 
 // actor is one region on one store, through all the replicas that the store has of it. It is the replica.Machine of each.

@@ -5,9 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/storage/snapshot"
-	"github.com/readset/readset/internal/wire"
 )
 
 // A leader of 9c81c87 does not report its lagging followers, so their store infers that from what it receives. It cannot

@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/mvcc"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (

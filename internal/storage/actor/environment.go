@@ -8,17 +8,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/readset/readset/internal/batch"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/oracleclient"
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/oracleclient"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/oracle"
 	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/storage/placement"
 	"github.com/readset/readset/internal/storage/txn"
 	"github.com/readset/readset/internal/storage/wal"
-	"github.com/readset/readset/internal/wire"
 )
 
 // Environment is what the regions of a store share. All of it is safe for concurrent use.

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
@@ -8,7 +9,6 @@ import (
 	"github.com/readset/readset/internal/storage/raftlog"
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/replica"
-	"github.com/readset/readset/internal/wire"
 )
 
 // checkpoint is how far the replica had come at its last periodic checkpoint.

@@ -3,11 +3,11 @@ package actor
 import (
 	"time"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/system"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (

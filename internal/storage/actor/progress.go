@@ -3,9 +3,9 @@ package actor
 import (
 	"time"
 
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/storage/replica"
-	"github.com/readset/readset/internal/wire"
 )
 
 // Followers have no election timer while their leader's store is alive. Two checks replace a leader that makes no progress on

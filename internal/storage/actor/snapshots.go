@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/peer"
@@ -11,7 +12,6 @@ import (
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/replica"
 	"github.com/readset/readset/internal/storage/snapshot"
-	"github.com/readset/readset/internal/wire"
 )
 
 // transfers holds the region's snapshots in progress.

@@ -1,7 +1,7 @@
 package actor
 
 import (
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/storage/peer"

@@ -11,7 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
@@ -20,7 +21,6 @@ import (
 	"github.com/readset/readset/internal/storage/replica"
 	"github.com/readset/readset/internal/storage/snapshot"
 	"github.com/readset/readset/internal/storage/system"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (

@@ -6,7 +6,7 @@
 // either T, or a fence F with no first timestamp of any leader in (F, T]. Readers name the lower of the two.
 package closedts
 
-import "github.com/readset/readset/internal/kv"
+import "github.com/readset/readset/internal/cluster/kv"
 
 // Tracker holds how far one leader is confirmed during one term.
 type Tracker struct {

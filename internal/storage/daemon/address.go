@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/mesh"
-	"github.com/readset/readset/internal/transport"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/mesh"
+	"github.com/readset/readset/internal/cluster/transport"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 const (

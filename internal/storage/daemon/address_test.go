@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/mesh"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/mesh"
+	"github.com/readset/readset/internal/cluster/transport"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/engine"
-	"github.com/readset/readset/internal/transport"
 )
 
 func TestAdvertisedAddressMustNotLeadToAnotherStore(t *testing.T) {

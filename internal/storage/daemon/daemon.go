@@ -17,13 +17,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
-	"github.com/readset/readset/internal/durable"
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/mesh"
+	"github.com/readset/readset/internal/base/durable"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/mesh"
+	"github.com/readset/readset/internal/cluster/transport"
 	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/keys"
-	"github.com/readset/readset/internal/transport"
 )
 
 const (

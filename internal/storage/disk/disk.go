@@ -10,7 +10,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/engine"
 )
 

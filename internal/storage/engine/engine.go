@@ -2,7 +2,7 @@
 // crashable in-memory tree in the simulation.
 package engine
 
-import "github.com/readset/readset/internal/kv"
+import "github.com/readset/readset/internal/cluster/kv"
 
 // Engine is a durable map ordered by bytes.Compare. It is safe for concurrent use. Any error is a
 // disk failure, after which the node stops.

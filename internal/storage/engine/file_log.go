@@ -15,7 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/readset/readset/internal/durable"
+	"github.com/readset/readset/internal/base/durable"
 )
 
 // A segment is a file NUMBER-MARKER.log of frames. The file of a removed segment is reused, since overwriting

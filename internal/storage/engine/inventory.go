@@ -17,7 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/readset/readset/internal/durable"
+	"github.com/readset/readset/internal/base/durable"
 )
 
 // Pebble and the write-ahead log take a damaged record for the torn end of its file, and Pebble replays whichever logs it

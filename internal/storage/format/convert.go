@@ -3,8 +3,8 @@
 package format
 
 import (
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 //go:generate buf generate

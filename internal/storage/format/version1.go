@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // UpgradeLegacy gives a proposal of version 1 its command, and reports whether it is one.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 // commitOverhead approximates the memory that a commit occupies besides its writes.

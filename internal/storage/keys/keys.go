@@ -13,9 +13,9 @@ package keys
 import (
 	"encoding/binary"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/mvcc"
-	"github.com/readset/readset/internal/wire"
 )
 
 // The keys of the store itself.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/engine"
 )
 

@@ -11,7 +11,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/engine"
 )
 

@@ -3,7 +3,7 @@ package mvcc
 import (
 	"bytes"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage/engine"
 )
 

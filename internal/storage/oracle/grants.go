@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/oracleclient"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/oracleclient"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // grantRetention is how long a transaction is remembered after its last request, at least. Forgetting one only makes

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 const (

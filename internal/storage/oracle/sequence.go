@@ -1,8 +1,8 @@
 package oracle
 
 import (
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/oracleclient"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/oracleclient"
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/oracleclient"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/oracleclient"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // idleInterval is how long followers of the intents wait for a new timestamp while nobody requests one.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/engine"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (

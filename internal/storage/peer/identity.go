@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
-	"github.com/readset/readset/internal/wire"
 )
 
 // ErrDiskBehind means that the disk lacks writes that this store once reported as durable. Its

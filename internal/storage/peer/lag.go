@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // A store that is short of CPU or on a bad link still answers heartbeats, but slows every region that it leads. Its round

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/engine"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package placement
 import (
 	"math"
 
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 const (

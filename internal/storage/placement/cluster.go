@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // A store sends, and receives, at most two large regions at a time, or many small ones.

@@ -17,7 +17,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 const (

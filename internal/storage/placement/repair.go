@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // repairRegions restores the replication factor, replaces the voters on stores that must vacate,

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
 )
 
 const (

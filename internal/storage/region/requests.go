@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
-	"github.com/readset/readset/internal/wire"
 )
 
 // FindRequest returns what an earlier attempt of the request stored, or nil. A new request is often later than

@@ -3,9 +3,9 @@ package region
 import (
 	"slices"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/format"
-	"github.com/readset/readset/internal/wire"
 )
 
 // ApplySplit shrinks the region to the keys below the first split key, and returns the first states

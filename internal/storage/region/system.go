@@ -3,8 +3,8 @@ package region
 import (
 	"slices"
 
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/format"
-	"github.com/readset/readset/internal/wire"
 )
 
 // maxSnapshotProtectionCount bounds the backups and exports that run at once.

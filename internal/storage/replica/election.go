@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/peer"
-	"github.com/readset/readset/internal/wire"
 )
 
 // A replica has no election timer while its leader's store is alive: the heartbeats between stores

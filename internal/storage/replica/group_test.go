@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/simulation/machine"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
@@ -23,7 +23,7 @@ import (
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/replica"
 	"github.com/readset/readset/internal/storage/wal"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/testing/simulation/machine"
 )
 
 // regionID makes the first of two or three live voters the one that campaigns first.

@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // If a region promoted a voter before it removed another of the same zone, that zone could hold half of its voters. The two

@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/peer"
-	"github.com/readset/readset/internal/wire"
 )
 
 // IsWellFormed reports whether a replica could have sent message. Raft takes any other for a local call, or panics.

@@ -5,8 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
-	"github.com/readset/readset/internal/wire"
 )
 
 // A replica on a copy of a store may lack entries that it acknowledged, although every peer has verified the copy: one that

@@ -14,13 +14,13 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/peer"
 	"github.com/readset/readset/internal/storage/raftlog"
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/wal"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
-	"github.com/readset/readset/internal/wire"
 )
 
 // maxBatchChunkCount is the size, in full chunks, of the largest snapshot that is an ordinary write. An ingestion takes

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/placement"
-	"github.com/readset/readset/internal/wire"
 )
 
 // outbox collects what a state machine sends.

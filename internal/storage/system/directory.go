@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/placement"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (

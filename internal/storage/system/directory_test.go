@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/region"
-	"github.com/readset/readset/internal/wire"
 )
 
 func TestStatusHasTheNewestDescriptorAndThenTheNewestLeader(t *testing.T) {

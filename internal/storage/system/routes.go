@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 func TestWatcherGetsOneAnswerPerRequestAsSoonAsItIsOutOfDate(t *testing.T) {

@@ -3,7 +3,7 @@ package txn
 import (
 	"time"
 
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // lease shortens the timeout of a reservation, or of a transaction that is not yet proposed, while its coordinator is silent.

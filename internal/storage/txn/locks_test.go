@@ -8,9 +8,9 @@ import (
 	"github.com/tidwall/btree"
 	"pgregory.net/rapid"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/format"
-	"github.com/readset/readset/internal/wire"
 )
 
 func TestLockTableMatchesPairwiseComparison(t *testing.T) {

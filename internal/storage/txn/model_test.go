@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/format"
-	"github.com/readset/readset/internal/wire"
 )
 
-// cluster runs the protocol of internal/model/commit on real Managers: two regions with deposed leaders that keep
+// cluster runs the protocol of internal/testing/model/commit on real Managers: two regions with deposed leaders that keep
 // serving, an oracle that fails over, and a network that loses, repeats and reorders messages.
 type cluster struct {
 	t         *testing.T

@@ -7,7 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
@@ -15,7 +16,6 @@ import (
 	"github.com/readset/readset/internal/storage/keys"
 	"github.com/readset/readset/internal/storage/mvcc"
 	"github.com/readset/readset/internal/storage/region"
-	"github.com/readset/readset/internal/wire"
 )
 
 const (

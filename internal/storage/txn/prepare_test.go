@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/region"
-	"github.com/readset/readset/internal/wire"
 )
 
 func TestSingleRegionTransactionCommitsWithOneEntry(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/readset/readset/internal/kv"
-	"github.com/readset/readset/internal/wire"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 )
 
 // ReceiveReserve starts, replaces, extends or ends a reservation. Reservations of one key are granted from the oldest to the

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/format"
-	"github.com/readset/readset/internal/wire"
 )
 
 // newLeaderInDoubt returns a leader that has prepared a write of "b" at 200, and has asked the other participant.

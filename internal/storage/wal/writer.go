@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/readset/readset/internal/host"
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
 )

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/simulation/machine"
+	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/peer"
+	"github.com/readset/readset/internal/testing/simulation/machine"
 )
 
 // testWriter runs a Writer on a simulated disk, and is its Positions.

@@ -8,13 +8,13 @@ import (
 	"encoding/json"
 	"os"
 
-	"github.com/readset/readset/internal/host"
-	"github.com/readset/readset/internal/kv"
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/txn"
-	"github.com/readset/readset/internal/wire"
 )
 
 type entry struct {

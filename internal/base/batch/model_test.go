@@ -1,0 +1,248 @@
+package batch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+	"weak"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/testing/simulation/machine"
+)
+
+// maxFlushWait is one period of checkWorkers, the same before a backlog flushes, and the delays of the simulated tasks.
+const maxFlushWait = 2*LongJobTime + time.Millisecond
+
+// model runs random jobs, and recomputes the counts of the pool from its workers every millisecond.
+type model struct {
+	t       *testing.T
+	host    host.Host
+	pool    *Pool
+	flows   []*Flow
+	classes [3]Class
+	// isSerial means that no task runs between the pool's choice of a job and its start.
+	isSerial bool
+
+	mutex         sync.Mutex
+	random        *rand.Rand
+	jobs          []*modelJob
+	endedCount    int
+	lastStarts    map[*Flow]int   // the number of each flow's last job without a class
+	unflushedEnds []time.Duration // of the jobs that have ended since the last flush
+}
+
+type modelJob struct {
+	*model
+	number, runCount int
+	flow             *Flow
+	class            *Class
+}
+
+func (m *model) drawInt(limit int) int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.random.IntN(limit)
+}
+
+// sleepRandomly mostly takes microseconds, sometimes about LongJobTime, and rarely longer than a permit lasts.
+func (m *model) sleepRandomly() {
+	limit := 300 * time.Microsecond
+	if choice := m.drawInt(100); choice < 1 {
+		limit = 600 * time.Millisecond
+	} else if choice < 15 {
+		limit = 4 * LongJobTime
+	}
+	host.Sleep(m.host, time.Duration(m.drawInt(int(limit))))
+}
+
+func (m *model) addJob() {
+	job := &modelJob{model: m, flow: m.flows[m.drawInt(len(m.flows))]}
+	if index := m.drawInt(2 * len(m.classes)); index < len(m.classes) {
+		job.class = &m.classes[index]
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.jobs = append(m.jobs, job)
+	job.number = len(m.jobs)
+	m.pool.AddTo(job.flow, job)
+}
+
+func (j *modelJob) RunJob(w *Worker) {
+	if j.class != nil && !w.Enter(j.class) {
+		return
+	}
+	j.mutex.Lock()
+	if j.runCount++; j.isSerial && j.class == nil {
+		assert.Greater(j.t, j.number, j.lastStarts[j.flow], "the jobs of a flow start in order")
+		j.lastStarts[j.flow] = j.number
+	}
+	j.mutex.Unlock()
+	for range j.drawInt(4) {
+		switch choice := j.drawInt(10); {
+		case choice < 4:
+			j.sleepRandomly()
+		case choice < 7:
+			w.RunBlocking(j.sleepRandomly)
+		case choice < 8:
+			j.addJob()
+		default:
+			for range 1 + 100*j.drawInt(2) {
+				permit, isSuccess := w.AcquirePermit(), j.drawInt(4) > 0
+				j.host.AfterFunc(time.Duration(j.drawInt(300))*time.Millisecond, func() { permit.Release(isSuccess) })
+			}
+		}
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.endedCount++
+	j.unflushedEnds = append(j.unflushedEnds, j.host.Now())
+}
+
+func (m *model) flush() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.unflushedEnds) > 0 {
+		assert.Less(m.t, m.host.Now()-m.unflushedEnds[0], maxFlushWait)
+	}
+	m.unflushedEnds = nil
+}
+
+func (m *model) checkInvariants() {
+	t, p := m.t, m.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var counts [stateCount]int
+	runningCounts, longCounts, spareUsages, hasFreeWorker := map[*share]int{}, map[*Class]int{}, map[bool]int{}, false
+	for _, w := range p.busy {
+		counts[w.state]++
+		longCounts[w.longClass]++
+		if hasFreeWorker = hasFreeWorker || w.flow == nil; w.flow != nil && w.state != blocked {
+			runningCounts[w.flow.getShare()]++
+		}
+		if w.isOnSpare || w.state == runningLong {
+			spareUsages[w.flow.IsCaller || w.flow.IsNewWork]++
+		}
+	}
+	assert.Equal(t, counts, p.counts)
+	assert.Equal(t, [2]int{spareUsages[false], spareUsages[true]}, [2]int{p.systemSpareUsage, p.callerSpareUsage})
+	assert.LessOrEqual(t, counts[running], p.processorCount+1)
+	assert.LessOrEqual(t, len(p.idle), maxIdleCount)
+	for _, flow := range m.flows {
+		flows := p.queues[flow.getKind()]
+		assert.Equal(t, slices.Index(flows, flow)+1, flow.position)
+		assert.Equal(t, flow.jobs.GetLength() > 0, flow.position > 0)
+		assert.True(t, flow.position == 0 || flow.dueTime >= max(flows[0].dueTime, p.getDueTime(flow)))
+		assert.Equal(t, runningCounts[flow.getShare()], flow.getShare().runningCount)
+		assert.LessOrEqual(t, flow.getShare().clock, m.host.Now()+maxDebt)
+	}
+	for index := range m.classes {
+		class := &m.classes[index]
+		assert.EqualValues(t, longCounts[class], class.longCount.Load())
+		assert.True(t, class.waiters.GetLength() == 0 || longCounts[class] > 0, "no job will return the waiters of a class")
+	}
+	if p.hasQueuedJob() || len(p.resuming) > 0 {
+		assert.True(t, p.isCheckPending || hasFreeWorker, "jobs wait without a wake-up")
+	}
+	sum := func(counts []int) (total int) {
+		for _, count := range counts {
+			assert.GreaterOrEqual(t, count, 0)
+			total += count
+		}
+		return total
+	}
+	assert.Equal(t, sum(p.window.opened[:]), p.window.openCount)
+	assert.Equal(t, sum(p.window.ended[:]), p.window.endedCount)
+}
+
+func (m *model) isFinished() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.endedCount == len(m.jobs)
+}
+
+func runModel(t *testing.T, h host.Host, seed uint64, isSerial bool) {
+	m := &model{t: t, host: h, isSerial: isSerial, random: rand.New(rand.NewPCG(seed, 1)), lastStarts: map[*Flow]int{}}
+	p := NewPool(h, 1<<m.drawInt(4), m.flush)
+	m.pool, m.flows = p, []*Flow{&p.plain}
+	for range 1 + m.drawInt(12) {
+		m.flows = append(m.flows, &Flow{IsCaller: m.drawInt(2) == 0, IsNewWork: m.drawInt(2) == 0, MaxDelay: time.Duration(len(m.flows)%2) * LongJobTime})
+		if caller := m.flows[len(m.flows)-1]; m.drawInt(2) == 0 {
+			p.AddAdmitted(caller, JobFunc(func(*Worker) {}))
+			m.flows = append(m.flows, caller.admitted)
+		}
+	}
+	for step := 0; (step < 500 || !m.isFinished()) && !t.Failed(); step++ {
+		if step < 500 && m.drawInt(20) == 0 {
+			for range 1 + m.drawInt(25) {
+				m.addJob()
+			}
+		}
+		host.Sleep(h, time.Millisecond)
+		m.checkInvariants()
+		assert.Less(t, step, 60_000, "jobs have not ended")
+	}
+	host.Sleep(h, time.Second)
+	m.checkInvariants()
+	assert.Equal(t, Admission{WindowSize: minWindowSize}, p.GetAdmission(nil))
+	p.mutex.Lock()
+	assert.Zero(t, len(p.busy)+len(p.resuming)+p.window.openCount)
+	assert.False(t, p.hasQueuedJob() || p.isCheckPending || p.isStarting, "an idle pool has a job, a timer or a task")
+	p.mutex.Unlock()
+	p.Close()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	assert.Empty(t, m.unflushedEnds)
+	assert.False(t, slices.ContainsFunc(m.jobs, func(job *modelJob) bool { return job.runCount != 1 }), "a job did not run exactly once")
+}
+
+func TestEveryJobRunsOnceAndIsFlushed(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			driver := machine.NewDriver(seed)
+			process := driver.NewProcess("pool")
+			process.Go(func() {
+				runModel(t, process, seed, true)
+				driver.Stop(nil)
+			})
+			require.NoError(t, driver.Run(time.Hour))
+		})
+	}
+}
+
+// The threads choose the interleaving here, for the race detector. synctest fails if a worker outlives Close.
+func TestEveryJobRunsOnceOnThreads(t *testing.T) {
+	for seed := range uint64(8) {
+		synctest.Test(t, func(t *testing.T) { runModel(t, host.NewSystem(), seed, false) })
+	}
+}
+
+func TestIdlePoolRetainsNoFlowClassOrJob(t *testing.T) {
+	runPool(t, 2, func() {}, func(t *testing.T, pool *Pool) {
+		var checks []func() bool
+		for index := range 100 {
+			flow, class, payload := &Flow{IsNewWork: index%2 == 0}, &Class{}, new([64]byte)
+			for range 5 {
+				pool.AddTo(flow, JobFunc(func(w *Worker) {
+					if w.Enter(class) {
+						w.RunBlocking(func() { time.Sleep(time.Millisecond) })
+						time.Sleep(2 * LongJobTime)
+						runtime.KeepAlive(payload)
+					}
+				}))
+			}
+			weakFlow, weakClass, weakPayload := weak.Make(flow), weak.Make(class), weak.Make(payload)
+			checks = append(checks, func() bool { return weakFlow.Value() != nil || weakClass.Value() != nil || weakPayload.Value() != nil })
+		}
+		sleepFor(time.Minute)
+		runtime.GC()
+		require.Equal(t, -1, slices.IndexFunc(checks, func(isRetained func() bool) bool { return isRetained() }))
+	})
+}

@@ -1,0 +1,288 @@
+package kvclient
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+)
+
+const (
+	// prepareTimeout is how long a leader lets a transaction wait for its locks and its timestamp. The leader of
+	// another participant may be dead, and the locks block others meanwhile.
+	prepareTimeout = 500 * time.Millisecond
+	// These extend it for large transactions.
+	prepareTimePerByte = 250 * time.Nanosecond
+	prepareTimePerItem = 20 * time.Microsecond
+	// maxExtraPrepareTimeout bounds how far a slow node extends it.
+	maxExtraPrepareTimeout = 5 * time.Second
+	// doubtMargin is how much longer a Prepare may go unanswered, with no sign of a failure, before it is in doubt.
+	doubtMargin   = 100 * time.Millisecond
+	queryInterval = 100 * time.Millisecond
+	// partWindow is the number of parts that are in flight to a leader. More would delay the link's other messages.
+	partWindow = 4
+	// Above defaultMaxListedParticipantCount, only the first participant gets the list of all. Memory and the queries of a
+	// recovery would otherwise be quadratic.
+	defaultMaxListedParticipantCount = 16
+)
+
+// errMisrouted is the outcome of an attempt that aborted only because a route was out of date.
+var errMisrouted = errors.New("transaction was sent to a former leader")
+
+// attempt coordinates one transaction id. The comment of wire/transaction.proto specifies how.
+type attempt struct {
+	*operation
+	plan
+	id                    *wire.TransactionID
+	sendTime, lockTimeout time.Duration
+	// doubtTime is when a participant that has not answered is in doubt, if no failure shows sooner.
+	doubtTime time.Duration
+}
+
+// commit is one call of Commit or StartCommit.
+type commit struct {
+	attempt         // the current one
+	transaction     *kv.Transaction
+	byteCount       int
+	listRoutingKeys func(*kv.Request) [][]byte
+	isSent          bool // the attempt awaits its outcome
+}
+
+// Commit implements kv.Store. It sends nothing until every participant has a leader, so a region
+// that is down leaves no locks in the others.
+func (c *Client) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
+	byteCount, err := measureTransaction(transaction)
+	if err != nil {
+		return kv.CommitResult{}, err
+	}
+	operation := c.beginOperation(timeout)
+	defer operation.end()
+	c.requireRoutes()
+	current := commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount, listRoutingKeys: listOwnRoutingKey}
+	return current.run()
+}
+
+func (m *commit) startAttempt() {
+	transaction := m.transaction
+	m.attempt = attempt{operation: m.operation, plan: m.client.planTransaction(transaction, m.listRoutingKeys)}
+	if m.isSent = m.problem == ""; m.isSent {
+		itemCount := len(transaction.Reads) + len(transaction.Writes)
+		m.sendPrepares(transaction, prepareTimeout+time.Duration(m.byteCount)*prepareTimePerByte+time.Duration(itemCount)*prepareTimePerItem)
+	}
+}
+
+// run blocks until the commit has an outcome. Its first attempt may have been sent already.
+func (m *commit) run() (kv.CommitResult, error) {
+	if !m.isSent {
+		if result, err := m.findLegacyRequests(m.transaction.Requests); err != nil || len(result.Duplicates) > 0 {
+			return result, err
+		}
+	}
+	return m.runAttempts()
+}
+
+func (m *commit) runAttempts() (kv.CommitResult, error) {
+	if !m.isSent {
+		m.startAttempt()
+	}
+	for ; ; m.startAttempt() {
+		wakeTime := host.Forever
+		if m.isSent {
+			result, err := m.awaitOutcome()
+			m.adaptTimeouts()
+			if !errors.Is(err, errMisrouted) {
+				m.recordOutcome(m.transaction, result, err)
+				return result, err
+			}
+			m.forgetRequests()
+			m.problem, wakeTime = err.Error(), m.getRetryTime()
+		}
+		if !m.waitUntil(wakeTime) || m.now >= m.deadline {
+			return kv.CommitResult{}, m.newTimeoutError(m.problem)
+		}
+	}
+}
+
+func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duration) {
+	a.id = &wire.TransactionID{SnapshotTimestamp: transaction.Snapshot.Timestamp, Nonce: a.client.host.Uint64()}
+	priority, participants := wire.NewPriority(transaction.Priority), make([]*wire.Participant, len(a.participants))
+	var extraTimeout time.Duration
+	for index, member := range a.participants {
+		participants[index] = &wire.Participant{RegionId: member.leader.Region.Id, StoreId: member.leader.node.storeID}
+		extraTimeout = max(extraTimeout, member.leader.node.extraPrepareTimeout)
+	}
+	a.sendTime, a.lockTimeout = a.now, timeout+min(extraTimeout, prepareTimeout)
+	a.doubtTime = a.now + timeout + extraTimeout + doubtMargin
+	leaseMillis := uint32(a.startLease().Milliseconds())
+	isWide := len(participants) > a.client.maxListedParticipantCount
+	for index, member := range a.participants {
+		for _, part := range member.parts {
+			part.Id, part.Priority, part.Participants, part.PartCount = a.id, priority, participants, uint32(len(member.parts))
+			if isWide && (index > 0 || part.PartIndex > 0) && member.leader.AcceptsParticipantCount {
+				part.Participants = []*wire.Participant{participants[0], participants[index], {RegionId: wire.UnlistedRegionID}}
+				part.ParticipantCount = uint32(len(participants))
+			}
+			part.CatalogVersion, part.TimestampCount = transaction.Snapshot.CatalogVersion, uint32(len(transaction.Requests))
+			part.WallClockMillis = uint64(a.client.host.WallClock().UnixMilli())
+			part.TimeoutMillis, part.LeaseMillis = uint32(a.lockTimeout.Milliseconds()), leaseMillis
+		}
+		member.request, member.sentCount = a.newRequest(&wire.Message{Body: &wire.Message_Prepare{Prepare: member.parts[0]}}), 1
+		if member.sendToLeader(member.leader); len(member.parts) > 1 {
+			member.onReceiving = member.sendParts
+			member.sendParts(0)
+		}
+	}
+}
+
+// sendParts fills the window. All parts have the request id of the first.
+func (p *participant) sendParts(lockedPartCount int) {
+	for ; p.sentCount < min(len(p.parts), lockedPartCount+partWindow); p.sentCount++ {
+		p.operation.client.queueMessage(p.leader.node.address, &wire.Message{RequestId: p.message.RequestId, Body: &wire.Message_Prepare{Prepare: p.parts[p.sentCount]}})
+	}
+}
+
+// adaptTimeouts keeps a node that is slower than prepareTimeout from making every outcome unknown,
+// and from getting each transaction twice when it is overloaded.
+func (a *attempt) adaptTimeouts() {
+	elapsed := a.now - a.sendTime
+	for _, member := range a.participants {
+		node := member.leader.node
+		switch {
+		case member.answer.GetTransactionState() == nil && elapsed >= a.lockTimeout:
+			node.extraPrepareTimeout = min(max(node.extraPrepareTimeout, 2*elapsed-prepareTimeout), maxExtraPrepareTimeout)
+		case member.answer.GetTransactionState() != nil && 2*elapsed < node.extraPrepareTimeout:
+			node.extraPrepareTimeout /= 2
+		}
+	}
+}
+
+func (a *attempt) awaitOutcome() (kv.CommitResult, error) {
+	nextQueryTime := time.Duration(0)
+	for {
+		if result, isDecided, err := a.decideOutcome(); isDecided {
+			return result, err
+		}
+		wakeTime := a.doubtTime
+		isQueryDue := a.now >= nextQueryTime
+		for _, member := range a.participants {
+			if member.answer.GetTransactionState().GetState() == wire.TransactionState_PREPARED ||
+				member.answer == nil && a.now < a.doubtTime && !member.isProbablyLost() {
+				continue
+			}
+			if a.commitsAlone() || member.answer.GetTransactionState().GetState() == wire.TransactionState_TOO_OLD {
+				return kv.CommitResult{}, member.newUnknownOutcomeError()
+			}
+			if a.queryParticipant(member, isQueryDue) {
+				nextQueryTime = a.now + queryInterval
+			}
+			wakeTime = a.now + queryInterval
+		}
+		if !a.waitUntil(wakeTime) {
+			return kv.CommitResult{}, fmt.Errorf("%w: not every region answered within %v", kv.ErrOutcomeUnknown, a.timeout)
+		}
+	}
+}
+
+// decideOutcome tells the participants the outcome, if their answers determine it.
+func (a *attempt) decideOutcome() (result kv.CommitResult, isDecided bool, err error) {
+	preparedCount := 0
+	for _, member := range a.participants {
+		state, failure := member.answer.GetTransactionState(), member.answer.GetFailure()
+		switch {
+		case state.GetState() == wire.TransactionState_PREPARED:
+			preparedCount++
+			result.Timestamp = max(result.Timestamp, state.Timestamp)
+		case state.GetState() == wire.TransactionState_COMMITTED:
+			result.Timestamp = state.Timestamp
+			a.sendResolves(result.Timestamp)
+			return result, true, nil
+		case state.GetState() == wire.TransactionState_DUPLICATE:
+			a.sendResolves(0)
+			return kv.CommitResult{Duplicates: appendCommittedRequests(nil, state.Duplicates)}, true, nil
+		case state.GetState() == wire.TransactionState_ABORTED && err == nil:
+			err = fmt.Errorf("%w: region %d aborted it during recovery", kv.ErrConflict, member.leader.Region.Id)
+		// An expired request is never refused finally, since kv.ErrRequestExpired leaves its outcome open.
+		case failure.GetIsFinal() && !isTransient(failure), a.commitsAlone() && failure.GetCode() == wire.Failure_REQUEST_EXPIRED:
+			err = convertFailure(failure)
+		case failure.GetIsFinal() && err == nil:
+			err = fmt.Errorf("%w: region %d: %s", errMisrouted, member.leader.Region.Id, failure.Message)
+		}
+	}
+	if err != nil {
+		a.sendResolves(0)
+		return kv.CommitResult{}, true, err
+	}
+	if preparedCount < len(a.participants) {
+		return kv.CommitResult{}, false, nil
+	}
+	a.sendResolves(result.Timestamp)
+	return result, true, nil
+}
+
+// sendResolves aborts if commitTimestamp is 0. It skips the participants that know the outcome.
+func (a *attempt) sendResolves(commitTimestamp kv.Timestamp) {
+	for _, member := range a.participants {
+		state := member.answer.GetTransactionState()
+		if member.answer.GetFailure().GetIsFinal() || state != nil && state.State != wire.TransactionState_PREPARED {
+			continue
+		}
+		region := member.leader.Region
+		leader := a.client.table.findLeader(region.Start)
+		if leader == nil {
+			continue
+		}
+		resolve := &wire.Resolve{RegionId: region.Id, Id: a.id, CommitTimestamp: commitTimestamp}
+		message := &wire.Message{ClusterId: a.client.info.ClusterId, Body: &wire.Message_Resolve{Resolve: resolve}}
+		if commitTimestamp != 0 && !member.hasKeys { // only a second attempt of the request would wait for it
+			a.client.outbox.QueueDeferred(leader.node.address, message)
+		} else {
+			a.client.outbox.Queue(leader.node.address, message)
+		}
+	}
+}
+
+// queryParticipant asks a new leader at once, and the same leader again if isDue. It reports whether
+// it asked. The query has the request id of the Prepare, since either answer will do.
+func (a *attempt) queryParticipant(member *participant, isDue bool) bool {
+	region := member.leader.Region
+	leader := a.client.table.findLeader(region.Start)
+	if leader == nil || leader == member.queriedRoute && !isDue {
+		return false
+	}
+	member.queriedRoute = leader
+	a.client.queueMessage(leader.node.address, &wire.Message{
+		RequestId: member.message.RequestId,
+		Body:      &wire.Message_QueryTransaction{QueryTransaction: &wire.QueryTransaction{RegionId: region.Id, Id: a.id}},
+	})
+	return true
+}
+
+func (p *participant) newUnknownOutcomeError() error {
+	cause := "no answer"
+	if failure := p.answer.GetFailure(); failure != nil {
+		cause = failure.Message
+	} else if p.answer != nil {
+		cause = "its record of the transaction has expired"
+	}
+	return fmt.Errorf("%w: region %d: %s", kv.ErrOutcomeUnknown, p.leader.Region.Id, cause)
+}
+
+func (a *attempt) recordOutcome(transaction *kv.Transaction, result kv.CommitResult, err error) {
+	c := a.client
+	if errors.Is(err, kv.ErrOutcomeUnknown) {
+		c.metrics.unknownOutcomes.Inc()
+	}
+	if err != nil || len(result.Duplicates) > 0 {
+		return
+	}
+	// Participants refuse a timestamp of another catalog version than the transaction's.
+	c.observeStamp(kv.Stamp{Timestamp: result.Timestamp, CatalogVersion: transaction.Snapshot.CatalogVersion})
+	if len(a.participants) == 1 {
+		c.metrics.singleRegionCommits.Inc()
+	} else {
+		c.metrics.multiRegionCommits.Inc()
+	}
+}

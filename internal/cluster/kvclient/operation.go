@@ -1,0 +1,251 @@
+package kvclient
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+)
+
+const (
+	// A refused request is retried as soon as a route changes, or else after a delay between these.
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+)
+
+// operation is one blocking call. It holds the Client's mutex from begin to end, but for waitUntil.
+type operation struct {
+	client   *Client
+	signal   host.Signal
+	started  *startedCommit // set while no task runs the operation
+	index    int            // in Client.operations
+	timeout  time.Duration
+	deadline time.Duration
+	now      time.Duration // as of the last wait
+
+	requests        []*request
+	unansweredCount int
+	retryDelay      time.Duration
+}
+
+// request is a message that awaits an answer. It may be sent many times under one id.
+type request struct {
+	operation *operation
+	message   *wire.Message
+	answer    *wire.Message // the first that is not a Failure or is final; until then, a Failure
+
+	// onReceiving gets the answers that only acknowledge parts of a Prepare.
+	onReceiving func(lockedPartCount int)
+	// Of the last copy that went to a region's leader:
+	route     *route
+	lossCount uint64
+}
+
+func (c *Client) beginOperation(timeout time.Duration) *operation {
+	c.mutex.Lock()
+	var begun *operation
+	if last := len(c.idleOperations) - 1; last >= 0 {
+		begun, c.idleOperations = c.idleOperations[last], c.idleOperations[:last]
+	} else {
+		begun = &operation{client: c, signal: c.host.NewSignal()}
+	}
+	begun.now = c.host.Now()
+	begun.timeout, begun.deadline = timeout, begun.now+min(timeout, host.Forever-begun.now)
+	begun.index, begun.retryDelay = len(c.operations), 0
+	c.operations = append(c.operations, begun)
+	return begun
+}
+
+func (o *operation) end() {
+	o.release()
+	o.client.unlockAndFlush()
+}
+
+func (o *operation) release() {
+	c := o.client
+	o.forgetRequests()
+	last := c.operations[len(c.operations)-1]
+	c.operations[o.index], last.index = last, o.index
+	c.operations = c.operations[:len(c.operations)-1]
+	c.idleOperations = append(c.idleOperations, o)
+}
+
+func (o *operation) wake() {
+	if o.started != nil {
+		o.started.continueOnTask()
+	} else {
+		o.signal.Notify()
+	}
+}
+
+func (c *Client) wakeOperations() {
+	for _, waiting := range c.operations {
+		waiting.wake()
+	}
+}
+
+// waitUntil sends the queued messages, and blocks until something may have changed or wakeTime has
+// come. It returns false, without blocking, after the deadline or Close.
+func (o *operation) waitUntil(wakeTime time.Duration) bool {
+	c := o.client
+	if o.now >= o.deadline || c.isClosed {
+		return false
+	}
+	c.unlockAndFlush()
+	o.signal.Wait(max(min(wakeTime, o.deadline)-o.now, 0))
+	c.mutex.Lock()
+	o.now = c.host.Now()
+	return true
+}
+
+// sleepUntil is waitUntil, but does not return early for an answer or a change of routes.
+func (o *operation) sleepUntil(wakeTime time.Duration) bool {
+	for o.now < wakeTime {
+		if !o.waitUntil(wakeTime) {
+			return false
+		}
+	}
+	return true
+}
+
+// getRetryTime returns a time that is further away with each call.
+func (o *operation) getRetryTime() time.Duration {
+	o.retryDelay = min(max(2*o.retryDelay, minRetryDelay), maxRetryDelay)
+	return o.now + o.retryDelay
+}
+
+// newRequest gives message an id, and collects its answers.
+func (o *operation) newRequest(message *wire.Message) *request {
+	c := o.client
+	message.RequestId, message.ClusterId = c.newRequestID(), c.info.GetClusterId()
+	created := &request{operation: o, message: message}
+	c.requests[message.RequestId] = created
+	o.requests = append(o.requests, created)
+	o.unansweredCount++
+	return created
+}
+
+// forgetRequests ignores further answers to the operation's requests.
+func (o *operation) forgetRequests() {
+	for _, forgotten := range o.requests {
+		delete(o.client.requests, forgotten.message.RequestId)
+	}
+	clear(o.requests)
+	o.requests, o.unansweredCount = o.requests[:0], 0
+}
+
+func (o *operation) newTimeoutError(cause string) error {
+	c := o.client
+	switch info := c.getProbableCluster(); {
+	case c.isClosed:
+		return fmt.Errorf("%w: the client is closed", kv.ErrUnavailable)
+	case info == nil:
+		cause = c.describeMissingCluster()
+	case !info.IsFormed:
+		cause = fmt.Sprintf("the cluster is still forming, and has %d of the %d storage nodes that it needs",
+			info.CountActiveStores(), info.ReplicationFactor)
+	case c.info == nil:
+		cause += "; " + c.vote.DescribeSeeds()
+	}
+	return fmt.Errorf("%w after %v: %s", kv.ErrUnavailable, o.timeout, cause)
+}
+
+func (c *Client) describeMissingCluster() string {
+	if c.vote.HasSeedOutside(0) {
+		return "no cluster has a majority of the nodes in --join: " + c.vote.DescribeSeeds()
+	}
+	description := fmt.Sprintf("no member of an initialized cluster answered at %q", c.seeds)
+	if c.describeSeeds != nil {
+		if err := c.describeSeeds(); err != nil {
+			return description + ": " + err.Error()
+		}
+	}
+	return description
+}
+
+func (r *request) sendToLeader(leader *route) {
+	r.route, r.lossCount = leader, leader.node.lossCount
+	r.operation.client.queueMessage(leader.node.address, r.message)
+}
+
+// abandon stops waiting for an answer.
+func (r *request) abandon() {
+	delete(r.operation.client.requests, r.message.RequestId)
+	if r.answer == nil {
+		r.operation.unansweredCount--
+	}
+}
+
+// isProbablyLost reports whether the leader or the path to it has failed since sendToLeader. A
+// withdrawal alone is no reason: the node that sent it is alive, and answers.
+func (r *request) isProbablyLost() bool {
+	if r.route.node.lossCount != r.lossCount {
+		return true
+	}
+	if !r.route.isWithdrawn {
+		return false
+	}
+	current := r.operation.client.table.findRoute(r.route.Region.Start)
+	return current.Term != r.route.Term
+}
+
+func (r *request) receiveAnswer(answer *wire.Message) {
+	if state := answer.GetTransactionState(); state.GetState() == wire.TransactionState_RECEIVING {
+		if r.onReceiving != nil {
+			r.onReceiving(int(state.LockedPartCount))
+		}
+		return
+	}
+	isFirst := r.answer == nil
+	if isFirst {
+		r.operation.unansweredCount--
+	} else if failure := r.answer.GetFailure(); failure == nil || failure.IsFinal || isInconclusive(answer) {
+		return
+	}
+	r.answer = answer
+	state := answer.GetTransactionState().GetState()
+	isExpected := answer.GetFailure() == nil && state != wire.TransactionState_ABORTED && state != wire.TransactionState_DUPLICATE
+	switch o := r.operation; {
+	case isExpected && o.unansweredCount == 0 && o.started != nil:
+		o.started.finishIfCommitted()
+	case o.unansweredCount == 0 || !isExpected || !isFirst:
+		o.wake()
+	}
+}
+
+// isInconclusive reports whether another copy of the request may get a better answer.
+func isInconclusive(answer *wire.Message) bool {
+	failure := answer.GetFailure()
+	return failure != nil && !failure.IsFinal && isTransient(failure)
+}
+
+// isTransient reports whether a failure concerns the recipient, and not the request.
+func isTransient(failure *wire.Failure) bool {
+	return failure.Code == wire.Failure_NOT_LEADER || failure.Code == wire.Failure_WRONG_REGION ||
+		failure.Code == wire.Failure_UNAVAILABLE
+}
+
+var errorsByCode = map[wire.Failure_Code]error{
+	wire.Failure_CONFLICT:         kv.ErrConflict,
+	wire.Failure_KEY_EXISTS:       kv.ErrKeyExists,
+	wire.Failure_CATALOG_CHANGED:  kv.ErrCatalogChanged,
+	wire.Failure_SNAPSHOT_TOO_OLD: kv.ErrSnapshotTooOld,
+	wire.Failure_REQUEST_EXPIRED:  kv.ErrRequestExpired,
+	wire.Failure_OVERLOADED:       kv.ErrOverloaded,
+	wire.Failure_INVALID:          kv.ErrInvalid,
+}
+
+func convertFailure(failure *wire.Failure) error {
+	return fmt.Errorf("%w: %s", cmp.Or(errorsByCode[failure.Code], kv.ErrUnavailable), failure.Message)
+}
+
+// describeLeaderless names a region by its last route, which may be nil.
+func describeLeaderless(last *route) string {
+	if last == nil {
+		return "a region has not announced a leader"
+	}
+	return fmt.Sprintf("region %d has no reachable leader", last.Region.Id)
+}

@@ -1,0 +1,44 @@
+package kvclient
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+)
+
+const (
+	// protectionLifetime is how long old versions outlive a process that was killed.
+	protectionLifetime      = 10 * time.Minute
+	protectionRenewInterval = 30 * time.Second
+	protectionTimeout       = 5 * time.Second
+)
+
+// ProtectSnapshot keeps the versions that a read at timestamp needs, until release. If the protection expires,
+// reads fail with kv.ErrSnapshotTooOld, so a failure to renew it needs no handling.
+func (c *Client) ProtectSnapshot(timestamp kv.Timestamp, timeout time.Duration) (release func(), err error) {
+	id := c.host.Uint64()
+	setLifetime := func(lifetime, timeout time.Duration) error {
+		now, err := c.GetFreshStamp(timeout)
+		if err != nil {
+			return err
+		}
+		return c.SetSnapshotProtection(&wire.SnapshotProtection{Id: id, Timestamp: timestamp, Expiry: now.Timestamp + uint64(lifetime.Microseconds())}, timeout)
+	}
+	if err := setLifetime(protectionLifetime, timeout); err != nil {
+		return nil, fmt.Errorf("protect the snapshot from garbage collection: %w", err)
+	}
+	released, ended := c.host.NewSignal(), c.host.NewSignal()
+	c.host.Go(func() {
+		for !released.Wait(protectionRenewInterval) {
+			_ = setLifetime(protectionLifetime, protectionTimeout)
+		}
+		_ = setLifetime(0, protectionTimeout)
+		ended.Notify()
+	})
+	return func() {
+		released.Notify()
+		ended.Wait(2 * protectionTimeout)
+	}, nil
+}

@@ -1,0 +1,201 @@
+package kvclient
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+)
+
+const (
+	// maxRangesPerRead bounds one message, most of which may have to be asked again.
+	maxRangesPerRead = 2048
+	// minReadResendDelay is how long a read goes unanswered before it is repeated. The delay doubles.
+	minReadResendDelay = 200 * time.Millisecond
+)
+
+// reader is the state of one Read call.
+type reader struct {
+	*operation
+	stamp   *wire.Stamp
+	ranges  []kv.ReadRange
+	results []kv.ReadResult
+
+	unsentIndexes []int // of ranges
+	inFlight      []*regionRead
+	retryTime     time.Duration
+	lastProblem   string
+}
+
+// regionRead is one Read message.
+type regionRead struct {
+	*request
+	indexes     []int
+	resendTime  time.Duration
+	resendDelay time.Duration
+}
+
+// Read implements kv.Store.
+func (c *Client) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
+	r := reader{stamp: wire.NewStamp(at), ranges: ranges, results: make([]kv.ReadResult, len(ranges))}
+	for index, readRange := range ranges {
+		if hasKeys(readRange.Span) {
+			r.unsentIndexes = append(r.unsentIndexes, index)
+		}
+	}
+	c.metrics.readRanges.Add(float64(len(ranges)))
+	r.operation = c.beginOperation(timeout)
+	defer r.end()
+	c.requireRoutes()
+	for {
+		if err := r.collectAnswers(); err != nil {
+			return nil, err
+		}
+		if len(r.unsentIndexes) == 0 && len(r.inFlight) == 0 {
+			return r.results, nil
+		}
+		if !r.waitUntil(r.sendReads()) {
+			return nil, r.newTimeoutError(r.describeDelay())
+		}
+	}
+}
+
+// hasKeys reports whether span contains a valid key.
+func hasKeys(span kv.Span) bool {
+	if span.IsPoint() {
+		return kv.KeySpace.Contains(span.Start)
+	}
+	span = span.Intersect(kv.KeySpace)
+	return bytes.Compare(span.Start, span.End) < 0
+}
+
+// findScanStart returns the newest route of the key at which a scan begins, or nil.
+func (r *reader) findScanStart(readRange kv.ReadRange) *route {
+	table := &r.client.table
+	if !readRange.Reverse {
+		return table.findRoute(readRange.Span.Start)
+	}
+	_, end := table.findSegments(readRange.Span)
+	return table.segments[end-1].route
+}
+
+// sendReads sends what is due, and returns when it should be called again.
+func (r *reader) sendReads() time.Duration {
+	wakeTime := host.Forever
+	if r.now >= r.retryTime {
+		r.startReads()
+	} else {
+		wakeTime = r.retryTime
+	}
+	for _, read := range r.inFlight {
+		if r.now >= read.resendTime {
+			if read.sendToLeader(read.route); read.resendDelay > 0 {
+				r.client.searchLocks(read.route.Region.GetSpan(), r.stamp.Timestamp, r.now)
+			}
+			read.resendDelay = max(2*read.resendDelay, minReadResendDelay)
+			read.resendTime = r.now + read.resendDelay
+		}
+		wakeTime = min(wakeTime, read.resendTime)
+	}
+	return wakeTime
+}
+
+// startReads groups the unsent ranges by region. Those without a leader stay unsent.
+func (r *reader) startReads() {
+	readsByRoute := map[*route]*regionRead{}
+	r.unsentIndexes = slices.DeleteFunc(r.unsentIndexes, func(index int) bool {
+		readRange := r.ranges[index]
+		leader := r.findScanStart(readRange)
+		if !leader.isUsable() {
+			return false
+		}
+		read := readsByRoute[leader]
+		if read == nil || len(read.indexes) == maxRangesPerRead {
+			body := &wire.Message_Read{Read: &wire.Read{RegionId: leader.Region.Id, Stamp: r.stamp, RequiredConfirmation: r.client.clock.GetRequiredConfirmation(r.stamp.Timestamp)}}
+			read = &regionRead{request: r.newRequest(&wire.Message{Body: body})}
+			read.route = leader
+			readsByRoute[leader], r.inFlight = read, append(r.inFlight, read)
+		}
+		body := read.message.GetRead()
+		read.indexes = append(read.indexes, index)
+		body.Ranges = append(body.Ranges, &wire.ReadRange{
+			Span:         wire.NewSpan(readRange.Span.Intersect(leader.Region.GetSpan())),
+			Reverse:      readRange.Reverse,
+			IgnoresLocks: readRange.IgnoresLocks,
+			Limit:        uint32(min(max(readRange.Limit, 0), 1<<30)),
+		})
+		return true
+	})
+}
+
+// collectAnswers stores the results that have arrived, and marks as unsent what must be asked again.
+func (r *reader) collectAnswers() error {
+	var err error
+	r.inFlight = slices.DeleteFunc(r.inFlight, func(read *regionRead) bool {
+		if read.answer == nil && !read.isProbablyLost() {
+			return false
+		}
+		if failure := read.answer.GetFailure(); failure != nil && !isTransient(failure) {
+			err = convertFailure(failure)
+		} else if failure != nil {
+			r.lastProblem = fmt.Sprintf("region %d: %s", read.route.Region.Id, failure.Message)
+			r.retryTime = r.getRetryTime()
+		}
+		results := read.answer.GetReadReply().GetResults()
+		answeredCount := min(len(results), len(read.indexes))
+		for position, index := range read.indexes[:answeredCount] {
+			r.results[index] = convertResult(results[position], r.ranges[index], read.route.Region)
+		}
+		r.unsentIndexes = append(r.unsentIndexes, read.indexes[answeredCount:]...)
+		read.abandon()
+		return true
+	})
+	return err
+}
+
+// convertResult sets ResumeKey also if the range continues in another region.
+func convertResult(result *wire.ReadResult, readRange kv.ReadRange, region *wire.Region) kv.ReadResult {
+	converted := kv.ReadResult{Pairs: slices.Collect(kv.PackedPairs(result.Pairs).All()), LockedKeys: result.LockedKeys}
+	if len(result.LockOwners) == len(result.LockedKeys) {
+		for _, owner := range result.LockOwners {
+			converted.LockOwners = append(converted.LockOwners, owner.ToKV())
+		}
+	}
+	switch span := readRange.Span.Intersect(kv.KeySpace); {
+	case len(result.ResumeKey) > 0:
+		converted.ResumeKey = result.ResumeKey
+	case span.IsPoint():
+	case readRange.Reverse && bytes.Compare(span.Start, region.Start) < 0:
+		converted.ResumeKey = region.Start
+	case !readRange.Reverse && bytes.Compare(region.End, span.End) < 0:
+		converted.ResumeKey = region.End
+	}
+	return converted
+}
+
+func (r *reader) describeDelay() string {
+	for _, index := range r.unsentIndexes {
+		if last := r.findScanStart(r.ranges[index]); !last.isUsable() {
+			return describeLeaderless(last)
+		}
+	}
+	if r.lastProblem == "" && len(r.inFlight) > 0 {
+		return fmt.Sprintf("region %d did not answer a read", r.inFlight[0].route.Region.Id)
+	}
+	return r.lastProblem
+}
+
+// FindLeaderlessEnd returns nil if the region of key has a reachable leader. Otherwise it returns where that region ends, as far as is known.
+func (c *Client) FindLeaderlessEnd(key []byte) []byte {
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	c.requireRoutes()
+	if c.table.findLeader(key) != nil {
+		return nil
+	}
+	return c.table.getSegmentSpan(c.table.findSegment(key)).End
+}

@@ -1,0 +1,299 @@
+// Package oracleclient gets timestamps from the oracle, for storage nodes and subscription servers alike.
+//
+// A request goes to the oracle's leader and to the other voters at once. A timestamp of a term is accepted when a
+// quorum has reported that term, in answer to a request that was sent after the caller asked. No later leader
+// existed then, so the timestamp exceeds every one that was issued before, and it costs one round trip.
+package oracleclient
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+)
+
+const (
+	// MaxBatchCount is the most timestamps that one request may ask for.
+	MaxBatchCount = 1 << 16
+	// resendInterval is how long a request may go unanswered before it is sent again. That of a grant doubles
+	// up to maxGrantResendInterval, since it may only be waiting for another participant.
+	resendInterval         = 100 * time.Millisecond
+	maxGrantResendInterval = 800 * time.Millisecond
+	// The stores share clusterBatchCount requests in flight, which bounds the packets that the oracle gets in a round
+	// trip. Each has at least one, and at most maxInFlightCount.
+	clusterBatchCount = 60
+	maxInFlightCount  = 4
+)
+
+// Config holds the dependencies of a Client.
+type Config struct {
+	Clock *Clock
+	// Address is that of the local storage node, if there is one.
+	Address string
+	// Send must not block, or call the Client.
+	Send         func(address string, message *wire.Message)
+	NewRequestID func() uint64
+}
+
+// Client batches the timestamp requests of one process. It is safe for concurrent use. Callbacks run on the task that
+// calls Receive, and must not block.
+type Client struct {
+	config Config
+
+	mutex         sync.Mutex
+	info          *wire.ClusterInfo
+	leaderAddress string
+	leaderTerm    uint64
+	next          batch
+	inFlight      []*batch
+	grants        map[grantKey]*pendingGrant
+	// confirmed holds, among others that have ended, the grants whose batch is confirmed.
+	confirmed []*pendingGrant
+}
+
+// batch is one request. A caller never joins one that was already sent.
+type batch struct {
+	stampCallbacks []func(kv.Stamp)
+	grants         []*pendingGrant
+	requestID      uint64
+	sendTime       time.Duration
+	answer         *wire.Timestamps   // the leader's
+	reports        []*wire.Timestamps // of all replicas
+}
+
+type grantKey struct {
+	id       kv.TransactionID
+	regionID uint64
+}
+
+type pendingGrant struct {
+	request  *wire.GrantRequest
+	callback func(kv.Stamp) // nil once it has ended
+	grant    *wire.Grant
+	// grantTerm is that of grant, and confirmedTerm that of the last confirmed batch with the request.
+	grantTerm, confirmedTerm uint64
+	resendTime, resendDelay  time.Duration
+}
+
+// New returns a Client that sends nothing before SetClusterInfo.
+func New(config Config) *Client {
+	return &Client{config: config, grants: map[grantKey]*pendingGrant{}}
+}
+
+// SetClusterInfo tells the client where the system region is.
+func (c *Client) SetClusterInfo(info *wire.ClusterInfo) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isNewTerm := info.SystemTerm > c.info.GetSystemTerm()
+	// A leader announces itself once it issues timestamps, which may be after a follower has named it.
+	if c.info = info; isNewTerm && info.SystemTerm >= c.leaderTerm {
+		c.changeLeader(info.SystemLeaderAddress, info.SystemTerm)
+	}
+}
+
+func (c *Client) changeLeader(address string, term uint64) {
+	c.leaderAddress, c.leaderTerm = address, term
+	for _, sent := range c.inFlight {
+		c.sendBatch(sent, false)
+	}
+	c.repeatGrants(func(*pendingGrant) bool { return true })
+}
+
+// GetLeaderAddress returns where the next request goes, which may be newer than the cluster info.
+func (c *Client) GetLeaderAddress() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.leaderAddress
+}
+
+// GetPendingCount returns the number of callbacks that have no stamp yet, for callers to bound.
+func (c *Client) GetPendingCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count := len(c.grants) + len(c.next.stampCallbacks)
+	for _, sent := range c.inFlight {
+		count += len(sent.stampCallbacks)
+	}
+	return count
+}
+
+// RequestStamp queues a callback for a stamp of its own.
+func (c *Client) RequestStamp(callback func(kv.Stamp)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.next.stampCallbacks = append(c.next.stampCallbacks, callback)
+}
+
+// RequestGrant queues a callback for the stamp of a transaction.
+func (c *Client) RequestGrant(request *wire.GrantRequest, callback func(kv.Stamp)) {
+	pending := &pendingGrant{request: request, callback: callback}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.grants[grantKey{request.Id.ToKV(), request.RegionId}] = pending
+	c.next.grants = append(c.next.grants, pending)
+}
+
+// CancelGrant ends a request, whose callback may be running already.
+func (c *Client) CancelGrant(id kv.TransactionID, regionID uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if pending := c.grants[grantKey{id, regionID}]; pending != nil {
+		pending.callback = nil
+		delete(c.grants, grantKey{id, regionID})
+	}
+}
+
+func hasEnded(pending *pendingGrant) bool { return pending.callback == nil }
+
+// Flush sends the next request, unless too many are in flight. Call it after a request and after Receive.
+func (c *Client) Flush(now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	windowSize := min(max(clusterBatchCount/max(len(c.info.GetStores()), 1), 1), maxInFlightCount)
+	if c.info == nil || len(c.next.stampCallbacks)+len(c.next.grants) == 0 || len(c.inFlight) >= windowSize {
+		return
+	}
+	count := min(len(c.next.stampCallbacks), MaxBatchCount)
+	sent := &batch{stampCallbacks: c.next.stampCallbacks[:count:count], grants: c.next.grants, requestID: c.config.NewRequestID(), sendTime: now}
+	c.next, c.inFlight = batch{stampCallbacks: c.next.stampCallbacks[count:]}, append(c.inFlight, sent)
+	c.sendBatch(sent, false)
+}
+
+// Tick repeats what may have been lost. Call it every few tens of milliseconds, before Flush.
+func (c *Client) Tick(now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, sent := range c.inFlight {
+		if now-sent.sendTime >= resendInterval {
+			sent.sendTime = now
+			c.sendBatch(sent, true)
+		}
+	}
+	c.next.grants = slices.DeleteFunc(c.next.grants, hasEnded)
+	c.repeatGrants(func(pending *pendingGrant) bool { return now >= pending.resendTime })
+}
+
+func (c *Client) repeatGrants(isDue func(*pendingGrant) bool) {
+	c.confirmed = slices.DeleteFunc(c.confirmed, func(pending *pendingGrant) bool {
+		isRepeated := !hasEnded(pending) && isDue(pending)
+		if isRepeated {
+			c.next.grants = append(c.next.grants, pending)
+		}
+		return isRepeated || hasEnded(pending)
+	})
+}
+
+func (c *Client) sendBatch(sent *batch, isRepeated bool) {
+	request := &wire.TimestampsRequest{Count: uint32(len(sent.stampCallbacks))}
+	sent.grants = slices.DeleteFunc(sent.grants, hasEnded)
+	for _, pending := range sent.grants {
+		request.Grants = append(request.Grants, pending.request)
+	}
+	newMessage := func(request *wire.TimestampsRequest) *wire.Message {
+		return &wire.Message{RequestId: sent.requestID, ClusterId: c.info.ClusterId, Body: &wire.Message_TimestampsRequest{TimestampsRequest: request}}
+	}
+	c.config.Send(c.leaderAddress, newMessage(request))
+	var buffer [8]string
+	witnesses := slices.DeleteFunc(c.appendVoterAddresses(buffer[:0]), func(address string) bool { return address == c.leaderAddress })
+	if len(witnesses) <= 2 && !isRepeated && slices.Contains(witnesses, c.config.Address) {
+		witnesses = append(witnesses[:0], c.config.Address) // it completes the quorum without a packet
+	}
+	for _, address := range witnesses {
+		c.config.Send(address, newMessage(&wire.TimestampsRequest{}))
+	}
+}
+
+// GetVoterAddresses returns the addresses of the system region's voters.
+func (c *Client) GetVoterAddresses() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.appendVoterAddresses(nil)
+}
+
+func (c *Client) appendVoterAddresses(addresses []string) []string {
+	for _, replica := range c.info.GetSystemRegion().GetReplicas() {
+		if store := c.info.FindStore(replica.StoreId); store != nil && !replica.IsLearner {
+			addresses = append(addresses, store.Address)
+		}
+	}
+	return addresses
+}
+
+// Receive takes an answer of the oracle, and runs the callbacks that it completes.
+func (c *Client) Receive(from string, requestID uint64, answer *wire.Timestamps, now time.Duration) {
+	c.config.Clock.ObserveStamp(answer.Newest)
+	var buffer [16]completion
+	completions := buffer[:0]
+	c.mutex.Lock()
+	isFromLeader := len(answer.VoterReplicaIds) > 0
+	if answer.Term > c.leaderTerm && isFromLeader {
+		c.changeLeader(from, answer.Term)
+	} else if answer.Term > c.leaderTerm && answer.LeaderAddress != "" {
+		c.changeLeader(answer.LeaderAddress, answer.Term)
+	}
+	for _, grant := range answer.Grants {
+		if pending := c.grants[grantKey{grant.Id.ToKV(), grant.RegionId}]; pending != nil && answer.Term >= pending.grantTerm {
+			pending.grant, pending.grantTerm = grant, answer.Term
+			completions = c.completeGrant(pending, completions)
+		}
+	}
+	if index := slices.IndexFunc(c.inFlight, func(sent *batch) bool { return sent.requestID == requestID }); index >= 0 {
+		if sent := c.inFlight[index]; sent.addAnswer(answer, isFromLeader) {
+			c.inFlight = slices.Delete(c.inFlight, index, index+1)
+			completions = c.completeBatch(sent, now, completions)
+		}
+	}
+	c.mutex.Unlock()
+	for _, done := range completions {
+		done.callback(done.stamp)
+	}
+}
+
+type completion struct {
+	callback func(kv.Stamp)
+	stamp    kv.Stamp
+}
+
+// addAnswer reports whether the batch is confirmed. An answer to any copy of the request will do, since every copy
+// was sent after its callers asked.
+func (b *batch) addAnswer(answer *wire.Timestamps, isFromLeader bool) bool {
+	// A leader that was asked as a witness issues nothing.
+	if isFromLeader && answer.Term >= b.answer.GetTerm() && (answer.FirstTimestamp != 0 || len(b.stampCallbacks) == 0) {
+		b.answer = answer
+	}
+	b.reports = append(slices.DeleteFunc(b.reports, func(old *wire.Timestamps) bool { return old.ReplicaId == answer.ReplicaId }), answer)
+	count := 0
+	for _, report := range b.reports {
+		if report.Term == b.answer.GetTerm() && slices.Contains(b.answer.GetVoterReplicaIds(), report.ReplicaId) {
+			count++
+		}
+	}
+	return count > len(b.answer.GetVoterReplicaIds())/2
+}
+
+func (c *Client) completeBatch(sent *batch, now time.Duration, completions []completion) []completion {
+	for index, callback := range sent.stampCallbacks {
+		stamp := kv.Stamp{Timestamp: sent.answer.FirstTimestamp + kv.Timestamp(index), CatalogVersion: sent.answer.Newest.GetCatalogVersion()}
+		completions = append(completions, completion{callback, stamp})
+	}
+	for _, pending := range sent.grants {
+		pending.confirmedTerm = sent.answer.Term
+		if completions = c.completeGrant(pending, completions); !hasEnded(pending) {
+			pending.resendDelay = min(max(2*pending.resendDelay, resendInterval), maxGrantResendInterval)
+			pending.resendTime, c.confirmed = now+pending.resendDelay, append(c.confirmed, pending)
+		}
+	}
+	return completions
+}
+
+func (c *Client) completeGrant(pending *pendingGrant, completions []completion) []completion {
+	if hasEnded(pending) || pending.grant == nil || pending.grantTerm != pending.confirmedTerm {
+		return completions
+	}
+	done := completion{pending.callback, kv.Stamp{Timestamp: pending.grant.Timestamp, CatalogVersion: pending.grant.CatalogVersion}}
+	pending.callback = nil
+	delete(c.grants, grantKey{pending.request.Id.ToKV(), pending.request.RegionId})
+	return append(completions, done)
+}

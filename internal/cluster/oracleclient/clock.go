@@ -1,0 +1,64 @@
+package oracleclient
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+)
+
+// maxUnverifiedLead exceeds the interval at which an idle store hears of the oracle. It bounds how long a false timestamp
+// makes a store refuse commits.
+const maxUnverifiedLead = kv.Timestamp(time.Second / time.Microsecond)
+
+// Clock is what a process has seen of the oracle. Every timestamp that the process requests from now on is
+// above these. It is safe for concurrent use, and its zero value has seen nothing.
+type Clock struct {
+	timestamp atomic.Uint64
+	fenced    atomic.Pointer[wire.FencedStamp]
+}
+
+// ObserveTimestamp takes a timestamp that has been issued.
+func (c *Clock) ObserveTimestamp(timestamp kv.Timestamp) {
+	for current := c.timestamp.Load(); current < timestamp && !c.timestamp.CompareAndSwap(current, timestamp); {
+		current = c.timestamp.Load()
+	}
+}
+
+// ObserveIfPlausible takes a timestamp that another process claims to have been issued. It reports false, and ignores it,
+// if it is more than maxUnverifiedLead above what the oracle itself has reported.
+func (c *Clock) ObserveIfPlausible(timestamp kv.Timestamp) bool {
+	if timestamp > c.GetTimestamp() && timestamp > c.GetStamp().GetTimestamp()+maxUnverifiedLead {
+		return false
+	}
+	c.ObserveTimestamp(timestamp)
+	return true
+}
+
+// ObserveStamp takes a stamp from the oracle, which may be nil and must not change.
+func (c *Clock) ObserveStamp(stamp *wire.FencedStamp) {
+	c.ObserveTimestamp(stamp.GetTimestamp())
+	for current := c.fenced.Load(); current.GetTimestamp() < stamp.GetTimestamp() && !c.fenced.CompareAndSwap(current, stamp); {
+		current = c.fenced.Load()
+	}
+}
+
+// GetTimestamp returns the newest timestamp.
+func (c *Clock) GetTimestamp() kv.Timestamp { return c.timestamp.Load() }
+
+// GetTimestampBefore returns the timestamp that was current duration ago.
+func (c *Clock) GetTimestampBefore(duration time.Duration) kv.Timestamp {
+	return kv.SubtractDuration(c.GetTimestamp(), duration)
+}
+
+// GetStamp returns the newest argument of ObserveStamp, or nil.
+func (c *Clock) GetStamp() *wire.FencedStamp { return c.fenced.Load() }
+
+// GetRequiredConfirmation returns the value of wire.Read.RequiredConfirmation for a read at timestamp.
+func (c *Clock) GetRequiredConfirmation(timestamp kv.Timestamp) kv.Timestamp {
+	if stamp := c.GetStamp(); timestamp <= stamp.GetTimestamp() {
+		return min(timestamp, stamp.GetFence())
+	}
+	return timestamp
+}

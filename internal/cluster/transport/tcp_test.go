@@ -1,0 +1,344 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/certs"
+	"github.com/readset/readset/internal/cluster/wire"
+)
+
+const testTimeout = 10 * time.Second
+
+type delivery struct {
+	from     string
+	envelope *wire.Envelope
+}
+
+type testProcess struct {
+	*TCP
+	deliveries chan delivery
+}
+
+func listenOn(t testing.TB, address string) net.Listener {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func startProcess(t testing.TB, options Options) *testProcess {
+	carrier, err := NewTCP(options)
+	require.NoError(t, err)
+	process := &testProcess{TCP: carrier, deliveries: make(chan delivery, 10_000)}
+	carrier.Listen(func(from string, envelope *wire.Envelope) { process.deliveries <- delivery{from, envelope} })
+	t.Cleanup(func() { _ = carrier.Close() })
+	return process
+}
+
+func (p *testProcess) receive(t testing.TB) delivery {
+	select {
+	case received := <-p.deliveries:
+		return received
+	case <-time.After(testTimeout):
+		require.FailNow(t, "no envelope arrived")
+		return delivery{}
+	}
+}
+
+func newEnvelope(sequence uint64, byteCount int) *wire.Envelope {
+	prepare := &wire.Prepare{Writes: bytes.Repeat([]byte{byte(sequence)}, byteCount)}
+	return &wire.Envelope{Sequence: sequence, Messages: []*wire.Message{{Body: &wire.Message_Prepare{Prepare: prepare}}}}
+}
+
+func createNodeConfig(t testing.TB) (*tls.Config, string) {
+	directory := t.TempDir()
+	require.NoError(t, certs.Create(directory, nil, time.Hour))
+	config, err := certs.LoadNodeConfig(directory)
+	require.NoError(t, err)
+	return config, directory
+}
+
+func TestIsReceivingOnlyWhileOneFrameMakesProgress(t *testing.T) {
+	node, err := NewTCP(Options{Listener: listenOn(t, "127.0.0.1:0")})
+	require.NoError(t, err)
+	isHandling, release := make(chan struct{}), make(chan struct{})
+	node.Listen(func(string, *wire.Envelope) {
+		close(isHandling)
+		<-release
+	})
+	defer node.Close()
+	socket, err := net.Dial("tcp", node.GetAddress())
+	require.NoError(t, err)
+	defer socket.Close()
+	const name = clientNamePrefix + "test"
+	envelope := newEnvelope(1, 1<<20)
+	unsent := appendFrame(encodeHello(name), envelope, envelope.SizeVT())
+	send := func(byteCount int) {
+		_, err := socket.Write(unsent[:byteCount])
+		assert.NoError(t, err)
+		unsent = unsent[byteCount:]
+	}
+	isIdle := func() bool { return !node.IsReceiving(name) }
+
+	require.Eventually(t, func() bool { send(100); return node.IsReceiving(name) }, testTimeout, 5*time.Millisecond)
+	require.Eventually(t, isIdle, testTimeout, 5*time.Millisecond, "the sender has stopped within the frame")
+	send(len(unsent))
+	<-isHandling
+	for range 2 {
+		assert.True(t, node.IsReceiving(name), "the handler is running")
+	}
+	close(release)
+	require.Eventually(t, isIdle, testTimeout, 5*time.Millisecond)
+}
+
+func TestConcurrentSendersKeepTheirOrderAndBytes(t *testing.T) {
+	nodeConfig, _ := createNodeConfig(t)
+	for name, config := range map[string]*tls.Config{"plain": nil, "TLS": nodeConfig} {
+		t.Run(name, func(t *testing.T) {
+			node := startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0"), TLS: config})
+			client := startProcess(t, Options{TLS: config})
+			const senderCount, envelopeCount = 4, 500
+			getSize := func(sequence uint64) int {
+				return []int{0, 10, 3000, readBufferBytes + 1}[sequence%7%4] / int(1+sequence%2*9)
+			}
+			var senders sync.WaitGroup
+			for sender := range uint64(senderCount) {
+				senders.Go(func() {
+					for sequence := range uint64(envelopeCount) {
+						envelope := newEnvelope(sequence, getSize(sequence))
+						envelope.Echo = sender
+						client.Send(node.GetAddress(), envelope)
+					}
+				})
+			}
+			senders.Wait()
+			received := make([]delivery, senderCount*envelopeCount)
+			for index := range received {
+				received[index] = node.receive(t)
+			}
+			var expected [senderCount]uint64
+			for _, next := range received {
+				sequence := expected[next.envelope.Echo]
+				expected[next.envelope.Echo]++
+				require.Equal(t, client.GetAddress(), next.from)
+				require.Equal(t, sequence, next.envelope.Sequence)
+				require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(sequence)}, getSize(sequence)), next.envelope.Messages[0].GetPrepare().Writes))
+			}
+
+			node.Send(client.GetAddress(), newEnvelope(1, 20<<20))
+			reply := client.receive(t)
+			require.Equal(t, node.GetAddress(), reply.from)
+			require.Len(t, reply.envelope.Messages[0].GetPrepare().Writes, 20<<20)
+		})
+	}
+}
+
+// listenOnStaticPort uses a port below the ephemeral range and that of localcluster, so no other socket takes it after Close.
+func listenOnStaticPort(t *testing.T) (listener net.Listener) {
+	const minPort, maxPort = 5000, 10000
+	var err error
+	for range 100 {
+		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", minPort+rand.IntN(maxPort-minPort))); err == nil {
+			break
+		}
+	}
+	require.NoError(t, err)
+	return listener
+}
+
+func TestSendRedialsARestartedNode(t *testing.T) {
+	node := startProcess(t, Options{Listener: listenOnStaticPort(t)})
+	client, address := startProcess(t, Options{}), node.GetAddress()
+	client.Send(address, newEnvelope(1, 1))
+	node.receive(t)
+	require.NoError(t, node.Close())
+	client.sendUntil(t, address, func() bool { return client.GetDialError(address) != nil })
+
+	node = startProcess(t, Options{Listener: listenOn(t, address)})
+	client.sendUntil(t, address, func() bool { return len(node.deliveries) > 0 })
+	require.NoError(t, client.GetDialError(address))
+}
+
+func TestNoFrameIsWrittenBeforeTheDialErrorIsRemoved(t *testing.T) {
+	listener, client := listenOn(t, "127.0.0.1:0"), startProcess(t, Options{})
+	address := listener.Addr().String()
+	client.recordDialResult(address, io.EOF)
+	client.Send(address, newEnvelope(1, 1))
+	socket, err := listener.Accept()
+	require.NoError(t, err)
+	defer socket.Close()
+	_, err = readHello(socket)
+	require.NoError(t, err)
+	readByte := func(timeout time.Duration) error {
+		_ = socket.SetReadDeadline(time.Now().Add(timeout)) // the read reports a closed socket
+		_, err := socket.Read(make([]byte, 1))
+		return err
+	}
+
+	client.mutex.RLock() // blocks recordDialResult, but neither the handshake nor the connection's writer
+	_, writeErr := socket.Write(encodeHello(address))
+	readErr := readByte(200 * time.Millisecond)
+	client.mutex.RUnlock()
+	require.NoError(t, writeErr)
+	require.ErrorIs(t, readErr, os.ErrDeadlineExceeded)
+	require.NoError(t, readByte(testTimeout))
+	require.NoError(t, client.GetDialError(address))
+}
+
+func (p *testProcess) sendUntil(t *testing.T, address string, isDone func() bool) {
+	require.Eventually(t, func() bool {
+		p.Send(address, newEnvelope(1, 1))
+		return isDone()
+	}, testTimeout, 5*time.Millisecond)
+}
+
+// acceptSilently completes a handshake, and then neither reads nor writes.
+func acceptSilently(t *testing.T, listener net.Listener) {
+	socket, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	_, err = socket.Write(encodeHello(listener.Addr().String()))
+	require.NoError(t, err)
+}
+
+func TestUnresponsivePeerHasABoundedQueueUntilReset(t *testing.T) {
+	listener, client := listenOn(t, "127.0.0.1:0"), startProcess(t, Options{})
+	address, envelope := listener.Addr().String(), newEnvelope(1, 1<<20)
+	client.Send(address, envelope)
+	acceptSilently(t, listener)
+	stalled := client.getConnection(address)
+	for range 3 * maxQueueBytes >> 20 {
+		client.Send(address, envelope)
+	}
+	stalled.mutex.Lock()
+	require.LessOrEqual(t, len(stalled.queue), maxQueueBytes+2<<20)
+	stalled.mutex.Unlock()
+
+	client.sendUntil(t, address, func() bool {
+		client.Reset(address)
+		return client.getConnection(address) != stalled
+	})
+	acceptSilently(t, listener)
+}
+
+func TestResetSparesAConnectionThatReceives(t *testing.T) {
+	node := startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0")})
+	socket, err := net.Dial("tcp", node.GetAddress())
+	require.NoError(t, err)
+	defer socket.Close()
+	envelope := newEnvelope(1, 1000)
+	for _, part := range bytes.SplitAfterN(appendFrame(encodeHello("client/slow"), envelope, envelope.SizeVT()), []byte{1}, 100) {
+		_, err := socket.Write(part)
+		require.NoError(t, err)
+		time.Sleep(stallTimeout / 80)
+		node.Reset("client/slow")
+	}
+	require.Equal(t, "client/slow", node.receive(t).from)
+}
+
+func TestOtherProtocolVersionIsRefused(t *testing.T) {
+	listener, client := listenOn(t, "127.0.0.1:0"), startProcess(t, Options{})
+	address := listener.Addr().String()
+	client.Send(address, newEnvelope(1, 1))
+	socket, err := listener.Accept()
+	require.NoError(t, err)
+	defer socket.Close()
+	hello := encodeHello(address)
+	binary.BigEndian.PutUint16(hello[len(helloMagic):], ProtocolVersion+1)
+	_, err = socket.Write(hello)
+	require.NoError(t, err)
+	sent, err := io.ReadAll(socket)
+	require.True(t, err != nil || bytes.Equal(sent, encodeHello(client.GetAddress())), "a frame followed the hello")
+	require.ErrorContains(t, client.GetDialError(address), "the peer has protocol version 4, and this binary supports only 3")
+}
+
+func TestNodePortRefusesCallersWithoutTheNodeCertificate(t *testing.T) {
+	config, directory := createNodeConfig(t)
+	foreignConfig, _ := createNodeConfig(t)
+	httpsConfig, err := certs.LoadHTTPSConfig(directory)
+	require.NoError(t, err)
+	withCertificates := func(certificates []tls.Certificate) *tls.Config {
+		changed := config.Clone()
+		changed.Certificates = certificates
+		return changed
+	}
+	node := startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0"), TLS: config})
+	for name, callerConfig := range map[string]*tls.Config{
+		"no TLS":                        nil,
+		"no certificate":                withCertificates(nil),
+		"another cluster's certificate": withCertificates(foreignConfig.Certificates),
+		"the HTTPS certificate":         withCertificates(httpsConfig.Certificates),
+		"another cluster's authority":   foreignConfig,
+	} {
+		t.Run(name, func(t *testing.T) {
+			caller := startProcess(t, Options{TLS: callerConfig})
+			caller.sendUntil(t, node.GetAddress(), func() bool { return caller.GetDialError(node.GetAddress()) != nil })
+			require.Empty(t, node.deliveries)
+		})
+	}
+	startProcess(t, Options{TLS: config}).Send(node.GetAddress(), newEnvelope(7, 1))
+	require.EqualValues(t, 7, node.receive(t).envelope.Sequence)
+}
+
+func TestRevokedCertificateIsRefusedInBothDirections(t *testing.T) {
+	directory := t.TempDir()
+	createMachine := func(name string) *tls.Config {
+		require.NoError(t, certs.CreateForMachine(directory, name, nil, time.Hour))
+		config, err := certs.LoadNodeConfig(filepath.Join(directory, name))
+		require.NoError(t, err)
+		return config
+	}
+	createMachine("good")
+	revokedConfigs := []*tls.Config{createMachine("leaked"), createMachine("leaked")} // before and after a renewal
+	count, err := certs.Revoke(directory, "leaked")
+	require.NoError(t, err)
+	require.Equal(t, 2, count)
+	_, err = certs.LoadNodeConfig(filepath.Join(directory, "leaked"))
+	require.ErrorContains(t, err, "the node certificate of leaked is revoked")
+
+	config, err := certs.LoadNodeConfig(filepath.Join(directory, "good"))
+	require.NoError(t, err)
+	node := startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0"), TLS: config})
+	for _, revokedConfig := range revokedConfigs {
+		peer := startProcess(t, Options{Listener: listenOn(t, "127.0.0.1:0"), TLS: revokedConfig})
+		peer.sendUntil(t, node.GetAddress(), func() bool { return peer.GetDialError(node.GetAddress()) != nil })
+		node.sendUntil(t, peer.GetAddress(), func() bool { return node.GetDialError(peer.GetAddress()) != nil })
+		require.ErrorContains(t, node.GetDialError(peer.GetAddress()), "is revoked")
+		require.Empty(t, node.deliveries)
+		require.Empty(t, peer.deliveries)
+	}
+	startProcess(t, Options{TLS: createMachine("leaked")}).Send(node.GetAddress(), newEnvelope(7, 1))
+	require.EqualValues(t, 7, node.receive(t).envelope.Sequence, "a later certificate of the same machine")
+}
+
+func FuzzReadConnection(f *testing.F) {
+	envelope := newEnvelope(1, 100)
+	f.Add(appendFrame(encodeHello("127.0.0.1:1"), envelope, envelope.SizeVT()))
+	f.Add(append(encodeHello("n"), 0xff, 0xff, 0xff, 0xff))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reader := bufio.NewReaderSize(bytes.NewReader(data), 64)
+		for _, err := readHello(reader); err == nil; {
+			var decoded *wire.Envelope
+			if decoded, err = readFrame(reader, &pacer{observeRoundTrip: func(float64) {}}); err == nil {
+				again, err := readFrame(bufio.NewReader(bytes.NewReader(appendFrame(nil, decoded, decoded.SizeVT()))), nil)
+				require.NoError(t, err)
+				require.Equal(t, decoded.SizeVT(), again.SizeVT())
+			}
+		}
+	})
+}

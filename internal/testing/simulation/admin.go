@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/testing/simulation/application"
+	"github.com/readset/readset/internal/testing/simulation/history"
+)
+
+// adminTimeout bounds an operation that may fail because of a fault.
+const adminTimeout = 2 * time.Second
+
+func (w *world) refreshStatus() bool {
+	status, err := w.admin.GetStatus(adminTimeout)
+	if err == nil {
+		w.status = status
+	}
+	return err == nil
+}
+
+// findNode returns the node on which a store runs or ran, or nil.
+func (w *world) findNode(storeID uint64) *node {
+	index := slices.Index(w.listNodeAddresses(), w.status.GetInfo().FindStore(storeID).GetAddress())
+	if index < 0 {
+		return nil
+	}
+	return w.nodes[index]
+}
+
+// findStore returns the current store of a node, or nil.
+func (w *world) findStore(n *node) *wire.StoreStatus {
+	for _, store := range w.status.GetStores() {
+		if store.Record.Address == n.address && store.Record.State != wire.StoreRecord_REPLACED {
+			return store
+		}
+	}
+	return nil
+}
+
+func (w *world) getStoreID(n *node) uint64 { return w.findStore(n).GetRecord().GetId() }
+
+// waitUntilReplicated waits until every node reports, and every region has a leader and exactly its
+// voters, all on current stores. One more failure is then a minority again.
+func (w *world) waitUntilReplicated() {
+	isSilent := func(n *node) bool {
+		store := w.findStore(n)
+		return store.GetReport() == nil || store.SilenceMillis > 1000
+	}
+	isMisplaced := func(replica *wire.Replica) bool {
+		state := w.status.Info.FindStore(replica.StoreId).GetState()
+		return replica.IsLearner || state == wire.StoreRecord_REPLACED || state == wire.StoreRecord_DECOMMISSIONING
+	}
+	w.waitUntil("every region is fully replicated", func() bool {
+		if !w.refreshStatus() || !w.status.Info.IsFormed || len(w.status.Regions) == 0 || slices.ContainsFunc(w.nodes, isSilent) {
+			return false
+		}
+		var end []byte
+		for index, report := range w.status.Regions {
+			region := report.Region
+			if report.LeaderStoreId == 0 || len(region.Replicas) != w.config.replicationFactor ||
+				slices.ContainsFunc(region.Replicas, isMisplaced) || index > 1 && !slices.Equal(region.Start, end) {
+				return false
+			}
+			end = region.End
+		}
+		return slices.Equal(end, kv.MaxKey)
+	})
+}
+
+// findRegion returns the region that contained key at the last status.
+func (w *world) findRegion(key []byte) *wire.RegionReport {
+	w.waitUntilReplicated()
+	return w.status.Regions[slices.IndexFunc(w.status.Regions, func(report *wire.RegionReport) bool {
+		return report.Region.Id != wire.SystemRegionID && report.Region.GetSpan().Contains(key)
+	})]
+}
+
+// drawSplitKey returns a key of the application, a key between two, or one among the request records.
+func (w *world) drawSplitKey() []byte {
+	key := choose(w, application.ListKeys()...)
+	return choose(w, key, key, key, kv.GetSuccessor(key), []byte{kv.RequestPrefix, byte(w.Random.Uint32())})
+}
+
+func (w *world) splitRegions(keys ...[]byte) {
+	w.logger.Info("split", "keys", keys)
+	w.requireSuccess("split regions", w.admin.SplitRegions(keys, recoveryTimeout))
+}
+
+// tryMove gives a region the voters, the first of which leads it.
+func (w *world) tryMove(regionID uint64, timeout time.Duration, voters ...*node) error {
+	var storeIDs []uint64
+	var addresses []string
+	for _, n := range voters {
+		storeIDs, addresses = append(storeIDs, w.getStoreID(n)), append(addresses, n.address)
+	}
+	w.logger.Info("move", "region", regionID, "voters", addresses)
+	return w.admin.MoveRegion(regionID, storeIDs, storeIDs[0], timeout)
+}
+
+func (w *world) moveRegion(regionID uint64, voters ...*node) {
+	w.requireSuccess("move a region", w.tryMove(regionID, recoveryTimeout, voters...))
+}
+
+func (w *world) drawNodes(count int) []*node {
+	nodes := slices.Clone(w.nodes)
+	w.Random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:count]
+}
+
+// activateCatalog deploys the next version, and retries until that is acknowledged.
+func (w *world) activateCatalog() {
+	version := uint64(len(w.history.Activations)) + 1
+	w.logger.Info("activate catalog", "version", version)
+	w.requireSuccess("activate a catalog", w.admin.ActivateCatalog(version-1, version, timeLimit))
+	w.history.Activations = append(w.history.Activations, history.Activation{Time: w.Now(), CatalogVersion: version})
+}
+
+// startAdministration splits, moves and deploys at random, whatever else happens, until stop is called.
+func (w *world) startAdministration(maxInterval time.Duration) (stop func()) {
+	return w.startLoop(func() {
+		w.sleepBetween(0, maxInterval)
+		if !w.refreshStatus() || len(w.status.Regions) == 0 {
+			return
+		}
+		// Splits and moves may fail during a fault; the checkers judge what they did.
+		var err error
+		switch w.Random.IntN(8) {
+		case 0:
+			w.activateCatalog()
+		case 1, 2:
+			keys := [][]byte{w.drawSplitKey(), w.drawSplitKey()}[:choose(w, 1, 2)]
+			w.logger.Info("split", "keys", keys)
+			err = w.admin.SplitRegions(keys, adminTimeout)
+		default:
+			err = w.tryMove(choose(w, w.status.Regions...).Region.Id, adminTimeout, w.drawNodes(w.config.replicationFactor)...)
+		}
+		w.logger.Info("administration step ended", "error", err)
+	})
+}
+
+// startLoop repeats step in a new task. stop returns when the last step has ended.
+func (w *world) startLoop(step func()) (stop func()) {
+	isStopped, done := false, w.process.NewSignal()
+	w.process.Go(func() {
+		for !isStopped {
+			step()
+		}
+		done.Notify()
+	})
+	return func() {
+		isStopped = true
+		done.Wait(timeLimit)
+	}
+}

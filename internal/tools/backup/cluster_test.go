@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kvclient"
+	"github.com/readset/readset/internal/testing/knownissue"
+	"github.com/readset/readset/internal/tools/localcluster"
+)
+
+// restoreIntoNewCluster returns a client of the restored cluster.
+func restoreIntoNewCluster(t *testing.T, location Location) *kvclient.Client {
+	nodes, err := localcluster.StartInProcess(t.Context(), localcluster.InProcessOptions{DataDirectory: t.TempDir()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, nodes.Stop()) })
+	client, err := nodes.NewClient(nil)
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	_, err = Restore(t.Context(), client, location, Options{})
+	require.NoError(t, err)
+	return client
+}
+
+// createBackupWithoutRecords writes a manifest with only the fields of format version 1.
+func createBackupWithoutRecords(t *testing.T) Location {
+	location := directory(t.TempDir())
+	contents, err := encodeManifest(&Manifest{Timestamp: uint64(time.Now().UnixMicro())})
+	require.NoError(t, err)
+	require.NoError(t, location.createFile(t.Context(), manifestName, contents))
+	return location
+}
+
+// commitRequest commits a request from a clock that is lead ahead.
+func commitRequest(t *testing.T, client *kvclient.Client, lead time.Duration) error {
+	stamp, err := client.GetFreshStamp(DefaultTimeout)
+	require.NoError(t, err)
+	_, err = client.Commit(&kv.Transaction{Snapshot: stamp, Requests: []kv.Request{{TimeMillis: uint64(time.Now().Add(lead).UnixMilli())}}}, DefaultTimeout)
+	return err
+}
+
+func TestRequestThatABackupWithoutRecordsMayContainIsRefused(t *testing.T) {
+	location := createBackupWithoutRecords(t)
+	for range 2 { // the backup of the restored cluster lacks the same records
+		client := restoreIntoNewCluster(t, location)
+		require.ErrorIs(t, commitRequest(t, client, 5*time.Minute), kv.ErrRequestExpired)
+		require.ErrorIs(t, commitRequest(t, client, 23*time.Hour), kv.ErrRequestExpired)
+		require.NoError(t, commitRequest(t, client, 0))
+		location = directory(t.TempDir())
+		_, err := Create(t.Context(), client, location, Options{})
+		require.NoError(t, err)
+	}
+}
+
+func TestKnownIssueLateRetryRunsAgainAfterABackupWithoutRecords(t *testing.T) {
+	const lead = 5 * time.Minute
+	client := restoreIntoNewCluster(t, createBackupWithoutRecords(t))
+	require.NoError(t, client.SkipToTimestamp(uint64(time.Now().Add(2*lead).UnixMicro()), DefaultTimeout))
+	var violation error
+	if err := commitRequest(t, client, lead); err == nil {
+		violation = fmt.Errorf("a request dated %v after the backup committed, although the backup may contain its writes", lead)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestKnownIssueRequestFloorInTheFutureStays(t *testing.T) {
+	source := restoreIntoNewCluster(t, createBackupWithoutRecords(t))
+	// A sweep of release 9c81c87 stored such a floor after the clocks had been ahead.
+	floors := kvclient.RequestFloors{ExpiredMillis: uint64(time.Now().Add(30 * 24 * time.Hour).UnixMilli())}
+	require.NoError(t, source.ExpireRequests(floors, DefaultTimeout))
+	location := directory(t.TempDir())
+	_, err := Create(t.Context(), source, location, Options{})
+	require.NoError(t, err)
+	violation := commitRequest(t, restoreIntoNewCluster(t, location), 0)
+	if violation != nil {
+		require.ErrorIs(t, violation, kv.ErrRequestExpired)
+		require.ErrorIs(t, commitRequest(t, source, 0), kv.ErrRequestExpired)
+	}
+	knownissue.ExpectFailure(t, violation)
+}

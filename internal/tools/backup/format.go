@@ -1,0 +1,103 @@
+// Package backup copies the whole database, as of one timestamp, to a directory or an S3-compatible
+// bucket, and restores it into a new cluster.
+//
+// A backup is chunk files and a manifest. The manifest
+// has the checksum of each chunk and of itself, and is written last: without it there is no backup.
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/readset/readset/internal/cluster/kv"
+)
+
+const (
+	// Version 1 has no request records.
+	formatVersion    = 2
+	manifestName     = "manifest.json"
+	maxManifestBytes = 1 << 30
+)
+
+// ErrDamaged is the error of a backup that is incomplete or has changed.
+var ErrDamaged = errors.New("the backup is damaged")
+
+// Manifest describes a complete backup.
+type Manifest struct {
+	Timestamp      kv.Timestamp `json:"timestamp"`
+	CatalogVersion uint64       `json:"catalogVersion"`
+	// RegionStarts lets a restored cluster begin with the splits that load had caused.
+	RegionStarts [][]byte `json:"regionStarts"`
+	Chunks       []Chunk  `json:"chunks"` // in key order
+	// RequestChunks hold the records of all requests with a time of at least RequestFloorMillis, which came from clocks that were ahead.
+	RequestFloorMillis uint64  `json:"requestFloorMillis"`
+	RequestChunks      []Chunk `json:"requestChunks"`
+	// UnrecordedRequestMillis is that of kvclient.RequestFloors.
+	UnrecordedRequestMillis uint64 `json:"unrecordedRequestMillis,omitempty"`
+}
+
+// Chunk describes one file of pairs.
+type Chunk struct {
+	Name      string `json:"name"`
+	SHA256    string `json:"sha256"`
+	PairCount int    `json:"pairCount"`
+	DataBytes int64  `json:"dataBytes"` // of the keys and values
+}
+
+// manifestFile is the stored form of a Manifest.
+type manifestFile struct {
+	FormatVersion int             `json:"formatVersion"`
+	SHA256        string          `json:"sha256"` // of the text of Backup
+	Backup        json.RawMessage `json:"backup"`
+}
+
+// GetTotals returns the number of pairs in the backup, and the size of their keys and values.
+func (m *Manifest) GetTotals() (pairCount int, dataBytes int64) {
+	for _, chunk := range m.Chunks {
+		pairCount, dataBytes = pairCount+chunk.PairCount, dataBytes+chunk.DataBytes
+	}
+	return pairCount, dataBytes
+}
+
+func computeChecksum(contents []byte) string {
+	sum := sha256.Sum256(contents)
+	return hex.EncodeToString(sum[:])
+}
+
+func encodeManifest(manifest *Manifest) ([]byte, error) {
+	text, err := json.Marshal(manifest)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(manifestFile{FormatVersion: formatVersion, SHA256: computeChecksum(text), Backup: text})
+}
+
+func decodeManifest(contents []byte) (*Manifest, error) {
+	var file manifestFile
+	if err := json.Unmarshal(contents, &file); err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
+	}
+	if file.FormatVersion < 1 || file.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, and this binary supports 1 to %d", manifestName, file.FormatVersion, formatVersion)
+	}
+	manifest := &Manifest{}
+	if computeChecksum(file.Backup) != file.SHA256 || json.Unmarshal(file.Backup, manifest) != nil {
+		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, manifestName)
+	}
+	return manifest, nil
+}
+
+func readManifest(ctx context.Context, location Location) (*Manifest, error) {
+	contents, err := readFile(ctx, location, manifestName, maxManifestBytes)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(contents) == 0 {
+		return nil, fmt.Errorf("%v has no %s, or an empty one: it is not a backup, or the backup did not finish", location, manifestName)
+	} else if err != nil {
+		return nil, fmt.Errorf("read %s from %v: %w", manifestName, location, err)
+	}
+	return decodeManifest(contents)
+}

@@ -1,0 +1,196 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/readset/readset/internal/base/host"
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/kvclient"
+)
+
+const (
+	// One transaction of a restore ends at the first of these limits.
+	batchBytes        = 1 << 20
+	batchPairCount    = 4000
+	batchRequestCount = 256
+
+	// maxRequestLead is how far ahead the servers that wrote format version 1 let a request be dated.
+	maxRequestLead = 24 * time.Hour
+)
+
+var errNotEmpty = errors.New("the cluster is not empty: restore into a new cluster, before any server starts")
+
+// Verify reads a whole backup, and returns an error unless it is complete and unchanged.
+func Verify(ctx context.Context, location Location, options Options) (*Manifest, error) {
+	manifest, err := readManifest(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	return manifest, options.visitChunks(ctx, "verifying chunks", location, slices.Concat(manifest.Chunks, manifest.RequestChunks), func(context.Context, []kv.Pair) error { return nil })
+}
+
+func (o Options) visitChunks(
+	ctx context.Context, phase string, location Location, chunks []Chunk, visit func(context.Context, []kv.Pair) error,
+) error {
+	return o.runPhase(ctx, phase, len(chunks), func(ctx context.Context, index int, addBytes func(int64)) error {
+		pairs, err := readChunk(ctx, location, chunks[index])
+		if err != nil {
+			return err
+		}
+		defer addBytes(chunks[index].DataBytes)
+		return visit(ctx, pairs)
+	})
+}
+
+// restoration is one run of Restore.
+type restoration struct {
+	Options
+	client *kvclient.Client
+	// version is the cluster's catalog version during the restore. The final change of version makes
+	// storage refuse any delayed write of the restore.
+	version uint64
+}
+
+// Restore verifies a backup, and then writes it to an empty cluster of any size, whose timestamps
+// continue above the backup's. After an interruption, call it again with the same backup.
+func Restore(ctx context.Context, client *kvclient.Client, location Location, options Options) (*Manifest, error) {
+	manifest, err := readManifest(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	r := &restoration{Options: options, client: client, version: kv.RestoringFlag | manifest.Timestamp}
+	if err := r.checkClusterIsEmpty(manifest); err != nil {
+		return nil, err
+	}
+	if _, err := Verify(ctx, location, options); err != nil {
+		return nil, err
+	}
+	if err := client.ActivateCatalog(0, r.version, r.getTimeout()); errors.Is(err, kv.ErrCatalogChanged) {
+		return nil, errNotEmpty
+	} else if err != nil {
+		return nil, err
+	}
+	if err := r.writeBackup(ctx, location, manifest); err != nil {
+		return nil, fmt.Errorf("the restore is unfinished; run it again: %w", err)
+	}
+	return manifest, nil
+}
+
+// checkClusterIsEmpty also accepts an unfinished restore of the same backup.
+func (r *restoration) checkClusterIsEmpty(manifest *Manifest) error {
+	stamp, err := r.client.GetFreshStamp(r.getTimeout())
+	switch {
+	case err != nil || stamp.CatalogVersion == r.version:
+		return err
+	case stamp.CatalogVersion&kv.RestoringFlag != 0:
+		return errors.New("the cluster holds an unfinished restore of another backup")
+	case stamp.CatalogVersion != 0 && stamp.CatalogVersion == manifest.CatalogVersion: // the last step of a restore sets it
+		return fmt.Errorf("%w; if this backup was being restored into it, that restore has finished", errNotEmpty)
+	case stamp.CatalogVersion != 0:
+		return errNotEmpty
+	}
+	for span := kv.KeySpace; span.Start != nil; {
+		results, err := r.client.Read(stamp, []kv.ReadRange{{Span: span, Limit: 1}}, r.getTimeout())
+		if err != nil {
+			return err
+		}
+		if len(results[0].Pairs) > 0 {
+			return errNotEmpty
+		}
+		span.Start = results[0].ResumeKey
+	}
+	return nil
+}
+
+func (r *restoration) writeBackup(ctx context.Context, location Location, manifest *Manifest) error {
+	if err := r.client.SkipToTimestamp(manifest.Timestamp, r.getTimeout()); err != nil {
+		return err
+	}
+	// The backup has no records below its floor, so a retry of such a request could commit a second time. In format version 1 it
+	// has none at all, and a request may have been dated up to maxRequestLead ahead.
+	floors := kvclient.RequestFloors{ExpiredMillis: manifest.RequestFloorMillis, UnrecordedMillis: manifest.UnrecordedRequestMillis}
+	if floors.ExpiredMillis == 0 {
+		floors.UnrecordedMillis = manifest.Timestamp/1000 + uint64(maxRequestLead.Milliseconds())
+		floors.ExpiredMillis = min(floors.UnrecordedMillis, uint64(host.GetWallClock().UnixMilli())) // a later floor would refuse new requests
+	}
+	if err := r.client.ExpireRequests(floors, r.getTimeout()); err != nil {
+		return err
+	}
+	if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.client.SplitRegions(manifest.RegionStarts, timeout) }); err != nil {
+		return err
+	}
+	if err := r.visitChunks(ctx, "writing chunks", location, manifest.Chunks, r.writePairs); err != nil {
+		return err
+	}
+	for _, chunk := range manifest.RequestChunks {
+		if err := r.writeRequests(ctx, location, chunk); err != nil {
+			return err
+		}
+	}
+	return r.client.ActivateCatalog(r.version, manifest.CatalogVersion, r.getTimeout())
+}
+
+// splitBatches iterates over runs of pairs that each fit in a transaction.
+func splitBatches(pairs []kv.Pair, maxPairCount int) iter.Seq[[]kv.Pair] {
+	return func(yield func([]kv.Pair) bool) {
+		start, byteCount := 0, 0
+		for index, pair := range pairs {
+			if byteCount += len(pair.Key) + len(pair.Value); byteCount >= batchBytes || index+1-start == maxPairCount || index+1 == len(pairs) {
+				if !yield(pairs[start : index+1]) {
+					return
+				}
+				start, byteCount = index+1, 0
+			}
+		}
+	}
+}
+
+func (r *restoration) writePairs(ctx context.Context, pairs []kv.Pair) error {
+	for writes := range splitBatches(pairs, batchPairCount) {
+		// The writes depend on no read, so repeating them after an unknown outcome is harmless.
+		if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.commit(&kv.Transaction{Writes: writes}, timeout) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *restoration) writeRequests(ctx context.Context, location Location, chunk Chunk) error {
+	pairs, err := readChunk(ctx, location, chunk)
+	if err != nil {
+		return err
+	}
+	for batch := range splitBatches(pairs, batchRequestCount) {
+		transaction := &kv.Transaction{Requests: make([]kv.Request, len(batch))}
+		for index, pair := range batch {
+			if transaction.Requests[index], err = decodeRequest(pair); err != nil {
+				return err
+			}
+		}
+		if err := r.retryRequest(ctx, func(timeout time.Duration) error { return r.commit(transaction, timeout) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commit is safe to repeat: a restored record replaces any other of its request.
+func (r *restoration) commit(contents *kv.Transaction, timeout time.Duration) error {
+	stamp, err := r.client.GetFreshStamp(timeout)
+	if err != nil {
+		return err
+	}
+	if stamp.CatalogVersion != r.version {
+		return errors.New("another restore has finished meanwhile")
+	}
+	transaction := *contents
+	transaction.Snapshot, transaction.Priority = stamp, kv.Priority{Timestamp: stamp.Timestamp, Nonce: rand.Uint64()}
+	_, err = r.client.Commit(&transaction, timeout)
+	return err
+}

@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/readset/readset/internal/cluster/kv"
+)
+
+const (
+	// DefaultConcurrency is the number of regions or chunks in progress at once.
+	DefaultConcurrency = 4
+	// DefaultTimeout outlasts the restart of a majority.
+	DefaultTimeout = 2 * time.Minute
+	retryDelay     = 50 * time.Millisecond
+)
+
+// Options configures Create, Verify and Restore.
+type Options struct {
+	Concurrency int
+	// Timeout bounds each request to the cluster, with its retries.
+	Timeout time.Duration
+	// OnProgress is called, one call at a time, whenever a part of a phase is done. It may be nil.
+	OnProgress func(Progress)
+}
+
+// Progress describes a running phase.
+type Progress struct {
+	Phase                 string
+	DoneCount, TotalCount int // of regions or chunks
+	DataBytes             int64
+}
+
+func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, DefaultTimeout) }
+
+// runPhase calls task for each index below count, until one fails. A task reports its bytes to addBytes.
+func (o Options) runPhase(
+	ctx context.Context, phase string, count int, task func(ctx context.Context, index int, addBytes func(int64)) error,
+) error {
+	var mutex sync.Mutex
+	progress := Progress{Phase: phase, TotalCount: count}
+	report := func(doneCount int, dataBytes int64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		progress.DoneCount, progress.DataBytes = progress.DoneCount+doneCount, progress.DataBytes+dataBytes
+		if o.OnProgress != nil {
+			o.OnProgress(progress)
+		}
+	}
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.SetLimit(cmp.Or(o.Concurrency, DefaultConcurrency))
+	for index := 0; index < count && taskContext.Err() == nil; index++ {
+		tasks.Go(func() error {
+			err := task(taskContext, index, func(dataBytes int64) { report(0, dataBytes) })
+			if err == nil {
+				report(1, 0)
+			}
+			return err
+		})
+	}
+	return cmp.Or(tasks.Wait(), context.Cause(ctx))
+}
+
+// retryRequest repeats an idempotent request while the cluster is busy or failing over. Each attempt
+// is short, so that the end of ctx is noticed.
+func (o Options) retryRequest(ctx context.Context, attempt func(timeout time.Duration) error) error {
+	for deadline := time.Now().Add(o.getTimeout()); ctx.Err() == nil; time.Sleep(retryDelay) {
+		err := attempt(min(o.getTimeout(), 10*time.Second))
+		isTransient := errors.Is(err, kv.ErrUnavailable) || errors.Is(err, kv.ErrOverloaded) ||
+			errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrOutcomeUnknown)
+		if !isTransient || time.Now().After(deadline) {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/readset/readset/internal/tools/backup"
+)
+
+const locationHelp = "LOCATION is a directory, or s3://BUCKET/PREFIX with --s3-endpoint. S3 credentials come from\n" +
+	"AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from ~/.aws/credentials."
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{Use: "backup LOCATION", Short: "Copy the whole database, as of one timestamp, while it runs"}
+	return makeBackupCommand(command, func(session *adminSession, location backup.Location, options backup.Options) error {
+		manifest, err := backup.Create(command.Context(), session.Client, location, options)
+		if err == nil {
+			session.printLine("Backed up %s to %v.", describeBackup(manifest), location)
+		}
+		return err
+	})
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{Use: "restore LOCATION", Short: "Verify a backup, and write it to a new cluster on which no server has started"}
+	command.Annotations = map[string]string{newClusterAnnotation: ""}
+	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, and write nothing")
+	return makeBackupCommand(command, func(session *adminSession, location backup.Location, options backup.Options) error {
+		if *isVerifyOnly {
+			manifest, err := backup.Verify(command.Context(), location, options)
+			if err == nil {
+				session.printLine("The backup is intact: %s.", describeBackup(manifest))
+			}
+			return err
+		}
+		manifest, err := backup.Restore(command.Context(), session.Client, location, options)
+		if err == nil {
+			session.printLine("Restored %s.", describeBackup(manifest))
+		}
+		return err
+	})
+}
+
+// makeBackupCommand gives command the argument and flags that backup and restore share.
+func makeBackupCommand(command *cobra.Command, run func(*adminSession, backup.Location, backup.Options) error) *cobra.Command {
+	command.Args, command.Long = cobra.ExactArgs(1), command.Short+".\n\n"+locationHelp
+	var s3 backup.S3Options
+	command.Flags().StringVar(&s3.Endpoint, "s3-endpoint", "", "URL of the S3-compatible service")
+	command.Flags().StringVar(&s3.Region, "s3-region", "", "region of the bucket (default: asked of the service)")
+	concurrency := command.Flags().Int("concurrency", backup.DefaultConcurrency, "regions or chunks in progress at once")
+	return makeAdminCommand(command, backup.DefaultTimeout, func(session *adminSession, arguments []string) error {
+		if *concurrency < 1 || *concurrency > 256 {
+			return fmt.Errorf("--concurrency must be from 1 to 256, got %d", *concurrency)
+		}
+		s3.Timeout = session.timeout
+		location, err := backup.ParseLocation(arguments[0], s3)
+		if err != nil {
+			return err
+		}
+		printing := rate.Sometimes{Interval: 2 * time.Second}
+		return run(session, location, backup.Options{Concurrency: *concurrency, Timeout: session.timeout, OnProgress: func(progress backup.Progress) {
+			printing.Do(func() {
+				fmt.Fprintf(command.ErrOrStderr(), "%s: %d of %d, %s\n",
+					progress.Phase, progress.DoneCount, progress.TotalCount, humanize.IBytes(uint64(progress.DataBytes)))
+			})
+		}})
+	})
+}
+
+func describeBackup(manifest *backup.Manifest) string {
+	pairCount, dataBytes := manifest.GetTotals()
+	return fmt.Sprintf("%d keys (%s) as of timestamp %d", pairCount, humanize.IBytes(uint64(dataBytes)), manifest.Timestamp)
+}

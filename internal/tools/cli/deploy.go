@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server"
+	"github.com/readset/readset/internal/server/catalog"
+	"github.com/readset/readset/internal/server/typescript"
+)
+
+func newDeployCommand() *cobra.Command {
+	var flags targetFlags
+	var appDirectory string
+	var options catalog.DeployOptions
+	command := &cobra.Command{
+		Use:   "deploy",
+		Short: "Bundle, check and deploy an app's TypeScript functions and schema",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			target, err := flags.resolve()
+			if err != nil {
+				return err
+			}
+			return deployApp(command.Context(), appDirectory, target, options, command.OutOrStdout())
+		},
+	}
+	flags.register(command)
+	command.Flags().StringVar(&appDirectory, "app", ".", "directory with schema.ts and the function modules")
+	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "show the changes and deploy nothing")
+	registerAllowBreaking(command, &options.AllowsBreakingChanges)
+	return command
+}
+
+func registerAllowBreaking(command *cobra.Command, isAllowed *bool) {
+	command.Flags().BoolVar(isAllowed, "allow-breaking", false,
+		"allow the app to remove functions, recurring jobs, tables, fields and indexes, and to refuse calls that the current version accepts")
+}
+
+func fetchTimestamp(ctx context.Context, target *serverTarget) (fresh kv.Timestamp, err error) {
+	body, err := target.sendRequest(ctx, http.MethodGet, server.DeployTimestampPath, nil)
+	if err != nil {
+		return 0, describeFailure(err)
+	}
+	defer body.Close()
+	if err := json.NewDecoder(body).Decode(&fresh); err != nil {
+		return 0, fmt.Errorf("read the start time of the deploy: %w", err)
+	}
+	return fresh, nil
+}
+
+// deployApp returns once the app in appDirectory is live, and writes its progress to output.
+func deployApp(ctx context.Context, appDirectory string, target *serverTarget, options catalog.DeployOptions, output io.Writer) error {
+	bundle, err := typescript.Build(appDirectory)
+	if err != nil {
+		return err
+	}
+	startTime, err := catalog.EstimateStartTime(time.Now(), func() (kv.Timestamp, error) { return fetchTimestamp(ctx, target) })
+	if err != nil {
+		return err
+	}
+	path := server.DeployPath
+	if options.IsDryRun {
+		path = server.DeployDryRunPath
+	}
+	path += fmt.Sprintf("?allowBreaking=%t&startTime=%d", options.AllowsBreakingChanges, startTime)
+	body, err := target.sendRequest(ctx, http.MethodPost, path, bytes.NewReader(bundle))
+	if err != nil {
+		return describeFailure(err)
+	}
+	defer body.Close()
+	for decoder := json.NewDecoder(body); ; {
+		var event server.DeployEvent
+		if err := decoder.Decode(&event); err != nil {
+			return fmt.Errorf("the connection ended during the deploy, which may have finished; run it again: %w", err)
+		}
+		if event.Error != nil {
+			return describeFailure(event.Error)
+		}
+		if event.IsDone {
+			return nil
+		}
+		fmt.Fprintln(output, event.Message)
+	}
+}

@@ -1,0 +1,183 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/go-json-experiment/json"
+	"github.com/zeebo/xxh3"
+
+	"github.com/readset/readset/internal/protocol"
+	"github.com/readset/readset/internal/protocol/errorcode"
+	"github.com/readset/readset/internal/server/bulk"
+	"github.com/readset/readset/internal/server/schema"
+)
+
+const (
+	batchRowCount   = 1000
+	batchBytes      = 1 << 20
+	maxRequestCount = 8 // in flight
+
+	maxAttemptCount = 10
+	retryDelay      = 500 * time.Millisecond
+)
+
+// SendRequest calls an admin endpoint, and returns the body of a successful response. A refusal is
+// a *protocol.Error.
+type SendRequest func(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error)
+
+// Progress is the number of rows of one file that a phase has handled.
+type Progress struct {
+	Phase    string
+	Name     string
+	RowCount int
+}
+
+// Importer loads files into tables.
+type Importer struct {
+	Send SendRequest
+	Mode bulk.Mode
+	// IsDryRun stops after the check.
+	IsDryRun bool
+	// ShouldResume skips the rows of an interrupted import even if it seems undone. ShouldRestart skips none.
+	ShouldResume, ShouldRestart bool
+	// Report is called after each batch, by one goroutine at a time.
+	Report func(Progress)
+}
+
+// ImportSummary is the outcome for one source.
+type ImportSummary struct {
+	bulk.ImportResult
+	// TitleLineCount is the number of lines above the header, which were not imported.
+	TitleLineCount int
+}
+
+// CountRows returns the number of rows in the source.
+func (s *ImportSummary) CountRows() int {
+	return s.InsertedCount + s.UpdatedCount + s.UnchangedCount + s.SkippedCount
+}
+
+// Import checks every row of every source, against the schema, the other rows and the database,
+// and only then writes them, in batches that each commit on their own. It skips the batches that an
+// interrupted import of the same source has committed. Until Finish, this import counts as interrupted too.
+func (i *Importer) Import(ctx context.Context, sources []*Source) ([]ImportSummary, error) {
+	var definition schema.Definition
+	if err := i.call(ctx, http.MethodGet, bulk.SchemaPath, nil, &definition); err != nil {
+		return nil, err
+	}
+	firstLines := map[xxh3.Uint128]position{}
+	summaries := make([]ImportSummary, len(sources))
+	var report []string
+	problemCount := 0
+	for index, source := range sources {
+		if err := source.checkOptions(); err != nil {
+			return nil, err
+		}
+		check := importPass{Importer: i, source: source, firstLines: firstLines}
+		if declared := definition.FindTable(source.TableName); declared == nil {
+			check.problems.add(newProblem(0, "the schema has no table %q; name one with --table, or deploy the schema first", source.TableName))
+		} else {
+			source.table, source.mode = compileTable(declared), i.Mode
+			err := source.describeRun(declared)
+			if err == nil {
+				err = i.findRun(ctx, source, sources[:index])
+			}
+			if err == nil {
+				err = check.run(ctx)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w. Nothing was imported", source.Name, err)
+			}
+			check.problems.add(i.checkResumption(source, check.summary)...)
+			if source.run.IsFinished && check.summary.ChangedCount == 0 {
+				check.summary.UnchangedCount, check.summary.SkippedCount = check.summary.SkippedCount, 0
+			}
+		}
+		summaries[index], problemCount, report = check.summary, problemCount+check.problems.count, append(report, check.listProblems()...)
+	}
+	if problemCount > 0 {
+		return nil, fmt.Errorf("nothing was imported, because of %s:\n%s", english.Plural(problemCount, "error", ""), strings.Join(report, "\n"))
+	}
+	if i.IsDryRun {
+		return summaries, nil
+	}
+	for index, source := range sources { // all before the first row, so that --restart is complete once one is written
+		if err := i.startRun(ctx, source, sources[:index]); err != nil {
+			return nil, fmt.Errorf("%s: %w. Nothing was imported", source.Name, err)
+		}
+	}
+	repetition := "the same command"
+	if i.ShouldRestart {
+		repetition += " without --restart"
+	}
+	for index := range sources {
+		if sources[index].run.IsFinished {
+			continue
+		}
+		write := importPass{Importer: i, source: sources[index]}
+		err := write.run(ctx)
+		if actual, expected := write.summary.CountRows(), summaries[index].CountRows(); err == nil && actual != expected {
+			write.problems.add(newProblem(0, "%d rows were read, but %d were checked", actual, expected))
+		}
+		if write.problems.count > 0 {
+			return nil, fmt.Errorf("the table or the file changed after the check, and only some rows were imported:\n%s",
+				strings.Join(write.listProblems(), "\n"))
+		} else if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == errorcode.RequestExpired {
+			return nil, fmt.Errorf("%s: %s", sources[index].Name, refusal.Message)
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: %w. Some rows may have been imported; %s adds the others", sources[index].Name, err, repetition)
+		}
+		write.summary.ChangedCount = summaries[index].ChangedCount // only the check counts them
+		summaries[index] = write.summary
+	}
+	return summaries, nil
+}
+
+// Finish marks a successful Import as finished, and removes its progress. The caller reports the success first: an import
+// that looks interrupted must resume without a flag.
+func (i *Importer) Finish(ctx context.Context, sources []*Source) error {
+	if i.IsDryRun {
+		return nil
+	}
+	runs := make([]bulk.Run, len(sources))
+	for index, source := range sources {
+		runs[index] = source.run
+	}
+	return i.postRequest(ctx, bulk.FinishPath, runs, nil, &struct{}{})
+}
+
+// postRequest sends parameters as one line of JSON, and then lines.
+func (i *Importer) postRequest(ctx context.Context, path string, parameters any, lines []byte, result any) error {
+	encoded, err := json.Marshal(parameters)
+	if err != nil {
+		return err
+	}
+	return i.call(ctx, http.MethodPost, path, slices.Concat(encoded, []byte("\n"), lines), result)
+}
+
+// call repeats a request that failed in a way that may pass.
+func (i *Importer) call(ctx context.Context, method, path string, body []byte, result any) error {
+	for attemptCount := 1; ; attemptCount++ {
+		response, err := i.Send(ctx, method, path, bytes.NewReader(body))
+		if err == nil {
+			defer response.Close()
+			return json.UnmarshalRead(response, result)
+		}
+		if refusal, ok := errors.AsType[*protocol.Error](err); !ok || !refusal.IsRetryable || attemptCount == maxAttemptCount {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(time.Duration(attemptCount) * retryDelay):
+		}
+	}
+}

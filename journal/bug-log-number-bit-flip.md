@@ -1,8 +1,0 @@
-# One bit in a chunk header ended a Pebble log early
-
-**Found by** an independent test of damaged disks: 804 of 2,102 rows vanished, although every file had its full size.
-
-**Cause.** Pebble takes a header with the log's number plus 1 for the end of the file, before it checks the checksum.
-
-**Fix and cost.** The inventory of [bug-manifest-bit-flip.md](bug-manifest-bit-flip.md) has a checksum of all synced bytes.
-**Test.** `TestStoreWithADamagedFileIsRefusedOrComplete` flips that bit.
