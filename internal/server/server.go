@@ -113,12 +113,11 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		return nil, err
 	}
 	s, system := &Server{config: config, listener: listener}, host.NewSystem()
-	watcher := job.NewWatcher(config.Store)
 	// The dashboard samples the server's own metrics, without the costlier ones of the process.
 	metrics := prometheus.NewRegistry()
 	s.pool = batch.NewPool(system, runtime.GOMAXPROCS(0), config.Store.Flush)
 	registerAdmissionGauges(metrics, s.pool)
-	s.cache = cache.New(cache.Config{Host: system, Store: watcher, MaxBytes: config.CacheBytes, Registerer: metrics, Logger: config.Logger})
+	s.cache = cache.New(cache.Config{Host: system, Store: config.Store, MaxBytes: config.CacheBytes, Registerer: metrics, Logger: config.Logger})
 	transactor := mutation.NewTransactor(mutation.Config{Host: system, Store: config.Store, Cache: s.cache, Registerer: metrics})
 	s.catalog = catalog.New(catalog.Config{
 		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp,
@@ -127,7 +126,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		BindSystemFunctions: dashboard.BindFunctions,
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
 	})
-	s.jobs = job.NewRunner(job.Config{Watcher: watcher, Transactor: transactor, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger})
+	s.jobs = job.NewRunner(job.Config{Store: config.Store, Transactor: transactor, Catalog: s.catalog, Registerer: config.Registry, Logger: config.Logger})
 	s.scheduler = scheduler.New(scheduler.Config{
 		Host: system, Store: config.Store, Cache: s.cache, Catalog: s.catalog, Pool: s.pool,
 		Registerer: metrics, Logger: config.Logger,

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/readset/readset/internal/cluster/health"
 	"github.com/readset/readset/internal/cluster/kvclient"
@@ -80,56 +79,6 @@ func TestClusterIsNotHealthyWhileAReplicaLags(t *testing.T) {
 				for _, node := range cluster.Nodes {
 					require.Equal(t, node.Address != "node2", node.CriticalRegionCount > 0, node.Address)
 				}
-				stopDropping()
-				c.waitUntilHealthy()
-			})
-		})
-	}
-}
-
-// imitateOldLeaders removes from all messages what 9c81c87 does not send.
-func (c *testCluster) imitateOldLeaders() {
-	c.network.AddRule(func(packet network.Packet) network.Verdict {
-		envelope := packet.Envelope.CloneVT()
-		for _, message := range envelope.Messages {
-			if batch := message.GetPeerBatch(); batch != nil {
-				batch.HasJointConsensus = false
-			}
-			for _, report := range message.GetStatus().GetRegions() {
-				report.LaggingStoreIds, report.MaxLegacyRequestMillis = nil, nil
-			}
-		}
-		return network.Verdict{Substitute: envelope}
-	})
-}
-
-func TestClusterIsNotHealthyWhileAReplicaLagsBehindAnOldLeader(t *testing.T) {
-	for name, minLogBytes := range map[string]int{"snapshot": 1, "log": 1 << 30} {
-		t.Run(name, func(t *testing.T) {
-			tuning := storage.Tuning{MinLogBytes: minLogBytes, CheckpointInterval: time.Second, SnapshotChunkBytes: 64 << 10, SnapshotBytesPerSecond: 64 << 10}
-			runCluster(t, 3, tuning, func(c *testCluster) {
-				c.moveRegion(c.findRegion("k").Region.Id, 0, 1, 2)
-				c.imitateOldLeaders()
-				c.waitUntilHealthy()
-				image := c.nodes[2].kill(false)
-				for index := range 20 {
-					c.write(strings.Repeat("v", 100<<10), fmt.Sprint("k", index))
-				}
-				c.sleep(5 * time.Second)
-				// The leader repeats its first append, which has at most 1 MiB.
-				stopDropping := c.dropMessages(func(packet network.Packet, message *wire.Message) bool {
-					return name == "log" && packet.From == "node2" && slices.ContainsFunc(message.GetPeerBatch().GetRaftMessages(), func(answer *wire.RaftMessage) bool {
-						return answer.RegionId != wire.SystemRegionID && raftpb.MessageType(answer.Type) == raftpb.MsgAppResp && !answer.Reject
-					})
-				})
-				c.startNode(2, image)
-				for range 20 {
-					require.False(t, c.getHealth().IsHealthy)
-					c.sleep(100 * time.Millisecond)
-				}
-				cluster := c.getHealth()
-				require.Equal(t, []string{"1 of 2 regions have a replica that has not caught up"}, cluster.Problems)
-				require.Positive(t, cluster.Nodes[1].CriticalRegionCount)
 				stopDropping()
 				c.waitUntilHealthy()
 			})

@@ -62,7 +62,7 @@ func assessProbes(info *wire.ClusterInfo, results map[string]kvclient.ProbeResul
 		case kvclient.ProbeWaitingCopy:
 			health.addProblem("node %s runs on a copy of its store, which may be outdated, and waits for the other stores: start them with their data; "+
 				"or, only if the original has not run since it was copied, delete store/%s there and restart", node.Address, engine.CopyMarkerName)
-		case kvclient.ProbeAnswered, kvclient.ProbeCatchingUp:
+		case kvclient.ProbeAnswered:
 		}
 		health.Nodes = append(health.Nodes, node)
 	}

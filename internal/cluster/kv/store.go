@@ -38,11 +38,10 @@ type Store interface {
 	// ActivateCatalog makes version the catalog version of all later stamps, or returns
 	// ErrCatalogChanged if the current one is neither expectedVersion nor version.
 	ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error
-	// Follow reports every commit above from to observer, one update at a time. Call it once.
+	// Follow reports every commit above from to observer, one update at a time. All observers share one feed, and are called
+	// one after another, so none may block for long. The feed starts at the first from other than 0. If from is 0, or the feed
+	// has passed it, the first update may reset the whole key space.
 	Follow(from Timestamp, observer func(*FeedUpdate))
-	// FetchValue asks what became of an intent on key. A later update has the answer. Only the observer may
-	// call it.
-	FetchValue(key []byte, intent Stamp)
 }
 
 // Errors of Store. After every error of Commit but ErrOutcomeUnknown and ErrRequestExpired, the
@@ -172,7 +171,7 @@ type CommitResult struct {
 }
 
 // FeedUpdate is one step of the change feed. An observer processes the other fields before it relies on
-// Frontier.
+// Frontier. It must not modify the slices, which other observers share.
 type FeedUpdate struct {
 	// Resets are spans on which commits may have been missed. Each missed commit is below any
 	// stamp requested after this update; commits above such a stamp are reported.
@@ -182,9 +181,10 @@ type FeedUpdate struct {
 	// Commits stand in for intents that are missing or too large. They are not in timestamp order, and one may
 	// be delivered more than once.
 	Commits []Commit
-	// Values are the answers to FetchValue.
-	Values   []FetchedValue
-	Frontier Frontier
+	// FetchValue asks what became of an intent. A later update of the same observer has the answer in Values.
+	FetchValue func(Intent)
+	Values     []FetchedValue
+	Frontier   Frontier
 	// Stamp is how far the intents have arrived. It is zero before the first.
 	Stamp Stamp
 }

@@ -20,6 +20,12 @@ const (
 	maxKeysPerSplit      = 1000
 )
 
+// admin inspects and changes the cluster for commands, deploys and backups. It keeps no state between calls.
+type admin struct {
+	*dispatcher
+	stamps *stampSource
+}
+
 // callNodes sends message to the addresses that listAddresses returns, again and again, until it gets
 // an answer other than a transient failure.
 func (o *operation) callNodes(message *wire.Message, recipient string, listAddresses func(isFirst bool) []string) (*wire.Message, error) {
@@ -30,7 +36,7 @@ func (o *operation) callNodes(message *wire.Message, recipient string, listAddre
 		addresses := listAddresses(isFirst)
 		if o.now >= sendTime && len(addresses) > 0 {
 			for _, address := range addresses {
-				o.client.queueMessage(address, message)
+				o.queueMessage(address, message)
 			}
 			sendTime, isFirst = o.now+adminRetryInterval, false
 		}
@@ -47,7 +53,7 @@ func (o *operation) callNodes(message *wire.Message, recipient string, listAddre
 // callSystemRegion tries the known leader of the system region, then all its replicas.
 func (o *operation) callSystemRegion(message *wire.Message) (*wire.Message, error) {
 	return o.callNodes(message, "leader of the system region", func(isFirst bool) []string {
-		info := o.client.info
+		info := o.router.info
 		if isFirst && info.GetSystemLeaderAddress() != "" {
 			return []string{info.SystemLeaderAddress}
 		}
@@ -65,39 +71,39 @@ func (o *operation) callNode(address string, message *wire.Message) (*wire.Messa
 	return o.callNodes(message, "storage node", func(bool) []string { return []string{address} })
 }
 
-func (c *Client) changeSystemState(change *wire.SystemRequest, timeout time.Duration) error {
-	operation := c.beginOperation(timeout)
+func (a *admin) changeSystemState(change *wire.SystemRequest, timeout time.Duration) error {
+	operation := a.beginOperation(timeout)
 	defer operation.end()
 	_, err := operation.callSystemRegion(&wire.Message{Body: &wire.Message_SystemRequest{SystemRequest: change}})
 	return err
 }
 
 // ActivateCatalog implements kv.Store. After kv.ErrUnavailable, the version may still be activated.
-func (c *Client) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
+func (a *admin) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
 	activation := &wire.ActivateCatalog{ExpectedVersion: expectedVersion, Version: version}
-	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_ActivateCatalog{ActivateCatalog: activation}}, timeout)
+	return a.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_ActivateCatalog{ActivateCatalog: activation}}, timeout)
 }
 
 // SetStoreState drains, undrains or decommissions a store. Replicas and leaders move afterwards.
-func (c *Client) SetStoreState(storeID uint64, state wire.StoreRecord_State, timeout time.Duration) error {
+func (a *admin) SetStoreState(storeID uint64, state wire.StoreRecord_State, timeout time.Duration) error {
 	record := &wire.StoreRecord{Id: storeID, State: state}
-	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SetStoreState{SetStoreState: record}}, timeout)
+	return a.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SetStoreState{SetStoreState: record}}, timeout)
 }
 
 // SetSnapshotProtection creates a protection, or replaces the one with the same id.
-func (c *Client) SetSnapshotProtection(protection *wire.SnapshotProtection, timeout time.Duration) error {
-	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_ProtectSnapshot{ProtectSnapshot: protection}}, timeout)
+func (a *admin) SetSnapshotProtection(protection *wire.SnapshotProtection, timeout time.Duration) error {
+	return a.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_ProtectSnapshot{ProtectSnapshot: protection}}, timeout)
 }
 
 // SkipToTimestamp makes all later timestamps exceed timestamp.
-func (c *Client) SkipToTimestamp(timestamp kv.Timestamp, timeout time.Duration) error {
-	return c.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SkipToTimestamp{SkipToTimestamp: timestamp}}, timeout)
+func (a *admin) SkipToTimestamp(timestamp kv.Timestamp, timeout time.Duration) error {
+	return a.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_SkipToTimestamp{SkipToTimestamp: timestamp}}, timeout)
 }
 
 // GetStatus returns the system leader's view of the cluster, which is up to a second old. It gives a
 // new leader a moment to hear of every region; see HasAllRegions.
-func (c *Client) GetStatus(timeout time.Duration) (*wire.Status, error) {
-	operation := c.beginOperation(timeout)
+func (a *admin) GetStatus(timeout time.Duration) (*wire.Status, error) {
+	operation := a.beginOperation(timeout)
 	defer operation.end()
 	status, err := operation.getStatus() // which may wait for an election
 	for endTime := operation.now + min((operation.deadline-operation.now)/2, reportCollectionTime); ; status, err = operation.getStatus() {
@@ -136,10 +142,10 @@ type regionCommand struct {
 
 // convergeStatus polls the status and sends the commands that compare returns for it, until compare
 // reports no remaining work. The status, not an answer, shows whether a command took effect.
-func (c *Client) convergeStatus(
+func (a *admin) convergeStatus(
 	timeout time.Duration, compare func(*wire.Status) (remaining string, commands []regionCommand, err error),
 ) error {
-	operation := c.beginOperation(timeout)
+	operation := a.beginOperation(timeout)
 	defer operation.end()
 	type regionVersion struct{ id, generation, term uint64 }
 	repeatTimes := map[regionVersion]time.Duration{}
@@ -161,7 +167,7 @@ func (c *Client) convergeStatus(
 			if leader := status.Info.FindStore(report.LeaderStoreId); leader != nil && operation.now >= repeatTimes[version] {
 				repeatTimes[version] = operation.now + adminRepeatInterval
 				operation.newRequest(command.message)
-				c.queueMessage(leader.Address, command.message)
+				a.queueMessage(leader.Address, command.message)
 			}
 		}
 		if !operation.sleepUntil(operation.getRetryTime()) {
@@ -176,14 +182,14 @@ func (c *Client) convergeStatus(
 }
 
 // SplitRegions makes each of keys the start of a region.
-func (c *Client) SplitRegions(keys [][]byte, timeout time.Duration) error {
+func (a *admin) SplitRegions(keys [][]byte, timeout time.Duration) error {
 	for _, key := range keys {
 		if !kv.KeySpace.Contains(key) || len(key) > kv.MaxKeyBytes {
 			return fmt.Errorf("%w: split key %q must be in %v and have at most %d bytes", kv.ErrInvalid, key, kv.KeySpace, kv.MaxKeyBytes)
 		}
 	}
 	keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal)
-	return c.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {
+	return a.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {
 		var commands []regionCommand
 		remainingCount := len(keys)
 		for _, report := range status.Regions {
@@ -211,8 +217,8 @@ func (c *Client) SplitRegions(keys [][]byte, timeout time.Duration) error {
 // MoveRegion moves a region's replicas to voterStoreIDs, and its leadership to leaderStoreID unless
 // that is 0. Automatic balancing then leaves the region alone for ten minutes. Without voterStoreIDs the region keeps its
 // voters, and placement may still spread them over zones.
-func (c *Client) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStoreID uint64, timeout time.Duration) error {
-	return c.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {
+func (a *admin) MoveRegion(regionID uint64, voterStoreIDs []uint64, leaderStoreID uint64, timeout time.Duration) error {
+	return a.convergeStatus(timeout, func(status *wire.Status) (string, []regionCommand, error) {
 		report := FindRegion(status, regionID)
 		if report == nil && !HasAllRegions(status) {
 			return fmt.Sprintf("no store has reported region %d", regionID), nil, nil

@@ -15,7 +15,7 @@ type startedCommit struct {
 }
 
 // StartCommit implements kv.Store.
-func (c *Client) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
+func (c *committer) StartCommit(transaction *kv.Transaction, timeout time.Duration, done func(kv.CommitResult, error)) {
 	byteCount, err := measureTransaction(transaction)
 	if err != nil {
 		done(kv.CommitResult{}, err)
@@ -23,8 +23,8 @@ func (c *Client) StartCommit(transaction *kv.Transaction, timeout time.Duration,
 	}
 	operation := c.beginOperation(timeout)
 	defer c.mutex.Unlock()
-	c.requireRoutes()
-	started := &startedCommit{commit: commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount, listRoutingKeys: listOwnRoutingKey}, done: done}
+	c.router.requireRoutes()
+	started := &startedCommit{commit: commit{attempt: attempt{operation: operation, committer: c}, transaction: transaction, byteCount: byteCount, listRoutingKeys: listOwnRoutingKey}, done: done}
 	operation.started = started
 	if !c.isClosed && !c.mayBeLegacy(transaction.Requests) {
 		started.startAttempt()
@@ -36,7 +36,7 @@ func (c *Client) StartCommit(transaction *kv.Transaction, timeout time.Duration,
 
 // finishIfCommitted requires that every participant has answered, and none with a refusal.
 func (s *startedCommit) finishIfCommitted() {
-	c := s.client
+	c := s.committer
 	result, isDecided, _ := s.decideOutcome() // only a refusal causes an error
 	if !isDecided {
 		s.continueOnTask()
@@ -49,8 +49,14 @@ func (s *startedCommit) finishIfCommitted() {
 	c.finishedCommits = append(c.finishedCommits, s)
 }
 
+// takeFinishedCommits returns the commits that have finished since its last call. The caller calls done on each, without the mutex.
+func (c *committer) takeFinishedCommits() (finished []*startedCommit) {
+	finished, c.finishedCommits = c.finishedCommits, nil
+	return finished
+}
+
 func (s *startedCommit) continueOnTask() {
-	c := s.client
+	c := s.committer
 	s.started = nil
 	c.host.Go(func() {
 		c.mutex.Lock()
@@ -62,7 +68,7 @@ func (s *startedCommit) continueOnTask() {
 }
 
 // continueLateCommits stands in for the timers that blocked callers have.
-func (c *Client) continueLateCommits(now time.Duration) {
+func (c *committer) continueLateCommits(now time.Duration) {
 	for _, waiting := range c.operations {
 		if started := waiting.started; started != nil && now >= min(started.doubtTime, waiting.deadline) {
 			started.continueOnTask()

@@ -21,16 +21,17 @@ var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
 //
 // Concurrent calls create one cluster. Each node keeps the first founder that is proposed to it, and a founder needs every seed,
 // and a majority of the first seed's own join addresses, since two calls may have no seed in common.
-func (c *Client) Bootstrap(replicationFactor uint32, timeout time.Duration) error {
-	operation := c.beginOperation(timeout)
+func (a *admin) Bootstrap(replicationFactor uint32, timeout time.Duration) error {
+	operation := a.beginOperation(timeout)
 	defer operation.end()
 	var addresses, joinAddresses []string // advertised ones, since a seed such as localhost depends on the caller
-	for _, seed := range c.seeds {
+	for _, seed := range a.router.seeds {
 		info, err := operation.queryEmptyNode(seed, "")
 		if err != nil {
 			return err
 		}
-		if addresses = append(addresses, cmp.Or(info.AdvertisedAddress, seed)); len(addresses) == 1 {
+		addresses = append(addresses, cmp.Or(info.AdvertisedAddress, seed))
+		if len(addresses) == 1 {
 			joinAddresses = info.JoinAddresses
 		}
 	}
@@ -92,7 +93,7 @@ func (o *operation) findAnsweringMajority(joinAddresses []string) ([]string, err
 			if answer := probes[address].answer; answer != nil {
 				answering = append(answering, cmp.Or(answer.GetClusterInfo().GetAdvertisedAddress(), address))
 			} else {
-				o.client.queueMessage(address, probes[address].message)
+				o.queueMessage(address, probes[address].message)
 			}
 		}
 		if len(probes) == 0 || 2*len(answering) > len(probes) {
@@ -100,7 +101,7 @@ func (o *operation) findAnsweringMajority(joinAddresses []string) ([]string, err
 		}
 		if !o.sleepUntil(o.getRetryTime()) {
 			return nil, fmt.Errorf("%w after %v: most of the nodes in the --join of %s must run, but only %q of %q answered",
-				kv.ErrUnavailable, o.timeout, o.client.seeds[0], answering, joinAddresses)
+				kv.ErrUnavailable, o.timeout, o.router.seeds[0], answering, joinAddresses)
 		}
 	}
 }

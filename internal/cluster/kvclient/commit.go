@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -32,10 +33,29 @@ const (
 // errMisrouted is the outcome of an attempt that aborted only because a route was out of date.
 var errMisrouted = errors.New("transaction was sent to a former leader")
 
+// committer coordinates transactions, and reserves their keys.
+type committer struct {
+	*dispatcher
+	stamps                                      *stampSource
+	maxPartItemCount, maxListedParticipantCount int
+	// extraPrepareTimeouts has the nodes that answer slowly. A timeout shrinks when its node is fast again.
+	extraPrepareTimeouts map[*node]time.Duration
+	finishedCommits      []*startedCommit // their callers are told once the mutex is released
+}
+
+func newCommitter(d *dispatcher, stamps *stampSource, options Options) *committer {
+	return &committer{
+		dispatcher: d, stamps: stamps, extraPrepareTimeouts: map[*node]time.Duration{},
+		maxPartItemCount:          cmp.Or(options.MaxPartItemCount, defaultMaxPartItemCount),
+		maxListedParticipantCount: cmp.Or(options.MaxListedParticipantCount, defaultMaxListedParticipantCount),
+	}
+}
+
 // attempt coordinates one transaction id. The comment of wire/transaction.proto specifies how.
 type attempt struct {
 	*operation
 	plan
+	committer             *committer
 	id                    *wire.TransactionID
 	sendTime, lockTimeout time.Duration
 	// doubtTime is when a participant that has not answered is in doubt, if no failure shows sooner.
@@ -53,22 +73,23 @@ type commit struct {
 
 // Commit implements kv.Store. It sends nothing until every participant has a leader, so a region
 // that is down leaves no locks in the others.
-func (c *Client) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
+func (c *committer) Commit(transaction *kv.Transaction, timeout time.Duration) (kv.CommitResult, error) {
 	byteCount, err := measureTransaction(transaction)
 	if err != nil {
 		return kv.CommitResult{}, err
 	}
 	operation := c.beginOperation(timeout)
 	defer operation.end()
-	c.requireRoutes()
-	current := commit{attempt: attempt{operation: operation}, transaction: transaction, byteCount: byteCount, listRoutingKeys: listOwnRoutingKey}
+	c.router.requireRoutes()
+	current := commit{attempt: attempt{operation: operation, committer: c}, transaction: transaction, byteCount: byteCount, listRoutingKeys: listOwnRoutingKey}
 	return current.run()
 }
 
 func (m *commit) startAttempt() {
 	transaction := m.transaction
-	m.attempt = attempt{operation: m.operation, plan: m.client.planTransaction(transaction, m.listRoutingKeys)}
-	if m.isSent = m.problem == ""; m.isSent {
+	m.attempt = attempt{operation: m.operation, committer: m.committer, plan: m.committer.planTransaction(transaction, m.listRoutingKeys)}
+	m.isSent = m.problem == ""
+	if m.isSent {
 		itemCount := len(transaction.Reads) + len(transaction.Writes)
 		m.sendPrepares(transaction, prepareTimeout+time.Duration(m.byteCount)*prepareTimePerByte+time.Duration(itemCount)*prepareTimePerItem)
 	}
@@ -107,30 +128,31 @@ func (m *commit) runAttempts() (kv.CommitResult, error) {
 }
 
 func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duration) {
-	a.id = &wire.TransactionID{SnapshotTimestamp: transaction.Snapshot.Timestamp, Nonce: a.client.host.Uint64()}
+	a.id = &wire.TransactionID{SnapshotTimestamp: transaction.Snapshot.Timestamp, Nonce: a.host.Uint64()}
 	priority, participants := wire.NewPriority(transaction.Priority), make([]*wire.Participant, len(a.participants))
 	var extraTimeout time.Duration
 	for index, member := range a.participants {
 		participants[index] = &wire.Participant{RegionId: member.leader.Region.Id, StoreId: member.leader.node.storeID}
-		extraTimeout = max(extraTimeout, member.leader.node.extraPrepareTimeout)
+		extraTimeout = max(extraTimeout, a.committer.extraPrepareTimeouts[member.leader.node])
 	}
 	a.sendTime, a.lockTimeout = a.now, timeout+min(extraTimeout, prepareTimeout)
 	a.doubtTime = a.now + timeout + extraTimeout + doubtMargin
 	leaseMillis := uint32(a.startLease().Milliseconds())
-	isWide := len(participants) > a.client.maxListedParticipantCount
+	isWide := len(participants) > a.committer.maxListedParticipantCount
 	for index, member := range a.participants {
 		for _, part := range member.parts {
 			part.Id, part.Priority, part.Participants, part.PartCount = a.id, priority, participants, uint32(len(member.parts))
-			if isWide && (index > 0 || part.PartIndex > 0) && member.leader.AcceptsParticipantCount {
+			if isWide && (index > 0 || part.PartIndex > 0) {
 				part.Participants = []*wire.Participant{participants[0], participants[index], {RegionId: wire.UnlistedRegionID}}
 				part.ParticipantCount = uint32(len(participants))
 			}
 			part.CatalogVersion, part.TimestampCount = transaction.Snapshot.CatalogVersion, uint32(len(transaction.Requests))
-			part.WallClockMillis = uint64(a.client.host.WallClock().UnixMilli())
+			part.WallClockMillis = uint64(a.host.WallClock().UnixMilli())
 			part.TimeoutMillis, part.LeaseMillis = uint32(a.lockTimeout.Milliseconds()), leaseMillis
 		}
 		member.request, member.sentCount = a.newRequest(&wire.Message{Body: &wire.Message_Prepare{Prepare: member.parts[0]}}), 1
-		if member.sendToLeader(member.leader); len(member.parts) > 1 {
+		member.sendToLeader(member.leader)
+		if len(member.parts) > 1 {
 			member.onReceiving = member.sendParts
 			member.sendParts(0)
 		}
@@ -140,21 +162,21 @@ func (a *attempt) sendPrepares(transaction *kv.Transaction, timeout time.Duratio
 // sendParts fills the window. All parts have the request id of the first.
 func (p *participant) sendParts(lockedPartCount int) {
 	for ; p.sentCount < min(len(p.parts), lockedPartCount+partWindow); p.sentCount++ {
-		p.operation.client.queueMessage(p.leader.node.address, &wire.Message{RequestId: p.message.RequestId, Body: &wire.Message_Prepare{Prepare: p.parts[p.sentCount]}})
+		p.operation.queueMessage(p.leader.node.address, &wire.Message{RequestId: p.message.RequestId, Body: &wire.Message_Prepare{Prepare: p.parts[p.sentCount]}})
 	}
 }
 
 // adaptTimeouts keeps a node that is slower than prepareTimeout from making every outcome unknown,
 // and from getting each transaction twice when it is overloaded.
 func (a *attempt) adaptTimeouts() {
-	elapsed := a.now - a.sendTime
+	elapsed, extraTimeouts := a.now-a.sendTime, a.committer.extraPrepareTimeouts
 	for _, member := range a.participants {
 		node := member.leader.node
 		switch {
 		case member.answer.GetTransactionState() == nil && elapsed >= a.lockTimeout:
-			node.extraPrepareTimeout = min(max(node.extraPrepareTimeout, 2*elapsed-prepareTimeout), maxExtraPrepareTimeout)
-		case member.answer.GetTransactionState() != nil && 2*elapsed < node.extraPrepareTimeout:
-			node.extraPrepareTimeout /= 2
+			extraTimeouts[node] = min(max(extraTimeouts[node], 2*elapsed-prepareTimeout), maxExtraPrepareTimeout)
+		case member.answer.GetTransactionState() != nil && 2*elapsed < extraTimeouts[node]:
+			extraTimeouts[node] /= 2
 		}
 	}
 }
@@ -230,16 +252,16 @@ func (a *attempt) sendResolves(commitTimestamp kv.Timestamp) {
 			continue
 		}
 		region := member.leader.Region
-		leader := a.client.table.findLeader(region.Start)
+		leader := a.router.table.findLeader(region.Start)
 		if leader == nil {
 			continue
 		}
 		resolve := &wire.Resolve{RegionId: region.Id, Id: a.id, CommitTimestamp: commitTimestamp}
-		message := &wire.Message{ClusterId: a.client.info.ClusterId, Body: &wire.Message_Resolve{Resolve: resolve}}
+		message := &wire.Message{ClusterId: a.clusterID, Body: &wire.Message_Resolve{Resolve: resolve}}
 		if commitTimestamp != 0 && !member.hasKeys { // only a second attempt of the request would wait for it
-			a.client.outbox.QueueDeferred(leader.node.address, message)
+			a.outbox.QueueDeferred(leader.node.address, message)
 		} else {
-			a.client.outbox.Queue(leader.node.address, message)
+			a.outbox.Queue(leader.node.address, message)
 		}
 	}
 }
@@ -248,12 +270,12 @@ func (a *attempt) sendResolves(commitTimestamp kv.Timestamp) {
 // it asked. The query has the request id of the Prepare, since either answer will do.
 func (a *attempt) queryParticipant(member *participant, isDue bool) bool {
 	region := member.leader.Region
-	leader := a.client.table.findLeader(region.Start)
+	leader := a.router.table.findLeader(region.Start)
 	if leader == nil || leader == member.queriedRoute && !isDue {
 		return false
 	}
 	member.queriedRoute = leader
-	a.client.queueMessage(leader.node.address, &wire.Message{
+	a.queueMessage(leader.node.address, &wire.Message{
 		RequestId: member.message.RequestId,
 		Body:      &wire.Message_QueryTransaction{QueryTransaction: &wire.QueryTransaction{RegionId: region.Id, Id: a.id}},
 	})
@@ -271,18 +293,17 @@ func (p *participant) newUnknownOutcomeError() error {
 }
 
 func (a *attempt) recordOutcome(transaction *kv.Transaction, result kv.CommitResult, err error) {
-	c := a.client
 	if errors.Is(err, kv.ErrOutcomeUnknown) {
-		c.metrics.unknownOutcomes.Inc()
+		a.metrics.unknownOutcomes.Inc()
 	}
 	if err != nil || len(result.Duplicates) > 0 {
 		return
 	}
 	// Participants refuse a timestamp of another catalog version than the transaction's.
-	c.observeStamp(kv.Stamp{Timestamp: result.Timestamp, CatalogVersion: transaction.Snapshot.CatalogVersion})
+	a.committer.stamps.observeStamp(kv.Stamp{Timestamp: result.Timestamp, CatalogVersion: transaction.Snapshot.CatalogVersion})
 	if len(a.participants) == 1 {
-		c.metrics.singleRegionCommits.Inc()
+		a.metrics.singleRegionCommits.Inc()
 	} else {
-		c.metrics.multiRegionCommits.Inc()
+		a.metrics.multiRegionCommits.Inc()
 	}
 }

@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,71 +21,70 @@ func newClusterInfoQuery() *wire.Message {
 }
 
 // discoverCluster asks all seeds until the cluster is formed, and then each known node in turn.
-func (c *Client) discoverCluster(now time.Duration) {
-	if now < c.nextDiscoveryTime {
+func (r *router) discoverCluster(now time.Duration) {
+	if now < r.nextDiscoveryTime {
 		return
 	}
-	addresses := c.seeds
-	c.nextDiscoveryTime = now + seedQueryInterval
-	if c.info == nil {
-		if now >= c.seedWarningTime {
-			c.seedWarningTime = now + discovery.WarningInterval
-			c.vote.LogAnswers(c.logger)
+	addresses := r.seeds
+	r.nextDiscoveryTime = now + seedQueryInterval
+	if r.info == nil {
+		if now >= r.seedWarningTime {
+			r.seedWarningTime = now + discovery.WarningInterval
+			r.vote.LogAnswers(r.logger)
 		}
-		c.vote.SendQueries(c.queueMessage)
+		r.vote.SendQueries(r.queueMessage)
 		return
 	}
-	if c.info.IsFormed {
+	if r.info.IsFormed {
 		// The seeds stay in the rotation, since every other node that the client knows may be gone.
-		addresses = slices.Concat(c.listStoreAddresses(), c.seeds)
-		addresses = addresses[c.discoveryCount%len(addresses):][:1]
-		c.discoveryCount++
-		c.nextDiscoveryTime = now + infoQueryInterval
+		addresses = slices.Concat(r.listStoreAddresses(), r.seeds)
+		addresses = addresses[r.discoveryCount%len(addresses):][:1]
+		r.discoveryCount++
+		r.nextDiscoveryTime = now + infoQueryInterval
 	}
 	for _, address := range addresses {
 		query := newClusterInfoQuery()
-		query.RequestId = c.newRequestID()
-		c.queueMessage(address, query)
+		query.RequestId = r.newRequestID()
+		r.queueMessage(address, query)
 	}
 }
 
-// adoptClusterInfo keeps the newest description of the cluster that the seeds have chosen.
-func (c *Client) adoptClusterInfo(from string, requestID uint64, info *wire.ClusterInfo, now time.Duration) {
-	if c.info == nil {
-		c.vote.Receive(requestID, info, now)
-		info = c.vote.FindWinner(now)
+// adoptClusterInfo keeps the newest description of the cluster that the seeds have chosen, and reports whether that has changed.
+func (r *router) adoptClusterInfo(from string, requestID uint64, info *wire.ClusterInfo, now time.Duration) bool {
+	if r.info == nil {
+		r.vote.Receive(requestID, info, now)
+		info = r.vote.FindWinner(now)
 	}
 	switch {
 	case info.GetClusterId() == 0:
-	case c.info != nil && info.ClusterId != c.info.ClusterId:
-		c.logger.Warn("ignored a storage node of another cluster",
-			"address", from, "cluster_id", info.ClusterId, "expected_cluster_id", c.info.ClusterId)
-	case c.info == nil || info.IsNewer(c.info):
-		c.info = info
-		c.oracle.SetClusterInfo(info)
-		if c.needsRoutes {
-			c.updateNodes()
+	case r.info != nil && info.ClusterId != r.info.ClusterId:
+		r.logger.Warn("ignored a storage node of another cluster",
+			"address", from, "cluster_id", info.ClusterId, "expected_cluster_id", r.info.ClusterId)
+	case r.info == nil || info.IsNewer(r.info):
+		r.info, r.clusterID = info, info.ClusterId
+		if r.needsRoutes {
+			r.updateNodes()
 		}
-		c.checkFollow(now)
-		c.wakeOperations()
+		return true
 	}
+	return false
 }
 
 // getProbableCluster returns the client's cluster, or else the only one that its seeds may choose, or nil. It is for
 // diagnosis: that cluster may have no majority.
-func (c *Client) getProbableCluster() *wire.ClusterInfo {
-	if c.info != nil {
-		return c.info
+func (r *router) getProbableCluster() *wire.ClusterInfo {
+	if r.info != nil {
+		return r.info
 	}
-	if candidates := c.vote.ListCandidates(); len(candidates) == 1 {
+	if candidates := r.vote.ListCandidates(); len(candidates) == 1 {
 		return candidates[0]
 	}
 	return nil
 }
 
-func (c *Client) listStoreAddresses() []string {
+func (r *router) listStoreAddresses() []string {
 	var addresses []string
-	for _, store := range c.info.GetStores() {
+	for _, store := range r.info.GetStores() {
 		if store.State != wire.StoreRecord_REPLACED {
 			addresses = append(addresses, store.Address)
 		}
@@ -93,15 +93,21 @@ func (c *Client) listStoreAddresses() []string {
 }
 
 // IsIsolated reports whether the client knows the cluster's nodes, and can reach none of them.
-func (c *Client) IsIsolated() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.info != nil && !slices.ContainsFunc(c.listStoreAddresses(), c.mesh.IsReachable)
+func (r *router) IsIsolated() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.info != nil && !slices.ContainsFunc(r.listStoreAddresses(), r.mesh.IsReachable)
 }
 
-// IsInMinority reports whether the client cannot reach a majority of the system region's voters.
-func (c *Client) IsInMinority() bool {
-	voters := c.oracle.GetVoterAddresses()
-	voterCount := len(voters)
-	return voterCount > 0 && 2*len(slices.DeleteFunc(voters, c.mesh.IsReachable)) >= voterCount
+func (r *router) describeMissingCluster() string {
+	if r.vote.HasSeedOutside(0) {
+		return "no cluster has a majority of the nodes in --join: " + r.vote.DescribeSeeds()
+	}
+	description := fmt.Sprintf("no member of an initialized cluster answered at %q", r.seeds)
+	if r.describeSeeds != nil {
+		if err := r.describeSeeds(); err != nil {
+			return description + ": " + err.Error()
+		}
+	}
+	return description
 }

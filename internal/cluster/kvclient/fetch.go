@@ -19,12 +19,14 @@ const (
 	refusalBackoffDivisor = 4
 )
 
-// fetch asks a leader for the changes of span in (from, to], until it has them. That of a point is for FetchValue. That of
-// a range stands in for intents that are missing or name no keys, and holds the range's frontier meanwhile.
+// fetch asks a leader for the changes of span in (from, to], until it has them. The fetch of a point gets an
+// observer the value of an intent. The fetch of a range stands in for intents that are missing or name no keys, and holds
+// the range's frontier meanwhile.
 type fetch struct {
 	span       kv.Span
 	from, to   kv.Timestamp
 	intent     kv.Stamp       // of a point
+	requester  *observer      // of a point
 	lockedKeys kv.SpanSet     // of a range, as of the last answer
 	index      int            // in its list
 	commits    []*wire.Commit // of its answer, that are not in an update yet
@@ -82,37 +84,37 @@ func (t *fetchTable) remove(f *fetch) {
 	*t.getList(f) = list[:len(list)-1]
 }
 
-// FetchValue implements kv.Store.
-func (c *Client) FetchValue(key []byte, intent kv.Stamp) {
-	f := &fetch{span: kv.Span{Start: key}, from: intent.Timestamp - 1, to: intent.Timestamp, intent: intent}
-	now := c.host.Now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.metrics.valueFetches.Inc()
-	c.fetches.add(f)
-	c.sendFetch(f, now)
+// fetchValue implements kv.FeedUpdate.FetchValue for requester.
+func (f *feed) fetchValue(requester *observer, intent kv.Intent) {
+	current := &fetch{span: kv.Span{Start: intent.Key}, from: intent.Stamp.Timestamp - 1, to: intent.Stamp.Timestamp, intent: intent.Stamp, requester: requester}
+	now := f.host.Now()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.metrics.valueFetches.Inc()
+	f.fetches.add(current)
+	f.sendFetch(current, now)
 }
 
 // startSpanFetch gives each segment of the span a fetch of its own, so that none waits for another.
-func (c *Client) startSpanFetch(whole *fetch, now time.Duration) {
-	first, end := c.table.findSegments(whole.span)
+func (f *feed) startSpanFetch(whole *fetch, now time.Duration) {
+	first, end := f.router.table.findSegments(whole.span)
 	for index := first; index < end; index++ {
-		part := &fetch{span: whole.span.Intersect(c.table.getSegmentSpan(index)), from: whole.from, to: whole.to, isLockSearch: whole.isLockSearch}
+		part := &fetch{span: whole.span.Intersect(f.router.table.getSegmentSpan(index)), from: whole.from, to: whole.to, isLockSearch: whole.isLockSearch}
 		if part.lockedKeys = whole.lockedKeys.FindOverlap(part.span); whole.lockedKeys != nil && len(part.lockedKeys) == 0 {
 			continue
 		}
-		c.fetches.add(part)
-		c.sendFetch(part, now)
+		f.fetches.add(part)
+		f.sendFetch(part, now)
 	}
-	c.follower.haveHoldsChanged = true
+	f.haveHoldsChanged = true
 }
 
 // searchLocks holds the frontier of the keys of region that are locked at timestamp, until their locks end. The feed does not
 // show a lock whose intent came before it began, or whose value nobody has asked for.
-func (c *Client) searchLocks(region kv.Span, timestamp kv.Timestamp, now time.Duration) {
-	isSearching := func(f *fetch) bool { return !f.holdsFrontier() && f.span.Overlaps(region) }
-	if c.follower.observer != nil && !slices.ContainsFunc(c.fetches.spans, isSearching) {
-		c.startSpanFetch(&fetch{span: region, from: timestamp, to: timestamp, isLockSearch: true}, now)
+func (f *feed) searchLocks(region kv.Span, timestamp kv.Timestamp, now time.Duration) {
+	isSearching := func(current *fetch) bool { return !current.holdsFrontier() && current.span.Overlaps(region) }
+	if f.isStarted() && !slices.ContainsFunc(f.fetches.spans, isSearching) {
+		f.startSpanFetch(&fetch{span: region, from: timestamp, to: timestamp, isLockSearch: true}, now)
 	}
 }
 
@@ -120,92 +122,103 @@ func (c *Client) searchLocks(region kv.Span, timestamp kv.Timestamp, now time.Du
 func (f *fetch) holdsFrontier() bool { return !f.isLockSearch || f.lockedKeys != nil }
 
 // removeHeldKeys returns the keys that no earlier search holds.
-func (c *Client) removeHeldKeys(keys kv.SpanSet) kv.SpanSet {
-	for _, f := range c.fetches.spans {
-		if f.isLockSearch {
-			keys = slices.DeleteFunc(keys, f.lockedKeys.Overlaps)
+func (f *feed) removeHeldKeys(keys kv.SpanSet) kv.SpanSet {
+	for _, current := range f.fetches.spans {
+		if current.isLockSearch {
+			keys = slices.DeleteFunc(keys, current.lockedKeys.Overlaps)
 		}
 	}
 	return keys
 }
 
-func (c *Client) sendFetch(f *fetch, now time.Duration) {
-	leader := c.table.findLeader(f.span.Start)
-	if leader != f.route || leader == nil {
-		delete(c.fetches.byRequestID, f.requestID)
-		f.requestID, f.resendDelay, f.firstRefusalTime = 0, 0, 0
+func (f *feed) sendFetch(current *fetch, now time.Duration) {
+	leader := f.router.table.findLeader(current.span.Start)
+	if leader != current.route || leader == nil {
+		delete(f.fetches.byRequestID, current.requestID)
+		current.requestID, current.resendDelay, current.firstRefusalTime = 0, 0, 0
 	}
-	if f.route, f.sendTime = leader, now+maxFetchResendDelay; leader == nil {
+	if current.route, current.sendTime = leader, now+maxFetchResendDelay; leader == nil {
 		return
 	}
-	if f.requestID == 0 {
-		f.requestID, f.firstSendTime = c.newRequestID(), now
-		c.fetches.byRequestID[f.requestID] = f
+	if current.requestID == 0 {
+		current.requestID, current.firstSendTime = f.newRequestID(), now
+		f.fetches.byRequestID[current.requestID] = current
 	}
-	f.resendDelay = min(max(2*f.resendDelay, minFetchResendDelay), maxFetchResendDelay)
-	f.lossCount, f.sendTime = leader.node.lossCount, now+f.resendDelay
-	c.queueMessage(leader.node.address, &wire.Message{RequestId: f.requestID, ClusterId: c.info.ClusterId, Body: &wire.Message_Changes{Changes: &wire.Changes{
-		RegionId: leader.Region.Id, Span: wire.NewSpan(f.span), From: min(f.from, f.to), To: f.to,
-		RequiredConfirmation: c.clock.GetRequiredConfirmation(f.to), CanWait: f.span.IsPoint() || f.lockedKeys != nil,
+	current.resendDelay = min(max(2*current.resendDelay, minFetchResendDelay), maxFetchResendDelay)
+	current.lossCount, current.sendTime = leader.node.lossCount, now+current.resendDelay
+	f.queueMessage(leader.node.address, &wire.Message{RequestId: current.requestID, ClusterId: f.clusterID, Body: &wire.Message_Changes{Changes: &wire.Changes{
+		RegionId: leader.Region.Id, Span: wire.NewSpan(current.span), From: min(current.from, current.to), To: current.to,
+		RequiredConfirmation: f.stamps.clock.GetRequiredConfirmation(current.to), CanWait: current.span.IsPoint() || current.lockedKeys != nil,
 	}}})
 }
 
 // resendFetches sends those that are due, and after a change of routes those whose leader or path has changed.
-func (c *Client) resendFetches(now time.Duration, haveRoutesChanged bool) {
-	for _, f := range slices.Concat(c.fetches.points, c.fetches.spans) {
-		if haveRoutesChanged && !f.span.IsPoint() {
-			if first, end := c.table.findSegments(f.span); end-first > 1 {
-				c.endFetch(f)
-				c.startSpanFetch(f, now)
+func (f *feed) resendFetches(now time.Duration, haveRoutesChanged bool) {
+	for _, current := range slices.Concat(f.fetches.points, f.fetches.spans) {
+		if haveRoutesChanged && !current.span.IsPoint() {
+			if first, end := f.router.table.findSegments(current.span); end-first > 1 {
+				f.endFetch(current)
+				f.startSpanFetch(current, now)
 				continue
 			}
 		}
-		isDue := now >= f.sendTime && (f.resendDelay == 0 || !c.follower.answers.areQueuedAt(f.sendTime-f.resendDelay, now))
-		if isDue || haveRoutesChanged && (c.table.findLeader(f.span.Start) != f.route || f.route != nil && f.route.node.lossCount != f.lossCount) {
-			c.sendFetch(f, now)
+		isDue := now >= current.sendTime && (current.resendDelay == 0 || !f.answers.areQueuedAt(current.sendTime-current.resendDelay, now))
+		if isDue || haveRoutesChanged && (f.router.table.findLeader(current.span.Start) != current.route || current.route != nil && current.route.node.lossCount != current.lossCount) {
+			f.sendFetch(current, now)
 		}
 	}
 }
 
-func (c *Client) endFetch(f *fetch) {
-	delete(c.fetches.byRequestID, f.requestID)
-	c.fetches.remove(f)
+func (f *feed) endFetch(current *fetch) {
+	delete(f.fetches.byRequestID, current.requestID)
+	f.fetches.remove(current)
 }
 
-func (c *Client) receiveChanges(f *fetch, answer *wire.Message, now time.Duration) {
-	reply, update := answer.GetChangesReply(), &c.follower.pending
+// receiveFetchAnswer takes the answers that no operation awaits.
+func (f *feed) receiveFetchAnswer(answer *wire.Message, now time.Duration) {
+	if answered := f.fetches.byRequestID[answer.RequestId]; answered != nil {
+		f.receiveChanges(answered, answer, now)
+	} else if answer.GetChangesReply() != nil {
+		f.answers.record(0, now)
+	}
+}
+
+func (f *feed) receiveChanges(current *fetch, answer *wire.Message, now time.Duration) {
+	reply := answer.GetChangesReply()
 	if reply == nil {
-		f.firstRefusalTime = cmp.Or(f.firstRefusalTime, now)
-		backoff := min(max((now-f.firstRefusalTime)/refusalBackoffDivisor, tickInterval), minFetchResendDelay)
-		f.sendTime, f.resendDelay = now+backoff, 0
+		current.firstRefusalTime = cmp.Or(current.firstRefusalTime, now)
+		backoff := min(max((now-current.firstRefusalTime)/refusalBackoffDivisor, tickInterval), minFetchResendDelay)
+		current.sendTime, current.resendDelay = now+backoff, 0
 		return
 	}
-	if c.follower.answers.record(f.firstSendTime, now); f.span.IsPoint() && len(reply.LockedSpans) > 0 {
-		c.sendFetch(f, now)
+	f.answers.record(current.firstSendTime, now)
+	if current.span.IsPoint() && len(reply.LockedSpans) > 0 {
+		f.sendFetch(current, now)
 		return
 	}
-	c.endFetch(f)
-	if c.follower.markUpdated(); f.span.IsPoint() {
-		update.Values = append(update.Values, newFetchedValue(f, reply))
+	f.endFetch(current)
+	f.markUpdated()
+	if current.span.IsPoint() {
+		current.requester.values = append(current.requester.values, newFetchedValue(current, reply))
 		return
 	}
-	c.follower.haveHoldsChanged = true
-	keys := f.selectLockedKeys(reply)
+	f.haveHoldsChanged = true
+	keys := current.selectLockedKeys(reply)
 	switch {
-	case !f.holdsFrontier():
-		f.from, keys = c.follower.position, c.removeHeldKeys(keys) // a frontier never falls
-	case f.isLockSearch:
+	case !current.holdsFrontier():
+		current.from, keys = f.position, f.removeHeldKeys(keys) // a frontier never falls
+	case current.isLockSearch:
 	case reply.IsReset:
-		if spans := f.listResetSpans(keys); len(spans) > 0 {
-			c.metrics.feedResets.Inc()
-			update.Resets = append(update.Resets, spans...)
+		if spans := current.listResetSpans(keys); len(spans) > 0 {
+			f.metrics.feedResets.Inc()
+			f.pending.Resets = append(f.pending.Resets, spans...)
 		}
 	case len(reply.Commits) > 0:
-		f.commits, c.follower.answered = reply.Commits, append(c.follower.answered, f)
+		current.commits, f.answered = reply.Commits, append(f.answered, current)
 	}
 	if len(keys) > 0 {
 		span := kv.Span{Start: keys[0].Start, End: keys[len(keys)-1].GetEnd()}
-		c.startSpanFetch(&fetch{span: span, from: f.from, to: f.to, lockedKeys: keys, isLockSearch: f.isLockSearch}, now)
+		f.startSpanFetch(&fetch{span: span, from: current.from, to: current.to, lockedKeys: keys, isLockSearch: current.isLockSearch}, now)
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 
 // renewLeases sends renewal to each participant for which isNeeded holds, every leaseRenewalInterval until there is none.
 // isNeeded is called with the mutex held.
-func (c *Client) renewLeases(participants []*participant, renewal *wire.RenewLease, isNeeded func(*participant) bool) {
+func (c *committer) renewLeases(participants []*participant, renewal *wire.RenewLease, isNeeded func(*participant) bool) {
 	c.host.AfterFunc(leaseRenewalInterval, func() {
 		c.mutex.Lock()
 		defer c.unlockAndFlush()
@@ -34,7 +34,7 @@ func (c *Client) renewLeases(participants []*participant, renewal *wire.RenewLea
 
 // startLease returns the lease of the attempt's locks, or 0 if their timeout is short enough by itself.
 func (a *attempt) startLease() time.Duration {
-	c, lease := a.client, leaseDuration
+	c, lease := a.committer, leaseDuration
 	if a.lockTimeout <= lease+leaseRenewalInterval {
 		return 0
 	}
@@ -44,7 +44,7 @@ func (a *attempt) startLease() time.Duration {
 		}
 	}
 	c.renewLeases(a.participants, &wire.RenewLease{Id: a.id}, func(member *participant) bool {
-		return member.answer == nil && c.requests[member.message.RequestId] != nil
+		return member.answer == nil && c.requestsByID[member.message.RequestId] != nil
 	})
 	return lease
 }

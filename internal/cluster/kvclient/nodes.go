@@ -23,8 +23,6 @@ type node struct {
 	pathVersion uint64
 	// lossCount rises whenever requests in flight to the node were probably lost.
 	lossCount uint64
-	// extraPrepareTimeout grows while the node answers slowly, and shrinks when it is fast again.
-	extraPrepareTimeout time.Duration
 
 	storeID, bootID, version uint64
 	routes                   map[uint64]*route // by region id
@@ -32,46 +30,47 @@ type node struct {
 }
 
 // requireRoutes starts watching the nodes, which a client that only administers the cluster does not.
-func (c *Client) requireRoutes() {
-	if !c.needsRoutes {
-		c.needsRoutes = true
-		c.updateNodes()
+func (r *router) requireRoutes() {
+	if !r.needsRoutes {
+		r.needsRoutes = true
+		r.updateNodes()
 	}
 }
 
 // updateNodes watches the nodes of the cluster's description, and no others.
-func (c *Client) updateNodes() {
-	addresses := c.listStoreAddresses()
+func (r *router) updateNodes() {
+	addresses := r.listStoreAddresses()
 	for _, address := range addresses {
-		if c.nodesByAddress[address] == nil {
+		if r.nodesByAddress[address] == nil {
 			added := &node{address: address, isReachable: true, routes: map[uint64]*route{}}
-			c.nodes, c.nodesByAddress[address] = append(c.nodes, added), added
+			r.nodes, r.nodesByAddress[address] = append(r.nodes, added), added
 		}
 	}
-	for _, n := range c.nodes {
+	for _, n := range r.nodes {
 		if isMember := slices.Contains(addresses, n.address); isMember != n.isMember {
 			n.isMember = isMember
-			c.setRoutes(n, &wire.Routes{})
-			c.watchRoutes(n, c.host.Now())
+			r.setRoutes(n, &wire.Routes{})
+			r.watchRoutes(n, r.host.Now())
 		}
 	}
 }
 
-func (c *Client) watchRoutes(n *node, now time.Duration) {
-	if n.watchTime = now; n.isMember {
-		c.queueMessage(n.address, &wire.Message{Body: &wire.Message_WatchRoutes{WatchRoutes: &wire.WatchRoutes{BootId: n.bootID, Version: n.version}}})
+func (r *router) watchRoutes(n *node, now time.Duration) {
+	n.watchTime = now
+	if n.isMember {
+		r.queueMessage(n.address, &wire.Message{Body: &wire.Message_WatchRoutes{WatchRoutes: &wire.WatchRoutes{BootId: n.bootID, Version: n.version}}})
 	}
 }
 
 // receiveRoutes may take a delayed message of an earlier boot. The answer to its next request corrects that.
-func (c *Client) receiveRoutes(from string, routes *wire.Routes, now time.Duration) {
-	if n := c.nodesByAddress[from]; n != nil && n.isMember && (routes.BootId != n.bootID || routes.Version > n.version) {
-		c.setRoutes(n, routes)
-		c.watchRoutes(n, now)
+func (r *router) receiveRoutes(from string, routes *wire.Routes, now time.Duration) {
+	if n := r.nodesByAddress[from]; n != nil && n.isMember && (routes.BootId != n.bootID || routes.Version > n.version) {
+		r.setRoutes(n, routes)
+		r.watchRoutes(n, now)
 	}
 }
 
-func (c *Client) setRoutes(n *node, routes *wire.Routes) {
+func (r *router) setRoutes(n *node, routes *wire.Routes) {
 	if routes.BootId != n.bootID {
 		n.lossCount++
 	}
@@ -84,38 +83,39 @@ func (c *Client) setRoutes(n *node, routes *wire.Routes) {
 			delete(previous, regionID)
 		} else {
 			current = &route{Route: listed, node: n}
-			c.table.addRoute(current)
+			r.table.addRoute(current)
 		}
 		n.routes[regionID] = current
 	}
 	for withdrawn := range maps.Values(previous) {
 		withdrawn.isWithdrawn = true
 	}
-	c.haveRoutesChanged = true
+	r.haveRoutesChanged = true
 }
 
-func (c *Client) tickNodes(now time.Duration) {
+func (r *router) tickNodes(now time.Duration) {
 	interval := watchInterval
-	if !c.table.isComplete || now < c.refusalTime+watchInterval {
+	if !r.table.isComplete || now < r.misroutingTime+watchInterval {
 		interval = shortWatchInterval
 	}
-	for _, n := range c.nodes {
-		isReachable, pathVersion := c.mesh.IsReachable(n.address), c.mesh.GetPathVersion(n.address)
+	for _, n := range r.nodes {
+		isReachable, pathVersion := r.mesh.IsReachable(n.address), r.mesh.GetPathVersion(n.address)
 		if pathVersion != n.pathVersion {
 			n.lossCount++
 		}
 		hasChanged := isReachable != n.isReachable || pathVersion != n.pathVersion
-		if n.isReachable, n.pathVersion = isReachable, pathVersion; hasChanged || now >= n.watchTime+interval || n.bootID == 0 && now >= n.watchTime+shortWatchInterval {
-			c.watchRoutes(n, now)
+		n.isReachable, n.pathVersion = isReachable, pathVersion
+		if hasChanged || now >= n.watchTime+interval || n.bootID == 0 && now >= n.watchTime+shortWatchInterval {
+			r.watchRoutes(n, now)
 		}
-		c.haveRoutesChanged = c.haveRoutesChanged || hasChanged
+		r.haveRoutesChanged = r.haveRoutesChanged || hasChanged
 	}
 	unreachableCount := 0
-	for _, store := range c.info.GetStores() {
+	for _, store := range r.info.GetStores() {
 		isInService := store.State == wire.StoreRecord_ACTIVE || store.State == wire.StoreRecord_DRAINING
-		if n := c.nodesByAddress[store.Address]; isInService && n != nil && !n.isReachable {
+		if n := r.nodesByAddress[store.Address]; isInService && n != nil && !n.isReachable {
 			unreachableCount++
 		}
 	}
-	c.metrics.unreachableNodes.Set(float64(unreachableCount))
+	r.metrics.unreachableNodes.Set(float64(unreachableCount))
 }

@@ -16,12 +16,34 @@ const (
 	maxRetryDelay = 100 * time.Millisecond
 )
 
-// operation is one blocking call. It holds the Client's mutex from begin to end, but for waitUntil.
+// dispatcher keeps the operations in progress, and gives each answer to the request that it answers.
+type dispatcher struct {
+	*endpoint
+	router         *router
+	requestsByID   map[uint64]*request
+	operations     []*operation // in progress
+	idleOperations []*operation
+}
+
+func newDispatcher(r *router) *dispatcher {
+	return &dispatcher{endpoint: r.endpoint, router: r, requestsByID: map[uint64]*request{}}
+}
+
+// dispatchAnswer reports whether an operation awaits answer.
+func (d *dispatcher) dispatchAnswer(answer *wire.Message) bool {
+	pending := d.requestsByID[answer.RequestId]
+	if pending != nil {
+		pending.receiveAnswer(answer)
+	}
+	return pending != nil
+}
+
+// operation is one blocking call. It holds the mutex from begin to end, but for waitUntil.
 type operation struct {
-	client   *Client
+	*dispatcher
 	signal   host.Signal
 	started  *startedCommit // set while no task runs the operation
-	index    int            // in Client.operations
+	index    int            // in dispatcher.operations
 	timeout  time.Duration
 	deadline time.Duration
 	now      time.Duration // as of the last wait
@@ -44,33 +66,32 @@ type request struct {
 	lossCount uint64
 }
 
-func (c *Client) beginOperation(timeout time.Duration) *operation {
-	c.mutex.Lock()
+func (d *dispatcher) beginOperation(timeout time.Duration) *operation {
+	d.mutex.Lock()
 	var begun *operation
-	if last := len(c.idleOperations) - 1; last >= 0 {
-		begun, c.idleOperations = c.idleOperations[last], c.idleOperations[:last]
+	if last := len(d.idleOperations) - 1; last >= 0 {
+		begun, d.idleOperations = d.idleOperations[last], d.idleOperations[:last]
 	} else {
-		begun = &operation{client: c, signal: c.host.NewSignal()}
+		begun = &operation{dispatcher: d, signal: d.host.NewSignal()}
 	}
-	begun.now = c.host.Now()
+	begun.now = d.host.Now()
 	begun.timeout, begun.deadline = timeout, begun.now+min(timeout, host.Forever-begun.now)
-	begun.index, begun.retryDelay = len(c.operations), 0
-	c.operations = append(c.operations, begun)
+	begun.index, begun.retryDelay = len(d.operations), 0
+	d.operations = append(d.operations, begun)
 	return begun
 }
 
 func (o *operation) end() {
 	o.release()
-	o.client.unlockAndFlush()
+	o.unlockAndFlush()
 }
 
 func (o *operation) release() {
-	c := o.client
 	o.forgetRequests()
-	last := c.operations[len(c.operations)-1]
-	c.operations[o.index], last.index = last, o.index
-	c.operations = c.operations[:len(c.operations)-1]
-	c.idleOperations = append(c.idleOperations, o)
+	last := o.operations[len(o.operations)-1]
+	o.operations[o.index], last.index = last, o.index
+	o.operations = o.operations[:len(o.operations)-1]
+	o.idleOperations = append(o.idleOperations, o)
 }
 
 func (o *operation) wake() {
@@ -81,8 +102,8 @@ func (o *operation) wake() {
 	}
 }
 
-func (c *Client) wakeOperations() {
-	for _, waiting := range c.operations {
+func (d *dispatcher) wakeOperations() {
+	for _, waiting := range d.operations {
 		waiting.wake()
 	}
 }
@@ -90,14 +111,13 @@ func (c *Client) wakeOperations() {
 // waitUntil sends the queued messages, and blocks until something may have changed or wakeTime has
 // come. It returns false, without blocking, after the deadline or Close.
 func (o *operation) waitUntil(wakeTime time.Duration) bool {
-	c := o.client
-	if o.now >= o.deadline || c.isClosed {
+	if o.now >= o.deadline || o.isClosed {
 		return false
 	}
-	c.unlockAndFlush()
+	o.unlockAndFlush()
 	o.signal.Wait(max(min(wakeTime, o.deadline)-o.now, 0))
-	c.mutex.Lock()
-	o.now = c.host.Now()
+	o.mutex.Lock()
+	o.now = o.host.Now()
 	return true
 }
 
@@ -119,10 +139,9 @@ func (o *operation) getRetryTime() time.Duration {
 
 // newRequest gives message an id, and collects its answers.
 func (o *operation) newRequest(message *wire.Message) *request {
-	c := o.client
-	message.RequestId, message.ClusterId = c.newRequestID(), c.info.GetClusterId()
+	message.RequestId, message.ClusterId = o.newRequestID(), o.clusterID
 	created := &request{operation: o, message: message}
-	c.requests[message.RequestId] = created
+	o.requestsByID[message.RequestId] = created
 	o.requests = append(o.requests, created)
 	o.unansweredCount++
 	return created
@@ -131,49 +150,35 @@ func (o *operation) newRequest(message *wire.Message) *request {
 // forgetRequests ignores further answers to the operation's requests.
 func (o *operation) forgetRequests() {
 	for _, forgotten := range o.requests {
-		delete(o.client.requests, forgotten.message.RequestId)
+		delete(o.requestsByID, forgotten.message.RequestId)
 	}
 	clear(o.requests)
 	o.requests, o.unansweredCount = o.requests[:0], 0
 }
 
 func (o *operation) newTimeoutError(cause string) error {
-	c := o.client
-	switch info := c.getProbableCluster(); {
-	case c.isClosed:
+	switch info := o.router.getProbableCluster(); {
+	case o.isClosed:
 		return fmt.Errorf("%w: the client is closed", kv.ErrUnavailable)
 	case info == nil:
-		cause = c.describeMissingCluster()
+		cause = o.router.describeMissingCluster()
 	case !info.IsFormed:
 		cause = fmt.Sprintf("the cluster is still forming, and has %d of the %d storage nodes that it needs",
 			info.CountActiveStores(), info.ReplicationFactor)
-	case c.info == nil:
-		cause += "; " + c.vote.DescribeSeeds()
+	case o.router.info == nil:
+		cause += "; " + o.router.vote.DescribeSeeds()
 	}
 	return fmt.Errorf("%w after %v: %s", kv.ErrUnavailable, o.timeout, cause)
 }
 
-func (c *Client) describeMissingCluster() string {
-	if c.vote.HasSeedOutside(0) {
-		return "no cluster has a majority of the nodes in --join: " + c.vote.DescribeSeeds()
-	}
-	description := fmt.Sprintf("no member of an initialized cluster answered at %q", c.seeds)
-	if c.describeSeeds != nil {
-		if err := c.describeSeeds(); err != nil {
-			return description + ": " + err.Error()
-		}
-	}
-	return description
-}
-
 func (r *request) sendToLeader(leader *route) {
 	r.route, r.lossCount = leader, leader.node.lossCount
-	r.operation.client.queueMessage(leader.node.address, r.message)
+	r.operation.queueMessage(leader.node.address, r.message)
 }
 
 // abandon stops waiting for an answer.
 func (r *request) abandon() {
-	delete(r.operation.client.requests, r.message.RequestId)
+	delete(r.operation.requestsByID, r.message.RequestId)
 	if r.answer == nil {
 		r.operation.unansweredCount--
 	}
@@ -188,7 +193,7 @@ func (r *request) isProbablyLost() bool {
 	if !r.route.isWithdrawn {
 		return false
 	}
-	current := r.operation.client.table.findRoute(r.route.Region.Start)
+	current := r.operation.router.table.findRoute(r.route.Region.Start)
 	return current.Term != r.route.Term
 }
 

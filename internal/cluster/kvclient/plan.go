@@ -59,8 +59,8 @@ func measureTransaction(transaction *kv.Transaction) (byteCount int, _ error) {
 }
 
 // planTransaction stores each request at the routing keys that listRoutingKeys returns for it.
-func (c *Client) planTransaction(transaction *kv.Transaction, listRoutingKeys func(*kv.Request) [][]byte) plan {
-	p, absentKeys := plan{table: &c.table, maxPartItemCount: c.maxPartItemCount}, transaction.AbsentKeys
+func (c *committer) planTransaction(transaction *kv.Transaction, listRoutingKeys func(*kv.Request) [][]byte) plan {
+	p, absentKeys := plan{table: &c.router.table, maxPartItemCount: c.maxPartItemCount}, transaction.AbsentKeys
 	for _, write := range transaction.Writes {
 		part := p.addItem(write.Key, len(write.Key)+len(write.Value))
 		if part == nil {

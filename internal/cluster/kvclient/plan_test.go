@@ -56,14 +56,14 @@ func requireSpanSet(t *rapid.T, spans kv.SpanSet) {
 
 func TestPartsHoldTheWholeTransaction(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := &Client{table: newRouteTable(), maxPartItemCount: rapid.SampledFrom([]int{1, 3, defaultMaxPartItemCount}).Draw(t, "maxPartItemCount")}
+		c := &committer{dispatcher: newDispatcher(&router{table: newRouteTable()}), maxPartItemCount: rapid.SampledFrom([]int{1, 3, defaultMaxPartItemCount}).Draw(t, "maxPartItemCount")}
 		boundaries := [][]byte{kv.KeySpace.Start}
 		for _, index := range drawIndexes(t, "splits", 0, 20) {
 			boundaries = append(boundaries, formatPlanKey(index))
 		}
 		for index, start := range boundaries {
 			region := &wire.Region{Id: uint64(index + 2), Start: start, End: append(boundaries, kv.KeySpace.End)[index+1]}
-			c.table.addRoute(&route{Route: &wire.Route{Region: region, Term: region.Id + 100}, node: &node{isReachable: true}})
+			c.router.table.addRoute(&route{Route: &wire.Route{Region: region, Term: region.Id + 100}, node: &node{isReachable: true}})
 		}
 		expected, actual := drawTransaction(t), &kv.Transaction{}
 		planned := c.planTransaction(expected, listOwnRoutingKey)

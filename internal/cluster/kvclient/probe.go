@@ -17,7 +17,6 @@ const (
 	ProbeUnanswered ProbeResult = iota
 	ProbeAnswered
 	ProbeWaitingCopy // see wire.ClusterInfo.IsWaitingCopy
-	ProbeCatchingUp  // see wire.ClusterInfo.IsCatchingUp
 	ProbeOtherStore
 )
 
@@ -32,20 +31,18 @@ func classifyProbeAnswer(answer *wire.Message, clusterID uint64) ProbeResult {
 		return ProbeUnanswered
 	case info.GetIsWaitingCopy():
 		return ProbeWaitingCopy
-	case info.GetIsCatchingUp():
-		return ProbeCatchingUp
 	}
 	return ProbeAnswered
 }
 
 // ProbeStores asks every storage node directly, and so needs no majority. It returns the newest description
 // of the cluster, which is nil if the seeds name none, and the result for each address after at most timeout.
-func (c *Client) ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, results map[string]ProbeResult) {
-	operation := c.beginOperation(timeout)
+func (a *admin) ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, results map[string]ProbeResult) {
+	operation := a.beginOperation(timeout)
 	defer operation.end()
 	probes, results := map[string]*request{}, map[string]ProbeResult{}
 	for isWaiting := true; isWaiting; {
-		isWaiting, info = false, c.getProbableCluster()
+		isWaiting, info = false, a.router.getProbableCluster()
 		for _, store := range info.GetStores() {
 			address := store.Address
 			if store.State == wire.StoreRecord_REPLACED {
@@ -55,9 +52,10 @@ func (c *Client) ProbeStores(timeout time.Duration) (info *wire.ClusterInfo, res
 				probes[address] = operation.newRequest(newClusterInfoQuery())
 				probes[address].message.GetClusterInfoRequest().StoreId = store.Id
 			}
-			if results[address] = classifyProbeAnswer(probes[address].answer, info.ClusterId); !results[address].HasStore() {
+			results[address] = classifyProbeAnswer(probes[address].answer, info.ClusterId)
+			if !results[address].HasStore() {
 				isWaiting = true
-				c.queueMessage(address, probes[address].message)
+				a.queueMessage(address, probes[address].message)
 			}
 		}
 		isWaiting = isWaiting && operation.sleepUntil(operation.now+adminRetryInterval)

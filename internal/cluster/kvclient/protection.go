@@ -17,20 +17,20 @@ const (
 
 // ProtectSnapshot keeps the versions that a read at timestamp needs, until release. If the protection expires,
 // reads fail with kv.ErrSnapshotTooOld, so a failure to renew it needs no handling.
-func (c *Client) ProtectSnapshot(timestamp kv.Timestamp, timeout time.Duration) (release func(), err error) {
-	id := c.host.Uint64()
+func (a *admin) ProtectSnapshot(timestamp kv.Timestamp, timeout time.Duration) (release func(), err error) {
+	id := a.host.Uint64()
 	setLifetime := func(lifetime, timeout time.Duration) error {
-		now, err := c.GetFreshStamp(timeout)
+		now, err := a.stamps.GetFreshStamp(timeout)
 		if err != nil {
 			return err
 		}
-		return c.SetSnapshotProtection(&wire.SnapshotProtection{Id: id, Timestamp: timestamp, Expiry: now.Timestamp + uint64(lifetime.Microseconds())}, timeout)
+		return a.SetSnapshotProtection(&wire.SnapshotProtection{Id: id, Timestamp: timestamp, Expiry: now.Timestamp + uint64(lifetime.Microseconds())}, timeout)
 	}
 	if err := setLifetime(protectionLifetime, timeout); err != nil {
 		return nil, fmt.Errorf("protect the snapshot from garbage collection: %w", err)
 	}
-	released, ended := c.host.NewSignal(), c.host.NewSignal()
-	c.host.Go(func() {
+	released, ended := a.host.NewSignal(), a.host.NewSignal()
+	a.host.Go(func() {
 		for !released.Wait(protectionRenewInterval) {
 			_ = setLifetime(protectionLifetime, protectionTimeout)
 		}

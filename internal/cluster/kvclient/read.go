@@ -8,6 +8,7 @@ import (
 
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/cluster/oracleclient"
 	"github.com/readset/readset/internal/cluster/wire"
 )
 
@@ -21,6 +22,8 @@ const (
 // reader is the state of one Read call.
 type reader struct {
 	*operation
+	clock   *oracleclient.Clock
+	feed    *feed
 	stamp   *wire.Stamp
 	ranges  []kv.ReadRange
 	results []kv.ReadResult
@@ -41,14 +44,14 @@ type regionRead struct {
 
 // Read implements kv.Store.
 func (c *Client) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
-	r := reader{stamp: wire.NewStamp(at), ranges: ranges, results: make([]kv.ReadResult, len(ranges))}
+	r := reader{clock: &c.clock, feed: c.feed, stamp: wire.NewStamp(at), ranges: ranges, results: make([]kv.ReadResult, len(ranges))}
 	for index, readRange := range ranges {
 		if hasKeys(readRange.Span) {
 			r.unsentIndexes = append(r.unsentIndexes, index)
 		}
 	}
 	c.metrics.readRanges.Add(float64(len(ranges)))
-	r.operation = c.beginOperation(timeout)
+	r.operation = c.dispatcher.beginOperation(timeout)
 	defer r.end()
 	c.requireRoutes()
 	for {
@@ -75,7 +78,7 @@ func hasKeys(span kv.Span) bool {
 
 // findScanStart returns the newest route of the key at which a scan begins, or nil.
 func (r *reader) findScanStart(readRange kv.ReadRange) *route {
-	table := &r.client.table
+	table := &r.router.table
 	if !readRange.Reverse {
 		return table.findRoute(readRange.Span.Start)
 	}
@@ -93,8 +96,9 @@ func (r *reader) sendReads() time.Duration {
 	}
 	for _, read := range r.inFlight {
 		if r.now >= read.resendTime {
-			if read.sendToLeader(read.route); read.resendDelay > 0 {
-				r.client.searchLocks(read.route.Region.GetSpan(), r.stamp.Timestamp, r.now)
+			read.sendToLeader(read.route)
+			if read.resendDelay > 0 {
+				r.feed.searchLocks(read.route.Region.GetSpan(), r.stamp.Timestamp, r.now)
 			}
 			read.resendDelay = max(2*read.resendDelay, minReadResendDelay)
 			read.resendTime = r.now + read.resendDelay
@@ -115,7 +119,7 @@ func (r *reader) startReads() {
 		}
 		read := readsByRoute[leader]
 		if read == nil || len(read.indexes) == maxRangesPerRead {
-			body := &wire.Message_Read{Read: &wire.Read{RegionId: leader.Region.Id, Stamp: r.stamp, RequiredConfirmation: r.client.clock.GetRequiredConfirmation(r.stamp.Timestamp)}}
+			body := &wire.Message_Read{Read: &wire.Read{RegionId: leader.Region.Id, Stamp: r.stamp, RequiredConfirmation: r.clock.GetRequiredConfirmation(r.stamp.Timestamp)}}
 			read = &regionRead{request: r.newRequest(&wire.Message{Body: body})}
 			read.route = leader
 			readsByRoute[leader], r.inFlight = read, append(r.inFlight, read)
@@ -147,8 +151,8 @@ func (r *reader) collectAnswers() error {
 		}
 		results := read.answer.GetReadReply().GetResults()
 		answeredCount := min(len(results), len(read.indexes))
-		for position, index := range read.indexes[:answeredCount] {
-			r.results[index] = convertResult(results[position], r.ranges[index], read.route.Region)
+		for resultIndex, index := range read.indexes[:answeredCount] {
+			r.results[index] = convertResult(results[resultIndex], r.ranges[index], read.route.Region)
 		}
 		r.unsentIndexes = append(r.unsentIndexes, read.indexes[answeredCount:]...)
 		read.abandon()
@@ -187,15 +191,4 @@ func (r *reader) describeDelay() string {
 		return fmt.Sprintf("region %d did not answer a read", r.inFlight[0].route.Region.Id)
 	}
 	return r.lastProblem
-}
-
-// FindLeaderlessEnd returns nil if the region of key has a reachable leader. Otherwise it returns where that region ends, as far as is known.
-func (c *Client) FindLeaderlessEnd(key []byte) []byte {
-	c.mutex.Lock()
-	defer c.unlockAndFlush()
-	c.requireRoutes()
-	if c.table.findLeader(key) != nil {
-		return nil
-	}
-	return c.table.getSegmentSpan(c.table.findSegment(key)).End
 }

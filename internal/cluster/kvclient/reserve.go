@@ -11,11 +11,11 @@ import (
 )
 
 // Reserve implements kv.Store. A reservation that a leader refuses or loses is not repeated.
-func (c *Client) Reserve(transaction *kv.Transaction, duration, timeout time.Duration) (kv.Timestamp, error) {
+func (c *committer) Reserve(transaction *kv.Transaction, duration, timeout time.Duration) (kv.Timestamp, error) {
 	keys := extractKeys(transaction)
 	operation := c.beginOperation(timeout)
 	defer operation.end()
-	c.requireRoutes()
+	c.router.requireRoutes()
 	reservation := c.planTransaction(keys, nil)
 	for ; reservation.problem != "" && duration > 0; reservation = c.planTransaction(keys, nil) {
 		if !operation.waitUntil(host.Forever) {

@@ -110,7 +110,8 @@ func (t *routeTable) addRoute(added *route) {
 	span := added.Region.GetSpan()
 	first, end := t.findSegments(span)
 	isNewer := func(s segment) bool { return s.route != nil && added.isOlder(s.route) }
-	if added.isWithdrawn = span.IsPoint() || span.IsEmpty() || !kv.KeySpace.Covers(span) || slices.ContainsFunc(t.segments[first:end], isNewer); added.isWithdrawn {
+	added.isWithdrawn = span.IsPoint() || span.IsEmpty() || !kv.KeySpace.Covers(span) || slices.ContainsFunc(t.segments[first:end], isNewer)
+	if added.isWithdrawn {
 		return
 	}
 	t.splitSegment(span.Start)
@@ -133,20 +134,27 @@ func (t *routeTable) splitSegment(key []byte) {
 	}
 }
 
-// summarize follows changes of the routes or of their reachability. position is that of the feed.
-func (t *routeTable) summarize(position kv.Timestamp) {
+// summarize follows changes of the routes or of their reachability.
+func (t *routeTable) summarize() {
 	t.maxLegacyRequestMillis, t.isComplete = 0, true
 	for index := range t.segments {
-		s := &t.segments[index]
-		if s.route == nil {
+		current := t.segments[index].route
+		if current == nil {
 			t.maxLegacyRequestMillis = math.MaxUint64
 		} else {
-			t.maxLegacyRequestMillis = max(t.maxLegacyRequestMillis, s.route.MaxLegacyRequestMillis)
+			t.maxLegacyRequestMillis = max(t.maxLegacyRequestMillis, current.MaxLegacyRequestMillis)
 		}
-		if s.route.isUsable() {
+		t.isComplete = t.isComplete && current.isUsable()
+	}
+}
+
+// updateHolds sets heldAt to feedPosition in the segments whose route has become unusable, and clears it in the usable segments.
+func (t *routeTable) updateHolds(feedPosition kv.Timestamp) {
+	for index := range t.segments {
+		if s := &t.segments[index]; s.route.isUsable() {
 			s.heldAt = 0
-		} else if t.isComplete = false; s.heldAt == 0 {
-			s.heldAt = position
+		} else if s.heldAt == 0 {
+			s.heldAt = feedPosition
 		}
 	}
 }

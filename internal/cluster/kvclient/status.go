@@ -1,7 +1,6 @@
 package kvclient
 
 import (
-	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/wire"
@@ -16,36 +15,8 @@ const (
 
 // GetFreshStatus is GetStatus, but waits for the next report of each store. A store has no Report in the result unless one
 // arrived after the call began, so a store that stopped before the call never appears to be live.
-func (c *Client) GetFreshStatus(timeout time.Duration) (*wire.Status, error) {
-	status, err := c.collectReports(timeout)
-	if err == nil {
-		c.addUnreportedLag(status)
-	}
-	return status, err
-}
-
-// addUnreportedLag completes the reports of leaders of 9c81c87, which name no lagging voters, by asking the stores themselves.
-func (c *Client) addUnreportedLag(status *wire.Status) {
-	incomplete := slices.DeleteFunc(slices.Clone(status.Regions), func(report *wire.RegionReport) bool {
-		return report.Region.Id == wire.SystemRegionID || report.LeaderStoreId == 0 || report.MaxLegacyRequestMillis != nil
-	})
-	if len(incomplete) == 0 {
-		return
-	}
-	_, results := c.ProbeStores(ProbeTimeout)
-	for _, store := range status.Info.GetStores() {
-		if result := results[store.Address]; result == ProbeCatchingUp || result == ProbeWaitingCopy {
-			for _, report := range incomplete {
-				if report.Region.HasVoter(store.Id) && report.LeaderStoreId != store.Id {
-					report.LaggingStoreIds = append(report.LaggingStoreIds, store.Id)
-				}
-			}
-		}
-	}
-}
-
-func (c *Client) collectReports(timeout time.Duration) (*wire.Status, error) {
-	operation := c.beginOperation(timeout)
+func (a *admin) GetFreshStatus(timeout time.Duration) (*wire.Status, error) {
+	operation := a.beginOperation(timeout)
 	defer operation.end()
 	status, err := operation.getStatus()
 	for startTime, requestTime := operation.now, operation.now; err == nil; status, err = operation.getStatus() {

@@ -290,7 +290,7 @@ func TestOnlyTheValuesOfCachedKeysAreFetched(t *testing.T) {
 	require.Zero(t, countRows(t, c, store.GetNewestStamp()))
 	stamp := kv.Stamp{Timestamp: store.Write()}
 	intents := []kv.Intent{{Stamp: stamp, Key: formatKey(99)}, {Stamp: stamp, Key: formatKey(100)}, {Stamp: stamp, Key: formatKey(101)}}
-	c.applyUpdate(&kv.FeedUpdate{Intents: intents, Frontier: lockedFrontier{timestamp: stamp.Timestamp}})
+	c.applyUpdate(&kv.FeedUpdate{Intents: intents, FetchValue: store.fetchValue, Frontier: lockedFrontier{timestamp: stamp.Timestamp}})
 	require.Equal(t, intents[:2], store.fetches)
 	require.Contains(t, c.GetFrontier().DescribeHolder(kv.KeySpace), "outcome is not known")
 }

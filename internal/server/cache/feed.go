@@ -133,7 +133,7 @@ func (c *Cache) applyWrites(update *kv.FeedUpdate) {
 		if found, _ := c.points.findSlot(intent.Key, hash); found != nil || c.segments.findContaining(intent.Key) != nil {
 			state = valueRequested
 			c.fetches.add(intent, hash, now)
-			c.store.FetchValue(intent.Key, intent.Stamp)
+			update.FetchValue(intent)
 		} else {
 			c.intents = append(c.intents, intent)
 		}

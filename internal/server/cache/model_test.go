@@ -74,9 +74,7 @@ func newScriptedCache(maxBytes int) (*Cache, *scriptedStore) {
 
 func (*scriptedStore) Follow(kv.Timestamp, func(*kv.FeedUpdate)) {}
 
-func (s *scriptedStore) FetchValue(key []byte, intent kv.Stamp) {
-	s.fetches = append(s.fetches, kv.Intent{Stamp: intent, Key: key})
-}
+func (s *scriptedStore) fetchValue(intent kv.Intent) { s.fetches = append(s.fetches, intent) }
 
 func (s *scriptedStore) Read(at kv.Stamp, ranges []kv.ReadRange, timeout time.Duration) ([]kv.ReadResult, error) {
 	defer s.host.onWait()
@@ -202,6 +200,7 @@ func (m *model) deliverUpdate(t *rapid.T, deliversAll bool) {
 
 func (m *model) applyUpdate(update *kv.FeedUpdate) {
 	update.Frontier = lockedFrontier{m.position, slices.Clone(m.undelivered)}
+	update.FetchValue = m.store.fetchValue
 	m.cache.applyUpdate(update)
 }
 

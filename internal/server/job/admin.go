@@ -47,13 +47,13 @@ func (r *Runner) VisitJobs(filter Filter, visit func(*jobstore.Job) bool) error 
 
 // visitPairs reads spans at one fresh snapshot, past the cache, until visit returns false.
 func (r *Runner) visitPairs(spans []kv.Span, visit func(kv.Pair) (bool, error)) error {
-	at, err := r.Watcher.GetFreshStamp(storageTimeout)
+	at, err := r.Store.GetFreshStamp(storageTimeout)
 	if err = cmp.Or(err, function.CheckNotRestoring(at)); err != nil {
 		return err
 	}
 	for _, span := range spans {
 		for span.Start != nil {
-			results, err := r.Watcher.Read(at, []kv.ReadRange{{Span: span, Limit: pageSize}}, storageTimeout)
+			results, err := r.Store.Read(at, []kv.ReadRange{{Span: span, Limit: pageSize}}, storageTimeout)
 			if err != nil {
 				return err
 			}

@@ -35,9 +35,8 @@ func (s *lossyStore) StartCommit(transaction *kv.Transaction, timeout time.Durat
 
 // newIdleRunner returns a runner that runs no job until it is started.
 func (c *cluster) newIdleRunner(store kv.Store) *job.Runner {
-	watcher := job.NewWatcher(store)
-	node := c.startNode(watcher)
-	c.runner = job.NewRunner(job.Config{Watcher: watcher, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
+	node := c.startNode(store)
+	c.runner = job.NewRunner(job.Config{Store: store, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
 	return c.runner
 }
 

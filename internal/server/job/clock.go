@@ -28,7 +28,7 @@ type boundedClock struct {
 func (r *Runner) measureClock(at kv.Stamp) (clock boundedClock, err error) {
 	now := time.Now() // before the request, so that no delay counts as a lead
 	if clock = newBoundedClock(now, at); clock.excessLead > 0 {
-		at, err = r.Watcher.GetFreshStamp(storageTimeout)
+		at, err = r.Store.GetFreshStamp(storageTimeout)
 		clock = newBoundedClock(now, at)
 	}
 	return clock, err
@@ -42,7 +42,7 @@ func (r *Runner) confirmLead(first boundedClock) (boundedClock, error) {
 	}
 	time.Sleep(leadSampleInterval)
 	now := time.Now()
-	at, err := r.Watcher.GetFreshStamp(storageTimeout)
+	at, err := r.Store.GetFreshStamp(storageTimeout)
 	second := newBoundedClock(now, at)
 	if err == nil && second.excessLead > 0 && (second.excessLead-first.excessLead).Abs() > leadSampleInterval/2 {
 		err = errUnstableLead

@@ -60,11 +60,10 @@ func TestKnownIssueSlowJobsDelayWritesToTheirRow(t *testing.T) {
 	store, err := storage.NewClient(nil)
 	require.NoError(t, err)
 	t.Cleanup(store.Close)
-	watcher := job.NewWatcher(store)
-	node := catalogtest.StartApp(t, watcher, newCounterApp())
+	node := catalogtest.StartApp(t, store, newCounterApp())
 	node.MustCall(t, "counter:schedule", fmt.Sprintf(`{"id":0,"jobCount":%d}`, jobCount))
 
-	runner := job.NewRunner(job.Config{Watcher: watcher, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
+	runner := job.NewRunner(job.Config{Store: store, Transactor: node.Transactor, Catalog: node, Logger: slog.New(slog.DiscardHandler)})
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -13,8 +13,8 @@ var heartbeatKey = []byte{kv.CatalogPrefix, 'h'}
 
 // writeHeartbeat ignores errors, which can only make a standby take over.
 func (r *Runner) writeHeartbeat() {
-	if at, err := r.Watcher.GetFreshStamp(takeoverDelay); err == nil {
-		_, _ = r.Watcher.Commit(&kv.Transaction{
+	if at, err := r.Store.GetFreshStamp(takeoverDelay); err == nil {
+		_, _ = r.Store.Commit(&kv.Transaction{
 			Snapshot: at, Priority: kv.Priority{Timestamp: at.Timestamp, Nonce: rand.Uint64()},
 			Writes: []kv.Pair{{Key: heartbeatKey, Value: binary.BigEndian.AppendUint64(nil, at.Timestamp)}},
 		}, takeoverDelay)
@@ -23,6 +23,6 @@ func (r *Runner) writeHeartbeat() {
 
 // hasHeartbeat reports whether heartbeatKey is known to have been written within takeoverDelay before at.
 func (r *Runner) hasHeartbeat(at kv.Stamp) bool {
-	results, err := r.Watcher.Read(at, []kv.ReadRange{{Span: kv.Span{Start: heartbeatKey}, IgnoresLocks: true}}, standbyLookInterval)
+	results, err := r.Store.Read(at, []kv.ReadRange{{Span: kv.Span{Start: heartbeatKey}, IgnoresLocks: true}}, standbyLookInterval)
 	return err == nil && len(results[0].Pairs) > 0 && kv.GetKeyHead(results[0].Pairs[0].Value) > kv.SubtractDuration(at.Timestamp, takeoverDelay)
 }

@@ -17,7 +17,7 @@ type regionRouter interface {
 
 // findLeaderlessEnd returns the end of the region of key if that has no reachable leader, and otherwise nil.
 func (r *Runner) findLeaderlessEnd(key []byte) []byte {
-	if router, ok := r.Watcher.Store.(regionRouter); ok {
+	if router, ok := r.Store.(regionRouter); ok {
 		return router.FindLeaderlessEnd(key)
 	}
 	return nil
@@ -52,7 +52,7 @@ func (r *Runner) readPage(at kv.Stamp, page kv.ReadRange) ([]kv.ReadResult, erro
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		results, err = r.Watcher.Read(at, []kv.ReadRange{page}, storageTimeout)
+		results, err = r.Store.Read(at, []kv.ReadRange{page}, storageTimeout)
 		done <- err
 	}()
 	for r.findLeaderlessEnd(page.Span.Start) == nil {

@@ -52,7 +52,7 @@ func (r *Runner) measureOverdueSeconds() (seconds float64) {
 // maintainFailedCount reads storage only after the failed jobs may have changed.
 func (r *Runner) maintainFailedCount(ctx context.Context) {
 	repeatUntilDone(ctx, func() {
-		if !r.Watcher.haveFailedJobsChanged.Swap(false) {
+		if !r.watcher.haveFailedJobsChanged.Swap(false) {
 			return
 		}
 		failedCount := 0
@@ -61,7 +61,7 @@ func (r *Runner) maintainFailedCount(ctx context.Context) {
 			return failedCount < maxFailedCount, nil
 		})
 		if err != nil {
-			r.Watcher.haveFailedJobsChanged.Store(true)
+			r.watcher.haveFailedJobsChanged.Store(true)
 			return
 		}
 		r.failedCount.Set(float64(failedCount))

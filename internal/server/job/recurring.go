@@ -50,7 +50,7 @@ func (d *recurrences) isCurrent(id jobstore.ID, stored *jobstore.Job) bool {
 func (r *Runner) maintainRecurrences(ctx context.Context) {
 	var reportedVersion uint64
 	repeatUntilDone(ctx, func() {
-		version := r.Watcher.GetNewestStamp().CatalogVersion
+		version := r.Store.GetNewestStamp().CatalogVersion
 		if err := r.updateRecurrences(nil); err != nil && version != reportedVersion {
 			reportedVersion = version
 			r.Logger.Warn("could not store the recurring jobs, and will retry", "version", version, "error", err)
@@ -64,10 +64,10 @@ func (r *Runner) updateRecurrences(suspect *recurrences) error {
 	r.recurrencesSemaphore <- struct{}{}
 	defer func() { <-r.recurrencesSemaphore }()
 	declared := r.recurrences.Load()
-	if r.Watcher.GetNewestStamp().CatalogVersion == declared.catalogVersion && declared.isStored && declared != suspect {
+	if r.Store.GetNewestStamp().CatalogVersion == declared.catalogVersion && declared.isStored && declared != suspect {
 		return nil
 	}
-	at, err := r.Watcher.GetFreshStamp(storageTimeout)
+	at, err := r.Store.GetFreshStamp(storageTimeout)
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (r *Runner) listOutdatedIDs(declared *recurrences, at kv.Stamp) ([]jobstore
 		isOutdated[id] = true
 	}
 	for span := jobstore.RecurringSpan; span.Start != nil; {
-		results, err := r.Watcher.Read(at, []kv.ReadRange{{Span: span, IgnoresLocks: true}}, storageTimeout)
+		results, err := r.Store.Read(at, []kv.ReadRange{{Span: span, IgnoresLocks: true}}, storageTimeout)
 		if err != nil {
 			return nil, err
 		}

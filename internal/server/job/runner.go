@@ -63,7 +63,7 @@ type Catalog interface {
 
 // Config holds the dependencies of a Runner. Registerer may be nil.
 type Config struct {
-	Watcher    *Watcher
+	Store      kv.Store
 	Transactor *mutation.Transactor
 	Catalog    Catalog
 	Registerer prometheus.Registerer
@@ -76,6 +76,7 @@ type Config struct {
 type Runner struct {
 	Config
 	metrics
+	watcher              *watcher
 	gate                 gate
 	recurrences          atomic.Pointer[recurrences] // as last loaded
 	recurrencesSemaphore chan struct{}               // serializes updateRecurrences; a wait for a mutex would stop the virtual clock of a test
@@ -107,7 +108,7 @@ func NewRunner(config Config) *Runner {
 		config.RetryDelays = defaultRetryDelays
 	}
 	r := &Runner{
-		Config: config, gate: gate{freeCount: getGateCapacity()}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
+		Config: config, watcher: newWatcher(config.Store), gate: gate{freeCount: getGateCapacity()}, heartbeats: rate.Sometimes{Interval: takeoverDelay / 4},
 		slots: make(chan struct{}, maxConcurrentCount), claims: map[string]bool{}, skippedKeys: map[string][]byte{}, recurrencesSemaphore: make(chan struct{}, 1),
 	}
 	r.recurrences.Store(&recurrences{isStored: true})
@@ -124,7 +125,7 @@ func (r *Runner) Run(ctx context.Context) {
 	timer := time.NewTimer(maxSleep)
 	defer timer.Stop()
 	for ctx.Err() == nil {
-		r.lowestKey = findLowerKey(r.lowestKey, r.Watcher.takeLowestKey())
+		r.lowestKey = findLowerKey(r.lowestKey, r.watcher.takeLowestKey())
 		delay := maxSleep
 		if r.resumeSkippedRegions(); len(r.skippedKeys) > 0 {
 			delay = routeCheckInterval
@@ -143,7 +144,7 @@ func (r *Runner) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
-		case <-r.Watcher.wakeUp:
+		case <-r.watcher.wakeUp:
 		}
 	}
 }
@@ -153,7 +154,7 @@ func (r *Runner) dispatchPage(ctx context.Context) error {
 	if r.skipLeaderlessRegion() {
 		return nil
 	}
-	at, err := r.Watcher.GetFreshStamp(storageTimeout)
+	at, err := r.Store.GetFreshStamp(storageTimeout)
 	if err != nil {
 		return err
 	}
@@ -267,7 +268,7 @@ func (r *Runner) releaseClaim(key []byte, result outcome) {
 	delete(r.claims, string(key))
 	r.mutex.Unlock()
 	if result == outcomeRetried || result == outcomeLost && wasSkipped {
-		r.Watcher.reportKey(key)
+		r.watcher.reportKey(key)
 	}
 }
 

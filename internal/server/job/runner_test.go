@@ -110,11 +110,10 @@ func newClusterOf(t *testing.T, startNode func(kv.Store) *catalogtest.Node) *clu
 }
 
 func (c *cluster) startRunner() (stop func()) {
-	watcher := job.NewWatcher(c.store)
-	node := c.startNode(watcher)
+	node := c.startNode(c.store)
 	c.registry = prometheus.NewRegistry()
 	runner := job.NewRunner(job.Config{
-		Watcher: watcher, Transactor: node.Transactor, Catalog: node, Registerer: c.registry, Logger: slog.New(slog.DiscardHandler), RetryDelays: c.retryDelays,
+		Store: c.store, Transactor: node.Transactor, Catalog: node, Registerer: c.registry, Logger: slog.New(slog.DiscardHandler), RetryDelays: c.retryDelays,
 	})
 	c.runner = runner
 	ctx, cancel := context.WithCancel(c.Context())

@@ -67,10 +67,10 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 }
 
 func (f *fixture) startRunner(store kv.Store) (stop func()) {
-	system, watcher := host.NewSystem(), NewWatcher(store)
-	rowCache := cache.New(cache.Config{Host: system, Store: watcher})
+	system := host.NewSystem()
+	rowCache := cache.New(cache.Config{Host: system, Store: store})
 	runner := NewRunner(Config{
-		Watcher: watcher, Transactor: mutation.NewTransactor(mutation.Config{Host: system, Store: watcher, Cache: rowCache}),
+		Store: store, Transactor: mutation.NewTransactor(mutation.Config{Host: system, Store: store, Cache: rowCache}),
 		Catalog: f.app, Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(f.Context())
@@ -518,7 +518,7 @@ func TestServerClockThatIsAheadStoresNoLateDueTime(t *testing.T) {
 		f.startRunner(f.store)
 		time.Sleep(15 * time.Second)
 		delays := map[jobstore.State]time.Duration{}
-		require.NoError(f, NewRunner(Config{Watcher: NewWatcher(f.store)}).VisitJobs(Filter{}, func(job *jobstore.Job) bool {
+		require.NoError(f, NewRunner(Config{Store: f.store}).VisitJobs(Filter{}, func(job *jobstore.Job) bool {
 			delays[job.State] = job.DueTime.Sub(storageHost.WallClock())
 			return true
 		}))

@@ -2,7 +2,6 @@ package job
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,72 +9,45 @@ import (
 	"github.com/readset/readset/internal/server/jobstore"
 )
 
-// Watcher is a kv.Store whose change feed also tells a Runner of new jobs, and of changes to the failed ones.
-type Watcher struct {
-	kv.Store
+// watcher follows the change feed, and tells a Runner of new jobs and of changes to the failed jobs.
+type watcher struct {
 	wakeUp                chan struct{}
-	haveFailedJobsChanged atomic.Bool       // perhaps
-	fetches               map[intentID]bool // in flight; only the observer of the feed uses it
+	haveFailedJobsChanged atomic.Bool // perhaps
 
 	mutex     sync.Mutex
 	lowestKey []byte // at which a job may have appeared since the last takeLowestKey, or nil
 }
 
-type intentID struct {
-	key       string
-	timestamp kv.Timestamp
+// newWatcher gets updates once the cache has started the feed of store.
+func newWatcher(store kv.Store) *watcher {
+	w := &watcher{wakeUp: make(chan struct{}, 1)}
+	w.reportUnknownChanges(kv.KeySpace)
+	store.Follow(0, w.observeUpdate)
+	return w
 }
 
-// NewWatcher wraps store. Pass the Watcher to the component that calls Follow.
-func NewWatcher(store kv.Store) *Watcher {
-	return &Watcher{Store: store, wakeUp: make(chan struct{}, 1), fetches: map[intentID]bool{}}
-}
-
-// Follow implements kv.Store.
-func (w *Watcher) Follow(from kv.Timestamp, observer func(*kv.FeedUpdate)) {
-	w.reportUnknownChanges(kv.Span{End: kv.MaxKey}) // the commits up to from
-	w.Store.Follow(from, func(update *kv.FeedUpdate) {
-		forwarded := *update
-		if len(w.fetches) > 0 {
-			forwarded.Values = slices.DeleteFunc(slices.Clone(update.Values), w.takeValue)
+func (w *watcher) observeUpdate(update *kv.FeedUpdate) {
+	for _, reset := range update.Resets {
+		w.reportUnknownChanges(reset)
+	}
+	for _, intent := range update.Intents {
+		if jobstore.QueueSpan.Contains(intent.Key) {
+			update.FetchValue(intent) // reporting the deletions too would restart the scan after every run
+		} else {
+			w.reportWrite(intent.Key, true)
 		}
-		observer(&forwarded)
-		for _, reset := range update.Resets {
-			w.reportUnknownChanges(reset)
+	}
+	for _, fetched := range update.Values {
+		w.reportWrite(fetched.Key, len(fetched.Value) > 0 || fetched.Outcome == kv.IntentUnknown)
+	}
+	for _, commit := range update.Commits {
+		for _, write := range commit.Writes {
+			w.reportWrite(write.Key, len(write.Value) > 0)
 		}
-		for _, intent := range update.Intents {
-			w.fetchValue(intent)
-		}
-		for _, commit := range update.Commits {
-			for _, write := range commit.Writes {
-				w.reportWrite(write.Key, len(write.Value) > 0)
-			}
-		}
-	})
-}
-
-// fetchValue asks whether the intent adds a job. Reporting the deletions too would restart the scan after every run.
-func (w *Watcher) fetchValue(intent kv.Intent) {
-	if jobstore.QueueSpan.Contains(intent.Key) {
-		w.fetches[intentID{string(intent.Key), intent.Stamp.Timestamp}] = true
-		w.FetchValue(intent.Key, intent.Stamp)
-	} else {
-		w.reportWrite(intent.Key, true)
 	}
 }
 
-// takeValue reports whether fetched answers a call of fetchValue. If the observer has asked too, it gets the second answer.
-func (w *Watcher) takeValue(fetched kv.FetchedValue) bool {
-	id := intentID{string(fetched.Key), fetched.Stamp.Timestamp}
-	if !w.fetches[id] {
-		return false
-	}
-	delete(w.fetches, id)
-	w.reportWrite(fetched.Key, len(fetched.Value) > 0 || fetched.Outcome == kv.IntentUnknown)
-	return true
-}
-
-func (w *Watcher) reportWrite(key []byte, mayHaveValue bool) {
+func (w *watcher) reportWrite(key []byte, mayHaveValue bool) {
 	switch {
 	case key[0] != kv.CatalogPrefix:
 	case mayHaveValue && jobstore.QueueSpan.Contains(key):
@@ -85,7 +57,7 @@ func (w *Watcher) reportWrite(key []byte, mayHaveValue bool) {
 	}
 }
 
-func (w *Watcher) reportUnknownChanges(span kv.Span) {
+func (w *watcher) reportUnknownChanges(span kv.Span) {
 	if span.Overlaps(jobstore.QueueSpan) {
 		w.reportKey(jobstore.QueueSpan.Start)
 	}
@@ -94,7 +66,7 @@ func (w *Watcher) reportUnknownChanges(span kv.Span) {
 	}
 }
 
-func (w *Watcher) reportKey(key []byte) {
+func (w *watcher) reportKey(key []byte) {
 	w.mutex.Lock()
 	w.lowestKey = findLowerKey(w.lowestKey, key)
 	w.mutex.Unlock()
@@ -104,7 +76,7 @@ func (w *Watcher) reportKey(key []byte) {
 	}
 }
 
-func (w *Watcher) takeLowestKey() []byte {
+func (w *watcher) takeLowestKey() []byte {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	key := w.lowestKey

@@ -96,7 +96,7 @@ func (l *counterLoad) observeUpdate(update *kv.FeedUpdate) {
 	l.wasReset = l.wasReset || len(update.Resets) > 0
 	for _, intent := range update.Intents {
 		l.isFetching[newFeedEvent(intent.Key, intent.Stamp)] = true
-		l.follower.FetchValue(intent.Key, intent.Stamp)
+		update.FetchValue(intent)
 	}
 	for _, commit := range update.Commits {
 		for _, write := range commit.Writes {

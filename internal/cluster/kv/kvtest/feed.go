@@ -14,7 +14,6 @@ const StalledHolder = "stalled region"
 type feed struct {
 	commits         []kv.Commit
 	observers       []*observer
-	current         *observer  // that is being called
 	answers         []delivery // to FetchValue
 	areValuesPaused bool
 	stalls          []*stall // copied on write, since frontiers share it
@@ -89,16 +88,15 @@ func (s *Store) Follow(from kv.Timestamp, observe func(*kv.FeedUpdate)) {
 	s.startDelivery()
 }
 
-// FetchValue implements kv.Store.
-func (s *Store) FetchValue(key []byte, intent kv.Stamp) {
+func (s *Store) fetchValue(requester *observer, intent kv.Intent) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	fetched := kv.FetchedValue{Intent: kv.Intent{Stamp: intent, Key: key}, Outcome: kv.IntentAborted}
-	versions, _ := s.versions.Get(string(key))
-	if index := slices.IndexFunc(versions, func(v version) bool { return v.timestamp == intent.Timestamp }); index >= 0 {
+	fetched := kv.FetchedValue{Intent: intent, Outcome: kv.IntentAborted}
+	versions, _ := s.versions.Get(string(intent.Key))
+	if index := slices.IndexFunc(versions, func(v version) bool { return v.timestamp == intent.Stamp.Timestamp }); index >= 0 {
 		fetched.Outcome, fetched.Value = kv.IntentCommitted, versions[index].value
 	}
-	s.feed.answers = append(s.feed.answers, delivery{s.feed.current, &kv.FeedUpdate{Values: []kv.FetchedValue{fetched}}})
+	s.feed.answers = append(s.feed.answers, delivery{requester, &kv.FeedUpdate{Values: []kv.FetchedValue{fetched}}})
 }
 
 // WriteAbortedIntent publishes an intent on key that commits nothing.
@@ -196,12 +194,15 @@ func (s *Store) startDelivery() {
 		defer s.mutex.Unlock()
 		for queue := s.feed.getQueue(); queue != nil; queue = s.feed.getQueue() {
 			next := (*queue)[0]
-			if *queue, s.feed.current = (*queue)[1:], next.observer; next.update.Frontier == nil {
-				next.update.Frontier = next.observer.frontier
+			*queue = (*queue)[1:]
+			update := *next.update
+			if update.Frontier == nil {
+				update.Frontier = next.observer.frontier
 			}
-			next.observer.frontier = next.update.Frontier
+			next.observer.frontier = update.Frontier
+			update.FetchValue = func(intent kv.Intent) { s.fetchValue(next.observer, intent) }
 			s.mutex.Unlock()
-			next.observer.observe(next.update)
+			next.observer.observe(&update)
 			s.mutex.Lock()
 		}
 		s.feed.isDelivering = false

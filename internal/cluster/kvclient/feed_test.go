@@ -69,7 +69,7 @@ func (h *feedHarness) startFollowing() {
 	h.from = h.clock
 	h.client.Follow(h.from, func(update *kv.FeedUpdate) {
 		for _, intent := range update.Intents {
-			h.client.FetchValue(intent.Key, intent.Stamp)
+			update.FetchValue(intent)
 		}
 		h.updates <- update
 	})
@@ -534,7 +534,7 @@ func TestSlowObserverGetsLargerUpdatesAndNoBacklog(t *testing.T) {
 			h.resolve(write, true)
 			h.deliverPackets()
 		}
-		require.LessOrEqual(t, len(h.client.follower.pending.Intents), 1)
+		require.LessOrEqual(t, len(h.client.pending.Intents), 1)
 		for range 3 {
 			h.checkUpdate()
 			h.deliverPackets()
@@ -566,13 +566,13 @@ func TestFrameThatNobodyAskedForIsIgnored(t *testing.T) {
 		h := newFeedHarness(t)
 		h.grant(false, h.lockKey([]byte("a"), 0))
 		h.deliver(packet{node: h.oracle, message: &wire.Message{Body: &wire.Message_IntentFrame{IntentFrame: h.newFrame(0)}}, isAnswer: true})
-		require.Empty(t, h.client.follower.pending.Intents)
+		require.Empty(t, h.client.pending.Intents)
 	})
 }
 
-// newFleetClient knows 60 nodes that lead 8,000 regions, and returns a key of each region.
-func newFleetClient() (*Client, [][]byte) {
-	c, keys := &Client{table: newRouteTable()}, [][]byte{kv.KeySpace.Start}
+// newFleetFeed knows 60 nodes that lead 8,000 regions, and returns a key of each region.
+func newFleetFeed() (*feed, [][]byte) {
+	c, keys := &router{table: newRouteTable()}, [][]byte{kv.KeySpace.Start}
 	for index := 1; index < 8000; index++ {
 		keys = append(keys, fmt.Appendf(nil, "\x03%c\x06district-%04d\x00", 1+index/1000, index))
 	}
@@ -580,13 +580,13 @@ func newFleetClient() (*Client, [][]byte) {
 		region := &wire.Region{Id: uint64(index + 2), Start: start, End: append(keys, kv.KeySpace.End)[index+1]}
 		c.table.addRoute(&route{Route: &wire.Route{Region: region}, node: &node{isReachable: index%60 != 0}})
 	}
-	c.table.summarize(1)
-	return c, keys
+	c.table.updateHolds(1)
+	return &feed{router: c}, keys
 }
 
 // One of the nodes is down.
 func BenchmarkFrontierGet(b *testing.B) {
-	c, keys := newFleetClient()
+	c, keys := newFleetFeed()
 	held := &frontier{2, newHoldIndex(c.listHolds())}
 	for index := 0; b.Loop(); index += 7919 {
 		held.Get(kv.Span{Start: keys[index%len(keys)]})
@@ -595,11 +595,55 @@ func BenchmarkFrontierGet(b *testing.B) {
 
 // A new oracle makes the client ask every region, and each answer may cause an update.
 func BenchmarkUpdateDuringAGap(b *testing.B) {
-	c, _ := newFleetClient()
-	for index := range c.table.segments {
-		c.fetches.add(&fetch{span: c.table.getSegmentSpan(index * 7919 % 8000), from: 1, to: 2})
+	c, _ := newFleetFeed()
+	for index := range c.router.table.segments {
+		c.fetches.add(&fetch{span: c.router.table.getSegmentSpan(index * 7919 % 8000), from: 1, to: 2})
 	}
 	for b.Loop() {
 		newHoldIndex(c.listHolds())
 	}
+}
+
+func TestObserversShareTheFeedAndGetOnlyTheirOwnValues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newFeedHarness(t)
+		addObserver := func(from kv.Timestamp, fetchedKey string) *kv.FeedUpdate {
+			total := &kv.FeedUpdate{}
+			h.client.Follow(from, func(update *kv.FeedUpdate) {
+				total.Resets, total.Values = append(total.Resets, update.Resets...), append(total.Values, update.Values...)
+				total.Intents = append(total.Intents, update.Intents...)
+				for _, intent := range update.Intents {
+					if string(intent.Key) == fetchedKey {
+						update.FetchValue(intent)
+					}
+				}
+			})
+			return total
+		}
+		commitKey := func(key string) {
+			write := h.lockKey([]byte(key), 0)
+			h.grant(false, write)
+			h.resolve(write, true)
+		}
+		early := addObserver(0, "a")
+		h.settle()
+		require.Empty(t, early.Resets, "a from of 0 must not start the feed")
+		h.startFollowing()
+		h.settle()
+		commitKey("e")
+		h.settle()
+		late, current := addObserver(h.from, "b"), addObserver(h.clock, "")
+		commitKey("a")
+		commitKey("b")
+		h.settle()
+		for key, total := range map[string]*kv.FeedUpdate{"a": early, "b": late} {
+			require.Equal(t, []kv.Span{kv.KeySpace}, total.Resets)
+			require.Equal(t, current.Intents, total.Intents[len(total.Intents)-2:])
+			require.Len(t, total.Values, 1)
+			require.Equal(t, key, string(total.Values[0].Key))
+		}
+		require.Empty(t, current.Resets)
+		require.Empty(t, current.Values)
+		require.Zero(t, h.resetCount)
+	})
 }
