@@ -44,6 +44,29 @@ type releaseHistory struct {
 	// The counts describe the stores at the kill. OutcomeCount is that of the commits that some participants
 	// have resolved and others have not.
 	OpenCommitCount, OpenAbortCount, UnappliedCommitCount, OutcomeCount int
+	// CronJobs are the jobs of the module crons, and RecurringRunIDs the rows of the table recurringRuns, just before the
+	// backup. Both are empty in the fixtures whose app had no recurring jobs.
+	CronJobs        []listedJob
+	RecurringRunIDs []string
+}
+
+// listedJob is the part of an entry of `readset job list --json` that no run of the job changes.
+type listedJob struct {
+	ID, Function, Name, Schedule string
+	Args                         any
+}
+
+func listCronJobs(t *testing.T, cluster *localcluster.Cluster) (jobs []listedJob) {
+	output, err := runCommand(t, "job", "list", "--json", "--limit", "1000", "--url", cluster.Servers[0].URL, "--admin-token-file", cluster.GetPath(localcluster.AdminTokenFile))
+	require.NoError(t, err)
+	for line := range strings.Lines(output) {
+		var job listedJob
+		require.NoError(t, json.Unmarshal([]byte(line), &job))
+		if strings.HasPrefix(job.Function, "crons:") {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
 }
 
 // releaseRequest is one call of the mutation rows:apply.
@@ -244,4 +267,29 @@ func (s *syncSocket) sendRequest(request *releaseRequest) (*releaseReply, uint64
 		line["home"] = request.Home
 	}
 	return s.call(line)
+}
+
+func (s *syncSocket) readIndex(t *testing.T, table, index string) (rows []map[string]any) {
+	for cursor := any(nil); ; {
+		arguments := map[string]any{"table": table, "index": index, "options": map[string]any{"numItems": 50, "cursor": cursor}}
+		reply, _, err := s.call(map[string]any{"type": "query", "function": "rows:getPage", "args": arguments})
+		require.NoError(t, err)
+		require.Nil(t, reply.Error)
+		var result struct {
+			Page           []map[string]any
+			IsDone         bool
+			ContinueCursor string
+		}
+		require.NoError(t, json.Unmarshal(reply.Value, &result))
+		if rows, cursor = append(rows, result.Page...), result.ContinueCursor; result.IsDone {
+			return rows
+		}
+	}
+}
+
+func (s *syncSocket) listRecurringRunIDs(t *testing.T) (ids []string) {
+	for _, row := range s.readIndex(t, "recurringRuns", "primary") {
+		ids = append(ids, row["_id"].(string))
+	}
+	return ids
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/tools/localcluster"
 )
 
@@ -123,24 +124,6 @@ func (f *releaseFixture) listCommitted() []*releaseRequest {
 	return committed
 }
 
-func (f *releaseFixture) readIndex(table, index string) (rows []map[string]any) {
-	for cursor := any(nil); ; {
-		arguments := map[string]any{"table": table, "index": index, "options": map[string]any{"numItems": 50, "cursor": cursor}}
-		reply, _, err := f.socket.call(map[string]any{"type": "query", "function": "rows:getPage", "args": arguments})
-		require.NoError(f.t, err)
-		require.Nil(f.t, reply.Error)
-		var result struct {
-			Page           []map[string]any
-			IsDone         bool
-			ContinueCursor string
-		}
-		require.NoError(f.t, json.Unmarshal(reply.Value, &result))
-		if rows, cursor = append(rows, result.Page...), result.ContinueCursor; result.IsDone {
-			return rows
-		}
-	}
-}
-
 // requireRows compares every index with the serial execution of the committed requests.
 func (f *releaseFixture) requireRows() {
 	rowsByKey := map[string]map[string]map[string]any{"loads": {}, "trucks": {}, "events": {}}
@@ -160,7 +143,7 @@ func (f *releaseFixture) requireRows() {
 				return order
 			})
 			require.NotEmpty(f.t, expected)
-			require.Equal(f.t, expected, f.readIndex(table, index), "%s.%s", table, index)
+			require.Equal(f.t, expected, f.socket.readIndex(f.t, table, index), "%s.%s", table, index)
 		}
 	}
 }
@@ -193,14 +176,26 @@ func (f *releaseFixture) requireJobsRunOnce() {
 		}
 	}
 	require.NotEmpty(f.t, expected)
-	waitUntil(f.t, "the scheduled mutations have run", func() bool { return len(f.readIndex("jobRuns", "primary")) >= len(expected) })
+	waitUntil(f.t, "the scheduled mutations have run", func() bool { return len(f.socket.readIndex(f.t, "jobRuns", "primary")) >= len(expected) })
 	for id, job := range jobs {
 		require.Equal(f.t, !isDue(job), f.commitNewRequest(applyArguments{CancelJobID: id}).CanceledJobID == id, "%s is pending", job.RequestName)
 	}
-	for _, row := range f.readIndex("jobRuns", "primary") {
+	for _, row := range f.socket.readIndex(f.t, "jobRuns", "primary") {
 		actual = append(actual, row["requestName"])
 	}
 	require.ElementsMatch(f.t, expected, actual)
+	f.requireRecurringJobsContinue()
+}
+
+// requireRecurringJobsContinue requires the stored recurring and failed jobs, the rows of their earlier runs, and a further run.
+func (f *releaseFixture) requireRecurringJobsContinue() {
+	if len(f.CronJobs) == 0 {
+		return
+	}
+	require.Subset(f.t, listCronJobs(f.t, f.cluster), f.CronJobs)
+	runIDs := f.socket.listRecurringRunIDs(f.t)
+	require.Subset(f.t, runIDs, f.RecurringRunIDs)
+	waitUntil(f.t, "a recurring job has run", func() bool { return len(f.socket.listRecurringRunIDs(f.t)) > len(runIDs) })
 }
 
 // requireStoredReplies retries the committed requests that isSelected accepts.
@@ -271,6 +266,11 @@ func TestReleaseDataDirectoryOpensAfterItsRequestsExpire(t *testing.T) {
 func TestReleaseDataDirectoryOpensWithOneStoreLost(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, f *releaseFixture) {
 		require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "cluster", "storage-3")))
+		for _, name := range []string{"storage-1", "storage-2"} { // an extracted store is a copy, and would wait for the third
+			store, err := engine.OpenPebble(filepath.Join(f.directory, "cluster", name, "store"), engine.PebbleOptions{})
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(store.AcceptCopy(), store.Close()))
+		}
 		f.setClockAfterKill(upgradeDelay)
 		f.openDataDirectory()
 		f.requireRows()

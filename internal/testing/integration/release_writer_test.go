@@ -65,6 +65,7 @@ func writeFixture(t *testing.T) bool {
 	w.writeInitialRows()
 	restartCluster(t, w.Cluster) // Pebble turns its log into a table file
 	w.writeRequestRecords()
+	w.recordRecurringJobs()
 	w.requireAdminCommand("backup", filepath.Join(root, "backup"))
 	var manifest struct{ Backup struct{ Timestamp uint64 } }
 	contents, err := os.ReadFile(filepath.Join(root, "backup", "manifest.json"))
@@ -155,6 +156,15 @@ func (w *fixtureWriter) writeRequestRecords() {
 		w.requireCommit(socket, request, 0)
 	}
 	w.requireCommit(socket, &releaseRequest{Arguments: applyArguments{CancelJobID: request.Reply.decodeResult(w.t).JobID}}, 0)
+}
+
+// recordRecurringJobs waits until one of the three recurring jobs has run, and the failure of another has left a fourth job.
+func (w *fixtureWriter) recordRecurringJobs() {
+	socket := dialSyncSocket(w.t, w.Cluster)
+	waitUntil(w.t, "the recurring jobs have run", func() bool {
+		w.history.CronJobs, w.history.RecurringRunIDs = listCronJobs(w.t, w.Cluster), socket.listRecurringRunIDs(w.t)
+		return len(w.history.CronJobs) == 4 && len(w.history.RecurringRunIDs) > 0
+	})
 }
 
 // killUnderLoad first pauses the leader of the events, so that it misses the prepares of some transactions.

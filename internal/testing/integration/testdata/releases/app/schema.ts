@@ -20,4 +20,5 @@ export default defineSchema({
     .primaryKey(["depot", "number"]),
   events: defineTable(origin).index("by_request", ["requestName"]),
   jobRuns: defineTable({ requestName: v.string() }),
+  recurringRuns: defineTable({ jobName: v.string() }),
 });
