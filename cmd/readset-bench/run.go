@@ -34,6 +34,8 @@ func newScenarioCommand[R scenario.Report](name, summary string, options *scenar
 	flags.BoolVar(&printsJSON, "json", false, "print the report as one JSON object")
 	flags.Float64Var(&options.Scale, "scale", options.Scale, "fraction of the fleet; each 0.01 is 20,000 subscriptions and 500 commits/s")
 	flags.StringVar(&options.Functions, "functions", "go", "language of the app's functions: go or typescript")
+	flags.StringVar(&options.Queries, "queries", scenario.QueryStyles[0],
+		"copied: queries only copy the fields that change into their results; computed: they also compute with those fields")
 	flags.StringVar(&options.MutationTransport, "mutation-transport", scenario.MutationTransports[0],
 		"what carries the mutations: "+strings.Join(scenario.MutationTransports, ", "))
 	flags.BoolVar(&options.HasAffinity, "affinity", false, "drivers give their depot as their affinity key, and the servers advertise their URLs")

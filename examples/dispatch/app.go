@@ -47,6 +47,7 @@ func NewApp() *readset.App {
 	readset.Query(app, "fleet:truckHistory", db.getTruckHistory)
 	readset.Mutation(app, "fleet:setStatus", db.setStatus)
 
+	db.addComputedQueries(app)
 	readset.InternalMutation(app, "seed:insertRows", db.insertRows)
 	return app
 }

@@ -169,9 +169,9 @@ func (p *Pool) OpenHerd(ctx context.Context, herd Herd) error {
 // CloseHerd disconnects the herd.
 func (p *Pool) CloseHerd(ctx context.Context) error { return p.broadcast(ctx, "CloseHerd", None{}) }
 
-// WriteHub schedules a change of the hub's row.
-func (p *Pool) WriteHub(ctx context.Context, scheduledAt history.Time) error {
-	return p.broadcast(ctx, "WriteHub", scheduledAt)
+// WriteHub schedules a change of the hub's board.
+func (p *Pool) WriteHub(ctx context.Context, write HubWrite) error {
+	return p.broadcast(ctx, "WriteHub", write)
 }
 
 // WaitForHub returns once every write to the hub so far has been delivered and no subscription is stale, or

@@ -89,7 +89,7 @@ func (u *user) subscribe(query workload.Query, onFirst func()) *subscription {
 		record: &history.Subscription{Query: query, Connection: &u.record, OpenedAt: w.getTime(), ClosedAt: history.Never},
 	}
 	w.recordSubscription(s.record)
-	unsubscribe, err := u.connection.Subscribe(query.GetFunction(), w.config.Fleet.GetQueryArguments(query, u.identity), s.handleUpdate)
+	unsubscribe, err := u.connection.Subscribe(w.config.Fleet.GetQueryFunction(query), w.config.Fleet.GetQueryArguments(query, u.identity), s.handleUpdate)
 	if err != nil {
 		s.handleUpdate(target.Update{Kind: target.Ended, Err: err})
 		unsubscribe = func() {}

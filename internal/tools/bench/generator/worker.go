@@ -291,13 +291,18 @@ func (w *Worker) CloseHerd(_ None, _ *None) error {
 	return nil
 }
 
-// WriteHub schedules a change of the hub's row, if the worker owns the hub.
-func (w *Worker) WriteHub(scheduledAt history.Time, _ *None) error {
+// HubWrite is a mutation in the hub district, and when to send it.
+type HubWrite struct {
+	Mutation    workload.Mutation
+	ScheduledAt history.Time
+}
+
+// WriteHub schedules write, if the worker owns the hub.
+func (w *Worker) WriteHub(write HubWrite, _ *None) error {
 	if hub := w.districts[workload.HubDistrict]; hub.isOwned {
-		mutation := workload.Mutation{Kind: workload.SetNotice, District: workload.HubDistrict, Sequence: scheduledAt.Milliseconds()}
-		sender := hub.users[int(mutation.Sequence)%len(hub.users)]
+		sender := hub.users[int(write.Mutation.Sequence)%len(hub.users)]
 		w.pendingCount.Add(1)
-		time.AfterFunc(scheduledAt-w.getTime(), func() { w.sendMutation(sender, mutation, scheduledAt) })
+		time.AfterFunc(write.ScheduledAt-w.getTime(), func() { w.sendMutation(sender, write.Mutation, write.ScheduledAt) })
 	}
 	return nil
 }

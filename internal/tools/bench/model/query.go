@@ -55,6 +55,15 @@ type (
 		Pay         int    `json:"pay"`
 		Shipper     string `json:"shipper"`
 	}
+	personalBoard struct {
+		Driver string `json:"driver"`
+		Truck  string `json:"truck"`
+		Board  board  `json:"board"`
+	}
+	roster struct {
+		Name   string        `json:"name"`
+		Trucks []rosterTruck `json:"trucks"`
+	}
 	rosterTruck struct {
 		ID     string `json:"id"`
 		Status string `json:"status"`
@@ -64,6 +73,14 @@ type (
 // Evaluate returns the result of query in the current state, for encoding as JSON, and the number
 // of key intervals that the query reads: one for each range, and one for each row fetched by key.
 func (m *Model) Evaluate(query workload.Query) (result any, intervalCount int) {
+	result, intervalCount = m.evaluateCopied(query)
+	if m.district.GetFleet().IsComputed(query) {
+		result = addSummary(result)
+	}
+	return result, intervalCount
+}
+
+func (m *Model) evaluateCopied(query workload.Query) (result any, intervalCount int) {
 	switch query.Kind {
 	case workload.RouteView:
 		return m.evaluateRoute(query.Subject)
@@ -72,7 +89,7 @@ func (m *Model) Evaluate(query workload.Query) (result any, intervalCount int) {
 	case workload.PersonalBoard:
 		driver := m.drivers[query.Subject]
 		board, intervalCount := m.evaluateBoard(m.district.GetDepotID(0))
-		return map[string]any{"driver": driver.Name, "truck": driver.Truck, "board": board}, intervalCount + 1
+		return personalBoard{Driver: driver.Name, Truck: driver.Truck, Board: board}, intervalCount + 1
 	case workload.DepotQueue:
 		return m.evaluateQueue(query.Subject)
 	case workload.DriverOffers:
@@ -80,7 +97,7 @@ func (m *Model) Evaluate(query workload.Query) (result any, intervalCount int) {
 	case workload.FleetRoster:
 		team := m.teams[query.Subject]
 		trucks := mapEach(team.Trucks, func(id string) rosterTruck { return rosterTruck{ID: id, Status: m.trucks[id].Status} })
-		return map[string]any{"name": team.Name, "trucks": trucks}, 1 + len(trucks)
+		return roster{Name: team.Name, Trucks: trucks}, 1 + len(trucks)
 	case workload.TruckHistory:
 		truck := m.trucks[query.Subject]
 		first, _ := slices.BinarySearch(truck.checkpointTimes, workload.StartTime)

@@ -32,7 +32,7 @@ const (
 // HotResults and HotVariants are the values that HotOptions accepts.
 var (
 	HotResults  = []string{"shared", "personalized"}
-	HotVariants = []string{"single", "repeated", "deploy", "reconnect", "cold"}
+	HotVariants = []string{"single", "claim", "repeated", "deploy", "reconnect", "cold"}
 )
 
 // HotOptions configures RunHot. Options.Scale is the load of the bystanders.
@@ -76,6 +76,8 @@ type HotRow struct {
 type hotRun struct {
 	*run
 	result string
+	// claimCount is the number of claims so far, for all kinds of result.
+	claimCount *int
 	// deliveryBound is the required time to the last delivery of a single write.
 	deliveryBound time.Duration
 }
@@ -100,6 +102,10 @@ func RunHot(ctx context.Context, options HotOptions) (*HotReport, error) {
 	if err := checkChoices("--variants", options.Variants, HotVariants); err != nil {
 		return nil, err
 	}
+	claimVariants := slices.DeleteFunc(slices.Clone(options.Variants), func(name string) bool { return name != "claim" })
+	if claimCount := len(options.Results) * len(claimVariants) * singleWriteCount; claimCount > workload.BoardLength {
+		return nil, fmt.Errorf("--results and --variants need %d claims, but the hub's board has %d loads", claimCount, workload.BoardLength)
+	}
 	herd := variant{traffic: workload.TrafficOptions{IsHubIdle: true}, herdSize: options.SubscriberCount, herdSocketCount: options.HerdSocketCount}
 	return withRun(ctx, options.Options, herd, func(ctx context.Context, r *run) (*HotReport, error) {
 		steady, err := r.measureSteadyPeriod(ctx, steadyDuration)
@@ -107,8 +113,9 @@ func RunHot(ctx context.Context, options HotOptions) (*HotReport, error) {
 			return nil, err
 		}
 		var measurements []*hotMeasurement
+		claimCount := 0
 		for _, result := range options.Results {
-			measured, err := r.measureHerd(ctx, options, result)
+			measured, err := r.measureHerd(ctx, options, result, &claimCount)
 			if err != nil {
 				return nil, fmt.Errorf("%s results: %w", result, err)
 			}
@@ -139,8 +146,8 @@ func checkChoices(flag string, chosen, allowed []string) error {
 	return nil
 }
 
-func (r *run) measureHerd(ctx context.Context, options HotOptions, result string) (measurements []*hotMeasurement, err error) {
-	hot := hotRun{run: r, result: result, deliveryBound: sharedDeliveryBound}
+func (r *run) measureHerd(ctx context.Context, options HotOptions, result string, claimCount *int) (measurements []*hotMeasurement, err error) {
+	hot := hotRun{run: r, result: result, claimCount: claimCount, deliveryBound: sharedDeliveryBound}
 	herd := generator.Herd{Kind: workload.LoadBoard, SocketCount: options.HerdSocketCount}
 	if result == "personalized" {
 		share := float64(options.SubscriberCount) / float64(len(r.URLs)) / personalizedResultsPerServer
@@ -174,7 +181,7 @@ func (m *hotMeasurement) perform(ctx context.Context, herd generator.Herd) error
 	switch m.Variant {
 	case "subscribe":
 		return m.pool.OpenHerd(ctx, herd)
-	case "single":
+	case "single", "claim":
 		for range singleWriteCount {
 			if err := m.writeBurst(ctx, 1); err != nil {
 				return err
@@ -207,7 +214,7 @@ func (m *hotMeasurement) writeBurst(ctx context.Context, count int) error {
 	var last history.Time
 	for index := range count {
 		last = start + time.Duration(index)*repeatedWriteGap
-		if err := m.pool.WriteHub(ctx, last); err != nil {
+		if err := m.pool.WriteHub(ctx, generator.HubWrite{Mutation: m.makeWrite(last), ScheduledAt: last}); err != nil {
 			return err
 		}
 	}
@@ -218,6 +225,18 @@ func (m *hotMeasurement) writeBurst(ctx context.Context, count int) error {
 		return err
 	}
 	return m.pool.WaitForHub(ctx)
+}
+
+// makeWrite returns a change of the hub's row or, for the variant "claim", the claim of a load on the hub's board.
+func (m *hotMeasurement) makeWrite(scheduledAt history.Time) workload.Mutation {
+	mutation := workload.Mutation{Kind: workload.SetNotice, District: workload.HubDistrict, Sequence: scheduledAt.Milliseconds()}
+	if m.Variant == "claim" {
+		// The board starts with the first workload.BoardLength loads. Each claim has its own truck, and so wins.
+		index := int32(*m.claimCount)
+		mutation.Kind, mutation.Subject, mutation.Object = workload.ClaimLoad, index, index
+		*m.claimCount++
+	}
+	return mutation
 }
 
 func getBystanderP99(statistics *checker.Statistics) Milliseconds {
@@ -245,7 +264,7 @@ func (m *hotMeasurement) makeRow(findings *checker.Findings, steady period, verd
 
 	name := row.Result + " " + row.Variant
 	switch row.Variant {
-	case "single":
+	case "single", "claim":
 		verdict.requireAtMost(name+": last delivery", row.Delivery.Max, m.deliveryBound)
 	case "repeated", "deploy":
 		verdict.requireAtMost(name+": last delivery", row.Delivery.Max, max(m.deliveryBound, checker.MaxPushDelay))

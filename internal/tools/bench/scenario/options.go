@@ -29,10 +29,14 @@ const (
 // MutationTransports lists the values of Options.MutationTransport.
 var MutationTransports = []string{generator.OwnSocket, generator.SharedSockets, generator.HTTP}
 
+// QueryStyles lists the values of Options.Queries.
+var QueryStyles = []string{"copied", "computed"}
+
 // Options are common to all scenarios. A zero count selects the default for the scale.
 type Options struct {
 	Scale          float64
 	Functions      string // "go" or "typescript"
+	Queries        string // one of QueryStyles; empty means the first
 	Seed           uint64
 	Ramp, Warmup   time.Duration
 	SocketCount    int
@@ -88,6 +92,8 @@ func (o *Options) applyDefaults(herdSocketCount int) error {
 		return err
 	case !slices.Contains([]string{"go", "typescript"}, o.Functions):
 		return fmt.Errorf("--functions is %q; it must be go or typescript", o.Functions)
+	case o.Queries != "" && !slices.Contains(QueryStyles, o.Queries):
+		return checkChoices("--queries", []string{o.Queries}, QueryStyles)
 	case o.SocketCount != 0 && (o.SocketCount < districtCount || o.SocketCount > districtCount*workload.UserCount):
 		return fmt.Errorf("--sockets is %d; at this scale it must be from %d to %d", o.SocketCount, districtCount, districtCount*workload.UserCount)
 	case o.MutationTransport != "" && !slices.Contains(MutationTransports, o.MutationTransport):
@@ -121,6 +127,7 @@ func (o *Options) getDefaultServerCount(herdSocketCount int) int {
 
 func (o *Options) makeFleet(herdSize int) workload.Fleet {
 	fleet := workload.Fleet{Seed: o.Seed, DistrictCount: o.getDistrictCount(), CheckpointsPerTruck: o.CheckpointsPerTruck, HerdSize: herdSize}
+	fleet.HasComputedQueries = o.Queries == "computed"
 	if len(o.URLs) > 0 {
 		// The cluster may hold the rows of earlier runs, with any seed.
 		fleet.IDPrefix = strconv.FormatInt(time.Now().Unix()%(36*36*36*36), 36) + "-"

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -108,6 +109,7 @@ func toMebibytes[T int64 | float64](byteCount T) int64 { return int64(byteCount)
 type Setup struct {
 	Scale             float64 `json:"scale"`
 	Functions         string  `json:"functions"`
+	Queries           string  `json:"queries"`
 	MutationTransport string  `json:"mutationTransport,omitempty"`
 	Seed              uint64  `json:"seed"`
 	SocketCount       int     `json:"socketCount"`
@@ -130,7 +132,7 @@ func (r *run) describeSetup() (setup Setup, err error) {
 	}
 	setup = Setup{
 		Pinning: r.Pinning, MutationTransport: r.MutationTransport, Scale: r.Scale, Functions: r.Functions, Seed: r.Seed, WorkerCount: r.WorkerCount, ServerCount: len(r.URLs),
-		SocketCount: r.SocketCount / r.fleet.DistrictCount * r.fleet.DistrictCount,
+		Queries: cmp.Or(r.Queries, QueryStyles[0]), SocketCount: r.SocketCount / r.fleet.DistrictCount * r.fleet.DistrictCount,
 		Hardware: fmt.Sprintf("%d cores of %s, %d GiB, %s/%s",
 			runtime.NumCPU(), cpuid.CPU.BrandName, system.Totalram*uint64(system.Unit)>>30, runtime.GOOS, runtime.GOARCH),
 	}
@@ -148,8 +150,8 @@ func (r *run) describeSetup() (setup Setup, err error) {
 }
 
 func (s Setup) writeText(output io.Writer) {
-	printLine(output, "scale %g with %s functions, seed %d: %d sockets, %d workers, %d subscription servers",
-		s.Scale, s.Functions, s.Seed, s.SocketCount, s.WorkerCount, s.ServerCount)
+	printLine(output, "scale %g with %s functions and %s queries, seed %d: %d sockets, %d workers, %d subscription servers",
+		s.Scale, s.Functions, s.Queries, s.Seed, s.SocketCount, s.WorkerCount, s.ServerCount)
 	if s.RegionCount > 0 {
 		printLine(output, "%d storage nodes, %d regions", s.StorageNodeCount, s.RegionCount)
 	}

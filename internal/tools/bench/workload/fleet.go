@@ -42,6 +42,8 @@ type Fleet struct {
 	CheckpointsPerTruck int
 	// HerdSize is the number of additional hub drivers, for subscribers of the hot write scenarios.
 	HerdSize int
+	// HasComputedQueries selects the queries that also compute with the fields that traffic changes.
+	HasComputedQueries bool
 }
 
 // District generates the ids and rows of one district.
@@ -67,6 +69,9 @@ func (f Fleet) ListDistricts() []District {
 	}
 	return append(districts, f.GetDistrict(HubDistrict))
 }
+
+// GetFleet returns the fleet that d belongs to.
+func (d District) GetFleet() Fleet { return d.fleet }
 
 // IsHub reports whether d is the hub.
 func (d District) IsHub() bool { return d.index == HubDistrict }

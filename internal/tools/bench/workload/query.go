@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sort"
+	"strings"
 )
 
 // QueryKind identifies a query function.
@@ -41,6 +42,20 @@ type Query struct {
 func (q Query) GetFunction() string { return queryFunctions[q.Kind] }
 
 func (q Query) String() string { return fmt.Sprintf("%s(%s)", q.GetFunction(), q.Subject) }
+
+// IsComputed reports whether the result of query has a computed summary.
+func (f Fleet) IsComputed(query Query) bool {
+	return f.HasComputedQueries && query.Kind != TruckHistory
+}
+
+// GetQueryFunction returns the name of the function that the fleet's users call for query.
+func (f Fleet) GetQueryFunction(query Query) string {
+	if !f.IsComputed(query) {
+		return query.GetFunction()
+	}
+	_, export, _ := strings.Cut(query.GetFunction(), ":")
+	return "computed:" + export
+}
 
 // GetQueryArguments returns the arguments with which caller subscribes to query.
 func (f Fleet) GetQueryArguments(query Query, caller Identity) map[string]any {
