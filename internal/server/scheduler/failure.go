@@ -7,11 +7,7 @@ import (
 	"github.com/readset/readset/internal/server/function"
 )
 
-const (
-	storageRetryDelay = 50 * time.Millisecond
-	minFailureDelay   = 250 * time.Millisecond
-	maxFailureDelay   = 10 * time.Second
-)
+const storageRetryDelay = 50 * time.Millisecond
 
 // regroupAfterFailure returns the members that agree on the claims that a failed or unfinished run read, and moves
 // the others to their own queries. The query keeps its last result, so its claims may only grow.
@@ -39,12 +35,11 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string, wasE
 	recipients := s.regroupAfterFailure(r, claimsRead)
 	q.mutex.Lock()
 	if isReported {
-		delay = min(minFailureDelay<<min(q.failureCount, 16), maxFailureDelay)
+		delay = q.countFailure()
 		q.needsBroadcast = true
 		if wasExpensive {
 			q.slowRunCount = minSlowRunCount
 		}
-		q.failureCount++
 	}
 	isFirstFailure := q.failureCount == 1
 	q.mutex.Unlock()
@@ -65,20 +60,19 @@ func (s *Scheduler) failRefresh(r *refresh, err error, claimsRead []string, wasE
 	if q.isRemoved.Load() {
 		return
 	}
-	if r.stamp.Timestamp < q.minBackoffTimestamp {
-		s.pinTarget(q)
+	q.fail(r.stamp.Timestamp)
+	if q.state == queued {
 		s.enqueueQuery(q)
 		return
 	}
 	if r.stamp.CatalogVersion != s.store.GetNewestStamp().CatalogVersion {
 		delay = storageRetryDelay
 	}
-	q.state = backingOff
 	q.retryTimer = s.host.AfterFunc(delay, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		q.target = chooseNewer(q.target, s.store.GetNewestStamp())
-		s.pinTarget(q)
+		q.restart()
 		s.enqueueQuery(q)
 	})
 }

@@ -127,6 +127,7 @@ func (l *feedListener) ObserveFrontier(frontier kv.Frontier) {
 	l.parkMutex.Unlock()
 	for _, q := range l.ready {
 		q.mutex.Lock()
+		q.requeue(false)
 		l.enqueueQuery(q)
 		q.mutex.Unlock()
 	}

@@ -88,10 +88,7 @@ func (s *Scheduler) checkLongParked(queries []*query, now time.Duration) []*quer
 			q.parkTime = now
 			return false
 		}
-		if !isReady {
-			// The data or the code has changed, so a run might no longer read the stalled span.
-			q.isProbing = true
-		}
+		q.requeue(!isReady) // the data or the code has changed, so a probe might no longer read the stalled span
 		s.enqueueQuery(q)
 		return true
 	})

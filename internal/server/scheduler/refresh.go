@@ -20,22 +20,18 @@ const readTimeout = 10 * time.Second
 // refresh is one attempt to give a query a new label. It holds copies of the query's fields, for
 // use without its mutex.
 type refresh struct {
+	attempt
 	query           *query
 	identity        function.Identity
-	stamp           kv.Stamp
 	readSet         cache.ReadSet
 	isIndexWider    bool
-	isLowPriority   bool
-	urgency         urgency
 	previous        labeledResult
 	pendingSince    time.Duration
 	firstChangedAt  kv.Timestamp
 	functionVersion uint64
 	needsRun        bool
 	claimNames      []string
-	isResolved      bool // the frontiers of readSet have reached stamp
-	wasAborted      bool
-	isProbe         bool        // the run starts even if they have not
+	isResolved      bool        // the frontiers of readSet have reached stamp
 	newerStamps     [3]kv.Stamp // preferred to stamp, in this order
 }
 
@@ -122,28 +118,24 @@ func (s *Scheduler) beginRefresh(q *query, w *worker) (refresh, bool) {
 	r := refresh{
 		query:           q,
 		identity:        q.identity,
-		stamp:           q.pinned,
+		attempt:         q.begin(),
 		readSet:         q.readSet,
 		isIndexWider:    q.isIndexWider,
-		isLowPriority:   q.cause.isLowPriority,
-		urgency:         q.cause.urgency,
 		previous:        q.current,
 		pendingSince:    q.pendingSince,
 		firstChangedAt:  q.firstChangedAt,
 		functionVersion: q.functionVersion,
 		needsRun:        q.needsRun(),
 		claimNames:      q.claimNames,
-		wasAborted:      q.wasAborted,
 		newerStamps:     [3]kv.Stamp{chooseNewer(q.target, recent), {}, recent},
 	}
 	if q.herd != nil {
 		r.newerStamps[0] = chooseNewer(r.newerStamps[0], *q.herd.newest.Load())
 		r.newerStamps[1] = chooseNewer(recent, *q.herd.previous.Load())
 	}
-	if q.isProbing {
-		r.stamp, r.newerStamps, r.isProbe = chooseNewer(r.stamp, recent), [3]kv.Stamp{}, true
+	if r.isProbe {
+		r.stamp, r.newerStamps = chooseNewer(r.stamp, recent), [3]kv.Stamp{}
 	}
-	q.state, q.isProbing, q.cause.urgency = running, false, served
 	q.changedBeforeRun, q.nextChangedAt = q.cell.changedAt.Load(), 0
 	w.charged, q.charged = q.charged, callerSet{}
 	return r, true
@@ -186,10 +178,8 @@ func (s *Scheduler) awaitFrontier(r *refresh, spans cache.ReadSet) {
 	q.mutex.Lock()
 	if r.isProbe {
 		spans = q.unresolved
-	} else {
-		q.pinned, q.wasAborted = r.stamp, r.wasAborted
 	}
-	q.cause.urgency = max(q.cause.urgency, r.urgency)
+	q.park(r.attempt)
 	s.parkQuery(q, spans)
 	q.mutex.Unlock()
 }
@@ -213,6 +203,7 @@ func (s *Scheduler) relabelResult(r *refresh) {
 	q := r.query
 	q.mutex.Lock()
 	if q.isRemoved.Load() || q.needsRun() {
+		q.requeue(false)
 		s.enqueueQuery(q)
 		q.mutex.Unlock()
 		return
@@ -234,7 +225,7 @@ func (s *Scheduler) publishRun(r *refresh, w *worker, outcome *function.Outcome,
 		labeled.firstChangedAt = chooseEarlier(r.firstChangedAt, s.getFirstDeployAbove(&r.previous))
 	}
 	if readSetBytes := len(w.snapshot.GetReadSet()); labeled.result == nil || !labeled.result.isEqual(outcome) || labeled.result.isOutgrown(readSetBytes) {
-		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsLowPriority: r.isLowPriority, readSetBytes: readSetBytes}
+		labeled.result = &Result{Value: outcome.Value, Thrown: outcome.Thrown, IsLowPriority: r.cause.isLowPriority, readSetBytes: readSetBytes}
 		s.thrownLog.Write(s.logger, q.profile.name, outcome.Thrown)
 	}
 	s.metrics.recordRun(runTime, r.previous.result == nil)
@@ -297,44 +288,6 @@ func (q *query) recordRunTime(runTime, blockedTime time.Duration) {
 	}
 }
 
-// setResult returns the subscriptions to which labeled is to be offered. It requires q.mutex.
-func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) []*Subscription {
-	recipients, label := q.waiting, labeled.label.Timestamp
-	if label > q.current.label.Timestamp && (isFromRun || q.needsBroadcast) {
-		recipients, q.needsBroadcast = q.members, false
-	}
-	var stillWaiting []*Subscription
-	for _, u := range q.waiting {
-		if u.isWaiting = u.requiredLabel > label; u.isWaiting {
-			stillWaiting = append(stillWaiting, u)
-		}
-	}
-	q.current, q.waiting, q.pendingSince = labeled, stillWaiting, s.host.Now()
-	q.failureCount, q.wasAborted, q.areMembersNotified = 0, false, false
-	return recipients
-}
-
-// recordPush requires q.mutex.
-func (s *Scheduler) recordPush(q *query, label kv.Stamp) {
-	if q.firstChangedAt != 0 && q.firstChangedAt <= label.Timestamp {
-		s.metrics.recordPush(s.host.WallClock(), q.firstChangedAt)
-		q.firstChangedAt = q.getFirstChangeAbove(label.Timestamp)
-	}
-}
-
-// getFirstChangeAbove returns a lower bound of the commits above label that await a push, or 0. It requires q.mutex.
-func (q *query) getFirstChangeAbove(label kv.Timestamp) kv.Timestamp {
-	switch {
-	case q.firstChangedAt == 0 || q.firstChangedAt > label:
-		return q.firstChangedAt
-	case q.changedBeforeRun > label:
-		return label + 1
-	case q.nextChangedAt != 0 && q.cell.changedAt.Load() > label:
-		return max(q.nextChangedAt, label+1)
-	}
-	return 0
-}
-
 // endRefresh makes q idle, or queues it again. missed is a commit above label that q was not
 // registered for, if any.
 func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
@@ -357,11 +310,10 @@ func (s *Scheduler) endRefresh(q *query, label kv.Stamp, missed change) {
 	if deployed := s.deployed.Load(); label.CatalogVersion != deployed.CatalogVersion {
 		q.target = chooseNewer(q.target, *deployed)
 	}
-	if q.target.Timestamp > label.Timestamp || len(q.waiting) > 0 {
-		s.pinTarget(q)
+	q.finish(label.Timestamp, len(q.waiting) > 0)
+	if q.state == queued {
 		s.enqueueQuery(q)
 	} else {
-		q.state, q.cause = idle, cause{}
 		q.cell.isPending.Store(q.needsBroadcast)
 	}
 }

@@ -1,163 +1,123 @@
 package scheduler
 
 import (
-	"cmp"
 	"time"
 
-	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
-	"github.com/readset/readset/internal/server/cache"
 )
 
 const (
-	// The re-runs of a query that changes all the time start throttleFactor times their cost apart, once that adds up to more than
-	// throttleAllowance. Its changes coalesce meanwhile. It is delayed by at most maxThrottleDelay.
-	throttleFactor    = 3
-	throttleAllowance = 250 * time.Millisecond
-	maxThrottleDelay  = 500 * time.Millisecond
-	// pushCost is about the time of one write to a socket.
-	pushCost = 10 * time.Microsecond
-	// After minSlowRunCount runs in a row above slowRunTime, a query is charged to a caller. A single one may only have been
-	// descheduled.
-	slowRunTime     = 50 * time.Millisecond
-	minSlowRunCount = 2
+	minFailureDelay = 250 * time.Millisecond
+	maxFailureDelay = 10 * time.Second
 )
 
-// cause is the reason for a refresh, and the flow that pays for it.
-type cause struct {
-	flow          *batch.Flow
-	urgency       urgency
-	isLowPriority bool // it is one of very many
-}
+type queryState uint8
 
-type urgency uint8
-
-// A query that has several causes runs for the most urgent.
 const (
-	served     urgency = iota // a run has started since
-	background                // the push deadline does not depend on it
-	herdPass
-	prompt
+	idle       queryState = iota // the result is current, as far as the feed has reported
+	parked                       // waiting for a frontier
+	queued                       // waiting for a worker
+	running                      // with a worker, until its result is delivered
+	throttled                    // waiting for throttleEndTime
+	backingOff                   // waiting to retry a failed refresh
 )
 
-// newCause returns the cause of the few refreshes that one commit or request needs.
-func newCause() cause { return cause{flow: &batch.Flow{MaxDelay: maxPassTime}, urgency: prompt} }
-
-// The state transitions of a query. They all require its mutex.
-
-// scheduleChange makes q re-run for a change that is already recorded in q.cell.changedAt.
-func (s *Scheduler) scheduleChange(q *query, marked change, reason cause) {
-	if timestamp := marked.stamp.Timestamp; timestamp > q.current.label.Timestamp {
-		if timestamp >= q.lastChange.Timestamp {
-			q.lastChange = Change{Timestamp: timestamp, Key: append(q.lastChange.Key[:0], marked.key...)}
-		}
-		first := max(cmp.Or(marked.firstTimestamp, timestamp), q.current.label.Timestamp+1)
-		if q.firstChangedAt = chooseEarlier(q.firstChangedAt, first); timestamp > q.changedBeforeRun {
-			q.nextChangedAt = chooseEarlier(q.nextChangedAt, first)
-		}
-		s.raiseTarget(q, marked.stamp, reason)
-	}
+// schedule is the state machine that decides when a query is refreshed, and at which stamp. It has no lock, clock or I/O.
+// After an event that leaves it in the state queued, its owner gives the query to the pool.
+//
+//	idle       -> queued                     raiseTarget
+//	queued     -> running                    begin
+//	running    -> parked                     park
+//	running    -> idle or queued             finish
+//	running    -> backingOff or queued       fail
+//	parked     -> queued                     requeue, which also repeats a running attempt
+//	backingOff -> queued                     restart
+type schedule struct {
+	state        queryState
+	wasAborted   bool // since the last label, a run has read a span that was not resolved
+	isProbing    bool // the next run does not wait for the frontiers of the read set
+	failureCount int  // since the last label
+	cause        cause
+	// target is the stamp that the label has to reach. It is never below the label.
+	target kv.Stamp
+	// pinned is the lowest stamp of the next label. Unlike target it stays fixed while the query
+	// waits, so that a frontier can reach it under constant writes.
+	pinned kv.Stamp
+	// minBackoffTimestamp is the target as of the last new member or deploy. A run that fails below it answers neither.
+	minBackoffTimestamp kv.Timestamp
+	pendingSince        time.Duration // when the query last left the state idle, or got a label
 }
 
-// raiseTarget makes the label of q reach stamp. Of two queue entries, the later one finds nothing to do.
-func (s *Scheduler) raiseTarget(q *query, stamp kv.Stamp, reason cause) {
-	q.target = chooseNewer(q.target, stamp)
+// attempt is what a schedule asks of one refresh.
+type attempt struct {
+	stamp      kv.Stamp
+	cause      cause
+	wasAborted bool
+	isProbe    bool // the run starts even if the frontiers of the read set have not reached stamp
+}
+
+// raiseTarget makes the label reach stamp. It reports whether the query needs a queue entry for m.cause. Of two entries,
+// the later finds nothing to do.
+func (m *schedule) raiseTarget(stamp kv.Stamp, reason cause, now time.Duration) bool {
+	m.target = chooseNewer(m.target, stamp)
 	switch {
-	case q.state == idle:
-		q.cause = reason
-		s.pinTarget(q)
-		s.enqueueQuery(q)
-	case reason.urgency > q.cause.urgency:
-		if q.cause = reason; q.state == queued {
-			s.enqueueQuery(q)
-		}
-	case q.state == queued && reason.flow.IsNewWork && reason.flow != q.cause.flow:
-		s.pool.AddTo(reason.flow, q) // a subscriber does not wait for the backlog of another
+	case m.state == idle:
+		m.cause, m.pendingSince = reason, now
+		m.restart()
+		return true
+	case reason.urgency > m.cause.urgency:
+		m.cause = reason
+		return m.state == queued
+	}
+	return false
+}
+
+// restart queues a refresh at the target.
+func (m *schedule) restart() { m.state, m.pinned = queued, m.target }
+
+// begin requires the state queued.
+func (m *schedule) begin() attempt {
+	started := attempt{stamp: m.pinned, cause: m.cause, wasAborted: m.wasAborted, isProbe: m.isProbing}
+	m.state, m.isProbing, m.cause.urgency = running, false, served
+	return started
+}
+
+// park pins the stamp of an attempt that has to wait for a frontier. After a probe, the earlier wait continues instead.
+func (m *schedule) park(interrupted attempt) {
+	if !interrupted.isProbe {
+		m.pinned, m.wasAborted = interrupted.stamp, interrupted.wasAborted
+	}
+	m.state, m.cause.urgency = parked, max(m.cause.urgency, interrupted.cause.urgency)
+}
+
+// requeue queues a refresh at the pinned stamp. isProbe means that the frontiers have not reached that stamp.
+func (m *schedule) requeue(isProbe bool) { m.state, m.isProbing = queued, isProbe }
+
+// recordLabel precedes the delivery of a result at label.
+func (m *schedule) recordLabel(label kv.Stamp, now time.Duration) {
+	m.target, m.pendingSince, m.failureCount, m.wasAborted = chooseNewer(m.target, label), now, 0, false
+}
+
+// finish follows the delivery of a result at label.
+func (m *schedule) finish(label kv.Timestamp, hasWaitingMembers bool) {
+	if m.target.Timestamp > label || hasWaitingMembers {
+		m.restart()
+	} else {
+		m.state, m.cause = idle, cause{}
 	}
 }
 
-func (s *Scheduler) pinTarget(q *query) {
-	q.pinned = chooseNewer(q.target, q.current.label)
-	if q.state == idle {
-		q.pendingSince = s.host.Now()
-		q.cell.isPending.Store(true)
-	}
+// countFailure returns the backoff after a failure that subscribers are told of.
+func (m *schedule) countFailure() time.Duration {
+	m.failureCount++
+	return min(minFailureDelay<<min(m.failureCount-1, 16), maxFailureDelay)
 }
 
-// parkQuery queues q once the frontiers of spans have reached q.pinned.
-func (s *Scheduler) parkQuery(q *query, spans cache.ReadSet) {
-	q.state, q.unresolved, q.parkTime = parked, spans, s.host.Now()
-	s.parkMutex.Lock()
-	// A frontier that is published after this load is followed by a check of the list.
-	isReady := q.advanceUnresolved(s.cache.GetFrontier())
-	if !isReady {
-		s.parked = append(s.parked, q)
-	}
-	s.parkMutex.Unlock()
-	if isReady {
-		s.enqueueQuery(q)
-	}
-}
-
-func (s *Scheduler) enqueueQuery(q *query) {
-	q.state = queued
-	switch {
-	case q.isRemoved.Load():
-	case q.needsThrottling && q.needsRun() && s.startThrottling(q):
-	case q.slowRunCount >= minSlowRunCount && q.needsRun():
-		q.beginCharge()
-		q.level = batch.MaxLevel
-		for _, flow := range q.charged.getFlows() {
-			s.pool.AddAdmitted(flow, q)
-		}
-	case q.cause.flow.IsNewWork && !q.isProbing:
-		q.level = batch.MaxLevel
-		s.pool.AddTo(q.cause.flow, q)
-	default:
-		s.enqueueAtLevel(q)
-	}
-}
-
-// enqueueAtLevel queues q in a flow that all callers share.
-func (s *Scheduler) enqueueAtLevel(q *query) {
-	flow := q.cause.flow
-	if q.isProbing {
-		flow = s.recovery.flow
-	}
-	if q.needsRun() {
-		q.beginCharge()
-	}
-	q.level = q.charged.getLevel()
-	s.pool.AddToLevel(flow, q.level, q)
-}
-
-// chargeRerun sets how long the next re-run of q is delayed.
-func (q *query) chargeRerun(runTime time.Duration, recipientCount int, now time.Duration) {
-	cost := runTime + time.Duration(recipientCount)*pushCost
-	q.throttleEndTime = min(max(q.throttleEndTime, now-throttleAllowance)+throttleFactor*cost, now+maxThrottleDelay)
-	q.needsThrottling = q.throttleEndTime > now
-}
-
-// startThrottling reports false if the delay has passed.
-func (s *Scheduler) startThrottling(q *query) bool {
-	delay := q.throttleEndTime - s.host.Now()
-	if q.needsThrottling = false; delay <= 0 {
-		return false
-	}
-	q.state = throttled
-	s.host.AfterFunc(delay, func() {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		s.enqueueQuery(q)
-	})
-	return true
-}
-
-// skipBackoff retries a failed query now, and one that has yet to fail below its target as soon as it does.
-func (s *Scheduler) skipBackoff(q *query) {
-	q.minBackoffTimestamp = q.target.Timestamp
-	if q.state == backingOff && q.retryTimer.Stop() {
-		s.pinTarget(q)
-		s.enqueueQuery(q)
+// fail follows a refresh that has failed at timestamp.
+func (m *schedule) fail(timestamp kv.Timestamp) {
+	if timestamp < m.minBackoffTimestamp {
+		m.restart()
+	} else {
+		m.state = backingOff
 	}
 }

@@ -1,0 +1,65 @@
+package scheduler
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+
+	"github.com/readset/readset/internal/base/batch"
+	"github.com/readset/readset/internal/server/function"
+)
+
+const maxClaimSetCount = 4
+
+// profile is what the scheduler has learned about one function.
+type profile struct {
+	name           string
+	class          batch.Class
+	runCount       atomic.Uint64
+	runNanoseconds atomic.Int64
+	// claimSets are the distinct Outcome.ClaimsRead of recent runs, newest first. It is guarded by
+	// Scheduler.mutex.
+	claimSets [][]string
+}
+
+func (s *Scheduler) getProfile(name string) *profile {
+	if s.profiles[name] == nil {
+		s.profiles[name] = &profile{name: name, claimSets: [][]string{nil}}
+	}
+	return s.profiles[name]
+}
+
+func (p *profile) recordClaimSet(names []string) {
+	others := slices.DeleteFunc(p.claimSets, func(other []string) bool { return slices.Equal(other, names) })
+	p.claimSets = slices.Insert(others[:min(len(others), maxClaimSetCount-1)], 0, names)
+}
+
+func mergeClaimNames(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// invocation is the part of a query's key that does not depend on the caller's identity.
+type invocation struct {
+	profile      *profile
+	arguments    []byte
+	argumentsKey []byte // see getArgumentsKey
+	// argumentsVersion is the version of the function that validated arguments.
+	argumentsVersion uint64
+	isAdmin          bool
+}
+
+// formatKey returns a key that is equal for the callers who agree on the named claims.
+func (i invocation) formatKey(claimNames []string, identity function.Identity) string {
+	appendField := func(key []byte, field string) []byte {
+		return append(binary.AppendUvarint(key, uint64(len(field))), field...)
+	}
+	key := make([]byte, 1, 256)
+	if i.isAdmin {
+		key[0] = 1
+	}
+	key = appendField(appendField(key, i.profile.name), string(i.argumentsKey))
+	for _, name := range claimNames {
+		key = appendField(appendField(key, name), identity[name]) // JSON is never empty
+	}
+	return string(key)
+}

@@ -1,0 +1,190 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/function"
+)
+
+// membership is the subscriptions that share a query. claimNames, key, members and memberCount change only under both
+// Scheduler.mutex and query.mutex.
+type membership struct {
+	// All members agree on the claims in claimNames. These are the claims that the last run read,
+	// or a guess before the first. A failed run adds to them.
+	claimNames []string
+	key        string
+	// members and waiting may include closed subscriptions. Their elements are never overwritten,
+	// so a copy of the slice may be read without the mutex.
+	members     []*Subscription
+	memberCount int
+	caller      *Subscription     // a member, or nil until one is chosen
+	identity    function.Identity // of caller
+	waiting     []*Subscription   // members that need a label even if the result does not change
+
+	// needsBroadcast means that members were told of staleness or an error, which a label ends.
+	needsBroadcast bool
+	// areMembersNotified means that all but the members in waiting are known to be stale.
+	areMembersNotified bool
+}
+
+// takeRecipients returns the subscriptions to which a result at label is to be offered. isForAll selects every member, and
+// otherwise only the waiting members are selected.
+func (m *membership) takeRecipients(label kv.Timestamp, isForAll bool) []*Subscription {
+	recipients := m.waiting
+	if isForAll {
+		recipients, m.needsBroadcast = m.members, false
+	}
+	var stillWaiting []*Subscription
+	for _, u := range m.waiting {
+		u.isWaiting = u.requiredLabel > label
+		if u.isWaiting {
+			stillWaiting = append(stillWaiting, u)
+		}
+	}
+	m.waiting, m.areMembersNotified = stillWaiting, false
+	return recipients
+}
+
+// The methods of Scheduler below require Scheduler.mutex. Those that take a query require its mutex
+// too, but for addMember. Holding Scheduler.mutex permits locking two queries.
+
+// findQuery returns a query that a caller with identity can join, and creates one if necessary. A
+// wrong guess of the claims costs a run but is safe: regroupMembers corrects it before delivery.
+func (s *Scheduler) findQuery(called invocation, identity function.Identity) *query {
+	for _, names := range called.profile.claimSets[1:] {
+		if q := s.queriesByKey[called.formatKey(names, identity)]; q != nil {
+			return q
+		}
+	}
+	return s.findQueryByClaims(called, called.profile.claimSets[0], identity)
+}
+
+func (s *Scheduler) findQueryByClaims(called invocation, claimNames []string, identity function.Identity) *query {
+	key := called.formatKey(claimNames, identity)
+	if q := s.queriesByKey[key]; q != nil {
+		return q
+	}
+	q := &query{scheduler: s, id: uint32(len(s.queries)), invocation: called, membership: membership{claimNames: claimNames, key: key}}
+	if last := len(s.freeIDs) - 1; last >= 0 {
+		q.id, s.freeIDs = s.freeIDs[last], s.freeIDs[:last]
+		s.queries[q.id] = q
+	} else {
+		s.queries = append(s.queries, q)
+	}
+	q.cell = s.cells.resetCell(q.id)
+	s.queriesByKey[key] = q
+	return q
+}
+
+func (s *Scheduler) removeQuery(q *query) {
+	q.isRemoved.Store(true)
+	q.charged.endCharge(0)
+	if q.state == backingOff {
+		q.retryTimer.Stop()
+	}
+	q.cell.firstDeferred, q.cell.lastDeferred = nil, nil
+	s.index.Remove(q.id)
+	s.queries[q.id] = nil
+	s.freeIDs = append(s.freeIDs, q.id)
+	if s.queriesByKey[q.key] == q {
+		delete(s.queriesByKey, q.key)
+	}
+}
+
+func (s *Scheduler) resizeQuery(q *query, memberCount, intervalCount int) {
+	if memberCount < q.memberCount {
+		q.caller, q.identity = nil, nil
+	}
+	s.subscriptionIntervalCount += memberCount*intervalCount - q.memberCount*q.intervalCount
+	q.memberCount, q.intervalCount = memberCount, intervalCount
+}
+
+func (s *Scheduler) addMember(q *query, u *Subscription, stamp kv.Stamp, reason cause) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	u.query, u.isWaiting = q, false
+	q.members = append(q.members, u)
+	s.resizeQuery(q, q.memberCount+1, q.intervalCount)
+	s.addWaiter(u, stamp, reason)
+	s.skipBackoff(q)
+}
+
+func (s *Scheduler) addWaiter(u *Subscription, stamp kv.Stamp, reason cause) {
+	u.requiredLabel = max(u.requiredLabel, stamp.Timestamp)
+	if !u.isWaiting {
+		u.isWaiting = true
+		u.query.waiting = append(u.query.waiting, u)
+	}
+	s.raiseTarget(u.query, stamp, reason)
+}
+
+func (s *Scheduler) removeMember(u *Subscription) {
+	q := u.query
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	u.query = nil
+	if s.resizeQuery(q, q.memberCount-1, q.intervalCount); q.memberCount == 0 {
+		s.removeQuery(q)
+	} else if len(q.members) > 2*q.memberCount {
+		q.members, q.waiting = q.filterMembers(q.members), q.filterMembers(q.waiting)
+	}
+}
+
+// filterMembers returns a new slice without the subscriptions that left q.
+func (q *query) filterMembers(subscriptions []*Subscription) []*Subscription {
+	var kept []*Subscription
+	for _, u := range subscriptions {
+		if u.query == q {
+			kept = append(kept, u)
+		}
+	}
+	return kept
+}
+
+// chooseCaller returns a member, and sets q.identity.
+func (q *query) chooseCaller() *Subscription {
+	if q.caller == nil {
+		q.caller = q.members[slices.IndexFunc(q.members, func(u *Subscription) bool { return u.query == q })]
+		q.identity = q.caller.request.Identity
+	}
+	return q.caller
+}
+
+// regroupMembers handles a run for identity that read other claims than q.claimNames. It returns
+// the members whose claims are the same, to whom alone the result applies, and moves the others to
+// their own queries. If a query for the same claims exists, all members move and q is removed.
+func (s *Scheduler) regroupMembers(q *query, claimNames []string, identity function.Identity, label kv.Stamp) []*Subscription {
+	q.profile.recordClaimSet(claimNames)
+	delete(s.queriesByKey, q.key)
+	q.claimNames, q.key = claimNames, q.formatKey(claimNames, identity)
+	if s.queriesByKey[q.key] == nil {
+		s.queriesByKey[q.key] = q
+	}
+	pendingSince := s.getChangeTime(pendingChange{q.pendingSince, q.getOldestChange()})
+	var matching []*Subscription
+	for _, u := range q.filterMembers(q.members) {
+		destination := s.findQueryByClaims(q.invocation, claimNames, u.request.Identity)
+		if destination.key == q.key {
+			matching = append(matching, u)
+		}
+		if destination != q {
+			s.resizeQuery(q, q.memberCount-1, q.intervalCount)
+			reason := q.cause
+			if reason.flow.IsNewWork { // and so perhaps the flow of another caller
+				reason = s.getFirstRunCause(u)
+			}
+			s.addMember(destination, u, chooseNewer(label, q.target), reason)
+		}
+		if destination.key != q.key { // u has waited since then for the result that it still lacks
+			destination.mutex.Lock()
+			destination.pendingSince = min(destination.pendingSince, pendingSince)
+			destination.mutex.Unlock()
+		}
+	}
+	q.members, q.waiting = q.filterMembers(q.members), q.filterMembers(q.waiting)
+	if q.memberCount == 0 {
+		s.removeQuery(q)
+	}
+	return matching
+}

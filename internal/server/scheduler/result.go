@@ -1,0 +1,75 @@
+package scheduler
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/server/cache"
+)
+
+// resultState is the last result of a query, and the commits that have changed its inputs since.
+type resultState struct {
+	// current.result is nil before the first run.
+	current         labeledResult
+	functionVersion uint64
+	readSet         cache.ReadSet // immutable; the index covers it by the end of the refresh
+	isIndexWider    bool          // some of the ranges in the index exceed the ranges of readSet
+	intervalCount   int           // changes only under Scheduler.mutex too
+
+	lastChange Change // without its Interval
+	// firstChangedAt is the oldest commit that awaits a push, or 0.
+	firstChangedAt kv.Timestamp
+	// changedBeforeRun is cell.changedAt when the last refresh began, and nextChangedAt the first commit above that, or 0.
+	changedBeforeRun, nextChangedAt kv.Timestamp
+
+	runCount uint64
+	runTime  time.Duration
+}
+
+// recordChange reports false if the current result already includes marked.
+func (r *resultState) recordChange(marked change) bool {
+	timestamp, label := marked.stamp.Timestamp, r.current.label.Timestamp
+	if timestamp <= label {
+		return false
+	}
+	if timestamp >= r.lastChange.Timestamp {
+		r.lastChange = Change{Timestamp: timestamp, Key: append(r.lastChange.Key[:0], marked.key...)}
+	}
+	first := max(cmp.Or(marked.firstTimestamp, timestamp), label+1)
+	r.firstChangedAt = chooseEarlier(r.firstChangedAt, first)
+	if timestamp > r.changedBeforeRun {
+		r.nextChangedAt = chooseEarlier(r.nextChangedAt, first)
+	}
+	return true
+}
+
+// setResult returns the subscriptions to which labeled is to be offered. It requires q.mutex.
+func (s *Scheduler) setResult(q *query, labeled labeledResult, isFromRun bool) []*Subscription {
+	label := labeled.label.Timestamp
+	recipients := q.takeRecipients(label, label > q.current.label.Timestamp && (isFromRun || q.needsBroadcast))
+	q.current = labeled
+	q.recordLabel(labeled.label, s.host.Now())
+	return recipients
+}
+
+// recordPush requires q.mutex.
+func (s *Scheduler) recordPush(q *query, label kv.Stamp) {
+	if q.firstChangedAt != 0 && q.firstChangedAt <= label.Timestamp {
+		s.metrics.recordPush(s.host.WallClock(), q.firstChangedAt)
+		q.firstChangedAt = q.getFirstChangeAbove(label.Timestamp)
+	}
+}
+
+// getFirstChangeAbove returns a lower bound of the commits above label that await a push, or 0. It requires q.mutex.
+func (q *query) getFirstChangeAbove(label kv.Timestamp) kv.Timestamp {
+	switch {
+	case q.firstChangedAt == 0 || q.firstChangedAt > label:
+		return q.firstChangedAt
+	case q.changedBeforeRun > label:
+		return label + 1
+	case q.nextChangedAt != 0 && q.cell.changedAt.Load() > label:
+		return max(q.nextChangedAt, label+1)
+	}
+	return 0
+}
