@@ -1,0 +1,102 @@
+// The offline queues that released clients have stored. scripts/record-offline-queues.ts records the fixtures.
+
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
+import { after, before, describe, test, type TestContext } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { getRequestTimeMs } from "../src/client/protocol";
+import { INSECURE_HOST, launchBrowser, NEEDS_BROWSER } from "./support/browser";
+import { makeReplyLine, startMockServer } from "./support/mock-server";
+import { servePage } from "./support/page";
+import { waitUntil } from "./support/wait";
+
+interface RecordedQueue {
+  hasWebLocks: boolean;
+  url: string;
+  user?: string;
+  token?: string;
+  calls: { function: string; args: object; requestId?: string }[];
+  items: Record<string, string>;
+}
+
+const FIXTURE_DIRECTORY = new URL("releases/", import.meta.url);
+const OFFLINE_MS = 40 * 24 * 3600_000;
+
+let browser: Browser;
+
+/** Adds `items` to the page's IndexedDB, and returns all of its values. */
+function storeItems(tab: Page, items: Record<string, string>): Promise<string[]> {
+  return tab.evaluate(async (items) => {
+    const opening = indexedDB.open("readset", 1);
+    opening.addEventListener("upgradeneeded", () => opening.result.createObjectStore("mutations"));
+    await new Promise((resolve) => opening.addEventListener("success", resolve));
+    const store = opening.result.transaction("mutations", "readwrite").objectStore("mutations");
+    for (const [key, value] of Object.entries(items)) store.put(value, key);
+    const values = store.getAll();
+    await new Promise((resolve) => store.transaction.addEventListener("complete", resolve));
+    return values.result as string[];
+  }, items);
+}
+
+/** Returns a browser profile that holds `queue`, `OFFLINE_MS` after it was recorded. */
+async function startProfile(t: TestContext, queue: RecordedQueue) {
+  const [server, pageUrl] = [await startMockServer(t), await servePage(t, "package.ts")];
+  const context = await browser.newContext();
+  t.after(() => context.close());
+  const startTimeMs = getRequestTimeMs(queue.calls[0]!.requestId!) + OFFLINE_MS;
+  await context.addInitScript(`
+    Date.now = () => ${startTimeMs} + Math.floor(performance.now());
+    WebSocket = class extends WebSocket {
+      constructor(url, protocols) {
+        super(String(url).replace("${new URL(queue.url).host}", "${new URL(server.url).host}"), protocols);
+      }
+    };`);
+  async function openTab(): Promise<Page> {
+    const tab = await context.newPage();
+    await tab.goto(queue.hasWebLocks ? pageUrl : pageUrl.replace("127.0.0.1", INSECURE_HOST));
+    return tab;
+  }
+  async function startClient() {
+    const tab = await openTab();
+    await tab.evaluate(({ url, user, token }) => {
+      const auth = user ? { user, getToken: String.bind(undefined, token) } : {};
+      globalThis.client = new readset.ReadsetClient({ urls: url, ...auth });
+    }, queue);
+    await tab.evaluate(() => void client.mutate("queue:new"));
+    const connection = await server.accept();
+    async function connect() {
+      if (queue.token) await connection.receive().then(() => connection.send({ type: "authenticated" }));
+      return connection;
+    }
+    return { tab, connect };
+  }
+  await storeItems(await openTab(), queue.items);
+  return { startClient, startTimeMs };
+}
+
+describe("offline queues of releases", NEEDS_BROWSER, () => {
+  before(async () => void (browser = await launchBrowser()));
+  after(() => browser.close());
+
+  for (const fileName of readdirSync(FIXTURE_DIRECTORY)) {
+    for (const queue of JSON.parse(readFileSync(new URL(fileName, FIXTURE_DIRECTORY), "utf8")) as RecordedQueue[]) {
+      const description = `${fileName}, user: ${queue.user}, hasWebLocks: ${queue.hasWebLocks}`;
+
+      test(`a queue is sent whole, in order and before new mutations (${description})`, async (t) => {
+        const { startClient, startTimeMs } = await startProfile(t, queue);
+        const { tab, connect } = await startClient();
+        const connection = await connect();
+        const lines = await connection.receiveMany(queue.calls.length + 1);
+        const calls = lines.map(({ function: functionName, args, requestId }) => {
+          const isNewId = getRequestTimeMs(String(requestId)) >= startTimeMs;
+          return { function: functionName, args, ...(!isNewId && { requestId }) };
+        });
+        assert.deepEqual(calls, [...queue.calls, { function: "queue:new", args: {} }]);
+
+        await connection.send(...lines.map(({ id }) => makeReplyLine(id)));
+        await waitUntil(async () => !(await storeItems(tab, {})).some((value) => value.includes("queue:")));
+        assert.deepEqual([await tab.evaluate(() => client.getPendingMutations()), connection.unreadLines], [[], []]);
+      });
+    }
+  }
+});
