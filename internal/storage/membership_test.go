@@ -167,6 +167,31 @@ func TestOnlyAChoiceOfVotersDelaysTheSpreadOverZones(t *testing.T) {
 	})
 }
 
+func TestMoveOfTheLeaderDoesNotRenewAChoiceOfVoters(t *testing.T) {
+	runCluster(t, 3, storage.Tuning{}, func(c *testCluster) {
+		regionID := c.findRegion("a").Region.Id
+		c.moveRegion(regionID, 0, 1, 2)
+		c.sleep(9 * time.Minute)
+		require.NoError(t, c.client.MoveRegion(regionID, nil, c.getStoreID(1), timeout))
+		require.True(t, c.findRegion("a").HasPinnedVoters())
+		c.sleep(90 * time.Second)
+		require.False(t, c.findRegion("a").HasPinnedVoters())
+		require.True(t, c.findRegion("a").IsPinned)
+	})
+}
+
+func TestFailedMovePinsNoOtherVoters(t *testing.T) {
+	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
+		regionID, storeIDs := c.findRegion("a").Region.Id, c.getStoreIDs(0, 1, 2)
+		c.moveRegion(regionID, 0, 1, 2)
+		c.nodes[2].Kill()
+		c.waitUntil("the region is repaired", 2*time.Minute, func() bool { return c.findRegion("a").Region.FindReplica(storeIDs[2]) == nil })
+		require.Error(t, c.client.MoveRegion(regionID, storeIDs, 0, time.Second))
+		c.sleep(15 * time.Second)
+		require.False(t, c.findRegion("a").IsPinned)
+	})
+}
+
 func TestPinOutlastsADrainOfTheLeader(t *testing.T) {
 	runCluster(t, 4, storage.Tuning{}, func(c *testCluster) {
 		c.moveRegion(c.findRegion("a").Region.Id, 1, 0, 2)

@@ -23,9 +23,7 @@ const (
 	maxEntryBytes = 128 << 10
 	// maxProposalDelay is how long a command that nobody waits for may wait for one that somebody does.
 	maxProposalDelay = 250 * time.Millisecond
-	// pinDuration is how long placement leaves a manually moved region alone.
-	pinDuration   = 10 * time.Minute
-	maxVoterCount = 7
+	maxVoterCount    = 7
 )
 
 // leader is what a replica keeps in memory during one term of leadership. It starts once an entry of that term is
@@ -187,7 +185,8 @@ func (a *actor) receiveOperation(to wire.Requester, request *wire.Operation) {
 		failure = wire.NewFailure(wire.Failure_WRONG_REGION, "region %d no longer has generation %d", a.regionID, request.Generation)
 	default:
 		a.replica.SetOperation(request)
-		if a.isStatusChanged = true; a.leader != nil { // otherwise its predecessor has done so
+		a.isStatusChanged = true
+		if request.IsManual && a.leader != nil { // without a leader, its predecessor has proposed the pin
 			a.leader.proposePin(request)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
-	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/region"
 	"github.com/readset/readset/internal/storage/system"
 )
@@ -88,27 +87,6 @@ func (a *actor) trimHistory() {
 	m.historyByteCount = history.GetByteCount()
 }
 
-func (a *actor) isPinned() bool {
-	return int64(a.replica.State.Floors.GetPinnedUntilMillis()) > max(0, a.table.Host.WallClock().UnixMilli())
-}
-
-// proposePin precedes an operation. An automatic one that changes the replicas of a pinned region is a repair, which replaces the
-// operator's choice of voters.
-func (l *leader) proposePin(operation *wire.Operation) {
-	var untilMillis uint64
-	areVotersPinned := l.isPinned() && !l.state.Floors.IsLeaderPin
-	if operation.IsManual {
-		untilMillis = uint64(l.table.Host.WallClock().Add(pinDuration).UnixMilli())
-	} else if !areVotersPinned || l.state.Region.HasMembership(operation.VoterStoreIds) {
-		return
-	}
-	l.proposedPinCount++
-	l.proposeCollect(&format.Collect{PinnedUntilMillis: &untilMillis, IsLeaderPin: operation.IsLeaderOnly && !areVotersPinned}, func(*wire.Failure) {
-		l.proposedPinCount--
-		l.isStatusChanged = true
-	})
-}
-
 // publishStatus tells the rest of the store about the replica.
 func (a *actor) publishStatus() {
 	var status *system.ReplicaStatus
@@ -132,8 +110,8 @@ func (a *actor) newStatus() *system.ReplicaStatus {
 		return status
 	}
 	status.IsSmall = a.isSmall()
-	status.Report = &wire.RegionReport{Region: r.State.Region, Term: r.Term, ByteCount: r.State.GetByteCount(), IsPinned: a.isPinned()}
-	status.Report.IsLeaderPin = r.State.Floors.GetIsLeaderPin()
+	status.Report = &wire.RegionReport{Region: r.State.Region, Term: r.Term, ByteCount: r.State.GetByteCount()}
+	status.Report.IsPinned, status.Report.IsLeaderPin = describePin(r.State, a.table.Host.WallClock())
 	if l != nil {
 		status.LiveVoterCount, status.TransactionCount = len(r.GetVoterPeers())-len(r.ListLaggingVoters()), l.transactions.GetTransactionCount()
 	}

@@ -10,11 +10,11 @@ import (
 // sweepStepCount is the number of versions that one step of a sweep deletes, at most once per tick.
 const sweepStepCount = 4096
 
-// sweep deletes the versions that no read at or above a region's floor can see. Replicas sweep
-// independently, since the log has already told them all to refuse reads below that floor.
+// sweep deletes the versions that no read at or above a region's floor can see, from the spans that region.State has queued.
+// Replicas sweep independently, since the log has already told them all to refuse reads below that floor. A replica has a sweep
+// while it holds Table.isSweeping.
 type sweep struct {
-	resumeKey             []byte
-	hasStarted, isReading bool
+	isReading bool
 }
 
 func (a *actor) observeCollect(collect *format.Collect) {
@@ -22,39 +22,38 @@ func (a *actor) observeCollect(collect *format.Collect) {
 	m.needsMeasurement = m.needsMeasurement && collect.Measurement.GetGeneration() != descriptor.Generation
 	if collect.Sweep {
 		a.dataVersion.Add(1)
-	}
-	if collect.Sweep && m.sweep == nil {
-		m.sweep = &sweep{resumeKey: descriptor.Start}
 		a.WakeBy(a.now)
 	}
 }
 
 func (a *actor) endSweep() {
-	if s := a.maintenance.sweep; s != nil && s.hasStarted {
+	if a.maintenance.sweep != nil {
 		a.table.isSweeping.Store(false)
 	}
 	a.maintenance.sweep = nil
 }
 
 func (a *actor) advanceSweep() {
-	t, s, state := a.table, a.maintenance.sweep, a.replica.State
-	if s == nil || s.isReading {
+	m, state := &a.maintenance, a.replica.State
+	if state == nil {
 		return
 	}
-	if s.hasStarted = s.hasStarted || t.isSweeping.CompareAndSwap(false, true); !s.hasStarted {
-		a.WakeBy(a.now + maintenanceInterval/4)
-		return
-	}
-	if !state.Region.GetSpan().Contains(s.resumeKey) {
+	span, isPending := state.GetNextSweep()
+	switch {
+	case m.sweep != nil && m.sweep.isReading:
+	case !isPending:
 		a.endSweep()
-		if state.DeleteExpiredRequests(); a.leader != nil {
-			a.leader.collection.needsMeasurement = true
-		}
-		return
+	case m.sweep != nil || a.table.isSweeping.CompareAndSwap(false, true):
+		a.startSweepStep(span)
+	default:
+		a.WakeBy(a.now + maintenanceInterval/4)
 	}
-	s.isReading = true
-	reader, span, floor, generation := a.disk.Flush(), kv.Span{Start: s.resumeKey, End: state.Region.End}, state.Floors.GetVersion(), state.Region.Generation
-	retainedKeys := state.GetRetainedKeys()
+}
+
+func (a *actor) startSweepStep(span kv.Span) {
+	t, state, step := a.table, a.replica.State, &sweep{isReading: true}
+	a.maintenance.sweep = step
+	reader, floor, retainedKeys, dataVersion := a.disk.Flush(), state.Floors.GetVersion(), state.GetRetainedKeys(), a.dataVersion.Load()
 	t.Tasks.Go(func() {
 		garbage, err := mvcc.FindGarbage(reader, span, floor, sweepStepCount, retainedKeys)
 		if err != nil {
@@ -63,14 +62,27 @@ func (a *actor) advanceSweep() {
 		}
 		a.Post(func() {
 			a.WakeBy(a.now + peer.TickInterval)
-			if s.isReading = false; a.maintenance.sweep != s || state.Region.Generation != generation {
-				return // the keys may belong to another replica now; the step is repeated
+			step.isReading = false
+			// Otherwise the floor has risen, or the keys may belong to another replica now. The step is then repeated.
+			if a.dataVersion.Load() == dataVersion {
+				a.deleteGarbage(garbage)
 			}
-			for _, key := range garbage.EngineKeys {
-				a.disk.Delete(key)
-			}
-			s.resumeKey = garbage.ResumeKey
-			t.Metrics.SweptVersionCount.Add(float64(len(garbage.EngineKeys)))
 		}, true)
 	})
+}
+
+func (a *actor) deleteGarbage(garbage mvcc.Garbage) {
+	for _, key := range garbage.EngineKeys {
+		a.disk.Delete(key)
+	}
+	a.table.Metrics.SweptVersionCount.Add(float64(len(garbage.EngineKeys)))
+	a.replica.State.AdvanceSweep(garbage.ResumeKey)
+	if garbage.ResumeKey != nil {
+		return
+	}
+	a.endSweep() // other regions get their turn
+	a.replica.State.DeleteExpiredRequests()
+	if a.leader != nil {
+		a.leader.collection.needsMeasurement = true
+	}
 }

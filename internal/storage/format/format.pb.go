@@ -816,6 +816,7 @@ type RegionState struct {
 	MeasuredByteCount          uint64         `protobuf:"varint,3,opt,name=measured_byte_count,json=measuredByteCount,proto3" json:"measured_byte_count,omitempty"`
 	MeasuredAtWrittenByteCount uint64         `protobuf:"varint,4,opt,name=measured_at_written_byte_count,json=measuredAtWrittenByteCount,proto3" json:"measured_at_written_byte_count,omitempty"`
 	SweepProgress              *SweepProgress `protobuf:"bytes,5,opt,name=sweep_progress,json=sweepProgress,proto3" json:"sweep_progress,omitempty"`
+	SweepQueue                 *SweepQueue    `protobuf:"bytes,6,opt,name=sweep_queue,json=sweepQueue,proto3" json:"sweep_queue,omitempty"` // not set by a release that kept it in memory
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -885,6 +886,111 @@ func (x *RegionState) GetSweepProgress() *SweepProgress {
 	return nil
 }
 
+func (x *RegionState) GetSweepQueue() *SweepQueue {
+	if x != nil {
+		return x.SweepQueue
+	}
+	return nil
+}
+
+// SweepQueue holds the spans that a replica has yet to sweep, in order. It describes the replica's own rows, so it differs
+// among replicas, and a snapshot carries it along with those rows.
+type SweepQueue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepQueue) Reset() {
+	*x = SweepQueue{}
+	mi := &file_format_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepQueue) ProtoMessage() {}
+
+func (x *SweepQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepQueue.ProtoReflect.Descriptor instead.
+func (*SweepQueue) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SweepQueue) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_format_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Span) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Span) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // SweepProgress tells each leader when the next sweep is due. Its counts are values of AppliedState.written_byte_count.
 type SweepProgress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -897,7 +1003,7 @@ type SweepProgress struct {
 
 func (x *SweepProgress) Reset() {
 	*x = SweepProgress{}
-	mi := &file_format_proto_msgTypes[12]
+	mi := &file_format_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1015,7 @@ func (x *SweepProgress) String() string {
 func (*SweepProgress) ProtoMessage() {}
 
 func (x *SweepProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[12]
+	mi := &file_format_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1028,7 @@ func (x *SweepProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepProgress.ProtoReflect.Descriptor instead.
 func (*SweepProgress) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{12}
+	return file_format_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SweepProgress) GetTimeMillis() uint64 {
@@ -954,14 +1060,14 @@ type Floors struct {
 	RequestMillis           uint64                 `protobuf:"varint,3,opt,name=request_millis,json=requestMillis,proto3" json:"request_millis,omitempty"`                                 // requests with a lower time are refused
 	UnrecordedRequestMillis uint64                 `protobuf:"varint,4,opt,name=unrecorded_request_millis,json=unrecordedRequestMillis,proto3" json:"unrecorded_request_millis,omitempty"` // see wire.ExpireRequests
 	PinnedUntilMillis       uint64                 `protobuf:"varint,5,opt,name=pinned_until_millis,json=pinnedUntilMillis,proto3" json:"pinned_until_millis,omitempty"`                   // the time of day until which balancing leaves the region alone
-	IsLeaderPin             bool                   `protobuf:"varint,6,opt,name=is_leader_pin,json=isLeaderPin,proto3" json:"is_leader_pin,omitempty"`                                     // see wire.RegionReport
+	PinnedVoters            *PinnedVoters          `protobuf:"bytes,7,opt,name=pinned_voters,json=pinnedVoters,proto3" json:"pinned_voters,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Floors) Reset() {
 	*x = Floors{}
-	mi := &file_format_proto_msgTypes[13]
+	mi := &file_format_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1079,7 @@ func (x *Floors) String() string {
 func (*Floors) ProtoMessage() {}
 
 func (x *Floors) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[13]
+	mi := &file_format_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1092,7 @@ func (x *Floors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floors.ProtoReflect.Descriptor instead.
 func (*Floors) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{13}
+	return file_format_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Floors) GetTransaction() uint64 {
@@ -1024,11 +1130,64 @@ func (x *Floors) GetPinnedUntilMillis() uint64 {
 	return 0
 }
 
-func (x *Floors) GetIsLeaderPin() bool {
+func (x *Floors) GetPinnedVoters() *PinnedVoters {
 	if x != nil {
-		return x.IsLeaderPin
+		return x.PinnedVoters
 	}
-	return false
+	return nil
+}
+
+// PinnedVoters is the target of the last manual move.
+type PinnedVoters struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreIds      []uint64               `protobuf:"fixed64,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	UntilMillis   uint64                 `protobuf:"varint,2,opt,name=until_millis,json=untilMillis,proto3" json:"until_millis,omitempty"` // the time of day until which they may share a zone
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedVoters) Reset() {
+	*x = PinnedVoters{}
+	mi := &file_format_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedVoters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedVoters) ProtoMessage() {}
+
+func (x *PinnedVoters) ProtoReflect() protoreflect.Message {
+	mi := &file_format_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedVoters.ProtoReflect.Descriptor instead.
+func (*PinnedVoters) Descriptor() ([]byte, []int) {
+	return file_format_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PinnedVoters) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+func (x *PinnedVoters) GetUntilMillis() uint64 {
+	if x != nil {
+		return x.UntilMillis
+	}
+	return 0
 }
 
 // Proposal is the payload of a log entry.
@@ -1049,7 +1208,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_format_proto_msgTypes[14]
+	mi := &file_format_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1220,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[14]
+	mi := &file_format_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1233,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{14}
+	return file_format_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Proposal) GetTerm() uint64 {
@@ -1151,7 +1310,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_format_proto_msgTypes[15]
+	mi := &file_format_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1322,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[15]
+	mi := &file_format_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1335,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{15}
+	return file_format_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Command) GetBody() isCommand_Body {
@@ -1305,7 +1464,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_format_proto_msgTypes[16]
+	mi := &file_format_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1476,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[16]
+	mi := &file_format_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1489,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{16}
+	return file_format_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransactionID) GetSnapshotTimestamp() uint64 {
@@ -1357,7 +1516,7 @@ type Priority struct {
 
 func (x *Priority) Reset() {
 	*x = Priority{}
-	mi := &file_format_proto_msgTypes[17]
+	mi := &file_format_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1528,7 @@ func (x *Priority) String() string {
 func (*Priority) ProtoMessage() {}
 
 func (x *Priority) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[17]
+	mi := &file_format_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1541,7 @@ func (x *Priority) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Priority.ProtoReflect.Descriptor instead.
 func (*Priority) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{17}
+	return file_format_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Priority) GetTimestamp() uint64 {
@@ -1419,7 +1578,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_format_proto_msgTypes[18]
+	mi := &file_format_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1590,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[18]
+	mi := &file_format_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1603,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{18}
+	return file_format_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Prepare) GetId() *TransactionID {
@@ -1528,7 +1687,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_format_proto_msgTypes[19]
+	mi := &file_format_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1699,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[19]
+	mi := &file_format_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1712,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{19}
+	return file_format_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Participant) GetRegionId() uint64 {
@@ -1591,7 +1750,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_format_proto_msgTypes[20]
+	mi := &file_format_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1762,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[20]
+	mi := &file_format_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1775,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{20}
+	return file_format_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RequestRecord) GetRoutingKey() []byte {
@@ -1673,7 +1832,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_format_proto_msgTypes[21]
+	mi := &file_format_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1844,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[21]
+	mi := &file_format_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1857,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{21}
+	return file_format_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Resolve) GetId() *TransactionID {
@@ -1737,7 +1896,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_format_proto_msgTypes[22]
+	mi := &file_format_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1908,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[22]
+	mi := &file_format_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1921,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{22}
+	return file_format_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcomes) GetSnapshotTimestamps() []uint64 {
@@ -1817,7 +1976,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_format_proto_msgTypes[23]
+	mi := &file_format_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1988,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[23]
+	mi := &file_format_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2001,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{23}
+	return file_format_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredRequest) GetCommitTimestamp() uint64 {
@@ -1872,7 +2031,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_format_proto_msgTypes[24]
+	mi := &file_format_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2043,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[24]
+	mi := &file_format_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2056,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{24}
+	return file_format_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -1948,7 +2107,7 @@ type RetainedOutcomes struct {
 
 func (x *RetainedOutcomes) Reset() {
 	*x = RetainedOutcomes{}
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2119,7 @@ func (x *RetainedOutcomes) String() string {
 func (*RetainedOutcomes) ProtoMessage() {}
 
 func (x *RetainedOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[25]
+	mi := &file_format_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2132,7 @@ func (x *RetainedOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedOutcomes.ProtoReflect.Descriptor instead.
 func (*RetainedOutcomes) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{25}
+	return file_format_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetainedOutcomes) GetTransactionFloor() uint64 {
@@ -2006,14 +2165,14 @@ type Collect struct {
 	PinnedUntilMillis *uint64                `protobuf:"varint,5,opt,name=pinned_until_millis,json=pinnedUntilMillis,proto3,oneof" json:"pinned_until_millis,omitempty"` // replaces that of the floors
 	SweepProgress     *SweepProgress         `protobuf:"bytes,6,opt,name=sweep_progress,json=sweepProgress,proto3" json:"sweep_progress,omitempty"`                      // replaces that of the region
 	PassesPrepares    bool                   `protobuf:"varint,7,opt,name=passes_prepares,json=passesPrepares,proto3" json:"passes_prepares,omitempty"`                  // otherwise the floor of versions stays below every prepare
-	IsLeaderPin       bool                   `protobuf:"varint,8,opt,name=is_leader_pin,json=isLeaderPin,proto3" json:"is_leader_pin,omitempty"`                         // with pinned_until_millis
+	PinnedVoters      *PinnedVoters          `protobuf:"bytes,9,opt,name=pinned_voters,json=pinnedVoters,proto3" json:"pinned_voters,omitempty"`                         // with pinned_until_millis
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2184,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[26]
+	mi := &file_format_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2197,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{26}
+	return file_format_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Collect) GetFloors() *Floors {
@@ -2083,11 +2242,11 @@ func (x *Collect) GetPassesPrepares() bool {
 	return false
 }
 
-func (x *Collect) GetIsLeaderPin() bool {
+func (x *Collect) GetPinnedVoters() *PinnedVoters {
 	if x != nil {
-		return x.IsLeaderPin
+		return x.PinnedVoters
 	}
-	return false
+	return nil
 }
 
 type Measurement struct {
@@ -2101,7 +2260,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2272,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[27]
+	mi := &file_format_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2285,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{27}
+	return file_format_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Measurement) GetGeneration() uint64 {
@@ -2171,7 +2330,7 @@ type SystemChange struct {
 
 func (x *SystemChange) Reset() {
 	*x = SystemChange{}
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2342,7 @@ func (x *SystemChange) String() string {
 func (*SystemChange) ProtoMessage() {}
 
 func (x *SystemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[28]
+	mi := &file_format_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2355,7 @@ func (x *SystemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemChange.ProtoReflect.Descriptor instead.
 func (*SystemChange) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{28}
+	return file_format_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SystemChange) GetChange() isSystemChange_Change {
@@ -2347,7 +2506,7 @@ type ActivateCatalog struct {
 
 func (x *ActivateCatalog) Reset() {
 	*x = ActivateCatalog{}
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2518,7 @@ func (x *ActivateCatalog) String() string {
 func (*ActivateCatalog) ProtoMessage() {}
 
 func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[29]
+	mi := &file_format_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2531,7 @@ func (x *ActivateCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateCatalog.ProtoReflect.Descriptor instead.
 func (*ActivateCatalog) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{29}
+	return file_format_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ActivateCatalog) GetExpectedVersion() uint64 {
@@ -2403,7 +2562,7 @@ type StoreRecord struct {
 
 func (x *StoreRecord) Reset() {
 	*x = StoreRecord{}
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2574,7 @@ func (x *StoreRecord) String() string {
 func (*StoreRecord) ProtoMessage() {}
 
 func (x *StoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[30]
+	mi := &file_format_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2587,7 @@ func (x *StoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
 func (*StoreRecord) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{30}
+	return file_format_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoreRecord) GetId() uint64 {
@@ -2477,7 +2636,7 @@ type SnapshotProtection struct {
 
 func (x *SnapshotProtection) Reset() {
 	*x = SnapshotProtection{}
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2648,7 @@ func (x *SnapshotProtection) String() string {
 func (*SnapshotProtection) ProtoMessage() {}
 
 func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[31]
+	mi := &file_format_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2661,7 @@ func (x *SnapshotProtection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotProtection.ProtoReflect.Descriptor instead.
 func (*SnapshotProtection) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{31}
+	return file_format_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SnapshotProtection) GetId() uint64 {
@@ -2545,7 +2704,7 @@ type SystemState struct {
 
 func (x *SystemState) Reset() {
 	*x = SystemState{}
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2716,7 @@ func (x *SystemState) String() string {
 func (*SystemState) ProtoMessage() {}
 
 func (x *SystemState) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[32]
+	mi := &file_format_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2729,7 @@ func (x *SystemState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemState.ProtoReflect.Descriptor instead.
 func (*SystemState) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{32}
+	return file_format_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SystemState) GetClusterId() uint64 {
@@ -2662,7 +2821,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2833,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[33]
+	mi := &file_format_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2846,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{33}
+	return file_format_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClusterInfo) GetClusterId() uint64 {
@@ -2770,7 +2929,7 @@ type LegacyPreparedTransaction struct {
 
 func (x *LegacyPreparedTransaction) Reset() {
 	*x = LegacyPreparedTransaction{}
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2941,7 @@ func (x *LegacyPreparedTransaction) String() string {
 func (*LegacyPreparedTransaction) ProtoMessage() {}
 
 func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[34]
+	mi := &file_format_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2954,7 @@ func (x *LegacyPreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPreparedTransaction.ProtoReflect.Descriptor instead.
 func (*LegacyPreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{34}
+	return file_format_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LegacyPreparedTransaction) GetPrepare() *LegacyPrepare {
@@ -2827,7 +2986,7 @@ type LegacyPrepare struct {
 
 func (x *LegacyPrepare) Reset() {
 	*x = LegacyPrepare{}
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2998,7 @@ func (x *LegacyPrepare) String() string {
 func (*LegacyPrepare) ProtoMessage() {}
 
 func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[35]
+	mi := &file_format_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3011,7 @@ func (x *LegacyPrepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPrepare.ProtoReflect.Descriptor instead.
 func (*LegacyPrepare) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{35}
+	return file_format_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LegacyPrepare) GetId() *TransactionID {
@@ -2914,7 +3073,7 @@ type LegacyPair struct {
 
 func (x *LegacyPair) Reset() {
 	*x = LegacyPair{}
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3085,7 @@ func (x *LegacyPair) String() string {
 func (*LegacyPair) ProtoMessage() {}
 
 func (x *LegacyPair) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[36]
+	mi := &file_format_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3098,7 @@ func (x *LegacyPair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyPair.ProtoReflect.Descriptor instead.
 func (*LegacyPair) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{36}
+	return file_format_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LegacyPair) GetFirst() []byte {
@@ -2965,7 +3124,7 @@ type LegacyRefuse struct {
 
 func (x *LegacyRefuse) Reset() {
 	*x = LegacyRefuse{}
-	mi := &file_format_proto_msgTypes[37]
+	mi := &file_format_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3136,7 @@ func (x *LegacyRefuse) String() string {
 func (*LegacyRefuse) ProtoMessage() {}
 
 func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[37]
+	mi := &file_format_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3149,7 @@ func (x *LegacyRefuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyRefuse.ProtoReflect.Descriptor instead.
 func (*LegacyRefuse) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{37}
+	return file_format_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LegacyRefuse) GetId() *TransactionID {
@@ -3011,7 +3170,7 @@ type LegacyOutcome struct {
 
 func (x *LegacyOutcome) Reset() {
 	*x = LegacyOutcome{}
-	mi := &file_format_proto_msgTypes[38]
+	mi := &file_format_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3182,7 @@ func (x *LegacyOutcome) String() string {
 func (*LegacyOutcome) ProtoMessage() {}
 
 func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_format_proto_msgTypes[38]
+	mi := &file_format_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3195,7 @@ func (x *LegacyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyOutcome.ProtoReflect.Descriptor instead.
 func (*LegacyOutcome) Descriptor() ([]byte, []int) {
-	return file_format_proto_rawDescGZIP(), []int{38}
+	return file_format_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LegacyOutcome) GetId() *TransactionID {
@@ -3132,25 +3291,36 @@ const file_format_proto_rawDesc = "" +
 	"\x12written_byte_count\x18\x03 \x01(\x04R\x10writtenByteCount\x12,\n" +
 	"\x12max_request_millis\x18\x04 \x01(\x04R\x10maxRequestMillis\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x129\n" +
-	"\x19max_legacy_request_millis\x18\x06 \x01(\x04R\x16maxLegacyRequestMillis\"\xa7\x02\n" +
+	"\x19max_legacy_request_millis\x18\x06 \x01(\x04R\x16maxLegacyRequestMillis\"\xe4\x02\n" +
 	"\vRegionState\x12.\n" +
 	"\x06region\x18\x01 \x01(\v2\x16.readset.format.RegionR\x06region\x12.\n" +
 	"\x06floors\x18\x02 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12.\n" +
 	"\x13measured_byte_count\x18\x03 \x01(\x04R\x11measuredByteCount\x12B\n" +
 	"\x1emeasured_at_written_byte_count\x18\x04 \x01(\x04R\x1ameasuredAtWrittenByteCount\x12D\n" +
-	"\x0esweep_progress\x18\x05 \x01(\v2\x1d.readset.format.SweepProgressR\rsweepProgress\"\x82\x01\n" +
+	"\x0esweep_progress\x18\x05 \x01(\v2\x1d.readset.format.SweepProgressR\rsweepProgress\x12;\n" +
+	"\vsweep_queue\x18\x06 \x01(\v2\x1a.readset.format.SweepQueueR\n" +
+	"sweepQueue\"8\n" +
+	"\n" +
+	"SweepQueue\x12*\n" +
+	"\x05spans\x18\x01 \x03(\v2\x14.readset.format.SpanR\x05spans\".\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x82\x01\n" +
 	"\rSweepProgress\x12\x1f\n" +
 	"\vtime_millis\x18\x01 \x01(\x04R\n" +
 	"timeMillis\x12&\n" +
 	"\x0faged_byte_count\x18\x02 \x01(\x04R\ragedByteCount\x12(\n" +
-	"\x10swept_byte_count\x18\x03 \x01(\x04R\x0esweptByteCount\"\xfb\x01\n" +
+	"\x10swept_byte_count\x18\x03 \x01(\x04R\x0esweptByteCount\"\xa0\x02\n" +
 	"\x06Floors\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequest_millis\x18\x03 \x01(\x04R\rrequestMillis\x12:\n" +
 	"\x19unrecorded_request_millis\x18\x04 \x01(\x04R\x17unrecordedRequestMillis\x12.\n" +
-	"\x13pinned_until_millis\x18\x05 \x01(\x04R\x11pinnedUntilMillis\x12\"\n" +
-	"\ris_leader_pin\x18\x06 \x01(\bR\visLeaderPin\"\xe5\x03\n" +
+	"\x13pinned_until_millis\x18\x05 \x01(\x04R\x11pinnedUntilMillis\x12A\n" +
+	"\rpinned_voters\x18\a \x01(\v2\x1c.readset.format.PinnedVotersR\fpinnedVotersJ\x04\b\x06\x10\a\"N\n" +
+	"\fPinnedVoters\x12\x1b\n" +
+	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12!\n" +
+	"\funtil_millis\x18\x02 \x01(\x04R\vuntilMillis\"\xe5\x03\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x123\n" +
 	"\bcommands\x18\b \x03(\v2\x17.readset.format.CommandR\bcommands\x12P\n" +
@@ -3228,16 +3398,16 @@ const file_format_proto_rawDesc = "" +
 	"\x10RetainedOutcomes\x12+\n" +
 	"\x11transaction_floor\x18\x01 \x01(\x04R\x10transactionFloor\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12)\n" +
-	"\x10snapshot_seconds\x18\x03 \x03(\x04R\x0fsnapshotSeconds\"\xf4\x02\n" +
+	"\x10snapshot_seconds\x18\x03 \x03(\x04R\x0fsnapshotSeconds\"\x99\x03\n" +
 	"\aCollect\x12.\n" +
 	"\x06floors\x18\x01 \x01(\v2\x16.readset.format.FloorsR\x06floors\x12=\n" +
 	"\vmeasurement\x18\x03 \x01(\v2\x1b.readset.format.MeasurementR\vmeasurement\x12\x14\n" +
 	"\x05sweep\x18\x04 \x01(\bR\x05sweep\x123\n" +
 	"\x13pinned_until_millis\x18\x05 \x01(\x04H\x00R\x11pinnedUntilMillis\x88\x01\x01\x12D\n" +
 	"\x0esweep_progress\x18\x06 \x01(\v2\x1d.readset.format.SweepProgressR\rsweepProgress\x12'\n" +
-	"\x0fpasses_prepares\x18\a \x01(\bR\x0epassesPrepares\x12\"\n" +
-	"\ris_leader_pin\x18\b \x01(\bR\visLeaderPinB\x16\n" +
-	"\x14_pinned_until_millisJ\x04\b\x02\x10\x03\"\x7f\n" +
+	"\x0fpasses_prepares\x18\a \x01(\bR\x0epassesPrepares\x12A\n" +
+	"\rpinned_voters\x18\t \x01(\v2\x1c.readset.format.PinnedVotersR\fpinnedVotersB\x16\n" +
+	"\x14_pinned_until_millisJ\x04\b\x02\x10\x03J\x04\b\b\x10\t\"\x7f\n" +
 	"\vMeasurement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3334,7 +3504,7 @@ func file_format_proto_rawDescGZIP() []byte {
 	return file_format_proto_rawDescData
 }
 
-var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_format_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_format_proto_goTypes = []any{
 	(*StoreIdentity)(nil),             // 0: readset.format.StoreIdentity
 	(*Boot)(nil),                      // 1: readset.format.Boot
@@ -3348,33 +3518,36 @@ var file_format_proto_goTypes = []any{
 	(*Replica)(nil),                   // 9: readset.format.Replica
 	(*AppliedState)(nil),              // 10: readset.format.AppliedState
 	(*RegionState)(nil),               // 11: readset.format.RegionState
-	(*SweepProgress)(nil),             // 12: readset.format.SweepProgress
-	(*Floors)(nil),                    // 13: readset.format.Floors
-	(*Proposal)(nil),                  // 14: readset.format.Proposal
-	(*Command)(nil),                   // 15: readset.format.Command
-	(*TransactionID)(nil),             // 16: readset.format.TransactionID
-	(*Priority)(nil),                  // 17: readset.format.Priority
-	(*Prepare)(nil),                   // 18: readset.format.Prepare
-	(*Participant)(nil),               // 19: readset.format.Participant
-	(*RequestRecord)(nil),             // 20: readset.format.RequestRecord
-	(*Resolve)(nil),                   // 21: readset.format.Resolve
-	(*Outcomes)(nil),                  // 22: readset.format.Outcomes
-	(*StoredRequest)(nil),             // 23: readset.format.StoredRequest
-	(*Split)(nil),                     // 24: readset.format.Split
-	(*RetainedOutcomes)(nil),          // 25: readset.format.RetainedOutcomes
-	(*Collect)(nil),                   // 26: readset.format.Collect
-	(*Measurement)(nil),               // 27: readset.format.Measurement
-	(*SystemChange)(nil),              // 28: readset.format.SystemChange
-	(*ActivateCatalog)(nil),           // 29: readset.format.ActivateCatalog
-	(*StoreRecord)(nil),               // 30: readset.format.StoreRecord
-	(*SnapshotProtection)(nil),        // 31: readset.format.SnapshotProtection
-	(*SystemState)(nil),               // 32: readset.format.SystemState
-	(*ClusterInfo)(nil),               // 33: readset.format.ClusterInfo
-	(*LegacyPreparedTransaction)(nil), // 34: readset.format.LegacyPreparedTransaction
-	(*LegacyPrepare)(nil),             // 35: readset.format.LegacyPrepare
-	(*LegacyPair)(nil),                // 36: readset.format.LegacyPair
-	(*LegacyRefuse)(nil),              // 37: readset.format.LegacyRefuse
-	(*LegacyOutcome)(nil),             // 38: readset.format.LegacyOutcome
+	(*SweepQueue)(nil),                // 12: readset.format.SweepQueue
+	(*Span)(nil),                      // 13: readset.format.Span
+	(*SweepProgress)(nil),             // 14: readset.format.SweepProgress
+	(*Floors)(nil),                    // 15: readset.format.Floors
+	(*PinnedVoters)(nil),              // 16: readset.format.PinnedVoters
+	(*Proposal)(nil),                  // 17: readset.format.Proposal
+	(*Command)(nil),                   // 18: readset.format.Command
+	(*TransactionID)(nil),             // 19: readset.format.TransactionID
+	(*Priority)(nil),                  // 20: readset.format.Priority
+	(*Prepare)(nil),                   // 21: readset.format.Prepare
+	(*Participant)(nil),               // 22: readset.format.Participant
+	(*RequestRecord)(nil),             // 23: readset.format.RequestRecord
+	(*Resolve)(nil),                   // 24: readset.format.Resolve
+	(*Outcomes)(nil),                  // 25: readset.format.Outcomes
+	(*StoredRequest)(nil),             // 26: readset.format.StoredRequest
+	(*Split)(nil),                     // 27: readset.format.Split
+	(*RetainedOutcomes)(nil),          // 28: readset.format.RetainedOutcomes
+	(*Collect)(nil),                   // 29: readset.format.Collect
+	(*Measurement)(nil),               // 30: readset.format.Measurement
+	(*SystemChange)(nil),              // 31: readset.format.SystemChange
+	(*ActivateCatalog)(nil),           // 32: readset.format.ActivateCatalog
+	(*StoreRecord)(nil),               // 33: readset.format.StoreRecord
+	(*SnapshotProtection)(nil),        // 34: readset.format.SnapshotProtection
+	(*SystemState)(nil),               // 35: readset.format.SystemState
+	(*ClusterInfo)(nil),               // 36: readset.format.ClusterInfo
+	(*LegacyPreparedTransaction)(nil), // 37: readset.format.LegacyPreparedTransaction
+	(*LegacyPrepare)(nil),             // 38: readset.format.LegacyPrepare
+	(*LegacyPair)(nil),                // 39: readset.format.LegacyPair
+	(*LegacyRefuse)(nil),              // 40: readset.format.LegacyRefuse
+	(*LegacyOutcome)(nil),             // 41: readset.format.LegacyOutcome
 }
 var file_format_proto_depIdxs = []int32{
 	1,  // 0: readset.format.StoreIdentity.boots:type_name -> readset.format.Boot
@@ -3386,55 +3559,59 @@ var file_format_proto_depIdxs = []int32{
 	6,  // 6: readset.format.LogRecord.entries:type_name -> readset.format.LogEntry
 	9,  // 7: readset.format.Region.replicas:type_name -> readset.format.Replica
 	8,  // 8: readset.format.RegionState.region:type_name -> readset.format.Region
-	13, // 9: readset.format.RegionState.floors:type_name -> readset.format.Floors
-	12, // 10: readset.format.RegionState.sweep_progress:type_name -> readset.format.SweepProgress
-	15, // 11: readset.format.Proposal.commands:type_name -> readset.format.Command
-	34, // 12: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
-	21, // 13: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
-	37, // 14: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
-	24, // 15: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
-	26, // 16: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
-	28, // 17: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
-	18, // 18: readset.format.Command.prepare:type_name -> readset.format.Prepare
-	21, // 19: readset.format.Command.resolve:type_name -> readset.format.Resolve
-	16, // 20: readset.format.Command.refuse:type_name -> readset.format.TransactionID
-	24, // 21: readset.format.Command.split:type_name -> readset.format.Split
-	26, // 22: readset.format.Command.collect:type_name -> readset.format.Collect
-	28, // 23: readset.format.Command.system:type_name -> readset.format.SystemChange
-	24, // 24: readset.format.Command.split_with_prepares:type_name -> readset.format.Split
-	16, // 25: readset.format.Prepare.id:type_name -> readset.format.TransactionID
-	17, // 26: readset.format.Prepare.priority:type_name -> readset.format.Priority
-	20, // 27: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
-	19, // 28: readset.format.Prepare.participants:type_name -> readset.format.Participant
-	16, // 29: readset.format.Resolve.id:type_name -> readset.format.TransactionID
-	25, // 30: readset.format.Split.retained_outcomes:type_name -> readset.format.RetainedOutcomes
-	13, // 31: readset.format.Collect.floors:type_name -> readset.format.Floors
-	27, // 32: readset.format.Collect.measurement:type_name -> readset.format.Measurement
-	12, // 33: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
-	30, // 34: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
-	30, // 35: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
-	29, // 36: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
-	31, // 37: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
-	30, // 38: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
-	31, // 39: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	8,  // 40: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
-	30, // 41: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
-	31, // 42: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
-	35, // 43: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
-	16, // 44: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
-	17, // 45: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
-	36, // 46: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
-	36, // 47: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
-	20, // 48: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
-	19, // 49: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
-	16, // 50: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
-	16, // 51: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
-	19, // 52: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	15, // 9: readset.format.RegionState.floors:type_name -> readset.format.Floors
+	14, // 10: readset.format.RegionState.sweep_progress:type_name -> readset.format.SweepProgress
+	12, // 11: readset.format.RegionState.sweep_queue:type_name -> readset.format.SweepQueue
+	13, // 12: readset.format.SweepQueue.spans:type_name -> readset.format.Span
+	16, // 13: readset.format.Floors.pinned_voters:type_name -> readset.format.PinnedVoters
+	18, // 14: readset.format.Proposal.commands:type_name -> readset.format.Command
+	37, // 15: readset.format.Proposal.legacy_prepare:type_name -> readset.format.LegacyPreparedTransaction
+	24, // 16: readset.format.Proposal.legacy_resolve:type_name -> readset.format.Resolve
+	40, // 17: readset.format.Proposal.legacy_refuse:type_name -> readset.format.LegacyRefuse
+	27, // 18: readset.format.Proposal.legacy_split:type_name -> readset.format.Split
+	29, // 19: readset.format.Proposal.legacy_collect:type_name -> readset.format.Collect
+	31, // 20: readset.format.Proposal.legacy_system:type_name -> readset.format.SystemChange
+	21, // 21: readset.format.Command.prepare:type_name -> readset.format.Prepare
+	24, // 22: readset.format.Command.resolve:type_name -> readset.format.Resolve
+	19, // 23: readset.format.Command.refuse:type_name -> readset.format.TransactionID
+	27, // 24: readset.format.Command.split:type_name -> readset.format.Split
+	29, // 25: readset.format.Command.collect:type_name -> readset.format.Collect
+	31, // 26: readset.format.Command.system:type_name -> readset.format.SystemChange
+	27, // 27: readset.format.Command.split_with_prepares:type_name -> readset.format.Split
+	19, // 28: readset.format.Prepare.id:type_name -> readset.format.TransactionID
+	20, // 29: readset.format.Prepare.priority:type_name -> readset.format.Priority
+	23, // 30: readset.format.Prepare.records:type_name -> readset.format.RequestRecord
+	22, // 31: readset.format.Prepare.participants:type_name -> readset.format.Participant
+	19, // 32: readset.format.Resolve.id:type_name -> readset.format.TransactionID
+	28, // 33: readset.format.Split.retained_outcomes:type_name -> readset.format.RetainedOutcomes
+	15, // 34: readset.format.Collect.floors:type_name -> readset.format.Floors
+	30, // 35: readset.format.Collect.measurement:type_name -> readset.format.Measurement
+	14, // 36: readset.format.Collect.sweep_progress:type_name -> readset.format.SweepProgress
+	16, // 37: readset.format.Collect.pinned_voters:type_name -> readset.format.PinnedVoters
+	33, // 38: readset.format.SystemChange.join:type_name -> readset.format.StoreRecord
+	33, // 39: readset.format.SystemChange.set_store_state:type_name -> readset.format.StoreRecord
+	32, // 40: readset.format.SystemChange.activate_catalog:type_name -> readset.format.ActivateCatalog
+	34, // 41: readset.format.SystemChange.protect_snapshot:type_name -> readset.format.SnapshotProtection
+	33, // 42: readset.format.SystemState.stores:type_name -> readset.format.StoreRecord
+	34, // 43: readset.format.SystemState.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	8,  // 44: readset.format.ClusterInfo.system_region:type_name -> readset.format.Region
+	33, // 45: readset.format.ClusterInfo.stores:type_name -> readset.format.StoreRecord
+	34, // 46: readset.format.ClusterInfo.snapshot_protections:type_name -> readset.format.SnapshotProtection
+	38, // 47: readset.format.LegacyPreparedTransaction.prepare:type_name -> readset.format.LegacyPrepare
+	19, // 48: readset.format.LegacyPrepare.id:type_name -> readset.format.TransactionID
+	20, // 49: readset.format.LegacyPrepare.priority:type_name -> readset.format.Priority
+	39, // 50: readset.format.LegacyPrepare.reads:type_name -> readset.format.LegacyPair
+	39, // 51: readset.format.LegacyPrepare.writes:type_name -> readset.format.LegacyPair
+	23, // 52: readset.format.LegacyPrepare.record:type_name -> readset.format.RequestRecord
+	22, // 53: readset.format.LegacyPrepare.participants:type_name -> readset.format.Participant
+	19, // 54: readset.format.LegacyRefuse.id:type_name -> readset.format.TransactionID
+	19, // 55: readset.format.LegacyOutcome.id:type_name -> readset.format.TransactionID
+	22, // 56: readset.format.LegacyOutcome.participants:type_name -> readset.format.Participant
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_format_proto_init() }
@@ -3442,7 +3619,7 @@ func file_format_proto_init() {
 	if File_format_proto != nil {
 		return
 	}
-	file_format_proto_msgTypes[15].OneofWrappers = []any{
+	file_format_proto_msgTypes[18].OneofWrappers = []any{
 		(*Command_Prepare)(nil),
 		(*Command_Resolve)(nil),
 		(*Command_Refuse)(nil),
@@ -3451,8 +3628,8 @@ func file_format_proto_init() {
 		(*Command_System)(nil),
 		(*Command_SplitWithPrepares)(nil),
 	}
-	file_format_proto_msgTypes[26].OneofWrappers = []any{}
-	file_format_proto_msgTypes[28].OneofWrappers = []any{
+	file_format_proto_msgTypes[29].OneofWrappers = []any{}
+	file_format_proto_msgTypes[31].OneofWrappers = []any{
 		(*SystemChange_Join)(nil),
 		(*SystemChange_SetStoreState)(nil),
 		(*SystemChange_AllocateRegionIds)(nil),
@@ -3462,14 +3639,14 @@ func file_format_proto_init() {
 		(*SystemChange_RaiseCeiling)(nil),
 		(*SystemChange_MarkFormed)(nil),
 	}
-	file_format_proto_msgTypes[30].OneofWrappers = []any{}
+	file_format_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_format_proto_rawDesc), len(file_format_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,12 +44,14 @@ func (s *State) applySplit(split *format.Split, dividesPrepares bool) ([]*State,
 		part.disk, part.Floors, part.MeasuredByteCount = s.disk, s.Floors, byteCount
 		part.Applied.MaxCommitTimestamp, part.Applied.MaxRequestMillis = s.Applied.MaxCommitTimestamp, s.Applied.MaxRequestMillis
 		part.History, part.Load = s.History.Restrict(descriptor.GetSpan()), s.Load.restrictTo(descriptor.GetSpan())
+		part.sweepQueue = s.restrictSweepQueue(descriptor.GetSpan())
 		created[index] = part
 	}
 	s.copyOutcomes(created, split.RetainedOutcomes)
 	whole.End = split.Keys[0]
 	s.Region, s.MeasuredByteCount, s.MeasuredAtWrittenByteCount, s.hasUnsavedRegionState = whole, byteCount, s.Applied.WrittenByteCount, true
 	s.History, s.Load = s.History.Restrict(stayingSpan), s.Load.restrictTo(stayingSpan)
+	s.sweepQueue = s.restrictSweepQueue(stayingSpan)
 	for _, prepared := range leaving {
 		s.dividePrepare(prepared, created)
 	}

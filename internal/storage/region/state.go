@@ -37,6 +37,7 @@ type State struct {
 	// The size at the last measurement, and Applied.WrittenByteCount then.
 	MeasuredByteCount, MeasuredAtWrittenByteCount uint64
 	SweepProgress                                 *format.SweepProgress // or nil
+	sweepQueue                                    []kv.Span             // see format.SweepQueue
 
 	Prepares map[kv.TransactionID]*Prepared
 	outcomes outcomeTable
@@ -90,6 +91,7 @@ func Load(d *disk.Disk, regionID uint64) *State {
 	s.Region, s.Floors, s.History = stored.Region.ToWire(), stored.Floors, history.New(s.Applied.MaxCommitTimestamp)
 	s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = stored.MeasuredByteCount, stored.MeasuredAtWrittenByteCount
 	s.SweepProgress = stored.SweepProgress
+	s.loadSweepQueue(stored.SweepQueue)
 	if s.hasUnsavedRegionState = false; s.Applied.FormatVersion < format.Version {
 		s.upgradeLegacyState()
 	}
@@ -107,7 +109,7 @@ func (s *State) WriteCheckpoint() {
 	if s.hasUnsavedRegionState {
 		s.hasUnsavedRegionState = false
 		s.disk.Put(keys.GetState(id, keys.RegionState), &format.RegionState{
-			Region: format.NewRegion(s.Region), Floors: s.Floors, SweepProgress: s.SweepProgress,
+			Region: format.NewRegion(s.Region), Floors: s.Floors, SweepProgress: s.SweepProgress, SweepQueue: s.encodeSweepQueue(),
 			MeasuredByteCount: s.MeasuredByteCount, MeasuredAtWrittenByteCount: s.MeasuredAtWrittenByteCount,
 		})
 	}
@@ -191,23 +193,6 @@ func (s *State) ApplyMembership(next *wire.Region) bool {
 	return true
 }
 
-// GetRetainedKeys returns the keys that a sweep must skip: those that a prepare at or below the floor of versions writes. A
-// successor may delete such a key before the prepare is resolved. Without that tombstone, the resolve would bring the key back.
-func (s *State) GetRetainedKeys() map[string]bool {
-	retainedKeys := map[string]bool{}
-	for _, prepared := range s.Prepares {
-		if prepared.Timestamp > s.Floors.GetVersion() {
-			continue
-		}
-		for _, part := range prepared.Parts {
-			for write := range kv.PackedPairs(part.Writes).All() {
-				retainedKeys[string(write.Key)] = true
-			}
-		}
-	}
-	return retainedKeys
-}
-
 // ApplyCollect raises the floors, and records a measurement and the progress of sweeps.
 func (s *State) ApplyCollect(collect *format.Collect) {
 	versionFloor := collect.Floors.GetVersion()
@@ -224,10 +209,13 @@ func (s *State) ApplyCollect(collect *format.Collect) {
 
 		UnrecordedRequestMillis: max(s.Floors.GetUnrecordedRequestMillis(), collect.Floors.GetUnrecordedRequestMillis()),
 		PinnedUntilMillis:       s.Floors.GetPinnedUntilMillis(),
-		IsLeaderPin:             s.Floors.GetIsLeaderPin(),
+		PinnedVoters:            s.Floors.GetPinnedVoters(),
 	}
 	if collect.PinnedUntilMillis != nil {
-		s.Floors.PinnedUntilMillis, s.Floors.IsLeaderPin = *collect.PinnedUntilMillis, collect.IsLeaderPin
+		s.Floors.PinnedUntilMillis, s.Floors.PinnedVoters = *collect.PinnedUntilMillis, collect.PinnedVoters
+	}
+	if collect.Sweep {
+		s.QueueSweep(s.Region.GetSpan())
 	}
 	if measurement := collect.Measurement; measurement.GetGeneration() == s.Region.Generation {
 		s.MeasuredByteCount, s.MeasuredAtWrittenByteCount = measurement.ByteCount, measurement.AtWrittenByteCount

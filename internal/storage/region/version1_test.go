@@ -10,6 +10,7 @@ import (
 
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
+	"github.com/readset/readset/internal/storage/disk"
 	"github.com/readset/readset/internal/storage/format"
 	"github.com/readset/readset/internal/storage/keys"
 )
@@ -27,9 +28,21 @@ type version1Fixture struct {
 
 // removeConvertedPairs leaves what both versions store alike.
 func removeConvertedPairs(pairs []kv.Pair) []kv.Pair {
-	return slices.DeleteFunc(slices.Clone(pairs), func(pair kv.Pair) bool {
-		return keys.RegionStates.Contains(pair.Key) && keys.GetStateKind(pair.Key) != keys.RegionState && keys.GetStateKind(pair.Key) != keys.SystemState
-	})
+	var kept []kv.Pair
+	for _, pair := range pairs {
+		switch {
+		case !keys.RegionStates.Contains(pair.Key) || keys.GetStateKind(pair.Key) == keys.SystemState:
+			kept = append(kept, pair)
+		case keys.GetStateKind(pair.Key) == keys.RegionState:
+			state := &format.RegionState{}
+			disk.Decode(pair.Key, pair.Value, state)
+			state.SweepQueue = nil
+			value, err := state.MarshalVT()
+			disk.Check(err)
+			kept = append(kept, kv.Pair{Key: pair.Key, Value: value})
+		}
+	}
+	return kept
 }
 
 func TestStateAndLogOfVersion1GiveTheSameResults(t *testing.T) {
