@@ -20,6 +20,10 @@ import (
 const (
 	// maxControlMailboxLength bounds the messages that wait for the member, and for the directory.
 	maxControlMailboxLength = 1 << 14
+	// An update of the routes visits every replica, and sends every route. After a burst of routeBurst, updates are therefore
+	// spaced to visit at most maxRouteRate replicas a second.
+	maxRouteRate = 50_000
+	routeBurst   = time.Second
 	// allocationTimeout is how long the store remembers a request for region ids.
 	allocationTimeout = 5 * time.Second
 )
@@ -44,6 +48,7 @@ type member struct {
 	disk        *disk.Disk
 	reporter    system.Reporter
 	routes      system.RoutePublisher
+	routeTime   time.Duration         // until which the updates so far have used maxRouteRate
 	allocations map[uint64]allocation // by request id
 }
 
@@ -82,11 +87,21 @@ func (m *member) processBatch(calls []func()) (err error) {
 	for _, call := range calls {
 		call()
 	}
-	if m.haveRoutesChanged.Swap(false) {
-		m.routes.Update(m.regions.ListReplicas())
-	}
+	m.updateRoutes()
 	m.disk.Flush()
 	return nil
+}
+
+// updateRoutes leaves a change to a later tick if it would exceed maxRouteRate.
+func (m *member) updateRoutes() {
+	now := m.Host.Now()
+	if now < m.routeTime || !m.haveRoutesChanged.Load() {
+		return
+	}
+	m.haveRoutesChanged.Store(false)
+	replicas := m.regions.ListReplicas()
+	m.routeTime = max(m.routeTime, now-routeBurst) + time.Duration(len(replicas))*time.Second/maxRouteRate
+	m.routes.Update(replicas)
 }
 
 func (m *member) observePlacementChange() {

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/storage"
+	"github.com/readset/readset/internal/storage/mvcc"
 )
 
 func listKeys(prefix string, count int) []string {
@@ -34,12 +36,16 @@ func TestInterruptedSweepEndsWithoutFurtherWrites(t *testing.T) {
 					c.writeWithoutRecord(fmt.Sprint(version), listKeys("a", rowCount)...)
 				}
 				c.sleep(3 * time.Second) // until the followers have applied the writes
-				// Only reads of the engine itself are slow, and not those of a snapshot.
 				for _, node := range c.nodes {
-					node.engine.beforeRead = func() { node.engine.sleep(3 * time.Second) }
+					node.engine.slowSpan = mvcc.GetEngineSpan(kv.Span{Start: []byte("a01000"), End: []byte("b")})
+					node.engine.stallEndTime = c.host.Now() + 90*time.Second
 				}
-				c.waitUntil("the sweep has begun", time.Minute, func() bool { return c.countKeys(2, 'd') < versionCount*rowCount })
+				c.sleep(time.Minute)
+				require.Less(t, c.countKeys(2, 'd'), versionCount*rowCount)
 				require.Greater(t, c.countKeys(2, 'd'), 3*rowCount)
+				for _, node := range c.nodes {
+					node.engine.slowSpan = kv.Span{} // only the sweep's read stays stalled
+				}
 				interrupt(c)
 				c.sleep(2 * time.Minute)
 				require.Equal(t, rowCount, c.countKeys(2, 'd'))

@@ -52,6 +52,8 @@ type actor struct {
 	transfers       transfers
 	maintenance     maintenance
 	checkpoint      checkpoint
+	admission       admission
+	activeUntil     time.Duration // see activeDuration
 	isStatusChanged bool
 }
 
@@ -267,6 +269,7 @@ type entryEffects struct {
 func (a *actor) applyCommand(command *format.Command, effects *entryEffects) *wire.Failure {
 	if prepare := command.GetPrepare(); prepare != nil {
 		a.table.Clock.ObserveTimestamp(prepare.Timestamp)
+		a.activeUntil = a.now + activeDuration
 	}
 	created, failure := a.replica.State.ApplyCommand(command)
 	switch body := command.Body.(type) {

@@ -150,7 +150,7 @@ func (a *actor) finishSplit(effects *entryEffects) {
 	m.needsMeasurement, m.loadWindowTime, a.isStatusChanged = needsMeasurement, a.now, true
 	a.table.createRegions(a.disk, effects.created, func(part *actor) {
 		if part.maintenance.needsMeasurement = needsMeasurement; isCampaigning {
-			part.replica.Campaign()
+			part.replica.CampaignSoon()
 		} else {
 			part.replica.PostponeCampaign()
 		}

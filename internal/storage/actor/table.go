@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/readset/readset/internal/base/batch"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/wire"
 	"github.com/readset/readset/internal/storage/disk"
@@ -35,6 +36,9 @@ const (
 type Table struct {
 	*Environment
 	snapshotLimits snapshot.Limits
+	elections      electionLimiter
+	// electionRefill adds tokens from the pool of the regions, so a store with a backlog skips ticks and starts fewer elections.
+	electionRefill *batch.Mailbox[struct{}]
 	// The store runs one sweep and one measurement at a time.
 	isSweeping, isMeasuring atomic.Bool
 	historyByteCount        atomic.Int64
@@ -58,6 +62,8 @@ func NewTable(environment *Environment) *Table {
 	t := &Table{Environment: environment, byRegionID: map[uint64]*actor{}, spans: map[uint64]kv.Span{}, timers: map[int64][]*actor{}}
 	t.snapshotLimits.ChunkBytes, t.snapshotLimits.BytesPerSecond = t.Tuning.SnapshotChunkBytes, t.Tuning.SnapshotBytesPerSecond
 	t.lastTick = getTick(t.Host.Now())
+	t.elections.addTokens(electionBurst)
+	t.electionRefill = batch.NewMailbox(t.Pool, func([]struct{}) { t.elections.addTokens(electionsPerTick) })
 	return t
 }
 
@@ -303,6 +309,9 @@ func (t *Table) schedule(a *actor, deadline time.Duration) {
 
 // Tick wakes the regions whose timers are due. Call it just after each multiple of peer.TickInterval.
 func (t *Table) Tick(now time.Duration) {
+	if !t.elections.isFull() {
+		t.electionRefill.Wake()
+	}
 	t.timerMutex.Lock()
 	defer t.timerMutex.Unlock()
 	for t.lastTick < getTick(now) {

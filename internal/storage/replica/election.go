@@ -42,9 +42,14 @@ func (r *Replica) scheduleCampaign() {
 	// A replica that has just granted a vote, or stepped down for one, waits for its result.
 	isVoting := r.raft.BasicStatus().GetVote() != raft.None && r.Term != r.Log.State.Term
 	if len(candidates) > 0 && candidates[r.RegionID%uint64(len(candidates))].peer == nil && !isVoting && !r.Peers.IsShedding() {
-		r.election.campaignTime = r.Machine.Now()
-		r.Machine.WakeBy(r.election.campaignTime)
+		r.CampaignSoon()
 	}
+}
+
+// CampaignSoon starts an election as soon as Machine.AdmitElection allows, unless the replica knows a leader by then.
+func (r *Replica) CampaignSoon() {
+	r.election.campaignTime = r.Machine.Now()
+	r.Machine.WakeBy(r.election.campaignTime)
 }
 
 // PostponeCampaign gives another replica the time to win an election.
@@ -164,8 +169,7 @@ func (r *Replica) Tick() {
 		// win an election, and then apply its own removal. Raft drops its proposals from then on, and followers start no
 		// election while its store is alive.
 		if r.Peers.IsShedding() || !r.IsMember(r.ID) {
-			r.transferLeadership(func(*member) bool { return true })
-			r.Machine.WakeBy(now + peer.TickInterval)
+			r.shedLeadership()
 		}
 		r.settleRemoval()
 		r.tickFollowers()
@@ -181,9 +185,20 @@ func (r *Replica) Tick() {
 		r.resendVoteRequests()
 	case !r.Peers.IsDiskVerified():
 		r.Machine.WakeBy(now + peer.TickInterval)
-	case r.HasLiveQuorum():
+	case r.HasLiveQuorum() && r.Machine.AdmitElection():
 		r.Campaign()
 	}
+}
+
+// shedLeadership polls for a successor. It sets no timer while it waits for Machine.AdmitElection.
+func (r *Replica) shedLeadership() {
+	if r.raft.BasicStatus().LeadTransferee == raft.None && r.CanHandOver() {
+		if !r.Machine.AdmitElection() {
+			return
+		}
+		r.transferLeadership(func(*member) bool { return true })
+	}
+	r.Machine.WakeBy(r.Machine.Now() + peer.TickInterval)
 }
 
 // CanHandOver reports whether the replica leads, and another could take its place.

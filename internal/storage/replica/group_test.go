@@ -163,6 +163,8 @@ func (g *group) restart(index int) {
 	g.startStore(index, s.checkpoints.GetImage(), s.log.Crash())
 }
 
+func (*store) AdmitElection() bool { return true }
+
 func (s *store) startReplica(log *raftlog.Log, state *region.State) {
 	s.replica, s.isLeading = replica.New(replica.Config{Machine: s, Peers: s.peers, WAL: s.wal, RegionID: regionID}, log, state), false
 	s.replica.Start()

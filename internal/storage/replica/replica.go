@@ -41,6 +41,9 @@ type Machine interface {
 	// Post runs call, which may be nil, before a later Replica.Process. Unless it is urgent, that may be much later.
 	Post(call func(), isUrgent bool)
 	Uint64() uint64
+	// AdmitElection reports whether the store's limit allows one more campaign or leadership transfer now. Otherwise
+	// Replica.Tick is called once it does.
+	AdmitElection() bool
 
 	// Apply executes a committed entry other than a change of membership, and advances the applied index.
 	Apply(*raftpb.Entry)

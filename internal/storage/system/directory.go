@@ -20,6 +20,8 @@ const (
 	// to visit settledPlanRate regions a second, so that their cost does not grow with idle regions.
 	settleDelay     = 3 * time.Second
 	settledPlanRate = 2000
+	// maxPlanRate spaces plans in the same way during changes.
+	maxPlanRate = 40_000
 	// maxStatusRate bounds the regions a second that statuses list. Callers repeat a request until it is
 	// answered, so slow answers would otherwise keep the directory busy for good.
 	maxStatusRate = 20_000
@@ -173,7 +175,9 @@ func (d *Directory) isPlanDue() bool {
 // along with the previous leader count as silent.
 func (d *Directory) Tick(now time.Duration) {
 	system := d.Info
-	if d.now = now; now-d.planTime < planInterval || system.IsFormed && (now-d.startTime < placement.SuspectSilence || !d.isPlanDue()) {
+	d.now = now
+	interval := max(planInterval, time.Duration(len(d.regions))*time.Second/maxPlanRate)
+	if now-d.planTime < interval || system.IsFormed && (now-d.startTime < placement.SuspectSilence || !d.isPlanDue()) {
 		return
 	}
 	d.planTime, d.planVersion = now, system.Version

@@ -14,9 +14,11 @@ import (
 const (
 	// TickInterval is the period of Reporter.Tick and Directory.Tick.
 	TickInterval = 100 * time.Millisecond
-	// reportInterval is the period of store reports. After a change, one is sent with the next tick.
+	// reportInterval is the period of store reports. After a change, the next is sent once the last is acknowledged.
 	reportTicks    = 5
 	reportInterval = reportTicks * TickInterval
+	// maxReportEntryCount bounds the entries of one report, and its audited replicas. The other changes follow in later reports.
+	maxReportEntryCount = 1024
 	// Each report asks the system leader to check a sample of the replicas: its share of clusterAuditCount,
 	// within these bounds.
 	minAuditSampleSize = 8
@@ -86,7 +88,12 @@ type Reporter struct {
 	tickCount, ackTick      int
 	info                    *wire.ClusterInfo
 	auditCursor, joinCursor int
-	// A report omits the unchanged entries if the one before it was acknowledged.
+	// hasUnsentChange is set until a report has had every changed entry. That report starts at entryCursor.
+	hasUnsentChange bool
+	entryCursor     int
+	// unansweredTick is the tick of the first report since the last acknowledgement or report without a base, or 0.
+	unansweredTick int
+	// A report omits the entries that are unchanged since the report with lastID, unless lastID is 0.
 	lastID, acknowledgedID uint64
 	entries                map[uint64]*reportedEntry // by region id
 }
@@ -100,10 +107,11 @@ type reportedEntry struct {
 func (r *Reporter) Tick(state StoreState) {
 	info := state.Info
 	if info.SystemTerm != r.info.GetSystemTerm() {
-		r.lastID = 0 // the new leader has no base
+		r.lastID, r.acknowledgedID = 0, 0 // the new leader has no base
 	}
 	r.tickCount++
-	isChanged, isDue := state.IsChanged || info != r.info, r.tickCount%reportTicks == 0
+	isDue := r.tickCount%reportTicks == 0
+	r.hasUnsentChange = r.hasUnsentChange || state.IsChanged || info != r.info
 	r.info = info
 	record := info.FindStore(r.Record.Id)
 	isJoined := record != nil && record.Address == r.Record.Address && record.Zone == r.Record.Zone && record.State != wire.StoreRecord_REPLACED
@@ -121,12 +129,12 @@ func (r *Reporter) Tick(state StoreState) {
 		join := &wire.SystemRequest{Change: &wire.SystemRequest_Join{Join: r.Record}}
 		r.Send(info.SystemLeaderAddress, &wire.Message{Body: &wire.Message_SystemRequest{SystemRequest: join}})
 	case !isJoined:
-	case isChanged || isDue:
-		report, send := r.newStoreReport(state), r.Send
-		if report.BaseId != 0 { // which shows that the last exchange worked
+	case isDue || r.hasUnsentChange && r.acknowledgedID == r.lastID:
+		send := r.Send
+		if r.lastID != 0 && r.acknowledgedID == r.lastID {
 			send = r.SendUnmonitored
 		}
-		send(info.SystemLeaderAddress, &wire.Message{Body: &wire.Message_StoreReport{StoreReport: report}})
+		send(info.SystemLeaderAddress, &wire.Message{Body: &wire.Message_StoreReport{StoreReport: r.newStoreReport(state)}})
 	case r.acknowledgedID != r.lastID:
 		r.Monitor(info.SystemLeaderAddress) // so that the next report has a relay if it needs one
 	}
@@ -134,7 +142,7 @@ func (r *Reporter) Tick(state StoreState) {
 
 // ReceiveAck takes the answer to a report.
 func (r *Reporter) ReceiveAck(ack *wire.ReportAck) {
-	r.acknowledgedID, r.ackTick = ack.GetReportId(), r.tickCount
+	r.acknowledgedID, r.ackTick, r.unansweredTick = ack.GetReportId(), r.tickCount, 0
 }
 
 // requestClusterInfo asks only a sample of the join addresses, which may list every node: all nodes ask at
@@ -166,40 +174,54 @@ func (r *Reporter) newStoreReport(state StoreState) *wire.StoreReport {
 		StoreId: r.Record.Id, InfoTerm: r.info.SystemTerm, InfoVersion: r.info.Version, IsShedding: state.IsShedding, IsDiskFull: state.IsDiskFull,
 		ResolvedTimestamp: state.Timestamp, ReplicaCount: uint32(count), Holds: ListHolds(replicas), IsDiskUnverified: !state.IsDiskVerified || state.IsRecovering,
 	}
-	r.startReport(report, r.Random.Uint64()|1)
+	r.startReport(report)
 	auditSampleSize := min(max(clusterAuditCount/max(r.info.CountActiveStores(), 1), minAuditSampleSize), maxAuditSampleSize)
 	r.auditCursor = (r.auditCursor + auditSampleSize) % max(count, 1)
-	for index, replica := range replicas {
-		if replica.NeedsAudit || replica.IsLeaderless || (index+count-r.auditCursor)%count < auditSampleSize {
+	for offset := range count {
+		index := (r.entryCursor + offset) % count
+		replica := replicas[index]
+		isAudited := replica.NeedsAudit || replica.IsLeaderless || (index+count-r.auditCursor)%count < auditSampleSize
+		if isAudited && len(report.AuditedReplicas) < maxReportEntryCount {
 			report.AuditedReplicas = append(report.AuditedReplicas, &wire.ReplicaName{RegionId: replica.RegionID, ReplicaId: replica.ReplicaID})
 		}
 		if replica.Report != nil && (replica.Report.LeaderStoreId != 0 || replica.IsLeaderless) {
 			r.addEntry(report, replica.Report)
 		}
 	}
+	if count > maxReportEntryCount {
+		r.entryCursor = (r.entryCursor + maxReportEntryCount) % count
+	}
 	r.finishReport(report)
 	return report
 }
 
-func (r *Reporter) startReport(report *wire.StoreReport, id uint64) {
-	if r.acknowledgedID == r.lastID {
+// startReport drops the base once the system leader seems to lack it. Starting again costs more with more replicas, and
+// a busy leader would only get busier, so the timeout grows with their number.
+func (r *Reporter) startReport(report *wire.StoreReport) {
+	timeoutTicks := reportTicks * (1 + int(report.ReplicaCount)/maxReportEntryCount)
+	if r.unansweredTick == 0 || r.tickCount-r.unansweredTick < timeoutTicks {
 		report.BaseId = r.lastID
 	}
 	if report.BaseId == 0 {
-		r.entries = map[uint64]*reportedEntry{}
+		r.entries, r.unansweredTick = map[uint64]*reportedEntry{}, 0
 	}
-	report.Id, r.lastID = id, id
+	report.Id = r.Random.Uint64() | 1
+	r.lastID, r.hasUnsentChange, r.unansweredTick = report.Id, false, cmp.Or(r.unansweredTick, r.tickCount)
 }
 
-// addEntry adds entry to report, unless the report's base has an equal one.
+// addEntry adds entry to report, unless the report's base has an equal entry, or the report is full.
 func (r *Reporter) addEntry(report *wire.StoreReport, entry *wire.RegionReport) {
-	if old := r.entries[entry.Region.Id]; old != nil && hasSamePlacement(entry, old.RegionReport) &&
-		entry.ByteCount == old.ByteCount && entry.WritesPerSecond == old.WritesPerSecond {
-		old.reportID = report.Id
+	old := r.entries[entry.Region.Id]
+	isChanged := old == nil || !hasSamePlacement(entry, old.RegionReport) || entry.ByteCount != old.ByteCount || entry.WritesPerSecond != old.WritesPerSecond
+	if isChanged && len(report.Regions) < maxReportEntryCount {
+		r.entries[entry.Region.Id] = &reportedEntry{entry, report.Id}
+		report.Regions = append(report.Regions, entry)
 		return
 	}
-	r.entries[entry.Region.Id] = &reportedEntry{entry, report.Id}
-	report.Regions = append(report.Regions, entry)
+	r.hasUnsentChange = r.hasUnsentChange || isChanged
+	if old != nil {
+		old.reportID = report.Id
+	}
 }
 
 func (r *Reporter) finishReport(report *wire.StoreReport) {

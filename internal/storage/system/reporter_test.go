@@ -35,7 +35,7 @@ func TestDirectoryHasExactlyTheEntriesOfEachReportThatItAccepts(t *testing.T) {
 		var acks []*wire.ReportAck
 		expectedByID := map[uint64]map[uint64]string{}
 		drawRecent := func(count int) int { return max(0, count-1-max(0, random.IntN(10)-7)) }
-		for range 500 {
+		for range 1000 {
 			expected := map[uint64]string{}
 			for index, replica := range r.replicas {
 				if replica == nil || random.IntN(20) == 0 {
@@ -91,6 +91,41 @@ func TestReportsAreUnmonitoredAndEmptyWhileTheyAreAcknowledged(t *testing.T) {
 	require.Len(t, r.sentUnmonitored, 2)
 	_, addresses := take(&r.sent, (*wire.Message).GetClusterInfoRequest)
 	require.Subset(t, addresses, []string{getAddress(1), getAddress(3)}, "another voter may lead now")
+}
+
+// Every replica changes with each tick at first, and each acknowledgement takes a second.
+func TestReportsOfManyReplicasAreBoundedAndConvergeBesideASlowLeader(t *testing.T) {
+	const replicaCount, ackDelayTicks = 5 * maxReportEntryCount, 10
+	info := newInfo(3)
+	r, d := newReporter(info, 2), newDirectory(info)
+	r.replicas = make([]*ReplicaStatus, replicaCount)
+	acksByTick, reportCount := map[int]*wire.ReportAck{}, 0
+	const lastChangeTick, tickCount = 20, 60
+	for tick := range tickCount {
+		r.state.IsChanged = tick <= lastChangeTick
+		if r.state.IsChanged {
+			for index := range r.replicas {
+				report := &wire.RegionReport{Region: newRegion(uint64(index+2), 1, 1, 2, 3), LeaderStoreId: 2, Term: uint64(tick)}
+				r.replicas[index] = &ReplicaStatus{RegionID: report.Region.Id, Report: report, NeedsAudit: true}
+			}
+		}
+		if ack := acksByTick[tick]; ack != nil {
+			r.ReceiveAck(ack)
+		}
+		r.runTicks(1)
+		sent, _ := take(&r.sent, (*wire.Message).GetStoreReport)
+		for _, report := range sent {
+			require.LessOrEqual(t, max(len(report.Regions), len(report.AuditedReplicas)), maxReportEntryCount)
+			require.True(t, d.ReceiveReport("", report, d.now))
+			acksByTick[tick+ackDelayTicks] = &wire.ReportAck{ReportId: report.Id}
+			reportCount++
+		}
+	}
+	require.LessOrEqual(t, reportCount, 1+tickCount/reportTicks)
+	require.Len(t, d.reports[2].entries, replicaCount)
+	for _, entry := range d.reports[2].entries {
+		require.EqualValues(t, lastChangeTick, entry.Term)
+	}
 }
 
 func TestStoreJoinsOnceItKnowsTheClusterAndItsDiskIsVerified(t *testing.T) {
