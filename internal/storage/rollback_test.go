@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/storage"
 	"github.com/readset/readset/internal/storage/engine"
 	"github.com/readset/readset/internal/testing/knownissue"
 )
@@ -50,6 +53,7 @@ func runVolumeClone(t *testing.T, cloneNodeIndex int) {
 		c.write("acknowledged", "a")
 		originals := []*engine.Image{c.nodes[0].kill(false), c.nodes[1].kill(false)}
 		c.startNodesAt([]*engine.Image{clone, laggingImage}, cloneNodeIndex, 2)
+		c.nodes[cloneNodeIndex].onFailure = func(err error) { require.ErrorIs(t, err, storage.ErrDiskBehind) } // either of the two may be stopped
 		c.sleep(10 * time.Second)
 		if cloneNodeIndex == 0 {
 			c.nodes[0].Kill()
