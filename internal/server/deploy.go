@@ -25,6 +25,9 @@ const (
 	// DeployDryRunPath is DeployPath for a dry run. A server that does not know a parameter ignores
 	// it, and would deploy.
 	DeployDryRunPath = DeployPath + "/dry-run"
+	// DeployGoPath is DeployPath for the Go version in its parameter version, and takes no body. It also has the
+	// parameters dryRun=true and allowUnreadableRows=true.
+	DeployGoPath = DeployPath + "/go"
 	// DeployTimestampPath answers a GET with a fresh timestamp. The command must fix its start before it sends the
 	// bundle, which a paused server may read much later.
 	DeployTimestampPath = DeployPath + "/timestamp"
@@ -47,7 +50,8 @@ func (s *Server) serveDeployTimestamp(writer http.ResponseWriter, _ *http.Reques
 }
 
 func (s *Server) serveDeploy(writer http.ResponseWriter, request *http.Request) {
-	startTime, err := strconv.ParseUint(cmp.Or(request.URL.Query().Get("startTime"), "0"), 10, 64)
+	parameters := request.URL.Query()
+	startTime, err := strconv.ParseUint(cmp.Or(parameters.Get("startTime"), "0"), 10, 64)
 	if err != nil {
 		gateway.WriteError(writer, function.NewError(errorcode.InvalidRequest, "startTime must be a timestamp: %v", err), true)
 		return
@@ -66,14 +70,20 @@ func (s *Server) serveDeploy(writer http.ResponseWriter, request *http.Request) 
 	}
 	hasReported := false
 	options := catalog.DeployOptions{
-		AllowsBreakingChanges: request.URL.Query().Get("allowBreaking") == "true",
-		IsDryRun:              request.URL.Path == DeployDryRunPath,
+		AllowsBreakingChanges: parameters.Get("allowBreaking") == "true",
+		IsDryRun:              request.URL.Path == DeployDryRunPath || parameters.Get("dryRun") == "true",
+		AllowsUnreadableRows:  parameters.Get("allowUnreadableRows") == "true",
 		StartTime:             startTime,
 	}
-	err = s.Deploy(request.Context(), bundle, options, func(message string) {
+	report := func(message string) {
 		hasReported = true
 		send(DeployEvent{Message: message})
-	})
+	}
+	if request.URL.Path == DeployGoPath {
+		err = s.DeployGoVersion(request.Context(), parameters.Get("version"), options, report)
+	} else {
+		err = s.Deploy(request.Context(), bundle, options, report)
+	}
 	switch {
 	case err == nil:
 		send(DeployEvent{IsDone: true})
@@ -87,6 +97,19 @@ func (s *Server) serveDeploy(writer http.ResponseWriter, request *http.Request) 
 // Deploy makes a TypeScript bundle current, and describes its progress, its changes and its end to
 // report.
 func (s *Server) Deploy(ctx context.Context, bundle []byte, options catalog.DeployOptions, report func(message string)) error {
+	return reportDeploy(options, report, func(options catalog.DeployOptions) (catalog.Deployment, error) {
+		return s.catalog.Deploy(ctx, bundle, options)
+	})
+}
+
+// DeployGoVersion is Deploy for the Go app of this server or of a waiting server.
+func (s *Server) DeployGoVersion(ctx context.Context, version string, options catalog.DeployOptions, report func(message string)) error {
+	return reportDeploy(options, report, func(options catalog.DeployOptions) (catalog.Deployment, error) {
+		return s.catalog.DeployGoVersion(ctx, version, options)
+	})
+}
+
+func reportDeploy(options catalog.DeployOptions, report func(message string), deploy func(catalog.DeployOptions) (catalog.Deployment, error)) error {
 	lastReportTime := time.Now()
 	options.Report = func(progress catalog.Progress) {
 		if time.Since(lastReportTime) >= time.Second {
@@ -94,7 +117,7 @@ func (s *Server) Deploy(ctx context.Context, bundle []byte, options catalog.Depl
 			report(fmt.Sprintf("Checking and indexing table %s: %d rows so far.", progress.Table, progress.RowCount))
 		}
 	}
-	deployment, err := s.catalog.Deploy(ctx, bundle, options)
+	deployment, err := deploy(options)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ func (s *Server) addRoutes() {
 	s.gateway.HandleAdmin("GET "+DeployTimestampPath, http.HandlerFunc(s.serveDeployTimestamp))
 	s.gateway.HandleAdmin("POST "+DeployPath, http.HandlerFunc(s.serveDeploy))
 	s.gateway.HandleAdmin("POST "+DeployDryRunPath, http.HandlerFunc(s.serveDeploy))
+	s.gateway.HandleAdmin("POST "+DeployGoPath, http.HandlerFunc(s.serveDeploy))
 	s.jobs.AddRoutes(s.gateway)
 	s.gateway.HandleAdmin("/debug/pprof/", http.HandlerFunc(pprof.Index))
 	s.gateway.HandleAdmin("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))

@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,9 +48,7 @@ const (
 type Config struct {
 	Store kv.Store
 	GoApp *catalog.GoApp // the compiled-in functions, or nil
-	// IsRollbackAllowed lets GoApp become current although a later version has replaced it.
-	IsRollbackAllowed bool
-	// PrepareApp, if set, runs once GoApp is current. The server refuses callers until it returns.
+	// PrepareApp, if set, runs at the start, and may deploy. The server refuses callers until it returns.
 	PrepareApp    func(context.Context)
 	ListenAddress string
 	// AdvertisedURL is the base URL that clients may learn of this server, or empty.
@@ -79,6 +79,8 @@ type Server struct {
 	scheduler *scheduler.Scheduler
 	gateway   *gateway.Gateway
 	dashboard *dashboard.Dashboard
+
+	isStopping atomic.Bool
 }
 
 // New returns a Server that is listening. The caller must call Run.
@@ -122,7 +124,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 	s.catalog = catalog.New(catalog.Config{
 		Store: config.Store, Transactor: transactor, Logger: config.Logger, GoApp: config.GoApp,
 		EngineErr:           quickjs.CheckBinary(),
-		CheckServing:        authenticator.CheckReady,
+		CheckServing:        func() error { return cmp.Or(s.checkNotStopping(), authenticator.CheckReady()) },
 		BindSystemFunctions: dashboard.BindFunctions,
 		LoadBundle:          func(bundle []byte) (catalog.Code, error) { return typescript.Load(bundle, config.Logger) },
 	})
@@ -150,7 +152,7 @@ func New(ctx context.Context, config Config) (*Server, error) {
 		Scheduler: s.scheduler, Metrics: metrics,
 	}, s.gateway)
 	config.Registry.MustRegister(metrics)
-	// Until they are registered, the Go functions would look missing.
+	// Until they are deployed, the Go functions would look missing.
 	s.gateway.SetAccepting(config.GoApp == nil && config.PrepareApp == nil)
 	s.addRoutes()
 	(&bulk.Service{Store: config.Store, Transactor: transactor, Catalog: s.catalog}).AddRoutes(s.gateway)
@@ -176,7 +178,10 @@ func (s *Server) Run(lifetime context.Context) error {
 	registration, cancelRegistration := context.WithCancel(lifetime)
 	defer cancelRegistration()
 	context.AfterFunc(ctx, cancelRegistration)
-	context.AfterFunc(registration, s.catalog.Close)
+	context.AfterFunc(registration, func() {
+		s.isStopping.Store(true)
+		s.catalog.Close()
+	})
 	tasks.Go(func() error { return s.gateway.Serve(s.listener) })
 	tasks.Go(func() error { return s.maintainGoApp(ctx, registration) })
 	tasks.Go(func() error { s.jobs.Run(ctx); return nil })
@@ -196,27 +201,32 @@ func (s *Server) Run(lifetime context.Context) error {
 	return tasks.Wait()
 }
 
-// maintainGoApp makes the compiled-in functions current. Whenever they are not, as after another
-// server has registered a later version, it sends the clients to other servers. It stops trying once registration ends.
+func (s *Server) checkNotStopping() error {
+	if s.isStopping.Load() {
+		return errors.New("the server is stopping")
+	}
+	return nil
+}
+
+// maintainGoApp deploys the compiled-in functions to an empty cluster, unless registration ends first. Whenever the cluster
+// runs other functions, it sends the clients to other servers.
 func (s *Server) maintainGoApp(ctx, registration context.Context) error {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
-	for isRegistered := false; ctx.Err() == nil; {
-		if !isRegistered && registration.Err() == nil {
-			err := s.catalog.RegisterGoApp(registration, s.config.IsRollbackAllowed)
-			if isRegistered = err == nil; !isRegistered && registration.Err() == nil {
-				if !catalog.IsOutage(err) {
-					return fmt.Errorf("register the Go functions: %w", err)
-				}
-				s.config.Logger.Warn("waiting for storage to register the Go functions", "error", err)
-			}
-			if isRegistered && s.config.PrepareApp != nil {
-				s.config.PrepareApp(ctx)
-			}
+	for err := s.catalog.InitializeCluster(registration); err != nil; err = s.catalog.InitializeCluster(registration) {
+		if !waitForTick(registration, ticker) || registration.Err() != nil {
+			return nil
 		}
-		if isRegistered && ctx.Err() == nil { // CheckReady may wait for storage, which would delay the exit
-			s.gateway.SetAccepting(s.catalog.CheckReady() == nil)
+		if !catalog.IsOutage(err) {
+			return fmt.Errorf("deploy the Go functions to the empty cluster: %w", err)
 		}
+		s.config.Logger.Warn("waiting for storage to learn the cluster's Go version", "error", err)
+	}
+	if s.config.PrepareApp != nil {
+		s.config.PrepareApp(ctx)
+	}
+	for ctx.Err() == nil { // CheckReady may wait for storage, which would delay the exit
+		s.gateway.SetAccepting(s.catalog.CheckReady() == nil)
 		waitForTick(ctx, ticker)
 	}
 	return nil

@@ -29,6 +29,7 @@ import (
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server"
 	"github.com/readset/readset/internal/server/auth"
+	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/servertest"
 )
@@ -268,14 +269,17 @@ func TestClientsLeaveAServerWhoseGoCodeWasReplaced(t *testing.T) {
 	stopped := make(chan error)
 	go func() { stopped <- newServer.Run(t.Context()) }()
 	t.Cleanup(func() { require.NoError(t, <-stopped) })
+	waitForReadiness(t, newServer, http.StatusServiceUnavailable)
+	require.NoError(t, deployGoVersion(t.Context(), oldServer, "new"))
 	waitForVersion("new")
 	waitForReadiness(t, oldServer, http.StatusServiceUnavailable)
 
-	restartedConfig := newVersionConfig(t, "old")
-	restartedConfig.Store = oldConfig.Store
-	restarted, err := server.New(t.Context(), restartedConfig)
-	require.NoError(t, err)
-	require.ErrorContains(t, restarted.Run(t.Context()), "--rollback")
+	require.NoError(t, deployGoVersion(t.Context(), oldServer, "old"))
+	waitForVersion("old")
+}
+
+func deployGoVersion(ctx context.Context, running *server.Server, version string) error {
+	return running.DeployGoVersion(ctx, version, catalog.DeployOptions{}, func(string) {})
 }
 
 // hookedStore calls beforeActivation ahead of each change of the catalog version.
@@ -311,7 +315,13 @@ func TestServerThatIsStoppedDuringItsUpgradeDoesNotActivateIt(t *testing.T) {
 	require.NoError(t, err)
 	stopping, err := server.New(ctx, config)
 	require.NoError(t, err)
-	require.NoError(t, stopping.Run(ctx))
+	deployContext, cancelDeploy := context.WithCancel(t.Context())
+	go func() {
+		defer cancelDeploy()
+		assert.NoError(t, stopping.Run(ctx))
+	}()
+	require.Error(t, deployGoVersion(deployContext, stopping, "new"))
+	<-deployContext.Done()
 	require.NoError(t, oldNode.CheckReady())
 }
 
@@ -319,10 +329,9 @@ func TestServerWithoutTheKeysOfItsProviderDoesNotReplaceAGoVersion(t *testing.T)
 	t.Parallel()
 	config := servertest.NewConfig()
 	oldNode := catalogtest.StartApp(t, config.Store, &readset.App{Version: "old"})
-	var requestCount atomic.Int32
+	var hasKeys atomic.Bool
 	provider := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		if requestCount.Add(1) > 1 { // the first retry
-			assert.NoError(t, oldNode.CheckReady())
+		if hasKeys.Load() {
 			fmt.Fprintf(writer, `{"keys":[{"kty":"OKP","crv":"Ed25519","kid":"a","x":%q}]}`, strings.Repeat("A", 43))
 		}
 	}))
@@ -331,10 +340,12 @@ func TestServerWithoutTheKeysOfItsProviderDoesNotReplaceAGoVersion(t *testing.T)
 	var err error
 	config.GoApp, err = (&readset.App{Version: "new"}).Build()
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), catalogtest.Timeout)
-	defer cancel()
-	require.NoError(t, servertest.Start(t, config).WaitUntilReady(ctx))
-	require.Greater(t, requestCount.Load(), int32(1), "the version became current before the provider had keys")
+	running := servertest.Start(t, config)
+	require.ErrorContains(t, deployGoVersion(t.Context(), running, "new"), "cannot serve")
+	require.NoError(t, oldNode.CheckReady())
+	hasKeys.Store(true)
+	require.Eventually(t, func() bool { return deployGoVersion(t.Context(), running, "new") == nil }, catalogtest.Timeout, 50*time.Millisecond)
+	waitForReadiness(t, running, http.StatusOK)
 }
 
 // A metric that was renamed would leave its plot at zero.

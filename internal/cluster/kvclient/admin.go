@@ -80,7 +80,7 @@ func (a *admin) changeSystemState(change *wire.SystemRequest, timeout time.Durat
 
 // ActivateCatalog implements kv.Store. After kv.ErrUnavailable, the version may still be activated.
 func (a *admin) ActivateCatalog(expectedVersion, version uint64, timeout time.Duration) error {
-	activation := &wire.ActivateCatalog{ExpectedVersion: expectedVersion, Version: version}
+	activation := &wire.ActivateCatalog{ExpectedVersion: expectedVersion, Version: version, IsExplicit: true}
 	return a.changeSystemState(&wire.SystemRequest{Change: &wire.SystemRequest_ActivateCatalog{ActivateCatalog: activation}}, timeout)
 }
 

@@ -693,8 +693,11 @@ type ActivateCatalog struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExpectedVersion uint64                 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	Version         uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender activates only for a deploy or a restore. Storage refuses other senders: a Go server of an earlier release
+	// activates its version by starting.
+	IsExplicit    bool `protobuf:"varint,3,opt,name=is_explicit,json=isExplicit,proto3" json:"is_explicit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ActivateCatalog) Reset() {
@@ -739,6 +742,13 @@ func (x *ActivateCatalog) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *ActivateCatalog) GetIsExplicit() bool {
+	if x != nil {
+		return x.IsExplicit
+	}
+	return false
 }
 
 // Split asks a leader to start a new region at each of keys, which ascend and lie inside its
@@ -1590,10 +1600,12 @@ const file_cluster_proto_rawDesc = "" +
 	"markFormed\x12>\n" +
 	"\x19max_legacy_request_millis\x18\t \x01(\x04H\x01R\x16maxLegacyRequestMillis\x88\x01\x01B\b\n" +
 	"\x06changeB\x1c\n" +
-	"\x1a_max_legacy_request_millis\"V\n" +
+	"\x1a_max_legacy_request_millis\"w\n" +
 	"\x0fActivateCatalog\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vis_explicit\x18\x03 \x01(\bR\n" +
+	"isExplicit\"8\n" +
 	"\x05Split\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\"\xdb\x01\n" +

@@ -18,7 +18,6 @@ type backfillStep struct {
 	store       kv.Store
 	stall       *stallTimer
 	isEnforced  bool
-	isGoUpgrade bool
 	ownerID     uint64
 	release     *release
 	tables      []*schema.Table
@@ -36,9 +35,8 @@ func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, 
 	}
 	progressKey := getProgressKey(s.release.ID)
 	encoded, err := snapshot.Get(progressKey)
-	s.progress = storedProgress{OwnerID: s.ownerID}
-	if untagged := bytes.TrimPrefix(encoded, []byte(goProgressTag)); len(untagged) > 0 {
-		err = json.Unmarshal(untagged, &s.progress)
+	if err == nil {
+		err = s.decodeProgress(encoded)
 	}
 	switch {
 	case err != nil:
@@ -58,10 +56,17 @@ func (s *backfillStep) run(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, 
 	}
 	s.maxRowCount = max(1, s.maxRowCount/4) // another attempt means a conflict, which fewer rows make rarer
 	s.progress.OwnerID, s.progress.UpdateTime = s.ownerID, at.Timestamp
-	if encoded = encodeJSON(s.progress); s.isGoUpgrade {
-		encoded = append([]byte(goProgressTag), encoded...)
+	return append(writes, kv.Pair{Key: progressKey, Value: encodeJSON(s.progress)}), err
+}
+
+// decodeProgress sets s.progress. encoded is nil before the first batch.
+func (s *backfillStep) decodeProgress(encoded []byte) error {
+	s.progress = storedProgress{OwnerID: s.ownerID}
+	encoded = bytes.TrimPrefix(encoded, []byte("go")) // release d8c76a2 stored this tag for a Go upgrade
+	if len(encoded) == 0 {
+		return nil
 	}
-	return append(writes, kv.Pair{Key: progressKey, Value: encoded}), err
+	return json.Unmarshal(encoded, &s.progress)
 }
 
 // listRows returns the next rows of span as of progress.SnapshotTime. It reads outside the transaction, which thus
@@ -177,6 +182,9 @@ func (s *backfillStep) processQueue(at kv.Stamp) error {
 }
 
 func (s *backfillStep) describeProgress() Progress {
+	if len(s.tables) == 0 {
+		return Progress{}
+	}
 	position := min(s.progress.DoneTableCount, len(s.tables)-1)
 	return Progress{Table: s.tables[position].Name, TableNumber: position + 1, TableCount: len(s.tables), RowCount: s.progress.RowCount}
 }

@@ -92,7 +92,7 @@ func TestSchemaBeyondTheSizeOfAValueDeploysOrNamesItsLimit(t *testing.T) {
 
 func TestBackfillIsTakenOverWhileTimestampsStandStill(t *testing.T) {
 	c := newCluster(t)
-	c.mustRegisterApp(bundles["plain"], false)
+	c.mustDeployApp(bundles["plain"], false)
 	c.interruptUpgrade(bundles["indexed"], 1)
 	at, err := c.store.GetFreshStamp(catalogtest.Timeout)
 	require.NoError(t, err)
@@ -102,13 +102,13 @@ func TestBackfillIsTakenOverWhileTimestampsStandStill(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), catalogtest.Timeout)
 	defer cancel()
-	require.NoError(t, c.startGoNode(bundles["indexed"]).RegisterGoApp(ctx, false))
+	require.NoError(t, c.startGoNode(bundles["indexed"]).DeployGoApp(ctx, false))
 }
 
 // A restore writes all rows above the timestamps that its backup contains.
 func TestBackfillContinuesAfterARestore(t *testing.T) {
 	c := newCluster(t)
-	old := c.mustRegisterApp(bundles["plain"], false)
+	old := c.mustDeployApp(bundles["plain"], false)
 	before, err := c.store.GetFreshStamp(catalogtest.Timeout)
 	require.NoError(t, err)
 	old.MustCall(t, "items:put", `{"Rows":[{"id":1,"rate":1}]}`)
@@ -120,5 +120,5 @@ func TestBackfillContinuesAfterARestore(t *testing.T) {
 		Key:   append(binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, at.CatalogVersion), 'p'),
 		Value: fmt.Appendf(nil, `{"ownerId":1,"endKey":%q,"snapshotTime":%d}`, endKey, before.Timestamp),
 	})
-	require.Equal(t, `"0"`, c.mustRegisterApp(bundles["indexed"], false).MustCall(t, "items:compare", ""))
+	require.Equal(t, `"0"`, c.mustDeployApp(bundles["indexed"], false).MustCall(t, "items:compare", ""))
 }

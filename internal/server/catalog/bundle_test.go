@@ -38,7 +38,7 @@ func TestStoredBundleThatDoesNotLoadBlocksOnlyItsFunctions(t *testing.T) {
 	tables, err := node.GetSchema(at)
 	require.NoError(t, err)
 	require.Len(t, tables.Tables, 1)
-	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	require.NoError(t, node.DeployGoApp(t.Context(), false))
 	c.waitUntil(func() bool { return node.CheckReady() == nil })
 
 	_, err = node.Deploy(t.Context(), []byte("empty"), catalog.DeployOptions{})

@@ -32,10 +32,6 @@ import (
 // retainedProgramCount covers the versions of one schema change, and the one before it.
 const retainedProgramCount = 4
 
-// goSemanticsVersion is part of each Go version. Raise it in a release under which an unchanged app may read, write or
-// return other values, so that the servers of earlier releases stop answering.
-const goSemanticsVersion = 1
-
 // Config holds the dependencies of a Catalog.
 type Config struct {
 	Store      kv.Store
@@ -57,9 +53,10 @@ type Config struct {
 // Catalog implements function.Catalog. It is safe for concurrent use.
 type Catalog struct {
 	Config
-	goComponent component // of GoApp
-	goErr       error     // why GoApp cannot be registered
-	ownerID     uint64    // identifies this server in the progress of a schema change
+	goManifest *goManifest // of GoApp, or nil
+	goVersion  string      // the full version of GoApp, or empty
+	goErr      error       // why GoApp cannot be deployed
+	ownerID    uint64      // identifies this server in the progress of a schema change
 
 	loads    singleflight.Group
 	mutex    sync.Mutex                 // serializes the writers of programs
@@ -71,23 +68,21 @@ type Catalog struct {
 	maintainer  sync.WaitGroup
 }
 
-// New returns a Catalog, and starts the task that finishes schema changes. It does not block.
+// New returns a Catalog, and starts the tasks that finish schema changes and announce a waiting Go version. It does not block.
 func New(config Config) *Catalog {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Catalog{Config: config, ownerID: rand.Uint64(), stop: stop}
 	c.programs.Store(new([]*program))
-	if app := config.GoApp; app != nil {
-		// The declarations are part of the version, in case a fixed GoApp.Version was not updated.
-		c.goComponent = newComponent(app.Version, app)
-		c.goComponent.HasExactTypes = true
-		c.goComponent.Signatures, c.goErr = listSignatures(app)
-		c.goComponent.Version += "+" + hashContent(encodeJSON([]any{goSemanticsVersion, app.GetDefinition(), c.goComponent.Signatures}))[:8]
+	if config.GoApp != nil {
+		c.goManifest, c.goErr = newGoManifest(config.GoApp)
+		c.goVersion = c.goManifest.Component.Version
+		c.maintainer.Go(func() { c.announceWhileWaiting(ctx) })
 	}
 	c.maintainer.Go(func() { c.maintain(ctx) })
 	return c
 }
 
-// Close stops the background task. Another server continues a schema change in progress.
+// Close stops the background tasks. Another server continues a schema change in progress.
 func (c *Catalog) Close() {
 	c.stop()
 	c.maintainer.Wait()
@@ -102,16 +97,8 @@ func (c *Catalog) GetProgram(at kv.Stamp) (function.Program, error) {
 	return loaded, nil
 }
 
-func (c *Catalog) getUnpausedProgram(at kv.Stamp) (*program, error) {
-	loaded, err := c.getProgram(at)
-	if err == nil && loaded.record.isPaused() {
-		return nil, function.NewError(errorcode.Unavailable, "an upgrade of the Go app is checking the rows")
-	}
-	return loaded, err
-}
-
 func (c *Catalog) getBoundProgram(at kv.Stamp) (*program, error) {
-	loaded, err := c.getUnpausedProgram(at)
+	loaded, err := c.getProgram(at)
 	if err == nil {
 		_, err = loaded.bindBundle(at)
 	}
@@ -129,7 +116,7 @@ func (c *Catalog) CheckLoaded(at kv.Stamp) error {
 
 // GetSchema returns the schema in force at the stamp.
 func (c *Catalog) GetSchema(at kv.Stamp) (*schema.Schema, error) {
-	loaded, err := c.getUnpausedProgram(at)
+	loaded, err := c.getProgram(at)
 	if err != nil {
 		return nil, err
 	}
@@ -146,17 +133,17 @@ func (c *Catalog) ListFunctions(at kv.Stamp) ([]string, error) {
 	return slices.Sorted(slices.Values(slices.Concat(active.Go.Functions, active.TypeScript.Functions))), nil
 }
 
-// CheckReady returns an error if this server cannot run the cluster's current Go functions, or has
-// Go functions that are not current yet.
+// CheckReady returns an error if this server's Go version is not active. A server without a Go app is also ready beside an
+// active Go version, if it can run the deployed TypeScript functions.
 func (c *Catalog) CheckReady() error {
 	loaded, err := c.getBoundProgram(c.Store.GetNewestStamp())
 	if err != nil {
 		return err
 	}
-	if active := loaded.record.Active.Go.Version; active != c.goComponent.Version {
-		return fmt.Errorf("the cluster runs Go app version %q, but this server has version %q", active, c.goComponent.Version)
+	if loaded.record.Active.Go.Version == c.goVersion || c.GoApp == nil && loaded.bundle != nil && !loaded.lacksGoCode {
+		return c.checkEngine(loaded.record)
 	}
-	return nil
+	return c.describeWaiting(loaded.record)
 }
 
 func (c *Catalog) findProgram(version uint64) *program {
@@ -195,7 +182,7 @@ func (c *Catalog) loadProgram(at kv.Stamp) (*program, error) {
 	if c.BindSystemFunctions != nil {
 		loaded.systemFunctions = c.BindSystemFunctions(loaded.schema)
 	}
-	if c.GoApp != nil && stored.Active.Go.Version == c.goComponent.Version {
+	if c.GoApp != nil && stored.Active.Go.Version == c.goVersion {
 		if loaded.goFunctions, err = c.GoApp.Bind(loaded.schema); err != nil {
 			return nil, fmt.Errorf("bind the Go app to catalog version %d: %w", at.CatalogVersion, err)
 		}
@@ -221,11 +208,11 @@ func (c *Catalog) bindGoChecks(loaded *program) {
 			if err != nil {
 				continue // only the target has it
 			}
-			if active.Go.Version == c.goComponent.Version {
+			if active.Go.Version == c.goVersion {
 				stored.BindGoChecks(&declared)
 			}
-			if stored.Change != nil && stored.Change.Successor != nil && target.Go.Version == c.goComponent.Version {
-				stored.Change.Successor.BindGoChecks(&declared)
+			if stored.Change != nil && stored.Change.Successor != nil && target.Go.Version == c.goVersion {
+				stored.Change.Successor.BindGoChecks(new(loaded.record.relaxLegacyChecks(declared, stored)))
 			}
 		}
 	}
@@ -264,15 +251,23 @@ func (p *program) FindFunction(name string) (function.Function, error) {
 }
 
 // transact is Transactor.Transact, except that it fails with kv.ErrCatalogChanged once base is no
-// longer current.
-func (c *Catalog) transact(base *program, body func(function.Snapshot, kv.Stamp) ([]kv.Pair, error)) error {
+// longer current, and commits nothing if body returns no writes.
+func (c *Catalog) transact(base *program, body mutation.Body) error {
+	errNoWrites := errors.New("no writes")
 	errReplaced := errors.New("replaced") // the transactor would retry kv.ErrCatalogChanged
 	_, err := c.Transactor.Transact(storageTimeout, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
 		if at.CatalogVersion != base.version {
 			return nil, errReplaced
 		}
-		return body(snapshot, at)
+		writes, err := body(snapshot, at)
+		if err == nil && len(writes) == 0 {
+			err = errNoWrites
+		}
+		return writes, err
 	})
+	if errors.Is(err, errNoWrites) {
+		return nil
+	}
 	if errors.Is(err, errReplaced) {
 		return kv.ErrCatalogChanged
 	}
@@ -283,12 +278,10 @@ func (c *Catalog) transact(base *program, body func(function.Snapshot, kv.Stamp)
 var errVersionTaken = errors.New("another record has this catalog version")
 
 // publish makes next the successor of base, and returns its version. A release without an ID gets
-// that version. extraWrites are committed with the record. If ctx ends while storage delays that commit, base stays current.
-func (c *Catalog) publish(ctx context.Context, base *program, next record, extraWrites []kv.Pair) (version uint64, err error) {
-	if base.record.isPaused() && next.isPaused() && !next.isUpgradingGo() {
-		next.FormatVersion, next.UnpausedFormatVersion, next.PauseOwner = next.UnpausedFormatVersion, 0, ""
-	}
-	next.FormatVersion = cmp.Or(next.FormatVersion, recordFormatVersion) // a copy of a record stays readable for the servers that wrote it
+// that version. The writes of listWrites, which may be nil, are committed with the record.
+// If ctx ends while storage delays that commit, base stays current.
+func (c *Catalog) publish(ctx context.Context, base *program, next record, listWrites mutation.Body) (version uint64, err error) {
+	next.FormatVersion = recordFormatVersion
 	next.DroppedIndexIDs = c.listDroppedIndexes(base.record, &next)
 	// Versions increase, because this one is issued after base became current.
 	at, err := c.Store.GetFreshStamp(storageTimeout)
@@ -297,16 +290,16 @@ func (c *Catalog) publish(ctx context.Context, base *program, next record, extra
 	}
 	version = at.Timestamp
 	next.Active.ScheduleVersions = next.Active.ScheduleVersions.assignVersion(version)
-	if next.isUpgradingGo() && next.Target.ID == 0 {
-		extraWrites = append(slices.Clip(extraWrites), kv.Pair{Key: getProgressKey(version), Value: []byte(goProgressTag)})
-	}
-	written := kv.Pair{Key: getRecordKey(version), Value: encodeRecord(next.assignIDs(version))}
-	err = c.transact(base, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+	written := kv.Pair{Key: getRecordKey(version), Value: encodeStored(next.assignIDs(version))}
+	err = c.transact(base, func(snapshot function.Snapshot, at kv.Stamp) (writes []kv.Pair, _ error) {
 		existing, err := snapshot.Get(written.Key)
 		if existing != nil && !bytes.Equal(existing, written.Value) {
 			err = errVersionTaken
 		}
-		return append([]kv.Pair{written}, extraWrites...), err
+		if err == nil && listWrites != nil {
+			writes, err = listWrites(snapshot, at)
+		}
+		return append(writes, written), err
 	})
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return 0, err

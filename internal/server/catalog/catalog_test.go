@@ -284,14 +284,14 @@ func TestGoUpgradeAndRollback(t *testing.T) {
 	startGoNode := func(name string) *catalogtest.Node { return c.startGoNode(bundles[name]) }
 	old := startGoNode("plain")
 	require.Error(t, old.CheckReady())
-	require.NoError(t, old.RegisterGoApp(t.Context(), false))
+	require.NoError(t, old.DeployGoApp(t.Context(), false))
 	old.MustCall(t, "items:put", `{"Rows":[{"id":1,"rate":1}]}`)
 
 	var starts sync.WaitGroup
 	for range 5 {
 		node := startGoNode("indexed")
 		starts.Go(func() {
-			assert.NoError(t, node.RegisterGoApp(t.Context(), false))
+			assert.NoError(t, node.DeployGoApp(t.Context(), false))
 			assert.NoError(t, node.CheckReady())
 		})
 	}
@@ -303,8 +303,8 @@ func TestGoUpgradeAndRollback(t *testing.T) {
 	require.ErrorContains(t, c.deploy(old, "indexed"), "defined both in Go and in TypeScript")
 
 	restarted := startGoNode("plain")
-	require.ErrorContains(t, restarted.RegisterGoApp(t.Context(), false), "--rollback")
-	require.NoError(t, restarted.RegisterGoApp(t.Context(), true))
+	require.ErrorContains(t, restarted.DeployGoApp(t.Context(), false), "--allow-breaking")
+	require.NoError(t, restarted.DeployGoApp(t.Context(), true))
 	require.Equal(t, `"plain"`, old.MustCall(t, "items:version", ""))
 }
 
@@ -336,7 +336,7 @@ func TestDroppedIndexInALostRegionDelaysNoDeployAndNoOtherDeletion(t *testing.T)
 	items := readset.NewTable[item](app, "items", "id")
 	items.NewIndex("lost", "rate")
 	items.NewIndex("available", "rate", "id")
-	c.mustRegisterApp(app, false).Close()
+	c.mustDeployApp(app, false).Close()
 	current, err := catalog.ReadSchema(c.store)
 	require.NoError(t, err)
 	indexes := current.Tables[0].Indexes

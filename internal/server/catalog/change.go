@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
@@ -56,10 +57,6 @@ type storedProgress struct {
 	Queue queueProgress `json:"queue,omitzero"`
 }
 
-// goProgressTag precedes the progress of a Go upgrade, from its proposal on. A server of release 9c81c87 cannot decode that,
-// and so does not activate a version that may have no server.
-const goProgressTag = "go"
-
 type queueProgress struct {
 	CatalogVersion uint64 `json:"catalogVersion"`
 	ResumeKey      []byte `json:"resumeKey,omitempty"` // nil at the end
@@ -89,16 +86,14 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 		store:       c.Store,
 		stall:       &c.stall,
 		isEnforced:  current.record.IsEnforced,
-		isGoUpgrade: current.record.isUpgradingGo(),
 		ownerID:     c.ownerID,
 		release:     current.record.Target,
 		tables:      listChangedTables(current.schema),
 		maxRowCount: backfillRowCount,
 	}
-	if slices.ContainsFunc(step.tables, func(changed *schema.Table) bool {
-		return changed.Change.Successor != nil && changed.Change.Successor.LacksGoCode()
-	}) {
-		return Progress{}, false, c.relaxStalledChange(ctx, current, at) // only a server with the target's Go code can check the rows
+	if !c.canAdvance(current.record) {
+		err = c.monitorGoUpgrade(ctx, current, at, &step)
+		return step.describeProgress(), false, err
 	}
 	err = c.transact(current, step.run)
 	violation, isViolation := errors.AsType[*table.RowViolation](err)
@@ -111,10 +106,11 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 	case isViolation:
 		next.Target, next.IsEnforced = nil, false
 		next.Refusal = &refusal{ReleaseID: step.release.ID, Reason: violation.Text}
+		if current.record.isCheckingLegacyRows() {
+			next.Refusal.Reason += legacyRefusalAdvice
+		}
 	case !errors.Is(err, errBackfillEnded):
 		return Progress{}, false, err
-	case next.isUpgradingGo() && (next.Target.Go.Version != c.goComponent.Version || c.checkCanReplace(&next) != nil):
-		return Progress{}, false, c.relaxStalledChange(ctx, current, at) // no server with that version may be left
 	case !c.canActivate(current, at):
 		return Progress{}, false, nil
 	case next.IsEnforced:
@@ -126,22 +122,27 @@ func (c *Catalog) advanceChange(ctx context.Context, current *program, at kv.Sta
 	return Progress{}, true, err
 }
 
-// relaxStalledChange ends the burden on writers of a change that no server advances, and that this one cannot.
-func (c *Catalog) relaxStalledChange(ctx context.Context, current *program, at kv.Stamp) error {
+// monitorGoUpgrade reads into step the progress of an upgrade that this server cannot advance. It abandons the upgrade once
+// the servers of the new version are gone, so that none activates it by starting later.
+func (c *Catalog) monitorGoUpgrade(ctx context.Context, current *program, at kv.Stamp, step *backfillStep) error {
 	next := *current.record
 	encoded, err := readKey(c.Store, at, getProgressKey(next.Target.ID))
 	if err != nil {
 		return err
 	}
-	switch stallTime := c.stall.measure(at, encoded); {
-	case next.IsEnforced && stallTime >= takeoverDelay:
-		next.IsEnforced = false
-	case stallTime >= abandonDelay:
-		reason := fmt.Sprintf("no server of the new Go version has checked rows for %v", abandonDelay)
-		next.Target, next.Refusal = nil, &refusal{ReleaseID: next.Target.ID, Reason: reason}
-	default:
-		return nil
+	waiting, err := c.listWaitingVersions(at)
+	if err != nil {
+		return err
 	}
+	isWaiting := slices.Contains(waiting, next.Target.Go.Version)
+	switch stallTime := c.stall.measure(at, strconv.AppendBool(slices.Clip(encoded), isWaiting)); {
+	case stallTime >= abandonDelay || stallTime >= takeoverDelay && !isWaiting:
+		reason := fmt.Sprintf("no server with Go version %q is left to continue the deploy; start one, and deploy again", next.Target.Go.Version)
+		next.Target, next.Refusal = nil, &refusal{ReleaseID: next.Target.ID, Reason: reason, IsAbandoned: true}
+	case stallTime < takeoverDelay || !next.IsEnforced:
+		return step.decodeProgress(encoded)
+	}
+	next.IsEnforced = false // ends the burden on writers
 	_, err = c.publish(ctx, current, next, nil)
 	return err
 }

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"time"
-
 	"github.com/readset/readset/internal/server/function"
 	"github.com/readset/readset/internal/server/schema"
 )
@@ -22,8 +20,4 @@ type GoApp struct {
 	Code
 	// Version is equal on two servers only if their functions give equal results.
 	Version string
-	// AllowsBreakingChanges is DeployOptions.AllowsBreakingChanges for RegisterGoApp.
-	AllowsBreakingChanges bool
-	// StartTime is when the server started, which orders its version among others. Zero means the call of RegisterGoApp.
-	StartTime time.Time
 }

@@ -1,7 +1,6 @@
 package catalog_test
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/schema"
 	"github.com/readset/readset/internal/server/value"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 type typedItem[T any] struct {
@@ -27,8 +25,7 @@ type typedItem[T any] struct {
 // upgradeItems registers an app whose field "value" has the type T.
 func upgradeItems[T any](c *cluster) (*catalogtest.Node, error) {
 	node := c.startGoNode(newItemApp[typedItem[T]](fmt.Sprintf("%T", *new(T)), "id"))
-	node.GoApp.AllowsBreakingChanges = true
-	return node, node.RegisterGoApp(c.Context(), false)
+	return node, node.DeployGoApp(c.Context(), true)
 }
 
 func TestGoUpgradeChecksRowsAgainstTheNewTypes(t *testing.T) {
@@ -52,7 +49,6 @@ func TestWriteThatOnlyTheNewGoCodeCanCheckRefusesTheUpgrade(t *testing.T) {
 	require.NoError(t, err)
 	goApp, err := newItemApp[typedItem[netip.Addr]]("2", "id").Build()
 	require.NoError(t, err)
-	goApp.AllowsBreakingChanges = true // the argument of items:put narrows too
 	activationCount := 0
 	upgraded := catalogtest.Start(t, catalog.Config{GoApp: goApp, Store: hookedStore{c.store, func() {
 		if activationCount++; activationCount == 2 { // after the scan
@@ -60,7 +56,7 @@ func TestWriteThatOnlyTheNewGoCodeCanCheckRefusesTheUpgrade(t *testing.T) {
 		}
 	}}})
 	upgraded.Close()
-	require.ErrorContains(t, upgraded.RegisterGoApp(t.Context(), false), "a running mutation wrote a row that violates it")
+	require.ErrorContains(t, upgraded.DeployGoApp(t.Context(), true), "a running mutation wrote a row that violates it")
 }
 
 // writeFormatVersion1Release stores an app as release a97cea8 did, with a string or a time.Time as its value. It returns the only row.
@@ -76,25 +72,24 @@ func (c *cluster) writeFormatVersion1Release() []value.Value {
 	return fields
 }
 
-// The stored data is that of the next test, in which the type is unchanged.
-func TestKnownIssueUpgradeOfFormatVersion1MissesANarrowerType(t *testing.T) {
+func TestUpgradeOfFormatVersion1RefusesANarrowerType(t *testing.T) {
 	c := newCluster(t)
 	c.writeFormatVersion1Release()
-	var violation error
-	if _, err := c.registerApp(newItemApp[typedItem[time.Time]]("2", "id"), false); err == nil {
-		violation = errors.New("the upgrade from string to time.Time is accepted, though it cannot read a row")
-	}
-	knownissue.ExpectFailure(t, violation)
+	_, err := upgradeItems[time.Time](c)
+	require.ErrorContains(t, err, `expected an RFC 3339 time`)
+	require.ErrorContains(t, err, `{"id":1,"value":"soon"}`)
+	require.ErrorContains(t, err, "--allow-unreadable-rows")
+	_, err = upgradeItems[netip.Addr](c)
+	require.ErrorContains(t, err, "netip.Addr")
+	_, err = upgradeItems[string](c)
+	require.NoError(t, err)
 }
 
-func TestGoAppOfFormatVersion1UpgradesWithoutAScan(t *testing.T) {
+func TestGoAppOfFormatVersion1UpgradesWithUnreadableRowsIfAllowed(t *testing.T) {
 	c := newCluster(t)
 	fields := c.writeFormatVersion1Release()
-	require.ErrorContains(t, c.startGoNode(&readset.App{Version: "2"}).RegisterGoApp(t.Context(), false), "- function items:put")
-	require.Equal(t, 1, c.readFormatVersion(), "a refused upgrade must not stop the servers of a97cea8")
-
-	node := c.startGoNode(newItemApp[typedItem[time.Time]]("2", "id"))
-	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	c.requireRefusedApp(&readset.App{Version: "2"}, "- function items:put")
+	c.mustDeployUnchecked(newItemApp[typedItem[time.Time]]("2", "id"))
 	require.Equal(t, 1, c.countKeys(kv.TablePrefix))
 	current, err := catalog.ReadSchema(c.store)
 	require.NoError(t, err)
@@ -106,7 +101,7 @@ func TestServerWithoutTheGoCodeRunsNoTypeScriptWriter(t *testing.T) {
 	app := &readset.App{Version: "1"}
 	readset.NewTable[typedItem[netip.Addr]](app, "hosts", "id")
 	node := c.startGoNode(app)
-	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	require.NoError(t, node.DeployGoApp(t.Context(), false))
 	require.NoError(t, c.deploy(node, "plain"))
 	node.MustCall(t, "items:put", `{"Rows":[]}`)
 	_, err := c.startNode().Call("items:put", `{"Rows":[]}`)
@@ -118,13 +113,13 @@ func TestBundleThatSharesAGoTableIsBoundByItsTypes(t *testing.T) {
 	app := &readset.App{Version: "1"}
 	readset.NewTable[typedItem[time.Time]](app, "items", "id")
 	node := c.startGoNode(app)
-	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	require.NoError(t, node.DeployGoApp(t.Context(), false))
 	require.NoError(t, c.deploy(node, "text"))
 	const rows = `{"Rows":[{"id":1,"value":"soon"}]}`
 	_, err := node.Call("items:put", rows)
 	require.ErrorContains(t, err, "expected an RFC 3339 time")
 
 	withoutTable := c.startGoNode(&readset.App{Version: "2"})
-	require.NoError(t, withoutTable.RegisterGoApp(t.Context(), false))
+	require.NoError(t, withoutTable.DeployGoApp(t.Context(), false))
 	withoutTable.MustCall(t, "items:put", rows)
 }

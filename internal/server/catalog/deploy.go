@@ -29,6 +29,8 @@ type Deployment struct {
 type DeployOptions struct {
 	// AllowsBreakingChanges permits each Change that IsBreaking.
 	AllowsBreakingChanges bool
+	// AllowsUnreadableRows skips the check of the rows against their Go types in the first upgrade of a legacy Go version.
+	AllowsUnreadableRows bool
 	// IsDryRun stops before anything is stored, and so before the rows are checked.
 	IsDryRun bool
 	// StartTime orders the deploy among others. It is a result of EstimateStartTime, or 0 for the time of the call.
@@ -57,7 +59,7 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		chunks = append(chunks, kv.Pair{Key: getChunkKey(deployed.Version, len(chunks)), Value: chunk})
 	}
 	deployed.ChunkCount = len(chunks)
-	plan := func(base *program) (release, error) {
+	plan := func(base *program, _ kv.Stamp) (release, error) {
 		current := base.record
 		next := release{Go: current.Active.Go, TypeScript: deployed}
 		if c.GoApp == nil {
@@ -70,17 +72,9 @@ func (c *Catalog) Deploy(ctx context.Context, bundle []byte, options DeployOptio
 		return completeRelease(next, current, definition, next.Go.Tables)
 	}
 	started := &rollout{
-		Catalog: c, DeployOptions: options, bundle: code, extraWrites: chunks, needsPreload: needsPreload, localStartTime: startTime, plan: plan,
+		Catalog: c, DeployOptions: options, bundle: code, chunks: chunks, needsPreload: needsPreload, localStartTime: startTime, plan: plan,
 	}
-	deployment, err := started.run(ctx)
-	if IsOutage(err) && started.hasProposed {
-		err = function.NewError(errorcode.Unavailable, "the deploy has begun, and may finish by itself once storage is available; "+
-			"until then, writes to a table need the regions of its new indexes; deploy again to wait for it, or deploy another version to replace it: %v", err)
-	} else if IsOutage(err) {
-		err = function.NewError(errorcode.Unavailable, "nothing was deployed: %v", err)
-	}
-	deployment.Functions, deployment.Tables = deployed.Functions, deployed.Tables
-	return deployment, err
+	return started.run(ctx)
 }
 
 // IsOutage reports whether err means that storage did not answer.

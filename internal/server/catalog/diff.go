@@ -53,6 +53,8 @@ type signature struct {
 	Arguments  *schema.Validator `json:"arguments"` // nil if only the name is known
 	// RecurringJobs are those that run the function.
 	RecurringJobs []recurringJob `json:"recurringJobs,omitempty"`
+
+	isUnknown bool // only the name is known
 }
 
 type recurringJob struct {
@@ -93,36 +95,27 @@ func listSignatures(code Code) ([]signature, error) {
 // listSignatures returns the functions of both languages. bundle is the part of r.TypeScript that loaded.
 func (r *release) listSignatures(bundle Code) ([]signature, error) {
 	signatures, err := listSignatures(bundle)
-	signatures = append(signatures, r.Go.Signatures...)
+	if r.comparedGoSignatures != nil {
+		signatures = append(signatures, r.comparedGoSignatures...)
+	} else {
+		signatures = append(signatures, r.Go.Signatures...)
+	}
 	isDescribed := map[string]bool{}
 	for _, described := range signatures {
 		isDescribed[described.Name] = true
 	}
 	for _, name := range slices.Concat(r.TypeScript.Functions, r.Go.Functions) {
 		if !isDescribed[name] {
-			signatures = append(signatures, signature{Name: name})
+			signatures = append(signatures, signature{Name: name, isUnknown: true})
 		}
 	}
 	return signatures, err
 }
 
-// listChanges compares two releases and their TypeScript code. The first release has nothing to be compared with.
-func listChanges(active, next *release, activeBundle, nextBundle Code) ([]Change, error) {
+// listChanges compares two releases and their functions. The first release has nothing to be compared with.
+func listChanges(active, next *release, previousSignatures, signatures []signature, activeBundle Code) (_ []Change, err error) {
 	if active.ID == 0 {
 		return nil, nil
-	}
-	previousSignatures, err := active.listSignatures(activeBundle)
-	if err != nil {
-		return nil, err
-	}
-	signatures, err := next.listSignatures(nextBundle)
-	if err != nil {
-		return nil, err
-	}
-	for position, described := range signatures {
-		if !active.Go.HasExactTypes && active.Go.hasFunction(described.Name) {
-			signatures[position].Arguments = described.Arguments.MakeOpaque().RemoveGoConstraints()
-		}
 	}
 	var changes changeList
 	compareByName(&changes, previousSignatures, signatures,

@@ -26,10 +26,10 @@ func TestDeployCannotRemoveWhatAConcurrentDeployAdded(t *testing.T) {
 func TestGoAppNeedsPermissionForBreakingChanges(t *testing.T) {
 	c := newCluster(t)
 	old := c.startGoNode(bundles["indexed"])
-	require.NoError(t, old.RegisterGoApp(t.Context(), false))
+	require.NoError(t, old.DeployGoApp(t.Context(), false))
 
 	upgraded := c.startGoNode(newItemApp[integerItem]("2", "id"))
-	require.ErrorContains(t, upgraded.RegisterGoApp(t.Context(), false), `3 breaking changes:
+	require.ErrorContains(t, upgraded.DeployGoApp(t.Context(), false), `3 breaking changes:
 ~ argument "Rows" of function items:put: gets a narrower type
 - function items:compare
 - index items.sorted`)
@@ -37,10 +37,9 @@ func TestGoAppNeedsPermissionForBreakingChanges(t *testing.T) {
 	_, err := c.startNode().Deploy(t.Context(), []byte("empty"), catalog.DeployOptions{})
 	require.ErrorContains(t, err, "- function items:version\n- table items", "a server without Go code would remove it")
 
-	upgraded.GoApp.AllowsBreakingChanges = true
-	require.NoError(t, upgraded.RegisterGoApp(t.Context(), false))
-	require.NoError(t, c.startGoNode(newItemApp[integerItem]("2", "id")).RegisterGoApp(t.Context(), false), "later servers need no flag")
-	require.ErrorContains(t, c.startGoNode(&readset.App{Version: "3"}).RegisterGoApp(t.Context(), false), "- table items")
+	require.NoError(t, upgraded.DeployGoApp(t.Context(), true))
+	require.NoError(t, c.startGoNode(newItemApp[integerItem]("2", "id")).DeployGoApp(t.Context(), false), "later servers need no flag")
+	require.ErrorContains(t, c.startGoNode(&readset.App{Version: "3"}).DeployGoApp(t.Context(), false), "- table items")
 }
 
 func TestRemovingARecurringJobIsBreaking(t *testing.T) {
@@ -50,7 +49,7 @@ func TestRemovingARecurringJobIsBreaking(t *testing.T) {
 		if interval > 0 {
 			app.RunEvery("expire", interval, "items:delete", itemKey{ID: 1})
 		}
-		return c.startGoNode(app).RegisterGoApp(t.Context(), false)
+		return c.startGoNode(app).DeployGoApp(t.Context(), false)
 	}
 	require.NoError(t, register(time.Hour))
 	require.NoError(t, register(time.Minute))

@@ -1,105 +1,57 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/server/schema"
 )
 
-func (r *record) isUpgradingGo() bool {
-	return r.Target != nil && r.Target.Go.Version != "" && r.Target.Go.Version != r.Active.Go.Version
+// goSemanticsVersion is part of each Go version. Raise it in a release under which an unchanged app may read, write or
+// return other values, so that the servers of earlier releases stop answering.
+const goSemanticsVersion = 1
+
+// goManifest describes a Go version, so that a server without its code can deploy it.
+type goManifest struct {
+	Component component `json:"component"`
+	goDeclarations
+	// Legacy replaces goDeclarations in the first upgrade from a legacy version; see legacy.go.
+	Legacy goDeclarations `json:"legacy"`
 }
 
-// checkCanReplace returns an error if this server's Go version must not yet become current, which ends the service of the other servers.
-func (c *Catalog) checkCanReplace(stored *record) error {
-	if c.CheckServing == nil || stored.Active.ID == 0 || stored.Active.Go.Version == c.goComponent.Version {
-		return nil
-	}
-	return c.CheckServing()
+type goDeclarations struct {
+	Definition schema.Definition `json:"definition"`
+	// CheckedFields is schema.GoCheck.Fields.
+	CheckedFields map[string][]string `json:"checkedFields"`
+	// ComparedSignatures, if set, replace those of the component in the search for breaking changes.
+	ComparedSignatures []signature `json:"comparedSignatures,omitzero"`
 }
 
-// RegisterGoApp makes this server's Go app and its schema current, and returns when they are.
-// Servers with another version then refuse its functions. A version that has been replaced is
-// refused without allowRollback, or an old server that restarts would undo an upgrade. A
-// rollback removes whatever the upgrade added, so allowRollback also allows breaking changes.
-func (c *Catalog) RegisterGoApp(ctx context.Context, allowRollback bool) error {
-	if c.GoApp == nil || c.goErr != nil {
-		return c.goErr
-	}
-	var lastReportTime time.Time
-	report := func(progress Progress) {
-		if time.Since(lastReportTime) >= time.Second {
-			lastReportTime = time.Now()
-			c.Logger.Info("changing the schema", "table", progress.Table, "row_count", progress.RowCount)
-		}
-	}
-	options := DeployOptions{AllowsBreakingChanges: allowRollback || c.GoApp.AllowsBreakingChanges, Report: report}
-	registration := &rollout{Catalog: c, DeployOptions: options, isRollback: allowRollback, localStartTime: cmp.Or(c.GoApp.StartTime, time.Now())}
-	registration.plan = func(base *program) (release, error) { return registration.planGoRelease(ctx, base) }
-	deployment, err := registration.run(ctx)
-	if err != nil && registration.hasSeenPause {
-		registration.resumeServers()
-	}
-	if err == nil && allowRollback {
-		if err := registration.recordAcceptedStart(); err != nil { // the version is current, so its server must not exit
-			c.Logger.Warn("the start time of the rollback is stored only in the catalog record", "error", err)
-		}
-	}
-	for _, change := range deployment.Changes {
-		c.Logger.Info("registered the Go app", "change", change.String())
-	}
-	return err
+func newGoManifest(app *GoApp) (*goManifest, error) {
+	signatures, err := listSignatures(app)
+	definition, described := app.GetDefinition(), newComponent(app.Version, app)
+	described.HasExactTypes, described.Signatures = true, signatures
+	// The declarations are part of the version, in case a fixed GoApp.Version was not updated.
+	described.Version += "+" + hashContent(encodeJSON([]any{goSemanticsVersion, definition, signatures}))[:8]
+	checkedFields := listFields(definition, func(field schema.Field) bool { return field.HasAppDecoder })
+	return &goManifest{
+		Component:      described,
+		goDeclarations: goDeclarations{Definition: definition, CheckedFields: checkedFields},
+		Legacy:         newLegacyDeclarations(definition, signatures),
+	}, err
 }
 
-var errAlreadyActive = errors.New("the release is already active")
-
-func (r *rollout) planGoRelease(ctx context.Context, base *program) (release, error) {
-	current, version := base.record, r.goComponent.Version
-	isActive := current.Active.Go.Version == version
-	if !r.isRollback && r.isReplaced(current) {
-		if r.goStarts[version] == r.StartTime {
-			return release{}, errReplacedDeploy // the first start was delayed
-		}
-		return release{}, newRefusal("Go app version %q has been replaced, and the cluster runs %q; start the latest binary, "+
-			"or pass --rollback to make this one current", version, current.Active.Go.Version)
-	}
-	if !r.isRollback && r.EngineErr != nil && current.Active.TypeScript.Version != "" {
-		return release{}, newRefusal("this binary cannot load the deployed bundle, so it would stop the recurring jobs and the TypeScript functions: %v", r.EngineErr)
-	}
-	if err := r.checkLegacyRows(ctx, base); err != nil {
-		return release{}, err
-	}
-	if isActive {
-		return release{}, cmp.Or(r.confirmActiveVersion(ctx, base), errAlreadyActive)
-	}
-	definition := r.GoApp.GetDefinition()
-	if previous := &current.Active.Go; !previous.HasExactTypes {
-		// The rows of an unchanged app may fail an exact validator although they are readable. The next upgrade scans them with it.
-		definition.Tables = slices.Clone(definition.Tables)
-		for position, table := range definition.Tables {
-			if slices.Contains(previous.Tables, table.Name) {
-				definition.Tables[position] = table.MakeOpaque()
-			}
-		}
-	}
-	kept := current.Active.TypeScript
-	next, err := completeRelease(release{Go: r.goComponent, TypeScript: kept}, current, definition, kept.Tables)
-	if err == nil && (current.Active.Go.HasExactTypes || current.Active.Go.Version == "" && kept.Version != "") {
-		next.Layout.LastIndexID++
-		next.GoCheck = &schema.GoCheck{Fields: listAppDecoderFields(r.GoApp.GetDefinition()), QueueID: next.Layout.LastIndexID}
-	}
-	return next, err
-}
-
-func listAppDecoderFields(definition schema.Definition) map[string][]string {
+// listFields returns, by table, the names of the fields that match.
+func listFields(definition schema.Definition, isMatch func(schema.Field) bool) map[string][]string {
 	fields := map[string][]string{}
 	for _, table := range definition.Tables {
 		for _, field := range table.Fields {
-			if field.HasAppDecoder {
+			if isMatch(field) {
 				fields[table.Name] = append(fields[table.Name], field.Name)
 			}
 		}
@@ -107,35 +59,134 @@ func listAppDecoderFields(definition schema.Definition) map[string][]string {
 	return fields
 }
 
-// confirmActiveVersion lets a pending upgrade go on, unless this is a rollback.
-func (r *rollout) confirmActiveVersion(ctx context.Context, base *program) error {
-	next := *base.record
-	if !r.isRollback || !r.recordStartTime(&next) {
-		return r.recordExactTypes(ctx, base)
-	}
-	next.RetiredGoVersions = r.retireEarlierVersions(base.record)
-	if next.isUpgradingGo() {
-		next.Target, next.IsEnforced = nil, false
-	}
-	_, err := r.publish(ctx, base, next.markExactTypes(), nil)
-	return err
+// GetFullVersion returns the name under which a cluster knows the app: Version, "+", and a hash of the declarations.
+func (a *GoApp) GetFullVersion() (string, error) {
+	manifest, err := newGoManifest(a)
+	return manifest.Component.Version, err
 }
 
-// recordExactTypes requires that this server's version is active. A server of a release up to 9c81c87 omits HasExactTypes
-// from each record that it publishes, including one that activates this version.
-func (r *rollout) recordExactTypes(ctx context.Context, base *program) (err error) {
-	if !base.record.Active.Go.HasExactTypes {
-		_, err = r.publish(ctx, base, base.record.markExactTypes(), nil)
-	}
-	return err
+func (r *record) isUpgradingGo() bool {
+	return r.Target != nil && r.Target.Go.Version != "" && r.Target.Go.Version != r.Active.Go.Version
 }
 
-// markExactTypes sets HasExactTypes for the active Go version, which covers the validators.
-func (r record) markExactTypes() record {
-	r.Active.Go.HasExactTypes = true
-	if r.Target != nil && r.Target.Go.Version == r.Active.Go.Version {
-		r.Target = new(*r.Target)
-		r.Target.Go.HasExactTypes = true
+// checkEngine returns an error if this server has a Go app, and cannot run the bundle of stored.
+func (c *Catalog) checkEngine(stored *record) error {
+	if c.GoApp != nil && c.EngineErr != nil && stored.Active.TypeScript.Version != "" {
+		return fmt.Errorf("this binary cannot load the deployed bundle, so it would stop the recurring jobs and the TypeScript functions: %w", c.EngineErr)
 	}
-	return r
+	return nil
+}
+
+// checkCanTakeOver returns an error if this server could not serve the callers of the servers that its Go version would replace.
+func (c *Catalog) checkCanTakeOver(stored *record) error {
+	if err := errors.Join(c.goErr, c.checkEngine(stored)); err != nil || c.CheckServing == nil || stored.Active.ID == 0 {
+		return err
+	}
+	return c.CheckServing()
+}
+
+// canAdvance reports whether this server may work on the target of stored. Only a server of a new Go version checks rows
+// for that version and activates it, so a version never becomes active without a server.
+func (c *Catalog) canAdvance(stored *record) bool {
+	return !stored.isUpgradingGo() || stored.Target.Go.Version == c.goVersion && c.checkCanTakeOver(stored) == nil
+}
+
+// DeployGoVersion is Deploy for the Go app of a waiting server. name is a full version, or its part before a "+".
+// Deploying the active version only cancels a deploy in progress.
+func (c *Catalog) DeployGoVersion(ctx context.Context, name string, options DeployOptions) (Deployment, error) {
+	started := &rollout{Catalog: c, DeployOptions: options, localStartTime: time.Now()}
+	started.plan = func(base *program, at kv.Stamp) (release, error) {
+		version, err := c.resolveGoVersion(name, base.record, at)
+		if errors.Is(err, errNoWaitingServer) && time.Since(started.localStartTime) > 2*announcementInterval {
+			err = newRefusal("nothing was deployed: %v", err)
+		}
+		if err != nil {
+			return release{}, err
+		}
+		name = version // another attempt must deploy the same version
+		return c.planGoRelease(version, base.record, at, options)
+	}
+	return started.run(ctx)
+}
+
+// InitializeCluster deploys this server's Go app, if it has one and the cluster has never had a deploy.
+func (c *Catalog) InitializeCluster(ctx context.Context) error {
+	if c.GoApp == nil || c.goErr != nil {
+		return c.goErr
+	}
+	for {
+		at, err := c.Store.GetFreshStamp(storageTimeout)
+		if err != nil || at.CatalogVersion != 0 {
+			return err
+		}
+		empty := &program{record: &record{}}
+		first, err := c.planGoRelease(c.goVersion, empty.record, at, DeployOptions{})
+		if err != nil {
+			return err
+		}
+		first.inheritScheduleVersions(&empty.record.Active, first.Go.Signatures)
+		if _, err = c.publish(ctx, empty, record{Active: first}, nil); !errors.Is(err, kv.ErrCatalogChanged) && !errors.Is(err, errVersionTaken) {
+			return err
+		}
+	}
+}
+
+// errNoWaitingServer is retried at first, since a server that has just started or been replaced has yet to announce itself.
+var errNoWaitingServer = errors.New("no server is waiting")
+
+// resolveGoVersion returns the only full version that name matches, among the active version and the waiting versions.
+func (c *Catalog) resolveGoVersion(name string, stored *record, at kv.Stamp) (string, error) {
+	waiting, err := c.listWaitingVersions(at)
+	if err != nil {
+		return "", err
+	}
+	active := stored.Active.Go.Version
+	waiting = slices.DeleteFunc(append(waiting, c.goVersion), func(version string) bool { return version == "" || version == active })
+	waiting = slices.Compact(slices.Sorted(slices.Values(waiting)))
+	matches := slices.Clone(waiting)
+	if name != "" && name == active || slices.Contains(waiting, name) {
+		return name, nil
+	}
+	if !stored.Active.Go.isLegacy() {
+		matches = append(matches, active)
+	}
+	switch matches = slices.DeleteFunc(matches, func(version string) bool { return !strings.HasPrefix(version, name+"+") }); len(matches) {
+	case 0:
+		return "", fmt.Errorf("%w with Go version %q; start one, and see its /readyz. The waiting versions are %q", errNoWaitingServer, name, waiting)
+	case 1:
+		return matches[0], nil
+	}
+	return "", newRefusal("nothing was deployed: %q matches the Go versions %q, and the cluster runs %q; pass one of them in full", name, matches, active)
+}
+
+// planGoRelease returns the successor of stored.Active that has the Go version.
+func (c *Catalog) planGoRelease(version string, stored *record, at kv.Stamp, options DeployOptions) (release, error) {
+	active := stored.Active
+	if version == active.Go.Version {
+		active.ID = 0
+		return active, nil
+	}
+	manifest, err := c.findGoManifest(version, stored, at)
+	if err != nil {
+		return release{}, err
+	}
+	declared := manifest.selectDeclarations(&active.Go)
+	next := release{Go: manifest.Component, TypeScript: active.TypeScript, comparedGoSignatures: declared.ComparedSignatures}
+	next, err = completeRelease(next, stored, declared.Definition, active.TypeScript.Tables)
+	skipsCheck := active.ID == 0 || active.Go.isLegacy() && options.AllowsUnreadableRows
+	if err == nil && !skipsCheck {
+		next.Layout.LastIndexID++
+		next.GoCheck = &schema.GoCheck{Fields: declared.CheckedFields, QueueID: next.Layout.LastIndexID}
+	}
+	return next, err
+}
+
+func (c *Catalog) findGoManifest(version string, stored *record, at kv.Stamp) (*goManifest, error) {
+	if version != c.goVersion {
+		return c.readGoManifest(version, at)
+	}
+	if err := c.checkCanTakeOver(stored); err != nil {
+		return nil, newRefusal("nothing was deployed: this server has Go version %q, but cannot serve: %v", version, err)
+	}
+	return c.goManifest, nil
 }

@@ -50,7 +50,7 @@ func (c *Catalog) maintain(ctx context.Context) {
 	}
 }
 
-// deleteUnused deletes older versions and dropped indexes. current must have no target. Snapshots
+// deleteUnused deletes older versions, dropped indexes and expired announcements. current must have no target. Snapshots
 // under the older versions still see them.
 func (c *Catalog) deleteUnused(ctx context.Context, current *program) error {
 	err := c.deleteOldVersions(current)
@@ -60,7 +60,7 @@ func (c *Catalog) deleteUnused(ctx context.Context, current *program) error {
 	for _, id := range current.record.DroppedIndexIDs {
 		err = errors.Join(err, c.deleteIndex(ctx, current, id))
 	}
-	return err
+	return errors.Join(err, c.deleteExpiredAnnouncements(current))
 }
 
 // deleteIndex runs on every server, and its deletes are blind: nothing writes a dropped index again.
@@ -108,8 +108,7 @@ func (c *Catalog) probeSpan(span kv.Span) (isEmpty bool, err error) {
 
 // deleteOldVersions keeps the records above current, which a deploy may be about to activate.
 func (c *Catalog) deleteOldVersions(current *program) error {
-	errNothingToDelete := errors.New("nothing to delete")
-	err := c.transact(current, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
+	return c.transact(current, func(snapshot function.Snapshot, _ kv.Stamp) ([]kv.Pair, error) {
 		var (
 			deletes      []kv.Pair
 			unused, used []component
@@ -142,15 +141,8 @@ func (c *Catalog) deleteOldVersions(current *program) error {
 				deletes = append(deletes, kv.Pair{Key: getChunkKey(bundle.Version, chunkIndex)})
 			}
 		}
-		if err = errors.Join(err, decodeErr); err == nil && len(deletes) == 0 {
-			err = errNothingToDelete
-		}
-		return deletes, err
+		return deletes, errors.Join(err, decodeErr)
 	})
-	if errors.Is(err, errNothingToDelete) {
-		return nil
-	}
-	return err
 }
 
 // listDroppedIndexes returns the indexes that next stops using, and those that previous listed and

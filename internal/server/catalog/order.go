@@ -15,7 +15,6 @@ import (
 type deployOrder struct {
 	TypeScriptStartTime kv.Timestamp `json:"typescriptStartTime,omitzero"`
 	GoStartTime         kv.Timestamp `json:"goStartTime,omitzero"`
-	GoStartVersion      string       `json:"goStartVersion,omitzero"` // the version that started at GoStartTime
 }
 
 var errReplacedDeploy = function.NewError(errorcode.Conflict, "a later deploy replaced this one")
@@ -58,48 +57,25 @@ func (r *rollout) setStartTime(at kv.Stamp) (err error) {
 	return err
 }
 
-// yieldsToTarget reports whether this Go server must wait for a pending TypeScript deploy, which it would otherwise replace
-// although it started earlier. It stops waiting after MaxOutage without progress, since no server may be left to make any.
-func (r *rollout) yieldsToTarget(stored *record, at kv.Stamp) (bool, error) {
-	if r.bundle != nil || stored.Target == nil || stored.isUpgradingGo() || stored.Active.Go.Version == r.goComponent.Version {
-		return false, nil
-	}
-	// During the scans of a first upgrade, a server of a release up to 9c81c87 may accept a deploy, whose start it does not store.
-	isOrderKnown := r.isRollback || len(r.listLegacyChecks(stored)) == 0
-	if isOrderKnown && !r.isRestart() && r.StartTime > stored.TypeScriptStartTime {
-		return false, nil
-	}
-	if r.targetStall == (stallTimer{}) {
-		r.Logger.Info("waiting for a TypeScript deploy in progress")
-	}
-	progress, err := readKey(r.Store, at, getProgressKey(stored.Target.ID))
-	return r.targetStall.measure(at, progress) < MaxOutage, err
-}
-
-// recordStartTime updates the order in next. It reports false if that has a later deploy, or has this one and it must not be repeated.
+// recordStartTime updates the order in next. It reports false, and changes nothing, unless this deploy started after the last
+// one of its language, and after the deploy in progress.
 func (r *rollout) recordStartTime(next *record) bool {
-	if r.bundle != nil {
-		isLatest := r.StartTime > next.TypeScriptStartTime && (!next.isUpgradingGo() || r.StartTime > next.GoStartTime)
-		next.TypeScriptStartTime = max(next.TypeScriptStartTime, r.StartTime)
-		return isLatest
+	latest := &next.TypeScriptStartTime
+	if r.bundle == nil {
+		latest = &next.GoStartTime
 	}
-	startTime, acceptedStartTime := r.getGoStartTime(), r.goStarts.getAcceptedStartTime(next)
-	version := r.goComponent.Version
-	// Another server of this version was stopped and withdrew the target; see resumeServers.
-	isWithdrawn := version == next.GoStartVersion && version != next.Active.Go.Version && len(r.listLegacyChecks(next)) > 0
-	isAccepted := isWithdrawn || startTime > acceptedStartTime || startTime == acceptedStartTime && !r.isRollback
-	if isAccepted {
-		next.GoStartTime, next.GoStartVersion = max(startTime, acceptedStartTime), version
+	if r.StartTime <= *latest || next.Target != nil && r.StartTime <= max(next.TypeScriptStartTime, next.GoStartTime) {
+		return false
 	}
-	return isAccepted
+	*latest = r.StartTime
+	return true
 }
 
 // confirmRelease records a deploy whose release is active or pending already.
 func (r *rollout) confirmRelease(ctx context.Context, base *program) (err error) {
-	if next := *base.record; !r.IsDryRun && r.recordStartTime(&next) && next.deployOrder != base.record.deployOrder {
-		if r.bundle == nil {
-			next.RetiredGoVersions = r.retireEarlierVersions(base.record)
-		}
+	next := *base.record
+	isLatest := r.recordStartTime(&next)
+	if isLatest && !r.IsDryRun {
 		_, err = r.publish(ctx, base, next, nil)
 	}
 	return err

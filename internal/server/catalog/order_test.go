@@ -1,14 +1,12 @@
 package catalog_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/readset/readset"
@@ -19,8 +17,6 @@ import (
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/function"
-	"github.com/readset/readset/internal/server/schema"
-	"github.com/readset/readset/internal/server/value"
 	"github.com/readset/readset/internal/testing/knownissue"
 )
 
@@ -65,15 +61,13 @@ func TestDeployWhoseReplyIsLostTakesEffectOnce(t *testing.T) {
 	require.Equal(t, `"plain"`, other.MustCall(t, "items:version", ""))
 }
 
-func TestGoServerThatWaitedForStorageCannotReplaceALaterVersion(t *testing.T) {
+func TestDelayedGoDeployCannotReplaceALaterOne(t *testing.T) {
 	c := newCluster(t)
-	c.mustRegisterApp(bundles["plain2"], false)
-	for _, isRollback := range []bool{false, true} {
-		delayed := c.buildApp(bundles["plain"])
-		delayed.StartTime = time.Now().Add(-time.Hour)
-		require.ErrorContains(t, c.startHookedNode(delayed, func(int) {}).RegisterGoApp(t.Context(), isRollback), "a later deploy replaced this one")
-	}
-	c.requireRefusedApp(bundles["plain"], "--rollback")
+	start, err := c.store.GetFreshStamp(catalogtest.Timeout)
+	require.NoError(t, err)
+	c.mustDeployApp(bundles["plain2"], false)
+	_, err = c.startGoNode(bundles["plain"]).DeployGoVersion(t.Context(), "plain", catalog.DeployOptions{StartTime: start.Timestamp})
+	require.ErrorContains(t, err, "a later deploy replaced this one")
 }
 
 // storeWithoutCatalog has lost the region of the catalog.
@@ -94,42 +88,19 @@ func TestKnownIssueStartingServerNeedsTheRegionOfTheCatalog(t *testing.T) {
 	knownissue.ExpectFailure(t, err)
 }
 
-func TestEarlierGoServerWaitsForAPendingTypeScriptDeploy(t *testing.T) {
-	for name, isRestart := range map[string]bool{"restart of a refused version": true, "delayed first start": false} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
-			oldApp, newApp := &readset.App{Version: "1"}, &readset.App{Version: "2"}
-			readset.NewTable[item](oldApp, "trucks", "id")
-			readset.NewTable[integerItem](newApp, "trucks", "id")
-			previous := c.buildApp(oldApp)
-			previous.StartTime = time.Now().Add(-time.Hour)
-			require.NoError(t, c.startHookedNode(previous, func(int) {}).RegisterGoApp(t.Context(), false))
-			row := []value.Value{value.NewNumber(1), value.NewNumber(0.5)}
-			c.store.Write(kv.Pair{Key: row[0].AppendKey(schema.GetIndexPrefix(1)), Value: value.AppendRow(nil, row)})
-			refused := c.buildApp(newApp)
-			if refused.AllowsBreakingChanges = true; isRestart {
-				require.ErrorContains(t, c.startHookedNode(refused, func(int) {}).RegisterGoApp(t.Context(), false), "the schema is refused")
-			} else {
-				refused.StartTime = time.Now().Add(-time.Minute)
-			}
-			deployer := c.startHookedNode(previous, func(int) {})
-			require.NoError(t, c.deploy(deployer, "plain"))
-			node := c.startHookedNode(refused, func(int) { // before the deploy, which its first maintenance could advance
-				version, err := deployer.Call("items:version", "")
-				assert.NoError(t, err)
-				assert.Equal(t, `"indexed"`, version, "the Go server must propose nothing before this bundle is active")
-			})
-			ctx, cancel := context.WithCancel(t.Context())
-			_, err := c.startHookedNode(previous, func(int) { cancel() }).Deploy(ctx, []byte("indexed"), catalog.DeployOptions{AllowsBreakingChanges: true})
-			require.ErrorIs(t, err, context.Canceled)
-
-			registered := make(chan error, 1)
-			go func() { registered <- node.RegisterGoApp(t.Context(), false) }()
-			time.Sleep(200 * time.Millisecond) // lets it see the pending deploy
-			assert.NoError(t, c.deploy(deployer, "indexed"))
-			require.ErrorContains(t, <-registered, "the schema is refused")
-		})
-	}
+func TestEarlierGoDeployCannotReplaceAPendingTypeScriptDeploy(t *testing.T) {
+	c := newCluster(t)
+	c.startLoadedNode(1).Close()
+	start, err := c.store.GetFreshStamp(catalogtest.Timeout)
+	require.NoError(t, err)
+	waiting := c.startHookedNode(c.buildApp(&readset.App{Version: "1"}), func(int) {})
+	deployer := c.startHookedNode(nil, func(activationNumber int) {
+		if activationNumber == 2 {
+			_, err = waiting.DeployGoVersion(t.Context(), "1", catalog.DeployOptions{StartTime: start.Timestamp})
+		}
+	})
+	require.NoError(t, c.deploy(deployer, "indexed"))
+	require.ErrorContains(t, err, "a later deploy replaced this one")
 }
 
 func TestEarlierTypeScriptDeployCannotReplaceAPendingGoUpgrade(t *testing.T) {
@@ -138,9 +109,8 @@ func TestEarlierTypeScriptDeployCannotReplaceAPendingGoUpgrade(t *testing.T) {
 	readset.NewTable[item](oldApp, "trucks", "id")
 	readset.NewTable[integerItem](newApp, "trucks", "id")
 	previous, next := c.buildApp(oldApp), c.buildApp(newApp)
-	previous.StartTime, next.AllowsBreakingChanges = time.Now().Add(-time.Hour), true
 	deployer := c.startHookedNode(previous, func(int) {})
-	require.NoError(t, deployer.RegisterGoApp(t.Context(), false))
+	require.NoError(t, deployer.DeployGoApp(t.Context(), false))
 	at, err := c.store.GetFreshStamp(time.Second)
 	require.NoError(t, err)
 	delayed := catalog.DeployOptions{StartTime: at.Timestamp - uint64(time.Minute.Microseconds())}
@@ -151,37 +121,8 @@ func TestEarlierTypeScriptDeployCannotReplaceAPendingGoUpgrade(t *testing.T) {
 			_, deployErr = deployer.Deploy(t.Context(), []byte("plain"), delayed)
 		}
 	})
-	require.NoError(t, upgrader.RegisterGoApp(t.Context(), false))
+	require.NoError(t, upgrader.DeployGoApp(t.Context(), true))
 	require.ErrorContains(t, deployErr, "a later deploy replaced this one")
-}
-
-func TestVersionThatWaitedForATypeScriptDeployCannotReplaceALaterOne(t *testing.T) {
-	c := newCluster(t)
-	previous, delayed := c.buildApp(&readset.App{Version: "1"}), c.buildApp(&readset.App{Version: "2"})
-	previous.StartTime, delayed.StartTime = time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
-	deployer := c.startHookedNode(previous, func(int) {})
-	require.NoError(t, deployer.RegisterGoApp(t.Context(), false))
-	require.NoError(t, c.deploy(deployer, "plain"))
-	waitContext, cancelWait := context.WithCancel(t.Context())
-	defer cancelWait()
-	attemptCount := 0 // CheckServing precedes each attempt to propose, so the first two run without cancellation
-	waiting := catalogtest.Start(t, catalog.Config{GoApp: delayed, LoadBundle: loadBundle, Store: c.store, CheckServing: func() error {
-		if attemptCount++; attemptCount == 3 {
-			cancelWait()
-		}
-		return nil
-	}})
-	waiting.Close()
-	ctx, cancel := context.WithCancel(t.Context())
-	_, err := c.startHookedNode(previous, func(int) { cancel() }).Deploy(ctx, []byte("indexed"), catalog.DeployOptions{})
-	require.ErrorIs(t, err, context.Canceled)
-	require.ErrorIs(t, waiting.RegisterGoApp(waitContext, false), context.Canceled)
-	pending, err := catalog.ReadSchema(c.store)
-	require.NoError(t, err)
-	require.NotNil(t, pending.Tables[0].Change, "the TypeScript deploy is still pending")
-	require.NoError(t, c.deploy(deployer, "indexed"))
-	c.mustRegisterApp(&readset.App{Version: "3"}, false)
-	c.requireRefusedApp(&readset.App{Version: "2"}, "--rollback")
 }
 
 func TestStartTimeIsNeverBeforeTheStart(t *testing.T) {

@@ -75,9 +75,9 @@ func TestGoUpgradeDoesNotBeginWhileTheRegionOfItsQueueIsLost(t *testing.T) {
 	defer cancel()
 	next := newItemApp[typedItem[status]]("2", "id")
 	node := catalogtest.Start(t, catalog.Config{Store: lostIndexStore{c.store, cancel}, GoApp: c.buildApp(next)})
-	require.ErrorIs(t, node.RegisterGoApp(ctx, false), context.Canceled)
+	require.ErrorIs(t, node.DeployGoApp(ctx, false), context.Canceled)
 	require.NoError(t, putStatus(old, "open"))
-	c.mustRegisterApp(next, false)
+	c.mustDeployApp(next, false)
 }
 
 func TestNewTableInALostRegionBlocksNeitherItsDeployNorOtherTables(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 const (
 	// Version 2 added component.Signatures and schema.GoConstraint. Version 1 is read as it is.
 	recordFormatVersion = 2
-	// pausedFormatVersion is version 2, but makes every server answer "unavailable", including those of earlier releases; see legacy.go.
+	// pausedFormatVersion is read as version 2. Release d8c76a2 stored it during the first upgrade of a Go app.
 	pausedFormatVersion = 3
 	storageTimeout      = 10 * time.Second
 
@@ -37,10 +37,6 @@ const (
 type record struct {
 	FormatVersion int     `json:"formatVersion"`
 	Active        release `json:"active"`
-	// UnpausedFormatVersion replaces pausedFormatVersion if the upgrade is abandoned.
-	UnpausedFormatVersion int `json:"unpausedFormatVersion,omitzero"`
-	// PauseOwner is the getPauseOwner of the rollout that needs the pause.
-	PauseOwner string `json:"pauseOwner,omitzero"`
 	// Target becomes active once the existing rows are checked and its indexes are backfilled.
 	Target *release `json:"target,omitzero"`
 	// IsEnforced means that the rows are ready, and that a write which violates Target now fails.
@@ -49,8 +45,6 @@ type record struct {
 	Refusal *refusal `json:"refusal,omitzero"`
 	// DroppedIndexIDs are unused indexes that may still have entries.
 	DroppedIndexIDs []uint64 `json:"droppedIndexIds,omitempty"`
-	// RetiredGoVersions have been replaced; see history.go.
-	RetiredGoVersions []string `json:"retiredGoVersions,omitempty"`
 	deployOrder
 }
 
@@ -63,6 +57,8 @@ type release struct {
 	GoCheck    *schema.GoCheck `json:"goCheck,omitzero"` // of a target
 
 	ScheduleVersions scheduleVersions `json:"scheduleVersions,omitempty"`
+
+	comparedGoSignatures []signature // of a planned release; see goDeclarations
 }
 
 // component is the code of one language. Its Version is empty if there is none.
@@ -82,6 +78,15 @@ type component struct {
 type refusal struct {
 	ReleaseID uint64 `json:"releaseId"`
 	Reason    string `json:"reason"`
+	// IsAbandoned means that no row violated the release, but that it had no server.
+	IsAbandoned bool `json:"isAbandoned,omitzero"`
+}
+
+func (r *refusal) toError() error {
+	if r.IsAbandoned {
+		return newRefusal("nothing was deployed: %s", r.Reason)
+	}
+	return newRefusal("the schema is refused: %s", r.Reason)
 }
 
 func newComponent(version string, code Code) component {
@@ -102,9 +107,8 @@ func (r *record) compileSchema() *schema.Schema {
 		return schema.Compile(r.Active.Layout, nil)
 	}
 	target := &schema.Target{Layout: r.Target.Layout, GoCheck: r.Target.GoCheck}
-	if r.Active.Go.Version != "" && r.Active.Go.Signatures == nil {
-		// Format version 1 has no Go constraints, so all would count as new. Its rows must open
-		// without a scan that one of them could fail.
+	if r.Active.Go.lacksGoConstraints() && !r.isCheckingLegacyRows() {
+		// All Go constraints count as new, so they would be checked.
 		target.Layout.Tables = slices.Clone(target.Layout.Tables)
 		for position, layout := range target.Layout.Tables {
 			target.Layout.Tables[position].Definition = layout.Definition.RemoveGoConstraints()
@@ -116,7 +120,7 @@ func (r *record) compileSchema() *schema.Schema {
 	return schema.Compile(r.Active.Layout, target)
 }
 
-// The keys under kv.CatalogPrefix. Package table uses 'j', job 'h', dashboard 's', and history.go 'g'. A release's progress and violation follow
+// The keys under kv.CatalogPrefix. Package table uses 'j', job 'h', dashboard 's', waiting.go 'w', and release d8c76a2 'g'. A release's progress and violation follow
 // the record that proposed it, so that one range holds everything about the versions before another.
 func getRecordKey(version uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{kv.CatalogPrefix, 'v'}, version)
@@ -143,8 +147,8 @@ func encodeJSON(source any) []byte {
 	return encoded
 }
 
-// encodeRecord compresses only a record that needs it, which releases up to 9c81c87 could neither store nor read.
-func encodeRecord(source record) []byte {
+// encodeStored compresses only a value that needs it.
+func encodeStored(source any) []byte {
 	encoded := encodeJSON(source)
 	if len(encoded) <= kv.MaxValueBytes {
 		return encoded
@@ -154,21 +158,31 @@ func encodeRecord(source record) []byte {
 
 // checkSize leaves room in a record for two releases and its other fields.
 func (r *release) checkSize() error {
-	if size := len(zstd.EncodeTo(nil, encodeJSON(r))); size > maxReleaseBytes {
-		return function.NewLimitError("the schema and the function signatures have %d bytes when compressed, and the limit is %d", size, maxReleaseBytes)
+	encoded := encodeJSON(r)
+	if len(encoded) > maxReleaseBytes {
+		encoded = zstd.EncodeTo(nil, encoded)
+	}
+	if len(encoded) > maxReleaseBytes {
+		return function.NewLimitError("the schema and the function signatures have %d bytes when compressed, and the limit is %d", len(encoded), maxReleaseBytes)
 	}
 	return nil
 }
 
-func decodeRecord(encoded []byte) (*record, error) {
+// decompressStored returns the JSON in a result of encodeStored.
+func decompressStored(encoded []byte) ([]byte, error) {
 	if bytes.HasPrefix(encoded, []byte{compressedRecordTag}) {
-		var err error
-		if encoded, err = zstd.DecodeTo(nil, encoded[1:]); err != nil {
-			return nil, fmt.Errorf("decompress catalog record: %w", err)
-		}
+		return zstd.DecodeTo(nil, encoded[1:])
+	}
+	return encoded, nil
+}
+
+func decodeRecord(encoded []byte) (*record, error) {
+	encoded, err := decompressStored(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decompress catalog record: %w", err)
 	}
 	var decoded record
-	err := json.Unmarshal(encoded, &decoded)
+	err = json.Unmarshal(encoded, &decoded)
 	if decoded.FormatVersion > pausedFormatVersion {
 		return nil, function.NewError(errorcode.Unavailable, "the catalog has format version %d, but this server reads "+
 			"only up to version %d; upgrade it", decoded.FormatVersion, pausedFormatVersion)

@@ -5,10 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/readset/readset/internal/cluster/kv"
+	"github.com/readset/readset/internal/protocol/errorcode"
 	"github.com/readset/readset/internal/server/function"
 )
 
@@ -27,43 +28,53 @@ type rollout struct {
 	*Catalog
 	DeployOptions
 	// plan derives the release from the current record. It is called again if that record is replaced.
-	plan        func(current *program) (release, error)
-	bundle      Code // of the release, or nil if it keeps the current one
-	extraWrites []kv.Pair
+	plan   func(current *program, at kv.Stamp) (release, error)
+	bundle Code      // of the release, or nil if it keeps the current one
+	chunks []kv.Pair // of bundle
 	// needsPreload makes the release a target even if no row needs a check, so that the servers load its bundle meanwhile.
 	needsPreload   bool
-	isRollback     bool
 	localStartTime time.Time
-	goStarts       goStarts // see recordGoStarts
-	hasTombstone   bool     // see getTombstoneKey
 
 	releaseID   uint64 // 0 until the release is the target or active
 	changes     []Change
 	hasProposed bool
 	isDone      bool
-	// hasSeenPause means that the servers may be paused for this rollout.
-	hasSeenPause bool
-	targetStall  stallTimer // see yieldsToTarget
-	logWaiting   sync.Once
+	deployed    component // the code of this deploy's language
 }
 
 // run proposes the release, and advances it until it is active, refused or replaced.
 func (r *rollout) run(ctx context.Context) (Deployment, error) {
+	err := r.advanceUntilDone(ctx)
+	switch {
+	case IsOutage(err) && r.hasProposed:
+		return Deployment{}, function.NewError(errorcode.Unavailable, "the deploy has begun, and may finish by itself once storage is available; "+
+			"until then, writes to a table need the regions of its new indexes; deploy again to wait for it, or deploy another version to replace it: %v", err)
+	case IsOutage(err):
+		return Deployment{}, function.NewError(errorcode.Unavailable, "nothing was deployed: %v", err)
+	case err != nil:
+		return Deployment{}, err
+	}
+	return Deployment{
+		ReleaseID: r.releaseID, IsUnchanged: !r.hasProposed, Changes: r.changes, Functions: r.deployed.Functions, Tables: r.deployed.Tables,
+	}, nil
+}
+
+func (r *rollout) advanceUntilDone(ctx context.Context) error {
 	for lastSuccessTime := time.Now(); ; {
 		delay, err := r.advance(ctx)
 		_, isRefusal := errors.AsType[*function.Error](err)
 		switch {
 		case r.isDone:
-			return Deployment{ReleaseID: r.releaseID, IsUnchanged: !r.hasProposed, Changes: r.changes}, nil
+			return nil
 		case err == nil || errors.Is(err, kv.ErrCatalogChanged):
 			lastSuccessTime = time.Now()
 		case isRefusal || errors.Is(err, kv.ErrInvalid) || time.Since(lastSuccessTime) > MaxOutage:
-			return Deployment{}, err
+			return err
 		default:
 			delay = retryDelay
 		}
 		if err := sleep(ctx, delay); err != nil {
-			return Deployment{}, err
+			return err
 		}
 	}
 }
@@ -81,35 +92,15 @@ func (r *rollout) advance(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	r.hasSeenPause = r.hasSeenPause || current.record.PauseOwner == r.getPauseOwner()
 	switch stored := current.record; {
 	case r.releaseID == 0:
-		if r.needsGoStarts(stored) {
-			if err := r.recordGoStarts(current, at); err != nil {
-				return 0, err
-			}
-		}
-		if cause := r.checkCanReplace(stored); cause != nil && r.bundle == nil {
-			r.logWaiting.Do(func() { r.Logger.Warn("the Go version will become current once this server is ready", "cause", cause) })
-			return retryDelay, nil
-		}
-		if yields, err := r.yieldsToTarget(stored, at); yields || err != nil {
-			return retryDelay, err
-		}
 		return 0, r.propose(ctx, current, at)
-	case stored.Active.ID == r.releaseID || r.bundle == nil && stored.Active.Go.Version == r.goComponent.Version:
-		if r.bundle == nil {
-			err = r.recordExactTypes(ctx, current)
-		}
-		r.isDone = err == nil
-		return 0, err
+	case stored.Active.ID == r.releaseID:
+		r.isDone = true
+		return 0, nil
 	case stored.Refusal != nil && stored.Refusal.ReleaseID == r.releaseID:
-		return 0, newRefusal("the schema is refused: %s", stored.Refusal.Reason)
+		return 0, stored.Refusal.toError()
 	case stored.Target == nil || stored.Target.ID != r.releaseID:
-		if r.bundle == nil && r.canProposeAgain(stored) && len(r.listLegacyChecks(stored)) > 0 {
-			r.releaseID = 0 // another server of this version was stopped; see resumeServers
-			return 0, nil
-		}
 		return 0, errReplacedDeploy
 	}
 	progress, isOwner, err := r.advanceChange(ctx, current, at)
@@ -130,20 +121,29 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if err != nil {
 		return err
 	}
-	next, err := r.plan(current)
-	switch {
-	case errors.Is(err, errAlreadyActive):
-		r.releaseID, r.isDone = stored.Active.ID, true
-		return nil
-	case err != nil:
+	next, err := r.plan(current, at)
+	if err != nil {
 		return err
-	case stored.Target == nil && next.hasSameCode(&stored.Active):
+	}
+	r.deployed = next.TypeScript
+	if r.bundle == nil {
+		r.deployed = next.Go
+	}
+	if stored.Target == nil && next.hasSameCode(&stored.Active) {
 		if err = r.confirmRelease(ctx, current); err == nil {
 			r.releaseID, r.isDone = stored.Active.ID, true
 		}
 		return err
 	}
-	if r.changes, err = listChanges(&stored.Active, &next, active.code, cmp.Or(r.bundle, active.code)); err != nil {
+	activeSignatures, err := stored.Active.listSignatures(active.code)
+	if err != nil {
+		return err
+	}
+	signatures, err := next.listSignatures(cmp.Or(r.bundle, active.code))
+	if err != nil {
+		return err
+	}
+	if r.changes, err = listChanges(&stored.Active, &next, activeSignatures, signatures, active.code); err != nil {
 		return err
 	}
 	isJoining := stored.Target != nil && next.hasSameCode(stored.Target) // a deploy that was allowed
@@ -163,34 +163,28 @@ func (r *rollout) propose(ctx context.Context, current *program, at kv.Stamp) er
 	if !r.recordStartTime(&ordered) {
 		return errReplacedDeploy
 	}
-	if err := next.inheritScheduleVersions(&stored.Active, cmp.Or(r.bundle, active.code)); err != nil {
-		return err
-	}
-	successor := record{Active: stored.Active, Target: &next, RetiredGoVersions: stored.RetiredGoVersions, deployOrder: ordered.deployOrder}
+	next.inheritScheduleVersions(&stored.Active, signatures)
+	successor := record{Active: stored.Active, Target: &next, deployOrder: ordered.deployOrder}
 	if err := r.checkNewIndexesAvailable(&successor); err != nil {
 		return err
 	}
-	if r.bundle == nil && len(r.listLegacyChecks(stored)) > 0 {
-		if !stored.isPaused() {
-			if err := r.checkTargetRows(ctx, &successor); err != nil {
-				return err
-			}
-			r.hasSeenPause = true
-			return r.pauseServers(ctx, current)
-		}
-		r.hasSeenPause = true
-		successor.FormatVersion, successor.UnpausedFormatVersion, successor.PauseOwner = stored.FormatVersion, stored.UnpausedFormatVersion, r.getPauseOwner()
-	}
-	if r.bundle == nil {
-		successor.RetiredGoVersions = r.retireEarlierVersions(stored)
-	}
 	successor.Active.Layout.LastIndexID = next.Layout.LastIndexID // even if next is abandoned
-	isPending := r.needsPreload || len(listChangedTables(successor.compileSchema())) > 0
+	isPending := r.needsPreload || !r.canAdvance(&successor) || len(listChangedTables(successor.compileSchema())) > 0
 	if !isPending {
 		successor = successor.activateTarget()
 	}
 	r.hasProposed = true
-	version, err := r.publish(ctx, current, successor, r.extraWrites)
+	version, err := r.publish(ctx, current, successor, func(snapshot function.Snapshot, at kv.Stamp) ([]kv.Pair, error) {
+		writes := slices.Clip(r.chunks)
+		for _, replaced := range listReplacedSchedules(activeSignatures, signatures) {
+			jobWrites, err := replaced.listWrites(current, snapshot, at)
+			if err != nil {
+				return nil, fmt.Errorf("store recurring job %q: %w", replaced.jobName, err)
+			}
+			writes = append(writes, jobWrites...)
+		}
+		return writes, nil
+	})
 	if err == nil {
 		r.releaseID, r.isDone = version, !isPending
 	}
@@ -219,8 +213,7 @@ func (c *Catalog) checkNewIndexesAvailable(successor *record) error {
 func (r *record) activateTarget() record {
 	activated := *r.Target
 	activated.GoCheck = nil
-	retired := removeVersion(appendVersions(r.RetiredGoVersions, r.Active.Go.Version), activated.Go.Version)
-	return record{Active: activated, deployOrder: r.deployOrder, RetiredGoVersions: retired}
+	return record{Active: activated, deployOrder: r.deployOrder}
 }
 
 func sleep(ctx context.Context, delay time.Duration) error {

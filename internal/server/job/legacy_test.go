@@ -84,7 +84,7 @@ func TestNewJobFailsIfAnUpgradeRefusesItsArguments(t *testing.T) {
 	c.startNode = func(store kv.Store) *catalogtest.Node {
 		return catalogtest.Start(t, catalog.Config{Store: store, GoApp: goApp})
 	}
-	require.NoError(t, c.startNode(c.store).RegisterGoApp(t.Context(), true))
+	require.NoError(t, c.startNode(c.store).DeployGoApp(t.Context(), true))
 	c.startRunner()
 	require.Equal(t, errorcode.InvalidArguments, c.waitForJobs(jobstore.Failed, 1)[0].Failure.Code)
 }

@@ -2,7 +2,6 @@ package job_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"github.com/readset/readset/internal/server/catalog"
 	"github.com/readset/readset/internal/server/catalog/catalogtest"
 	"github.com/readset/readset/internal/server/jobstore"
-	"github.com/readset/readset/internal/testing/knownissue"
 )
 
 // timedDeploy declares one recurring job, or none if interval is 0. Both fields are in units of several hours.
@@ -56,15 +54,20 @@ func countRunsAfterDeploys(t *testing.T, isBundle bool, deploys []timedDeploy) i
 		}
 		c.Node = c.startNode(c.store)
 		c.Close() // so that only the deploy advances its backfill
-		require.NoError(t, c.RegisterGoApp(t.Context(), false))
 		if isBundle {
 			_, err := c.Deploy(t.Context(), []byte{byte(index)}, catalog.DeployOptions{AllowsBreakingChanges: true})
 			require.NoError(t, err)
+		} else {
+			require.NoError(t, c.DeployGoApp(t.Context(), true))
 		}
 	}
 	storageHost.unixMicros.Store(0)
 	c.startRunner()
-	c.waitUntil(func() bool { return c.waitForJobs(jobstore.Recurring, 1)[0].DueTime.After(time.Now()) })
+	lastSchedule := fmt.Sprint("every ", time.Duration(deploys[len(deploys)-1].interval*unitMicros)*time.Microsecond)
+	c.waitUntil(func() bool {
+		stored := c.waitForJobs(jobstore.Recurring, 1)[0]
+		return stored.Schedule == lastSchedule && stored.DueTime.After(time.Now())
+	})
 	return c.countExecutions("tick")
 }
 
@@ -81,7 +84,6 @@ func buildRecurringApp(t *testing.T, version int, interval time.Duration) *catal
 	}
 	built, err := app.Build()
 	require.NoError(t, err)
-	built.AllowsBreakingChanges = true
 	return built
 }
 
@@ -90,14 +92,16 @@ func TestScheduleAppliesFromTheDeployThatIntroducedIt(t *testing.T) {
 		deploys       []timedDeploy
 		expectedCount int
 	}{
-		"added before an occurrence":       {[]timedDeploy{{1, 10}, {11, 10}}, 1},
-		"added before several occurrences": {[]timedDeploy{{1, 10}, {31, 10}, {32, 10}}, 1},
-		"added with a backfill":            {[]timedDeploy{{1, 0}, {2, 10}, {11, 10}}, 1},
-		"changed before an occurrence":     {[]timedDeploy{{1, 60}, {2, 10}, {11, 10}}, 1},
-		"added after an occurrence":        {[]timedDeploy{{1, 0}, {11, 10}, {12, 10}}, 0},
-		"changed after an occurrence":      {[]timedDeploy{{1, 60}, {11, 10}, {12, 10}}, 0},
-		"removed during an occurrence":     {[]timedDeploy{{1, 10}, {2, 0}, {11, 10}}, 0},
-		"replaced during an occurrence":    {[]timedDeploy{{1, 10}, {2, 60}, {11, 10}}, 0},
+		"added before an occurrence":         {[]timedDeploy{{1, 10}, {11, 10}}, 1},
+		"added before several occurrences":   {[]timedDeploy{{1, 10}, {31, 10}, {32, 10}}, 1},
+		"added with a backfill":              {[]timedDeploy{{1, 0}, {2, 10}, {11, 10}}, 1},
+		"changed before an occurrence":       {[]timedDeploy{{1, 60}, {2, 10}, {11, 10}}, 1},
+		"added after an occurrence":          {[]timedDeploy{{1, 0}, {11, 10}, {12, 10}}, 0},
+		"changed after an occurrence":        {[]timedDeploy{{1, 60}, {11, 10}, {12, 10}}, 0},
+		"removed during an occurrence":       {[]timedDeploy{{1, 10}, {2, 0}, {11, 10}}, 0},
+		"replaced during an occurrence":      {[]timedDeploy{{1, 10}, {2, 60}, {11, 10}}, 0},
+		"changed after a missed occurrence":  {[]timedDeploy{{1, 10}, {11, 60}}, 1},
+		"changed twice around an occurrence": {[]timedDeploy{{1, 60}, {2, 10}, {11, 60}}, 1},
 	} {
 		for _, isBundle := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s isBundle=%t", name, isBundle), func(t *testing.T) {
@@ -107,15 +111,7 @@ func TestScheduleAppliesFromTheDeployThatIntroducedIt(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSecondScheduleChangeSkipsAnOccurrence(t *testing.T) {
-	var violation error
-	if countRunsAfterDeploys(t, false, []timedDeploy{{1, 10}, {11, 60}}) == 0 {
-		violation = errors.New("the occurrence between the two deploys did not run")
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
-func TestKnownIssueRedeclaredJobRunsAnExtraOccurrence(t *testing.T) {
+func TestRedeclaredJobRunsNoExtraOccurrence(t *testing.T) {
 	t.Parallel()
 	c := &cluster{T: t, store: kvtest.NewStore(host.NewSystem())}
 	deployVersion := func(version int, interval time.Duration) {
@@ -124,7 +120,7 @@ func TestKnownIssueRedeclaredJobRunsAnExtraOccurrence(t *testing.T) {
 			return catalogtest.Start(t, catalog.Config{Store: store, GoApp: app})
 		}
 		c.Node = c.startNode(c.store)
-		require.NoError(t, c.RegisterGoApp(t.Context(), false))
+		require.NoError(t, c.DeployGoApp(t.Context(), true))
 	}
 	deployVersion(0, 2*time.Second)
 	stopRunner := c.startRunner()
@@ -137,9 +133,5 @@ func TestKnownIssueRedeclaredJobRunsAnExtraOccurrence(t *testing.T) {
 	deployVersion(4, 366*24*time.Hour)
 	c.startRunner()
 	c.waitUntil(func() bool { return c.waitForJobs(jobstore.Recurring, 1)[0].DueTime.After(time.Now()) })
-	var violation error
-	if c.countExecutions("tick") > expectedCount {
-		violation = errors.New("an occurrence ran although the job was removed at its time")
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.Equal(t, expectedCount, c.countExecutions("tick"), "the job was removed at the time of the last occurrence")
 }

@@ -176,38 +176,11 @@ func (r *Runner) listRecurrences(at kv.Stamp) (*recurrences, error) {
 	return declared, nil
 }
 
-// deriveJob returns the declared form of old, or nil. Its schedule applies from the deploy that introduced it, which may be well before now.
+// deriveJob returns the declared form of old, or nil.
 func (d *recurrences) deriveJob(id jobstore.ID, old *jobstore.Job, now time.Time) *jobstore.Job {
 	declaration, isDeclared := d.byID[id]
 	if !isDeclared {
 		return nil
 	}
-	next := &jobstore.Job{
-		ID: id, State: jobstore.Recurring, Function: declaration.Function, Arguments: declaration.Arguments,
-		Name: declaration.Name, Schedule: declaration.Schedule.String(),
-	}
-	deployTime := time.UnixMicro(min(int64(declaration.scheduleVersion), now.UnixMicro())) // a version is a timestamp from just before its activation
-	switch {
-	case old == nil:
-		next.DueTime = declaration.Schedule.GetNextTime(deployTime)
-	case old.Schedule == next.Schedule || old.DueTime.Before(deployTime): // a run that was due is not skipped
-		next.DueTime = old.DueTime
-	default:
-		next.DueTime = declaration.Schedule.GetNextTime(findLastOccurrence(old, deployTime, now))
-	}
-	return next
-}
-
-// findLastOccurrence returns the last occurrence that job has passed after deployTime, or else deployTime.
-// There can be one, since a version is activated later than its timestamp.
-func findLastOccurrence(job *jobstore.Job, deployTime, now time.Time) time.Time {
-	schedule, err := recurrence.ParseSchedule(job.Schedule)
-	if err != nil {
-		return now // an invalid schedule must stay replaceable, and no occurrence may run twice
-	}
-	last := deployTime
-	for next := schedule.GetNextTime(last); next.Before(job.DueTime) && !next.After(now); next = schedule.GetNextTime(last) {
-		last = next
-	}
-	return last
+	return jobstore.DeriveRecurring(declaration.Declaration, declaration.scheduleVersion, old, now)
 }

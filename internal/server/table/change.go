@@ -36,35 +36,6 @@ func BackfillRow(entries []kv.Pair, table *schema.Table, row kv.Pair) ([]kv.Pair
 	return entries, nil
 }
 
-// CheckLegacyRow applies Field.CheckLegacyKey and CheckLegacyValue of each of fields to an existing row. Its errors are those of BackfillRow.
-func CheckLegacyRow(table *schema.Table, fields []schema.Field, row kv.Pair) error {
-	values := make([]value.Value, len(table.Columns))
-	if err := value.Row(row.Value).Decode(values); err != nil {
-		return fmt.Errorf("table %q, key %q: %w", table.Name, row.Key, err)
-	}
-	for _, field := range fields {
-		column := table.FindColumn(field.Name)
-		if column == nil || values[column.ID].Kind == value.Absent {
-			continue
-		}
-		for _, check := range []struct {
-			run    func(value.Value) error
-			advice string
-		}{
-			{field.CheckLegacyKey, "correct such rows with the current version, or with one whose unmarshaler leaves values unchanged"},
-			{field.CheckLegacyValue, "restore the previous type, or correct such rows with the current version; if the type is unchanged, --allow-breaking skips this check"},
-		} {
-			if check.run == nil {
-				continue
-			}
-			if err := check.run(values[column.ID]); err != nil {
-				return &RowViolation{Text: newRowViolation(table, row.Value, fmt.Errorf("field %q: %w", field.Name, err)).Text + "; " + check.advice}
-			}
-		}
-	}
-	return nil
-}
-
 // appendChangeWrites appends what table.Change adds to the write of the row in pairs[0].
 func appendChangeWrites(pairs []kv.Pair, table *schema.Table, oldFields, fields []value.Value) ([]kv.Pair, error) {
 	extended, err := applyChange(pairs, table, pairs[0].Key, oldFields, fields)

@@ -88,6 +88,10 @@ func (l *Leader) ReceiveRequest(request *wire.SystemRequest, reply func(*wire.Me
 		reply(wire.NewFailure(wire.Failure_INVALID, "%d is not a state of a store", state).ToMessage())
 		return
 	}
+	if activation := request.GetActivateCatalog(); activation != nil && !activation.IsExplicit {
+		reply(wire.NewFailure(wire.Failure_INVALID, "a process of an earlier release cannot deploy or restore; upgrade it, or deploy through an upgraded server").ToMessage())
+		return
+	}
 	change := format.NewSystemChange(request)
 	// A replaced store may have missed a change of its state. The entry carries the state, so that every release applies the same.
 	if join := change.GetJoin(); join != nil {

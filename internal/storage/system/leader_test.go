@@ -96,6 +96,18 @@ func TestRequestsInOneEntryGetTheirOwnAnswers(t *testing.T) {
 	require.Equal(t, wire.Failure_INVALID, answers[1].GetFailure().GetCode())
 }
 
+func TestActivationByAnEarlierReleaseIsRefused(t *testing.T) {
+	for _, isExplicit := range []bool{false, true} {
+		l := newLeader(&format.SystemState{})
+		var failure *wire.Failure
+		request := &wire.SystemRequest{Change: &wire.SystemRequest_ActivateCatalog{ActivateCatalog: &wire.ActivateCatalog{Version: 1, IsExplicit: isExplicit}}}
+		l.ReceiveRequest(request, func(answer *wire.Message) { failure = answer.GetFailure() })
+		l.applyProposals(nil)
+		require.Equal(t, isExplicit, failure == nil, failure)
+		require.Equal(t, isExplicit, l.State.System.CatalogVersion == 1)
+	}
+}
+
 func TestOnlyTheClocksOfAQuorumMoveTimestamps(t *testing.T) {
 	const hour, down = int64(time.Hour / time.Microsecond), -1
 	for _, test := range []struct {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/readset/readset"
 	"github.com/readset/readset/internal/base/host"
 	"github.com/readset/readset/internal/cluster/kv"
 	"github.com/readset/readset/internal/cluster/kvclient"
@@ -33,6 +34,10 @@ const (
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) != "" {
 		host.WallClockOffset, _ = time.ParseDuration(os.Getenv(clockOffsetVariable)) // 0 if it is not set
+		if version := os.Getenv(goVersionVariable); version != "" {
+			readset.Main(newVersionApp(version))
+			return
+		}
 		cli.Main(cli.Options{})
 		return
 	}

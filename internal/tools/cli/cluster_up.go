@@ -36,12 +36,19 @@ func newClusterUpCommand(options Options) *cobra.Command {
 	flags.BoolVar(&cluster.HasNodeTLS, "node-tls", false, "use mutual TLS between the nodes")
 	var deployOptions catalog.DeployOptions
 	registerAllowBreaking(command, &deployOptions.AllowsBreakingChanges)
+	if options.GoApp != nil {
+		registerAllowUnreadableRows(command, &deployOptions.AllowsUnreadableRows)
+		cluster.DeployGoApp = func(ctx context.Context, started *localcluster.Cluster) error {
+			version, err := options.GoApp.GetFullVersion()
+			if err != nil {
+				return err
+			}
+			return deployGoVersion(ctx, version, getFirstServer(started), deployOptions, command.ErrOrStderr())
+		}
+	}
 	command.RunE = func(_ *cobra.Command, serverArguments []string) error {
 		if flags.Changed("storage-nodes") && cluster.StorageNodeCount < 1 {
 			return fmt.Errorf("--storage-nodes must be at least 1, got %d", cluster.StorageNodeCount)
-		}
-		if deployOptions.AllowsBreakingChanges && options.GoApp != nil {
-			serverArguments = append(serverArguments, "--allow-breaking")
 		}
 		cluster.ServerArguments, cluster.Logger = serverArguments, GetLogger(command)
 		cluster.AdminToken, cluster.JWTSecret = os.Getenv(adminTokenVariable), os.Getenv(jwtSecretVariable)
@@ -53,13 +60,16 @@ func newClusterUpCommand(options Options) *cobra.Command {
 				return fmt.Errorf("--app needs at least one subscription server, got %d", cluster.ServerCount)
 			}
 			cluster.Deploy = func(ctx context.Context, started *localcluster.Cluster) error {
-				target := &serverTarget{url: started.GetURLs()[0], token: started.AdminToken}
-				return deployApp(ctx, *appDirectory, target, deployOptions, command.ErrOrStderr())
+				return deployApp(ctx, *appDirectory, getFirstServer(started), deployOptions, command.ErrOrStderr())
 			}
 		}
 		return runLocalCluster(command, cluster)
 	}
 	return command
+}
+
+func getFirstServer(cluster *localcluster.Cluster) *serverTarget {
+	return &serverTarget{url: cluster.GetURLs()[0], token: cluster.AdminToken}
 }
 
 func runLocalCluster(command *cobra.Command, options localcluster.Options) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,16 +20,19 @@ import (
 
 func newDeployCommand() *cobra.Command {
 	var flags targetFlags
-	var appDirectory string
+	var appDirectory, goVersion string
 	var options catalog.DeployOptions
 	command := &cobra.Command{
 		Use:   "deploy",
-		Short: "Bundle, check and deploy an app's TypeScript functions and schema",
+		Short: "Bundle, check and deploy an app's TypeScript functions and schema, or activate a Go version",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			target, err := flags.resolve()
 			if err != nil {
 				return err
+			}
+			if command.Flags().Changed("go-version") {
+				return deployGoVersion(command.Context(), goVersion, target, options, command.OutOrStdout())
 			}
 			return deployApp(command.Context(), appDirectory, target, options, command.OutOrStdout())
 		},
@@ -37,7 +41,30 @@ func newDeployCommand() *cobra.Command {
 	command.Flags().StringVar(&appDirectory, "app", ".", "directory with schema.ts and the function modules")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "show the changes and deploy nothing")
 	registerAllowBreaking(command, &options.AllowsBreakingChanges)
+	command.Flags().StringVar(&goVersion, "go-version", "", "deploy the Go app of the servers that wait with this version, instead of --app")
+	command.MarkFlagsMutuallyExclusive("app", "go-version")
+	registerAllowUnreadableRows(command, &options.AllowsUnreadableRows)
 	return command
+}
+
+func newGoVersionCommand(app *catalog.GoApp) *cobra.Command {
+	return &cobra.Command{
+		Use:   "go-version",
+		Short: "Print the version of this binary's Go app, for deploy --go-version",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			version, err := app.GetFullVersion()
+			if err == nil {
+				fmt.Fprintln(command.OutOrStdout(), version)
+			}
+			return err
+		},
+	}
+}
+
+func registerAllowUnreadableRows(command *cobra.Command, isAllowed *bool) {
+	command.Flags().BoolVar(isAllowed, "allow-unreadable-rows", false,
+		"keep rows that an early release of readset stored unchecked, and that the Go types cannot read; reads of such rows fail or miss them")
 }
 
 func registerAllowBreaking(command *cobra.Command, isAllowed *bool) {
@@ -63,16 +90,27 @@ func deployApp(ctx context.Context, appDirectory string, target *serverTarget, o
 	if err != nil {
 		return err
 	}
-	startTime, err := catalog.EstimateStartTime(time.Now(), func() (kv.Timestamp, error) { return fetchTimestamp(ctx, target) })
-	if err != nil {
-		return err
-	}
 	path := server.DeployPath
 	if options.IsDryRun {
 		path = server.DeployDryRunPath
 	}
-	path += fmt.Sprintf("?allowBreaking=%t&startTime=%d", options.AllowsBreakingChanges, startTime)
-	body, err := target.sendRequest(ctx, http.MethodPost, path, bytes.NewReader(bundle))
+	return sendDeploy(ctx, target, fmt.Sprintf("%s?allowBreaking=%t", path, options.AllowsBreakingChanges), bundle, output)
+}
+
+// deployGoVersion is deployApp for the Go app of the waiting servers.
+func deployGoVersion(ctx context.Context, version string, target *serverTarget, options catalog.DeployOptions, output io.Writer) error {
+	path := fmt.Sprintf("%s?version=%s&allowBreaking=%t&dryRun=%t&allowUnreadableRows=%t",
+		server.DeployGoPath, url.QueryEscape(version), options.AllowsBreakingChanges, options.IsDryRun, options.AllowsUnreadableRows)
+	return sendDeploy(ctx, target, path, nil, output)
+}
+
+// sendDeploy adds the start time to path, which must have parameters.
+func sendDeploy(ctx context.Context, target *serverTarget, path string, bundle []byte, output io.Writer) error {
+	startTime, err := catalog.EstimateStartTime(time.Now(), func() (kv.Timestamp, error) { return fetchTimestamp(ctx, target) })
+	if err != nil {
+		return err
+	}
+	body, err := target.sendRequest(ctx, http.MethodPost, fmt.Sprintf("%s&startTime=%d", path, startTime), bytes.NewReader(bundle))
 	if err != nil {
 		return describeFailure(err)
 	}

@@ -24,12 +24,14 @@ type devCommand struct {
 	serverFlags
 	options                     Options
 	appDirectory, dataDirectory string
+	deployOptions               catalog.DeployOptions
 
-	goAppRegistered, appDeployed chan struct{} // closed at these steps of the start
+	serverStarted, appDeployed chan struct{} // closed at these steps of the start
 }
 
 func newDevCommand(options Options) *cobra.Command {
-	d := devCommand{options: options}
+	// In development, a breaking change is an ordinary edit.
+	d := devCommand{options: options, deployOptions: catalog.DeployOptions{AllowsBreakingChanges: true}}
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run an app for development: one process, one replica",
@@ -42,6 +44,7 @@ func newDevCommand(options Options) *cobra.Command {
 	defaultAppDirectory := "."
 	if options.GoApp != nil {
 		defaultAppDirectory = ""
+		registerAllowUnreadableRows(command, &d.deployOptions.AllowsUnreadableRows)
 	}
 	command.Flags().StringVar(&d.appDirectory, "app", defaultAppDirectory, "directory with schema.ts and the function modules")
 	command.Flags().StringVar(&d.dataDirectory, "data-dir", "", "directory of the data and the generated secrets (default: .readset in --app)")
@@ -63,11 +66,10 @@ func (d *devCommand) run(command *cobra.Command) (err error) {
 		return err
 	}
 	defer store.Close()
-	// In development, going back to earlier Go code is an ordinary edit, and so is a breaking change.
-	config.Store, config.IsRollbackAllowed = store, true
-	d.goAppRegistered, d.appDeployed = make(chan struct{}), make(chan struct{})
+	config.Store = store
+	d.serverStarted, d.appDeployed = make(chan struct{}), make(chan struct{})
 	config.PrepareApp = func(ctx context.Context) {
-		close(d.goAppRegistered)
+		close(d.serverStarted)
 		select {
 		case <-d.appDeployed:
 		case <-ctx.Done():
@@ -118,9 +120,18 @@ func (d *devCommand) serveApp(ctx context.Context, command *cobra.Command, runni
 		}
 	}
 	select {
-	case <-d.goAppRegistered:
+	case <-d.serverStarted:
 	case <-ctx.Done():
 		return nil // the server has stopped, and reports why
+	}
+	if d.options.GoApp != nil {
+		version, err := d.options.GoApp.GetFullVersion()
+		if err == nil {
+			err = running.DeployGoVersion(ctx, version, d.deployOptions, report)
+		}
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
 	}
 	if d.appDirectory == "" {
 		startServing()
@@ -129,7 +140,7 @@ func (d *devCommand) serveApp(ctx context.Context, command *cobra.Command, runni
 	isServing := false
 	for bundle, err := range typescript.Watch(ctx, d.appDirectory) {
 		if err == nil {
-			err = running.Deploy(ctx, bundle, catalog.DeployOptions{AllowsBreakingChanges: true}, report)
+			err = running.Deploy(ctx, bundle, d.deployOptions, report)
 		}
 		switch {
 		case ctx.Err() != nil:

@@ -111,9 +111,6 @@ func newServerCommand(options Options) *cobra.Command {
 				return err
 			}
 			process.Tune()
-			if config.GoApp != nil {
-				config.GoApp.StartTime = time.Now() // before the wait for storage
-			}
 			store, err := storage.connect(command, config.Registry)
 			if err != nil {
 				return err
@@ -137,10 +134,6 @@ func newServerCommand(options Options) *cobra.Command {
 	command.Flags().StringVar(&flags.config.AdvertisedURL, "advertise-url", "", "base URL at which clients reach this very server; lets them discover it, and bounds its share of connections")
 	command.Flags().DurationVar(&flags.config.DrainDelay, "drain-delay", 10*time.Second, "time at shutdown in which /readyz fails but clients are still accepted, for a load balancer to notice")
 	command.Flags().DurationVar(&flags.config.DrainDuration, "drain-duration", 10*time.Second, "longest time over which clients are moved to other servers at shutdown")
-	if options.GoApp != nil {
-		command.Flags().BoolVar(&flags.config.IsRollbackAllowed, "rollback", false, "make this binary's Go functions current although a later version has replaced them")
-		registerAllowBreaking(command, &options.GoApp.AllowsBreakingChanges)
-	}
 	return command
 }
 

@@ -60,6 +60,8 @@ type Options struct {
 	HasDistinctIPs bool
 	// HasNodeTLS secures the connections between nodes, with certificates in CertsDirectory.
 	HasNodeTLS bool
+	// DeployGoApp, if set, runs once the first server listens. Servers with another Go version than the cluster's need it to become ready.
+	DeployGoApp func(ctx context.Context, cluster *Cluster) error
 	// Deploy, if set, runs once the servers are ready, and before ManifestFile is written.
 	Deploy func(ctx context.Context, cluster *Cluster) error
 	Logger *slog.Logger // may be nil
@@ -122,7 +124,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.layout.initializeStorage(ctx, client); err != nil {
 		return err
 	}
-	if err := startNodes(ctx, c.Servers); err != nil {
+	if err := c.startServers(ctx); err != nil {
 		return err
 	}
 	if c.options.Deploy != nil {
@@ -171,6 +173,26 @@ func prepareSecret(path, replacement string) (string, error) {
 		return auth.LoadOrCreateSecret(path)
 	}
 	return replacement, renameio.WriteFile(path, []byte(replacement+"\n"), 0o600)
+}
+
+func (c *Cluster) startServers(ctx context.Context) error {
+	if c.options.DeployGoApp == nil || len(c.Servers) == 0 {
+		return startNodes(ctx, c.Servers)
+	}
+	first := c.Servers[0]
+	if err := first.Start(); err != nil {
+		return err
+	}
+	if err := first.waitForEndpoint(ctx, "/healthz"); err != nil {
+		return err
+	}
+	if err := c.options.DeployGoApp(ctx, c); err != nil {
+		return err
+	}
+	if err := startNodes(ctx, c.Servers[1:]); err != nil {
+		return err
+	}
+	return first.WaitUntilReady(ctx)
 }
 
 func startNodes(ctx context.Context, nodes []*Node) error {

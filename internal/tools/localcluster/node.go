@@ -134,13 +134,16 @@ func (n *Node) sendSignal(signal syscall.Signal) bool {
 // WaitUntilReady returns when a storage node is up, or a server can reach storage. It fails with the
 // end of the node's log if the process ends first.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
-	url := n.AdminURL + "/healthz"
 	if n.Role == RoleServer {
-		url = n.AdminURL + "/readyz"
+		return n.waitForEndpoint(ctx, "/readyz")
 	}
+	return n.waitForEndpoint(ctx, "/healthz")
+}
+
+func (n *Node) waitForEndpoint(ctx context.Context, path string) error {
 	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
 	defer cancel()
-	for !n.cluster.isHealthy(ctx, url) {
+	for !n.cluster.isHealthy(ctx, n.AdminURL+path) {
 		select {
 		case <-n.process.exited:
 			return n.describeFailure(fmt.Errorf("ended: %w", n.process.err))

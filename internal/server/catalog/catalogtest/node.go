@@ -2,6 +2,7 @@
 package catalogtest
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"testing"
@@ -50,8 +51,17 @@ func StartApp(t testing.TB, store kv.Store, app interface {
 	goApp, err := app.Build()
 	require.NoError(t, err)
 	node := Start(t, catalog.Config{Store: store, GoApp: goApp})
-	require.NoError(t, node.RegisterGoApp(t.Context(), false))
+	require.NoError(t, node.DeployGoApp(t.Context(), false))
 	return node
+}
+
+// DeployGoApp deploys the node's own Go version.
+func (n *Node) DeployGoApp(ctx context.Context, allowsBreakingChanges bool) error {
+	version, err := n.GoApp.GetFullVersion()
+	if err == nil {
+		_, err = n.DeployGoVersion(ctx, version, catalog.DeployOptions{AllowsBreakingChanges: allowsBreakingChanges})
+	}
+	return err
 }
 
 // WaitForFeed returns once the cache has applied every earlier commit.

@@ -1,4 +1,5 @@
 // This program is a readset server with the functions of a load board. Start it with "go run . dev".
+// On a cluster, start servers with a new build, and activate it with "deploy --go-version".
 package main
 
 import (
